@@ -43,6 +43,7 @@ class RowForm(enum.Enum):
 
 class ViewOptions:
     info_key_names: list[str] | None
+    returns_arrays: bool
     def __init__(
         self,
         field_names: list[str] | None,

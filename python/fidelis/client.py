@@ -124,7 +124,8 @@ class Client:
             os.fspath(path), output_type, make_selection(None, None, input_files)
         )
         fields = _native.choose_output_fields(os.fspath(path), output_type, convert_names(fields))
-        cursor = self._open_cursor(regions, samples, fields, options)
+        query = make_query(regions, samples, fields, options, returns_arrays=False)
+        cursor = _native.open_cursor(self._get_connection(), query)
         cursor.write_file(os.fspath(path), output_type)
         _finish_scan(cursor)
 

@@ -121,7 +121,11 @@ def choose_row_form(options: QueryOptions) -> _native.RowForm:
 
 
 def make_query(
-    regions: Names | None, samples: Names | None, fields: Names | None, options: QueryOptions
+    regions: Names | None,
+    samples: Names | None,
+    fields: Names | None,
+    options: QueryOptions,
+    returns_arrays: bool = True,
 ) -> _native.Query:
     check_option_names(options, QueryOptions.__optional_keys__)
     info = options.get("info", True)
@@ -132,6 +136,7 @@ def make_query(
         row_form=choose_row_form(options),
         matrix=make_matrix_options(options),
     )
+    view_options.returns_arrays = returns_arrays
     if not isinstance(info, bool):
         view_options.info_key_names = convert_names(info)
     return _native.Query(

@@ -116,7 +116,8 @@ void bind_parameters(nb::module_& module) {
       .def(nb::init<std::optional<std::vector<std::string>>, bool, bool, RowForm, MatrixOptions>(),
            nb::arg("field_names"), nb::arg("includes_info"), nb::arg("is_non_reference_only"),
            nb::arg("row_form"), nb::arg("matrix"))
-      .def_rw("info_key_names", &ViewOptions::info_key_names);
+      .def_rw("info_key_names", &ViewOptions::info_key_names)
+      .def_rw("returns_arrays", &ViewOptions::returns_arrays);
   nb::class_<Query>(module, "Query")
       .def(nb::init<Selection, ViewOptions, std::string, std::optional<size_t>>(),
            nb::arg("selection"), nb::arg("options"), nb::arg("layout"),

@@ -197,6 +197,11 @@ void SlotRead::finish_source(Source source, Result<SlotData> data) {
   }
   std::erase_if(attempts_, [&](const auto& attempt) { return attempt->get_source() == source; });
   const Error& error = data.get_error();
+  // When two sources agree that a task cannot read the cells, the cause is not a chunk or a node.
+  if (plan_.make_task && error.code == ErrorCode::kUnsupported &&
+      std::ranges::count(round_errors_, error.code, &Error::code) > 0) {
+    return fail_scan(error);
+  }
   record_error(source, error);
   // The chunk has probably moved, and its new location is cheaper than any other source.
   if (error.code == ErrorCode::kNotFound && !has_refreshed_record_ && !is_waiting_for_record_) {

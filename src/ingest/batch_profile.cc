@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "formats/tables/region_table.h"
-#include "matrix/local_alleles.h"
 #include "model/contig_name.h"
+#include "model/profile_version.h"
 
 namespace fidelis {
 namespace {
@@ -108,6 +108,7 @@ Status BatchProfile::add_block(const RecordBlock& block) {
   const uint32_t sample_count = block.cells.sample_count;
   const PloidyZones zones(contigs_[contig_index].name, contigs_[contig_index].length);
   PloidyTracker* tracker = nullptr;
+  schema_.span_keys = block.span_keys;
   for (uint32_t site_index = 0; site_index < block.sites.get_site_count(); ++site_index) {
     const Record record{block.sites, site_index, schema_};
     has_reference_blocks_ = has_reference_blocks_ || record.is_reference_block();
@@ -123,18 +124,17 @@ Status BatchProfile::add_block(const RecordBlock& block) {
           &trackers_.try_emplace({contig_index, zone.start, file_index}, zones, zone, sample_count)
                .first->second;
     }
-    arena_.release_bytes();
-    const FieldCells genotypes = read_genotypes(block.cells, site_index, schema_.fields, arena_);
-    if (genotypes.has_integers()) {
-      tracker->add_genotypes(record.get_position(), genotypes.get_cells(sample_count));
-    }
+    tracker->add_record(record.get_position(), block.cells, site_index, schema_.fields, arena_);
   }
   return {};
 }
 
 void BatchProfile::add_structural_start(const Record& record) {
   const std::string_view alleles = view_as_text(record.sites.alleles.get_value(record.site_index));
-  if (alleles.find_first_of("<[].") == std::string_view::npos) return;
+  if (std::ssize(alleles) <= kMinStructuralLength &&
+      alleles.find_first_of("<[].") == std::string_view::npos) {
+    return;
+  }
   record.normalize_alleles(alleles_);
   if (std::ranges::none_of(alleles_, &NormalizedAllele::is_structural)) return;
   std::set<int64_t>& starts = structural_starts_[contigs_[record.sites.contig_index].name];
@@ -168,6 +168,7 @@ Digest add_declaration_to_digest(const Digest& input_digest, const proto::Manife
 }
 
 void BatchProfile::describe_part(proto::PartDescription& part) const {
+  part.set_profile_version(kProfileVersion);
   part.set_has_reference_blocks(has_reference_blocks_);
   for (const auto& [contig, positions] : structural_starts_) {
     proto::StructuralStarts& starts = *part.add_structural_starts();
@@ -184,7 +185,9 @@ void BatchProfile::describe_part(proto::PartDescription& part) const {
 void merge_part_profiles(std::span<const proto::PartDescription> parts, proto::Manifest& manifest) {
   std::map<std::pair<int, int64_t>, std::vector<const proto::PloidyCounts*>> counts_by_zone;
   merge_structural_starts(parts, manifest);
+  manifest.set_profile_version(kProfileVersion);
   for (const proto::PartDescription& part : parts) {
+    manifest.set_profile_version(std::min(manifest.profile_version(), part.profile_version()));
     if (part.has_reference_blocks()) manifest.set_has_reference_blocks(true);
     for (const proto::PloidyCounts& counts : part.ploidy_counts()) {
       // A part that lacks the length of chrX has cut each of its zones into several.

@@ -3,6 +3,22 @@
 #include <algorithm>
 
 namespace fidelis {
+namespace {
+
+/// Whether two overlapping alleles may be two estimates, or two spellings, of one event.
+bool may_be_same_event(const NormalizedAllele& left, const NormalizedAllele& right) {
+  if (!left.is_symbolic() && !right.is_symbolic()) {
+    // The shorter ones, such as the alleles of a tandem repeat, are exact.
+    return std::max(left.end - left.position, right.end - right.position) > kMaxContextLength &&
+           left.is_structural() && right.is_structural();
+  }
+  const NormalizedAllele& symbolic = left.is_symbolic() ? left : right;
+  const NormalizedAllele& other = left.is_symbolic() ? right : left;
+  const int64_t length = symbolic.end - symbolic.position - 1;
+  return other.is_structural() || (length > 0 && 2 * other.get_sequence_length() >= length);
+}
+
+}  // namespace
 
 void AbsentSamples::add_batch(Absence absence, uint32_t sample_count, SiteTally calls) {
   const bool biases_frequency = absence == Absence::kOtherRow || absence == Absence::kUndeclared ||
@@ -11,18 +27,24 @@ void AbsentSamples::add_batch(Absence absence, uint32_t sample_count, SiteTally 
   defines_frequency &= !biases_frequency;
   has_undeclared_batch |= absence == Absence::kUndeclared;
   has_unknown_ploidy |= absence == Absence::kUnknownPloidy;
+  has_unknown_overlap |= absence == Absence::kUnknownOverlap;
   if (biases_frequency || absence == Absence::kUnlisted) {
     unlisted_count += sample_count;
     return;
   }
   (absence == Absence::kAssumed ? assumed_count : derived_count) += calls.called_sample_count;
   called_allele_count += calls.called_allele_count;
-  missing_count += sample_count - calls.called_sample_count;
+  if (absence == Absence::kInsideBlocks) {
+    inside_block_count += calls.called_sample_count;
+  } else {
+    missing_count += sample_count - calls.called_sample_count;
+  }
 }
 
 AbsenceResolver::AbsenceResolver(const MatrixPlan& plan, const RowBlock& block)
     : plan_(plan), block_(block), cursors_(plan.has_context ? plan.batches.size() : 0) {
   for (size_t index = 0; index < cursors_.size(); ++index) {
+    resolves_sources_ |= plan.batches[index].schema.fields.block_length.has_value();
     if (const auto& assumption = plan.batches[index].assumption) {
       cursors_[index].contig = assumption->find_contig(plan.contigs[block.contig_index].name());
     }
@@ -32,7 +54,7 @@ AbsenceResolver::AbsenceResolver(const MatrixPlan& plan, const RowBlock& block)
 void AbsenceResolver::clear_row(const NormalizedAllele* split_allele) {
   alleles_.clear();
   record_positions_.clear();
-  is_structural_ = false;
+  is_symbolic_ = false;
   is_block_ = false;
   span_.end = reference_end_ = std::numeric_limits<int64_t>::min();
   if (split_allele == nullptr) return;
@@ -58,7 +80,7 @@ void AbsenceResolver::add_allele(const NormalizedAllele& allele) {
   if (allele.kind == AlleleKind::kUnspecified || std::ranges::count(alleles_, allele) > 0) return;
   alleles_.push_back(allele);
   span_.end = std::max(span_.end, allele.end);
-  is_structural_ |= allele.is_structural();
+  is_symbolic_ |= allele.is_symbolic();
 }
 
 Absence AbsenceResolver::resolve_batch(uint32_t batch_index) {
@@ -67,19 +89,28 @@ Absence AbsenceResolver::resolve_batch(uint32_t batch_index) {
   find_overlaps(batch_index);
   derivation_.evidence.clear();
   derivation_.length = 0;
-  if (const std::optional<Absence> absence = resolve_by_other_records()) return *absence;
+  derivation_.record_count = 0;
+  if (const std::optional<Absence> absence = resolve_by_other_records(batch_index)) return *absence;
   if (plan_.batches[batch_index].has_reference_blocks ||
       std::ranges::any_of(overlaps_, &Overlap::is_block)) {
-    return resolve_by_blocks();
+    return resolve_by_blocks(batch_index);
   }
   return resolve_unlisted(batch_index);
+}
+
+std::optional<Absence> AbsenceResolver::resolve_source(uint32_t batch_index, uint32_t site_index) {
+  if (!resolves_sources_ || !plan_.batches[batch_index].schema.fields.block_length || is_block_)
+    return std::nullopt;
+  find_overlaps(batch_index);
+  derivation_ = {.rule = DerivationRule::kUncalledSamples, .evidence = {{.site_key = site_index}}};
+  if (!add_length_blocks()) return std::nullopt;
+  return has_unknown_coverage(batch_index) ? Absence::kUnknownOverlap : Absence::kInsideBlocks;
 }
 
 bool AbsenceResolver::lists_allele_elsewhere(uint32_t batch_index, uint32_t site_index) {
   find_overlaps(batch_index);
   return std::ranges::any_of(overlaps_, [&](const Overlap& overlap) {
-    return overlap.evidence.site_key != site_index && overlap.passes_filters &&
-           overlap.lists_allele;
+    return overlap.evidence.site_key != site_index && overlap.lists_allele;
   });
 }
 
@@ -142,37 +173,40 @@ void AbsenceResolver::compare_alleles(const Record& record, Overlap& overlap) {
     const NormalizedAllele& allele = record_alleles_[index];
     overlap.lists_allele |= std::ranges::count(alleles_, allele) > 0;
     overlap.shares_position |= is_allele_position(allele.position);
-    overlap.is_structural |= allele.is_structural();
+    const bool may_match = std::ranges::any_of(alleles_, [&](const NormalizedAllele& row_allele) {
+      return may_be_same_event(row_allele, allele);
+    });
+    overlap.may_be_same_event |= may_match;
     // Nearly every sample has a small variant somewhere inside a structural one.
-    const int64_t end = is_structural_ && !allele.is_structural() ? reference_end_ : span_.end;
+    const int64_t end = is_symbolic_ && !may_match ? reference_end_ : span_.end;
     if (allele.position < end && span_.start < allele.end) {
       overlap.evidence.overlapping_alleles |= get_allele_bit(index + 1);
     }
   }
 }
 
-std::optional<Absence> AbsenceResolver::resolve_by_other_records() {
-  bool has_filtered_allele = false;
-  bool has_record = false;
-  for (const Overlap& overlap : overlaps_) {
-    if (overlap.lists_allele && overlap.passes_filters) return Absence::kOtherRow;
-    has_filtered_allele |= overlap.lists_allele;
-    has_record |= overlap.shares_position;
-    if (overlap.shares_position && overlap.passes_filters) {
-      derivation_.evidence.push_back({.site_key = overlap.evidence.site_key});
-    }
-  }
-  // Two overlapping structural variants may be two estimates of the same event.
-  if (is_structural_ && std::ranges::any_of(overlaps_, &Overlap::is_structural)) has_record = false;
-  if (!has_record && !has_filtered_allele) return std::nullopt;
-  if (has_filtered_allele || derivation_.evidence.empty()) return Absence::kNotCalled;
-  if (plan_.row_form == RowForm::kStored) return Absence::kOtherRow;
-  derivation_.rule = DerivationRule::kOtherRecords;
-  derivation_.reference_calls.reset();
-  return Absence::kDerived;
+bool AbsenceResolver::may_have_later_overlap(uint32_t batch_index) const {
+  const int64_t context_end = get_context_end(span_.start, span_.end);
+  return context_end < span_.end &&
+         plan_.batches[batch_index].may_have_structural_start(
+             plan_.contigs[block_.contig_index].name(), {context_end, span_.end});
 }
 
-Absence AbsenceResolver::resolve_by_blocks() {
+bool AbsenceResolver::has_unknown_coverage(uint32_t batch_index) const {
+  const int64_t context_end = get_context_end(span_.start, span_.end);
+  if (context_end == span_.end) return false;
+  return std::ranges::any_of(overlaps_, [&](const Overlap& overlap) {
+    const Evidence& evidence = overlap.evidence;
+    const int64_t end = evidence.uses_length
+                            ? block_.batches[batch_index].sites->get_end(evidence.site_key)
+                            : span_.start + evidence.end;
+    if (!overlap.passes_filters || end < context_end) return false;
+    const bool has_sample_ends = evidence.uses_length && !plan_.batches[batch_index].has_one_sample;
+    return end < span_.end || has_sample_ends || may_have_later_overlap(batch_index);
+  });
+}
+
+bool AbsenceResolver::add_block_evidence() {
   bool has_coverage = false;
   for (const Overlap& overlap : overlaps_) {
     Evidence evidence = overlap.evidence;
@@ -183,10 +217,50 @@ Absence AbsenceResolver::resolve_by_blocks() {
     has_coverage |= evidence.end > 0 || evidence.uses_length;
     derivation_.evidence.push_back(evidence);
   }
-  derivation_.rule = DerivationRule::kReferenceBlocks;
   derivation_.length = span_.end - span_.start;
+  return has_coverage;
+}
+
+bool AbsenceResolver::add_length_blocks() {
+  derivation_.record_count = derivation_.evidence.size();
+  const auto reaches_row = [&](const Overlap& overlap) {
+    const Evidence& evidence = overlap.evidence;
+    return overlap.passes_filters && evidence.uses_length && evidence.start <= 0 &&
+           std::ranges::count(derivation_.evidence, evidence.site_key, &Evidence::site_key) == 0;
+  };
+  return std::ranges::any_of(overlaps_, reaches_row) && add_block_evidence();
+}
+
+std::optional<Absence> AbsenceResolver::resolve_by_other_records(uint32_t batch_index) {
+  bool has_filtered_allele = false;
+  for (const Overlap& overlap : overlaps_) {
+    if (overlap.lists_allele && overlap.passes_filters) return Absence::kOtherRow;
+    has_filtered_allele |= overlap.lists_allele;
+  }
+  if (has_filtered_allele) return Absence::kNotCalled;
+  if (std::ranges::none_of(overlaps_, &Overlap::shares_position) ||
+      std::ranges::any_of(overlaps_, &Overlap::may_be_same_event) ||
+      may_have_later_overlap(batch_index)) {
+    return std::nullopt;
+  }
+  for (const Overlap& overlap : overlaps_) {
+    if (overlap.shares_position && overlap.passes_filters) {
+      derivation_.evidence.push_back({.site_key = overlap.evidence.site_key});
+    }
+  }
+  if (derivation_.evidence.empty()) return Absence::kNotCalled;
+  if (plan_.row_form == RowForm::kStored) return Absence::kOtherRow;
+  derivation_.rule = DerivationRule::kOtherRecords;
   derivation_.reference_calls.reset();
-  return has_coverage ? Absence::kDerived : Absence::kNotCalled;
+  if (add_length_blocks() && has_unknown_coverage(batch_index)) return Absence::kUnknownOverlap;
+  return Absence::kDerived;
+}
+
+Absence AbsenceResolver::resolve_by_blocks(uint32_t batch_index) {
+  if (has_unknown_coverage(batch_index)) return Absence::kUnknownOverlap;
+  derivation_.rule = DerivationRule::kReferenceBlocks;
+  derivation_.reference_calls.reset();
+  return add_block_evidence() ? Absence::kDerived : Absence::kNotCalled;
 }
 
 Absence AbsenceResolver::resolve_unlisted(uint32_t batch_index) {
@@ -194,10 +268,8 @@ Absence AbsenceResolver::resolve_unlisted(uint32_t batch_index) {
   if (!rules.unlisted) return report_undeclared();
   BatchCursor& cursor = cursors_[batch_index];
   if (cursor.contig == nullptr || !cursor.contig->is_callable(span_)) return Absence::kUnlisted;
-  const int64_t context_end = get_context_end(span_.start, span_.end);
-  if (context_end < span_.end &&
-      (context_end < reference_end_ ||
-       cursor.contig->may_have_structural_start({context_end, span_.end}))) {
+  if (get_context_end(span_.start, span_.end) < reference_end_ ||
+      may_have_later_overlap(batch_index)) {
     return Absence::kUnknownOverlap;
   }
   if (span_.start < cursor.reference.range.start || span_.start >= cursor.reference.range.end) {

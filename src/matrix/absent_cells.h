@@ -18,15 +18,15 @@ enum class Absence : uint8_t {
   kUndeclared,
   /// Missing, because the samples are reference, but the ploidy of none of them is known.
   kUnknownPloidy,
-  /// Missing, because an overlapping allele may start beyond kMaxContextLength.
+  /// Missing, because an overlapping allele or block may start beyond kMaxContextLength.
   kUnknownOverlap,
   kDerived,
   kAssumed,
+  /// The batch lists the row, and its samples without a call there may be inside their blocks.
+  kInsideBlocks,
 };
 
-inline bool has_derivation(Absence absence) {
-  return absence == Absence::kDerived || absence == Absence::kAssumed;
-}
+inline bool has_derivation(Absence absence) { return absence >= Absence::kDerived; }
 
 /// The selected samples of the batches that do not list a row.
 struct AbsentSamples {
@@ -34,14 +34,17 @@ struct AbsentSamples {
   uint32_t derived_count = 0;
   uint32_t assumed_count = 0;
   uint32_t called_allele_count = 0;
+  /// Those of `derived_count` that are missing in their batch's record of the row.
+  uint32_t inside_block_count = 0;
   /// The others.
   uint32_t missing_count = 0;
   uint32_t unlisted_count = 0;
   /// False when AC / AN leaves out samples for a reason that depends on their genotypes.
   bool defines_frequency = true;
-  /// Whether Absence::kUndeclared and kUnknownPloidy are among those reasons.
+  /// Whether Absence::kUndeclared, kUnknownPloidy and kUnknownOverlap are among those reasons.
   bool has_undeclared_batch = false;
   bool has_unknown_ploidy = false;
+  bool has_unknown_overlap = false;
 
   /// `calls` is the result of the Derivation, if `absence` has one.
   void add_batch(Absence absence, uint32_t sample_count, SiteTally calls = {});
@@ -66,8 +69,20 @@ class AbsenceResolver {
 
   /// The batch is not among the row's sources.
   Absence resolve_batch(uint32_t batch_index);
-  /// Valid after a result of kDerived or kAssumed, until the next call.
+  /// For a source of the row. Returns kInsideBlocks or kUnknownOverlap if another of the batch's
+  /// records reaches the row by FORMAT/LEN.
+  std::optional<Absence> resolve_source(uint32_t batch_index, uint32_t site_index);
+  /// False when resolve_source() returns nothing for any row.
+  bool resolves_sources() const { return resolves_sources_; }
+  /// Valid after a result for which has_derivation() holds, until the next call.
   const Derivation& get_derivation() const { return derivation_; }
+  /// After a result of kAssumed, whether some of `sample_count` samples, whose reference calls give
+  /// `calls`, are left out of AN for their unknown ploidy.
+  bool lacks_ploidies(uint32_t batch_index, size_t sample_count, SiteTally calls) const {
+    // On chrY, such a sample is taken to lack the contig.
+    return calls.called_sample_count < sample_count &&
+           !cursors_[batch_index].contig->zones.is_chromosome_y();
+  }
 
   /// Whether a record of the batch other than its source `site_index` lists one of the row's
   /// alleles, so that the row lacks some of that allele's carriers.
@@ -88,7 +103,8 @@ class AbsenceResolver {
     bool passes_filters = false;
     bool lists_allele = false;
     bool shares_position = false;
-    bool is_structural = false;
+    /// Whether one of its alleles and one of the row's may be two estimates of one event.
+    bool may_be_same_event = false;
   };
 
   void clear_row(const NormalizedAllele* split_allele);
@@ -98,21 +114,31 @@ class AbsenceResolver {
   void find_overlaps(uint32_t batch_index);
   Overlap describe_overlap(uint32_t batch_index, uint32_t site_index);
   void compare_alleles(const Record& record, Overlap& overlap);
-  std::optional<Absence> resolve_by_other_records();
-  Absence resolve_by_blocks();
+  /// Whether a structural record of the batch may start in the part of the row beyond its context.
+  bool may_have_later_overlap(uint32_t batch_index) const;
+  /// Whether a sample's blocks may cover the row's context, and records beyond it decide its call.
+  bool has_unknown_coverage(uint32_t batch_index) const;
+  /// Appends the evidence for DerivationRule::kReferenceBlocks. Returns whether any covers a base.
+  bool add_block_evidence();
+  /// Completes a derivation whose evidence is its records, for the samples without a call in them.
+  /// Returns false if no other record reaches the row by FORMAT/LEN.
+  bool add_length_blocks();
+  std::optional<Absence> resolve_by_other_records(uint32_t batch_index);
+  Absence resolve_by_blocks(uint32_t batch_index);
   Absence resolve_unlisted(uint32_t batch_index);
   Absence report_undeclared() const;
 
   const MatrixPlan& plan_;
   const RowBlock& block_;
   std::vector<BatchCursor> cursors_;
+  bool resolves_sources_ = false;
 
   /// The row: its bases, the end of those in REF, its ALT alleles and the POS of its records.
   PositionRange span_;
   int64_t reference_end_ = 0;
   std::vector<NormalizedAllele> alleles_;
   std::vector<int64_t> record_positions_;
-  bool is_structural_ = false;
+  bool is_symbolic_ = false;
   bool is_block_ = false;
 
   std::vector<NormalizedAllele> record_alleles_;

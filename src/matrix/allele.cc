@@ -12,6 +12,15 @@ char convert_base(char base) {
 
 bool is_base(char base) { return convert_base(base) >= 'A' && convert_base(base) <= 'Z'; }
 
+/// Returns a symbolic allele or a breakend in upper case, with N for its copy of the REF base.
+std::string make_symbolic_key(const NormalizedAllele& allele) {
+  std::string key = convert_to_upper_case(allele.alternate);
+  if (allele.kind != AlleleKind::kBreakend || allele.reference.empty()) return key;
+  char& padding_base = is_base(key.front()) ? key.front() : key.back();
+  if (padding_base == allele.reference.front()) padding_base = 'N';
+  return key;
+}
+
 }  // namespace
 
 AlleleKind get_allele_kind(std::string_view allele) {
@@ -49,6 +58,18 @@ size_t trim_alleles(std::span<std::string> alleles, size_t max_prefix_size) {
   if (prefix_size == 0) return 0;
   for (std::string& allele : alleles) allele.erase(0, prefix_size);
   return prefix_size;
+}
+
+int64_t NormalizedAllele::get_sequence_length() const {
+  if (kind != AlleleKind::kSequence) return 0;
+  return std::max(std::ssize(reference), std::ssize(alternate)) - 1;
+}
+
+bool NormalizedAllele::operator==(const NormalizedAllele& other) const {
+  if (position != other.position || end != other.end || kind != other.kind) return false;
+  if (!is_symbolic()) return reference == other.reference && alternate == other.alternate;
+  return qualifier == other.qualifier &&
+         (alternate == other.alternate || make_symbolic_key(*this) == make_symbolic_key(other));
 }
 
 bool NormalizedAllele::may_be_left_aligned() const {

@@ -25,6 +25,9 @@ std::string convert_to_upper_case(std::string_view bases);
 /// end, then up to `max_prefix_size` at the start. Returns the number removed at the start.
 size_t trim_alleles(std::span<std::string> alleles, size_t max_prefix_size);
 
+/// An allele that is spelled in bases is a structural variant from this length on.
+inline constexpr int64_t kMinStructuralLength = 50;
+
 /// One ALT allele in the form that does not depend on the other alleles of its record. Two records
 /// list the same allele when these are equal.
 struct NormalizedAllele {
@@ -34,15 +37,22 @@ struct NormalizedAllele {
   /// Sequences are in upper case and trimmed.
   std::string reference;
   std::string alternate;
-  /// What else tells symbolic alleles apart: their length and their partner locus. Opaque.
+  /// What else tells symbolic alleles apart: their length, partner locus and repeats. Opaque.
   std::string qualifier;
   AlleleKind kind = AlleleKind::kSequence;
 
-  bool is_structural() const { return kind >= AlleleKind::kSymbolic; }
+  /// Whether it is a symbolic allele or a breakend.
+  bool is_symbolic() const { return kind >= AlleleKind::kSymbolic; }
+  /// The bases of the longer of REF and ALT, without the padding base; 0 unless it is a sequence.
+  int64_t get_sequence_length() const;
+  bool is_structural() const {
+    return is_symbolic() || get_sequence_length() >= kMinStructuralLength;
+  }
   /// False when the bases prove that an indel has an equivalent spelling further left.
   bool may_be_left_aligned() const;
 
-  bool operator==(const NormalizedAllele&) const = default;
+  /// Ignores the letter case and the REF of symbolic alleles and breakends, which may be N.
+  bool operator==(const NormalizedAllele& other) const;
 };
 
 /// `position` and `end` are the record's. The result starts before `end`, and has no qualifier.

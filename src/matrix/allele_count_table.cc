@@ -62,16 +62,17 @@ AlleleCountTable count_stored_alleles(size_t sample_count, std::span<const uint1
 
 }  // namespace
 
-AlleleCountTable count_site_alleles(const CellBlock& cells, const CallFields& fields) {
+Result<AlleleCountTable> count_site_alleles(const CellBlock& cells, const CallFields& fields) {
   const size_t sample_count = cells.sample_count;
   const auto column = std::ranges::find(cells.columns, fields.genotype, &FieldColumn::field_id);
-  if (column == cells.columns.end()) {
+  if (column == cells.columns.end() || fields.computes_genotypes()) {
     AlleleCountTable table{std::vector<uint32_t>(cells.site_count)};
     ScratchArena arena;
     for (uint32_t site = 0; site < cells.site_count; ++site) {
       arena.release_bytes();
-      table.entry_indexes[site] = add_entry(table, read_genotypes(cells, site, fields, arena),
-                                            sample_count, cells.allele_counts[site]);
+      const FieldCells genotypes = FIDELIS_TRY(read_genotypes(cells, site, fields, arena));
+      table.entry_indexes[site] =
+          add_entry(table, genotypes, sample_count, cells.allele_counts[site]);
     }
     return table;
   }

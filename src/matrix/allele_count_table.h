@@ -26,7 +26,8 @@ struct AlleleCountTable {
 };
 
 /// Buffer::kPaddingBytes after each row of `cells` must be readable.
-AlleleCountTable count_site_alleles(const CellBlock& cells, const CallFields& fields);
+/// Errors: those of read_genotypes().
+Result<AlleleCountTable> count_site_alleles(const CellBlock& cells, const CallFields& fields);
 /// The same for a stored GT. `allele_counts` has one element per site.
 AlleleCountTable count_site_alleles(const FormatColumn& genotypes, size_t sample_count,
                                     std::span<const uint16_t> allele_counts);

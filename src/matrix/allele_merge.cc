@@ -12,13 +12,15 @@ struct PendingSite {
   SiteSource source;
   AlleleList alleles;
   uint8_t classes = 0;
+  /// Up to Record::get_variant_end().
   uint32_t reference_length = 0;
+  bool has_end = false;
   /// The qualifiers of its symbolic alleles, and their ends where these differ from its own.
   std::string qualifiers;
 
-  /// Whether INFO says more about the record than its alleles do.
+  /// Whether INFO gives the record an extent, which another REF would contradict.
   bool has_explicit_extent() const {
-    return !qualifiers.empty() || reference_length != alleles[0].size();
+    return has_end || !qualifiers.empty() || reference_length != alleles[0].size();
   }
 };
 
@@ -35,15 +37,17 @@ struct Candidates {
 
 PendingSite read_site(const Record& record, const SiteSource& source) {
   const SiteBlock& sites = record.sites;
-  PendingSite site{.source = source,
-                   .reference_length = sites.reference_lengths[source.site_index]};
+  PendingSite site{
+      .source = source,
+      .reference_length = static_cast<uint32_t>(record.get_variant_end() - record.get_position()),
+      .has_end = record.has_variant_end()};
   std::vector<NormalizedAllele> normalized_alleles;
   record.normalize_alleles(normalized_alleles);
   const bool has_several_symbolic_alleles =
       std::ranges::count(normalized_alleles, AlleleKind::kSymbolic, &NormalizedAllele::kind) > 1;
   const bool has_extents = std::ranges::any_of(normalized_alleles, [&](const auto& allele) {
     return allele.kind == AlleleKind::kSymbolic &&
-           (allele.end != record.get_end() ||
+           (allele.end != record.get_variant_end() ||
             (has_several_symbolic_alleles && !allele.qualifier.empty()));
   });
   for (const NormalizedAllele& allele : normalized_alleles) {
@@ -110,8 +114,12 @@ std::map<uint32_t, const PendingSite*> choose_sites(const Candidates& candidates
   for (const bool requires_leading_allele : {true, false}) {
     for (const PendingSite* site : candidates.sites) {
       const bool may_join = site->classes == 0 || (site->classes & candidates.joining_classes) != 0;
+      // Two records that each fit the leader need not fit each other.
+      const auto fits_site = [&](const auto& other) {
+        return has_same_extent(*site, *other.second);
+      };
       if ((requires_leading_allele ? has_leading_allele(site) : may_join) &&
-          has_same_extent(*site, leader)) {
+          has_same_extent(*site, leader) && std::ranges::all_of(chosen, fits_site)) {
         chosen.try_emplace(site->source.batch_index, site);
       }
     }

@@ -15,6 +15,8 @@ void add_allele(NormalizedAllele allele, std::vector<AlleleSource> sources,
   while (row != rows.begin() && (row - 1)->allele.position == allele.position) --row;
   for (; row != end && !sources.empty(); ++row) {
     if (row->allele != allele) continue;
+    // The row shows the REF base if any batch gives it.
+    if (row->allele.reference == "N") row->allele = allele;
     std::erase_if(sources, [&](const AlleleSource& source) {
       const auto same_batch = std::ranges::equal_range(row->sources, source.batch_index, {},
                                                        &AlleleSource::batch_index);

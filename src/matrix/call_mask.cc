@@ -4,6 +4,8 @@
 #include <cmath>
 #include <span>
 
+#include "model/number_text.h"
+
 namespace fidelis {
 namespace {
 
@@ -57,26 +59,44 @@ void write_masked_genotypes(const FieldCells& genotypes, std::span<const uint8_t
   }
 }
 
+Result<FieldCells> check_numeric_cells(std::string_view name, const FieldCells& cells,
+                                       size_t sample_count) {
+  if (cells.shape.type != ValueType::kChar) return cells;
+  for (size_t sample = 0; sample < sample_count; ++sample) {
+    const std::string_view text = cells.get_first_text(sample);
+    if (text.empty() || text == "." || parse_number_text(text)) continue;
+    return make_error(ErrorCode::kUnsupported,
+                      "FORMAT/{} has Type=String, and its value \"{:.20}\" is neither a number "
+                      "nor \".\"; omit the mask, or correct the batch and ingest it again",
+                      name, text);
+  }
+  return cells;
+}
+
 }  // namespace
 
-FieldCells mask_genotypes(const FieldCells& genotypes, const CellBlock& cells, uint32_t site_index,
-                          const CallFields& fields, ScratchArena& arena) {
+Result<FieldCells> mask_genotypes(const FieldCells& genotypes, const CellBlock& cells,
+                                  uint32_t site_index, const CallFields& fields,
+                                  ScratchArena& arena) {
   if (!fields.mask.has_minimum() || !genotypes.has_integers()) return genotypes;
-  const auto find_cells = [&](std::optional<FieldId> field_id) {
-    return find_field_cells(cells, site_index, field_id);
+  const auto find_cells = [&](std::string_view name, std::optional<FieldId> field_id) {
+    return check_numeric_cells(name, find_field_cells(cells, site_index, field_id),
+                               cells.sample_count);
   };
   const std::span failures(arena.allocate_bytes(cells.sample_count), cells.sample_count);
   std::ranges::fill(failures, 0);
   if (fields.mask.min_quality) {
-    flag_low_values({}, find_cells(fields.quality), *fields.mask.min_quality, failures);
+    const FieldCells qualities = FIDELIS_TRY(find_cells("GQ", fields.quality));
+    flag_low_values({}, qualities, *fields.mask.min_quality, failures);
   }
   if (fields.mask.min_depth) {
-    flag_low_values(find_cells(fields.block_depth), find_cells(fields.depth),
-                    *fields.mask.min_depth, failures);
+    const FieldCells block_depths = FIDELIS_TRY(find_cells(kMinDepthFieldName, fields.block_depth));
+    const FieldCells depths = FIDELIS_TRY(find_cells("DP", fields.depth));
+    flag_low_values(block_depths, depths, *fields.mask.min_depth, failures);
   }
   uint8_t* const output = arena.allocate_bytes(failures.size() * genotypes.shape.get_cell_size());
   write_masked_genotypes(genotypes, failures, output);
-  return {genotypes.shape, output};
+  return FieldCells{genotypes.shape, output};
 }
 
 }  // namespace fidelis

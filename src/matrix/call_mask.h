@@ -8,7 +8,9 @@ namespace fidelis {
 
 /// Returns `genotypes`, those of site `site_index` of `cells`, in which the calls that fail
 /// `fields.mask` are missing and keep their ploidy. The result may be in `arena`.
-FieldCells mask_genotypes(const FieldCells& genotypes, const CellBlock& cells, uint32_t site_index,
-                          const CallFields& fields, ScratchArena& arena);
+/// Errors: kUnsupported for a value of Type String that is neither a number nor ".".
+Result<FieldCells> mask_genotypes(const FieldCells& genotypes, const CellBlock& cells,
+                                  uint32_t site_index, const CallFields& fields,
+                                  ScratchArena& arena);
 
 }  // namespace fidelis

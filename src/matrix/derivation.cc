@@ -57,7 +57,7 @@ DerivedCall derive_from_blocks(const Derivation& derivation, std::span<const Evi
                                size_t sample_index) {
   int64_t covered_end = 0;
   uint8_t ploidy = UINT8_MAX;
-  for (size_t index = 0; index < cells.size(); ++index) {
+  for (size_t index = derivation.record_count; index < cells.size(); ++index) {
     const Evidence& evidence = derivation.evidence[index];
     const StoredCall call = read_call(cells[index], sample_index);
     if ((call.allele_bits & evidence.overlapping_alleles) != 0) return {};
@@ -77,10 +77,20 @@ bool contradicts_reference(const Evidence& evidence, const StoredCall& call) {
 
 DerivedCall derive_call(const Derivation& derivation, std::span<const EvidenceCells> cells,
                         size_t sample_index, uint32_t first_sample_index) {
-  if (derivation.rule == DerivationRule::kOtherRecords)
-    return derive_from_records(cells, sample_index);
   if (derivation.rule == DerivationRule::kReferenceBlocks)
     return derive_from_blocks(derivation, cells, sample_index);
+  if (derivation.rule != DerivationRule::kAssumedReference) {
+    const std::span records = cells.first(derivation.record_count);
+    const auto has_call = [&](const EvidenceCells& record) {
+      return read_call(record, sample_index).allele_bits != 0;
+    };
+    if (records.size() < cells.size() && std::ranges::none_of(records, has_call)) {
+      const DerivedCall call = derive_from_blocks(derivation, cells, sample_index);
+      if (call.called_count > 0) return call;
+    }
+    if (derivation.rule == DerivationRule::kUncalledSamples) return {};
+    return derive_from_records(records, sample_index);
+  }
   DerivedCall call = derivation.reference_calls->calls[first_sample_index + sample_index];
   for (size_t index = 0; index < cells.size(); ++index) {
     if (contradicts_reference(derivation.evidence[index], read_call(cells[index], sample_index)))

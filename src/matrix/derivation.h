@@ -60,19 +60,26 @@ constexpr uint64_t get_allele_bit(size_t allele_index) {
 }
 
 enum class DerivationRule : uint8_t {
-  /// A sample is a non-carrier as far as it is called in all of the evidence.
+  /// A sample is a non-carrier as far as it is called in all of the records. If it has a call in
+  /// none, kReferenceBlocks applies to it.
   kOtherRecords,
   /// A sample is reference if its calls cover the row, and have no overlapping allele.
   kReferenceBlocks,
   /// A sample is reference unless it has an overlapping allele or no-call.
   kAssumedReference,
+  /// For a batch that lists the row: kReferenceBlocks applies to a sample without a call in the
+  /// record. The other samples get no call, and keep their own.
+  kUncalledSamples,
 };
 
 struct Derivation {
   DerivationRule rule = DerivationRule::kOtherRecords;
+  /// For kOtherRecords and kUncalledSamples, how many of `evidence` are those records. The rest is
+  /// the evidence for kReferenceBlocks.
+  uint32_t record_count = 0;
   /// For kReferenceBlocks, the number of bases to cover.
   int64_t length = 0;
-  /// Ascending by position.
+  /// Each of the two parts is ascending by position.
   std::vector<Evidence> evidence;
   /// For kAssumedReference.
   std::shared_ptr<const ReferenceCalls> reference_calls;
@@ -88,12 +95,15 @@ struct EvidenceCells {
   FieldCells unmasked_genotypes;
 };
 
-inline EvidenceCells read_evidence_cells(const CellBlock& cells, uint32_t site_index,
-                                         const CallFields& fields, ScratchArena& arena) {
-  const FieldCells genotypes = read_unmasked_genotypes(cells, site_index, fields, arena);
-  return {mask_genotypes(genotypes, cells, site_index, fields, arena),
-          find_field_cells(cells, site_index, fields.block_length),
-          fields.mask.has_minimum() ? genotypes : FieldCells()};
+/// Errors: those of read_genotypes().
+inline Result<EvidenceCells> read_evidence_cells(const CellBlock& cells, uint32_t site_index,
+                                                 const CallFields& fields, ScratchArena& arena) {
+  const FieldCells genotypes =
+      FIDELIS_TRY(read_unmasked_genotypes(cells, site_index, fields, arena));
+  const FieldCells masked =
+      FIDELIS_TRY(mask_genotypes(genotypes, cells, site_index, fields, arena));
+  return EvidenceCells{masked, find_field_cells(cells, site_index, fields.block_length),
+                       fields.mask.has_minimum() ? genotypes : FieldCells()};
 }
 
 /// Sets the call of each sample. `cells` has one element per element of the evidence. The samples

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "codec/typed_value.h"
+#include "model/number_text.h"
 
 namespace fidelis {
 
@@ -17,12 +18,19 @@ struct FieldCells {
   TypedValue get_cell(size_t sample_index) const {
     return {shape, {data + (sample_index * shape.get_cell_size()), shape.get_cell_size()}};
   }
+  /// Returns the first element of a cell of ValueType::kChar.
+  std::string_view get_first_text(size_t sample_index) const {
+    const std::string_view text = view_as_text(get_cell(sample_index).data);
+    return text.substr(0, std::min(text.find(','), text.find('\0')));
+  }
   /// Returns the first value of the cell, or NaN when it has no number.
   double read_number(size_t sample_index) const {
     if (has_integers()) {
       const int32_t value = get_cell(sample_index).get_integer(0);
       return value > kEndOfVectorInt32 ? value : std::nan("");
     }
+    if (shape.type == ValueType::kChar)
+      return parse_number_text(get_first_text(sample_index)).value_or(std::nan(""));
     if (shape.type != ValueType::kFloat || shape.value_count == 0) return std::nan("");
     return load_unaligned<float>(get_cell(sample_index).data.data());
   }

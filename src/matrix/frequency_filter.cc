@@ -16,8 +16,16 @@ Result<bool> passes_frequency_filter(const MatrixPlan& plan, const RowFrequency&
   }
   if (row.absent_samples.has_unknown_ploidy) {
     return make_undefined_error(
-        "a batch lacks the row, and its samples' ploidy is unknown; --unlisted missing leaves "
-        "them out of AN");
+        "a batch lacks the row, and for some of its samples the ploidy is unknown; --unlisted "
+        "missing leaves the batch out of AN, and -s can exclude the samples that are missing "
+        "there");
+  }
+  if (row.absent_samples.has_unknown_overlap) {
+    return make_undefined_error(fmt::format(
+        "the allele spans over {} bases, and a batch may have records in the rest of it, which "
+        "are not examined; filter by AC and AN without --max-af, or give regions without the "
+        "allele",
+        kMaxContextLength));
   }
   // A split row lacks calls only if a batch lists its allele twice, which no option resolves.
   if (!row.absent_samples.defines_frequency && plan.row_form != RowForm::kSplit) {

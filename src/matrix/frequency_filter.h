@@ -15,7 +15,7 @@ struct RowFrequency {
 };
 
 /// Whether `row` passes MatrixPlan::max_frequency, if there is one. A row with an AN of 0 fails.
-/// Errors: kFailedPrecondition where AF is undefined, and another option would define it.
+/// Errors: kFailedPrecondition where AF is undefined, except by an allele that a batch lists twice.
 Result<bool> passes_frequency_filter(const MatrixPlan& plan, const RowFrequency& row);
 
 }  // namespace fidelis

@@ -6,15 +6,30 @@
 namespace fidelis {
 namespace {
 
-ValueList convert_local_genotype(const TypedValue& cell,
-                                 const std::optional<std::vector<uint32_t>>& indexes) {
+/// A haploid LGT may be declared as a number.
+std::string read_genotype_text(const FieldCells& cells, size_t sample_index) {
+  if (cells.shape.type != ValueType::kChar) {
+    const double index = cells.read_number(sample_index);
+    return std::isnan(index) ? "." : fmt::format("{}", index);
+  }
+  const std::string_view text = view_as_text(cells.get_cell(sample_index).data);
+  return text.empty() || text[0] == '\0' ? "." : std::string(text.substr(0, text.find('\0')));
+}
+
+/// Returns nothing unless `text` is a call of the alleles at `indexes`.
+std::optional<ValueList> convert_local_genotype(std::string_view text,
+                                                const std::optional<std::vector<uint32_t>>& indexes,
+                                                uint32_t allele_count) {
+  const std::optional<std::vector<int32_t>> local_codes = parse_genotype_text(text);
+  if (!local_codes) return std::nullopt;
   ValueList codes;
-  const std::string_view text = view_as_text(cell.data);
-  for (const int32_t code : parse_genotype_text(text.substr(0, text.find('\0')))
-                                .value_or(std::vector{encode_allele(-1)})) {
-    const auto local_index = static_cast<uint32_t>(decode_allele(code));
-    const bool is_known = indexes && local_index < indexes->size();
-    const int32_t allele = is_known ? static_cast<int32_t>((*indexes)[local_index]) : -1;
+  for (const int32_t code : *local_codes) {
+    int32_t allele = decode_allele(code);
+    if (allele >= 0) {
+      if (!indexes || allele >= std::ssize(*indexes) || (*indexes)[allele] >= allele_count)
+        return std::nullopt;
+      allele = static_cast<int32_t>((*indexes)[allele]);
+    }
     codes.push_back(format_index(encode_allele(allele, (code & 1) != 0), ValueType::kInt32));
   }
   return codes;
@@ -36,6 +51,7 @@ std::optional<std::vector<uint32_t>> LocalAlleles::read_indexes(size_t sample_in
 
 std::optional<std::vector<int32_t>> parse_genotype_text(std::string_view text) {
   std::vector<int32_t> codes;
+  text.remove_prefix(get_phase_prefix(text).size());
   for (bool is_phased = false;;) {
     const size_t separator_offset = text.find_first_of("/|");
     const std::string_view allele = text.substr(0, separator_offset);
@@ -48,19 +64,29 @@ std::optional<std::vector<int32_t>> parse_genotype_text(std::string_view text) {
   }
 }
 
-FieldCells read_unmasked_genotypes(const CellBlock& cells, uint32_t site_index,
-                                   const CallFields& fields, ScratchArena& arena) {
+Result<FieldCells> read_unmasked_genotypes(const CellBlock& cells, uint32_t site_index,
+                                           const CallFields& fields, ScratchArena& arena) {
   const FieldCells genotypes = find_field_cells(cells, site_index, fields.genotype);
   if (genotypes.has_integers() || !fields.local_genotype) return genotypes;
   const FieldCells local_genotypes = find_field_cells(cells, site_index, fields.local_genotype);
-  if (local_genotypes.shape.type != ValueType::kChar) return {};
+  if (local_genotypes.shape.type == ValueType::kAbsent) return FieldCells();
   LocalAlleles alleles{find_field_cells(cells, site_index, fields.local_alleles), true};
   if (!alleles.is_present())
     alleles = {find_field_cells(cells, site_index, fields.local_alternates)};
   std::vector<ValueList> codes(cells.sample_count);
   for (size_t sample = 0; sample < codes.size(); ++sample) {
-    codes[sample] =
-        convert_local_genotype(local_genotypes.get_cell(sample), alleles.read_indexes(sample));
+    const std::string text = read_genotype_text(local_genotypes, sample);
+    // As in GT, the index 1 is allowed where ALT is ".".
+    auto call = convert_local_genotype(text, alleles.read_indexes(sample),
+                                       std::max<uint32_t>(2, cells.allele_counts[site_index]));
+    if (!call && fields.skips_unreadable_calls) call = convert_local_genotype(".", {}, 0);
+    if (!call) {
+      return make_error(ErrorCode::kUnsupported,
+                        "FORMAT/LGT \"{:.20}\" is not a genotype of the local alleles in LAA or "
+                        "LA; correct the batch and ingest it again",
+                        text);
+    }
+    codes[sample] = std::move(*call);
   }
   return write_value_lists(codes, ValueType::kInt32, arena);
 }

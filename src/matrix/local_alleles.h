@@ -23,19 +23,26 @@ struct LocalAlleles {
   std::optional<std::vector<uint32_t>> read_indexes(size_t sample_index) const;
 };
 
-/// Converts text such as "0|1" to the codes of GT. Returns nothing for any other syntax.
+/// Returns the phase prefix of VCF 4.4, or "".
+inline std::string_view get_phase_prefix(std::string_view genotype) {
+  return genotype.substr(0, genotype.find_first_of("/|") == 0 ? 1 : 0);
+}
+
+/// Converts text such as "0|1" to the codes of GT, without its phase prefix. Returns nothing for
+/// any other syntax.
 std::optional<std::vector<int32_t>> parse_genotype_text(std::string_view text);
 
-/// Returns the GT of a record; without GT, what its LGT says, in `arena`. An LGT cell that its
-/// local alleles do not explain is missing. Without either, the result has no integers.
-FieldCells read_unmasked_genotypes(const CellBlock& cells, uint32_t site_index,
-                                   const CallFields& fields, ScratchArena& arena);
+/// Returns the GT of a record; without GT, what its LGT says, in `arena`. Without either, the
+/// result has no integers. Errors: kUnsupported for an LGT that is no call of its local alleles.
+Result<FieldCells> read_unmasked_genotypes(const CellBlock& cells, uint32_t site_index,
+                                           const CallFields& fields, ScratchArena& arena);
 
-/// As read_unmasked_genotypes(), after `fields.mask`.
-inline FieldCells read_genotypes(const CellBlock& cells, uint32_t site_index,
-                                 const CallFields& fields, ScratchArena& arena) {
-  return mask_genotypes(read_unmasked_genotypes(cells, site_index, fields, arena), cells,
-                        site_index, fields, arena);
+/// As read_unmasked_genotypes(), after mask_genotypes().
+inline Result<FieldCells> read_genotypes(const CellBlock& cells, uint32_t site_index,
+                                         const CallFields& fields, ScratchArena& arena) {
+  const FieldCells genotypes =
+      FIDELIS_TRY(read_unmasked_genotypes(cells, site_index, fields, arena));
+  return mask_genotypes(genotypes, cells, site_index, fields, arena);
 }
 
 }  // namespace fidelis

@@ -19,6 +19,10 @@ std::optional<Unlisted> get_declaration(const proto::Manifest& manifest) {
   return std::nullopt;
 }
 
+bool has_info_key(const proto::Manifest& manifest, std::string_view name) {
+  return std::ranges::count(manifest.info_keys(), name, &proto::KeyDefinition::name) > 0;
+}
+
 }  // namespace
 
 BatchRules::BatchRules(const std::shared_ptr<const proto::Manifest>& manifest,
@@ -26,13 +30,11 @@ BatchRules::BatchRules(const std::shared_ptr<const proto::Manifest>& manifest,
     : schema(make_record_schema(*manifest, options.mask)),
       sample_count(static_cast<uint32_t>(sample_indexes.size())),
       unlisted(options.unlisted ? options.unlisted : get_declaration(*manifest)),
+      has_one_sample(std::ranges::equal(manifest->sample_group_starts(), std::array{0U, 1U})),
       has_reference_blocks(manifest->has_reference_blocks()),
-      may_have_reference_blocks(has_reference_blocks) {
-  if (!has_batch_profile(*manifest)) {
-    may_have_reference_blocks =
-        schema.fields.block_length ||
-        std::ranges::count(manifest->info_keys(), "END", &proto::KeyDefinition::name) > 0;
-  }
+      may_have_reference_blocks(has_reference_blocks || schema.fields.block_length ||
+                                (!has_batch_profile(*manifest) && has_info_key(*manifest, "END"))),
+      manifest_(manifest) {
   if (unlisted == Unlisted::kReference) {
     assumption = std::make_shared<ReferenceAssumption>(manifest, sample_indexes);
   }
@@ -43,6 +45,36 @@ BatchRules::BatchRules(const std::shared_ptr<const proto::Manifest>& manifest,
         name == "." ? kEmptyFilterIndex : find_dictionary_index(*manifest, "FILTER", name);
     if (index) filter_indexes_->push_back(*index);
   }
+}
+
+bool BatchRules::may_have_structural_start(std::string_view contig, PositionRange range) const {
+  if (range.start >= range.end) return false;
+  if (!has_batch_profile(*manifest_))
+    return has_info_key(*manifest_, "END") || has_info_key(*manifest_, "SVLEN");
+  const auto& contigs = manifest_->structural_starts();
+  const auto starts = std::ranges::find(contigs, contig, &proto::StructuralStarts::contig);
+  if (starts == contigs.end()) return false;
+  const auto& positions = starts->positions();
+  const auto next = std::ranges::lower_bound(positions, range.start);
+  return positions.empty() || (next != positions.end() && *next < range.end);
+}
+
+Error BatchRules::add_batch_name(const Error& error) const {
+  return error.add_context(fmt::format("batch \"{}\"", manifest_->batch_name()));
+}
+
+Result<FieldCells> BatchRules::read_genotypes(const CellBlock& cells, uint32_t site_index,
+                                              ScratchArena& arena) const {
+  auto genotypes = fidelis::read_genotypes(cells, site_index, schema.fields, arena);
+  if (!genotypes) return add_batch_name(genotypes.get_error());
+  return genotypes;
+}
+
+Result<EvidenceCells> BatchRules::read_evidence_cells(const CellBlock& cells, uint32_t site_index,
+                                                      ScratchArena& arena) const {
+  auto evidence = fidelis::read_evidence_cells(cells, site_index, schema.fields, arena);
+  if (!evidence) return add_batch_name(evidence.get_error());
+  return evidence;
 }
 
 bool BatchRules::has_listed_filter(const SiteBlock& sites, uint32_t site_index) const {

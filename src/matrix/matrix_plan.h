@@ -30,19 +30,32 @@ class BatchRules {
   /// False when the header defines none of the filter names.
   bool may_pass_filters() const { return !filter_indexes_ || !filter_indexes_->empty(); }
 
+  /// Whether a record with a structural allele may start in `range` of `contig`.
+  bool may_have_structural_start(std::string_view contig, PositionRange range) const;
+
+  Error add_batch_name(const Error& error) const;
+  /// As the functions of these names, with the batch's name in their errors.
+  Result<FieldCells> read_genotypes(const CellBlock& cells, uint32_t site_index,
+                                    ScratchArena& arena) const;
+  Result<EvidenceCells> read_evidence_cells(const CellBlock& cells, uint32_t site_index,
+                                            ScratchArena& arena) const;
+
   RecordSchema schema;
   uint32_t sample_count = 0;
   /// The query's value, or else the batch's; absent when neither has one.
   std::optional<Unlisted> unlisted;
   /// Set when `unlisted` is kReference.
   std::shared_ptr<const ReferenceAssumption> assumption;
-  /// These two differ only for a manifest without a profile.
+  /// Whether the batch was ingested with one sample, whose FORMAT/LEN is then the record's span.
+  bool has_one_sample = false;
   bool has_reference_blocks = false;
+  /// Also true where only the header tells: for FORMAT/LEN, and for a manifest without a profile.
   bool may_have_reference_blocks = false;
 
  private:
   bool has_listed_filter(const SiteBlock& sites, uint32_t site_index) const;
 
+  std::shared_ptr<const proto::Manifest> manifest_;
   /// Dictionary indexes, and -1 for ".".
   std::optional<std::vector<int32_t>> filter_indexes_;
 };

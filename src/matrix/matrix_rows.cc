@@ -27,8 +27,20 @@ bool load_stored_row(const MatrixPlan& plan, const RowBlock& block, uint32_t row
   return block.owns_position(row.position);
 }
 
-Status visit_requested_row(const MatrixPlan& plan, const RowBlock& block, const MatrixRow& row,
+/// Extends the row over the longest block that one of its records starts.
+void extend_over_blocks(const MatrixPlan& plan, const RowBlock& block, MatrixRow& row) {
+  for (const SiteSource& source : row.sources) {
+    const Record record = plan.get_record(block, source.batch_index, source.site_index);
+    if (!record.schema.fields.block_length || record.get_variant_end() == record.get_end())
+      continue;
+    row.reference_length =
+        std::max(row.reference_length, record.sites.reference_lengths[source.site_index]);
+  }
+}
+
+Status visit_requested_row(const MatrixPlan& plan, const RowBlock& block, MatrixRow& row,
                            const RowVisitor& visit_row) {
+  extend_over_blocks(plan, block, row);
   const auto is_requested = [&](const SiteSource& source) {
     return plan.is_requested(block,
                              {row.position, get_sites(block, source).get_end(source.site_index)});
@@ -54,7 +66,7 @@ Status visit_merged_rows(const MatrixPlan& plan, const RowBlock& block,
     if (rows.size() != 1 || rows[0].reference_length != 1) {
       rows = merge_position_alleles(plan, block, rows);
     }
-    for (const MatrixRow& row : rows) FIDELIS_TRY(visit_requested_row(plan, block, row, visit_row));
+    for (MatrixRow& row : rows) FIDELIS_TRY(visit_requested_row(plan, block, row, visit_row));
     rows.clear();
     return {};
   };
@@ -102,8 +114,8 @@ Status visit_matrix_rows(const MatrixPlan& plan, const RowBlock& block,
                                            : visit_stored_rows(plan, block, visit_row);
 }
 
-bool count_row_alleles(const MatrixPlan& plan, const RowBlock& block, const MatrixRow& row,
-                       std::vector<uint32_t>& counts, ScratchArena& arena) {
+Result<bool> count_row_alleles(const MatrixPlan& plan, const RowBlock& block, const MatrixRow& row,
+                               std::vector<uint32_t>& counts, ScratchArena& arena) {
   counts.clear();
   bool has_all_genotypes = true;
   for (const SiteSource& source : row.sources) {
@@ -116,8 +128,8 @@ bool count_row_alleles(const MatrixPlan& plan, const RowBlock& block, const Matr
       continue;
     }
     const CellBlock& cells = block.batches[source.batch_index].cells;
-    const FieldCells genotypes = read_genotypes(
-        cells, source.site_index, plan.batches[source.batch_index].schema.fields, arena);
+    const FieldCells genotypes = FIDELIS_TRY(
+        plan.batches[source.batch_index].read_genotypes(cells, source.site_index, arena));
     has_all_genotypes &= genotypes.has_integers();
     if (!genotypes.has_integers()) continue;
     const TypedValue codes = genotypes.get_cells(cells.sample_count);

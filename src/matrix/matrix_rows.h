@@ -15,7 +15,8 @@ Status visit_matrix_rows(const MatrixPlan& plan, const RowBlock& block,
 
 /// Sets `counts` to the number of calls of each allele of `row` in its sources, REF first. It is
 /// left empty when no source has genotypes. Returns whether all sources have them.
-bool count_row_alleles(const MatrixPlan& plan, const RowBlock& block, const MatrixRow& row,
-                       std::vector<uint32_t>& counts, ScratchArena& arena);
+/// Errors: those of read_genotypes().
+Result<bool> count_row_alleles(const MatrixPlan& plan, const RowBlock& block, const MatrixRow& row,
+                               std::vector<uint32_t>& counts, ScratchArena& arena);
 
 }  // namespace fidelis

@@ -1,11 +1,12 @@
 #include "matrix/ploidy_tracker.h"
 
 #include <algorithm>
-#include <cstring>
 #include <functional>
 #include <utility>
 
+#include "codec/simd/dispatch.h"
 #include "matrix/genotype_code.h"
+#include "matrix/local_alleles.h"
 
 namespace fidelis {
 namespace {
@@ -40,6 +41,16 @@ void measure_ploidies(const TypedValue& codes, std::span<uint8_t> ploidies) {
   }
 }
 
+/// False may also mean that the codes are wider than int8.
+bool has_only_called_alleles(const TypedValue& codes) {
+  if (codes.shape.type != ValueType::kInt8) return false;
+  return codec::run_vectorized([data = codes.data] {
+    int8_t min_code = INT8_MAX;
+    for (const uint8_t code : data) min_code = std::min(min_code, static_cast<int8_t>(code));
+    return min_code >= encode_allele(0);
+  });
+}
+
 }  // namespace
 
 PloidyTracker::PloidyTracker(const PloidyZones& zones, PositionRange zone, uint32_t sample_count)
@@ -53,23 +64,28 @@ void PloidyTracker::add_genotypes(int64_t position, const TypedValue& codes) {
   const auto record_ploidy = static_cast<uint8_t>(codes.shape.value_count);
   if (record_count_++ == 0) first_position_ = position;
   ++cell_counts_[record_ploidy].common_count;
-  // On an autosome, "./." counts as diploid too, so nearly every record ends here.
-  if (zones_.is_autosome() && codes.shape.type == ValueType::kInt8 &&
-      std::memchr(codes.data.data(), kEndOfVectorInt8, codes.data.size()) == nullptr) {
-    return;
-  }
+  if (zones_.is_autosome() && has_only_called_alleles(codes)) return;
   ploidies_.resize(sample_count_);
   measure_ploidies(codes, ploidies_);
-  if (zones_.is_autosome()) {
-    for (uint8_t& ploidy : ploidies_) ploidy = ploidy == kUnknownPloidy ? record_ploidy : ploidy;
-  }
   correct_counts(record_ploidy);
   extend_runs(position);
 }
 
+void PloidyTracker::add_record(int64_t position, const CellBlock& cells, uint32_t site_index,
+                               const CallFields& fields, ScratchArena& arena) {
+  arena.release_bytes();
+  // An LGT that cannot be read is stored, and fails only the queries that need its call.
+  const Result<FieldCells> genotypes = read_genotypes(cells, site_index, fields, arena);
+  if (genotypes && genotypes->has_integers())
+    add_genotypes(position, genotypes->get_cells(sample_count_));
+}
+
 void PloidyTracker::correct_counts(uint8_t record_ploidy) {
-  if (std::ranges::count(ploidies_, record_ploidy) == std::ssize(ploidies_)) return;
+  const std::string_view ploidies = view_as_text(ploidies_);
+  if (ploidies.find_first_not_of(static_cast<char>(record_ploidy)) == std::string::npos) return;
   for (int ploidy = 1; ploidy <= record_ploidy; ++ploidy) {
+    if (ploidy != record_ploidy && ploidies.find(static_cast<char>(ploidy)) == std::string::npos)
+      continue;
     std::vector<int32_t>& corrections = cell_counts_[ploidy].corrections;
     corrections.resize(sample_count_);
     const int common_count = ploidy == record_ploidy ? 1 : 0;

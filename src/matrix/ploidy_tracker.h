@@ -7,6 +7,8 @@
 
 #include "codec/typed_value.h"
 #include "matrix/ploidy_zones.h"
+#include "matrix/record_schema.h"
+#include "matrix/scratch_arena.h"
 #include "proto/ingest_part.pb.h"
 
 namespace fidelis {
@@ -20,12 +22,18 @@ class PloidyTracker {
 
   /// `codes` holds the integer GT of all samples.
   void add_genotypes(int64_t position, const TypedValue& codes);
+  /// Adds the genotypes of site `site_index` of `cells`, if it has any that can be read. Releases
+  /// the bytes of `arena`.
+  void add_record(int64_t position, const CellBlock& cells, uint32_t site_index,
+                  const CallFields& fields, ScratchArena& arena);
 
   /// Returns the state without its contig.
   proto::PloidyCounts export_counts() const;
   /// Has the effect of adding the genotypes of the tracker that exported `counts`.
   void add_counts(const proto::PloidyCounts& counts);
 
+  /// Returns the sample's ploidy in the whole zone, whatever its runs.
+  uint8_t choose_ploidy(uint32_t sample_index) const;
   /// Returns the zone without its contig, or nothing when every ploidy is the default.
   std::optional<proto::PloidyZone> describe_zone() const;
 
@@ -57,7 +65,6 @@ class PloidyTracker {
 
   void correct_counts(uint8_t record_ploidy);
   void extend_runs(int64_t position);
-  uint8_t choose_ploidy(uint32_t sample_index) const;
   /// Returns false when the runs of the sample do not describe it.
   bool add_exceptions(uint32_t sample_index, proto::PloidyZone& zone) const;
 

@@ -2,9 +2,8 @@
 
 #include <fmt/core.h>
 
-#include <cstdlib>
-
 #include "codec/typed_value.h"
+#include "matrix/symbolic_allele.h"
 
 namespace fidelis {
 namespace {
@@ -22,61 +21,36 @@ bool has_specified_allele(const SiteBlock& sites, uint32_t site_index) {
   return false;
 }
 
-/// Whether the SVLEN of the symbolic `allele` counts reference bases.
-bool spans_reference(std::string_view allele) {
-  return allele.starts_with("<DEL") || allele.starts_with("<DUP") || allele.starts_with("<INV") ||
-         allele.starts_with("<CN");
-}
-
-/// Returns the absolute value of SVLEN, which before VCF 4.4 is negative for a deletion.
-std::optional<int64_t> find_sv_length(const Record& record, size_t alternate_index) {
-  const ByteSpan values = record.sites.sv_lengths.get_value(record.site_index);
-  const size_t offset = values.size() == sizeof(int32_t) ? 0 : alternate_index * sizeof(int32_t);
-  if (offset + sizeof(int32_t) > values.size()) return std::nullopt;
-  const auto value = load_unaligned<int32_t>(&values[offset]);
-  if (value <= kEndOfVectorInt32) return std::nullopt;
-  return std::abs(int64_t{value});
-}
-
-/// Returns CHR2 and the position on it, or "" without CHR2.
-std::string format_partner(const Record& record) {
-  std::string text;
-  if (record.sites.info.pair_counts.empty()) return text;
-  Bytes info;
-  record.sites.info.visit_site(record.site_index,
-                               [&](ByteSpan bytes) { append_bytes(info, bytes); });
-  for (const int32_t key_index : record.schema.partner_key_indexes) {
-    ByteReader reader(info);
-    while (const std::optional<InfoPair> pair = read_info_pair(reader)) {
-      if (pair->key_index != key_index || pair->value.data.empty()) continue;
-      const std::string value = pair->value.is_integer()
-                                    ? fmt::format("@{}", pair->value.get_integer(0))
-                                    : fmt::format("@{}", view_as_text(pair->value.data));
-      if (!text.empty()) return text + value;
-      text = value;
+/// Whether END may be that of a sample's block, as VCF 4.5 computes it, and no allele needs it.
+bool has_block_end(const Record& record) {
+  if (!record.has_block_length()) return false;
+  ByteReader reader(record.sites.alleles.get_value(record.site_index));
+  read_allele(reader);
+  bool starts_blocks = false;
+  for (uint32_t index = 1; index < record.sites.allele_counts[record.site_index]; ++index) {
+    const AlleleKind kind = get_allele_kind(read_allele(reader));
+    starts_blocks |= kind == AlleleKind::kUnspecified;
+    if (kind == AlleleKind::kSymbolic &&
+        read_sv_length(record.sites, record.site_index, record.schema.span_keys, index - 1) <= 0) {
+      return false;
     }
-    if (text.empty()) break;
   }
-  return text;
-}
-
-void qualify_symbolic_allele(const Record& record, size_t alternate_index,
-                             NormalizedAllele& allele) {
-  const bool has_reference_span = spans_reference(allele.alternate);
-  if (const std::optional<int64_t> length = find_sv_length(record, alternate_index)) {
-    // The record's end is that of its longest allele.
-    if (record.sites.allele_counts[record.site_index] > 2) {
-      allele.end = std::min(allele.end, allele.position + 1 + (has_reference_span ? *length : 0));
-    }
-    // A length that the span implies is the same as none.
-    if (*length != allele.end - allele.position - 1) allele.qualifier = std::to_string(*length);
-  }
-  if (!has_reference_span && !allele.alternate.starts_with("<INS")) {
-    allele.qualifier += format_partner(record);
-  }
+  return starts_blocks;
 }
 
 }  // namespace
+
+int64_t Record::get_variant_end() const {
+  if (!has_block_length() || !has_specified_allele(sites, site_index)) return get_end();
+  SpanKeys keys = schema.span_keys;
+  if (has_block_end(*this)) keys.end_key_index = -1;
+  const int64_t end = get_position() + std::max(1U, measure_span(sites, site_index, keys));
+  return std::min(end, get_end());
+}
+
+bool Record::has_variant_end() const {
+  return read_end(sites, site_index, schema.span_keys) && !has_block_end(*this);
+}
 
 int64_t Record::get_reference_end() const {
   ByteReader reader(sites.alleles.get_value(site_index));
@@ -91,34 +65,37 @@ bool Record::has_block_length() const {
 }
 
 bool Record::is_reference_block() const {
-  // Without an ALT allele, a structural pair is END.
-  return (sites.structural_info.pair_counts[site_index] > 0 || has_block_length()) &&
-         !has_specified_allele(sites, site_index);
+  const uint16_t pair_count = sites.structural_info.pair_counts[site_index];
+  if ((pair_count == 0 && !has_block_length()) || has_specified_allele(sites, site_index))
+    return false;
+  const bool is_trimmed_variant = pair_count > 1 && sites.allele_counts[site_index] == 1;
+  return has_block_length() ||
+         (!is_trimmed_variant && read_end(sites, site_index, schema.span_keys));
 }
 
 void Record::normalize_alleles(std::vector<NormalizedAllele>& alleles) const {
   alleles.clear();
   ByteReader reader(sites.alleles.get_value(site_index));
   const std::string_view reference = read_allele(reader);
+  const int64_t end = get_variant_end();
+  bool needs_qualifiers = false;
   for (uint32_t index = 1; index < sites.allele_counts[site_index]; ++index) {
-    NormalizedAllele& allele = alleles.emplace_back(
-        normalize_allele(get_position(), get_end(), reference, read_allele(reader)));
-    if (allele.kind == AlleleKind::kSymbolic) qualify_symbolic_allele(*this, index - 1, allele);
+    alleles.push_back(normalize_allele(get_position(), end, reference, read_allele(reader)));
+    needs_qualifiers |= alleles.back().kind > AlleleKind::kUnspecified;
   }
+  if (needs_qualifiers) qualify_symbolic_alleles(*this, alleles);
 }
 
 std::string Record::make_row_key() const {
-  std::string key = std::to_string(get_end());
+  std::string key = std::to_string(get_variant_end());
+  std::vector<NormalizedAllele> alleles;
   ByteReader reader(sites.alleles.get_value(site_index));
   for (uint32_t index = 0; index < sites.allele_counts[site_index]; ++index) {
     const std::string_view text = read_allele(reader);
-    const AlleleKind kind = get_allele_kind(text);
-    key.append(",").append(kind == AlleleKind::kSequence ? convert_to_upper_case(text)
-                                                         : std::string(text));
-    if (kind != AlleleKind::kSymbolic || index == 0) continue;
-    NormalizedAllele allele{.position = get_position(), .end = get_end(), .alternate{text}};
-    qualify_symbolic_allele(*this, index - 1, allele);
-    key += fmt::format(":{}:{}", allele.end, allele.qualifier);
+    key.append(",").append(convert_to_upper_case(text));
+    if (get_allele_kind(text) != AlleleKind::kSymbolic || index == 0) continue;
+    if (alleles.empty()) normalize_alleles(alleles);
+    key += fmt::format(":{}:{}", alleles[index - 1].end, alleles[index - 1].qualifier);
   }
   return key;
 }
@@ -128,14 +105,14 @@ bool Record::has_identical_key_columns(const Record& other) const {
     return view_as_text((sites.*column).get_value(site_index)) ==
            view_as_text((other.sites.*column).get_value(other.site_index));
   };
-  return get_end() == other.get_end() && has_same_value(&SiteBlock::alleles) &&
-         has_same_value(&SiteBlock::sv_lengths) && schema.partner_key_indexes.empty() &&
-         other.schema.partner_key_indexes.empty();
+  return get_variant_end() == other.get_variant_end() && has_same_value(&SiteBlock::alleles) &&
+         has_same_value(&SiteBlock::sv_lengths) && !schema.has_allele_keys() &&
+         !other.schema.has_allele_keys();
 }
 
 bool Record::has_same_row_key(const Record& other) const {
   return has_identical_key_columns(other) ||
-         (get_end() == other.get_end() && make_row_key() == other.make_row_key());
+         (get_variant_end() == other.get_variant_end() && make_row_key() == other.make_row_key());
 }
 
 int64_t get_context_end(const SiteBlock& sites, uint32_t site_index) {

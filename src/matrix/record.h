@@ -10,7 +10,7 @@
 
 namespace fidelis {
 
-/// A batch's record, with its alleles and structural INFO. Where the schema has partner keys,
+/// A batch's record, with its alleles and structural INFO. Where the schema has allele keys,
 /// comparing it with another batch's record needs all of INFO.
 struct Record {
   const SiteBlock& sites;
@@ -19,19 +19,25 @@ struct Record {
 
   int64_t get_position() const { return sites.positions[site_index]; }
   int64_t get_end() const { return sites.get_end(site_index); }
+  /// The end of the ALT alleles, which the blocks of other samples do not extend.
+  int64_t get_variant_end() const;
+  /// Whether it has an END that describes its ALT alleles.
+  bool has_variant_end() const;
   /// The end of the bases of REF, which END and SVLEN do not extend.
   int64_t get_reference_end() const;
 
   /// Whether it has FORMAT/LEN.
   bool has_block_length() const;
-  /// Whether it has END or FORMAT/LEN, and only unspecified ALT alleles.
+  /// Whether it has END or FORMAT/LEN, and only unspecified ALT alleles. With ALT=. and SVTYPE or
+  /// SVLEN, END is that of a structural variant whose allele was trimmed.
   bool is_reference_block() const;
 
   /// Sets `alleles` to one element per ALT allele, the unspecified ones included.
   void normalize_alleles(std::vector<NormalizedAllele>& alleles) const;
 
-  /// Records at one position are one stored row when their keys are equal: they have the same span
-  /// and the same alleles in the same order, whatever the letter case and the sign of SVLEN.
+  /// Records at one position are one stored row when their keys are equal: they have the same
+  /// get_variant_end() and the same alleles in the same order, whatever the letter case and the
+  /// sign of SVLEN.
   std::string make_row_key() const;
   /// Whether the keys are equal because the columns that determine them are.
   bool has_identical_key_columns(const Record& other) const;

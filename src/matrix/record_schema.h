@@ -2,11 +2,13 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
 #include "codec/cell_block.h"
 #include "matrix/matrix_options.h"
+#include "model/record_span.h"
 
 namespace fidelis {
 
@@ -21,7 +23,7 @@ inline constexpr std::string_view kMinDepthFieldName = "MIN_DP";
 /// The FORMAT fields of a batch that decide its samples' calls; absent where it defines none.
 struct CallFields {
   std::optional<FieldId> genotype;
-  /// For a batch without GT: LGT, whose indexes refer to LA, which starts with REF, or to LAA,
+  /// For a record without GT: LGT, whose indexes refer to LA, which starts with REF, or to LAA,
   /// which does not.
   std::optional<FieldId> local_genotype;
   std::optional<FieldId> local_alleles;
@@ -33,6 +35,8 @@ struct CallFields {
   std::optional<FieldId> depth;
   std::optional<FieldId> block_depth;
   CallMask mask;
+  /// Makes an LGT that cannot be read a missing call instead of an error.
+  bool skips_unreadable_calls = false;
 
   bool has_genotypes() const { return genotype || local_genotype; }
   /// Whether the calls may differ from a stored GT.
@@ -46,10 +50,22 @@ struct RecordSchema {
   CallFields fields;
   /// The dictionary indexes of CHR2, and then of POS2, END2 and END. Empty without CHR2.
   std::vector<int32_t> partner_key_indexes;
+  SpanKeys span_keys;
+  /// One dictionary index, or -1, per element of kRepeatKeyNames. Empty without any of them.
+  std::vector<int32_t> repeat_key_indexes;
+
+  /// Whether the identity of an allele may depend on the INFO keys of kAlleleKeyNames.
+  bool has_allele_keys() const {
+    return !partner_key_indexes.empty() || !repeat_key_indexes.empty();
+  }
 };
 
+inline constexpr auto kAlleleKeyNames = std::to_array<std::string_view>(
+    {"CHR2", "POS2", "END2", "END", "RN", "RUS", "RUL", "RUC", "RB"});
 /// The INFO keys of RecordSchema::partner_key_indexes.
-inline constexpr std::array<std::string_view, 4> kPartnerKeyNames = {"CHR2", "POS2", "END2", "END"};
+inline constexpr auto kPartnerKeyNames = std::span(kAlleleKeyNames).first<4>();
+/// Those that describe a <CNV:TR> allele.
+inline constexpr auto kRepeatKeyNames = std::span(kAlleleKeyNames).subspan<4>();
 
 RecordSchema make_record_schema(const proto::Manifest& manifest, const CallMask& mask = {});
 

@@ -11,23 +11,12 @@ bool ReferenceAssumption::Contig::is_callable(PositionRange range) const {
          range.end <= *next;
 }
 
-bool ReferenceAssumption::Contig::may_have_structural_start(PositionRange range) const {
-  if (!structural_starts) return range.start < range.end;
-  const auto next = std::ranges::lower_bound(*structural_starts, range.start);
-  return next != structural_starts->end() && *next < range.end;
-}
-
 ReferenceAssumption::ReferenceAssumption(std::shared_ptr<const proto::Manifest> manifest,
                                          std::vector<uint32_t> sample_indexes)
     : manifest_(std::move(manifest)),
       sample_indexes_(std::move(sample_indexes)),
       diploid_calls_(
           std::make_shared<ReferenceCalls>(std::vector<uint8_t>(sample_indexes_.size(), 2))) {
-  const bool knows_structural_starts =
-      has_batch_profile(*manifest_) ||
-      std::ranges::none_of(manifest_->info_keys(), [](const proto::KeyDefinition& key) {
-        return key.name() == "END" || key.name() == "SVLEN";
-      });
   std::vector<bool> has_records(manifest_->contigs_size());
   for (const proto::SiteGroup& group : manifest_->site_groups()) {
     for (const proto::SiteSpan& span : group.spans()) {
@@ -36,20 +25,12 @@ ReferenceAssumption::ReferenceAssumption(std::shared_ptr<const proto::Manifest> 
       const proto::Contig& stored = manifest_->contigs(static_cast<int>(span.contig_index()));
       Contig contig{PloidyZones(stored.name(), stored.length())};
       if (!manifest_->callable_ranges().empty()) contig.callable_bounds.emplace();
-      if (knows_structural_starts) contig.structural_starts.emplace();
       contigs_.emplace(stored.name(), std::move(contig));
     }
   }
   for (const proto::ContigRanges& ranges : manifest_->callable_ranges()) {
     if (const auto contig = contigs_.find(ranges.contig()); contig != contigs_.end()) {
       contig->second.callable_bounds.emplace(ranges.bounds().data(), ranges.bounds().size());
-    }
-  }
-  for (const proto::StructuralStarts& starts : manifest_->structural_starts()) {
-    if (const auto contig = contigs_.find(starts.contig()); contig != contigs_.end()) {
-      auto& positions = contig->second.structural_starts;
-      if (positions.emplace(starts.positions().data(), starts.positions().size()).empty())
-        positions.reset();
     }
   }
   for (const proto::PloidyZone& zone : manifest_->ploidy_zones()) {
@@ -91,17 +72,20 @@ ReferenceAssumption::CallRange ReferenceAssumption::select_calls(const proto::Pl
     const size_t offset = stored.size() == 1 ? 0 : sample_index;
     ploidies.push_back(offset < stored.size() ? stored[offset] : kUnknownPloidy);
   }
+  bool has_known_ploidy = std::ranges::count(stored, kUnknownPloidy) < std::ssize(stored);
+  const bool needs_all_exceptions = !has_known_ploidy;
   for (const proto::PloidyException& exception : zone.exceptions()) {
     const auto sample = std::ranges::equal_range(sample_indexes_, exception.sample_index());
-    if (sample.empty()) continue;
+    if (sample.empty() && !needs_all_exceptions) continue;
     for (const int64_t bound : {exception.start(), exception.end()}) {
       if (bound <= position) range.start = std::max(range.start, bound);
       if (bound > position) range.end = std::min(range.end, bound);
     }
-    if (exception.start() <= position && position < exception.end()) {
-      ploidies[sample.begin() - sample_indexes_.begin()] = exception.ploidy();
-    }
+    if (position < exception.start() || position >= exception.end()) continue;
+    has_known_ploidy = true;
+    if (!sample.empty()) ploidies[sample.begin() - sample_indexes_.begin()] = exception.ploidy();
   }
+  if (!has_known_ploidy) return {range, nullptr};
   return {range, std::make_shared<ReferenceCalls>(ploidies)};
 }
 

@@ -26,11 +26,8 @@ class ReferenceAssumption {
     std::optional<std::span<const int64_t>> callable_bounds;
     /// By the start of the zone.
     std::map<int64_t, const proto::PloidyZone*> recorded_zones;
-    /// Absent when they are not known; as proto::StructuralStarts::positions.
-    std::optional<std::span<const int64_t>> structural_starts;
 
     bool is_callable(PositionRange range) const;
-    bool may_have_structural_start(PositionRange range) const;
   };
   struct CallRange {
     /// Where the calls hold.

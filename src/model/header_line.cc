@@ -9,12 +9,15 @@ namespace {
 
 /// Returns the offset of the comma or bracket that ends the attribute value at `offset`.
 size_t find_value_end(std::string_view text, size_t offset) {
-  bool is_quoted = false;
-  for (; offset + 1 < text.size(); ++offset) {
-    if (text[offset] == ',' && !is_quoted) break;
-    if (text[offset] == '"') is_quoted = !is_quoted;
-    if (text[offset] == '\\' && is_quoted) ++offset;
+  // As in htslib, a quote or a square bracket encloses a value only at its start.
+  if (text.substr(offset).starts_with('"')) {
+    for (++offset; offset + 1 < text.size() && text[offset] != '"'; ++offset) {
+      if (text[offset] == '\\') ++offset;
+    }
+  } else if (text.substr(offset).starts_with('[')) {
+    if (const size_t end = text.find(']', offset); end != std::string_view::npos) offset = end;
   }
+  while (offset + 1 < text.size() && text[offset] != ',') ++offset;
   return offset;
 }
 
@@ -58,6 +61,22 @@ std::vector<HeaderLine> parse_header_lines(std::string_view header_text) {
     if (text.starts_with("##")) lines.push_back(parse_header_line(text));
   }
   return lines;
+}
+
+std::optional<int32_t> find_dictionary_index(std::string_view header_text, std::string_view kind,
+                                             std::string_view name) {
+  // A header may have thousands of lines, so only those with the attribute's text are parsed.
+  const std::string attribute = "ID=" + std::string(name) + ",";
+  for (size_t offset = 0; (offset = header_text.find(attribute, offset)) != std::string::npos;) {
+    const size_t start = header_text.rfind('\n', offset) + 1;
+    offset = header_text.find('\n', offset);
+    const HeaderLine line = parse_header_line(header_text.substr(start, offset - start));
+    if (line.get_kind() == kind && line.find_attribute("ID") == name &&
+        line.dictionary_index != kNoKey) {
+      return line.dictionary_index;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace fidelis

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,5 +24,9 @@ struct HeaderLine {
 };
 
 std::vector<HeaderLine> parse_header_lines(std::string_view header_text);
+
+/// Returns the dictionary index of the key `name` of `kind`, such as "INFO".
+std::optional<int32_t> find_dictionary_index(std::string_view header_text, std::string_view kind,
+                                             std::string_view name);
 
 }  // namespace fidelis

@@ -1,9 +1,13 @@
 #include "model/record_span.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstdlib>
 
-#include "codec/typed_value.h"
+#include "base/text.h"
+#include "model/header_line.h"
+#include "model/number_text.h"
+#include "model/profile_version.h"
 #include "model/vcf_version.h"
 #include "proto/manifest.pb.h"
 
@@ -15,35 +19,166 @@ bool spans_reference(std::string_view allele) {
   return type == "<DEL" || type == "<DUP" || type == "<INV" || type == "<CNV";
 }
 
-bool has_integer_key(const google::protobuf::RepeatedPtrField<proto::KeyDefinition>& keys,
-                     std::string_view name) {
-  return std::ranges::any_of(keys, [&](const proto::KeyDefinition& key) {
-    return key.name() == name && key.type() == "Integer";
-  });
+using KeyDefinitions = google::protobuf::RepeatedPtrField<proto::KeyDefinition>;
+
+/// Returns "" for an undefined key.
+std::string_view find_key_type(const KeyDefinitions& keys, std::string_view name) {
+  const auto key = std::ranges::find(keys, name, &proto::KeyDefinition::name);
+  return key == keys.end() ? std::string_view() : key->type();
+}
+
+bool has_integer_key(const KeyDefinitions& keys, std::string_view name) {
+  return find_key_type(keys, name) == "Integer";
+}
+
+std::vector<std::string_view> split_elements(const TypedValue& value) {
+  const std::string_view text = view_as_text(value.data);
+  return split_text(text.substr(0, text.find('\0')), ',');
+}
+
+std::optional<int64_t> convert_to_integer(std::optional<double> number) {
+  if (!number || std::isnan(*number) || std::abs(*number) > INT32_MAX) return std::nullopt;
+  return static_cast<int64_t>(*number);
+}
+
+/// Calls `visit_element` with each element of `value`, or nothing where that is no number.
+void visit_integers(const TypedValue& value, const auto& visit_element) {
+  if (value.shape.type == ValueType::kChar) {
+    for (const std::string_view text : split_elements(value))
+      visit_element(convert_to_integer(parse_number_text(text)));
+    return;
+  }
+  for (size_t index = 0; index < value.shape.value_count && !value.data.empty(); ++index) {
+    if (!value.is_integer()) {
+      visit_element(convert_to_integer(load_unaligned<float>(&value.data[index * sizeof(float)])));
+      continue;
+    }
+    const int32_t integer = value.get_integer(index);
+    visit_element(integer > kEndOfVectorInt32 ? std::optional<int64_t>(integer) : std::nullopt);
+  }
 }
 
 }  // namespace
 
-void extend_symbolic_spans(SiteBlock& sites) {
-  for (uint32_t site = 0; site < sites.get_site_count(); ++site) {
-    ByteReader lengths(sites.sv_lengths.get_value(site));
-    if (lengths.get_remaining().empty()) continue;
-    ByteReader alleles(sites.alleles.get_value(site));
-    const auto read_allele = [&] {
-      return view_as_text(read_typed_value(alleles).value_or(TypedValue()).data);
-    };
-    uint32_t& span = sites.reference_lengths[site];
-    if (span != read_allele().size()) continue;
-    while (lengths.get_remaining().size() >= sizeof(int32_t)) {
-      const auto length = lengths.read_fixed<int32_t>();
-      if (!spans_reference(read_allele()) || length <= kEndOfVectorInt32) continue;
-      // SVLEN does not count the padding base.
-      span = std::max<uint32_t>(span, std::min(std::abs(length), INT32_MAX - 1) + 1);
+ValueType get_sv_length_type(std::string_view declared_type) {
+  if (declared_type == "String" || declared_type == "Character") return ValueType::kChar;
+  return declared_type == "Float" ? ValueType::kFloat : ValueType::kInt32;
+}
+
+SpanKeys make_span_keys(const proto::Manifest& manifest) {
+  SpanKeys keys{.sv_length_type = get_sv_length_type(find_key_type(manifest.info_keys(), "SVLEN"))};
+  if (!find_key_type(manifest.info_keys(), "END").empty()) {
+    keys.end_key_index = find_dictionary_index(manifest.header_text(), "INFO", "END").value_or(-1);
+  }
+  const KeyDefinitions& fields = manifest.format_keys();
+  if (const auto field = std::ranges::find(fields, "LEN", &proto::KeyDefinition::name);
+      field != fields.end()) {
+    keys.block_length = static_cast<FieldId>(field - fields.begin());
+  }
+  return keys;
+}
+
+Status check_span_value(std::string_view name, const TypedValue& value) {
+  const auto make_value_error = [&](const auto& element) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "INFO/{}={} gives no exact span; it must be an integer, and as Type=Float "
+                      "less than 2^24",
+                      name, element);
+  };
+  if (value.shape.type == ValueType::kChar) {
+    for (const std::string_view text : split_elements(value)) {
+      const std::optional<double> number = parse_number_text(text);
+      const bool is_integer =
+          number && convert_to_integer(number) && *number == std::trunc(*number);
+      if (!is_integer && text.find_first_of("0123456789") != std::string_view::npos)
+        return make_value_error(text.substr(0, 40));
     }
+  } else if (value.shape.type == ValueType::kFloat) {
+    for (ByteReader reader(value.data); !reader.get_remaining().empty();) {
+      const auto number = reader.read_fixed<float>();
+      if (!std::isnan(number) && (std::abs(number) >= 0x1p24F || number != std::trunc(number)))
+        return make_value_error(number);
+    }
+  }
+  return {};
+}
+
+std::optional<int64_t> read_greatest_integer(const TypedValue& value) {
+  std::optional<int64_t> greatest;
+  visit_integers(value,
+                 [&](std::optional<int64_t> element) { greatest = std::max(greatest, element); });
+  return greatest;
+}
+
+std::optional<int64_t> read_end(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys) {
+  if (sites.structural_info.pair_counts[site_index] == 0) return std::nullopt;
+  std::optional<int64_t> end;
+  sites.structural_info.visit_site(site_index, [&](ByteSpan pairs) {
+    for (ByteReader reader(pairs); const std::optional<InfoPair> pair = read_info_pair(reader);) {
+      if (pair->key_index == keys.end_key_index) end = read_greatest_integer(pair->value);
+    }
+  });
+  return end > sites.positions[site_index] ? end : std::nullopt;
+}
+
+std::optional<int64_t> read_sv_length(const SiteBlock& sites, uint32_t site_index,
+                                      const SpanKeys& keys, size_t alternate_index) {
+  const ByteSpan bytes = sites.sv_lengths.get_value(site_index);
+  if (bytes.empty()) return std::nullopt;
+  const auto count = static_cast<uint32_t>(bytes.size() / get_value_size(keys.sv_length_type));
+  std::optional<int64_t> length;
+  size_t index = 0;
+  visit_integers({{keys.sv_length_type, count}, bytes}, [&](std::optional<int64_t> element) {
+    if (index++ <= alternate_index) length = element;
+  });
+  if (!length || (index > 1 && index <= alternate_index)) return std::nullopt;
+  return std::abs(*length);
+}
+
+uint32_t measure_span(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys) {
+  ByteReader alleles(sites.alleles.get_value(site_index));
+  const auto read_allele = [&] {
+    return view_as_text(read_typed_value(alleles).value_or(TypedValue()).data);
+  };
+  const int64_t reference_size = std::ssize(read_allele());
+  if (sites.structural_info.pair_counts[site_index] == 0) return reference_size;
+  const std::optional<int64_t> end = read_end(sites, site_index, keys);
+  int64_t span = end ? *end - sites.positions[site_index] : reference_size;
+  for (uint32_t index = 1; index < sites.allele_counts[site_index]; ++index) {
+    const std::string_view allele = read_allele();
+    // An allele that is spelled in bases replaces all of REF, whatever END says.
+    if (allele.find_first_of("<[].*") == std::string_view::npos && !allele.empty())
+      span = std::max(span, reference_size);
+    // SVLEN does not count the padding base.
+    if (!end && spans_reference(allele))
+      span = std::max(span, read_sv_length(sites, site_index, keys, index - 1).value_or(0) + 1);
+  }
+  return std::min<int64_t>(span, INT32_MAX);
+}
+
+void correct_spans(SiteBlock& sites, const SpanKeys& keys) {
+  for (uint32_t site = 0; site < sites.get_site_count(); ++site) {
+    const uint32_t span = measure_span(sites, site, keys);
+    const bool has_block_length =
+        keys.block_length &&
+        find_field_shape(sites.get_format(site), *keys.block_length).value_count > 0;
+    uint32_t& stored_span = sites.reference_lengths[site];
+    stored_span = has_block_length ? std::max(span, stored_span) : span;
   }
 }
 
+bool needs_span_correction(const proto::Manifest& manifest) {
+  return manifest.profile_version() < kProfileVersion &&
+         (!find_key_type(manifest.info_keys(), "END").empty() ||
+          !find_key_type(manifest.info_keys(), "SVLEN").empty());
+}
+
 bool lacks_symbolic_spans(const proto::Manifest& manifest) {
+  if (!needs_span_correction(manifest)) return false;
+  for (const std::string_view name : {"END", "SVLEN"}) {
+    const std::string_view type = find_key_type(manifest.info_keys(), name);
+    if (!type.empty() && type != "Integer") return true;
+  }
   return !manifest.has_complete_spans() && has_integer_key(manifest.info_keys(), "SVLEN") &&
          (has_vcf_version(manifest.header_text(), "4.4") ||
           !has_integer_key(manifest.info_keys(), "END"));

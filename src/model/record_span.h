@@ -1,6 +1,11 @@
 #pragma once
 
+#include <optional>
+#include <string_view>
+
+#include "base/result.h"
 #include "codec/site_block.h"
+#include "codec/typed_value.h"
 
 namespace fidelis {
 
@@ -8,12 +13,46 @@ namespace proto {
 class Manifest;
 }  // namespace proto
 
-/// Gives each site whose length is still that of REF the span that SVLEN defines for its <DEL>,
-/// <DUP>, <INV> and <CNV> alleles. `sites` has its alleles, and an SVLEN of Type Integer or none.
-void extend_symbolic_spans(SiteBlock& sites);
+/// How to read the keys of one batch that decide a record's span.
+struct SpanKeys {
+  /// The dictionary index of INFO/END, or -1.
+  int32_t end_key_index = -1;
+  /// Of SiteBlock::sv_lengths.
+  ValueType sv_length_type = ValueType::kInt32;
+  /// FORMAT/LEN.
+  std::optional<FieldId> block_length;
+};
 
-/// Whether the batch was stored without extend_symbolic_spans(), and its header allows records that
-/// need it. Its stored ends then bound nothing, and readers apply that function to each page.
+SpanKeys make_span_keys(const proto::Manifest& manifest);
+/// Returns SpanKeys::sv_length_type for the Type of SVLEN in a header.
+ValueType get_sv_length_type(std::string_view declared_type);
+
+/// END and SVLEN may have any Type, and text without a digit, such as "NA", is a missing value.
+/// Errors: kInvalidArgument for any other `value` of the key `name` that is no exact integer.
+Status check_span_value(std::string_view name, const TypedValue& value);
+std::optional<int64_t> read_greatest_integer(const TypedValue& value);
+
+/// For the following functions, `sites` has its alleles and structural INFO.
+
+/// Returns nothing for an END that is absent, missing or before POS.
+std::optional<int64_t> read_end(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys);
+/// Returns the absolute value of SVLEN, which before VCF 4.4 is negative for a deletion. A single
+/// value holds for every ALT allele.
+std::optional<int64_t> read_sv_length(const SiteBlock& sites, uint32_t site_index,
+                                      const SpanKeys& keys, size_t alternate_index);
+
+/// Returns the number of bases that REF, END and SVLEN give a record; docs/input.md has the rule.
+/// The stored span is the greater of this and FORMAT/LEN.
+uint32_t measure_span(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys);
+
+/// Replaces the stored spans by those of measure_span(), but shortens none with FORMAT/LEN.
+void correct_spans(SiteBlock& sites, const SpanKeys& keys);
+
+/// Whether the batch was stored under other rules for spans, so that readers apply correct_spans().
+bool needs_span_correction(const proto::Manifest& manifest);
+
+/// Whether its header also allows an END or SVLEN that those rules ignored. Its stored ends then
+/// bound nothing.
 bool lacks_symbolic_spans(const proto::Manifest& manifest);
 
 /// Whether the batch was stored without the spans of its FORMAT/LEN, which only its tiles hold.

@@ -48,7 +48,7 @@ class CallsWriter {
     const std::span<const uint32_t> alleles = alleles_.take_site_alleles();
     if (alleles.empty()) return {};
     arena_.release_bytes();
-    fields_.assign(1, read_genotypes(cells, row, call_fields_, arena_));
+    fields_.assign(1, FIDELIS_TRY(read_genotypes(cells, row, call_fields_, arena_)));
     for (const uint32_t field_id : request_.returned_field_ids()) {
       fields_.push_back(find_field_cells(cells, row, field_id));
     }
@@ -160,9 +160,9 @@ Result<Bytes> run_calls_operator(const proto::CallsOperator& request, const Sele
   }
   SelectedTile carrier_tile = tile;
   std::vector<uint32_t> carrier_sites;
-  const std::optional<FieldId> genotype_id = decode_call_fields(request.call_fields()).genotype;
-  if (genotype_id && field_ids.size() > 1) {
-    carrier_sites = FIDELIS_TRY(list_carrier_sites(request, tile, *genotype_id));
+  const CallFields fields = decode_call_fields(request.call_fields());
+  if (fields.genotype && !fields.local_genotype && field_ids.size() > 1) {
+    carrier_sites = FIDELIS_TRY(list_carrier_sites(request, tile, *fields.genotype));
     carrier_tile.selection.site_indexes = carrier_sites;
   }
   CallsWriter writer(request, tile.selection.site_indexes);

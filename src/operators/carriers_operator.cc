@@ -22,11 +22,11 @@ Status decide_carriers(SelectedTile tile, const CallFields& fields,
     *undecided.emplace_back(&*state) = CarrierState::kOther;
   }
   tile.selection.site_indexes = site_indexes;
-  return tile.decode_slices([&](std::span<const uint32_t> slice, const CellBlock& cells) {
-    for (const uint32_t site :
-         find_carrier_sites(count_site_alleles(cells, fields), cells.allele_counts))
+  return tile.decode_slices([&](std::span<const uint32_t> slice, const CellBlock& cells) -> Status {
+    const AlleleCountTable table = FIDELIS_TRY(count_site_alleles(cells, fields));
+    for (const uint32_t site : find_carrier_sites(table, cells.allele_counts))
       *undecided[&slice[site] - site_indexes.data()] = CarrierState::kCarrier;
-    return Status();
+    return {};
   });
 }
 

@@ -24,6 +24,7 @@ proto::CallFields encode_call_fields(const CallFields& fields) {
   }
   if (fields.mask.min_quality) encoded.set_min_quality(*fields.mask.min_quality);
   if (fields.mask.min_depth) encoded.set_min_depth(*fields.mask.min_depth);
+  encoded.set_skips_unreadable_calls(fields.skips_unreadable_calls);
   return encoded;
 }
 
@@ -36,6 +37,7 @@ CallFields decode_call_fields(const proto::CallFields& encoded) {
   }
   if (encoded.has_min_quality()) fields.mask.min_quality = encoded.min_quality();
   if (encoded.has_min_depth()) fields.mask.min_depth = encoded.min_depth();
+  fields.skips_unreadable_calls = encoded.skips_unreadable_calls();
   return fields;
 }
 
@@ -69,6 +71,7 @@ std::vector<const ReferenceCalls*> encode_derivations(std::span<const Derivation
     proto::Derivation& encoded = *list.add_derivations();
     encoded.set_rule(static_cast<uint32_t>(derivation.rule));
     encoded.set_length(derivation.length);
+    encoded.set_record_count(derivation.record_count);
     for (const Evidence& evidence : derivation.evidence) {
       proto::Evidence& added = *encoded.add_evidence();
       added.set_site_index(static_cast<uint32_t>(evidence.site_key));
@@ -117,14 +120,17 @@ Result<std::vector<Derivation>> decode_derivations(const proto::CountsOperator& 
   std::vector<Derivation> derivations;
   for (const proto::Derivation& encoded : list.derivations()) {
     const bool is_assumed = encoded.rule() == kAssumedRule;
-    if (encoded.rule() > kAssumedRule ||
+    if (encoded.rule() > static_cast<uint32_t>(DerivationRule::kUncalledSamples) ||
+        encoded.record_count() > static_cast<uint32_t>(encoded.evidence_size()) ||
         (is_assumed && encoded.ploidies_index() >= reference_calls.size())) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "invalid derivation: rule={} ploidies_index={}", encoded.rule(),
-                        encoded.ploidies_index());
+                        "invalid derivation: rule={} record_count={} ploidies_index={}",
+                        encoded.rule(), encoded.record_count(), encoded.ploidies_index());
     }
-    Derivation& derivation = derivations.emplace_back(Derivation{
-        .rule = static_cast<DerivationRule>(encoded.rule()), .length = encoded.length()});
+    Derivation& derivation =
+        derivations.emplace_back(Derivation{.rule = static_cast<DerivationRule>(encoded.rule()),
+                                            .record_count = encoded.record_count(),
+                                            .length = encoded.length()});
     if (is_assumed) derivation.reference_calls = reference_calls[encoded.ploidies_index()];
     for (const proto::Evidence& evidence : encoded.evidence()) {
       derivation.evidence.push_back({evidence.site_index(), std::min(evidence.start(), kMaxOffset),

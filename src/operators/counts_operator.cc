@@ -26,10 +26,10 @@ Status count_packed_genotypes(const SelectedTile& tile, FieldId genotype_id, boo
   SelectedTile evidence_tile = tile;
   evidence_tile.selection.site_indexes = evidence_sites;
   return evidence_tile.decode_slices(
-      [&](std::span<const uint32_t> site_indexes, const CellBlock& cells) {
+      [&](std::span<const uint32_t> site_indexes, const CellBlock& cells) -> Status {
         for (uint32_t site = 0; site < cells.site_count; ++site)
-          derivation_counter.add_site(site_indexes[site], cells, site);
-        return Status();
+          FIDELIS_TRY(derivation_counter.add_site(site_indexes[site], cells, site));
+        return {};
       });
 }
 
@@ -53,24 +53,25 @@ Result<Bytes> run_counts_operator(const proto::CountsOperator& request, const Se
   proto::TileCounts encoded;
   while (encoded.groups_size() < request.groups_size()) encoded.add_groups();
   ScratchArena arena;
-  const auto count_slice = [&](std::span<const uint32_t> site_indexes, const CellBlock& cells) {
+  const auto count_slice = [&](std::span<const uint32_t> site_indexes,
+                               const CellBlock& cells) -> Status {
     GenotypeCounts counts(cells.allele_counts, request.lists_carriers());
     std::vector<GenotypeCounts> group_counts(groups.size(), counts);
     for (uint32_t site = 0; site < cells.site_count; ++site) {
       arena.release_bytes();
-      const FieldCells genotypes = read_genotypes(cells, site, fields, arena);
+      const FieldCells genotypes = FIDELIS_TRY(read_genotypes(cells, site, fields, arena));
       counts.add_genotypes(site, genotypes, sample_count, 0);
       for (size_t index = 0; index < groups.size(); ++index) {
         group_counts[index].add_genotypes(site, select_cells(genotypes, groups[index], arena),
                                           groups[index].size(), 0);
       }
-      derivation_counter.add_site(site_indexes[site], cells, site);
+      FIDELIS_TRY(derivation_counter.add_site(site_indexes[site], cells, site));
     }
     append_tile_counts(counts, sample_count, encoded);
     for (int index = 0; index < encoded.groups_size(); ++index) {
       append_tile_counts(group_counts[index], groups[index].size(), *encoded.mutable_groups(index));
     }
-    return Status();
+    return {};
   };
   const bool counts_stored_bits = fields.genotype && !fields.computes_genotypes() &&
                                   groups.empty() && tile.hidden_sample_indexes.empty() &&

@@ -23,10 +23,10 @@ std::vector<uint32_t> DerivationCounter::select_evidence_sites(
   return selected;
 }
 
-void DerivationCounter::add_site(uint64_t site_key, const CellBlock& cells, uint32_t site_index) {
+Status DerivationCounter::add_site(uint64_t site_key, const CellBlock& cells, uint32_t site_index) {
   const auto found = cells_by_key_.find(site_key);
-  if (found == cells_by_key_.end()) return;
-  found->second = read_evidence_cells(cells, site_index, fields_, arena_);
+  if (found == cells_by_key_.end()) return {};
+  found->second = FIDELIS_TRY(read_evidence_cells(cells, site_index, fields_, arena_));
   for (FieldCells* field :
        {&found->second.genotypes, &found->second.lengths, &found->second.unmasked_genotypes}) {
     const ByteSpan bytes = field->get_cells(cells.sample_count).data;
@@ -34,6 +34,7 @@ void DerivationCounter::add_site(uint64_t site_key, const CellBlock& cells, uint
     std::ranges::copy(bytes, copy);
     field->data = copy;
   }
+  return {};
 }
 
 DerivationCounter::Tallies DerivationCounter::compute_tallies(uint32_t first_sample_index,

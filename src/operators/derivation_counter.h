@@ -22,7 +22,8 @@ class DerivationCounter {
   std::vector<uint32_t> select_evidence_sites(std::span<const uint32_t> site_indexes) const;
 
   /// Copies site `site_index` of `cells` if `site_key` is that of an Evidence.
-  void add_site(uint64_t site_key, const CellBlock& cells, uint32_t site_index);
+  /// Errors: those of read_genotypes().
+  Status add_site(uint64_t site_key, const CellBlock& cells, uint32_t site_index);
 
   /// One element per derivation.
   struct Tallies {

@@ -79,14 +79,6 @@ GenotypeCounts::GenotypeCounts(std::span<const uint16_t> allele_counts, bool lis
   if (lists_carriers) carriers.resize(alleles.size());
 }
 
-void GenotypeCounts::add_genotypes(uint32_t site_index, const CellBlock& cells,
-                                   uint32_t cell_site_index, const CallFields& fields,
-                                   uint32_t first_sample_index) {
-  ScratchArena arena;
-  add_genotypes(site_index, read_genotypes(cells, cell_site_index, fields, arena),
-                cells.sample_count, first_sample_index);
-}
-
 void GenotypeCounts::add_genotypes(uint32_t site_index, const FieldCells& genotypes,
                                    uint32_t sample_count, uint32_t first_sample_index) {
   thread_local GenotypePacker packer;

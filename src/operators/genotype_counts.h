@@ -40,11 +40,8 @@ struct GenotypeCounts {
   /// `allele_counts` has one element per site, and counts REF too.
   GenotypeCounts(std::span<const uint16_t> allele_counts, bool lists_carriers);
 
-  /// Adds the genotypes of site `cell_site_index` of `cells` to site `site_index`. Its samples are
+  /// Adds `sample_count` cells from read_genotypes() to site `site_index`. Their samples are
   /// numbered from `first_sample_index`.
-  void add_genotypes(uint32_t site_index, const CellBlock& cells, uint32_t cell_site_index,
-                     const CallFields& fields, uint32_t first_sample_index);
-  /// The same for `sample_count` cells from read_genotypes().
   void add_genotypes(uint32_t site_index, const FieldCells& genotypes, uint32_t sample_count,
                      uint32_t first_sample_index);
   /// The same for packed cells, numbered from 0.

@@ -8,7 +8,8 @@
 namespace fidelis {
 
 Result<SiteRequest> SiteRequest::parse_request(const proto::SitesOperator& message) {
-  if (message.extends_spans() && (message.columns() & kSpanColumns) != kSpanColumns) {
+  if ((message.extends_spans() || message.has_span_keys()) &&
+      (message.columns() & kSpanColumns) != kSpanColumns) {
     return make_error(ErrorCode::kInvalidArgument,
                       "extends_spans needs the alleles and SVLEN: columns={}", message.columns());
   }
@@ -21,7 +22,17 @@ Result<SiteRequest> SiteRequest::parse_request(const proto::SitesOperator& messa
   InfoKeyFilter filter{{keys.begin(), keys.end()},
                        message.lists_kept_keys(),
                        {valueless_keys.begin(), valueless_keys.end()}};
-  return SiteRequest{{message.columns(), std::move(filter)}, message.extends_spans()};
+  SiteRequest request{{message.columns(), std::move(filter)}, message.extends_spans()};
+  if (!message.has_span_keys()) return request;
+  const proto::SpanKeys& encoded = message.span_keys();
+  const auto type = static_cast<ValueType>(encoded.sv_length_type());
+  if (type != ValueType::kInt32 && type != ValueType::kFloat && type != ValueType::kChar) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid sv_length_type={}",
+                      encoded.sv_length_type());
+  }
+  SpanKeys& span_keys = request.span_keys.emplace(SpanKeys{encoded.end_key_index(), type});
+  if (encoded.has_block_length_field_id()) span_keys.block_length = encoded.block_length_field_id();
+  return request;
 }
 
 void SiteRequest::set_request(proto::SitesOperator& message) const {
@@ -31,18 +42,23 @@ void SiteRequest::set_request(proto::SitesOperator& message) const {
   message.mutable_key_indexes()->Assign(keys.begin(), keys.end());
   message.set_lists_kept_keys(lists_kept_keys);
   message.mutable_valueless_key_indexes()->Assign(valueless_keys.begin(), valueless_keys.end());
+  if (!span_keys) return;
+  proto::SpanKeys& encoded = *message.mutable_span_keys();
+  encoded.set_end_key_index(span_keys->end_key_index);
+  encoded.set_sv_length_type(static_cast<uint32_t>(span_keys->sv_length_type));
+  if (span_keys->block_length) encoded.set_block_length_field_id(*span_keys->block_length);
 }
 
 Result<SiteBlock> SiteRequest::decode_page(const SiteChunkReader& reader, uint32_t page_index,
                                            const ChunkFragments& fragments, PageRows rows) const {
   SiteBlock sites = FIDELIS_TRY(reader.decode_page(page_index, projection, fragments, rows));
-  if (extends_spans) extend_symbolic_spans(sites);
+  if (span_keys) correct_spans(sites, *span_keys);
   return sites;
 }
 
 Status SiteRequest::append_rows(Bytes& output, const SiteChunkReader& reader, uint32_t page_index,
                                 const ChunkFragments& fragments, PageRows rows) const {
-  if (extends_spans) {
+  if (span_keys) {
     return append_site_rows(output, FIDELIS_TRY(decode_page(reader, page_index, fragments, rows)),
                             projection.columns);
   }

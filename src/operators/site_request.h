@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "codec/site_chunk.h"
+#include "model/record_span.h"
 #include "model/site_range.h"
 
 namespace fidelis {
@@ -16,8 +17,10 @@ class SitesOperator;
 /// What a scan reads of each site of one batch, on a node or in the client.
 struct SiteRequest {
   SiteProjection projection;
-  /// As lacks_symbolic_spans(). It needs kSpanColumns.
+  /// As lacks_symbolic_spans().
   bool extends_spans = false;
+  /// Set where needs_span_correction() holds. It needs kSpanColumns.
+  std::optional<SpanKeys> span_keys;
 
   static constexpr SiteColumnMask kSpanColumns = kSiteAlleles | kSiteStructuralInfo;
 
@@ -27,7 +30,7 @@ struct SiteRequest {
 
   /// Returns the request for only what decides whether a site overlaps a region.
   SiteRequest make_span_request() const {
-    return {{extends_spans ? kSpanColumns : kSiteCore}, extends_spans};
+    return {{span_keys ? kSpanColumns : kSiteCore}, extends_spans, span_keys};
   }
 
   /// These are as the methods of SiteChunkReader and StoredPage.

@@ -45,7 +45,7 @@ def test_reference_blocks_give_calls_where_they_cover_the_whole_span(batches):
         ["0/0:31:60", "0:200:50"],
         ["0/0:22:60", "0:200:40"],
         ["./.:.:.", "./.:.:."],
-        [".:.:.", "0:9:20"],
+        ["./.:.:.", "0:9:20"],
         ["./.:.:.", "./.:.:."],
     ]
     assert batches.view_cells("-r", "chr1:18", "--split-alleles", "--fields=DP") == [

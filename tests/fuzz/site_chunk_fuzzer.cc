@@ -47,7 +47,7 @@ void decode_chunk(const Buffer& chunk) {
   auto pages = decode_site_chunk(chunk);
   FIDELIS_CHECK(pages.is_ok() || pages.has_code(ErrorCode::kCorruption));
   if (!pages) return;
-  for (SiteBlock& page : *pages) extend_symbolic_spans(page);
+  for (SiteBlock& page : *pages) correct_spans(page, {.end_key_index = 1});
 }
 
 }  // namespace

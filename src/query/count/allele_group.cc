@@ -65,6 +65,14 @@ void AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
     return key;
   };
   AbsenceResolver resolver(plan, block);
+  const auto add_derived_term = [&](uint32_t batch_index, Absence absence) {
+    Derivation derivation = resolver.get_derivation();
+    for (Evidence& evidence : derivation.evidence) {
+      evidence.site_key = request_site(batch_index, evidence.site_key);
+    }
+    derived_terms_.push_back({static_cast<uint32_t>(rows_.size() - 1), batch_index, absence,
+                              &derivation_indexes_[batch_index][std::move(derivation)]});
+  };
   const auto add_absent_batch = [&](uint32_t batch_index) {
     const Absence absence = resolver.resolve_batch(batch_index);
     const uint32_t sample_count = plan.batches[batch_index].sample_count;
@@ -72,17 +80,13 @@ void AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
     if (!has_derivation(absence)) {
       return add_absent_samples(row_index, batch_index, absence, sample_count);
     }
+    if (absence == Absence::kAssumed) report_unknown_ploidies(resolver, batch_index);
     if (resolver.get_derivation().evidence.empty()) {
       const auto& calls = resolver.get_derivation().reference_calls;
       return add_absent_samples(row_index, batch_index, absence, sample_count, calls->tally,
                                 tally_reference_groups(batch_index, calls));
     }
-    Derivation derivation = resolver.get_derivation();
-    for (Evidence& evidence : derivation.evidence) {
-      evidence.site_key = request_site(batch_index, evidence.site_key);
-    }
-    derived_terms_.push_back({static_cast<uint32_t>(rows_.size() - 1), batch_index, absence,
-                              &derivation_indexes_[batch_index][std::move(derivation)]});
+    add_derived_term(batch_index, absence);
   };
   for (AlleleRow& row : part.rows) {
     for (const auto [batch_index, site_index, allele_index] : row.sources) {
@@ -97,9 +101,38 @@ void AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
     group_absent_samples_.resize(group_absent_samples_.size() + groups_->names.size());
     rows_.push_back(
         {plan.contigs[block.contig_index].name(), &row, sources_.size() - row.sources.size()});
-    if (!options_.counts_absent_samples || row.sources.size() == plan.batches.size()) continue;
+    if (!options_.counts_absent_samples) continue;
+    if (row.sources.size() == plan.batches.size() && !resolver.resolves_sources()) continue;
     resolver.start_row(row.sources, &row.allele);
     plan.visit_absent_batches(row.sources, add_absent_batch);
+    for (const AlleleSource& source : row.sources) {
+      const auto absence = resolver.resolve_source(source.batch_index, source.site_index);
+      if (absence == Absence::kInsideBlocks)
+        add_derived_term(source.batch_index, Absence::kInsideBlocks);
+      if (absence == Absence::kUnknownOverlap) report_unknown_overlap(source.batch_index);
+    }
+  }
+}
+
+void AlleleGroup::report_unknown_ploidies(const AbsenceResolver& resolver, uint32_t batch_index) {
+  const auto& calls = resolver.get_derivation().reference_calls;
+  if (!resolver.lacks_ploidies(batch_index, calls->calls.size(), calls->tally)) return;
+  rows_.back().absent_samples.add_batch(Absence::kUnknownPloidy, 0);
+  const std::span<const SiteTally> tallies = tally_reference_groups(batch_index, calls);
+  const std::span groups = std::span(group_absent_samples_).last(tallies.size());
+  for (size_t index = 0; index < groups.size(); ++index) {
+    const size_t sample_count = groups_->batches[batch_index][index].size();
+    if (resolver.lacks_ploidies(batch_index, sample_count, tallies[index]))
+      groups[index].add_batch(Absence::kUnknownPloidy, 0);
+  }
+}
+
+void AlleleGroup::report_unknown_overlap(uint32_t batch_index) {
+  rows_.back().absent_samples.add_batch(Absence::kUnknownOverlap, 0);
+  const std::span groups = std::span(group_absent_samples_).last(groups_->names.size());
+  for (size_t index = 0; index < groups.size(); ++index) {
+    if (!groups_->batches[batch_index][index].empty())
+      groups[index].add_batch(Absence::kUnknownOverlap, 0);
   }
 }
 
@@ -192,6 +225,7 @@ AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> grou
     if (options_.locates_calls && tally.count_carriers() > 0)
       count.records.emplace_back(record).carrier_count = tally.count_carriers();
   }
+  count.missing_count -= absent.inside_block_count;
   return count;
 }
 

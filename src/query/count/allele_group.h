@@ -65,6 +65,9 @@ class AlleleGroup {
   };
 
   void add_alleles(const MatrixPlan& plan, BlockAlleles& part);
+  /// These two make AF undefined in the last row, and in its groups with an affected sample.
+  void report_unknown_ploidies(const AbsenceResolver& resolver, uint32_t batch_index);
+  void report_unknown_overlap(uint32_t batch_index);
   void finish_queries();
   /// Fills `totals_` on the counting thread, so that the one that delivers has little to do.
   void sum_totals();

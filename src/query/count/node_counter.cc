@@ -76,6 +76,11 @@ NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
     batches_.push_back({fields, fields.list_field_ids(), list_tile_samples(batch)});
     if (!groups.names.empty()) batches_.back().groups = groups.batches[batches_.size() - 1];
   }
+  if (request.traffic_class == proto::TRAFFIC_CLASS_MAINTENANCE) skip_unreadable_calls();
+}
+
+void NodeCounter::skip_unreadable_calls() {
+  for (BatchTiles& tiles : batches_) tiles.fields.skips_unreadable_calls = true;
 }
 
 Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const BatchQuery> queries) {
@@ -191,7 +196,8 @@ Status NodeCounter::count_spanning_task(size_t batch_index, const CountTask& tas
       const CellBlock cells =
           FIDELIS_TRY(result.decode_block({site_indexes, samples.sample_indexes, tiles.field_ids}));
       for (uint32_t site = 0; site < cells.site_count; ++site) {
-        counter.add_site(make_site_key(site_group_index, site_indexes[site]), cells, site);
+        FIDELIS_TRY(
+            counter.add_site(make_site_key(site_group_index, site_indexes[site]), cells, site));
       }
     }
     const auto sample_count = static_cast<uint32_t>(samples.sample_indexes.size());

@@ -25,6 +25,9 @@ class NodeCounter {
   /// Call it after the last count_batches().
   CountStats finish_counting();
 
+  /// For the recount after a withdrawal, which no stored value may block. Call it before counting.
+  void skip_unreadable_calls();
+
  private:
   struct BatchTiles {
     CallFields fields;

@@ -28,6 +28,7 @@ InfoRecounter::InfoRecounter(const ScanResources& resources, const ScanRequest& 
       request_{.memory_limit_bytes = request.memory_limit_bytes,
                .traffic_class = request.traffic_class},
       counter_(client_, request_, *snapshot.recount_snapshot, /*lists_carriers=*/false) {
+  counter_.skip_unreadable_calls();
   for (size_t index = 0; index < snapshot.batches.size(); ++index) {
     const ScanBatch& batch = snapshot.batches[index];
     if (batch.needs_recount) batches_.push_back({index, find_count_keys(*batch.manifest)});

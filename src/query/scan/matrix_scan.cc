@@ -5,50 +5,27 @@
 #include <algorithm>
 #include <cmath>
 
+#include "query/scan/profile_correction.h"
 #include "query/scan/region_context.h"
 #include "query/selection/shard_selection.h"
 
 namespace fidelis {
 namespace {
 
-/// Nearly every other record of a gVCF is a block.
-constexpr uint32_t kProbedSiteCount = 4096;
-
-/// Whether the first records of a batch whose manifest has no profile include a reference block.
-Result<bool> probe_reference_blocks(ScanClient& client, const ScanRequest& request,
-                                    const proto::Manifest& manifest, const RecordSchema& schema) {
-  if (manifest.site_groups().empty()) return false;
-  RegionSet::RangesByContig ranges;
-  for (const proto::SiteSpan& span : manifest.site_groups(0).spans()) {
-    ranges[manifest.contigs(static_cast<int>(span.contig_index())).name()].push_back(
-        {span.first_position(), span.last_position() + 1});
-  }
-  const std::unique_ptr<Scan> scan =
-      FIDELIS_TRY(client.open_scan({.regions = RegionSet(std::move(ranges)),
-                                    .batch_names = {manifest.batch_name()},
-                                    .freeze_name = request.freeze_name,
-                                    .field_names = std::vector<std::string>(),
-                                    .site_columns = kSiteAlleles | kSiteStructuralInfo,
-                                    .loads_sample_names = false}));
-  uint32_t site_count = 0;
-  bool has_block = false;
-  const Status status = scan->consume_blocks([&](const RowBlock& block) -> Status {
-    for (uint32_t index = 0; index < block.row_count; ++index) {
-      has_block = Record{*block.batches[0].sites, index, schema}.is_reference_block();
-      if (has_block || ++site_count == kProbedSiteCount) {
-        return make_error(ErrorCode::kCancelled, "the probe is complete");
-      }
-    }
-    return {};
+/// Whether a sample's call in a record's row may be in an earlier record, with FORMAT/LEN.
+bool has_block_lengths(const MatrixPlan& plan) {
+  return std::ranges::any_of(plan.batches, [](const BatchRules& batch) {
+    return batch.schema.fields.block_length.has_value();
   });
-  if (!status.has_code(ErrorCode::kCancelled)) FIDELIS_TRY(status);
-  return has_block;
 }
 
 bool needs_context(const MatrixPlan& plan, const MatrixOptions& options, MatrixUse use) {
   if (use == MatrixUse::kHeader) return false;
-  if (plan.batches.size() < 2) return plan.row_form == RowForm::kSplit;
-  if (plan.row_form != RowForm::kStored) return true;
+  if (plan.batches.size() < 2) {
+    return plan.row_form == RowForm::kSplit ||
+           (options.depends_on_calls() && has_block_lengths(plan));
+  }
+  if (plan.row_form != RowForm::kStored || has_block_lengths(plan)) return true;
   const auto resolves_absent_cells = [&](const BatchRules& batch) {
     return options.filter_names || options.max_frequency || batch.unlisted ||
            batch.may_have_reference_blocks;
@@ -126,7 +103,7 @@ class MatrixScanOpener {
       is_covered = FIDELIS_TRY(cover_context());
     }
     FIDELIS_TRY(extend_scan());
-    if (use == MatrixUse::kCalls && derives_cells()) FIDELIS_TRY(probe_batches());
+    if (use == MatrixUse::kCalls && derives_cells()) FIDELIS_TRY(correct_profiles());
     if (plan_->has_context) scan_->include_context();
     scan_->add_preceding_reads(context_.stats, start_time_);
     if (has_context_ranges() || row_form == RowForm::kSplit) plan_->regions = request_.regions;
@@ -137,7 +114,9 @@ class MatrixScanOpener {
   }
 
  private:
-  bool derives_cells() const { return plan_->has_context && plan_->batches.size() > 1; }
+  bool derives_cells() const {
+    return plan_->has_context && (plan_->batches.size() > 1 || has_block_lengths(*plan_));
+  }
   bool has_context_ranges() const { return !context_.ranges.get_contigs().empty(); }
 
   ScanRequest make_extended_request() const {
@@ -177,15 +156,10 @@ class MatrixScanOpener {
     return {};
   }
 
-  /// The gaps between a batch's reference blocks must not become reference.
-  Status probe_batches() {
-    for (size_t index = 0; index < plan_->batches.size(); ++index) {
-      BatchRules& rules = plan_->batches[index];
-      if (!rules.assumption || rules.has_reference_blocks == rules.may_have_reference_blocks)
-        continue;
-      rules.has_reference_blocks = FIDELIS_TRY(probe_reference_blocks(
-          client_, request_, *scan_->get_snapshot().batches[index].manifest, rules.schema));
-    }
+  Status correct_profiles() {
+    const std::vector<ScanBatch>& batches = scan_->get_snapshot().batches;
+    for (size_t index = 0; batches.size() > 1 && index < batches.size(); ++index)
+      FIDELIS_TRY(correct_batch_profile(client_, request_, batches[index], plan_->batches[index]));
     return {};
   }
 
@@ -211,7 +185,7 @@ Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
   if (options.filter_names) request.site_columns |= kSiteFilters;
   if (row_form == RowForm::kSplit || options.max_frequency) {
     request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
-    if (request.info_key_names) request.add_info_keys(kPartnerKeyNames);
+    if (request.info_key_names) request.add_info_keys(kAlleleKeyNames);
   }
   return MatrixScanOpener(client, std::move(request)).open_scan(options, row_form, use);
 }

@@ -6,8 +6,8 @@
 #include "base/text.h"
 #include "executor/catalog_queries.h"
 #include "executor/snapshot_guard.h"
+#include "matrix/record_schema.h"
 #include "model/info_keys.h"
-#include "model/record_span.h"
 #include "model/sample_runs.h"
 #include "query/scan/block_span_check.h"
 #include "query/scan/scan_execution.h"
@@ -38,6 +38,13 @@ Result<proto::PlanScanRequest> make_plan_request(Session& session, const ScanReq
 
 Result<std::vector<FieldId>> select_fields(const ScanRequest& request,
                                            const proto::Manifest& manifest) {
+  if (request.returns_alternate_counts && find_field_id(manifest, "LGT") &&
+      !find_field_id(manifest, kGenotypeFieldName)) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "returns_alternate_counts needs a stored GT, and batch \"{}\" has LGT instead",
+        manifest.batch_name());
+  }
   std::vector<FieldId> field_ids;
   for (int field_id = 0; field_id < manifest.format_keys_size(); ++field_id) {
     const proto::KeyDefinition& key = manifest.format_keys(field_id);
@@ -211,10 +218,6 @@ Status plan_recount(ScanResources& resources, const ScanRequest& request, ScanSn
 
 Result<std::unique_ptr<Scan>> create_scan(ScanResources& resources, ScanRequest request,
                                           ScanSnapshot snapshot, TimePoint start_time) {
-  for (const ScanBatch& batch : snapshot.batches) {
-    if (lacks_symbolic_spans(*batch.manifest))
-      request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
-  }
   return std::make_unique<Scan>(FIDELIS_TRY(ScanExecution::create_execution(
       resources, std::move(request), std::move(snapshot), start_time)));
 }
@@ -243,6 +246,7 @@ Status check_field_names(const ScanRequest& request, std::span<const proto::KeyD
   if (!request.field_names) return {};
   std::vector<std::string> known_names;
   for (const proto::KeyDefinition& key : keys) known_names.push_back(key.name());
+  if (std::ranges::count(known_names, "LGT") > 0) known_names.emplace_back(kGenotypeFieldName);
   for (const std::string& name : *request.field_names) {
     if (std::ranges::count(known_names, name) == 0) {
       return make_error(ErrorCode::kInvalidArgument, "unknown FORMAT field \"{}\"{}", name,

@@ -55,7 +55,7 @@ Result<std::unique_ptr<ScanExecution>> ScanExecution::create_execution(ScanResou
     request.needs_only_carrier_rows = false;
     // The columns of the row key.
     request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
-    if (!schema.partner_key_indexes.empty()) request.add_info_keys(kPartnerKeyNames);
+    if (schema.has_allele_keys()) request.add_info_keys(kAlleleKeyNames);
   }
   std::unique_ptr<ScanExecution> scan(
       new ScanExecution(resources, std::move(request), std::move(snapshot), start_time));

@@ -1,6 +1,7 @@
 #include "query/view/cell_merger.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "codec/short_copy.h"
 #include "formats/vcf/output_buffer.h"
@@ -51,7 +52,11 @@ Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField>
   source_fields_.clear();
   for (const SiteSource& source : row.sources) FIDELIS_TRY(collect_source_fields(row, source));
   for (const BatchField& field : derived_fields) {
-    if (field.cells.shape.value_count > 0) source_fields_.push_back(field);
+    if (field.cells.shape.value_count == 0) continue;
+    if (!std::ranges::binary_search(row.sources, field.batch_index, {}, &SiteSource::batch_index) ||
+        !fill_uncalled_cells(field)) {
+      source_fields_.push_back(field);
+    }
   }
   for (BatchField& field : source_fields_) {
     // PLINK 2 reads only 8-bit GT, which a record of 64 alleles does not have before it is split.
@@ -64,6 +69,7 @@ Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField>
     field.is_temporary = true;
   }
   FIDELIS_TRY(choose_shapes(record));
+  keep_dosages_diploid(record);
   joins_runs_ ? join_runs(record) : convert_runs(record);
   if (!plan_.sample_order.empty()) reorder_samples(plan_.sample_order, arena_, record);
   return {};
@@ -105,8 +111,8 @@ Status CellMerger::collect_source_fields(const MatrixRow& row, const SiteSource&
   }
   const CallFields& call_fields = plan_.matrix->batches[source.batch_index].schema.fields;
   if (call_fields.computes_genotypes() && plan_.genotype_key_index != kNoKey) {
-    FieldCells genotypes = read_genotypes(block_.batches[source.batch_index].cells,
-                                          source.site_index, call_fields, arena_);
+    FieldCells genotypes = FIDELIS_TRY(plan_.matrix->batches[source.batch_index].read_genotypes(
+        block_.batches[source.batch_index].cells, source.site_index, arena_));
     if (!genotypes.has_integers()) return {};
     if (!source.allele_map.empty()) {
       genotypes = FIDELIS_TRY(remap_field(row, source, genotypes, AlleleDependence::kGenotype));
@@ -176,11 +182,61 @@ Status CellMerger::choose_shapes(OutputRecord& record) const {
   return {};
 }
 
+void CellMerger::keep_dosages_diploid(OutputRecord& record) const {
+  const int32_t genotype_key = plan_.header.genotype_key_index;
+  if (record.fields.size() < 2 || record.fields[0].key_index != genotype_key ||
+      record.fields[0].shape.value_count != 1) {
+    return;
+  }
+  for (const BatchField& dosages : source_fields_) {
+    const auto is_genotype = [&](const BatchField& field) {
+      return field.batch_index == dosages.batch_index && field.key_index == genotype_key;
+    };
+    if (plan_.header.key_names[dosages.key_index] == "DS" &&
+        std::ranges::none_of(source_fields_, is_genotype)) {
+      record.fields[0].shape.value_count = 2;
+    }
+  }
+}
+
+bool CellMerger::fill_uncalled_cells(const BatchField& derived) {
+  // A computed GT follows the stored one.
+  const auto fields = std::views::reverse(source_fields_);
+  const auto stored = std::ranges::find_if(fields, [&](const BatchField& field) {
+    return field.batch_index == derived.batch_index && field.key_index == derived.key_index &&
+           field.cells.has_integers();
+  });
+  if (stored == fields.end()) return false;
+  const uint32_t sample_count = plan_.batches[derived.batch_index].sample_count;
+  FieldShape shape = stored->cells.shape;
+  for (const DerivedCall call : std::span(derived.calls, sample_count))
+    shape.value_count = std::max<uint32_t>(shape.value_count, call.ploidy);
+  const size_t cell_size = shape.get_cell_size();
+  uint8_t* const cells = arena_.allocate_bytes(sample_count * cell_size);
+  std::copy_n(convert_cells(*stored, shape).data, sample_count * cell_size, cells);
+  const uint8_t* const derived_cells = convert_cells(derived, shape).data;
+  for (size_t sample = 0; sample < sample_count; ++sample) {
+    if (derived.calls[sample].called_count == 0) continue;
+    std::copy_n(derived_cells + (sample * cell_size), cell_size, cells + (sample * cell_size));
+  }
+  stored->cells = {shape, cells};
+  stored->is_temporary = true;
+  return true;
+}
+
 CellRun CellMerger::convert_cells(const BatchField& source, FieldShape shape) {
   if (source.cells.shape == shape) return {source.cells.data, source.is_temporary};
   const uint32_t sample_count = plan_.batches[source.batch_index].sample_count;
   uint8_t* const cells = arena_.allocate_bytes(sample_count * shape.get_cell_size());
-  widen_cells(source.cells, shape, sample_count, cells);
+  FieldCells input = source.cells;
+  if (source.calls != nullptr) {
+    input.shape.value_count = shape.value_count;
+    uint8_t* const codes = arena_.allocate_bytes(sample_count * input.shape.get_cell_size());
+    write_genotypes({source.calls, sample_count}, input.shape, codes);
+    if (input.shape == shape) return {codes, true};
+    input.data = codes;
+  }
+  widen_cells(input, shape, sample_count, cells);
   return {cells, true};
 }
 

@@ -35,6 +35,10 @@ class CellMerger {
   Result<FieldCells> remap_field(const MatrixRow& row, const SiteSource& source,
                                  const FieldCells& cells, AlleleDependence dependence);
   Status choose_shapes(OutputRecord& record) const;
+  /// Readers take the ploidy of DS from GT, so a batch with DS and no GT gets "./.", never ".".
+  void keep_dosages_diploid(OutputRecord& record) const;
+  /// Writes the calls of `derived` over its batch's GT. Returns false if that has none.
+  bool fill_uncalled_cells(const BatchField& derived);
   CellRun convert_cells(const BatchField& source, FieldShape shape);
   /// Gives each field one run: a row of missing cells, overwritten with those of the sources.
   void join_runs(OutputRecord& record);

@@ -168,13 +168,14 @@ void add_formats(const BatchMapping& mapping, ColumnBatch& batch) {
   }
 }
 
-AlleleCountTable count_alleles(const BatchRows& rows, const CallFields& call_fields,
-                               const ColumnBatch& batch) {
+Result<AlleleCountTable> count_alleles(const BatchRows& rows, const CallFields& call_fields,
+                                       const ColumnBatch& batch) {
   const std::span<const uint16_t> allele_counts = rows.sites->allele_counts;
   if (!rows.packed_rows.empty()) return count_site_alleles(rows.packed_rows, allele_counts);
   const std::vector<FieldColumn>& columns = rows.cells.columns;
   const auto column = std::ranges::find(columns, call_fields.genotype, &FieldColumn::field_id);
-  if (column == columns.end()) return count_site_alleles(rows.cells, call_fields);
+  if (column == columns.end() || call_fields.computes_genotypes())
+    return count_site_alleles(rows.cells, call_fields);
   return count_site_alleles(batch.fields[column - columns.begin()], batch.sample_count,
                             allele_counts);
 }
@@ -193,7 +194,10 @@ Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& bloc
                     .has_site_slots = !rows.site_slots.empty()};
   AlleleCountTable counts;
   if (plan.counts_alleles || plan.options.is_non_reference_only) {
-    counts = count_alleles(rows, plan.matrix->batches[0].schema.fields, batch);
+    const BatchRules& rules = plan.matrix->batches[0];
+    Result<AlleleCountTable> table = count_alleles(rows, rules.schema.fields, batch);
+    if (!table) return rules.add_batch_name(table.get_error());
+    counts = table.take_value();
   }
   if (const auto selected = select_rows(plan, block, counts)) keep_rows(*selected, batch, counts);
   add_info(plan, std::move(counts), parts, batch);

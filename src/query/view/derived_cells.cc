@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "formats/vcf/output_record.h"
+#include "matrix/value_list.h"
 
 namespace fidelis {
 namespace {
@@ -15,7 +16,8 @@ uint32_t encode_number(double value, ValueType type) {
     return std::isnan(value) ? kMissingFloatBits
                              : std::bit_cast<uint32_t>(static_cast<float>(value));
   }
-  return std::isnan(value) ? 1U << ((8 * get_value_size(type)) - 1) : static_cast<int32_t>(value);
+  return std::isnan(value) ? 1U << ((8 * get_value_size(type)) - 1)
+                           : static_cast<int32_t>(std::clamp<double>(value, INT32_MIN, INT32_MAX));
 }
 
 FieldCells unpack_cells(const PackedRow& row, ScratchArena& arena) {
@@ -27,14 +29,30 @@ FieldCells unpack_cells(const PackedRow& row, ScratchArena& arena) {
   return {cells.shape, copy};
 }
 
+bool is_string_field(const OutputHeader& header, int32_t key_index) {
+  return std::ranges::any_of(header.lines, [&](const HeaderLine& line) {
+    return line.dictionary_index == key_index && line.get_kind() == "FORMAT" &&
+           line.find_attribute("Type") == "String";
+  });
+}
+
+FieldCells write_number_texts(std::span<const double> values, ScratchArena& arena) {
+  std::vector<ValueList> lists(values.size());
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (!std::isnan(values[index])) lists[index] = {fmt::format("{}", values[index])};
+  }
+  return write_value_lists(lists, ValueType::kChar, arena);
+}
+
 }  // namespace
 
-void DerivedCells::derive_cells(const MatrixRow& row) {
+Status DerivedCells::derive_cells(const MatrixRow& row) {
   const MatrixPlan& matrix = *plan_.matrix;
   fields_.clear();
   samples_ = {};
   const bool is_remapped = matrix.row_form == RowForm::kMerged && !row.alleles.empty();
-  if (row.sources.size() == matrix.batches.size() && !is_remapped) return;
+  if (row.sources.size() == matrix.batches.size() && !is_remapped && !resolver_.resolves_sources())
+    return {};
   arena_.release_bytes();
   resolver_.start_row(row.sources, row.split_allele);
   for (const SiteSource& source : row.sources) {
@@ -42,32 +60,65 @@ void DerivedCells::derive_cells(const MatrixRow& row) {
         resolver_.lists_allele_elsewhere(source.batch_index, source.site_index)) {
       samples_.defines_frequency = false;
     }
+    if (resolver_.resolves_sources()) FIDELIS_TRY(add_uncalled_samples(source));
   }
+  Status status;
   matrix.visit_absent_batches(row.sources, [&](uint32_t batch_index) {
-    const BatchMapping& batch = plan_.batches[batch_index];
-    const Absence absence = resolver_.resolve_batch(batch_index);
-    if (!has_derivation(absence)) return samples_.add_batch(absence, batch.sample_count);
-    const Derivation& derivation = resolver_.get_derivation();
-    const SiteTally tally = add_genotypes(batch_index, derivation);
-    samples_.add_batch(absence, batch.sample_count, tally);
-    if (derivation.rule != DerivationRule::kReferenceBlocks || tally.called_sample_count == 0)
-      return;
-    add_least_values(batch_index, derivation, plan_.depth_key_index,
-                     {batch.min_depth_field_id, batch.depth_field_id});
-    add_least_values(batch_index, derivation, plan_.quality_key_index, {batch.quality_field_id});
+    if (status) status = add_absent_batch(batch_index);
   });
+  return status;
 }
 
-SiteTally DerivedCells::add_genotypes(uint32_t batch_index, const Derivation& derivation) {
+Status DerivedCells::add_absent_batch(uint32_t batch_index) {
+  const BatchMapping& batch = plan_.batches[batch_index];
+  const Absence absence = resolver_.resolve_batch(batch_index);
+  if (!has_derivation(absence)) {
+    samples_.add_batch(absence, batch.sample_count);
+    return {};
+  }
+  const Derivation& derivation = resolver_.get_derivation();
+  const SiteTally tally =
+      FIDELIS_TRY(add_genotypes(batch_index, derivation, plan_.genotype_key_index));
+  samples_.add_batch(absence, batch.sample_count, tally);
+  if (absence == Absence::kAssumed && resolver_.lacks_ploidies(batch_index, batch.sample_count,
+                                                               derivation.reference_calls->tally)) {
+    samples_.add_batch(Absence::kUnknownPloidy, 0);
+  }
+  if (derivation.rule != DerivationRule::kReferenceBlocks || tally.called_sample_count == 0)
+    return {};
+  add_least_values(batch_index, derivation, plan_.depth_key_index,
+                   {batch.min_depth_field_id, batch.depth_field_id});
+  add_least_values(batch_index, derivation, plan_.quality_key_index, {batch.quality_field_id});
+  return {};
+}
+
+Status DerivedCells::add_uncalled_samples(const SiteSource& source) {
+  const auto absence = resolver_.resolve_source(source.batch_index, source.site_index);
+  if (absence == Absence::kUnknownOverlap) samples_.add_batch(Absence::kUnknownOverlap, 0);
+  if (absence != Absence::kInsideBlocks) return {};
+  // In the other forms the cells stay as ingested, and the blocks have rows of their own.
+  const bool is_split = plan_.matrix->row_form == RowForm::kSplit;
+  const SiteTally tally = FIDELIS_TRY(add_genotypes(source.batch_index, resolver_.get_derivation(),
+                                                    is_split ? plan_.genotype_key_index : kNoKey));
+  if (is_split) {
+    samples_.add_batch(Absence::kInsideBlocks, 0, tally);
+  } else if (tally.called_sample_count > 0) {
+    samples_.defines_frequency = false;
+  }
+  return {};
+}
+
+Result<SiteTally> DerivedCells::add_genotypes(uint32_t batch_index, const Derivation& derivation,
+                                              int32_t key_index) {
   const BatchRules& rules = plan_.matrix->batches[batch_index];
-  const int32_t key_index = plan_.genotype_key_index;
   if (derivation.evidence.empty()) {
     const ReferenceCalls& calls = *derivation.reference_calls;
     if (key_index != kNoKey) {
       fields_.push_back({batch_index,
                          key_index,
                          {calls.genotype_shape, calls.genotypes.data()},
-                         !rules.assumption->owns_calls(calls)});
+                         !rules.assumption->owns_calls(calls),
+                         calls.calls.data()});
     }
     return calls.tally;
   }
@@ -76,7 +127,7 @@ SiteTally DerivedCells::add_genotypes(uint32_t batch_index, const Derivation& de
     const BatchRows& rows = block_.batches[batch_index];
     evidence_cells_.push_back(
         rows.packed_rows.empty()
-            ? read_evidence_cells(rows.cells, evidence.site_key, rules.schema.fields, arena_)
+            ? FIDELIS_TRY(rules.read_evidence_cells(rows.cells, evidence.site_key, arena_))
             : EvidenceCells{unpack_cells(rows.packed_rows[evidence.site_key], arena_)});
   }
   calls_.resize(rules.sample_count);
@@ -85,7 +136,10 @@ SiteTally DerivedCells::add_genotypes(uint32_t batch_index, const Derivation& de
     const FieldShape shape = choose_genotype_shape(calls_);
     uint8_t* const cells = arena_.allocate_bytes(calls_.size() * shape.get_cell_size());
     write_genotypes(calls_, shape, cells);
-    fields_.push_back({batch_index, key_index, {shape, cells}, true});
+    auto* const calls =
+        reinterpret_cast<DerivedCall*>(arena_.allocate_bytes(std::span(calls_).size_bytes()));
+    std::ranges::copy(calls_, calls);
+    fields_.push_back({batch_index, key_index, {shape, cells}, true, calls});
   }
   return tally_calls(calls_);
 }
@@ -95,6 +149,7 @@ void DerivedCells::add_least_values(uint32_t batch_index, const Derivation& deri
                                     std::initializer_list<std::optional<FieldId>> field_ids) {
   if (key_index == kNoKey) return;
   ValueType type = ValueType::kAbsent;
+  bool has_text = false;
   std::vector<double> least_values(calls_.size(), std::nan(""));
   std::vector<FieldCells> candidates;
   for (size_t index = 0; index < derivation.evidence.size(); ++index) {
@@ -103,8 +158,10 @@ void DerivedCells::add_least_values(uint32_t batch_index, const Derivation& deri
     for (const std::optional<FieldId> field_id : field_ids) {
       const FieldCells cells =
           find_field_cells(block_.batches[batch_index].cells, evidence.site_key, field_id);
-      if (cells.shape.get_cell_size() == 0 || cells.shape.type == ValueType::kChar) continue;
-      type = std::max(type, cells.shape.type);
+      if (cells.shape.get_cell_size() == 0) continue;
+      const bool is_text = cells.shape.type == ValueType::kChar;
+      has_text |= is_text;
+      type = std::max(type, is_text ? ValueType::kInt32 : cells.shape.type);
       candidates.push_back(cells);
     }
     for (size_t sample = 0; sample < calls_.size() && !candidates.empty(); ++sample) {
@@ -118,6 +175,10 @@ void DerivedCells::add_least_values(uint32_t batch_index, const Derivation& deri
     }
   }
   if (type == ValueType::kAbsent) return;
+  if (has_text && is_string_field(plan_.header, key_index)) {
+    return fields_.push_back(
+        {batch_index, key_index, write_number_texts(least_values, arena_), true});
+  }
   const size_t value_size = get_value_size(type);
   uint8_t* const cells = arena_.allocate_bytes(calls_.size() * value_size);
   for (size_t sample = 0; sample < calls_.size(); ++sample) {

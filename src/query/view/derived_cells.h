@@ -16,6 +16,8 @@ struct BatchField {
   FieldCells cells;
   /// As in CellRun.
   bool is_temporary;
+  /// For a derived GT, the call of each sample. One of unknown ploidy takes that of the row.
+  const DerivedCall* calls = nullptr;
 };
 
 /// Computes the cells of the batches that do not list a row. Not thread-safe.
@@ -26,14 +28,21 @@ class DerivedCells {
       : plan_(plan), block_(block), resolver_(*plan.matrix, block) {}
 
   /// `row` is not before the previous one. The results are valid until the next call.
-  void derive_cells(const MatrixRow& row);
+  /// Errors: those of read_genotypes().
+  Status derive_cells(const MatrixRow& row);
 
-  /// A field that is not among these is missing.
+  /// A field that is not among these is missing. For a source of the row, only the called cells of
+  /// GT count, and replace the stored ones.
   const std::vector<BatchField>& get_fields() const { return fields_; }
   const AbsentSamples& get_samples() const { return samples_; }
 
  private:
-  SiteTally add_genotypes(uint32_t batch_index, const Derivation& derivation);
+  Status add_absent_batch(uint32_t batch_index);
+  /// Handles the samples of `source` that have no call in it, because they are inside blocks.
+  Status add_uncalled_samples(const SiteSource& source);
+  /// Adds the field `key_index`, unless that is kNoKey.
+  Result<SiteTally> add_genotypes(uint32_t batch_index, const Derivation& derivation,
+                                  int32_t key_index);
   /// Adds the field `key_index` with each sample's least value among the records that cover it. A
   /// record's value is that of the first of `field_ids` that it has.
   void add_least_values(uint32_t batch_index, const Derivation& derivation, int32_t key_index,

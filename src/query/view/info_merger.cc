@@ -1,11 +1,23 @@
 #include "query/view/info_merger.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "query/view/allele_remap.h"
 #include "query/view/computed_info.h"
 
 namespace fidelis {
+namespace {
+
+/// Returns `end` with the Type of a stored value of `type`.
+TypedValue write_end(int64_t end, ValueType type, ScratchArena& arena) {
+  const uint32_t word =
+      type == ValueType::kFloat ? std::bit_cast<uint32_t>(static_cast<float>(end)) : end;
+  const ValueList list = {format_index(word, type)};
+  return write_value_lists({&list, 1}, type, arena).get_cell(0);
+}
+
+}  // namespace
 
 InfoMerger::InfoMerger(const ViewPlan& plan, const RowBlock& block)
     : plan_(plan),
@@ -75,10 +87,13 @@ void InfoMerger::add_pair(const MatrixRow& row, size_t source_index, const InfoP
   std::optional<TypedValue> value = remap_value(row, source, key_index, pair.value);
   if (!value && action != InfoAction::kCopy) return;
   const int64_t end = row.position + row.reference_length;
-  if (key_index == plan_.end_key_index && row.split_allele != nullptr &&
-      end != get_sites(block_, source).get_end(source.site_index)) {
-    const ValueList list = {format_index(end, ValueType::kInt32)};
-    value = write_value_lists({&list, 1}, ValueType::kInt32, arena_).get_cell(0);
+  const auto is_inside_allele = [&] {
+    const std::optional<int64_t> stored_end = read_greatest_integer(pair.value);
+    return row.split_allele != nullptr && stored_end > row.position && stored_end < end;
+  };
+  if (key_index == plan_.end_key_index &&
+      (end != get_sites(block_, source).get_end(source.site_index) || is_inside_allele())) {
+    value = write_end(end, pair.value.shape.type, arena_);
   }
   index = candidates_.size();
   candidates_.push_back({key_index, value.value_or(pair.value),

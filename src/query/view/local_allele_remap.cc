@@ -42,7 +42,7 @@ Result<ValueList> remap_local_genotype(const std::string& text, const LocalMap& 
     const int32_t allele = decode_allele(code);
     result += allele < 0 ? "." : std::to_string(map_called_allele(map.local_indexes[allele]));
   }
-  return ValueList{result};
+  return ValueList{result.insert(0, get_phase_prefix(text))};
 }
 
 Result<ValueList> remap_local_cell(const FieldCells& cells, size_t sample_index,

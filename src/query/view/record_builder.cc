@@ -33,13 +33,13 @@ class RecordBuilder {
     if (needs_counts || plan_.options.is_non_reference_only) {
       arena_.release_bytes();
       const bool has_all_genotypes =
-          count_row_alleles(*plan_.matrix, block_, row, allele_counts_, arena_);
+          FIDELIS_TRY(count_row_alleles(*plan_.matrix, block_, row, allele_counts_, arena_));
       if (plan_.options.is_non_reference_only &&
           !may_have_carrier(row.allele_count, allele_counts_, has_all_genotypes)) {
         return {};
       }
     }
-    if (reads_cells_) derived_cells_.derive_cells(row);
+    if (reads_cells_) FIDELIS_TRY(derived_cells_.derive_cells(row));
     const AbsentSamples& absent_samples = derived_cells_.get_samples();
     if (needs_counts && absent_samples.called_allele_count > 0) {
       allele_counts_.resize(row.allele_count);

@@ -27,6 +27,9 @@ struct ViewOptions {
   bool reads_records = true;
   /// With `includes_info`, the INFO keys besides those three; absent for all of them.
   std::optional<std::vector<std::string>> info_key_names;
+  /// Whether every row has every field of the header, so that a record without GT would read as
+  /// missing calls.
+  bool returns_arrays = false;
 
   bool includes_field(std::string_view name) const;
   bool includes_info_key(std::string_view name) const;

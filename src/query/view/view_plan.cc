@@ -34,10 +34,19 @@ BatchMapping map_batch(const ScanSnapshot& snapshot, const ScanBatch& batch,
   return mapping;
 }
 
+/// Whether the query asks for a GT that some records of the batch may have only as LGT.
+bool converts_local_genotypes(const proto::Manifest& manifest, const ViewOptions& options) {
+  if (!find_field_id(manifest, "LGT")) return false;
+  if (options.field_names) return options.includes_field(kGenotypeFieldName);
+  return options.returns_arrays && find_field_id(manifest, kGenotypeFieldName);
+}
+
 SiteMode choose_site_mode(const ScanSnapshot& snapshot, const ViewOptions& options) {
   if (snapshot.batches.size() > 1 || options.changes_stored_rows()) return SiteMode::kMerged;
-  if (snapshot.batches.empty() || !options.includes_info) return SiteMode::kUnchanged;
+  if (snapshot.batches.empty()) return SiteMode::kUnchanged;
   const ScanBatch& batch = snapshot.batches[0];
+  if (converts_local_genotypes(*batch.manifest, options)) return SiteMode::kMerged;
+  if (!options.includes_info) return SiteMode::kUnchanged;
   const bool has_counts =
       std::ranges::any_of(batch.manifest->info_keys(), [&](const proto::KeyDefinition& key) {
         return is_recomputed_info_key(key.name()) && options.includes_info_key(key.name());

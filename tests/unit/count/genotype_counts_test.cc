@@ -32,7 +32,7 @@ CellBlock make_cells(ValueType type, uint32_t ploidy, const std::vector<int>& al
 
 GenotypeCounts count_cells(const CellBlock& cells, uint16_t allele_count) {
   GenotypeCounts counts({&allele_count, 1}, true);
-  counts.add_genotypes(0, cells, 0, {.genotype = 0}, 0);
+  counts.add_genotypes(0, find_field_cells(cells, 0, 0), cells.sample_count, 0);
   return counts;
 }
 

@@ -34,7 +34,9 @@ void append_sv_length(Bytes& output, const TypedValue& value) {
 /// Appends the records of one contig to a block.
 class BlockBuilder {
  public:
-  explicit BlockBuilder(const RecordSource& source) : source_(source) {}
+  explicit BlockBuilder(const RecordSource& source) : source_(source) {
+    block_.span_keys.end_key_index = source.dictionary.end_index;
+  }
 
   Status append_record(const RawRecord& record) {
     ByteReader reader(record.bytes);
@@ -62,9 +64,11 @@ class BlockBuilder {
     cells.storage = storage;
     for (FieldColumn& column : cells.columns) resize_column(column, cells.site_count);
     if (!source_.sample_columns.empty()) reorder_samples();
-    for (uint32_t site = 0; site < cells.site_count; ++site) append_digest(site);
-    if (has_integer_sv_length_) extend_symbolic_spans(block_.sites);
-    // Afterwards, because SVLEN takes a span other than that of REF for an END.
+    for (uint32_t site = 0; site < cells.site_count; ++site) {
+      // The digests of stored batches cover the input's rlen.
+      append_digest(site);
+      block_.sites.reference_lengths[site] = measure_span(block_.sites, site, block_.span_keys);
+    }
     for (const auto [site, length] : block_lengths_) {
       uint32_t& span = block_.sites.reference_lengths[site];
       span = std::max<int64_t>(span, length);
@@ -147,8 +151,12 @@ class BlockBuilder {
         return make_record_error("INFO key");
       FIDELIS_TRY(check_key_values(NameKind::kInfo, dictionary.info_keys[key], pair->value));
       append_pair(sites.info, key, pair->value);
-      has_integer_sv_length_ |= key == dictionary.sv_length_index && pair->value.is_integer();
-      if (key == dictionary.sv_length_index) append_sv_length(sites.sv_lengths.bytes, pair->value);
+      if (key == dictionary.sv_length_index || key == dictionary.end_index)
+        FIDELIS_TRY(check_span_value(dictionary.info_keys[key].name, pair->value));
+      if (key == dictionary.sv_length_index) {
+        block_.span_keys.sv_length_type = get_sv_length_type(dictionary.info_keys[key].type);
+        append_sv_length(sites.sv_lengths.bytes, pair->value);
+      }
       if (key == dictionary.sv_length_index || key == dictionary.end_index ||
           key == dictionary.sv_type_index) {
         append_pair(sites.structural_info, key, pair->value);
@@ -267,7 +275,6 @@ class BlockBuilder {
 
   const RecordSource& source_;
   RecordBlock block_;
-  bool has_integer_sv_length_ = false;
   /// Whether the current record has the alleles of a reference block.
   bool allows_block_length_ = false;
   /// The site index and the greatest FORMAT/LEN of each such record.

@@ -7,6 +7,7 @@
 #include "codec/site_block.h"
 #include "formats/vcf/input/batch_header.h"
 #include "formats/vcf/input/input_file.h"
+#include "model/record_span.h"
 
 namespace fidelis {
 
@@ -31,6 +32,8 @@ static_assert(sizeof(BcfSiteHeader) == 24);
 /// Consecutive records of one file and one contig, with the batch's indexes and sample order.
 struct RecordBlock {
   SiteBlock sites;
+  /// Without `block_length`.
+  SpanKeys span_keys;
   /// Has a column for each field that a record of the block has. `storage` owns the rows.
   CellBlock cells;
   /// Per record: its RawRecord::number, and a digest of all of its values.

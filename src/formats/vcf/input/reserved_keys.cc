@@ -26,7 +26,7 @@ constexpr ReservedKeys kReservedKeys[] = {
     {NameKind::kInfo, "String", "1", "AA SVTYPE"},
     {NameKind::kFormat, "Float", "G", "GL GP"},
     {NameKind::kFormat, "Integer", ".", "LAA LAD LPL"},
-    {NameKind::kFormat, "Integer", "1", "DP GQ LEN MQ PQ PS"},
+    {NameKind::kFormat, "Integer", "1", "DP GQ LEN MIN_DP MQ PQ PS"},
     {NameKind::kFormat, "Integer", "2", "HQ"},
     {NameKind::kFormat, "Integer", "A", "EC"},
     {NameKind::kFormat, "Integer", "G", "PL PP"},

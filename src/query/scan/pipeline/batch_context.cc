@@ -34,6 +34,10 @@ InfoKeyFilter make_info_key_filter(const ScanRequest& request, const ScanBatch& 
 std::shared_ptr<const SiteRequest> make_site_request(const ScanRequest& request,
                                                      const BatchPlan& plan) {
   SiteRequest site_request{{request.site_columns}, plan.has_unknown_ends};
+  if (needs_span_correction(*plan.batch->manifest)) {
+    site_request.span_keys = make_span_keys(*plan.batch->manifest);
+    site_request.projection.columns |= SiteRequest::kSpanColumns;
+  }
   if (site_request.projection.has_column(kSiteInfo))
     site_request.projection.info_keys = make_info_key_filter(request, *plan.batch);
   return std::make_shared<const SiteRequest>(std::move(site_request));

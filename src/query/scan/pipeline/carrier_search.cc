@@ -37,7 +37,8 @@ bool CarrierSearch::is_useful(const BatchContext& context, const GroupPlan& grou
   return context.request.needs_only_carrier_rows && !group.tile_slots.empty() &&
          batch.sample_indexes.size() <= tuning::kMaxCarrierSampleCount &&
          group.estimated_site_count >= tuning::kMinCarrierSearchSiteCount &&
-         find_field_id(*batch.manifest, kGenotypeFieldName).has_value();
+         find_field_id(*batch.manifest, kGenotypeFieldName) &&
+         !find_field_id(*batch.manifest, "LGT");
 }
 
 CarrierSearch::CarrierSearch(BatchContext& context, const GroupPlan& group,

@@ -1,0 +1,12 @@
+# D18: in a store with only LGT, PGEN, Dask and `--fields GT` fail
+
+A model that tested the part `connectors` found it. They failed with `unknown FORMAT field "GT"`.
+
+**Cause.** `check_field_names` knew only the stored keys.
+
+**Fix.** GT is known wherever LGT is.
+
+**Tests.** The script in `tests/regression`; `test_query_may_name_the_genotype_that_lgt_gives` in
+`tests/cluster/test_call_fields.py`.
+
+**Cost.** None.

@@ -1,0 +1,17 @@
+# W14: carriers in LGT are omitted
+
+A model that tested the part `answers` found it. With GT in the header, or with `|0|1` in LGT, AC was 0.
+
+**Cause.** `make_record_schema` looked for LGT only without GT, `parse_genotype_text` rejected a phase prefix, and any
+unreadable LGT became a missing call.
+
+**Fix.** Each record uses its GT, else its LGT. The three shortcuts that read only GT (carrier search, the calls
+operator and the count table) skip such batches. An unreadable LGT fails the query with the batch's name. Only the
+recount after a withdrawal takes it as missing, so that no stored value blocks an erasure.
+
+**Tests.** The script in `tests/regression`; `tests/cluster/test_call_fields.py`.
+
+**Cost.** A batch that defines both fields loses the packed GT paths.
+
+**Options and limits.** The derived GT has no phase prefix; LGT keeps it, also when split. Refusing a bad LGT at ingest
+would not have helped stored batches.

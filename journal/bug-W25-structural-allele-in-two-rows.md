@@ -1,0 +1,17 @@
+# W25: one structural allele gets two rows
+
+A model that tested the part `answers` found it. REF=N, a lower-case breakend and SVLEN=0 each gave two rows with a part
+of the carriers.
+
+**Cause.** The identity of a symbolic allele included REF and the letter case, and any second ALT allele shortened it to
+its SVLEN.
+
+**Fix.** `NormalizedAllele` ignores both. An allele is shortened only beside a longer one that spans the reference,
+which now holds for breakends and `*` too. SVLEN=0 is the same as none.
+
+**Tests.** The script in `tests/regression`; `test_spellings_of_one_allele_share_a_row` in
+`tests/cluster/test_structural_alleles.py`.
+
+**Cost.** None known.
+
+**Options and limits.** Stored and merged rows still differ by REF=N, and have no AF then.

@@ -1,0 +1,15 @@
+# W28: `<CNV:TR>` alleles of 12 and 45 repeats are counted as one
+
+A model that tested the part `known` found it. They had one row with AC=2.
+
+**Cause.** Only the span and SVLEN identified them.
+
+**Fix.** Each allele's RUS (else RUL) and RUC (else RB), as RN assigns them, are part of its identity.
+
+**Tests.** The script in `tests/regression`; `test_tandem_repeats_match_by_their_own_units_and_counts` in
+`tests/cluster/test_structural_alleles.py`.
+
+**Cost.** Scans of several batches read those keys where one defines them.
+
+**Options and limits.** INFO/CN is not used, because a withdrawal hides it, and rows would then join. Two descriptions
+of one repeat get two rows, in which the other's carriers are missing.

@@ -1,0 +1,16 @@
+# W29: regions miss a deletion whose END or SVLEN is not an Integer
+
+A model that tested the part `ingest` found it. `-r chr1:300` missed a deletion of 100-500.
+
+**Cause.** htslib and `extend_symbolic_spans` read only a single Integer.
+
+**Fix.** `measure_span` reads any Type, and the greatest of several ENDs. Ingest refuses a value that gives no exact
+integer. Readers correct earlier batches, and ignore their stored ends if either key has another Type.
+
+**Tests.** The script in `tests/regression`; `test_span_keys_may_have_any_type` and `test_inexact_end_is_refused` in
+`tests/cluster/test_structural_alleles.py`; `tests/cluster/test_stored_profiles.py`.
+
+**Cost.** A region of such an earlier batch reads its contig's sites from the start.
+
+**Options and limits.** An earlier batch with several Integer values in one END keeps its stored page ends, so a region
+beyond the page's end still misses that record until the batch is ingested again.

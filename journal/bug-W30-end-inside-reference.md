@@ -1,0 +1,16 @@
+# W30: with END inside REF, counts depend on the region
+
+A model that tested the part `answers` found it. `100 ACGT A END=100` had AN=2 or AN=4.
+
+**Cause.** The allele ended by REF, and its record and context by END.
+
+**Fix.** A record with an allele in bases spans at least its REF. Readers correct earlier batches.
+
+**Tests.** The script in `tests/regression`; `test_end_inside_the_reference_hides_no_carrier` in
+`tests/cluster/test_structural_alleles.py`.
+
+**Cost.** As for W26.
+
+**Options and limits.** Cutting the allele at END would have given it another row than the same deletion without END. In
+an earlier batch, a region that starts after the stored end of every record of the site page still misses the record,
+until the batch is ingested again.

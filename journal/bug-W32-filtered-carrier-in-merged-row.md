@@ -1,0 +1,16 @@
+# W32: with `--merge-alleles -f PASS`, the carrier of a filtered record counts as reference
+
+A model that tested the part `answers` found it. The row A>G,T had a defined AF, in which the 1/1 carrier of a failing
+A>T was `0/0`.
+
+**Cause.** `lists_allele_elsewhere` ignored records that fail the filters.
+
+**Fix.** It includes them, so the row has no AF, as without `-f`, and `--max-af` asks for `--split-alleles`.
+
+**Tests.** The script in `tests/regression`; `test_filtered_record_of_a_merged_allele_leaves_the_frequency_undefined` in
+`tests/cluster/test_allele_frequency.py`.
+
+**Cost.** None known.
+
+**Options and limits.** The cell stays `0/0`, which is the sample's stored call in the passing A>G record. Making the
+batch missing would lose its passing carriers of G.

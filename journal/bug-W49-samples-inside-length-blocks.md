@@ -1,0 +1,19 @@
+# W49: AN omits samples inside their LEN blocks
+
+A model that tested the part `connectors` found it. A singleton among 11 covered samples had AN=4 and AF=0.25.
+
+**Cause.** In VCF 4.5 such a sample has no value in its batch's later records. Rule 2 and the batch's own rows took that
+for a no-call.
+
+**Fix.** Rule 2 falls back to rule 3 for a sample without a call, where another record reaches the row by LEN.
+`DerivationRule::kUncalledSamples` does the same in the batch's own split rows. Stored and merged rows keep the cells as
+ingested, and have no AF if a block covers such a sample.
+
+**Tests.** The script in `tests/regression`; `test_samples_inside_length_blocks_count_in_their_own_batch` in
+`tests/cluster/test_allele_frequency.py`; `tests/cluster/test_respelled_batches.py`.
+
+**Cost.** Every row of a batch with LEN blocks needs a derivation, also in a query of that batch alone. `Derivation` has
+a new wire field.
+
+**Options and limits.** A no-call inside an END block stays missing: there the record contradicts the block. A plain
+`view` of part of one batch still recomputes a stored AF from the cells, as bcftools does.

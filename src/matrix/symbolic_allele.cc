@@ -1,0 +1,125 @@
+#include "matrix/symbolic_allele.h"
+
+#include <fmt/core.h>
+
+#include "matrix/value_list.h"
+
+namespace fidelis {
+namespace {
+
+/// Whether the SVLEN of `allele` counts reference bases.
+bool spans_reference(const NormalizedAllele& allele) {
+  if (allele.kind != AlleleKind::kSymbolic) return false;
+  const std::string type = convert_to_upper_case(std::string_view(allele.alternate).substr(0, 4));
+  return type == "<DEL" || type == "<DUP" || type == "<INV" || type.starts_with("<CN");
+}
+
+bool is_insertion(const NormalizedAllele& allele) {
+  return convert_to_upper_case(allele.alternate).starts_with("<INS");
+}
+
+std::optional<int64_t> find_sv_length(const Record& record, size_t alternate_index) {
+  const std::optional<int64_t> length =
+      read_sv_length(record.sites, record.site_index, record.schema.span_keys, alternate_index);
+  // Before VCF 4.4, SVLEN is the difference in length, which for an inversion is 0.
+  return length == 0 ? std::nullopt : length;
+}
+
+/// Returns the text of each element of an INFO value, and "" for a missing one.
+std::vector<std::string> read_info_elements(const Record& record, int32_t key_index) {
+  ValueList elements;
+  if (record.sites.info.pair_counts.empty()) return elements;
+  record.sites.info.visit_site(record.site_index, [&](ByteSpan pairs) {
+    for (ByteReader reader(pairs); const std::optional<InfoPair> pair = read_info_pair(reader);) {
+      if (pair->key_index != key_index) continue;
+      elements = read_value_list(pair->value);
+      for (std::string& element : elements) {
+        if (element.empty() || pair->value.shape.type == ValueType::kChar) continue;
+        const uint8_t* const bytes = view_as_bytes(element).data();
+        element = pair->value.is_integer() ? fmt::format("{}", load_unaligned<int32_t>(bytes))
+                                           : fmt::format("{}", load_unaligned<float>(bytes));
+      }
+    }
+  });
+  return elements;
+}
+
+/// Returns CHR2 and the position on it, or "" without CHR2.
+std::string format_partner(const Record& record) {
+  std::string text;
+  for (const int32_t key_index : record.schema.partner_key_indexes) {
+    if (const auto elements = read_info_elements(record, key_index); !elements.empty()) {
+      if (!text.empty()) return text + "@" + elements[0];
+      text = "@" + elements[0];
+    }
+    if (text.empty()) break;
+  }
+  return text;
+}
+
+/// Returns the unit and the count of each repeat sequence of one <CNV:TR> allele.
+std::string format_repeats(const Record& record, size_t alternate_index) {
+  const std::vector<int32_t>& key_indexes = record.schema.repeat_key_indexes;
+  if (key_indexes.empty()) return {};
+  std::array<std::vector<std::string>, kRepeatKeyNames.size()> values;
+  size_t sequence_count = 0;
+  for (size_t index = 0; index < values.size(); ++index) {
+    values[index] = read_info_elements(record, key_indexes[index]);
+    sequence_count = std::max(sequence_count, values[index].size());
+  }
+  const auto& [sequence_counts, units, unit_lengths, unit_counts, base_counts] = values;
+  const auto get_element = [](const std::vector<std::string>& elements, size_t index) {
+    return index < elements.size() ? convert_to_upper_case(elements[index]) : "";
+  };
+  // The lists have RN elements for each allele, and without RN one.
+  size_t start = 0;
+  size_t end = 0;
+  for (size_t index = 0; index <= alternate_index; ++index) {
+    start = end;
+    end += parse_index(get_element(sequence_counts, index), ValueType::kChar)
+               .value_or(sequence_counts.empty() ? 1 : 0);
+  }
+  std::string text;
+  for (size_t index = start; index < std::min(end, sequence_count); ++index) {
+    // RUS implies RUL, and with it RUC implies RB.
+    const std::string unit = get_element(units, index);
+    const std::string count = get_element(unit_counts, index);
+    text += fmt::format("({}){}", unit.empty() ? get_element(unit_lengths, index) : unit,
+                        count.empty() ? "RB=" + get_element(base_counts, index) : count);
+  }
+  return text;
+}
+
+}  // namespace
+
+void qualify_symbolic_alleles(const Record& record, std::span<NormalizedAllele> alleles) {
+  // The record's end is that of its longest allele that spans the reference.
+  std::optional<int64_t> max_length;
+  for (size_t index = 0; index < alleles.size(); ++index) {
+    if (!spans_reference(alleles[index])) continue;
+    max_length = std::max(max_length.value_or(0), find_sv_length(record, index).value_or(0));
+  }
+  for (size_t index = 0; index < alleles.size(); ++index) {
+    NormalizedAllele& allele = alleles[index];
+    if (allele.kind <= AlleleKind::kUnspecified) continue;
+    if (allele.kind != AlleleKind::kSymbolic) {
+      if (max_length) allele.end = record.get_reference_end();
+      continue;
+    }
+    const std::optional<int64_t> length = find_sv_length(record, index);
+    const bool has_reference_span = spans_reference(allele);
+    if (has_reference_span && length && length < max_length) {
+      allele.end = std::min(allele.end, allele.position + 1 + *length);
+    } else if (!has_reference_span && max_length && (length || is_insertion(allele))) {
+      allele.end = allele.position + 1;
+    }
+    // A length that the span implies is the same as none.
+    if (length && *length != allele.end - allele.position - 1)
+      allele.qualifier = std::to_string(*length);
+    if (!has_reference_span && !is_insertion(allele)) allele.qualifier += format_partner(record);
+    if (convert_to_upper_case(allele.alternate).starts_with("<CNV:TR"))
+      allele.qualifier += format_repeats(record, index);
+  }
+}
+
+}  // namespace fidelis
