@@ -32,3 +32,12 @@ Each command must now return its whole earlier answer, or fail after a prefix of
 
 **Cost.** A long export that a withdrawal affects must be repeated. Any other running scan makes one more coordinator
 call after a withdrawal. Clients and servers must be upgraded together.
+
+Without a withdrawal, any cost was within the noise of a heavily loaded host. These are seconds of alternating runs on two
+generated batches of 1,000 samples and 40,000 sites, with equal output.
+
+| Query | 727122b | With the fix |
+|---|---|---|
+| `view -Ou --fields GT` | 0.17, 0.18, 0.18, 0.16, 0.24 | 0.18, 0.16, 0.20, 0.27, 0.22 |
+| `view -s SAMPLE` | 0.14, 0.07, 0.03, 0.04, 0.04 | 0.10, 0.03, 0.04, 0.08, 0.07 |
+| `count` | 0.10, 0.08, 0.07, 0.14, 0.10 | 0.08, 0.07, 0.07, 0.07, 0.12 |
