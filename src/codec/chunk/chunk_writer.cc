@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "codec/chunk/chunk_index.h"
+#include "codec/spill_store.h"
 
 namespace fidelis::codec {
 namespace {
@@ -42,9 +43,10 @@ Status ChunkWriter::add_segment(ByteSource segment) {
     return make_mismatch_error();
   }
   uint64_t offset = 0;
-  for (const auto [extent, size_bytes] : table.streams) {
+  for (const auto& [extent, size_bytes, checksum] : table.streams) {
     if (extent >= extents_.size()) return make_mismatch_error();
-    extents_[extent].push_back({static_cast<uint32_t>(segments_.size()), {offset, size_bytes}});
+    extents_[extent].push_back(
+        {static_cast<uint32_t>(segments_.size()), checksum, {offset, size_bytes}});
     offset += size_bytes;
   }
   header_.site_count += table.site_count;
@@ -128,8 +130,9 @@ Status ChunkWriter::frame_records(size_t end_extent, const ByteSink& write) {
     for (const std::span<const Stream> locations : list_records(framed_extent_count_)) {
       owners.clear();
       streams.clear();
-      for (const auto& [segment_index, range] : locations) {
+      for (const auto& [segment_index, checksum, range] : locations) {
         owners.push_back(FIDELIS_TRY(segments_[segment_index].load_range(range)));
+        FIDELIS_TRY(check_spilled_bytes(owners.back(), checksum));
         streams.emplace_back(owners.back().get_span());
       }
       record.clear();

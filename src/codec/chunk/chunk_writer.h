@@ -30,6 +30,7 @@ class ChunkWriter {
  private:
   struct Stream {
     uint32_t segment_index;
+    uint32_t checksum;
     ByteRange range;
   };
   using Extent = std::vector<Stream>;

@@ -6,13 +6,16 @@
 #include "codec/chunk/cell_digest.h"
 
 /// A segment is kSegmentSiteCount sites of a tile, or its last ones. Once encoded, it waits for
-/// the rest of its chunk as: its streams, a SegmentTable, and the table's size in 4 bytes. Nodes
-/// never store this form.
+/// the rest of its chunk as: its streams, a SegmentTable with its CRC32C, and the table's size in 4
+/// bytes. Nodes never store this form. It may be spilled, and the cell digest does not cover every
+/// bit of a chunk, so each part has a checksum.
 namespace fidelis::codec {
 
 struct SegmentStream {
   uint64_t extent = 0;
   uint64_t size_bytes = 0;
+  /// CRC32C.
+  uint32_t checksum = 0;
 };
 
 struct SegmentTable {

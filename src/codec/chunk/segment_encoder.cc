@@ -32,7 +32,7 @@ Bytes encode_segment(const ChunkHeader& header, const CellBlock& cells) {
   const auto move_stream = [&](size_t extent, BitWriter& writer) {
     const ByteSpan stream = writer.get_bytes();
     append_bytes(segment, stream);
-    table.streams.push_back({extent, stream.size()});
+    table.streams.push_back({extent, stream.size(), compute_crc32c(stream)});
     writer.clear_bits();
   };
   SiteHashes hashes(cells);

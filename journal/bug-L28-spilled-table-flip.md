@@ -1,0 +1,13 @@
+# L28: A flipped bit in a spilled segment's table was stored
+
+- **Found by** a model that tested the part `core`.
+- **Symptom.** The ingest was acknowledged and a scrub found nothing, but the position-major chunk could not rebuild
+  that tile.
+- **Cause.** A spilled segment is read by range, without the spill file's checksum. The finished tile was verified only
+  by its cell digest, which does not cover `max_cell_sizes` or any other bit that decodes to the same cells.
+- **Fix.** The table and each stream of a segment have a CRC32C, which `ChunkWriter` checks. A node's builds use the
+  same writer. Segments are never stored, so no format changes.
+- **Tests.** `core/spilled_table_flip_is_acknowledged.py`, and `EncodedSegment.EveryFlippedBitFailsTheTile`.
+- **Cost.** 4 bytes for each stream while its segment waits, and two CRC32C passes over the encoded bytes.
+- **Options.** Checksums by block in `StoredBytes` would cover every reader, but would make each short stream read a
+  whole block. Not built.
