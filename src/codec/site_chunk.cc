@@ -152,11 +152,17 @@ Result<std::vector<SiteBlock>> decode_site_chunk(const Buffer& chunk) {
   std::vector<SiteBlock> pages;
   pages.reserve(reader->get_pages().size());
   for (uint32_t index = 0; index < reader->get_pages().size(); ++index) {
-    pages.push_back(FIDELIS_TRY(reader->decode_page(index, {}, fragments)));
-    interleave_info(pages.back().info);
-    interleave_info(pages.back().structural_info);
+    pages.push_back(FIDELIS_TRY(reader->decode_whole_page(index, fragments)));
   }
   return pages;
+}
+
+Result<SiteBlock> SiteChunkReader::decode_whole_page(uint32_t page_index,
+                                                     const ChunkFragments& fragments) const {
+  SiteBlock page = FIDELIS_TRY(decode_page(page_index, {}, fragments));
+  interleave_info(page.info);
+  interleave_info(page.structural_info);
+  return page;
 }
 
 Result<std::shared_ptr<const SiteChunkReader>> SiteChunkReader::open_index(const Buffer& index) {

@@ -27,7 +27,7 @@ EncodedSiteChunk build_site_chunk(std::span<const EncodedSitePage> pages);
 Result<EncodedSiteChunk> encode_site_chunk(std::span<const SiteBlock> pages,
                                            uint32_t format_version = kLatestSiteFormat);
 
-/// Returns every page of a whole chunk, with all columns and with INFO by site.
+/// Returns decode_whole_page() of every page, which may take a thousand times the chunk's size.
 Result<std::vector<SiteBlock>> decode_site_chunk(const Buffer& chunk);
 
 /// Locates and decodes pages. Immutable. Invalid bytes give kCorruption, never a crash or an
@@ -60,6 +60,8 @@ class SiteChunkReader {
                                 const ChunkFragments& fragments, PageRows rows = {}) const {
     return FIDELIS_TRY(open_page(page_index, projection, fragments)).decode_rows(projection, rows);
   }
+  /// Returns all columns, with INFO by site.
+  Result<SiteBlock> decode_whole_page(uint32_t page_index, const ChunkFragments& fragments) const;
 
  private:
   /// A bit per stored column.

@@ -22,13 +22,14 @@ ScanRequest make_site_request() {
 
 }  // namespace
 
-Status ReferenceIndex::add_page(const std::string& contig_name, const EncodedSitePage& page) {
+Status ReferenceIndex::add_page(const std::string& contig_name, const StoredPage& page) {
   const auto store_column = [&](SiteColumn column) {
     return store_.store_bytes(Buffer::copy_from(page.columns[std::countr_zero<uint8_t>(column)]));
   };
-  pages_[contig_name].emplace(page.page.last_position,
-                              Page{page.page, FIDELIS_TRY(store_column(kSiteCore)),
-                                   FIDELIS_TRY(store_column(kSiteAlleles))});
+  pages_[contig_name].emplace(
+      page.page.last_position,
+      Page{page.page, page.format_version, FIDELIS_TRY(store_column(kSiteCore)),
+           FIDELIS_TRY(store_column(kSiteAlleles))});
   return {};
 }
 
@@ -36,7 +37,9 @@ Result<std::shared_ptr<const SiteBlock>> ReferenceIndex::load_page(const Page& p
   if (auto cached = decoded_pages_.find_value(&page)) return std::move(*cached);
   const Buffer core = FIDELIS_TRY(page.core_column.load_bytes());
   const Buffer alleles = FIDELIS_TRY(page.allele_column.load_bytes());
-  const StoredPage stored{.page = page.page, .columns = {core.get_span(), alleles.get_span()}};
+  const StoredPage stored{.page = page.page,
+                          .format_version = page.format_version,
+                          .columns = {core.get_span(), alleles.get_span()}};
   auto sites = std::make_shared<const SiteBlock>(FIDELIS_TRY(stored.decode_rows({kSiteAlleles})));
   decoded_pages_.insert_value(&page, sites, sites->get_memory_size());
   return sites;

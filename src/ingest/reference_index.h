@@ -20,7 +20,10 @@ class ReferenceIndex {
   explicit ReferenceIndex(SpillStore& store) : store_(store) {}
 
   /// Pages may be added in any order. Not concurrently with another method.
-  Status add_page(const std::string& contig_name, const EncodedSitePage& page);
+  Status add_page(const std::string& contig_name, const StoredPage& page);
+  Status add_page(const std::string& contig_name, const EncodedSitePage& page) {
+    return add_page(contig_name, StoredPage::view_page(page));
+  }
 
   /// Compares with the sites of another batch, which need the allele column. Two REF alleles at
   /// one position agree when one is a prefix of the other; case does not count, and N matches any
@@ -34,6 +37,7 @@ class ReferenceIndex {
  private:
   struct Page {
     SitePage page;
+    uint32_t format_version;
     StoredBytes core_column;
     StoredBytes allele_column;
   };

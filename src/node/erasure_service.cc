@@ -93,12 +93,16 @@ class StripeErasure {
   }
 
   /// Counts the samples that remain, so the result does not depend on the order in which the
-  /// batch's stripes are erased.
+  /// batch's stripes are erased. One page is decoded at a time.
   Result<EncodedSiteChunk> recount_site_chunk(const Buffer& chunk, uint32_t site_group_index,
                                               const proto::SlotErasure& erasure) const {
-    std::vector<SiteBlock> pages = FIDELIS_TRY(decode_site_chunk(chunk));
+    const auto reader = FIDELIS_TRY(SiteChunkReader::open_index(chunk));
+    const ChunkFragments fragments(chunk);
+    const size_t page_count = reader->get_pages().size();
     std::vector<uint16_t> allele_counts;
-    for (const SiteBlock& page : pages) {
+    for (uint32_t page_index = 0; page_index < page_count; ++page_index) {
+      const SiteBlock page =
+          FIDELIS_TRY(reader->decode_page(page_index, {.columns = kSiteAlleles}, fragments));
       allele_counts.insert(allele_counts.end(), page.allele_counts.begin(),
                            page.allele_counts.end());
     }
@@ -109,13 +113,15 @@ class StripeErasure {
     const InfoKeyFilter filter{
         {request_.erased_info_key_indexes().begin(), request_.erased_info_key_indexes().end()}};
     uint32_t first_site_index = 0;
-    for (SiteBlock& page : pages) {
+    std::vector<EncodedSitePage> pages;
+    for (uint32_t page_index = 0; page_index < page_count; ++page_index) {
+      SiteBlock page = FIDELIS_TRY(reader->decode_whole_page(page_index, fragments));
       filter.filter_info(page.info);
       recount_info(request_.count_keys(), counts, first_site_index, page);
       first_site_index += page.get_site_count();
+      pages.push_back(FIDELIS_TRY(encode_site_page(page, reader->get_format_version())));
     }
-    return encode_site_chunk(pages,
-                             FIDELIS_TRY(SiteChunkReader::open_index(chunk))->get_format_version());
+    return build_site_chunk(pages);
   }
 
   Status count_site_group(uint32_t site_group_index, const proto::SlotErasure& erasure,
