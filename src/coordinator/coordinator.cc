@@ -100,7 +100,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
     FIDELIS_TRY(audit_log.record_request(peer, request));
     const bool needs_catalog =
         request.GetDescriptor() != proto::RecoverCatalogRequest::descriptor();
-    return needs_catalog ? confirm_access(peer) : Status();
+    return needs_catalog ? confirm_access(peer) : access_pointer->confirm_recovery_access(peer);
   };
   const auto check_disk = std::bind_front(&DiskWatchdog::check_disk, &disk_watchdog);
   const CoordinatorContext context{config,        *session,       *server,   *pool,

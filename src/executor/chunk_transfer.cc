@@ -74,6 +74,7 @@ Status write_chunk(RpcClient& rpc_client, const std::string& address, const prot
   request.set_node_id(get_chunk(stripe, slot_index, is_secondary).node_id());
   request.set_generation(get_chunk(stripe, slot_index, is_secondary).generation());
   request.set_traffic_class(options.traffic_class);
+  if (options.access.grant) request.set_grant(*options.access.grant);
   const PageRange pages{0, get_page_count(payload.get_size())};
   const auto start_part = [&](PageRange part) -> Result<PendingReply<proto::NodeLoad>> {
     ByteRange range = part.get_payload_range();

@@ -27,7 +27,7 @@ struct TransferOptions {
   ByteStorage storage = store_in_memory;
   /// The most parts in flight, and so in memory. 4 keep one disk and one network link busy.
   size_t max_pending_part_count = 4;
-  /// Of the reads.
+  /// A write uses only its grant.
   ChunkAccess access = {};
 };
 

@@ -211,11 +211,13 @@ Result<Status> StripeWriter::write_slot(const PreparedStripe& stripe, uint32_t s
     return bytes;
   });
   written_bytes_ += payload.get_size();
-  Status outcome = write_chunk(attempt_.get_session().get_rpc_client(), address, record, slot_index,
-                               /*is_secondary=*/false, payload,
-                               {.traffic_class = proto::TRAFFIC_CLASS_INGEST,
-                                .stop_token = attempt_.get_stop_token(),
-                                .max_pending_part_count = pending_part_count_});
+  Status outcome = write_chunk(
+      attempt_.get_session().get_rpc_client(), address, record, slot_index,
+      /*is_secondary=*/false, payload,
+      {.traffic_class = proto::TRAFFIC_CLASS_INGEST,
+       .stop_token = attempt_.get_stop_token(),
+       .max_pending_part_count = pending_part_count_,
+       .access = {.grant = std::make_shared<const std::string>(stripe.placement.grant())}});
   FIDELIS_TRY(load_status);
   hit_failpoint("ingest.chunk_written");
   return outcome;

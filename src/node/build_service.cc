@@ -108,9 +108,9 @@ Result<proto::VerifyStripeResponse> verify_stripe(const NodeContext& context,
 void add_build_methods(const NodeContext& context) {
   context.server.add_method<proto::BuildChunkRequest>(Access::kServerOnly, context.build_pool,
                                                       std::bind_front(build_chunk, context));
-  // An ingest waits for its verifications, so they do not queue behind transpositions.
-  context.server.add_method<proto::VerifyStripeRequest>(
-      Access::kIngesterOrAbove, context.verify_pool, std::bind_front(verify_stripe, context));
+  // A verification reads any chunk without a grant, from the addresses in its request.
+  context.server.add_method<proto::VerifyStripeRequest>(Access::kServerOnly, context.verify_pool,
+                                                        std::bind_front(verify_stripe, context));
 }
 
 }  // namespace fidelis

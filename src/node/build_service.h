@@ -4,8 +4,8 @@
 
 namespace fidelis {
 
-/// Registers the methods that read whole chunks from other nodes: BuildChunkRequest for servers,
-/// and VerifyStripeRequest for ingesters and above.
+/// Registers the methods that read whole chunks from other nodes: BuildChunkRequest and
+/// VerifyStripeRequest. Only servers may call them.
 void add_build_methods(const NodeContext& context);
 
 }  // namespace fidelis

@@ -79,24 +79,55 @@ void GrantVerifier::update_keys(const proto::GetAccessListResponse& response) {
   keys_ = std::move(keys);
 }
 
-Result<std::vector<uint32_t>> GrantVerifier::authorize_task(
-    const PeerIdentity& peer, const ChunkKey& key, const proto::ChunkAccess& access,
-    std::span<const uint32_t> sample_indexes) const {
-  if (peer.role == Role::kServer) return std::vector<uint32_t>();
-  const proto::Grant grant = FIDELIS_TRY(parse_signed_grant(access.grant()));
-  MutexLock lock(mutex_);
-  const std::shared_ptr<const Keys> state = keys_;
-  lock.unlock();
-  const auto& keys = state->grant_keys.keys();
+std::shared_ptr<const GrantVerifier::Keys> GrantVerifier::get_keys() const {
+  const MutexLock lock(mutex_);
+  return keys_;
+}
+
+Result<proto::Grant> GrantVerifier::verify_grant(const Keys& state, const PeerIdentity& peer,
+                                                 std::string_view signed_grant) const {
+  proto::Grant grant = FIDELIS_TRY(parse_signed_grant(signed_grant));
+  const auto& keys = state.grant_keys.keys();
   const auto signing_key = std::ranges::find(keys, grant.key_id(), compute_grant_key_id);
   if (signing_key == keys.end()) {
     request_refresh_();
     return make_error(ErrorCode::kConflict, "the grant has expired: key_id={:08x}", grant.key_id());
   }
-  if (!get_thread_signer(*signing_key).has_valid_tag(access.grant(), peer.key_fingerprint)) {
+  if (!get_thread_signer(*signing_key).has_valid_tag(signed_grant, peer.key_fingerprint)) {
     return make_error(ErrorCode::kPermissionDenied, "the grant was not issued to user={}",
                       peer.name);
   }
+  return grant;
+}
+
+Status GrantVerifier::authorize_write(const PeerIdentity& peer, uint32_t node_id,
+                                      const proto::WriteChunkRequest& request) const {
+  if (peer.role == Role::kServer) return {};
+  const proto::Grant grant = FIDELIS_TRY(verify_grant(*get_keys(), peer, request.grant()));
+  const proto::Stripe& stripe = grant.placed_stripe();
+  const ChunkKey key = make_chunk_key(request.chunk_id());
+  if (key.slot_index < get_slot_count(stripe) &&
+      make_chunk_key(stripe, key.slot_index, false) == key) {
+    const proto::Chunk& chunk = get_chunk(stripe, key.slot_index, false);
+    if (chunk.node_id() == node_id && chunk.generation() == request.generation() &&
+        (!request.has_final_stripe() ||
+         request.final_stripe().SerializeAsString() == stripe.SerializeAsString())) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::kPermissionDenied, "the grant does not cover this write of {}",
+                    format_chunk_key(key));
+}
+
+Result<std::vector<uint32_t>> GrantVerifier::authorize_task(
+    const PeerIdentity& peer, const ChunkKey& key, const proto::ChunkAccess& access,
+    std::span<const uint32_t> sample_indexes) const {
+  if (peer.role == Role::kServer) {
+    FIDELIS_TRY(check_server_lease_());
+    return std::vector<uint32_t>();
+  }
+  const std::shared_ptr<const Keys> state = get_keys();
+  const proto::Grant grant = FIDELIS_TRY(verify_grant(*state, peer, access.grant()));
   auto hidden_samples = apply_grant(grant, key);
   if (grant.revision() >= state->withdrawal_revision) return hidden_samples;
   if (access.is_grant_renewed() && hidden_samples) {

@@ -9,6 +9,8 @@
 #include "model/stripe_record.h"
 #include "proto/access.pb.h"
 #include "proto/chunk_access.pb.h"
+#include "proto/grant.pb.h"
+#include "proto/node.pb.h"
 #include "rpc/identity.h"
 
 namespace fidelis {
@@ -18,8 +20,10 @@ namespace fidelis {
 class GrantVerifier {
  public:
   /// `request_refresh` is called for a grant whose key is unknown, and must not block.
-  explicit GrantVerifier(std::function<void()> request_refresh)
-      : request_refresh_(std::move(request_refresh)) {}
+  /// Neither must `check_server_lease`, whose error refuses a server's read.
+  GrantVerifier(std::function<void()> request_refresh, std::function<Status()> check_server_lease)
+      : request_refresh_(std::move(request_refresh)),
+        check_server_lease_(std::move(check_server_lease)) {}
 
   void update_keys(const proto::GetAccessListResponse& response);
 
@@ -35,6 +39,11 @@ class GrantVerifier {
   Status authorize_pages(const PeerIdentity& peer, const ChunkKey& key,
                          const proto::ChunkAccess& access) const;
 
+  /// A user may write only the primaries that a coordinator has placed on `node_id` for that user.
+  /// Errors: kConflict for a grant that has expired; kPermissionDenied.
+  Status authorize_write(const PeerIdentity& peer, uint32_t node_id,
+                         const proto::WriteChunkRequest& request) const;
+
  private:
   struct Keys {
     proto::GrantKeys grant_keys;
@@ -42,7 +51,12 @@ class GrantVerifier {
     google::protobuf::RepeatedPtrField<proto::BatchWithdrawals> withdrawals;
   };
 
+  std::shared_ptr<const Keys> get_keys() const;
+  Result<proto::Grant> verify_grant(const Keys& state, const PeerIdentity& peer,
+                                    std::string_view signed_grant) const;
+
   const std::function<void()> request_refresh_;
+  const std::function<Status()> check_server_lease_;
   mutable Mutex mutex_;
   std::shared_ptr<const Keys> keys_ FIDELIS_GUARDED_BY(mutex_) = std::make_shared<Keys>();
 };

@@ -170,13 +170,13 @@ Result<proto::GetNodeStatsResponse> get_node_stats(const NodeContext& context,
 void add_inventory_methods(const NodeContext& context) {
   RpcServer& server = context.server;
   ThreadPool& pool = context.control_pool;
-  server.add_method<proto::GetInventoryRequest>(Access::kAdminOrServer, pool,
+  server.add_method<proto::GetInventoryRequest>(Access::kServerOnly, pool,
                                                 std::bind_front(get_inventory, context));
   server.add_method<proto::GetNodeStatsRequest>(Access::kAdminOrServer, pool,
                                                 std::bind_front(get_node_stats, context));
-  server.add_method<proto::GetDescriptorsRequest>(Access::kAdminOrServer, pool,
+  server.add_method<proto::GetDescriptorsRequest>(Access::kServerOnly, pool,
                                                   std::bind_front(get_descriptors, context));
-  server.add_method<proto::ScrubNodeRequest>(Access::kAdminOrServer, context.verify_pool,
+  server.add_method<proto::ScrubNodeRequest>(Access::kServerOnly, context.verify_pool,
                                              std::bind_front(scrub_node, context));
   server.add_method<proto::PutRecordRequest>(Access::kServerOnly, pool,
                                              std::bind_front(put_record, context));
@@ -185,9 +185,9 @@ void add_inventory_methods(const NodeContext& context) {
   server.add_async_method<proto::GetFenceRequest>(
       Access::kServerOnly,
       [context](const auto&, const auto& call) { call->send_response(describe_fence(context)); });
-  server.add_method<proto::ListRecordsRequest>(Access::kAdminOrServer, pool,
+  server.add_method<proto::ListRecordsRequest>(Access::kServerOnly, pool,
                                                std::bind_front(list_records, context));
-  server.add_async_method<proto::GetRecordRequest>(Access::kAdminOrServer,
+  server.add_async_method<proto::GetRecordRequest>(Access::kServerOnly,
                                                    std::bind_front(send_record, context));
 }
 

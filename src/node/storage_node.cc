@@ -6,6 +6,8 @@
 #include "node/erasure_service.h"
 #include "node/inventory_service.h"
 #include "node/read_service.h"
+#include "proto/deletion.pb.h"
+#include "proto/erasure.pb.h"
 #include "rpc/certificate.h"
 
 namespace fidelis {
@@ -18,6 +20,19 @@ constexpr Duration kDiskTimeout = 10s;
 constexpr unsigned kControlThreadCount = 8;
 /// A scrub takes one for hours.
 constexpr unsigned kVerifyThreadCount = 3;
+
+/// Those that reveal, replace or delete the content of a chunk. GrantVerifier checks each read and
+/// task instead, because an empty ReadChunksRequest is a liveness probe.
+std::vector<const MethodInfo*> list_chunk_methods() {
+  return {
+
+      &get_method_info<proto::VerifyStripeRequest>(),
+      &get_method_info<proto::WriteChunkRequest>(),
+      &get_method_info<proto::BuildChunkRequest>(),
+      &get_method_info<proto::EraseStripeRequest>(),
+      &get_method_info<proto::MarkChunksRequest>(),
+      &get_method_info<proto::DeleteChunksRequest>()};
+}
 
 void publish_gauges(const proto::HeartbeatRequest& heartbeat, const ChunkStoreSummary& summary) {
   const auto set_gauge = [](std::string_view name, std::string_view help, uint64_t value) {
@@ -68,14 +83,21 @@ Status StorageNode::start_components() {
   const auto fetch_list = [this](const proto::GetAccessListRequest& request) {
     return session_->call_coordinator<proto::GetAccessListResponse>(request, kAccessListTimeout);
   };
+  const auto fetch_reports = [this] {
+    return fetch_access_reports(session_->get_rpc_client(), session_->get_coordinator_addresses());
+  };
   access_ = std::make_unique<AccessControl>(
       *server_,
       AccessControlOptions{.cluster_id = config_.cluster_id,
                            .data_directory = config_.data_directory,
                            .tls = tls,
                            .fetch_list = fetch_list,
+                           .fetch_reports = fetch_reports,
                            .handle_list = std::bind_front(&GrantVerifier::update_keys, &grants_),
-                           .lease_duration = kAccessLeaseDuration});
+                           .lease_duration = kAccessLeaseDuration,
+                           .leased_server_methods = list_chunk_methods()});
+  // Without a majority, the background task repeats it.
+  static_cast<void>(access_->refresh_reports());
   metrics_endpoint_ = FIDELIS_TRY(start_metrics_endpoint(config_.metrics_address, tls));
   heartbeat_sender_ = std::make_unique<HeartbeatSender>(
       *session_, *access_, config_.session.standby_addresses, config_.heartbeat_interval,

@@ -37,7 +37,8 @@ class StorageNode {
   const uint64_t incarnation_id_;
   RecordStore records_;
   DegradedReadLog degraded_reads_;
-  GrantVerifier grants_{[this] { access_->request_refresh(); }};
+  GrantVerifier grants_{[this] { access_->request_refresh(); },
+                        [this] { return access_->check_server_lease(); }};
   IndexCache indexes_{config_.store.reader.cache_size_bytes / 4};
   const std::shared_ptr<LoadMeter> load_meter_ = std::make_shared<LoadMeter>();
   /// Only the heartbeat thread uses these.

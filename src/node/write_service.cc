@@ -72,6 +72,7 @@ Status WriteService::write_part(const Part& part, std::unique_ptr<ChunkFileWrite
   const ByteSpan pages = part.call->get_attachment().get_span();
   if (part.call->is_cancelled()) return Error{ErrorCode::kCancelled, "write cancelled"};
   FIDELIS_TRY(check_node_identity(context_, request.node_id()));
+  FIDELIS_TRY(context_.grants.authorize_write(part.call->get_peer(), context_.node_id, request));
   FIDELIS_TRY(context_.store.check_free_space(pages.size()));
   if (request.first_page() == 0) {
     const DiskFlow flow = FIDELIS_TRY(make_disk_flow(*part.call, request.traffic_class()));

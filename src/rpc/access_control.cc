@@ -1,10 +1,20 @@
 #include "rpc/access_control.h"
 
+#include <algorithm>
 #include <ctime>
 
 #include "proto/stripe.pb.h"
 
 namespace fidelis {
+namespace {
+
+constexpr Duration kReportInterval = 10s;
+/// A list that was confirmed within this time needs no reported revocations.
+constexpr Duration kMaxListAge = 2s;
+/// Exceeds the timeout of a handshake, which keeps the roots that it began with.
+constexpr Duration kRemovedRootRetention = 60s;
+
+}  // namespace
 
 AccessControl::AccessControl(RpcServer& server, AccessControlOptions options)
     : server_(server),
@@ -15,7 +25,7 @@ AccessControl::AccessControl(RpcServer& server, AccessControlOptions options)
         return std::monostate();
       }),
       task_(1s, [this] { run_background_work(); }) {
-  server.set_authorizer([this](const PeerIdentity& peer) { return authorize_peer(peer); });
+  server.set_authorizer(std::bind_front(&AccessControl::authorize_call, this));
   add_methods();
 }
 
@@ -39,15 +49,86 @@ void AccessControl::add_methods() {
         proto::ListRevokedServersResponse response;
         response.mutable_key_fingerprints()->Assign(trust->revoked_fingerprints.begin(),
                                                     trust->revoked_fingerprints.end());
+        response.mutable_machines()->Assign(trust->revoked_machines.begin(),
+                                            trust->revoked_machines.end());
+        response.mutable_replacement_fingerprints()->Assign(trust->replacement_fingerprints.begin(),
+                                                            trust->replacement_fingerprints.end());
         call->send_response(response);
       });
+  server_.add_async_method<proto::GetAccessReportRequest>(
+      Access::kServerOnly, [this](const auto&, const auto& call) {
+        proto::GetAccessReportResponse response;
+        *response.mutable_revocations() = get_policy()->get_state().revocations();
+        response.set_unix_seconds(std::time(nullptr));
+        response.set_root_fingerprint(server_.list_root_fingerprints().front());
+        call->send_response(response);
+      });
+}
+
+Status AccessControl::authorize_call(const PeerIdentity& peer, const MethodInfo& method) {
+  FIDELIS_TRY(authorize_peer(peer));
+  const bool needs_lease = peer.role == Role::kServer &&
+                           std::ranges::count(options_.leased_server_methods, &method) != 0;
+  return needs_lease ? check_server_lease() : Status();
+}
+
+Status AccessControl::check_server_lease() {
+  if (!options_.lease_duration || has_recent_revocations(*options_.lease_duration)) return {};
+  request_refresh();
+  return Error{ErrorCode::kUnavailable,
+               "too few coordinators have confirmed this server's revocations"};
+}
+
+bool AccessControl::has_recent_revocations(Duration max_age) const {
+  return Clock::now() < std::max(get_confirmation().lease_time, report_time_.load()) + max_age;
+}
+
+Status AccessControl::refresh_reports() {
+  const TimePoint start_time = Clock::now();
+  const AccessReports reports = options_.fetch_reports();
+  const bool has_changed = reports.revocations.ByteSizeLong() != 0 &&
+                           get_confirmed_digest(kMaxListAge).empty() &&
+                           store_.update_state([&](proto::AccessState& state) {
+                             state.mutable_reported_revocations()->MergeFrom(reports.revocations);
+                           });
+  if (has_changed) enforce_policy();
+  if (!reports.has_majority) {
+    return Error{ErrorCode::kUnavailable,
+                 "no majority of the coordinators has reported its revocations"};
+  }
+  report_time_ = start_time;
+  const MutexLock lock(mutex_);
+  voter_epoch_ = Clock::now() - std::chrono::seconds(reports.unix_seconds);
+  return {};
+}
+
+int64_t AccessControl::get_voter_unix_seconds() const {
+  const MutexLock lock(mutex_);
+  return voter_epoch_ ? (Clock::now() - *voter_epoch_) / 1s : std::time(nullptr);
+}
+
+/// Access ends by the later of the two, so that one slow clock admits nobody.
+int64_t AccessControl::get_latest_unix_seconds() const {
+  return std::max<int64_t>(std::time(nullptr), get_voter_unix_seconds());
+}
+
+void AccessControl::close_connections_of_removed_roots() {
+  const TimePoint now = Clock::now();
+  for (const std::string& root : server_.list_root_fingerprints()) root_times_[root] = now;
+  for (const auto& entry : root_times_) {
+    if (entry.second == now) continue;
+    server_.close_connections(
+        [root = entry.first](const PeerIdentity& peer) { return peer.root_fingerprint == root; });
+  }
+  std::erase_if(root_times_,
+                [&](const auto& entry) { return now > entry.second + kRemovedRootRetention; });
 }
 
 Status AccessControl::authorize_peer(const PeerIdentity& peer) {
   if (peer.role == Role::kServer) return check_connection_peer(peer);
   // In this order, the policy is at least as new as the confirmation.
   const Confirmation confirmation = get_confirmation();
-  const Result<int64_t> end_time = get_policy()->find_access_end(peer, std::time(nullptr));
+  const Result<int64_t> end_time = get_policy()->find_access_end(peer, get_latest_unix_seconds());
   if (!end_time) {
     const bool is_final = end_time.has_code(ErrorCode::kPermissionDenied) ||
                           confirmation.fetch_time > peer.handshake_time;
@@ -83,6 +164,7 @@ Status AccessControl::refresh_list(const AccessListSource& fetch_list) {
   if (is_new) options_.handle_list(response);
   const bool has_changed = is_new && store_.update_state([&](proto::AccessState& state) {
     *state.mutable_catalog_list() = response.list();
+    state.clear_reported_revocations();
   });
   {
     const MutexLock lock(mutex_);
@@ -115,11 +197,16 @@ AccessControl::Confirmation AccessControl::get_confirmation() const {
 }
 
 void AccessControl::run_background_work() {
-  if (store_.reload_setup_list() || std::time(nullptr) >= next_end_unix_seconds_) {
+  if (store_.reload_setup_list() || get_latest_unix_seconds() >= next_end_unix_seconds_) {
     enforce_policy();
   }
+  close_connections_of_removed_roots();
   // After a failure, the next heartbeat or refused call requests it again.
   if (is_refresh_requested_.exchange(false)) static_cast<void>(refresh_list());
+  const bool is_report_due = options_.lease_duration
+                                 ? !has_recent_revocations(kReportInterval)
+                                 : Clock::now() >= report_time_.load() + kReportInterval;
+  if (is_report_due) static_cast<void>(refresh_reports());
 }
 
 void AccessControl::enforce_policy() {

@@ -10,6 +10,7 @@
 #include "base/mutex.h"
 #include "base/periodic_task.h"
 #include "base/shared_request.h"
+#include "rpc/access_reports.h"
 #include "rpc/access_store.h"
 #include "rpc/rpc_server.h"
 
@@ -24,13 +25,17 @@ struct AccessControlOptions {
   TlsFiles tls;
   /// Returns a list with every change that was acknowledged before the call. It may block.
   AccessListSource fetch_list;
+  /// Asks the voters. A server with a lease calls it only while `fetch_list` fails. It may block.
+  std::function<AccessReports()> fetch_reports = [] { return AccessReports(); };
   /// Called with each new list, before it counts as confirmed.
   std::function<void(const proto::GetAccessListResponse&)> handle_list = [](const auto&) {};
   /// Called after each change of the policy. It may block.
   std::function<void()> handle_change = [] {};
-  /// If set, users get kUnavailable unless the list was confirmed within this time. Servers are
-  /// always answered, because the catalog cannot start without the nodes' records.
+  /// If set, users get kUnavailable unless the list was confirmed within this time.
   std::optional<Duration> lease_duration;
+  /// Servers need the lease only for these, because the catalog cannot start without the nodes'
+  /// records. For servers, the reports of a majority renew it too.
+  std::vector<const MethodInfo*> leased_server_methods;
 };
 
 /// Admits only the users whom the cluster lists to a server, and closes a connection once its peer
@@ -46,11 +51,20 @@ class AccessControl {
   /// Does not block. Errors: kPermissionDenied; kUnavailable when the list may be too old to tell.
   Status authorize_peer(const PeerIdentity& peer);
 
+  /// Does not block. Errors: kUnavailable when the lease for servers has ended.
+  Status check_server_lease();
+
   /// Fetches and applies the list.
   Status refresh_list() { return refresh_list(options_.fetch_list); }
   Status refresh_list(const AccessListSource& fetch_list);
   /// The same in the background.
   void request_refresh();
+
+  /// Applies the revocations and the time that the voters report. Errors: kUnavailable unless a
+  /// majority has answered.
+  Status refresh_reports();
+  /// Returns the time by the voters' clocks, or by the own one until a majority has reported.
+  int64_t get_voter_unix_seconds() const;
 
   /// Returns the digest of the list if it was confirmed within `max_age`, else "".
   std::string get_confirmed_digest(Duration max_age) const;
@@ -67,9 +81,13 @@ class AccessControl {
   };
 
   Confirmation get_confirmation() const;
+  Status authorize_call(const PeerIdentity& peer, const MethodInfo& method);
+  bool has_recent_revocations(Duration max_age) const;
+  int64_t get_latest_unix_seconds() const;
   void add_methods();
   void run_background_work();
   void enforce_policy();
+  void close_connections_of_removed_roots();
 
   RpcServer& server_;
   const AccessControlOptions options_;
@@ -78,6 +96,12 @@ class AccessControl {
   Mutex refresh_mutex_;
   mutable Mutex mutex_;
   Confirmation confirmation_ FIDELIS_GUARDED_BY(mutex_);
+  /// When the last fetch began that had the reports of a majority.
+  std::atomic<TimePoint> report_time_ = TimePoint::min();
+  /// The time of Clock at which the voters' clocks had 0.
+  std::optional<TimePoint> voter_epoch_ FIDELIS_GUARDED_BY(mutex_);
+  /// By fingerprint, when each root was last trusted. Only `task_` uses it.
+  std::map<std::string, TimePoint> root_times_;
   std::atomic<bool> is_refresh_requested_ = false;
   /// The earliest end of access among the connected users.
   std::atomic<int64_t> next_end_unix_seconds_ = std::numeric_limits<int64_t>::max();

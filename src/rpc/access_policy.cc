@@ -9,7 +9,10 @@
 namespace fidelis {
 
 AccessPolicy::AccessPolicy(proto::AccessState state) : state_(std::move(state)) {
-  collect_revocations();
+  *state_.mutable_revocations() = collect_revocations({});
+  if (state_.has_reported_revocations()) {
+    *state_.mutable_reported_revocations() = collect_revocations(state_.reported_revocations());
+  }
   for (const proto::AccessList* list : {&state_.catalog_list(), &state_.setup_list()}) {
     for (const proto::ListedKey& key : list->keys()) {
       if (parse_role(key.role()) != Role::kServer) user_keys_.emplace(key.fingerprint(), key);
@@ -17,8 +20,9 @@ AccessPolicy::AccessPolicy(proto::AccessState state) : state_(std::move(state)) 
   }
 }
 
-void AccessPolicy::collect_revocations() {
-  const std::array lists = {&state_.catalog_list(), &state_.setup_list(), &state_.revocations()};
+proto::AccessList AccessPolicy::collect_revocations(const proto::AccessList& added_list) {
+  const std::array lists = {&state_.catalog_list(), &state_.former_setup_list(),
+                            &state_.setup_list(), &state_.revocations(), &added_list};
   for (const proto::AccessList* list : lists) {
     revoked_serial_numbers_.insert(list->revoked_serial_numbers().begin(),
                                    list->revoked_serial_numbers().end());
@@ -39,7 +43,7 @@ void AccessPolicy::collect_revocations() {
   }
   revocations.mutable_revoked_serial_numbers()->Assign(revoked_serial_numbers_.begin(),
                                                        revoked_serial_numbers_.end());
-  *state_.mutable_revocations() = std::move(revocations);
+  return revocations;
 }
 
 ServerTrust AccessPolicy::make_server_trust() const {
@@ -47,11 +51,24 @@ ServerTrust AccessPolicy::make_server_trust() const {
   for (const auto& [fingerprint, key] : revoked_keys_) {
     if (parse_role(key.role()) != Role::kServer) continue;
     trust.revoked_fingerprints.insert(fingerprint);
+    if (key.revokes_machine()) trust.revoked_machines.insert(key.name());
     trust.revoked_serial_numbers.insert(key.serial_numbers().begin(), key.serial_numbers().end());
   }
+  // A list without any revoked key of a machine is from another copy of the set-up directory, so
+  // its keys of that machine are no replacements.
+  std::set<std::string> known_machines;
   for (const proto::ListedKey& key : state_.setup_list().keys()) {
-    if (parse_role(key.role()) == Role::kServer)
-      trust.listed_fingerprints.insert(key.fingerprint());
+    if (trust.revoked_fingerprints.contains(key.fingerprint()) &&
+        trust.revoked_machines.contains(key.name())) {
+      known_machines.insert(key.name());
+    }
+  }
+  for (const proto::ListedKey& key : state_.setup_list().keys()) {
+    if (parse_role(key.role()) != Role::kServer) continue;
+    trust.listed_fingerprints.insert(key.fingerprint());
+    if (known_machines.contains(key.name()) && !is_revoked(key.fingerprint())) {
+      trust.replacement_fingerprints.insert(key.fingerprint());
+    }
   }
   return trust;
 }

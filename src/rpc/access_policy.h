@@ -27,7 +27,8 @@ class AccessPolicy {
   Result<int64_t> find_access_end(const PeerIdentity& user, int64_t unix_seconds) const;
 
  private:
-  void collect_revocations();
+  /// Returns those that follow from the state and `added_list`.
+  proto::AccessList collect_revocations(const proto::AccessList& added_list);
 
   proto::AccessState state_;
   std::multimap<std::string, proto::ListedKey> user_keys_;

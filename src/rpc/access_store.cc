@@ -9,6 +9,28 @@
 #include "rpc/listed_keys.h"
 
 namespace fidelis {
+namespace {
+
+/// A list lacks keys that hosts still hold after the set-up directory was restored from a backup.
+void replace_setup_list(const proto::AccessList& list, proto::AccessState& state) {
+  std::map<std::string, proto::ListedKey> former_keys;
+  for (const proto::AccessList* former : {&state.former_setup_list(), &state.setup_list()}) {
+    for (const proto::ListedKey& key : former->keys())
+      merge_key(key, former_keys[key.fingerprint()]);
+  }
+  for (const proto::ListedKey& key : list.keys()) {
+    proto::ListedKey merged = key;
+    merge_key(former_keys[key.fingerprint()], merged);
+    if (merged.serial_numbers_size() == key.serial_numbers_size())
+      former_keys.erase(key.fingerprint());
+  }
+  state.clear_former_setup_list();
+  for (const auto& [fingerprint, key] : former_keys)
+    *state.mutable_former_setup_list()->add_keys() = key;
+  *state.mutable_setup_list() = list;
+}
+
+}  // namespace
 
 AccessStore::AccessStore(std::string cluster_id, const std::filesystem::path& data_directory,
                          const TlsFiles& tls)
@@ -70,7 +92,7 @@ bool AccessStore::reload_setup_list() {
                 status.get_error().message);
     return false;
   }
-  return update_state([&](proto::AccessState& state) { *state.mutable_setup_list() = list; });
+  return update_state([&](proto::AccessState& state) { replace_setup_list(list, state); });
 }
 
 void AccessStore::publish_policy(std::shared_ptr<const AccessPolicy> policy) {

@@ -16,7 +16,6 @@ namespace {
 
 /// A key starts with its ID, which grants show, and the rest is secret.
 constexpr size_t kKeyBytes = sizeof(uint32_t) + 32;
-constexpr size_t kTagBytes = 16;
 
 }  // namespace
 
@@ -34,9 +33,9 @@ uint32_t compute_grant_key_id(std::string_view key) {
 
 Result<proto::Grant> parse_signed_grant(std::string_view signed_grant) {
   proto::Grant grant;
-  if (signed_grant.size() < kTagBytes ||
+  if (signed_grant.size() < kGrantTagBytes ||
       !grant.ParseFromArray(signed_grant.data(),
-                            static_cast<int>(signed_grant.size() - kTagBytes)) ||
+                            static_cast<int>(signed_grant.size() - kGrantTagBytes)) ||
       grant.stripe_indexes_size() != grant.slot_masks_size()) {
     return make_error(ErrorCode::kPermissionDenied, "no valid grant: size_bytes={}",
                       signed_grant.size());
@@ -73,7 +72,7 @@ std::string GrantSigner::compute_tag(std::string_view serialized_grant,
       EVP_MAC_final(context_.get(), tag.data(), &size_bytes, tag.size()) != 1) {
     throw std::bad_alloc();
   }
-  return {tag.begin(), tag.begin() + kTagBytes};
+  return {tag.begin(), tag.begin() + kGrantTagBytes};
 }
 
 std::string GrantSigner::sign_grant(proto::Grant& grant, std::string_view user_fingerprint) {
@@ -84,10 +83,10 @@ std::string GrantSigner::sign_grant(proto::Grant& grant, std::string_view user_f
 }
 
 bool GrantSigner::has_valid_tag(std::string_view signed_grant, std::string_view user_fingerprint) {
-  if (signed_grant.size() < kTagBytes) return false;
-  const size_t size_bytes = signed_grant.size() - kTagBytes;
+  if (signed_grant.size() < kGrantTagBytes) return false;
+  const size_t size_bytes = signed_grant.size() - kGrantTagBytes;
   const std::string tag = compute_tag(signed_grant.substr(0, size_bytes), user_fingerprint);
-  return CRYPTO_memcmp(tag.data(), signed_grant.data() + size_bytes, kTagBytes) == 0;
+  return CRYPTO_memcmp(tag.data(), signed_grant.data() + size_bytes, kGrantTagBytes) == 0;
 }
 
 GrantSigner& get_thread_signer(const std::string& key) {

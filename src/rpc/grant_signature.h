@@ -17,6 +17,9 @@ inline constexpr uint32_t kSiteGroupNumber = 0;
 inline constexpr uint32_t kParityGroupNumber = 1;
 inline constexpr uint32_t kFirstTileGroupNumber = 2;
 
+/// A signed grant ends with a tag of this size.
+inline constexpr size_t kGrantTagBytes = 16;
+
 std::string generate_grant_key();
 uint32_t compute_grant_key_id(std::string_view key);
 

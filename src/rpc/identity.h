@@ -45,6 +45,8 @@ struct PeerIdentity {
   int64_t expiry_unix_seconds = 0;
   Signer signer = Signer::kIssuer;
   TimePoint handshake_time;
+  /// Of the key of the root that verified the certificate.
+  std::string root_fingerprint;
 };
 
 /// PEM files. They are read again when they change, so renewal needs no restart.

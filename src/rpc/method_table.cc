@@ -67,6 +67,7 @@ FIDELIS_METHOD(RenewUserRequest, kWrite, kNormal);
 FIDELIS_METHOD(RevokeUserRequest, kWrite, kNormal);
 FIDELIS_METHOD(UpdateUserRequest, kWrite, kNormal);
 FIDELIS_METHOD(GetAccessListRequest, kRead, kControl);
+FIDELIS_METHOD(GetAccessReportRequest, kRead, kControl);
 FIDELIS_METHOD(ListRevokedServersRequest, kRead, kNormal);
 FIDELIS_METHOD(ListUsersRequest, kRead, kNormal);
 

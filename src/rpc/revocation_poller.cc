@@ -19,7 +19,12 @@ void RevocationPoller::poll_server(RpcClient& client, const std::string& address
         if (!reply) return;
         const auto& fingerprints = reply->message.key_fingerprints();
         if (!fingerprints.empty()) {
-          add_server_trust({.revoked_fingerprints = {fingerprints.begin(), fingerprints.end()}});
+          const auto& machines = reply->message.machines();
+          const auto& replacements = reply->message.replacement_fingerprints();
+          add_server_trust(
+              {.revoked_fingerprints = {fingerprints.begin(), fingerprints.end()},
+               .revoked_machines = {machines.begin(), machines.end()},
+               .replacement_fingerprints = {replacements.begin(), replacements.end()}});
         }
         *next_time = Clock::now() + kPollInterval;
       });

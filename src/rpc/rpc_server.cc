@@ -2,11 +2,13 @@
 
 #include <boost/asio/post.hpp>
 
+#include "base/byte_budget.h"
 #include "base/log.h"
 #include "base/mutex.h"
 #include "rpc/handshake_queue.h"
 #include "rpc/host_port.h"
 #include "rpc/io_threads.h"
+#include "rpc/parsed_size.h"
 #include "rpc/request_queue.h"
 #include "rpc/server_connection.h"
 #include "rpc/server_trust.h"
@@ -15,6 +17,42 @@ namespace fidelis {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
+
+namespace {
+
+/// Of all users' large requests together, once they are parsed.
+constexpr uint64_t kRequestMemoryLimitBytes = 512 << 20;
+/// Smaller requests are not charged, so that large ones cannot keep them out.
+constexpr uint64_t kMinChargedBytes = 2 << 20;
+
+/// Returns `call`, which then holds the memory of a user's large `request` in `budget`.
+Result<std::shared_ptr<ServerCall>> reserve_request_memory(
+    const std::shared_ptr<ByteBudget>& budget, const MethodInfo& method, ByteSpan request,
+    const std::shared_ptr<ServerCall>& call) {
+  if (call->get_peer().role == Role::kServer ||
+      request.size() * kMaxParsedBytesPerByte < kMinChargedBytes) {
+    return call;
+  }
+  const uint64_t size_bytes = estimate_parsed_size(method.name, request);
+  if (size_bytes < kMinChargedBytes) return call;
+  if (size_bytes > kRequestMemoryLimitBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is too large: size_bytes={} parsed_size_bytes={} (limit {})", method.name,
+                      request.size(), size_bytes, kRequestMemoryLimitBytes);
+  }
+  struct ChargedCall {
+    std::shared_ptr<ServerCall> call;
+    std::shared_ptr<ByteBudget> budget;
+    ByteBudget::Reservation reservation;
+  };
+  const auto charged = std::make_shared<ChargedCall>(
+      ChargedCall{call, budget, budget->try_reserve_bytes(size_bytes)});
+  if (charged->reservation) return std::shared_ptr<ServerCall>(charged, call.get());
+  return make_error(ErrorCode::kBusy, "other requests hold the memory for parsed_size_bytes={}",
+                    size_bytes);
+}
+
+}  // namespace
 
 struct RpcServer::State {
   static constexpr int kMaxAcceptBatchCount = 256;
@@ -33,6 +71,8 @@ struct RpcServer::State {
   std::shared_ptr<asio::io_context> backlog_context;
   uint16_t port = 0;
   HandlerTable handler_table;
+  const std::shared_ptr<ByteBudget> request_memory =
+      std::make_shared<ByteBudget>(kRequestMemoryLimitBytes);
   const std::shared_ptr<WriteExecutor> write_executor = std::make_shared<WriteExecutor>();
   std::map<ThreadPool*, std::shared_ptr<RequestQueue>> queues;
   /// Only the loop of `accept_context` uses the map.
@@ -145,10 +185,15 @@ RpcServer::RpcServer(std::shared_ptr<State> state) : state_(std::move(state)) {}
 RpcServer::~RpcServer() { stop_serving(); }
 
 void RpcServer::add_raw_method(const MethodInfo& method, Access access, RawHandler handler) {
-  const bool is_new =
-      state_->handler_table.methods
-          .emplace(method.name, HandlerTable::Method{&method, access, std::move(handler)})
-          .second;
+  const auto handle_call = [&method, budget = state_->request_memory, handler = std::move(handler)](
+                               Buffer request, const std::shared_ptr<ServerCall>& call) {
+    auto charged_call = reserve_request_memory(budget, method, request, call);
+    if (!charged_call) return call->send_error(charged_call.get_error());
+    handler(std::move(request), charged_call.take_value());
+  };
+  const bool is_new = state_->handler_table.methods
+                          .emplace(method.name, HandlerTable::Method{&method, access, handle_call})
+                          .second;
   FIDELIS_CHECK(is_new);
 }
 
@@ -192,7 +237,7 @@ void RpcServer::set_write_executor(WriteExecutor executor) {
   *state_->write_executor = std::move(executor);
 }
 
-void RpcServer::set_authorizer(std::function<Status(const PeerIdentity&)> authorizer) {
+void RpcServer::set_authorizer(Authorizer authorizer) {
   state_->handler_table.authorizer = std::move(authorizer);
 }
 
@@ -228,6 +273,10 @@ void RpcServer::stop_serving() {
     state->close_connections([](const ServerConnection&) { return true; });
   });
   state_->io_threads.join_threads();
+}
+
+std::vector<std::string> RpcServer::list_root_fingerprints() const {
+  return state_->tls->list_root_fingerprints();
 }
 
 uint16_t RpcServer::get_port() const { return state_->port; }

@@ -58,6 +58,7 @@ class RpcServer {
   using WriteExecutor =
       std::function<Status(const RequestId&, google::protobuf::MessageLite& response,
                            const std::function<Status()>& handler)>;
+  using Authorizer = std::function<Status(const PeerIdentity&, const MethodInfo&)>;
   using RefusalObserver =
       std::function<void(const PeerIdentity&, std::string_view method_name, const Error&)>;
 
@@ -103,7 +104,7 @@ class RpcServer {
 
   /// `authorizer` runs on an I/O thread before each call, after the role check; its error refuses
   /// the call. Set it before start_serving().
-  void set_authorizer(std::function<Status(const PeerIdentity&)> authorizer);
+  void set_authorizer(Authorizer authorizer);
   /// `observer` runs on an I/O thread for each call that the role check or the authorizer refuses.
   /// Set it before start_serving().
   void set_refusal_observer(RefusalObserver observer);
@@ -120,6 +121,8 @@ class RpcServer {
   /// Closes all connections and joins the I/O threads. Calls still held may be answered safely.
   void stop_serving();
   uint16_t get_port() const;
+  /// Of the roots that a new connection trusts, the current one first. Thread-safe.
+  std::vector<std::string> list_root_fingerprints() const;
 
  private:
   struct State;

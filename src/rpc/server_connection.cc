@@ -35,7 +35,7 @@ Result<const HandlerTable::Method*> HandlerTable::authorize_method(const PeerIde
   }
   // This comes first, because a server that refuses calls may also lose its access lease.
   FIDELIS_TRY(admission_check(*found->second.info));
-  if (authorizer) FIDELIS_TRY(authorizer(peer));
+  if (authorizer) FIDELIS_TRY(authorizer(peer, *found->second.info));
   return &found->second;
 }
 

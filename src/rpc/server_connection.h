@@ -24,7 +24,7 @@ struct HandlerTable {
   Result<const Method*> authorize_method(const PeerIdentity& peer, std::string_view name) const;
 
   std::map<std::string, Method, std::less<>> methods;
-  std::function<Status(const PeerIdentity&)> authorizer;
+  RpcServer::Authorizer authorizer;
   std::function<Status(const MethodInfo&)> admission_check = [](const MethodInfo&) {
     return Status();
   };

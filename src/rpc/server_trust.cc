@@ -26,7 +26,9 @@ std::string_view find_refusal_reason(const PeerIdentity& peer) {
   if (peer.signer == Signer::kIssuer) return "is signed by an issuer of user certificates";
   const auto trust = get_server_trust();
   if (trust->revoked_fingerprints.contains(peer.key_fingerprint) ||
-      trust->revoked_serial_numbers.contains(peer.serial_number)) {
+      trust->revoked_serial_numbers.contains(peer.serial_number) ||
+      (trust->revoked_machines.contains(peer.name) &&
+       !trust->replacement_fingerprints.contains(peer.key_fingerprint))) {
     return "is revoked";
   }
   const auto& listed = trust->listed_fingerprints;
@@ -41,7 +43,8 @@ void add_server_trust(ServerTrust trust) {
   const MutexLock lock(shared.mutex);
   for (const auto member :
        {&ServerTrust::revoked_fingerprints, &ServerTrust::revoked_serial_numbers,
-        &ServerTrust::listed_fingerprints}) {
+        &ServerTrust::listed_fingerprints, &ServerTrust::revoked_machines,
+        &ServerTrust::replacement_fingerprints}) {
     const std::set<std::string>& known = (*shared.trust).*member;
     (trust.*member).insert(known.begin(), known.end());
   }

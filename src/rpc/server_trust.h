@@ -16,6 +16,9 @@ struct ServerTrust {
   std::set<std::string> revoked_serial_numbers;
   /// Unless it is empty, only these keys are accepted under a former root.
   std::set<std::string> listed_fingerprints;
+  /// A server with one of these names needs one of `replacement_fingerprints`.
+  std::set<std::string> revoked_machines;
+  std::set<std::string> replacement_fingerprints;
 };
 
 /// These are thread-safe. The sets only grow.

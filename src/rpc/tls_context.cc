@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 #include <openssl/x509v3.h>
 
+#include "base/files.h"
 #include "base/log.h"
 #include "base/metrics.h"
 #include "rpc/certificate.h"
@@ -53,7 +54,8 @@ void parse_extensions(SSL_CTX* context) {
 }
 
 /// The context's application data is the current root, which its store owns.
-Status load_roots(SSL_CTX* context, const std::filesystem::path& ca_file) {
+Result<std::vector<CertificatePointer>> load_roots(SSL_CTX* context,
+                                                   const std::filesystem::path& ca_file) {
   const auto roots = read_certificates(ca_file);
   if (!roots) {
     return make_error(ErrorCode::kInvalidArgument, "cannot load {}: {}", ca_file.string(),
@@ -64,7 +66,7 @@ Status load_roots(SSL_CTX* context, const std::filesystem::path& ca_file) {
     FIDELIS_CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), root.get()) == 1);
   }
   SSL_CTX_set_app_data(context, roots->front().get());
-  return {};
+  return *roots;
 }
 
 Status check_loaded(int result, const std::filesystem::path& path) {
@@ -115,6 +117,13 @@ SslPointer TlsContext::create_connection() {
   return connection;
 }
 
+std::vector<std::string> TlsContext::list_root_fingerprints() {
+  const MutexLock lock(mutex_);
+  // create_connection() reports a failure.
+  static_cast<void>(reload_if_changed());
+  return root_fingerprints_;
+}
+
 Status TlsContext::reload_if_changed() {
   std::error_code ignored;
   const FileTimes times = {std::filesystem::last_write_time(files_.ca_file, ignored),
@@ -125,7 +134,7 @@ Status TlsContext::reload_if_changed() {
   ContextPointer context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   if (!context) return make_openssl_error("create a TLS context");
   configure_protocol(context.get());
-  FIDELIS_TRY(load_roots(context.get(), files_.ca_file));
+  const auto roots = FIDELIS_TRY(load_roots(context.get(), files_.ca_file));
   FIDELIS_TRY(check_loaded(
       SSL_CTX_use_certificate_chain_file(context.get(), files_.certificate_file.c_str()),
       files_.certificate_file));
@@ -134,7 +143,14 @@ Status TlsContext::reload_if_changed() {
       files_.key_file));
   // A key of another algorithm than the certificate's loads without an error.
   FIDELIS_TRY(check_loaded(SSL_CTX_check_private_key(context.get()), files_.key_file));
+  if (context_ && !is_signed_under(FIDELIS_TRY(read_file(files_.certificate_file)), roots)) {
+    return make_error(ErrorCode::kInvalidArgument, "no root of {} has signed {}",
+                      files_.ca_file.string(), files_.certificate_file.string());
+  }
   parse_extensions(context.get());
+  root_fingerprints_.clear();
+  for (const CertificatePointer& root : roots)
+    root_fingerprints_.push_back(summarize_certificate(*root).key_fingerprint);
   context_ = std::move(context);
   file_times_ = times;
   return {};
@@ -149,13 +165,16 @@ Result<PeerIdentity> get_peer_identity(const SSL& connection) {
     return make_error(ErrorCode::kPermissionDenied, "the certificate has the unknown role \"{}\"",
                       summary.role_name);
   }
+  const STACK_OF(X509)* chain = SSL_get0_verified_chain(&connection);
+  const X509* root = sk_X509_value(chain, sk_X509_num(chain) - 1);
   return PeerIdentity{.name = std::move(summary.name),
                       .role = *role,
                       .serial_number = std::move(summary.serial_number),
                       .key_fingerprint = std::move(summary.key_fingerprint),
                       .expiry_unix_seconds = summary.expiry_unix_seconds,
                       .signer = find_signer(connection),
-                      .handshake_time = Clock::now()};
+                      .handshake_time = Clock::now(),
+                      .root_fingerprint = summarize_certificate(*root).key_fingerprint};
 }
 
 }  // namespace fidelis

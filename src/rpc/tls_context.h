@@ -22,6 +22,8 @@ class TlsContext {
   /// Reads the files again if they have changed. While they are invalid, as in the middle of a
   /// renewal, the previous certificate stays in use, and the reason is logged.
   SslPointer create_connection();
+  /// Of the roots that the next connection trusts, the current one first.
+  std::vector<std::string> list_root_fingerprints();
 
  private:
   using ContextPointer = std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)>;
@@ -33,6 +35,7 @@ class TlsContext {
   const TlsFiles files_;
   Mutex mutex_;
   FileTimes file_times_ FIDELIS_GUARDED_BY(mutex_){};
+  std::vector<std::string> root_fingerprints_ FIDELIS_GUARDED_BY(mutex_);
   std::string logged_error_ FIDELIS_GUARDED_BY(mutex_);
   ContextPointer context_ FIDELIS_GUARDED_BY(mutex_){nullptr, SSL_CTX_free};
 };

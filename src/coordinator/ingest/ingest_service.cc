@@ -10,6 +10,7 @@
 #include "coordinator/ingest/batch_conflicts.h"
 #include "coordinator/ingest/part_transitions.h"
 #include "coordinator/ingest/stripe_confirmation.h"
+#include "coordinator/planning/grant_issuer.h"
 #include "maintenance/maintenance_keys.h"
 #include "maintenance/placement/stripe_placer.h"
 #include "model/format_version.h"
@@ -234,11 +235,26 @@ Result<proto::Empty> IngestService::renew_ingest(const proto::RenewIngestRequest
 }
 
 Result<proto::PlaceStripeResponse> IngestService::place_stripe(
+    const proto::PlaceStripeRequest& request, const ServerCall& call) {
+  proto::PlaceStripeResponse response = FIDELIS_TRY(choose_placement(request));
+  // A cache that is behind may have a key which the nodes no longer accept.
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+  const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, call.get_peer()));
+  response.set_grant(issuer.sign_write_grant(response.stripe()));
+  return response;
+}
+
+Result<proto::PlaceStripeResponse> IngestService::choose_placement(
     const proto::PlaceStripeRequest& request) {
   FIDELIS_TRY(check_new_stripe(request.stripe()));
   if (auto response = forward_placement(context_, request)) return std::move(*response);
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
-  FIDELIS_TRY(get_ingesting_batch(*snapshot, request.stripe().attempt_id()));
+  const Batch* batch = FIDELIS_TRY(get_ingesting_batch(*snapshot, request.stripe().attempt_id()));
+  if (batch->find_stripe(request.stripe().stripe_index()) != nullptr) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "stripe_index={} of attempt_id={:016x} is recorded",
+                      request.stripe().stripe_index(), request.stripe().attempt_id());
+  }
   proto::PlaceStripeResponse response;
   *response.mutable_stripe() = request.stripe();
   const std::vector<uint32_t> failed_node_ids(request.failed_node_ids().begin(),

@@ -19,7 +19,9 @@ class IngestService {
   Result<proto::BeginIngestResponse> begin_ingest(const proto::BeginIngestRequest& request,
                                                   const ServerCall& call);
   Result<proto::Empty> renew_ingest(const proto::RenewIngestRequest& request);
-  Result<proto::PlaceStripeResponse> place_stripe(const proto::PlaceStripeRequest& request);
+  Result<proto::PlaceStripeResponse> place_stripe(const proto::PlaceStripeRequest& request,
+                                                  const ServerCall& call);
+  Result<proto::PlaceStripeResponse> choose_placement(const proto::PlaceStripeRequest& request);
   Result<proto::Empty> record_stripe(const proto::RecordStripeRequest& request);
   Result<proto::Empty> commit_batch(const proto::CommitBatchRequest& request);
   Result<proto::Empty> abort_ingest(const proto::AbortIngestRequest& request);

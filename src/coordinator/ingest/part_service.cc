@@ -120,7 +120,7 @@ PartService::PartService(const CoordinatorContext& context) : context_(context) 
   constexpr Access kAccess = Access::kIngesterOrAbove;
   add_method(context, kAccess, Audit::kOmitted, *this, &PartService::extend_dictionary);
   add_method(context, kAccess, Audit::kOmitted, *this, &PartService::allocate_indexes);
-  add_method(context, kAccess, Audit::kOmitted, *this, &PartService::finish_part);
+  add_method(context, kAccess, Audit::kRecorded, *this, &PartService::finish_part);
   add_method(context, kAccess, Audit::kRecorded, *this, &PartService::get_parts);
 }
 

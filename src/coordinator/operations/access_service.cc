@@ -42,6 +42,11 @@ AccessService::AccessService(const CoordinatorContext& context, EtcdConfig etcd)
                 .data_directory = context.config.data_directory,
                 .tls = context.config.session.tls,
                 .fetch_list = [this](const auto& request) { return read_list(request); },
+                .fetch_reports =
+                    [&session = context.session] {
+                      return fetch_access_reports(session.get_rpc_client(),
+                                                  session.get_coordinator_addresses());
+                    },
                 .handle_change = [this] { static_cast<void>(update_revocation_file(etcd_)); }}),
       task_(1s, [this] {
         refresh_list();
@@ -64,6 +69,12 @@ Status AccessService::confirm_access(const PeerIdentity& peer) {
   return control_.authorize_peer(peer);
 }
 
+Status AccessService::confirm_recovery_access(const PeerIdentity& peer) {
+  const Status majority_status = control_.refresh_reports();
+  FIDELIS_TRY(control_.authorize_peer(peer));
+  return peer.signer == Signer::kIssuer ? majority_status : Status();
+}
+
 void AccessService::announce_change(TimePoint change_time) {
   static_cast<void>(announcement_.get_result(change_time));
 }
@@ -71,6 +82,14 @@ void AccessService::announce_change(TimePoint change_time) {
 Status AccessService::replicate_events(TimePoint change_time) {
   FIDELIS_TRY(replication_.get_result(change_time));
   return {};
+}
+
+std::vector<std::string> AccessService::list_server_addresses() const {
+  std::vector<std::string> addresses = context_.session.get_coordinator_addresses();
+  const SnapshotPointer snapshot = context_.catalog.get_snapshot();
+  for (const auto& [node_id, node] : snapshot->get_nodes())
+    addresses.push_back(node.record.address());
+  return addresses;
 }
 
 void AccessService::run_announcement() {
@@ -82,10 +101,8 @@ void AccessService::run_announcement() {
   *state.mutable_catalog_list() = build_access_list(*snapshot);
   proto::RefreshAccessRequest request;
   *request.mutable_revocations() = AccessPolicy(std::move(state)).get_state().revocations();
-  std::vector<std::string> addresses = context_.session.get_coordinator_addresses();
-  for (const auto& node : context_.registry.list_live_nodes()) addresses.push_back(node.address());
-  send_announcement(context_.session.get_rpc_client(), addresses, request, kAnnouncementTimeout,
-                    kBusyAnnouncementTimeout);
+  send_announcement(context_.session.get_rpc_client(), list_server_addresses(), request,
+                    kAnnouncementTimeout, kBusyAnnouncementTimeout);
   const MutexLock lock(cache_mutex_);
   announced_digest_ = compute_access_digest(*snapshot).serialize_bytes();
 }

@@ -20,6 +20,7 @@ class AccessService {
   AccessService(const CoordinatorContext& context, EtcdConfig etcd);
 
   std::shared_ptr<const AccessPolicy> get_policy() const { return control_.get_policy(); }
+  int64_t get_voter_unix_seconds() const { return control_.get_voter_unix_seconds(); }
   /// Returns the digest of the list if a quorum has just confirmed it, else "". Does not block.
   std::string get_confirmed_digest() const;
 
@@ -29,14 +30,21 @@ class AccessService {
   /// AccessControl::authorize_peer().
   Status confirm_access(const PeerIdentity& peer);
 
-  /// Returns once each live server has applied the present list or has timed out. A server that
-  /// misses it learns of it from its next heartbeat or from the catalog. A round makes every node
-  /// fetch the list, so callers share any that began after `change_time` or after their call.
+  /// The same without a catalog, by the revocations that the voters have saved. Only the keys of
+  /// set-up are accepted unless a majority answers.
+  Status confirm_recovery_access(const PeerIdentity& peer);
+
+  /// Returns once each registered server has applied the present list or has timed out. A server
+  /// that misses it learns of it from its next heartbeat or from the catalog. A round makes every
+  /// node fetch the list, so callers share any that began after `change_time` or after their call.
   void announce_change(TimePoint change_time = TimePoint::max());
   /// Calls announce_change() unless this coordinator has already announced the present list.
   void ensure_announcement();
   /// EventLog::replicate_events(), which calls every node, shared in the same way.
   Status replicate_events(TimePoint change_time = TimePoint::max());
+
+  /// Of the voters and the registered nodes, whose heartbeats need not reach this coordinator.
+  std::vector<std::string> list_server_addresses() const;
 
  private:
   void run_announcement();

@@ -37,7 +37,8 @@ Result<proto::AccessList> find_revocation_targets(
     const proto::RevokeUserRequest& request, const CatalogSnapshot& snapshot,
     const proto::AccessState& state, const std::vector<std::filesystem::path>& ca_files) {
   std::map<std::string, proto::ListedKey> keys;
-  for (const auto* list : {&state.catalog_list(), &state.setup_list()}) {
+  for (const auto* list :
+       {&state.catalog_list(), &state.former_setup_list(), &state.setup_list()}) {
     for (const proto::ListedKey& key : list->keys()) merge_key(key, keys[key.fingerprint()]);
   }
   proto::AccessList targets;
@@ -51,7 +52,10 @@ Result<proto::AccessList> find_revocation_targets(
       if (is_target(request, key)) *targets.add_keys() = key;
     }
   }
-  for (proto::ListedKey& key : *targets.mutable_keys()) key.set_is_revoked(true);
+  for (proto::ListedKey& key : *targets.mutable_keys()) {
+    key.set_is_revoked(true);
+    if (request.has_machine()) key.set_revokes_machine(true);
+  }
   if (!targets.keys().empty()) return targets;
   return make_error(ErrorCode::kNotFound,
                     "no listed key has {}=\"{}\"; see `fidelis user list --all`, or pass the "

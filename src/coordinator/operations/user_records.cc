@@ -95,7 +95,9 @@ void add_revocation(const CatalogSnapshot& snapshot, proto::ListedKey key,
                     Transaction& transaction) {
   const std::string catalog_key = kRevokedKeyPrefix + key.fingerprint();
   key.set_is_revoked(true);
-  if (snapshot.find_value(catalog_key) == nullptr) {
+  if (snapshot.find_value(catalog_key) == nullptr ||
+      (key.revokes_machine() &&
+       !snapshot.parse_value<proto::ListedKey>(catalog_key).revokes_machine())) {
     transaction.put_value(catalog_key, key.SerializeAsString());
   }
 }

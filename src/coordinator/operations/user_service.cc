@@ -20,6 +20,8 @@ constexpr int64_t kMaxEndUnixSeconds = 253'402'300'800;
 /// Each renewal is an event, which is kept for good. These bound its size and its rate.
 constexpr int kMaxRecordedCertificateCount = 8;
 constexpr int64_t kMaxRenewalsPerValidity = 12;
+/// A coordinator whose clock differs more from the voters' signs no certificate.
+constexpr int64_t kMaxClockOffsetSeconds = 3600;
 /// How long a committed change waits for queued ones, to share their announcement.
 constexpr Duration kMaxAnnouncementDelay = 3s;
 
@@ -155,7 +157,7 @@ Result<UserService::Certificate> UserService::renew_user(const CatalogSnapshot& 
                       "renews the certificates that set-up made",
                       caller.serial_number);
   }
-  const CertificatePointer root = FIDELIS_TRY(read_current_root());
+  const CertificatePointer root = FIDELIS_TRY(read_roots()).front();
   const bool is_due = is_renewal_due(*user);
   proto::UserRecord renewed = *user;
   FIDELIS_TRY(sign_certificate(policy, renewed));
@@ -212,7 +214,7 @@ Result<proto::Empty> UserService::revoke_keys(const CatalogSnapshot& snapshot,
 Result<proto::ListUsersResponse> UserService::list_users(const proto::ListUsersRequest& request) {
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
   const AccessPolicy policy = make_policy(*snapshot);
-  const CertificatePointer root = FIDELIS_TRY(read_current_root());
+  const CertificatePointer root = FIDELIS_TRY(read_roots()).front();
   proto::ListUsersResponse response;
   const auto add_entry = [&](const proto::ListedKey& key, bool has_former_root) {
     proto::ListUsersResponse::Entry& entry = *response.add_entries();
@@ -236,13 +238,23 @@ AccessPolicy UserService::make_policy(const CatalogSnapshot& snapshot) const {
   return AccessPolicy(std::move(state));
 }
 
-Result<CertificatePointer> UserService::read_current_root() const {
+Result<std::vector<CertificatePointer>> UserService::read_roots() const {
   const auto roots = read_certificates(issuer_.files.ca_file);
-  if (roots) return roots->front();
-  return Error{ErrorCode::kUnavailable, roots.get_error().message};
+  if (!roots) return Error{ErrorCode::kUnavailable, roots.get_error().message};
+  if (summarize_certificate(*roots->front()).key_fingerprint ==
+      context_.server.list_root_fingerprints().front())
+    return *roots;
+  return make_error(ErrorCode::kUnavailable, "the first root of {} is not in use",
+                    issuer_.files.ca_file.string());
 }
 
 Status UserService::sign_certificate(const AccessPolicy& policy, proto::UserRecord& user) const {
+  const int64_t offset_seconds = std::time(nullptr) - access_.get_voter_unix_seconds();
+  if (std::abs(offset_seconds) > kMaxClockOffsetSeconds) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the clock of machine={} differs from the voters' by offset_seconds={}",
+                      context_.config.machine, offset_seconds);
+  }
   // Another coordinator has another issuer.
   const auto authority = issuer_.load_authority();
   if (!authority || policy.is_revoked(authority->get_summary().key_fingerprint)) {
@@ -266,7 +278,17 @@ Status UserService::sign_certificate(const AccessPolicy& policy, proto::UserReco
 Result<UserService::Certificate> UserService::make_response(const proto::UserRecord& user) const {
   Certificate response;
   response.set_certificate(user.certificate());
-  response.set_root_certificate(format_certificate(*FIDELIS_TRY(read_current_root())));
+  const auto roots = FIDELIS_TRY(read_roots());
+  response.set_root_certificate(format_certificate(*roots.front()));
+  if (roots.size() == 1) return response;
+  // During a rotation, the user also needs the roots of the hosts that lack their new files.
+  const auto used_roots =
+      fetch_access_reports(context_.session.get_rpc_client(), access_.list_server_addresses())
+          .root_fingerprints;
+  for (const CertificatePointer& root : std::span(roots).subspan(1)) {
+    if (!used_roots.contains(summarize_certificate(*root).key_fingerprint)) continue;
+    *response.mutable_root_certificate() += format_certificate(*root);
+  }
   return response;
 }
 

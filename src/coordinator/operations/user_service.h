@@ -42,7 +42,7 @@ class UserService {
   Result<proto::ListUsersResponse> list_users(const proto::ListUsersRequest& request);
 
   AccessPolicy make_policy(const CatalogSnapshot& snapshot) const;
-  Result<CertificatePointer> read_current_root() const;
+  Result<std::vector<CertificatePointer>> read_roots() const;
   /// Appends a new certificate to `user`.
   Status sign_certificate(const AccessPolicy& policy, proto::UserRecord& user) const;
   Result<Certificate> make_response(const proto::UserRecord& user) const;

@@ -76,6 +76,13 @@ Result<GrantIssuer> GrantIssuer::create_issuer(const CatalogSnapshot& snapshot,
   return issuer;
 }
 
+std::string GrantIssuer::sign_write_grant(const proto::Stripe& placed_stripe) const {
+  if (key_.empty()) return "";
+  proto::Grant grant;
+  *grant.mutable_placed_stripe() = placed_stripe;
+  return get_thread_signer(key_).sign_grant(grant, user_fingerprint_);
+}
+
 void GrantIssuer::add_grants(const Batch& batch, std::span<const SlotPosition> slots,
                              SignedGrants& grants) const {
   if (key_.empty()) return;

@@ -25,6 +25,8 @@ class GrantIssuer {
   /// stripe whose data slots are all among them and hold no withdrawn sample.
   void add_grants(const Batch& batch, std::span<const SlotPosition> slots,
                   SignedGrants& grants) const;
+  /// Returns the grant for the writes of the primaries of `placed_stripe`.
+  std::string sign_write_grant(const proto::Stripe& placed_stripe) const;
 
  private:
   /// Empty for a server.

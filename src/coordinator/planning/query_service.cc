@@ -50,8 +50,8 @@ QueryService::QueryService(const CoordinatorContext& context, MatrixIndexCache& 
   add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &QueryService::list_batches);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::list_contigs);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::get_site_density);
-  add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::find_samples);
-  add_method(context, Access::kAnyRole, Audit::kOmitted, *this,
+  add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &QueryService::find_samples);
+  add_method(context, Access::kAnyRole, Audit::kRecorded, *this,
              &QueryService::find_unknown_samples);
   add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &QueryService::get_manifest_parts);
 }

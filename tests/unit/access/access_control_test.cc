@@ -18,13 +18,19 @@ class AccessControlTest : public CredentialFixture {
       *response.mutable_list() = list_;
       return response;
     };
+    const auto fetch_reports = [this] {
+      return has_reports_ ? AccessReports{reported_list_, true} : AccessReports();
+    };
     *list_.add_keys() = describe_key(user_files_);
     control_ = std::make_unique<AccessControl>(
         *server_, AccessControlOptions{.cluster_id = "test",
                                        .data_directory = directory_.get_path(),
                                        .tls = server_files_,
                                        .fetch_list = fetch_list,
-                                       .lease_duration = lease_duration});
+                                       .fetch_reports = fetch_reports,
+                                       .lease_duration = lease_duration,
+                                       .leased_server_methods = {
+                                           &get_method_info<proto::ListRevokedServersRequest>()}});
     server_->start_serving();
   }
 
@@ -39,6 +45,8 @@ class AccessControlTest : public CredentialFixture {
 
   proto::AccessList list_;
   std::atomic<bool> has_coordinator_ = true;
+  proto::AccessList reported_list_;
+  std::atomic<bool> has_reports_ = false;
   const std::unique_ptr<RpcServer> server_ =
       RpcServer::create_server({"127.0.0.1:0", server_files_}).take_value();
   std::unique_ptr<AccessControl> control_;
@@ -54,6 +62,57 @@ TEST_F(AccessControlTest, UsersAreServedOnlyWhileTheListIsConfirmed) {
   EXPECT_TRUE(wait_until([&] { return was_served = was_served || call_server(*server_).is_ok(); }));
   has_coordinator_ = false;
   EXPECT_TRUE(wait_until([&] { return call_server(*server_).has_code(ErrorCode::kUnavailable); }));
+}
+
+TEST_F(AccessControlTest, ServersNeedTheReportsOfAMajorityWhileThereIsNoCatalog) {
+  const TlsFiles lost_files = issue_files({"lost", Role::kServer});
+  (*reported_list_.add_keys() = describe_key(lost_files)).set_is_revoked(true);
+  has_coordinator_ = false;
+  start_server(1h);
+  client_ = RpcClient::create_client({server_files_}).take_value();
+  EXPECT_TRUE(call_server(*server_).has_code(ErrorCode::kUnavailable));
+  const auto fetch_revocations = [&] {
+    return client_->call_method<proto::GetAccessReportResponse>(get_address(*server_),
+                                                                proto::GetAccessReportRequest());
+  };
+  EXPECT_TRUE(fetch_revocations());
+  has_reports_ = true;
+  ASSERT_TRUE(control_->refresh_reports());
+  EXPECT_TRUE(call_server(*server_));
+  EXPECT_EQ(fetch_revocations()->revocations().keys_size(), 0);
+  client_ = RpcClient::create_client({lost_files}).take_value();
+  EXPECT_FALSE(call_server(*server_));
+}
+
+TEST_F(AccessControlTest, RevokedMachineNeedsAKeyThatIsListedBesideARevokedOne) {
+  const auto make_key = [](const std::string& fingerprint) {
+    proto::ListedKey key;
+    key.set_fingerprint(fingerprint);
+    key.set_name("retired");
+    key.set_role("server");
+    return key;
+  };
+  const auto is_accepted = [](const std::string& fingerprint) {
+    return check_connection_peer({.name = "retired",
+                                  .role = Role::kServer,
+                                  .key_fingerprint = fingerprint,
+                                  .expiry_unix_seconds = INT64_MAX,
+                                  .signer = Signer::kCurrentRoot})
+        .is_ok();
+  };
+  proto::AccessState state;
+  proto::ListedKey& revoked_key = *state.mutable_revocations()->add_keys() = make_key("revoked");
+  revoked_key.set_is_revoked(true);
+  revoked_key.set_revokes_machine(true);
+  *state.mutable_setup_list()->add_keys() = make_key("of another directory");
+  add_server_trust(AccessPolicy(state).make_server_trust());
+  *state.mutable_setup_list()->mutable_keys(0) = make_key("revoked");
+  *state.mutable_setup_list()->add_keys() = make_key("replacement");
+  add_server_trust(AccessPolicy(state).make_server_trust());
+  EXPECT_TRUE(is_accepted("replacement"));
+  for (const char* fingerprint : {"revoked", "of another directory", "unlisted"}) {
+    EXPECT_FALSE(is_accepted(fingerprint)) << fingerprint;
+  }
 }
 
 TEST_F(AccessControlTest, OpenConnectionEndsWithItsCertificate) {

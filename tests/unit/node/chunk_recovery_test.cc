@@ -72,7 +72,7 @@ TEST_F(ChunkRecoveryTest, WrongParityWithItsOwnDigestIsAvoidedAndFoundByVerifica
   *request.mutable_stripe() = stripe_.record;
   *request.mutable_nodes() = endpoints_;
   const auto response =
-      get_client(Role::kIngester).call_method<proto::VerifyStripeResponse>(get_address(7), request);
+      get_client().call_method<proto::VerifyStripeResponse>(get_address(7), request);
   EXPECT_THAT(response->mismatched_slot_indexes(), ElementsAre(0, 3));
   EXPECT_EQ(response->parity_digests(0), correct_digest);
 }

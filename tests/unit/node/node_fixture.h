@@ -84,13 +84,22 @@ class NodeFixture : public testing::Test {
     return directory_.get_path() / fmt::format("node-{}", node_id);
   }
 
-  /// Writes a chunk to a node and records the location in `stripe`.
+  /// Writes a chunk to a node and records the location in `stripe`. An ingester writes a primary.
   Status place_chunk(TestStripe& stripe, uint32_t slot_index, bool is_secondary, uint32_t node_id,
                      Role role = Role::kIngester) {
+    if (is_secondary) role = Role::kServer;
     get_mutable_chunk(stripe.record, slot_index, is_secondary).set_node_id(node_id);
     return write_chunk(get_client(role), get_address(node_id), stripe.record, slot_index,
                        is_secondary, ByteSource(Buffer::copy_from(stripe.payloads[slot_index])),
-                       {proto::TRAFFIC_CLASS_INGEST});
+                       make_write_options(stripe.record, role));
+  }
+
+  TransferOptions make_write_options(const proto::Stripe& placed_stripe,
+                                     Role role = Role::kIngester) {
+    proto::Grant grant;
+    *grant.mutable_placed_stripe() = placed_stripe;
+    return {.traffic_class = proto::TRAFFIC_CLASS_INGEST,
+            .access = {.grant = sign_grant(grant, role)}};
   }
 
   /// Slot i goes to the node with id i + 1.

@@ -137,6 +137,30 @@ TEST_F(StorageNodeTest, IngesterCannotReplaceAChunk) {
   EXPECT_EQ(copy_bytes(*read_slot(2)), stripe_.payloads[2]);
 }
 
+TEST_F(StorageNodeTest, UserWritesOnlyWhatItsGrantPlaces) {
+  get_mutable_chunk(stripe_.record, 2, false).set_node_id(1);
+  const auto write_slot = [&](const TransferOptions& options) {
+    return write_chunk(get_client(Role::kIngester), get_address(1), stripe_.record, 2, false,
+                       ByteSource(Buffer::copy_from(stripe_.payloads[2])), options);
+  };
+  std::vector<proto::Stripe> other_placements(5, stripe_.record);
+  other_placements[0].set_attempt_id(stripe_.record.attempt_id() + 1);
+  other_placements[1].set_stripe_index(stripe_.record.stripe_index() + 1);
+  get_mutable_chunk(other_placements[2], 2, false).set_node_id(2);
+  get_mutable_chunk(other_placements[3], 2, false).set_generation(7);
+  get_mutable_chunk(other_placements[4], 2, false).mutable_digest()->front() ^= 1;
+  for (const proto::Stripe& placement : other_placements) {
+    EXPECT_TRUE(write_slot(make_write_options(placement)).has_code(ErrorCode::kPermissionDenied));
+  }
+  EXPECT_TRUE(write_slot({}).has_code(ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(write_slot(make_write_options(stripe_.record, Role::kAdmin))
+                  .has_code(ErrorCode::kPermissionDenied));
+  const auto read_grant = sign_grant(make_grant(stripe_.record, 1 << 2), Role::kIngester);
+  EXPECT_TRUE(write_slot({.access = {.grant = read_grant}}).has_code(ErrorCode::kPermissionDenied));
+  EXPECT_EQ(get_inventory(1).chunks_size(), 0);
+  EXPECT_TRUE(write_slot(make_write_options(stripe_.record)));
+}
+
 TEST_F(StorageNodeTest, OnlyServersDeleteBuildOrWriteRecords) {
   EXPECT_TRUE(
       call_node(Role::kReader, proto::WriteChunkRequest()).has_code(ErrorCode::kPermissionDenied));
@@ -144,6 +168,8 @@ TEST_F(StorageNodeTest, OnlyServersDeleteBuildOrWriteRecords) {
     EXPECT_TRUE(
         call_node(role, proto::DeleteChunksRequest()).has_code(ErrorCode::kPermissionDenied));
     EXPECT_TRUE(call_node(role, proto::PutRecordRequest()).has_code(ErrorCode::kPermissionDenied));
+    EXPECT_TRUE(
+        call_node(role, proto::VerifyStripeRequest()).has_code(ErrorCode::kPermissionDenied));
     EXPECT_TRUE(call_node(role, proto::BuildChunkRequest()).has_code(ErrorCode::kPermissionDenied));
   }
 }
@@ -179,9 +205,9 @@ TEST_F(StorageNodeTest, InvalidRequestsAreRefused) {
 
   proto::WriteChunkRequest write;
   write.mutable_final_stripe();
-  EXPECT_TRUE(call_node(Role::kIngester, write).has_code(ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(call_node(Role::kServer, write).has_code(ErrorCode::kInvalidArgument));
   write.set_first_page(7);
-  EXPECT_FALSE(call_node(Role::kIngester, write));
+  EXPECT_FALSE(call_node(Role::kServer, write));
   EXPECT_TRUE(
       call_node(Role::kServer, proto::BuildChunkRequest()).has_code(ErrorCode::kInvalidArgument));
   EXPECT_EQ(get_inventory(1).chunks_size(), 0);

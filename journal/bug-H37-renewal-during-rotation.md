@@ -1,0 +1,12 @@
+# H37: `user renew` or `user add` during a root rotation gave files that could not scan
+
+- **Found by** a model that tested the part `access`.
+- **Symptom.** With 2 of 7 hosts updated, `view` failed with "certificate verify failed".
+- **Cause.** The user's `ca.crt` got only the serving coordinator's current root, which the other hosts' certificates do
+  not lead to.
+- **Fix.** A coordinator with former roots asks all servers for their current one, and adds those that are still in use.
+  Once all hosts have their files, a renewal writes the new root alone, as before.
+- **Test.** `access/renewal_during_rotation_stops_scans.py`.
+- **Cost.** Until `--finish`, each of these commands calls every server, and waits up to 1 s for a silent one.
+- **Options.** Always writing all roots would leave clients trusting a root that was replaced because it was exposed.
+  Not built.

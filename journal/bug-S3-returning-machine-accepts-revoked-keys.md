@@ -1,0 +1,15 @@
+# S3: Without a catalog, a machine that had missed revocations accepted those keys
+
+- **Found by** a model that tested the part `access`.
+- **Symptom.** Its node accepted a revoked host's deletion request, and its coordinator a revoked admin's recovery.
+- **Cause.** Servers learnt of revocations only through the catalog. The server role needed no lease, and the recovery
+  no confirmation.
+- **Fix.** `GetAccessReportRequest` returns a server's saved revocations without a catalog. A node asks the voters
+  before it serves, and every 10 s while its list is unconfirmed. Its chunk methods need a confirmation or a majority's
+  reports from the last 60 s. A recovery asks first, and needs a majority for a named admin. Reported revocations are
+  not passed on to servers, because a revoked host could otherwise have every key revoked through one stale machine.
+- **Tests.** `access/returning_machine_accepts_revoked_keys.py`, and
+  `ServersNeedTheReportsOfAMajorityWhileThereIsNoCatalog`.
+- **Limit.** A stale node that reaches no voter still serves its records and inventory to any server key, because a
+  catalog cannot start without them.
+- **Cost.** A node's start waits up to 1 s for a silent voter.

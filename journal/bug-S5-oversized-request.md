@@ -1,0 +1,15 @@
+# S5: One request of a reader could end a coordinator
+
+- **Found by** a model that tested the part `access`.
+- **Symptom.** A request that repeats an empty element took 70 to 90 times its size.
+- **Cause.** Only the serialized size was bounded. Element counts were checked after parsing, or never.
+- **Fix.** `estimate_parsed_size` walks the serialized request with its descriptor. It includes unknown fields, and the
+  grants and derivations that handlers parse later. Users' requests over 2 MiB share 512 MiB on each server until they
+  are answered, also when they are relayed.
+- **Tests.** `access/oversized_request_ends_server.py`, `test_request_is_refused_by_its_parsed_size`, and
+  `ParsedSize.*`, which compares the estimate with protobuf's own measure.
+- **Limit.** What a handler derives, such as the audit line's JSON, is a multiple of the parsed size and is not charged.
+  Received bytes are bounded for each connection, not for each user.
+- **Cost.** One more pass over a user's request of 8 KiB or more, on an I/O thread.
+- **Options.** A smaller frame limit would refuse large manifests, and a count limit for each field would miss the next
+  field. Neither was built.

@@ -1,0 +1,31 @@
+#include "rpc/access_reports.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace fidelis {
+
+AccessReports fetch_access_reports(RpcClient& rpc_client, std::span<const std::string> addresses) {
+  constexpr Duration kReportTimeout = 1s;
+  std::vector<std::future<Result<Reply<proto::GetAccessReportResponse>>>> calls;
+  calls.reserve(addresses.size());
+  for (const std::string& address : addresses) {
+    calls.push_back(rpc_client.submit_call<proto::GetAccessReportResponse>(
+        address, proto::GetAccessReportRequest(), {.timeout = kReportTimeout}));
+  }
+  AccessReports reports;
+  std::vector<int64_t> times;
+  for (auto& call : calls) {
+    const auto reply = call.get();
+    if (!reply) continue;
+    reports.revocations.MergeFrom(reply->message.revocations());
+    reports.root_fingerprints.insert(reply->message.root_fingerprint());
+    times.push_back(reply->message.unix_seconds());
+  }
+  reports.has_majority = 2 * times.size() > addresses.size();
+  std::ranges::sort(times);
+  if (!times.empty()) reports.unix_seconds = times[(times.size() - 1) / 2];
+  return reports;
+}
+
+}  // namespace fidelis

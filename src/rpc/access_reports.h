@@ -1,0 +1,24 @@
+#pragma once
+
+#include <set>
+#include <span>
+#include <string>
+
+#include "proto/access.pb.h"
+#include "rpc/rpc_client.h"
+
+namespace fidelis {
+
+struct AccessReports {
+  /// The concatenation of the responses.
+  proto::AccessList revocations;
+  bool has_majority = false;
+  /// The lower median of the servers' clocks.
+  int64_t unix_seconds = 0;
+  std::set<std::string> root_fingerprints;
+};
+
+/// Asks each server for its report, which needs no catalog. Blocks for at most a second.
+AccessReports fetch_access_reports(RpcClient& rpc_client, std::span<const std::string> addresses);
+
+}  // namespace fidelis
