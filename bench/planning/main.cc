@@ -238,7 +238,7 @@ Status measure_verification(const Catalog& catalog, const Options& options) {
   access.set_grant(batch.grants(0));
   proto::GetAccessListResponse list;
   *list.mutable_grant_keys() = snapshot->parse_value<proto::GrantKeys>(kGrantKeysKey);
-  GrantVerifier verifier([] {});
+  GrantVerifier verifier([] {}, [] { return Status(); });
   verifier.update_keys(list);
   const double start = get_thread_seconds();
   for (int count = 0; count < kRepetitionCount; ++count) {
