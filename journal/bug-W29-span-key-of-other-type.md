@@ -12,5 +12,5 @@ integer. Readers correct earlier batches, and ignore their stored ends if either
 
 **Cost.** A region of such an earlier batch reads its contig's sites from the start.
 
-**Options and limits.** An earlier batch with several Integer values in one END keeps its stored page ends, so a region
-beyond the page's end still misses that record until the batch is ingested again.
+**Options and limits.** The stored ends are also ignored where END has Number=A or `.`. With several values under
+Number=1, a region beyond an earlier page's stored end still misses the record, until the batch is ingested again.

@@ -175,9 +175,9 @@ bool needs_span_correction(const proto::Manifest& manifest) {
 
 bool lacks_symbolic_spans(const proto::Manifest& manifest) {
   if (!needs_span_correction(manifest)) return false;
-  for (const std::string_view name : {"END", "SVLEN"}) {
-    const std::string_view type = find_key_type(manifest.info_keys(), name);
-    if (!type.empty() && type != "Integer") return true;
+  for (const proto::KeyDefinition& key : manifest.info_keys()) {
+    if ((key.name() == "END" || key.name() == "SVLEN") && key.type() != "Integer") return true;
+    if (key.name() == "END" && (key.number() == "A" || key.number() == ".")) return true;
   }
   return !manifest.has_complete_spans() && has_integer_key(manifest.info_keys(), "SVLEN") &&
          (has_vcf_version(manifest.header_text(), "4.4") ||

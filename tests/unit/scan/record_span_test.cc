@@ -33,5 +33,15 @@ TEST(RecordSpan, StoredEndsAreIgnoredOnlyWhereTheyMayLackSvlen) {
   EXPECT_EQ(plan_end_bound(manifest), 100);
 }
 
+TEST(RecordSpan, StoredEndsAreIgnoredWhereEndMayHaveSeveralValues) {
+  proto::Manifest manifest;
+  manifest.set_has_complete_spans(true);
+  add_integer_key("END", manifest);
+  manifest.mutable_info_keys(0)->set_number("A");
+  EXPECT_EQ(plan_end_bound(manifest), PositionRange().end);
+  manifest.set_profile_version(1);
+  EXPECT_EQ(plan_end_bound(manifest), 100);
+}
+
 }  // namespace
 }  // namespace fidelis
