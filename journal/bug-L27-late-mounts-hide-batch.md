@@ -12,7 +12,7 @@ Status: open.
 registered other disks. A running node moves its chunks onto a disk that is mounted over them (S19).
 
 **What remains.** All three miss mounts that are not in `/etc/fstab` and happen while the nodes are stopped, if every earlier stripe stays readable, as in an empty store.
-With more than 3 such machines, a batch can still be hidden below the mounts.
+With more than 3 such machines, a batch can still be hidden below the mounts. The script shows that with `--empty-store`.
 
 **Options.** Refusing every empty directory of a known node would end the documented disk replacement. The first draft compared registrations with each stripe's revision, which a failed repair raises; it now uses the batch's.
 

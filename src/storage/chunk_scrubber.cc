@@ -77,11 +77,12 @@ Result<bool> ChunkScrubber::record_failure(StoredChunk& chunk, const Error& erro
   if (error.code == ErrorCode::kResourceExhausted) return error;
   FIDELIS_TRY(store_.check_directory());
   const bool was_intact = chunk.health == ChunkHealth::kIntact;
-  // Wrong content that has become unreadable must not be served when it is readable again.
-  store_.set_chunk_health(chunk, std::max(health, chunk.health.load()));
-  if (chunk.is_removed) return true;
-  store_.get_reader().evict_file(chunk.file_id);
-  if (error.code == ErrorCode::kNotFound) store_.forget_missing_chunk(chunk);
+  if (error.code != ErrorCode::kNotFound || !store_.forget_missing_chunk(chunk)) {
+    // Wrong content that has become unreadable must not be served when it is readable again.
+    store_.set_chunk_health(chunk, std::max(health, chunk.health.load()));
+    if (chunk.is_removed) return true;
+    store_.get_reader().evict_file(chunk.file_id);
+  }
   if (was_intact) {
     log_error("corrupt chunk: path={}: {}", chunk.path.string(), error.message);
     get_corrupt_chunk_counter().add_value();

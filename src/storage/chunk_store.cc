@@ -435,11 +435,12 @@ void ChunkStore::set_chunk_health(StoredChunk& chunk, ChunkHealth health) {
   static_cast<void>(record_write_status(write_health_marker(chunk, health)));
 }
 
-void ChunkStore::forget_missing_chunk(StoredChunk& chunk) {
+bool ChunkStore::forget_missing_chunk(StoredChunk& chunk) {
   const MutexLock lock(mutation_mutex_);
   std::error_code ignored;
-  if (chunk.is_removed || std::filesystem::exists(chunk.path, ignored)) return;
+  if (chunk.is_removed || std::filesystem::exists(chunk.path, ignored)) return false;
   set_inventory_entry(chunk.key, nullptr);
+  return true;
 }
 
 }  // namespace fidelis

@@ -92,7 +92,8 @@ class ChunkStore {
   /// These do nothing to a chunk that has been removed or replaced. The health is durable unless
   /// the disk refuses the write, which the next call then repeats.
   void set_chunk_health(StoredChunk& chunk, ChunkHealth health);
-  void forget_missing_chunk(StoredChunk& chunk);
+  /// Returns whether the file is absent, and this call has removed the chunk.
+  bool forget_missing_chunk(StoredChunk& chunk);
 
   /// Free space beyond the reserve.
   uint64_t get_available_bytes() const;

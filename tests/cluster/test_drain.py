@@ -10,6 +10,9 @@ from harness.deployment import end_servers
 from harness.ingest_parts import PartedBatch, resume_process
 from harness.small_vcf import write_small_vcf
 
+# A paused ingest cannot renew its attempt during the drains.
+LONG_INGEST_TIMEOUT = {"ingest_timeout_seconds": 600}
+
 
 def drain_machines(cluster, machines):
     with ThreadPoolExecutor() as executor:
@@ -18,7 +21,7 @@ def drain_machines(cluster, machines):
 
 @pytest.mark.parametrize("options", [[], ["--part=1/1"]], ids=["batch", "part"])
 def test_stripe_in_flight_is_written_again_to_undrained_machines(start_cluster, tmp_path, options):
-    cluster = start_cluster(machine_count=11)
+    cluster = start_cluster(machine_count=11, coordinator_options=LONG_INGEST_TIMEOUT)
     path = write_small_vcf(tmp_path / "batch.vcf", ["A", "B"])
     with PartedBatch(cluster) as batch:
         ingest = batch.start_ingest(*options, path, failpoint="ingest.stripe_written")
@@ -46,7 +49,7 @@ def test_stripe_in_flight_is_written_again_to_undrained_machines(start_cluster, 
 
 
 def test_ingest_whose_stripes_no_longer_fit_is_refused_and_can_be_repeated(start_cluster, tmp_path):
-    cluster = start_cluster(machine_count=11)
+    cluster = start_cluster(machine_count=11, coordinator_options=LONG_INGEST_TIMEOUT)
     path = Cohort(samples_per_batch=80, site_count=200).write_batch(tmp_path)
     with PartedBatch(cluster) as batch:
         ingest = batch.start_ingest("--samples-per-tile=4", path, failpoint="ingest.stripe_placed")

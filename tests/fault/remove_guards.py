@@ -33,7 +33,7 @@ class Guard:
 GUARDS = {
     "fsync": Guard(
         "test_machine_faults.py::test_power_cut_of_the_whole_cluster[ingest_only]",
-        [Substitution("src/storage/chunk_file.cc", "return file_.sync_to_disk();", "return {};")],
+        [Substitution("src/storage/chunk_file.cc", "FIDELIS_TRY(file_.sync_to_disk());", "")],
     ),
     "directory-fsync": Guard(
         "test_machine_faults.py::test_power_cut_of_the_whole_cluster[ingest_only]",

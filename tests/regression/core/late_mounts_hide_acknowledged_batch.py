@@ -4,7 +4,10 @@ After a power cut, every node starts before its disk is mounted, as hosts with o
 Each accepts the empty directory. An ingest is acknowledged, the disks are mounted, and the cluster
 is restarted. No disk is lost, but the batch is unreadable. --control mounts the disks first.
 The batch has another contig, since the REF comparison with a hidden batch would fail the ingest.
+With --empty-store there is no earlier batch, whose absence would reveal the empty directories.
 """
+
+import sys
 
 from common import (
     IS_CONTROL,
@@ -18,10 +21,13 @@ from common import (
 
 from harness import Cluster, run_program
 
+HAS_FIRST_BATCH = "--empty-store" not in sys.argv
+
 
 def check_promise(directory, exit_stack):
     cluster = exit_stack.enter_context(Cluster(directory / "cluster"))
-    cluster.ingest_batch("first", write_batch(directory, "first"), "--threads=2", wait=True)
+    if HAS_FIRST_BATCH:
+        cluster.ingest_batch("first", write_batch(directory, "first"), "--threads=2", wait=True)
     kill_all_machines(cluster)
     mount_points = sorted(cluster.directory.glob("machines/*/chunks"))
     for mount_point in mount_points:
@@ -47,7 +53,8 @@ def check_promise(directory, exit_stack):
         mount_disks()
     cluster.start_cluster()
     try_command(cluster, "wait", "--timeout=5")
-    cluster.run_command("view", "--batch=first")
+    if HAS_FIRST_BATCH:
+        cluster.run_command("view", "--batch=first")
     result = try_command(cluster, "view", "-H", "--batch=second")
     row_count = len(result.stdout.splitlines())
     return row_count != 20, f"{row_count=}, expected 20. {get_last_line(result.stderr)}"
