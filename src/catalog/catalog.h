@@ -26,6 +26,8 @@ class Catalog {
   /// An inactive catalog sends nothing, holds an empty snapshot, and fails with kUnavailable. An
   /// active one connects and reconnects by itself.
   void set_active(bool is_active, uint64_t epoch = 0) { watcher_.set_active(is_active, epoch); }
+  /// On a standby, `redirect` names the voters in each refusal (format_voter_redirect()).
+  void set_redirect(std::string redirect) { watcher_.set_redirect(std::move(redirect)); }
 
   /// Never blocks and is never null, but may be stale or empty. Its load has been verified.
   SnapshotPointer get_snapshot() const { return watcher_.get_snapshot(); }

@@ -45,7 +45,13 @@ SnapshotPointer CatalogWatcher::get_snapshot() const {
 
 Result<uint64_t> CatalogWatcher::get_load_id() const {
   const MutexLock lock(mutex_);
-  return load_id_;
+  if (load_id_) return load_id_;
+  return Error{load_id_.get_error().code, load_id_.get_error().message + redirect_};
+}
+
+void CatalogWatcher::set_redirect(std::string redirect) {
+  const MutexLock lock(mutex_);
+  redirect_ = std::move(redirect);
 }
 
 void CatalogWatcher::mark_verified(uint64_t load_id) {

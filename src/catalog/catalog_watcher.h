@@ -25,6 +25,8 @@ class CatalogWatcher {
   ~CatalogWatcher();
 
   void set_active(bool is_active, uint64_t epoch);
+  /// Sets the end of each error that a missing watch causes.
+  void set_redirect(std::string redirect);
   /// This and the listeners give only snapshots of verified loads.
   SnapshotPointer get_snapshot() const;
 
@@ -79,6 +81,7 @@ class CatalogWatcher {
   std::deque<uint64_t> digests_ FIDELIS_GUARDED_BY(mutex_);
   /// Without a running watch, the reason.
   Result<uint64_t> load_id_ FIDELIS_GUARDED_BY(mutex_);
+  std::string redirect_ FIDELIS_GUARDED_BY(mutex_);
   uint64_t load_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
   PeriodicTask watch_task_;
 };

@@ -52,6 +52,8 @@ std::vector<std::string> build_arguments(const EtcdConfig& config, uint64_t epoc
       fmt::format("--quota-backend-bytes={}", config.quota_bytes),
       "--client-crl-file=" + get_revocation_file_path(config).string(),
       "--peer-crl-file=" + get_revocation_file_path(config).string(),
+      // Withdrawing a batch takes 16 bytes for each name that was withdrawn from it.
+      "--max-request-bytes=10485760",
       "--pre-vote",
       // The check refuses to add a learner while any member is down, which is when one is needed.
       "--strict-reconfig-check=false",

@@ -14,7 +14,7 @@ inline std::string get_prefix_end(std::string prefix) {
 }
 
 /// Writes that take effect together, and only if every guard holds. etcd allows 128 guards, 128
-/// operations and 1.5 MiB, and refuses two writes to one key.
+/// operations and 10 MiB, and refuses two writes to one key.
 struct Transaction {
   struct Guard {
     std::string key;

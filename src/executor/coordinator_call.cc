@@ -1,11 +1,15 @@
 #include "executor/coordinator_call.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <optional>
 #include <span>
 
 #include "base/mutex.h"
+#include "base/random.h"
+#include "base/text.h"
 #include "executor/tuning.h"
 #include "reed_solomon/reed_solomon.h"
 
@@ -16,6 +20,8 @@ namespace {
 constexpr Duration kMinPauseDuration = 4s;
 
 thread_local std::stop_token scope_stop_token;
+
+constexpr std::string_view kRedirectPrefix = "; voter_addresses=";
 
 /// The calls of one request, at most one per coordinator at a time. Their callbacks share it.
 struct Attempts {
@@ -68,6 +74,24 @@ struct Attempts {
     });
   }
 
+  /// Puts the voters first that refusals name and `list` lacks.
+  void add_named_voters(CoordinatorList& list) const FIDELIS_REQUIRES(mutex) {
+    size_t added_count = 0;
+    for (const auto& [address, error] : errors) {
+      const std::string_view message = error.message;
+      const size_t start = message.rfind(kRedirectPrefix);
+      if (error.code != ErrorCode::kUnavailable || start == std::string_view::npos) continue;
+      for (const std::string_view voter :
+           split_text(message.substr(start + kRedirectPrefix.size()), ',')) {
+        if (voter.empty() || std::ranges::count(list.addresses, voter) != 0) continue;
+        list.addresses.emplace(list.addresses.begin(), voter);
+        // Otherwise every redirected client would call the same one.
+        std::swap(list.addresses.front(), list.addresses[generate_random_id() % ++added_count]);
+        ++list.voter_count;
+      }
+    }
+  }
+
   /// Returns the reply that most voters share, or else a transport error.
   Error select_error(const CoordinatorList& list) const FIDELIS_REQUIRES(mutex) {
     Error selected_error{ErrorCode::kTimeout, "no reply"};
@@ -117,7 +141,8 @@ class CoordinatorCall {
                                           [this] { attempts_->cancel_request(); });
     const MutexLock lock(attempts_->mutex);
     for (Backoff backoff;;) {
-      const CoordinatorList list = list_coordinators();
+      CoordinatorList list = list_coordinators();
+      attempts_->add_named_voters(list);
       run_round(list.addresses);
       if (!attempts_->final_reply && !attempts_->may_succeed()) {
         return {"", attempts_->select_error(list)};
@@ -277,6 +302,10 @@ CoordinatorCallScope::CoordinatorCallScope(std::stop_token stop_token)
     : outer_stop_token_(std::exchange(scope_stop_token, std::move(stop_token))) {}
 
 CoordinatorCallScope::~CoordinatorCallScope() { scope_stop_token = std::move(outer_stop_token_); }
+
+std::string format_voter_redirect(const std::vector<std::string>& voter_addresses) {
+  return fmt::format("{}{}", kRedirectPrefix, fmt::join(voter_addresses, ","));
+}
 
 CoordinatorReply call_any_coordinator(RpcClient& rpc_client, RetryBudget& budget,
                                       const std::function<CoordinatorList()>& list_coordinators,

@@ -34,6 +34,9 @@ struct CoordinatorList {
   size_t voter_count = 0;
 };
 
+/// Returns the end of a refusal that makes the client try `voter_addresses` too.
+std::string format_voter_redirect(const std::vector<std::string>& voter_addresses);
+
 /// Applies `stop_token` to the constructing thread's coordinator calls. After a stop, each fails
 /// with kCancelled and sends no further request. The innermost scope counts.
 class CoordinatorCallScope {

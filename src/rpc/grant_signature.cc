@@ -25,6 +25,13 @@ std::string generate_grant_key() {
   return key;
 }
 
+std::string derive_grant_key(std::string_view secret) {
+  std::string digest(EVP_MAX_MD_SIZE, '\0');
+  FIDELIS_CHECK(EVP_Digest(secret.data(), secret.size(), reinterpret_cast<uint8_t*>(digest.data()),
+                           nullptr, EVP_sha512(), nullptr) == 1);
+  return digest.substr(0, kKeyBytes);
+}
+
 uint32_t compute_grant_key_id(std::string_view key) {
   uint32_t key_id = 0;
   std::memcpy(&key_id, key.data(), std::min(key.size(), sizeof(key_id)));

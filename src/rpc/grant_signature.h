@@ -21,6 +21,8 @@ inline constexpr uint32_t kFirstTileGroupNumber = 2;
 inline constexpr size_t kGrantTagBytes = 16;
 
 std::string generate_grant_key();
+/// Returns a key that reveals nothing about `secret`.
+std::string derive_grant_key(std::string_view secret);
 uint32_t compute_grant_key_id(std::string_view key);
 
 /// Returns the grant without verifying its tag. Errors: kPermissionDenied for a malformed one.

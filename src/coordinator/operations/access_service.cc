@@ -128,7 +128,7 @@ Result<proto::GetAccessListResponse> AccessService::read_list(
   const MutexLock lock(cache_mutex_);
   if (cached_response_.digest() != response.digest()) {
     *response.mutable_list() = build_access_list(*snapshot);
-    *response.mutable_grant_keys() = snapshot->parse_value<proto::GrantKeys>(kGrantKeysKey);
+    *response.mutable_grant_keys() = read_grant_keys(*snapshot);
     response.set_withdrawal_revision(find_withdrawal_revision(*snapshot));
     *response.mutable_withdrawals() = list_batch_withdrawals(*snapshot);
     cached_response_ = std::move(response);

@@ -11,7 +11,11 @@ namespace fidelis {
 
 inline const std::string kGrantKeysKey = "grant_keys";
 
-/// Errors: kUnavailable while the catalog has no keys.
+/// A catalog that was full before it got keys cannot store any. Until it can, its key is derived
+/// from the disk IDs, which are random, and which only servers and admins can read.
+proto::GrantKeys read_grant_keys(const CatalogSnapshot& snapshot);
+
+/// Errors: kUnavailable while the catalog has neither keys nor enough nodes.
 Result<std::string> read_signing_key(const CatalogSnapshot& snapshot);
 
 /// Drops the oldest key and adds one, or creates all three.

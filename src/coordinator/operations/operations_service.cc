@@ -30,7 +30,11 @@ struct OperationsService::State {
   }
 
   void apply_catalog() const {
-    context.session.set_coordinator_addresses(supervisor.get_coordinator_addresses());
+    const std::vector<std::string> voters = supervisor.get_coordinator_addresses();
+    context.session.set_coordinator_addresses(voters);
+    const bool is_standby =
+        !voters.empty() && std::ranges::count(voters, context.config.advertise_address) == 0;
+    context.catalog.set_redirect(is_standby ? format_voter_redirect(voters) : "");
     const SnapshotPointer snapshot = context.catalog.get_snapshot();
     const proto::MaintenanceSettings settings = parse_maintenance_settings(*snapshot);
     supervisor.set_drained_machines(

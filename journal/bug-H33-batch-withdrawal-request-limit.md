@@ -1,0 +1,17 @@
+# H33: after 100,000 withdrawn samples, `withdraw --batch` exceeded etcd's request limit
+
+**Found by** a model that tested the catalog.
+
+**Symptom.** The command failed with "request is too large", although the documented limit was about 250,000.
+
+**Cause.** The withdrawal replaces each index by a hash of 8 bytes, and its transaction holds the record twice. etcd's default
+limit is 1.5 MiB.
+
+**Fix.** etcd runs with a limit of 10 MiB. By arithmetic that allows about 650,000 withdrawn names in one batch, more than the
+whole cohort that the store is designed for. Only 100,000 were tested.
+
+**Options.** Paging the hashes removes the limit, but needs a second paged value in the record on the nodes.
+
+**Test.** The regression case H33.
+
+**Cost.** None for other requests.
