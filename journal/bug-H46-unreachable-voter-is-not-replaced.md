@@ -7,4 +7,5 @@
 - **A second cause.** With that, the voter was replaced, but `wait` still timed out. The machine's node sent heartbeats, so each refresh waited for its poll, which fails after 4 s,
   and a refresh has 2 s. An unreachable node that is silent for 1 s now counts as refreshed.
 - **Tests.** Both scripts; `test_etcd_leader_that_accepts_no_connection_is_replaced`.
+  Its first version also blocked the peer port, and passed on 727122b, because etcd then elects another leader by itself.
 - **Cost.** None measured.

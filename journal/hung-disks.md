@@ -25,6 +25,7 @@ The monitor's clock advances by at most 0.5 s per check, so a process that was p
 
 When all disks return together, their nodes reach the leader up to a heartbeat apart. The stripes of the late ones have an
 urgent margin meanwhile, to which no grace period applies. So the leader pauses maintenance while most nodes are stalled, and for 5 s more.
+Without that pause, `test_stall_of_all_disks_fails_no_scan_and_starts_no_repair` found rewritten chunks.
 
 ## Costs
 

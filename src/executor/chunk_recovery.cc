@@ -6,12 +6,14 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <thread>
 
 #include "base/digest.h"
 #include "base/failpoint.h"
 #include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "executor/decoder_choice.h"
+#include "rpc/retry_policy.h"
 
 namespace fidelis {
 namespace {
@@ -225,19 +227,35 @@ Result<RecoveredChunk> recover_chunk(RpcClient& rpc_client, const NodeEndpoints&
 }
 
 Result<ByteSource> read_site_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
-                                   proto::Stripe stripe, uint32_t slot_index,
-                                   TransferOptions options) {
-  auto payload = read_chunk(rpc_client, nodes, stripe, slot_index, false, options);
-  if (!payload) payload = read_chunk(rpc_client, nodes, stripe, slot_index, true, options);
+                                   const proto::Stripe& stripe, uint32_t slot_index,
+                                   const TransferOptions& options) {
+  constexpr Duration kRetryTimeout = 30s;
   std::deque<uint32_t> decoder_node_ids = rank_decoder_nodes(stripe, slot_index);
   decoder_node_ids.resize(std::min(decoder_node_ids.size(), kMaxDecoderCount));
-  options.access.reconstruction = proto::RECONSTRUCTION_RECOVERY;
-  for (const uint32_t node_id : decoder_node_ids) {
-    if (payload) break;
-    get_mutable_chunk(stripe, slot_index, false).set_node_id(node_id);
-    payload = read_chunk(rpc_client, nodes, stripe, slot_index, false, options);
+  // The primary and the replica precede the decoders.
+  constexpr size_t kCopyCount = 2;
+  const auto read_source = [&](size_t index) {
+    if (index < kCopyCount)
+      return read_chunk(rpc_client, nodes, stripe, slot_index, index == 1, options);
+    proto::Stripe decoder_stripe = stripe;
+    get_mutable_chunk(decoder_stripe, slot_index, false)
+        .set_node_id(decoder_node_ids[index - kCopyCount]);
+    TransferOptions decoder_options = options;
+    decoder_options.access.reconstruction = proto::RECONSTRUCTION_RECOVERY;
+    return read_chunk(rpc_client, nodes, decoder_stripe, slot_index, false, decoder_options);
+  };
+  const TimePoint deadline = Clock::now() + kRetryTimeout;
+  for (Backoff backoff;; std::this_thread::sleep_for(backoff.take_delay())) {
+    std::vector<Error> errors;
+    while (errors.size() < kCopyCount + decoder_node_ids.size()) {
+      Result<ByteSource> payload = read_source(errors.size());
+      // Every other source would refuse the grant too.
+      if (payload || payload.has_code(ErrorCode::kConflict)) return payload;
+      errors.push_back(payload.get_error());
+    }
+    if (std::ranges::none_of(errors, &Error::is_retryable) || Clock::now() > deadline)
+      return errors.back();
   }
-  return payload;
 }
 
 }  // namespace fidelis

@@ -28,9 +28,10 @@ Result<RecoveredChunk> recover_chunk(RpcClient& rpc_client, const NodeEndpoints&
                                      bool is_secondary, const TransferOptions& options);
 
 /// Returns a site chunk to a caller whose grant covers only its slot: from either copy, or else
-/// from a node that reconstructs it. Blocks. Errors: those of read_chunk() at the last source.
+/// from a node that reconstructs it. Blocks, and retries for 30 s while a source's error is
+/// retryable. Errors: those of read_chunk() at the last source.
 Result<ByteSource> read_site_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
-                                   proto::Stripe stripe, uint32_t slot_index,
-                                   TransferOptions options);
+                                   const proto::Stripe& stripe, uint32_t slot_index,
+                                   const TransferOptions& options);
 
 }  // namespace fidelis

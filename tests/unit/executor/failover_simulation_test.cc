@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "executor/decoder_choice.h"
+#include "executor/parity_read.h"
 #include "executor/slot_read.h"
 #include "executor/tuning.h"
 #include "tests/unit/executor/simulated_nodes.h"
@@ -164,15 +165,27 @@ TEST(FailoverSimulation, HedgeOnAnotherSlowDiskIsHedgedAgain) {
 TEST(FailoverSimulation, ParityReadDoesNotWaitForAStragglerThatItHasHedged) {
   FailoverSimulation simulation(2, 1);
   simulation.nodes->slow_disk_time = 100s;
-  // The decoder's wrong result makes the client read the members itself.
-  const proto::Stripe& stripe = simulation.nodes->stripes[0];
-  simulation.inject_fault(0, true, NodeFault::kKilled);
-  simulation.inject_fault(0, false, NodeFault::kKilled);
-  const uint32_t decoder_node_id = rank_decoder_nodes(stripe, 0).front();
-  simulation.nodes->faults[decoder_node_id] = NodeFault::kCorrupt;
-  const bool is_first_member_decoder = get_chunk(stripe, 1, false).node_id() == decoder_node_id;
-  simulation.inject_fault(is_first_member_decoder ? 2 : 1, false, NodeFault::kSlow);
-  EXPECT_LT(convert_to_seconds(simulation.run_tasks().take_value()), 5);
+  // The first one is hedged with the only spare chunk.
+  simulation.inject_fault(1, false, NodeFault::kSlow);
+  simulation.inject_fault(2, false, NodeFault::kSlow);
+  const auto& nodes = simulation.nodes;
+  ClientLink link;
+  ScanResources resources(nodes, [&] { return nodes->now; }, link,
+                          {.thread_pool = std::make_shared<ThreadPool>(1)});
+  FetchContext context(resources, std::make_shared<InlineEventLoop>(), {}, 1 << 20,
+                       simulation.stats);
+  context.fetcher.update_nodes(nodes->endpoints);
+  bool has_succeeded = false;
+  const auto read = ParityRead::start_read(
+      context, std::make_shared<LocatedStripe>(LocatedStripe{.stripe = nodes->stripes[0]}), 0,
+      {{0, 100}},
+      [&](const Result<ChunkFragments>& fragments) { has_succeeded = fragments.is_ok(); });
+  while (!has_succeeded && nodes->now < TimePoint(5s)) {
+    nodes->advance_time(2ms);
+    context.run_events(/*waits_for_event=*/false);
+  }
+  EXPECT_TRUE(has_succeeded);
+  EXPECT_EQ(simulation.stats.hedged_read_count, 1);
 }
 
 TEST(FailoverSimulation, TileOnTwoNodesThatReportSlowDisksIsReadFromParity) {
