@@ -6,3 +6,7 @@
 - **Fix.** It goes to every registered node.
 - **Test.** `administration/partitioned_voter_skips_announcement.py`.
 - **Cost.** These commands wait 2 s while any registered node is silent, also one that has been dead for long.
+- **A second cause.** `user` commands announced a change before a majority had confirmed its revision, so a server could
+  fetch the list from a voter that lacked it. test_revocation.py failed once that way. Right after `user add`, 23 of 1,400
+  calls to coordinators of 727122b got "not listed", at a load average above 200. The announcement now confirms the revision
+  first. Then 0 of 1,400 did, but at a load average of about 40. No deterministic test covers it.

@@ -6,12 +6,14 @@
 #include "base/log.h"
 #include "maintenance/erasure_request.h"
 #include "maintenance/placement/stripe_update.h"
+#include "proto/deletion.pb.h"
 
 namespace fidelis {
 namespace {
 
 /// A dead or paused node fails a call much sooner; this only ends a transfer that is stuck.
 constexpr Duration kTransferTimeout = 1h;
+constexpr Duration kDiscardTimeout = 2s;
 
 class JobExecution {
  public:
@@ -154,11 +156,30 @@ class JobExecution {
         !status) {
       return log_failure("cannot delete chunks", status.get_error());
     }
+    if (job_.stripe.version() != 0) discard_decoded_chunks();
     for (const proto::Tombstone& tombstone : job_.tombstones) {
       remove_covered_tombstones(tombstone, stripe_);
     }
     report_.deleted_chunk_count = job_.tombstones.size();
     hit_failpoint("maintenance_after_delete");
+  }
+
+  /// Readers have a lost chunk decoded by the nodes of its stripe's primaries. One that does not
+  /// answer must not hold the erasure back, and its cache expires.
+  void discard_decoded_chunks() {
+    std::set<uint32_t> node_ids;
+    for (const proto::Slot& slot : job_.readable_stripe.slots())
+      node_ids.insert(slot.primary().node_id());
+    for (const proto::Tombstone& tombstone : job_.tombstones) node_ids.insert(tombstone.node_id());
+    node_ids.erase(0);
+    std::vector<std::future<Result<proto::Empty>>> responses;
+    responses.reserve(node_ids.size());
+    for (const uint32_t node_id : node_ids) {
+      responses.push_back(
+          calls_.submit_call<proto::Empty>(find_registered_address(*snapshot_, node_id),
+                                           proto::DiscardDecodedChunksRequest(), kDiscardTimeout));
+    }
+    for (const auto& response : responses) response.wait();
   }
 
   void add_failed_transfer(const Transfer& transfer, const Error& error) {

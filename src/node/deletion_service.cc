@@ -6,6 +6,7 @@
 
 #include "base/digest.h"
 #include "node/node_identity.h"
+#include "node/reconstruction_service.h"
 #include "proto/catalog.pb.h"
 #include "proto/deletion.pb.h"
 
@@ -85,7 +86,15 @@ Result<proto::Empty> delete_chunks(const NodeContext& context,
   }
   for (const uint64_t attempt_id : request.removed_attempt_ids()) {
     FIDELIS_TRY(context.store.delete_attempt(attempt_id));
+    context.reconstruction.clear_cache();
   }
+  return proto::Empty();
+}
+
+Result<proto::Empty> discard_decoded_chunks(const NodeContext& context,
+                                            const proto::DiscardDecodedChunksRequest&,
+                                            const ServerCall&) {
+  context.reconstruction.clear_cache();
   return proto::Empty();
 }
 
@@ -100,6 +109,8 @@ void add_deletion_methods(const NodeContext& context) {
                                               std::bind_front(mark_chunks, context));
   server.add_method<proto::RetainChunkRequest>(Access::kServerOnly, pool,
                                                std::bind_front(retain_chunk, context));
+  server.add_method<proto::DiscardDecodedChunksRequest>(
+      Access::kServerOnly, pool, std::bind_front(discard_decoded_chunks, context));
   server.add_method<proto::DeleteChunksRequest>(Access::kServerOnly, pool,
                                                 std::bind_front(delete_chunks, context));
 }

@@ -96,6 +96,18 @@ struct ReconstructionService::Read {
   size_t missing_page_count = 0;
 };
 
+struct ReconstructionService::Cache {
+  explicit Cache(const ReconstructionOptions& options)
+      : pages(options.cache_size_bytes),
+        spill_store(options.spill_directory, options.recovery_memory_bytes) {}
+
+  /// With their checksums.
+  LruCache<PageKey, Buffer> pages;
+  SpillStore spill_store;
+  /// Belongs to the thread of Decoder::recovery_pool_.
+  RecoveredChunkCache recovered_chunk;
+};
+
 /// The state of the control thread.
 class ReconstructionService::Decoder {
  public:
@@ -150,6 +162,7 @@ class ReconstructionService::Decoder {
     /// Ascending pages of one chunk.
     std::vector<PageKey> pages;
     uint64_t chunk_size_bytes = 0;
+    std::weak_ptr<Cache> cache;
     /// Null for a recovery.
     std::shared_ptr<TimedRead> read;
   };
@@ -204,13 +217,14 @@ class ReconstructionService::Decoder {
   void start_read(const std::shared_ptr<Read>& read, const Record& record) {
     static Metric& cached_counter = get_page_counter("cache");
     static Metric& shared_counter = get_page_counter("shared_decode");
+    const std::shared_ptr<Cache> cache = service_.get_cache();
     read->pages.resize(read->missing_page_count);
     std::vector<PageKey> new_pages;
     size_t index = 0;
     for (const PageRange& run : read->request.runs) {
       for (uint64_t page = run.first_page; page < run.get_end_page(); ++page, ++index) {
         const PageKey key{read->key, read->reconstruction, page};
-        if (std::optional<Buffer> cached = service_.pages_.find_value(key)) {
+        if (std::optional<Buffer> cached = cache->pages.find_value(key)) {
           cached_counter.add_value();
           read->deliver_page(index, std::move(*cached));
           continue;
@@ -253,9 +267,11 @@ class ReconstructionService::Decoder {
     (delegate_id == 0 ? decoded_counter : delegated_counter)
         .add_value(static_cast<double>(pages.size()));
     const ChunkKey& key = pages.front().chunk;
+    const std::shared_ptr<Cache> cache = service_.get_cache();
     const auto decode = decodes_.insert(
         decodes_.end(), {{pages.begin(), pages.end()},
-                         get_chunk(record->stripe, key.slot_index, false).size_bytes()});
+                         get_chunk(record->stripe, key.slot_index, false).size_bytes(),
+                         cache});
     std::vector<PageRange> runs;
     for (const PageKey& page : pages) runs.push_back({page.page_index, 1});
     std::vector<ByteRange> ranges;
@@ -275,11 +291,11 @@ class ReconstructionService::Decoder {
     }
     auto recover = make_recovery_task(
         context_, *record, key.slot_index,
-        {.stop_token = stop_source_.get_token(), .storage = spill_store_.get_storage()});
+        {.stop_token = stop_source_.get_token(), .storage = cache->spill_store.get_storage()});
     context_.loop->offload_task(
         recovery_pool_,
-        [this, key, ranges = std::move(ranges), recover = std::move(recover)] {
-          return recovered_chunk_.load_ranges(key, ranges, recover);
+        [cache, key, ranges = std::move(ranges), recover = std::move(recover)] {
+          return cache->recovered_chunk.load_ranges(key, ranges, recover);
         },
         callback);
   }
@@ -295,7 +311,7 @@ class ReconstructionService::Decoder {
       range.size = std::min(range.size, decode->chunk_size_bytes - range.offset);
       const Buffer page =
           seal_pages(key.chunk, key.page_index, {fragments->find_range(range), range.size});
-      service_.pages_.insert_value(key, page, kPageBytes);
+      if (const auto cache = decode->cache.lock()) cache->pages.insert_value(key, page, kPageBytes);
       for (const auto& [read, index] : waiters.mapped()) read->deliver_page(index, page);
     }
     queues_[decode->pages.front().reconstruction].pending_page_count -= decode->pages.size();
@@ -317,18 +333,12 @@ class ReconstructionService::Decoder {
   std::list<Decode> decodes_;
 
   std::stop_source stop_source_;
-  SpillStore spill_store_{service_.options_.spill_directory,
-                          service_.options_.recovery_memory_bytes};
-  /// Belongs to the thread of `recovery_pool_`.
-  RecoveredChunkCache recovered_chunk_;
   ThreadPool recovery_pool_{1};
 };
 
 ReconstructionService::ReconstructionService(std::shared_ptr<Transport> transport,
                                              ReconstructionOptions options)
-    : transport_(std::move(transport)),
-      options_(std::move(options)),
-      pages_(options_.cache_size_bytes) {}
+    : transport_(std::move(transport)), options_(std::move(options)) {}
 
 ReconstructionService::~ReconstructionService() { stop_service(); }
 
@@ -343,7 +353,18 @@ void ReconstructionService::start_read(const ChunkKey& key, proto::Reconstructio
   if (!thread_.joinable()) thread_ = std::thread([this] { run_control_thread(); });
 }
 
-void ReconstructionService::clear_cache() { pages_.clear_entries(); }
+std::shared_ptr<ReconstructionService::Cache> ReconstructionService::get_cache() {
+  const MutexLock lock(mutex_);
+  if (!cache_) cache_ = std::make_shared<Cache>(options_);
+  return cache_;
+}
+
+void ReconstructionService::clear_cache() {
+  // Declared first, so that its files are closed after the lock is released.
+  std::shared_ptr<Cache> former_cache;
+  const MutexLock lock(mutex_);
+  former_cache.swap(cache_);
+}
 
 void ReconstructionService::stop_service() {
   MutexLock lock(mutex_);

@@ -39,6 +39,7 @@ class ReconstructionService {
   void start_read(const ChunkKey& key, proto::Reconstruction reconstruction,
                   PageReadRequest request);
 
+  /// Frees all decoded data, in files too. Decodes in progress finish, and cache nothing.
   void clear_cache();
 
   /// Fails the pending reads and all later ones with kUnavailable.
@@ -53,8 +54,10 @@ class ReconstructionService {
     auto operator<=>(const PageKey&) const = default;
   };
   struct Read;
+  struct Cache;
   class Decoder;
 
+  std::shared_ptr<Cache> get_cache();
   /// Returns false once the service stops.
   bool wait_for_read();
   Status run_decoder();
@@ -62,13 +65,13 @@ class ReconstructionService {
 
   const std::shared_ptr<Transport> transport_;
   const ReconstructionOptions options_;
-  /// With their checksums.
-  LruCache<PageKey, Buffer> pages_;
   Mutex mutex_;
   ConditionVariable condition_;
   /// Of the control thread, once that runs.
   std::shared_ptr<EventLoop> loop_ FIDELIS_GUARDED_BY(mutex_);
   std::vector<std::shared_ptr<Read>> arrived_reads_ FIDELIS_GUARDED_BY(mutex_);
+  /// Null while nothing is cached.
+  std::shared_ptr<Cache> cache_ FIDELIS_GUARDED_BY(mutex_);
   bool is_stopping_ FIDELIS_GUARDED_BY(mutex_) = false;
   /// Starts with the first read.
   std::thread thread_;

@@ -100,6 +100,7 @@ FIDELIS_METHOD(WriteChunkRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(BuildChunkRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(EraseStripeRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(DeleteChunksRequest, kIdempotentWrite, kNormal);
+FIDELIS_METHOD(DiscardDecodedChunksRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(ReportCorruptionRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(ScrubNodeRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(MarkChunksRequest, kIdempotentWrite, kNormal);

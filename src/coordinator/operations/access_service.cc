@@ -101,8 +101,12 @@ void AccessService::run_announcement() {
   *state.mutable_catalog_list() = build_access_list(*snapshot);
   proto::RefreshAccessRequest request;
   *request.mutable_revocations() = AccessPolicy(std::move(state)).get_state().revocations();
+  // Until then, a server may fetch the list from a voter that lacks the change.
+  const Status confirmation =
+      context_.quorum.confirm_revision(snapshot->get_mod_revision(kHeadKey));
   send_announcement(context_.session.get_rpc_client(), list_server_addresses(), request,
                     kAnnouncementTimeout, kBusyAnnouncementTimeout);
+  if (!confirmation) return;
   const MutexLock lock(cache_mutex_);
   announced_digest_ = compute_access_digest(*snapshot).serialize_bytes();
 }

@@ -1,0 +1,14 @@
+# S22: A tile that a node had decoded outlived a complete erasure
+
+- **Found by** a model that tested the part `administration`.
+- **Symptom.** `erasure.is_complete` was true while a node had the former tile in an open spill file.
+- **Cause.** No deletion reached `ReconstructionService`, which freed its caches only when idle after 60 s.
+- **Fix.** The decoded pages, the recovered chunk and its spill files are one object, which `clear_cache` drops without
+  failing a read. Before the leader records the deletion of an erased stripe's former chunks, it sends
+  `DiscardDecodedChunksRequest` to all nodes of that stripe's primaries, which are its decoders. The deletion of an
+  attempt clears the cache too.
+- **Test.** `administration/decoded_tile_outlives_erasure.py`.
+- **Limit.** A decoder that does not answer within 2 s, or whose own chunk has moved since it decoded, keeps its cache
+  until it is idle after 60 s.
+- **Cost.** One more call to each node of an erased stripe. A degraded read on those nodes decodes again.
+- **Options.** Restarting the decoder would fail unrelated reads on all of a stripe's nodes at once. Not built.
