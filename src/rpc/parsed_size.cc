@@ -89,6 +89,8 @@ class SizeEstimator {
   }
 
   uint64_t get_object_size(const Descriptor& type) {
+    // The entry of a map has no prototype. Its key and its value are counted as fields.
+    if (type.map_key() != nullptr) return 2 * kAllocationOverheadBytes;
     uint64_t& size_bytes = object_sizes_[&type];
     if (size_bytes == 0) {
       auto& factory = *google::protobuf::MessageFactory::generated_factory();
