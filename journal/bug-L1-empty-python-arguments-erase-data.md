@@ -10,3 +10,6 @@
 - **Tests.** The two scripts of L1 in `tests/regression`, and `tests/python/test_destructive_calls.py`.
 - **Cost.** `keep_info=[]`, which the docstring offered, is now an error: a computed list that happens to be empty must not
   erase every key. `test_ingest_freeze_genes_and_withdraw` passes `"none"` instead.
+
+A model that tested the fix found that `ingest(position_fields="")` still stored a batch without any position-major
+field. `complete_options` now refuses an empty list (`tests/python/test_ingest_arguments.py`).

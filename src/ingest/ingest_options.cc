@@ -42,6 +42,9 @@ Status check_range(std::string_view name, uint64_t value, uint64_t min_value, ui
 Result<IngestOptions> complete_options(IngestOptions options) {
   if (options.thread_count == 0) options.thread_count = get_cpu_count();
   if (options.part) FIDELIS_TRY(check_part_number(options.part->number, options.part->count));
+  if (options.position_fields && options.position_fields->empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the list of position fields is empty");
+  }
   if (options.write_window == 0) {
     options.write_window = options.part ? kDefaultPartWriteWindow : kDefaultWriteWindow;
   }
