@@ -1,0 +1,15 @@
+# W36: Calls under FORMAT `.` are dropped, and a GT index wraps around
+
+Status: open.
+
+**Found by** a model that tested part `ingest`. `0/4294967297` was stored as `0/1`, the Float `0x10` as 16, and the
+byte 7 as `.`.
+
+**Cause.** htslib accepts all of these, and nothing checked them before it.
+
+**Fix.** `TextParser` refuses each by name.
+
+**Tests.** `RefusesValuesThatWouldChange`, and two cases of
+`tests/regression/ingest/text_values_changed_silently.py`.
+
+**What remains.** Only the third case of that script, which is W41.
