@@ -56,8 +56,14 @@ Status BatchEncoder::add_block(AssembledBlock records) {
                         records.get_input_size());
   if (segment_ == nullptr) task_bytes_ = 0;
   task_bytes_ += cells.sum_cell_sizes() * sample_group_starts_[1];
+  if (sites_ == nullptr) site_bytes_ = 0;
+  for (const RecordRun& run : records.runs) {
+    const SiteBlock& sites = run.block->sites;
+    site_bytes_ += sites.get_memory_size() * run.site_count / sites.get_site_count();
+  }
   // Only the last segment of a tile may be short.
-  if (!ends_group && (records.is_short || task_bytes_ > max_task_bytes_)) {
+  if (!ends_group && (records.is_short || task_bytes_ > max_task_bytes_ ||
+                      site_bytes_ > max_segment_memory_bytes_ / 2)) {
     cutter_.end_group();
     ends_group = true;
   }

@@ -36,6 +36,8 @@ class BatchEncoder {
   /// Of the uncompressed cells that one thread encodes: one segment of one tile.
   const size_t max_task_bytes_;
   size_t task_bytes_ = 0;
+  /// Of the decoded sites of the current group, whose site chunk is built in memory.
+  size_t site_bytes_ = 0;
   SpillStore& cell_store_;
   ThreadPool& thread_pool_;
   /// Has the fields that any record has had so far.

@@ -99,8 +99,14 @@ Status BatchProfile::add_records(const InputRecords& records) {
   for (const HeaderKey& key : records.format_keys) header.add_format_keys()->set_name(key.name);
   schema_ = make_record_schema(header);
   for (const auto& block : records.blocks) FIDELIS_TRY(add_block(*block));
-  return records.blocks.empty() ? check_callable_contigs(declaration_, contigs_, is_part_)
-                                : Status();
+  if (!records.blocks.empty()) return {};
+  close_tracker();
+  return check_callable_contigs(declaration_, contigs_, is_part_);
+}
+
+void BatchProfile::close_tracker() {
+  if (tracker_) ploidy_counts_[tracked_zone_] = tracker_->export_counts();
+  tracker_.reset();
 }
 
 Status BatchProfile::add_block(const RecordBlock& block) {
@@ -120,9 +126,11 @@ Status BatchProfile::add_block(const RecordBlock& block) {
       const PositionRange zone = zones.find_zone(record.get_position());
       // Runs need ascending positions, and the files may come in any order.
       const uint32_t file_index = zones.has_unknown_borders() ? block.file_index : 0;
-      tracker =
-          &trackers_.try_emplace({contig_index, zone.start, file_index}, zones, zone, sample_count)
-               .first->second;
+      const ZoneKey key(contig_index, zone.start, file_index);
+      if (key != tracked_zone_) close_tracker();
+      if (!tracker_) tracker_.emplace(zones, zone, sample_count).add_counts(ploidy_counts_[key]);
+      tracked_zone_ = key;
+      tracker = &*tracker_;
     }
     tracker->add_record(record.get_position(), block.cells, site_index, schema_.fields, arena_);
   }
@@ -175,9 +183,9 @@ void BatchProfile::describe_part(proto::PartDescription& part) const {
     starts.set_contig(contig);
     starts.mutable_positions()->Assign(positions.begin(), positions.end());
   }
-  for (const auto& [key, tracker] : trackers_) {
+  for (const auto& [key, zone_counts] : ploidy_counts_) {
     proto::PloidyCounts& counts = *part.add_ploidy_counts();
-    counts = tracker.export_counts();
+    counts = zone_counts;
     counts.set_contig_index(std::get<0>(key));
   }
 }

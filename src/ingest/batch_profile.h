@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <tuple>
@@ -30,6 +31,10 @@ class BatchProfile {
   void describe_part(proto::PartDescription& part) const;
 
  private:
+  /// The contig index, the start of the zone, and the file index.
+  using ZoneKey = std::tuple<uint32_t, int64_t, uint32_t>;
+
+  void close_tracker();
   Status add_block(const RecordBlock& block);
   Status check_left_alignment(const Record& record);
   void add_structural_start(const Record& record);
@@ -40,8 +45,10 @@ class BatchProfile {
   std::map<std::string, std::set<int64_t>> structural_starts_;
   std::vector<HeaderContig> contigs_;
   RecordSchema schema_;
-  /// By contig index, the start of the zone, and file index.
-  std::map<std::tuple<uint32_t, int64_t, uint32_t>, PloidyTracker> trackers_;
+  /// Only the current zone has a tracker, because that takes several bytes per sample.
+  std::map<ZoneKey, proto::PloidyCounts> ploidy_counts_;
+  std::optional<PloidyTracker> tracker_;
+  ZoneKey tracked_zone_;
   ScratchArena arena_;
   std::vector<NormalizedAllele> alleles_;
 };

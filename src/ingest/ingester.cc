@@ -171,6 +171,7 @@ class Ingester::Execution {
   /// Adds what a commit in another process cannot take from the reader and the options.
   Status finish_part() {
     dictionary_.describe_part(part_);
+    for (const proto::SiteSpan& span : reader_->list_file_spans()) *part_.add_file_spans() = span;
     part_.set_declaration_text(reader_->get_header().format_dictionary());
     for (const Digest& digest : reader_->list_file_digests()) {
       part_.add_file_digests(digest.serialize_bytes());

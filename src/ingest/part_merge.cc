@@ -86,6 +86,10 @@ Status check_disjoint_regions(Parts parts, const proto::Manifest& manifest) {
   };
   std::vector<PartSpan> spans;
   for (size_t index = 0; index < parts.size(); ++index) {
+    for (const proto::SiteSpan& span : parts[index].file_spans())
+      spans.push_back({&span, index + 1});
+    if (!parts[index].file_spans().empty()) continue;
+    // A part of an earlier version has only its site groups, which leave gaps within a file.
     for (const auto& [group_index, group] : parts[index].site_groups()) {
       for (const proto::SiteSpan& span : group.spans()) spans.push_back({&span, index + 1});
     }

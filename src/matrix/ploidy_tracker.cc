@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "base/compression.h"
 #include "codec/simd/dispatch.h"
 #include "matrix/genotype_code.h"
 #include "matrix/local_alleles.h"
@@ -123,7 +124,10 @@ proto::PloidyCounts PloidyTracker::export_counts() const {
     proto::PloidyCounts::CellCounts& added = *counts.add_cell_counts();
     added.set_ploidy(ploidy);
     added.set_common_count(cells.common_count);
-    added.mutable_corrections()->Assign(cells.corrections.begin(), cells.corrections.end());
+    if (cells.corrections.empty()) continue;
+    const Bytes frame = compress_zstd({reinterpret_cast<const uint8_t*>(cells.corrections.data()),
+                                       sample_count_ * sizeof(int32_t)});
+    added.set_compressed_corrections(frame.data(), frame.size());
   }
   for (const auto& [runs, run_count] : sample_runs_) {
     counts.add_run_counts(run_count);
@@ -143,10 +147,17 @@ void PloidyTracker::add_counts(const proto::PloidyCounts& counts) {
   for (const proto::PloidyCounts::CellCounts& added : counts.cell_counts()) {
     CellCounts& cells = cell_counts_[added.ploidy()];
     cells.common_count += added.common_count();
-    if (added.corrections().empty()) continue;
+    std::vector<int32_t> corrections(added.corrections().begin(), added.corrections().end());
+    if (!added.compressed_corrections().empty()) {
+      corrections.resize(sample_count_);
+      FIDELIS_CHECK(decompress_zstd_into(view_as_bytes(added.compressed_corrections()),
+                                         {reinterpret_cast<uint8_t*>(corrections.data()),
+                                          sample_count_ * sizeof(int32_t)})
+                        .is_ok());
+    }
+    if (corrections.empty()) continue;
     cells.corrections.resize(sample_count_);
-    std::ranges::transform(cells.corrections, added.corrections(), cells.corrections.begin(),
-                           std::plus());
+    std::ranges::transform(cells.corrections, corrections, cells.corrections.begin(), std::plus());
   }
   if (counts.first_position() < std::exchange(last_position_, counts.last_position()) ||
       counts.run_counts().empty()) {

@@ -74,6 +74,7 @@ class BatchReader {
     return std::ranges::any_of(inputs_, &Input::has_phase_prefixes);
   }
   std::vector<uint32_t> get_contig_order() const;
+  std::vector<proto::SiteSpan> list_file_spans() const { return order_checker_.list_file_spans(); }
   /// Covers the samples, the declared names and types, and the records. It does not depend on the
   /// other header lines, the compression, or the order of files with equal headers.
   Digest compute_content_digest() const;

@@ -80,4 +80,17 @@ std::vector<uint32_t> OrderChecker::get_contig_order(size_t contig_count) const 
   return order;
 }
 
+std::vector<proto::SiteSpan> OrderChecker::list_file_spans() const {
+  std::vector<proto::SiteSpan> spans;
+  for (const auto& [contig_index, extents] : extents_) {
+    for (const Extent& extent : extents) {
+      proto::SiteSpan& span = spans.emplace_back();
+      span.set_contig_index(contig_index);
+      span.set_first_position(extent.first_position);
+      span.set_last_position(extent.last_position);
+    }
+  }
+  return spans;
+}
+
 }  // namespace fidelis

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "formats/vcf/input/record_decoder.h"
+#include "proto/manifest.pb.h"
 
 namespace fidelis {
 
@@ -20,6 +21,8 @@ class OrderChecker {
   /// Returns all contig indexes in header order, except that the contigs with records in one file
   /// are in that file's order.
   std::vector<uint32_t> get_contig_order(size_t contig_count) const;
+  /// Returns the contig and the first and last position of each file's records on each contig.
+  std::vector<proto::SiteSpan> list_file_spans() const;
 
  private:
   /// The start positions of one file's records on one contig.

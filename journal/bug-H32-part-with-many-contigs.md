@@ -1,0 +1,15 @@
+# H32: A part of 20,000 samples and 2,000 contigs cannot be finished
+
+**Found by** a model that tested part `review`. It failed with "frame too large" after all its chunks were written.
+
+**Cause.** The description had two uncompressed ploidy counters per sample and contig.
+
+**Fix.** Each list of counters is one zstd frame. The lists of earlier parts are still read.
+
+**Tests.** `tests/regression/review/part_with_many_contigs_is_refused.py`.
+
+**What failed.** The script and its control first ended every coordinator. The new estimate of a request's parsed
+size asked for the prototype of a map entry, which has none, and a description has a map. It now counts such an
+entry without one.
+
+**Limit.** Counters that differ at random between samples compress less. That was not measured.
