@@ -13,3 +13,6 @@
 - **Limit.** A stale node that reaches no voter still serves its records and inventory to any server key, because a
   catalog cannot start without them.
 - **Cost.** A node's start waits up to 1 s for a silent voter.
+- **A wrong first version** refused a server's whole `ReadChunksRequest` without the lease. An empty one is the liveness
+  probe, so `test_node_with_an_old_disk_serves_no_user_before_it_has_caught_up` failed. Each read is refused instead, which
+  `test_node_that_reaches_no_voter_refuses_chunk_requests_of_servers` checks.
