@@ -21,3 +21,9 @@ not notice a withdrawal from a batch that it no longer reads.
 **Cost.** Up to about 3 KiB of the access list per batch with withdrawals, and a byte per slot of its grants. A scan that
 needs a [recount](bug-W7-cpp-api-returns-withdrawn-counts.md), which each withdrawal from its batch affects, opens only once two
 plans in a row agree.
+
+**A find in the fix.** The model that reviewed it let erasures run during the series. Reads failed with `CorruptionError` or
+`UnavailableError`, because a stripe was rewritten again before the client had followed it. A read now refreshes its record in
+every round and restarts its timeout at each new version. That alone left a read failing after 33 s. So nodes also report the
+replaced version for a renewed grant, and maintenance rewrites a stripe at most every 5 s unless `wait` runs. The series test now
+has no erasure delay.

@@ -248,6 +248,9 @@ void SlotRead::apply_record(Result<std::shared_ptr<const LocatedStripe>> record)
   if (attempts_.empty() && get_placements(state_.slot) != tried_placements_) {
     tried_placements_ = get_placements(state_.slot);
     tried_source_mask_ = 0;
+    // Erasures in a row may replace the chunk again before this read reaches it.
+    has_refreshed_record_ = false;
+    deadline_ = context_.resources.get_time() + context_.resources.options.retry_timeout;
   }
   advance_read();
 }
@@ -260,9 +263,12 @@ void SlotRead::finish_round() {
     deadline_ = now + context_.resources.options.retry_timeout;
   const bool may_recover = std::ranges::any_of(round_errors_, is_transient);
   // Permanent errors get a second round too, at fresh locations: a repair may have just finished.
-  if (round_index_ == 0 || (may_recover && now < deadline_)) {
+  const bool has_new_placement = get_placements(state_.slot) != tried_placements_;
+  if (round_index_ == 0 || has_new_placement || (may_recover && now < deadline_)) {
     next_round_time_ = round_index_ == 0 ? now : now + backoff_.take_delay();
     ++round_index_;
+    tried_placements_ = get_placements(state_.slot);
+    has_refreshed_record_ = false;
     tried_source_mask_ = 0;
     round_errors_.clear();
     return;

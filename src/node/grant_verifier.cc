@@ -130,7 +130,8 @@ Result<std::vector<uint32_t>> GrantVerifier::authorize_task(
   const proto::Grant grant = FIDELIS_TRY(verify_grant(*state, peer, access.grant()));
   auto hidden_samples = apply_grant(grant, key);
   if (grant.revision() >= state->withdrawal_revision) return hidden_samples;
-  if (access.is_grant_renewed() && hidden_samples) {
+  if (access.is_grant_renewed()) {
+    if (!hidden_samples) return hidden_samples;
     const auto batch = std::ranges::find(state->withdrawals, grant.attempt_id(),
                                          &proto::BatchWithdrawals::attempt_id);
     if (batch == state->withdrawals.end() ||

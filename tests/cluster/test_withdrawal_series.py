@@ -14,7 +14,8 @@ SAMPLES = [f"S{index}" for index in range(1500)]
 SELECTED, OTHERS = SAMPLES[:2], SAMPLES[2:]
 
 
-def test_queries_of_other_samples_finish_during_the_series(cluster, tmp_path):
+def test_queries_of_other_samples_finish_during_the_series(start_cluster, tmp_path):
+    cluster = start_cluster(coordinator_options={"maintenance.erasure_delay_seconds": 0})
     records = [f"{position} A C . . GT" + " 0/1" * len(SAMPLES) for position in range(1, 20)]
     path = write_literal_batch(tmp_path / "batch.vcf", SAMPLES, records)
     cluster.ingest_batch("batch", path, wait=True)

@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kMaxLimitedStripeCount = 64;
 constexpr size_t kMaxRebalancedStripeCount = 1024;
 
+/// A distant client needs several round trips to follow a stripe to its new version, so a series of
+/// withdrawals must leave each version in place for longer.
+constexpr Duration kMinErasureInterval = 5s;
 constexpr Duration kFirstBackoff = 100ms;
 constexpr unsigned kMaxBackoffDoublingCount = 7;
 /// For a stripe without a source or a target; a change of the nodes ends the wait early.
@@ -57,6 +60,9 @@ void RepairScheduler::finish_job(const StripeJob& job, const JobOutcome& outcome
   table_.requeue_stripe(stripe_id);
   update_exclusions(job, outcome, now);
   if (!outcome.has_failed) {
+    if (std::ranges::count(job.transfers, TransferReason::kErasure, &Transfer::reason) > 0) {
+      next_erasure_times_[stripe_id] = now + kMinErasureInterval;
+    }
     backoffs_.erase(stripe_id);
     return;
   }
@@ -94,6 +100,7 @@ void RepairScheduler::requeue_deferred_stripes(TimePoint now, bool requeues_all)
     table_.requeue_stripe(deferred_stripes_.extract(deferred_stripes_.begin()).value().second);
   }
   if (requeues_all) backoffs_.clear();
+  std::erase_if(next_erasure_times_, [&](const auto& entry) { return entry.second <= now; });
   table_.assess_changes();
 }
 
@@ -156,7 +163,12 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
   JobPlanner planner(std::move(stripe), record.revision, assessment, table_.get_mutable_load(),
                      limiter_, exclusions_);
   TimePoint retry_time = now + kBlockedRetryInterval;
-  const bool starts_erasure = assessment.needs_erasure() && policy_.starts_erasures;
+  bool starts_erasure = assessment.needs_erasure() && policy_.starts_erasures;
+  if (const auto next = next_erasure_times_.find(stripe_id);
+      starts_erasure && !policy_.skips_grace_period && next != next_erasure_times_.end()) {
+    starts_erasure = false;
+    retry_time = next->second;
+  }
   for (const ChunkNeed& need : assessment.needs) {
     // Its only target may fail every time, and an erasure needs a job of its own.
     if (starts_erasure && need.reason == TransferReason::kMargin) continue;

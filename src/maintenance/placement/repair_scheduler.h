@@ -95,6 +95,8 @@ class RepairScheduler {
   /// Stripes that can make no progress now, by the time of their next try.
   std::set<std::pair<TimePoint, StripeId>> deferred_stripes_;
   std::map<StripeId, Backoff> backoffs_;
+  /// Of the stripes that were erased recently. `wait` overrides them.
+  std::map<StripeId, TimePoint> next_erasure_times_;
   MachineExclusions exclusions_;
   uint64_t topology_version_ = 0;
   SchedulingPolicy policy_;
