@@ -22,6 +22,8 @@ except ImportError as error:
 
 # The chunks and the pinned samples replace these.
 RESOLVED_OPTIONS = ("regions_file", "genes", "samples_file", "force_samples")
+# They give the ploidy and the local alleles, by which other fields are remapped.
+ALLELE_FIELDS = ("GT", "LGT", "LA", "LAA")
 
 
 def open_dataset(
@@ -69,12 +71,22 @@ def group_arrays(index: _native.RowIndex, options: QueryOptions) -> list[ArrayGr
     # A query without GT refuses these, and they may decide which rows and INFO values it has.
     masks_calls = options.get("min_gq") is not None or options.get("min_dp") is not None
     key_names, computed_names = index.key_names, index.computed_array_names
+    remaps_alleles = options.get("split_alleles") or options.get("merge_alleles")
+    allele_fields = [
+        key for name, key in key_names.items() if name.startswith("call_") and key in ALLELE_FIELDS
+    ]
     groups: dict[str, ArrayGroup] = {}
     for name, _, empty_array in index.empty_arrays:
         values_name = name if name in key_names else name.removesuffix("_mask")
         key = "GT" if name == "call_genotype_phased" else key_names.get(values_name)
+        prefix = name.partition("_")[0]
         keys = [] if key is None else [key]
-        fields, info_keys = (keys, []) if name.startswith("call_") else ([], keys)
+        if key is not None and values_name != f"{prefix}_{key}" and (prefix, key) != ("call", "GT"):
+            # The array was renamed, possibly because of another key.
+            keys = [other for array, other in key_names.items() if array.startswith(prefix)]
+        fields, info_keys = (keys, []) if prefix == "call" else ([], keys)
+        if remaps_alleles and prefix == "call" and key != "GT" and empty_array.ndim > 2:
+            fields = sorted({*fields, *allele_fields})
         if values_name in computed_names:
             info_keys = sorted(key_names[computed_name] for computed_name in computed_names)
         if masks_calls or values_name in computed_names:

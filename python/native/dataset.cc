@@ -22,7 +22,8 @@ using PlainRanges = std::map<std::string, std::vector<std::pair<int64_t, int64_t
 using PlainExtents =
     std::pair<uint32_t, std::map<std::string, std::tuple<uint8_t, uint32_t, bool>>>;
 using PlainSnapshot =
-    std::tuple<std::vector<std::string>, std::string, std::map<std::string, std::vector<uint32_t>>>;
+    std::tuple<std::vector<std::string>, std::string, std::map<std::string, std::vector<uint32_t>>,
+               std::vector<std::string>>;
 
 struct DatasetIndex : RowIndex {
   /// The listed samples that `batch_names` have, after reading their file.
@@ -127,8 +128,10 @@ void bind_dataset(nb::module_& module) {
       .def_ro("batch_names", &DatasetIndex::batch_names)
       .def_prop_ro("snapshot",
                    [](const DatasetIndex& index) {
-                     const auto& [contig_order, sample_digest, info_key_batches] = index.snapshot;
-                     return PlainSnapshot(contig_order, sample_digest, info_key_batches);
+                     const auto& [contig_order, sample_digest, info_key_batches, batch_names] =
+                         index.snapshot;
+                     return PlainSnapshot(contig_order, sample_digest, info_key_batches,
+                                          batch_names);
                    })
       .def_ro("sample_names", &DatasetIndex::sample_names);
   module.def("index_rows", run_index);

@@ -43,6 +43,9 @@ struct ScanRequest {
   /// These contigs come first, in this order. The store's order changes with the withdrawal of the
   /// batch that set it.
   std::vector<std::string> contig_order;
+  /// The scan fails with kConflict at a record of these batches whose ploidy a withdrawal has
+  /// lowered, which changes the absent cells of other batches.
+  std::vector<std::string> stored_ploidy_batch_names;
 
   /// FORMAT keys. Absent for all of them; empty for a site-only scan, which reads no tile.
   std::optional<std::vector<std::string>> field_names;

@@ -41,6 +41,8 @@ struct ScanBatch {
   bool reads_stored_counts = true;
   /// The scan returns one of those values, and `has_unerased_samples` holds.
   bool needs_recount = false;
+  /// It is among ScanRequest::stored_ploidy_batch_names.
+  bool requires_stored_ploidy = false;
 
   /// Includes withdrawn samples.
   uint32_t get_stored_sample_count() const {

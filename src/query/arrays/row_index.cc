@@ -252,7 +252,11 @@ PinnedSnapshot pin_snapshot(const View& view) {
   const ScanSnapshot& snapshot = view.scan->get_snapshot();
   PinnedSnapshot pinned{view.plan.header.contig_names, compute_sample_digest(snapshot)};
   for (uint32_t index = 0; index < snapshot.batches.size(); ++index) {
-    for (const proto::KeyDefinition& key : snapshot.batches[index].manifest->info_keys()) {
+    const ScanBatch& batch = snapshot.batches[index];
+    if (snapshot.batches.size() > 1 && batch.withdrawn_sample_count == 0) {
+      pinned.stored_ploidy_batch_names.push_back(batch.manifest->batch_name());
+    }
+    for (const proto::KeyDefinition& key : batch.manifest->info_keys()) {
       if (view.plan.options.includes_info_key(key.name())) {
         pinned.info_key_batches[key.name()].push_back(index);
       }
@@ -336,6 +340,13 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
   }
 
   infer_format_extents(view, schema, shapes, index.extents);
+  for (const ArrayKey& key : schema.keys) {
+    // Whatever their declared Number, these get a value per ALT allele.
+    if (index.computed_array_names.contains(key.array_name) &&
+        (key.name == "AC" || key.name == "AF")) {
+      index.extents.keys[key.array_name].shape.value_count = index.extents.allele_count - 1;
+    }
+  }
   equalize_dimensions(schema, index.extents);
   index.empty_arrays = allocate_arrays(schema, index.extents.select_keys(schema), 0);
   return index;
@@ -344,6 +355,7 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
 Result<View> open_pinned_view(ScanClient& client, ScanRequest request, const ViewOptions& options,
                               const PinnedSnapshot& snapshot) {
   request.contig_order = snapshot.contig_order;
+  request.stored_ploidy_batch_names = snapshot.stored_ploidy_batch_names;
   Result<View> view = open_view(client, std::move(request), options);
   // Every name and key of the request was valid for the snapshot.
   if (view.has_code(ErrorCode::kNotFound) || view.has_code(ErrorCode::kInvalidArgument)) {

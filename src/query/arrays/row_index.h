@@ -46,6 +46,8 @@ struct PinnedSnapshot {
   std::string sample_digest;
   /// By INFO key, the indexes of the selected batches that return it.
   std::map<std::string, std::vector<uint32_t>> info_key_batches;
+  /// For ScanRequest: of several batches, those without a withdrawn sample.
+  std::vector<std::string> stored_ploidy_batch_names;
 };
 
 struct RowIndex {

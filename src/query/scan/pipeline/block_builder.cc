@@ -115,6 +115,25 @@ void add_sites(BatchRows& rows, std::span<const RowSlice> slices) {
   rows.sites = slices.empty() ? kNoSites : concatenate_sites(site_slices);
 }
 
+uint64_t sum_ploidies(const CallFields& fields, const BatchRows& rows) {
+  uint64_t sum = 0;
+  for (const FieldColumn& column : rows.cells.columns) {
+    if (column.field_id != fields.genotype && column.field_id != fields.local_genotype) continue;
+    for (const FieldShape shape : column.shapes) sum += shape.value_count;
+  }
+  return sum;
+}
+
+Status narrow_batch_shapes(const ScanBatch& batch, const CallFields& fields, BatchRows& rows) {
+  const uint64_t stored_sum = batch.requires_stored_ploidy ? sum_ploidies(fields, rows) : 0;
+  narrow_shapes(rows);
+  if (!batch.requires_stored_ploidy || sum_ploidies(fields, rows) == stored_sum) return {};
+  return make_error(
+      ErrorCode::kConflict,
+      "a sample of batch \"{}\" has been withdrawn, which changes the ploidy of a row",
+      batch.manifest->batch_name());
+}
+
 }  // namespace
 
 Result<RowBlock> build_row_block(std::span<const BatchPlan> plans,
@@ -136,7 +155,9 @@ Result<RowBlock> build_row_block(std::span<const BatchPlan> plans,
       continue;
     }
     add_cells(block.batches[i], plans[i], slices.batches[i], slices.own_positions.has_value());
-    if (plans[i].narrows_shapes()) narrow_shapes(block.batches[i]);
+    if (plans[i].narrows_shapes()) {
+      FIDELIS_TRY(narrow_batch_shapes(*plans[i].batch, schemas[i].fields, block.batches[i]));
+    }
   }
   return block;
 }
