@@ -41,3 +41,7 @@ generated batches of 1,000 samples and 40,000 sites, with equal output.
 | `view -Ou --fields GT` | 0.17, 0.18, 0.18, 0.16, 0.24 | 0.18, 0.16, 0.20, 0.27, 0.22 |
 | `view -s SAMPLE` | 0.14, 0.07, 0.03, 0.04, 0.04 | 0.10, 0.03, 0.04, 0.08, 0.07 |
 | `count` | 0.10, 0.08, 0.07, 0.14, 0.10 | 0.08, 0.07, 0.07, 0.07, 0.12 |
+
+**A find in the fix.** The model that reviewed it ran a `view` across two catalog recoveries with a withdrawal between them, and
+got missing cells with exit code 0. Both recoveries gave the batch's record the same revision, so the guard skipped its check.
+The responses now have a digest of the withdrawals in place of the revision (`PlanningTest.WithdrawalDigestDiffersAtEqualRevisions`).

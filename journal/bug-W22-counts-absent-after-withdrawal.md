@@ -20,3 +20,8 @@ were consecutive, and the output bytes were equal.
 |---|---|---|
 | `view -H -G` | 0.18, 0.16, 0.14 | 0.06, 0.09, 0.09 |
 | `view -Ou --fields DP` | 0.54, 0.53, 0.54 | 0.35, 0.30, 0.31 |
+
+`test_withdrawn_sample_is_not_in_stored_counts` demanded that `--fields DP` has none of these keys before the erasure. It now demands
+the values that bcftools computes for the remaining samples.
+
+The model that reviewed the fix found the keys absent where the header defines GT and the records have LGT. The recount now takes either.

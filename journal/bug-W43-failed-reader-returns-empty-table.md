@@ -12,3 +12,6 @@
 **Test.** `test_withdrawal_ends_the_running_queries_that_it_affects` reads each of them twice.
 
 **Cost.** One Python call per block.
+
+**A find in the fix.** The model that reviewed it saw the warning of `scan()` only once per process, because it named the wrapper's
+line. It names the caller's again (`tests/python/test_scan_warning.py`).

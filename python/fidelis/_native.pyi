@@ -103,7 +103,7 @@ Extents = tuple[int, dict[str, tuple[int, int, bool]]]
 # Zero-based, half-open ranges by contig.
 Ranges = dict[str, list[tuple[int, int]]]
 
-PinnedSnapshot = tuple[list[str], str, dict[str, list[int]]]
+PinnedSnapshot = tuple[list[str], str, dict[str, list[int]], list[str]]
 
 class RowIndex:
     # The fields of fidelis.dataset.RowChunk.
@@ -164,7 +164,7 @@ def withdraw_data(
 ) -> tuple[int, list[str], list[str], list[str]]: ...
 def check_export_path(path: str, output_type: str, selection: Selection, /) -> None: ...
 def import_genes(connection: Connection, path: str, /) -> int: ...
-def load_group_table(connection: Connection, path: str, /) -> GroupTable: ...
+def load_group_table(connection: Connection, path: str, freeze_name: str, /) -> GroupTable: ...
 def stream_calls(
     connection: Connection,
     selection: Selection,

@@ -300,7 +300,8 @@ class Client:
     ) -> tuple[_native.Connection, _native.Selection, _native.CountOptions, int | None]:
         check_option_names(options, CountOptions.__optional_keys__)
         connection = self._get_connection()
-        table = None if groups is None else make_group_table(connection, groups)
+        freeze = options.get("freeze")
+        table = None if groups is None else make_group_table(connection, groups, freeze)
         return (
             connection,
             make_selection(regions, samples, options),
@@ -319,11 +320,11 @@ class Client:
         return _native.open_cursor(self._get_connection(), query)
 
 
-def _finish_scan(cursor: _native.Cursor) -> dict[str, Any]:
+def _finish_scan(cursor: _native.Cursor, stack_level: int = 3) -> dict[str, Any]:
     """Returns the statistics of a scan that has ended, and warns the client method's caller."""
     stats: dict[str, Any] = json.loads(cursor.format_stats())
     if cursor.has_undeclared_cells():
-        warnings.warn(_native.UNDECLARED_BATCH_WARNING, stacklevel=3)
+        warnings.warn(_native.UNDECLARED_BATCH_WARNING, stacklevel=stack_level)
     return stats
 
 
@@ -350,7 +351,8 @@ def _iterate_blocks(cursor: _native.Cursor) -> Generator[Arrays, None, None]:
             del block, row_arrays
             yield arrays
             del arrays
-        _finish_scan(cursor)
+        # BlockIterator adds a frame.
+        _finish_scan(cursor, stack_level=4)
     finally:
         # A traceback would keep the scan running through this frame.
         del stream

@@ -99,9 +99,11 @@ def make_matrix_options(options: CountOptions) -> _native.MatrixOptions:
     )
 
 
-def make_group_table(connection: _native.Connection, groups: Groups) -> _native.GroupTable:
+def make_group_table(
+    connection: _native.Connection, groups: Groups, freeze: str | None
+) -> _native.GroupTable:
     if isinstance(groups, str | os.PathLike):
-        return _native.load_group_table(connection, os.fspath(groups))
+        return _native.load_group_table(connection, os.fspath(groups), freeze or "")
     sample_names: list[str] = []
     group_names: list[str] = []
     for group, samples in groups.items():

@@ -173,9 +173,11 @@ TableStream stream_counts(const Connection& connection, const Selection& selecti
           query->scan.get_request().shard};
 }
 
-SampleList load_group_table(const Connection& connection, const std::string& path) {
-  return call_blocking(
-      [=] { return load_sample_table(*connection.session, path, SampleColumns::kNameAndGroup); });
+SampleList load_group_table(const Connection& connection, const std::string& path,
+                            const std::string& freeze_name) {
+  return call_blocking([=] {
+    return load_sample_table(*connection.session, path, SampleColumns::kNameAndGroup, freeze_name);
+  });
 }
 
 nanobind::tuple run_count(const Connection& connection, const Selection& selection,

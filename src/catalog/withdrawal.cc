@@ -1,12 +1,12 @@
 #include "catalog/withdrawal.h"
 
 #include <algorithm>
-#include <cctype>
 #include <set>
 
 #include "base/byte_io.h"
 #include "base/digest.h"
 #include "base/text.h"
+#include "catalog/header_redaction.h"
 #include "matrix/ploidy_tracker.h"
 #include "model/header_line.h"
 #include "model/info_keys.h"
@@ -32,35 +32,6 @@ std::vector<std::string> list_stored_optional_keys(const proto::Manifest& manife
 
 bool defines_info_key(const HeaderLine& line, const auto& names) {
   return line.get_kind() == "INFO" && contains_name(names, line.find_attribute("ID"));
-}
-
-/// SAMPLE and PEDIGREE lines hold a name as a whole value or word. Other lines, such as a command
-/// line, may hold it inside a file name.
-bool names_sample(const HeaderLine& line, std::string_view name) {
-  const bool has_whole_names = line.get_kind() == "SAMPLE" || line.get_kind() == "PEDIGREE";
-  const std::string_view text = line.text;
-  const auto is_boundary = [&](size_t offset) {
-    if (offset >= text.size()) return true;
-    return has_whole_names ? std::string_view("=,;<>\" ").find(text[offset]) != text.npos
-                           : std::isalnum(static_cast<uint8_t>(text[offset])) == 0;
-  };
-  for (size_t offset = text.find(name, 1); offset != text.npos;
-       offset = text.find(name, offset + 1)) {
-    if (is_boundary(offset - 1) && is_boundary(offset + name.size())) return true;
-  }
-  return false;
-}
-
-bool names_withdrawn_sample(const HeaderLine& line, const proto::Manifest& manifest,
-                            const proto::BatchRecord& record) {
-  // Records cannot be read without these.
-  if (line.dictionary_index != kNoKey || line.get_kind() == "fileformat" ||
-      line.get_kind() == "ALT") {
-    return false;
-  }
-  return std::ranges::any_of(record.withdrawn_sample_indexes(), [&](uint32_t index) {
-    return names_sample(line, manifest.sample_names(static_cast<int>(index)));
-  });
 }
 
 /// A sample's ploidy on chrX and chrY reveals its sex, and so may a zone that is recorded only
@@ -137,10 +108,13 @@ std::vector<int32_t> find_erased_key_indexes(const proto::Manifest& manifest,
   return indexes;
 }
 
-proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::BatchRecord& record) {
-  if (record.withdrawn_sample_indexes().empty()) return manifest;
-  const std::vector<std::string> hidden_keys = list_hidden_info_keys(manifest, record);
+proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::BatchRecord& record,
+                                std::span<const uint32_t> naming_line_indexes) {
   proto::Manifest redacted = manifest;
+  const std::string header_text = redact_header_lines(manifest.header_text(), naming_line_indexes);
+  redacted.set_header_text(header_text);
+  if (record.withdrawn_sample_indexes().empty()) return redacted;
+  const std::vector<std::string> hidden_keys = list_hidden_info_keys(manifest, record);
   redacted.clear_content_digest();
   redacted.clear_part_digests();
   redact_ploidies(record, redacted);
@@ -149,11 +123,11 @@ proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::Ba
     if (!contains_name(hidden_keys, key.name())) *redacted.add_info_keys() = key;
   }
   redacted.clear_header_text();
-  for (const std::string_view text : split_text(manifest.header_text(), '\n')) {
+  for (const std::string_view text : split_text(header_text, '\n')) {
     for (const HeaderLine& line : parse_header_lines(text)) {
       if (defines_info_key(line, hidden_keys)) {
         redacted.add_hidden_info_key_indexes(line.dictionary_index);
-      } else if (!names_withdrawn_sample(line, manifest, record)) {
+      } else {
         redacted.mutable_header_text()->append(text).push_back('\n');
       }
     }
@@ -195,8 +169,30 @@ google::protobuf::RepeatedPtrField<proto::BatchWithdrawals> list_batch_withdrawa
   return withdrawals;
 }
 
-WithdrawnNames::WithdrawnNames(const CatalogSnapshot& snapshot) {
+uint64_t compute_withdrawal_digest(const CatalogSnapshot& snapshot) {
+  uint64_t sum = 0;
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    const proto::BatchRecord& record = batch->record;
+    if (record.state() == proto::BATCH_STATE_WITHDRAWN ||
+        !record.withdrawn_sample_indexes().empty()) {
+      const Digest digest = compute_digest(view_as_bytes(record.SerializeAsString()));
+      sum += ByteReader(digest.bytes).read_fixed<uint64_t>();
+    }
+  }
+  return sum;
+}
+
+WithdrawnNames::WithdrawnNames(const CatalogSnapshot& snapshot) {
+  // Of a withdrawn batch's names only the hashes remain.
+  constexpr size_t kAssumedNameBytes = 128;
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (!batch->record.withdrawn_name_hashes().empty()) {
+      max_name_bytes_ = std::max(max_name_bytes_, kAssumedNameBytes);
+    }
+    for (const uint32_t index : batch->record.withdrawn_sample_indexes()) {
+      const std::string& name = batch->manifest->sample_names(static_cast<int>(index));
+      max_name_bytes_ = std::max(max_name_bytes_, name.size());
+    }
     for (const uint64_t hash : hash_withdrawn_names(*batch)) {
       const Batch*& latest = batches_by_hash_[hash];
       if (latest == nullptr || latest->record.commit_sequence() < batch->record.commit_sequence()) {

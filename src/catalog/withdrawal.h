@@ -34,11 +34,15 @@ std::vector<int32_t> find_erased_key_indexes(const proto::Manifest& manifest,
                                              const proto::BatchRecord& record);
 
 /// Returns the manifest that clients receive. It lacks the definitions of hidden and erased keys,
-/// and the header lines that name a withdrawn sample.
-proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::BatchRecord& record);
+/// and the names in the header lines of find_naming_lines().
+proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::BatchRecord& record,
+                                std::span<const uint32_t> naming_line_indexes);
 
 /// Returns a hash of each name that was withdrawn from `batch`. The hashes outlive its manifest.
 std::vector<uint64_t> hash_withdrawn_names(const Batch& batch);
+
+/// Returns GetGrantsResponse.withdrawal_digest.
+uint64_t compute_withdrawal_digest(const CatalogSnapshot& snapshot);
 
 /// Returns GetAccessListResponse.withdrawals.
 google::protobuf::RepeatedPtrField<proto::BatchWithdrawals> list_batch_withdrawals(
@@ -52,8 +56,11 @@ class WithdrawnNames {
 
   /// Returns the latest batch from which the sample was withdrawn, or null.
   const Batch* find_batch(std::string_view sample_name) const;
+  /// Zero without a name.
+  size_t get_max_name_size() const { return max_name_bytes_; }
 
  private:
+  size_t max_name_bytes_ = 0;
   std::unordered_map<uint64_t, const Batch*> batches_by_hash_;
 };
 

@@ -18,11 +18,12 @@ struct CallsArguments : TableArguments {
   CallScanOptions options;
 };
 
-Status run_calls(const CommandLine& command_line, const CallsArguments& arguments) {
+Status run_calls(const CommandLine& command_line, const CallsArguments& arguments,
+                 StatsFile& stats_file) {
   FIDELIS_TRY(check_output_path(arguments.output_path, arguments.stats_path, arguments.selection));
   configure_query_memory(arguments.memory_limit_bytes, get_cpu_count() + kWaitingThreadCount);
   TextOutput output = FIDELIS_TRY(TextOutput::create_output(arguments.output_path));
-  const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
+  stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const auto session = FIDELIS_TRY(command_line.open_session(get_cpu_count()));
   ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
   FIDELIS_TRY(arguments.configure_request(request));
@@ -54,9 +55,11 @@ Status run_calls(const CommandLine& command_line, const CallsArguments& argument
 
 void add_calls_command(CommandLine& command_line) {
   const auto arguments = std::make_shared<CallsArguments>();
-  CLI::App& command =
-      command_line.add_command("calls", "List each carrier of each allele with its fields, as TSV",
-                               [&, arguments] { return run_calls(command_line, *arguments); });
+  CLI::App& command = command_line.add_command(
+      "calls", "List each carrier of each allele with its fields, as TSV", [&, arguments] {
+        return run_with_stats_file(
+            [&](StatsFile& file) { return run_calls(command_line, *arguments, file); });
+      });
   arguments->add_options(command, arguments->options.matrix);
   command.add_option_function<std::string>(
       "--fields",

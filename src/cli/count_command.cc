@@ -14,16 +14,18 @@ struct CountArguments : TableArguments {
   std::optional<std::string> groups_path;
 };
 
-Status run_count(const CommandLine& command_line, const CountArguments& arguments) {
+Status run_count(const CommandLine& command_line, const CountArguments& arguments,
+                 StatsFile& stats_file) {
   FIDELIS_TRY(check_output_path(arguments.output_path, arguments.stats_path, arguments.selection,
                                 arguments.groups_path.value_or("")));
   TextOutput output = FIDELIS_TRY(TextOutput::create_output(arguments.output_path));
-  const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
+  stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const std::shared_ptr<Session> session = FIDELIS_TRY(command_line.open_session());
   CountOptions options = arguments.options;
   if (arguments.groups_path) {
-    options.groups = FIDELIS_TRY(
-        load_sample_table(*session, *arguments.groups_path, SampleColumns::kNameAndGroup));
+    options.groups = FIDELIS_TRY(load_sample_table(*session, *arguments.groups_path,
+                                                   SampleColumns::kNameAndGroup,
+                                                   arguments.selection.freeze_name.value_or("")));
   }
   ScanRequest request =
       FIDELIS_TRY(resolve_grouped_selection(*session, arguments.selection, options.groups));
@@ -50,9 +52,11 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
 
 void add_count_command(CommandLine& command_line) {
   const auto arguments = std::make_shared<CountArguments>();
-  CLI::App& command =
-      command_line.add_command("count", "Count alleles and genotypes on the nodes, as TSV",
-                               [&, arguments] { return run_count(command_line, *arguments); });
+  CLI::App& command = command_line.add_command(
+      "count", "Count alleles and genotypes on the nodes, as TSV", [&, arguments] {
+        return run_with_stats_file(
+            [&](StatsFile& file) { return run_count(command_line, *arguments, file); });
+      });
   arguments->add_options(command, arguments->options.matrix);
   command
       .add_option_function<std::string>(

@@ -160,7 +160,7 @@ Status run_ingest(const CommandLine& command_line, IngestArguments arguments) {
   if (arguments.part) arguments.options.part = FIDELIS_TRY(parse_part(*arguments.part));
   const uint64_t limit_bytes = FIDELIS_TRY(complete_options(arguments.options)).memory_limit_bytes;
   if (limit_bytes >= kMinRetainingLimitBytes) configure_heap_for_throughput();
-  const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
+  StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   if (!arguments.position_fields.empty()) {
     arguments.options.position_fields = std::move(arguments.position_fields);
   }

@@ -3,6 +3,10 @@
 #include <fcntl.h>
 
 #include <array>
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "base/allocation_failure.h"
 
 namespace fidelis {
 namespace {
@@ -29,10 +33,28 @@ Result<StatsFile> StatsFile::open_path(const std::string& path) {
   return stats_file;
 }
 
-Status StatsFile::write_json(std::string_view text) const {
-  if (!file_) return {};
-  FIDELIS_TRY(file_->write_text(text));
-  return file_->finish_output();
+Status StatsFile::write_json(std::string_view text) {
+  const std::optional<OutputFile> file = std::exchange(file_, std::nullopt);
+  if (!file) return {};
+  FIDELIS_TRY(file->write_text(text));
+  return file->finish_output();
+}
+
+Status run_with_stats_file(const std::function<Status(StatsFile&)>& run_query) {
+  std::signal(SIGPIPE, SIG_IGN);
+  StatsFile stats_file;
+  Status status = catch_allocation_failure([&] { return run_query(stats_file); });
+  if (status) return status;
+  const nlohmann::json failure = {{"error", status.get_error().message},
+                                  {"has_withdrawn_samples", status.has_code(ErrorCode::kConflict)}};
+  // The query's own error is the one to report.
+  std::ignore = stats_file.write_json(
+      failure.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
+  if (status.has_code(ErrorCode::kCancelled)) {
+    std::signal(SIGPIPE, SIG_DFL);
+    std::raise(SIGPIPE);
+  }
+  return status;
 }
 
 }  // namespace fidelis

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -15,10 +16,15 @@ class StatsFile {
   /// `--stats chr*.bcf`, with the file name forgotten, would truncate an input.
   static Result<StatsFile> open_path(const std::string& path);
 
-  Status write_json(std::string_view text) const;
+  /// Only the first call writes.
+  Status write_json(std::string_view text);
 
  private:
   std::optional<OutputFile> file_;
 };
+
+/// Runs a query that opens its StatsFile. If it fails without statistics, the file gets the error.
+/// If the reader has closed its output, the process then ends silently, by SIGPIPE.
+Status run_with_stats_file(const std::function<Status(StatsFile&)>& run_query);
 
 }  // namespace fidelis

@@ -1,7 +1,5 @@
 #include <unistd.h>
 
-#include <csignal>
-
 #include "cli/command.h"
 #include "cli/output_paths.h"
 #include "cli/progress_bar.h"
@@ -48,12 +46,6 @@ Status complete_arguments(ViewArguments& arguments) {
   return {};
 }
 
-/// Ends the process as a shell expects of a writer whose reader has gone: silently, by SIGPIPE.
-void exit_on_closed_pipe() {
-  std::signal(SIGPIPE, SIG_DFL);
-  std::raise(SIGPIPE);
-}
-
 /// Whether `request` selects no more positions than a few exons have.
 bool is_lookup(const ScanRequest& request) {
   if (!request.regions) return false;
@@ -67,9 +59,9 @@ bool is_lookup(const ScanRequest& request) {
   return true;
 }
 
-Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
+Status run_view(const CommandLine& command_line, ViewArguments& arguments, StatsFile& stats_file) {
   FIDELIS_TRY(complete_arguments(arguments));
-  const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
+  stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const auto session = FIDELIS_TRY(command_line.open_session(arguments.thread_count));
   ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
   configure_query_memory(arguments.memory_limit_bytes, arguments.thread_count, is_lookup(request));
@@ -86,7 +78,6 @@ Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
   const ScanStats stats = view.scan->get_stats();
   const Status stats_status =
       arguments.stats_path.empty() ? Status() : stats_file.write_json(format_stats_json(stats));
-  if (status.has_code(ErrorCode::kCancelled)) exit_on_closed_pipe();
   FIDELIS_TRY(status);
   FIDELIS_TRY(stats_status);
   if (view.plan.matrix->has_undeclared_cells) {
@@ -144,9 +135,11 @@ void add_output_options(CLI::App& command, ViewArguments& arguments) {
 
 void add_view_command(CommandLine& command_line) {
   const auto arguments = std::make_shared<ViewArguments>();
-  CLI::App& command =
-      command_line.add_command("view", "Write regions and samples as VCF, BCF or PGEN",
-                               [&, arguments] { return run_view(command_line, *arguments); });
+  CLI::App& command = command_line.add_command(
+      "view", "Write regions and samples as VCF, BCF or PGEN", [&, arguments] {
+        return run_with_stats_file(
+            [&](StatsFile& file) { return run_view(command_line, *arguments, file); });
+      });
   command.set_help_flag("--help", "Print this help message and exit");
   add_selection_options(command, arguments->selection);
   add_matrix_options(command, arguments->view.matrix);

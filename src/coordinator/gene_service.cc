@@ -77,7 +77,7 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
   const auto table = FIDELIS_TRY(get_table(*snapshot));
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
-  const BatchSet& batches = *FIDELIS_TRY(index->get_batch_set(""));
+  const BatchSet& batches = *FIDELIS_TRY(index->get_batch_set(request.freeze_name()));
   proto::FindGenesResponse response;
   for (const std::string& name : request.names()) {
     auto found = table->find(name);

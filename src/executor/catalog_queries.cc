@@ -23,7 +23,7 @@ Status fetch_deferred_slots(Session& session, const proto::PlanScanRequest& plan
     for (proto::LocatedSlot& slot : *page.mutable_slots()) *plan.add_slots() = std::move(slot);
     plan.mutable_grants()->MergeFrom(page.grants());
     plan.set_has_deferred_slots(page.has_deferred_slots());
-    plan.set_withdrawal_revision(page.withdrawal_revision());
+    plan.set_withdrawal_digest(page.withdrawal_digest());
   }
   return {};
 }
@@ -164,9 +164,10 @@ Result<std::vector<size_t>> find_unknown_samples(Session& session,
   return name_indexes;
 }
 
-Result<std::vector<proto::Contig>> list_contigs(Session& session) {
-  const auto response = FIDELIS_TRY(
-      session.call_coordinator<proto::ListContigsResponse>(proto::ListContigsRequest()));
+Result<std::vector<proto::Contig>> list_contigs(Session& session, const std::string& freeze_name) {
+  proto::ListContigsRequest request;
+  request.set_freeze_name(freeze_name);
+  const auto response = FIDELIS_TRY(session.call_coordinator<proto::ListContigsResponse>(request));
   return std::vector(response.contigs().begin(), response.contigs().end());
 }
 

@@ -46,8 +46,9 @@ Result<proto::PlanScanResponse> request_scan_plan(Session& session,
 Result<std::vector<proto::BatchSummary>> list_batches(Session& session,
                                                       const std::string& freeze_name = "");
 
-/// Returns the contigs of all batches, in output order.
-Result<std::vector<proto::Contig>> list_contigs(Session& session);
+/// Returns the contigs of the store, or of a freeze, in output order.
+Result<std::vector<proto::Contig>> list_contigs(Session& session,
+                                                const std::string& freeze_name = "");
 
 /// Returns the samples that are not withdrawn, in the order of an unrestricted scan. Empty
 /// `batch_names` selects all batches. Errors: kNotFound for a batch or a freeze.

@@ -2,10 +2,10 @@
 
 namespace fidelis {
 
-Status SnapshotGuard::check_withdrawals(Transport& transport, int64_t withdrawal_revision) {
-  if (withdrawal_revision == checked_revision_) return {};
+Status SnapshotGuard::check_withdrawals(Transport& transport, uint64_t withdrawal_digest) {
+  if (withdrawal_digest == checked_digest_) return {};
   FIDELIS_TRY(transport.check_snapshot(dependencies_));
-  checked_revision_ = withdrawal_revision;
+  checked_digest_ = withdrawal_digest;
   return {};
 }
 

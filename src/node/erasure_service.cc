@@ -2,7 +2,7 @@
 
 #include "base/failpoint.h"
 #include "executor/chunk_recovery.h"
-#include "node/info_recount.h"
+#include "operators/info_recount.h"
 #include "query/count/node_counter.h"
 
 namespace fidelis {
@@ -107,7 +107,8 @@ class StripeErasure {
                            page.allele_counts.end());
     }
     GenotypeCounts counts(allele_counts, false);
-    if (request_.count_keys().genotype_field_id() >= 0) {
+    if (request_.count_keys().genotype_field_id() >= 0 ||
+        request_.count_keys().local_genotype_field_id() >= 0) {
       FIDELIS_TRY(count_site_group(site_group_index, erasure, allele_counts, counts));
     }
     const InfoKeyFilter filter{

@@ -95,19 +95,22 @@ proto::CountKeys find_count_keys(const proto::Manifest& manifest) {
   keys.set_allele_number_key(find_dictionary_index(manifest, "INFO", "AN").value_or(-1));
   keys.set_allele_frequency_key(find_dictionary_index(manifest, "INFO", "AF").value_or(-1));
   const CallFields fields = make_record_schema(manifest).fields;
-  const std::optional<FieldId> field_id = fields.genotype ? fields.genotype : fields.local_genotype;
-  keys.set_genotype_field_id(field_id ? *field_id : -1);
+  keys.set_genotype_field_id(fields.genotype ? *fields.genotype : -1);
+  keys.set_local_genotype_field_id(fields.local_genotype ? *fields.local_genotype : -1);
   return keys;
 }
 
 void recount_info(const proto::CountKeys& keys, const GenotypeCounts& counts,
                   uint32_t first_count_index, SiteBlock& sites) {
+  const auto is_genotype = [&](const RecordField& field) {
+    return field.field_id == keys.genotype_field_id() ||
+           field.field_id == keys.local_genotype_field_id();
+  };
   InfoColumn info;
   for (uint32_t site_index = 0; site_index < sites.get_site_count(); ++site_index) {
     const uint32_t count_index = first_count_index + site_index;
     const SiteCounts site{
-        .has_genotypes = std::ranges::count(sites.get_format(site_index), keys.genotype_field_id(),
-                                            &RecordField::field_id) != 0,
+        .has_genotypes = std::ranges::any_of(sites.get_format(site_index), is_genotype),
         .called_allele_count = counts.sites[count_index].called_allele_count,
         .alleles = {counts.alleles.begin() + counts.allele_offsets[count_index],
                     counts.alleles.begin() + counts.allele_offsets[count_index + 1]}};

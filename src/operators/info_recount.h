@@ -7,7 +7,6 @@
 
 namespace fidelis {
 
-/// `genotype_field_id` is that of LGT for a batch without GT.
 proto::CountKeys find_count_keys(const proto::Manifest& manifest);
 
 /// Replaces the values of AC, AN and AF, in the records that have them, by those of `counts`, in

@@ -336,5 +336,9 @@ def test_withdrawn_sample_is_not_in_stored_counts(cluster, paths):
     kept_keys = "^INFO/AC,INFO/AN,INFO/AF"
     subset = run_program("bcftools", "annotate", "-x", kept_keys, input=subset).stdout
     assert cluster.view_records() == run_bcftools(subset, "+fill-tags", "-", "--", "-t", "AF")
-    for row in index_rows(cluster.view_records("--fields=DP")).values():
-        assert not {"AC", "AN", "AF"} & parse_info(row).keys()
+    # Without GT the nodes recount them, with the same result.
+    with_genotypes, without_genotypes = (
+        [parse_info(row) for row in index_rows(cluster.view_records(*options)).values()]
+        for options in ([], ["--fields=DP"])
+    )
+    assert without_genotypes == with_genotypes

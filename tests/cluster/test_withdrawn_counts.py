@@ -7,6 +7,7 @@ COUNTS = ["AC=1;AN=4;AF=0.25", "AC=1,2;AN=4;AF=0.25,0.5", "AC=0;AN=0;AF=."]
 CASES = {
     "usual": ("Integer", "Float", "GT", COUNTS),
     "local": ("Integer", "Float", "LGT", COUNTS),
+    "both": ("Integer", "Float", "LGT", COUNTS),
     "float": ("Float", "Float", "GT", COUNTS),
     "text": ("String", "String", "GT", COUNTS),
     "integer": ("Integer", "Integer", "GT", ["AC=1;AN=4;AF=.", "AC=1,2;AN=4;AF=.,.", COUNTS[2]]),
@@ -17,6 +18,7 @@ def ingest_case(cluster, path, name):
     count_type, frequency_type, genotype_key, _ = CASES[name]
     keys = [f"INFO AC A {count_type}", f"INFO AN 1 {count_type}", f"INFO AF A {frequency_type}"]
     keys += [f"FORMAT {genotype_key} 1 String", "FORMAT LAA . Integer", "FORMAT DP 1 Integer"]
+    keys += ["FORMAT GT 1 String"] * (name == "both")
     fields = f"{genotype_key}:LAA:DP"
     records = [
         f"10 A C . AC=3;AN=6;AF=1 {fields} 1/1:1:5 0/1:1:6 0/0:1:7",

@@ -30,3 +30,16 @@ def test_shapes_are_those_of_the_remaining_samples(client, other_batches, option
         for name in WITHDRAWN_CELLS
     )
     assert narrow.drop_vars("sample_id").identical(wide.drop_vars("sample_id"))
+
+
+def test_chunk_fails_where_a_withdrawal_changes_the_ploidy_of_absent_cells(client, tmp_path):
+    for index in (1, 2):
+        records = [f"{index}0 A C . . GT 1 0/1", "30 A C . . GT 0/1 0/1"]
+        path = write_literal_batch(tmp_path / "a.vcf", [f"male{index}", f"female{index}"], records)
+        client.ingest(f"week{index}", path, unlisted="missing")
+    genotypes = client.open_dataset(samples="male1,male2", chunk_row_count=1)["call_genotype"]
+    expected = genotypes.values.tolist()
+    client.withdraw("female1", confirm=True)
+    assert genotypes[1:].values.tolist() == expected[1:]
+    with pytest.raises(fidelis.ConflictError, match="ploidy"):
+        genotypes[0].compute()

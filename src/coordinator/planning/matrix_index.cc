@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <set>
 
+#include "base/byte_io.h"
 #include "base/near_match.h"
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/header_redaction.h"
 #include "proto/coordinator.pb.h"
 
 namespace fidelis {
@@ -101,8 +103,10 @@ Result<std::vector<const IndexedBatch*>> BatchSet::select_batches(
 Result<std::shared_ptr<const MatrixIndex>> MatrixIndex::build_index(const CatalogSnapshot& snapshot,
                                                                     const MatrixIndex* previous) {
   auto index = std::make_shared<MatrixIndex>();
+  index->withdrawal_digest_ = compute_withdrawal_digest(snapshot);
+  const WithdrawnNames withdrawn_names(snapshot);
   for (const Batch* batch : snapshot.list_committed_batches()) {
-    if (const Status status = index->add_batch(*batch, previous); !status) {
+    if (const Status status = index->add_batch(*batch, withdrawn_names, previous); !status) {
       return make_error(ErrorCode::kCorruption, "invalid catalog entry of batch_name={}: {}",
                         batch->record.batch_name(), status.get_error().message);
     }
@@ -118,13 +122,20 @@ Result<std::shared_ptr<const MatrixIndex>> MatrixIndex::build_index(const Catalo
   return index;
 }
 
-Status MatrixIndex::add_batch(const Batch& batch, const MatrixIndex* previous) {
+Status MatrixIndex::add_batch(const Batch& batch, const WithdrawnNames& withdrawn_names,
+                              const MatrixIndex* previous) {
   const IndexedBatch* known =
       previous != nullptr ? previous->find_batch(batch.record.attempt_id()) : nullptr;
   IndexedBatch indexed{.record = batch.record, .manifest = batch.manifest};
+  indexed.naming_line_indexes =
+      known != nullptr && previous->withdrawal_digest_ == withdrawal_digest_
+          ? known->naming_line_indexes
+          : find_naming_lines(batch, withdrawn_names);
   // The record includes the digest of the stored manifest.
-  indexed.manifest_digest =
-      compute_digest(view_as_bytes(batch.record.SerializeAsString())).serialize_bytes();
+  Bytes identity;
+  append_bytes(identity, view_as_bytes(batch.record.SerializeAsString()));
+  for (const uint32_t line_index : indexed.naming_line_indexes) append_fixed(identity, line_index);
+  indexed.manifest_digest = compute_digest(identity).serialize_bytes();
   // A reload or a recovery gives the manifest a new address.
   indexed.index = known != nullptr && known->manifest == batch.manifest
                       ? known->index

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "catalog/withdrawal.h"
 #include "coordinator/planning/batch_index.h"
 #include "coordinator/planning/sample_table.h"
 
@@ -23,6 +24,8 @@ struct IndexedBatch {
   std::shared_ptr<const BatchIndex> index;
   /// The samples that are not withdrawn, ascending.
   std::vector<uint32_t> sample_indexes;
+  /// From find_naming_lines().
+  std::vector<uint32_t> naming_line_indexes = {};
 };
 
 /// The batches of the whole store or of a freeze, with their joint definitions.
@@ -73,10 +76,12 @@ class MatrixIndex {
   Error describe_missing_sample(std::string_view sample_name) const;
 
  private:
-  Status add_batch(const Batch& batch, const MatrixIndex* previous);
+  Status add_batch(const Batch& batch, const WithdrawnNames& withdrawn_names,
+                   const MatrixIndex* previous);
   const SampleTable& get_sample_table() const;
   std::optional<SampleLocation> find_match(std::string_view sample_name, bool is_withdrawn) const;
 
+  uint64_t withdrawal_digest_ = 0;
   std::vector<IndexedBatch> batches_;
   std::vector<proto::FreezeRecord> freezes_;
   /// That of an earlier index, or null, until `sample_table_flag_` is set. It is updated on first

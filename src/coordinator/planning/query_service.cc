@@ -1,12 +1,12 @@
 #include "coordinator/planning/query_service.h"
 
 #include "base/metrics.h"
+#include "catalog/withdrawal.h"
 #include "coordinator/add_method.h"
 #include "coordinator/planning/freeze_density.h"
 #include "coordinator/planning/sample_selection.h"
 #include "coordinator/planning/scan_planner.h"
 #include "coordinator/planning/snapshot_check.h"
-#include "maintenance/status_report.h"
 #include "model/sample_runs.h"
 
 namespace fidelis {
@@ -89,7 +89,7 @@ Result<proto::BatchPlan> QueryService::get_slots(const proto::GetSlotsRequest& r
   const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, call.get_peer()));
   proto::BatchPlan plan =
       FIDELIS_TRY(list_slots(*snapshot, *index, request, kMaxResponseSlotCount, issuer));
-  plan.set_withdrawal_revision(find_withdrawal_revision(*snapshot));
+  plan.set_withdrawal_digest(compute_withdrawal_digest(*snapshot));
   return plan;
 }
 
@@ -100,7 +100,7 @@ Result<proto::GetGrantsResponse> QueryService::get_grants(const proto::GetGrants
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
   const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, call.get_peer()));
   proto::GetGrantsResponse response = FIDELIS_TRY(renew_grants(*snapshot, *index, request, issuer));
-  response.set_withdrawal_revision(find_withdrawal_revision(*snapshot));
+  response.set_withdrawal_digest(compute_withdrawal_digest(*snapshot));
   return response;
 }
 
@@ -159,7 +159,7 @@ Result<proto::GetStripesResponse> QueryService::get_stripes(const proto::GetStri
     }
     *response.add_stripes() = stripe->parse_stripe();
   }
-  response.set_withdrawal_revision(find_withdrawal_revision(*snapshot));
+  response.set_withdrawal_digest(compute_withdrawal_digest(*snapshot));
   context_.registry.add_endpoints(*response.mutable_nodes());
   return response;
 }
@@ -183,10 +183,10 @@ Result<proto::ListBatchesResponse> QueryService::list_batches(
   return response;
 }
 
-Result<proto::ListContigsResponse> QueryService::list_contigs(const proto::ListContigsRequest&,
-                                                              const ServerCall& call) {
+Result<proto::ListContigsResponse> QueryService::list_contigs(
+    const proto::ListContigsRequest& request, const ServerCall& call) {
   const auto index = FIDELIS_TRY(read_index(call));
-  const BatchSet& set = *FIDELIS_TRY(index->get_batch_set(""));
+  const BatchSet& set = *FIDELIS_TRY(index->get_batch_set(request.freeze_name()));
   proto::ListContigsResponse response;
   response.mutable_contigs()->Assign(set.contigs.begin(), set.contigs.end());
   return response;

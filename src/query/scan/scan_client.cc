@@ -107,6 +107,8 @@ Result<std::vector<ScanBatch>> load_batches(
     if (batch.sample_names.empty()) batch.sample_names = std::move(contents[index].sample_names);
     batch.field_ids = FIDELIS_TRY(select_fields(request, *batch.manifest));
     choose_count_source(request, batches.size(), batch);
+    batch.requires_stored_ploidy =
+        std::ranges::count(request.stored_ploidy_batch_names, batch.manifest->batch_name()) > 0;
   }
   return batches;
 }
@@ -132,14 +134,14 @@ proto::BatchDependencies list_dependencies(const ScanRequest& request, const Sca
 Status guard_snapshot(Transport& transport, const ScanRequest& request,
                       const proto::PlanScanResponse& response, ScanSnapshot& snapshot) {
   proto::CheckSnapshotRequest dependencies;
-  int64_t withdrawal_revision = 0;
+  uint64_t withdrawal_digest = 0;
   for (size_t index = 0; const proto::BatchPlan& plan : response.batches()) {
     *dependencies.add_batches() = list_dependencies(request, snapshot.batches[index++], plan);
-    withdrawal_revision = std::max(withdrawal_revision, plan.withdrawal_revision());
+    withdrawal_digest = std::max(withdrawal_digest, plan.withdrawal_digest());
   }
   const auto guard = std::make_shared<SnapshotGuard>(std::move(dependencies));
   for (ScanBatch& batch : snapshot.batches) batch.guard = guard;
-  return guard->check_withdrawals(transport, withdrawal_revision);
+  return guard->check_withdrawals(transport, withdrawal_digest);
 }
 
 void order_contigs(std::span<const std::string> first_names, std::vector<proto::Contig>& contigs) {

@@ -19,17 +19,20 @@ Error make_empty_list_error(std::string_view kind) {
   return make_error(ErrorCode::kInvalidArgument, "the {} list is empty", kind);
 }
 
-Result<Intervals> resolve_regions(Session& session, std::string_view text) {
+Result<Intervals> resolve_regions(Session& session, std::string_view text,
+                                  const std::string& freeze_name) {
   if (!needs_contig_names(text)) return parse_regions(text);
   std::vector<std::string> contig_names;
-  for (const proto::Contig& contig : FIDELIS_TRY(list_contigs(session)))
+  for (const proto::Contig& contig : FIDELIS_TRY(list_contigs(session, freeze_name)))
     contig_names.push_back(contig.name());
   return parse_regions(text, contig_names);
 }
 
-Result<Intervals> find_gene_intervals(Session& session, const std::vector<std::string>& names) {
+Result<Intervals> find_gene_intervals(Session& session, const std::vector<std::string>& names,
+                                      const std::string& freeze_name) {
   if (names.empty()) return make_empty_list_error("gene");
   proto::FindGenesRequest request;
+  request.set_freeze_name(freeze_name);
   request.mutable_names()->Add(names.begin(), names.end());
   const auto response = FIDELIS_TRY(session.call_coordinator<proto::FindGenesResponse>(request));
   return Intervals(response.intervals().begin(), response.intervals().end());
@@ -43,10 +46,11 @@ Result<std::optional<RegionSet>> resolve_rows(Session& session, const Selection&
     return make_error(ErrorCode::kInvalidArgument,
                       "regions, a regions file and genes exclude each other");
   }
-  const Intervals intervals =
-      FIDELIS_TRY(selection.regions        ? resolve_regions(session, *selection.regions)
-                  : selection.regions_file ? read_regions_file(*selection.regions_file)
-                                           : find_gene_intervals(session, *selection.gene_names));
+  const std::string freeze_name = selection.freeze_name.value_or("");
+  const Intervals intervals = FIDELIS_TRY(
+      selection.regions        ? resolve_regions(session, *selection.regions, freeze_name)
+      : selection.regions_file ? read_regions_file(*selection.regions_file)
+                               : find_gene_intervals(session, *selection.gene_names, freeze_name));
   RegionSet::RangesByContig ranges;
   for (const proto::Interval& interval : intervals) {
     const int64_t start = interval.end() == 0 ? -1 : static_cast<int64_t>(interval.start());
@@ -64,7 +68,9 @@ Result<std::vector<std::string>> resolve_sample_names(Session& session,
   }
   std::vector<std::string> names = selection.sample_names.value_or(std::vector<std::string>());
   if (selection.samples_file) {
-    names = FIDELIS_TRY(load_sample_table(session, *selection.samples_file)).names;
+    names = FIDELIS_TRY(load_sample_table(session, *selection.samples_file, SampleColumns::kName,
+                                          selection.freeze_name.value_or("")))
+                .names;
   }
   if (names.empty()) return make_empty_list_error("sample");
   std::unordered_set<std::string_view> seen_names;
@@ -106,12 +112,12 @@ std::vector<std::string> split_name_list(std::string_view text) {
 }
 
 Result<SampleList> load_sample_table(Session& session, const std::filesystem::path& path,
-                                     SampleColumns columns) {
+                                     SampleColumns columns, const std::string& freeze_name) {
   SampleList table = FIDELIS_TRY(read_sample_table(path, columns));
   if (table.names.empty()) return make_empty_list_error("sample");
   if (table.ignored_names.empty()) return table;
   const std::vector<size_t> unknown_indexes =
-      FIDELIS_TRY(find_unknown_samples(session, table.ignored_names));
+      FIDELIS_TRY(find_unknown_samples(session, table.ignored_names, {}, freeze_name));
   size_t index = 0;
   while (index < unknown_indexes.size() && unknown_indexes[index] == index) ++index;
   if (index == table.ignored_names.size()) return table;

@@ -249,6 +249,16 @@ TEST_F(PlanningTest, ManifestPartsArePagedAndOmitWithdrawnNames) {
   EXPECT_THAT(decompress_manifest(current.frames(0))->sample_names(), ElementsAre("", last_name));
 }
 
+TEST_F(PlanningTest, WithdrawalDigestDiffersAtEqualRevisions) {
+  const auto original = snapshot_;
+  EXPECT_EQ(compute_withdrawal_digest(*original), 0);
+  apply_writes(first_.make_writes(first_.make_manifest(), {1}));
+  const uint64_t digest = compute_withdrawal_digest(*std::exchange(snapshot_, original));
+  apply_writes(first_.make_writes(first_.make_manifest(), {2}));
+  EXPECT_NE(digest, 0);
+  EXPECT_NE(compute_withdrawal_digest(*snapshot_), digest);
+}
+
 TEST_F(PlanningTest, LocatedSamplesAreOutdatedByTheirWithdrawal) {
   locate_samples(
       {second_.get_sample_name(7), first_.get_sample_name(9), first_.get_sample_name(2)});

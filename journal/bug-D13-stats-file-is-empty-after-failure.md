@@ -1,0 +1,12 @@
+# D13: `--stats` has no JSON after a failure
+
+**Found by** the model that tested the part review.
+
+**How it showed.** The file was empty with the catalog down, and after a closed pipe.
+
+**Cause.** Early returns skipped the write, and SIGPIPE ended the process before it.
+
+**Fix.** `run_with_stats_file` wraps `view`, `count` and `calls`. It writes the error where a query wrote no statistics, and raises
+SIGPIPE only afterwards. Writing a placeholder first would not work for a pipe.
+
+**Test.** The regression test of D13. **Cost.** None.

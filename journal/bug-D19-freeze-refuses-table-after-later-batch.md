@@ -1,0 +1,11 @@
+# D19: A later batch can make a freeze's `-S` table ambiguous
+
+**Found by** the models that tested the parts access and administration.
+
+**How it showed.** A table of samples and their fathers was refused once a father was ingested.
+
+**Cause.** `load_sample_table` looked up the other columns in the whole store.
+
+**Fix.** It looks in the query's freeze, for `-S` and for `--groups`, in the CLI and in Python.
+
+**Test.** The regression test of D19. **Cost.** None.

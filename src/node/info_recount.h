@@ -1,3 +1,0 @@
-#pragma once
-
-#include "operators/info_recount.h"  // IWYU pragma: export
