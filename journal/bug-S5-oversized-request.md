@@ -13,3 +13,5 @@
 - **Cost.** One more pass over a user's request of 8 KiB or more, on an I/O thread.
 - **Options.** A smaller frame limit would refuse large manifests, and a count limit for each field would miss the next
   field. Neither was built.
+- **A bug in the first version.** A map entry has no generated prototype, so a large `FinishPartRequest` crashed each
+  coordinator. The model that fixed H32 found and fixed that. `ParsedSize.IncludesMapEntries` covers it.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "proto/coordinator.pb.h"
+#include "proto/ingest_part.pb.h"
 #include "proto/node.pb.h"
 #include "proto/tile_task.pb.h"
 #include "rpc/grant_signature.h"
@@ -37,6 +38,14 @@ TEST(ParsedSize, IsAtLeastTheMemoryOfTheParsedRequest) {
   check_repeated_elements<proto::ReadChunksRequest>();
   check_repeated_elements<proto::RunTasksRequest>();
   check_repeated_elements<proto::Manifest>();
+}
+
+TEST(ParsedSize, IncludesMapEntries) {
+  proto::PartDescription description;
+  for (int index = 0; index < kElementCount; ++index)
+    (*description.mutable_site_groups())[index] = {};
+  EXPECT_GE(estimate_size(description), description.SpaceUsedLong());
+  check_repeated_elements<proto::PartDescription>();
 }
 
 TEST(ParsedSize, IsCloseForNamesAndPackedNumbers) {
