@@ -7,6 +7,9 @@
 - **Fix.** `Withdrawal` has optional members, and `withdraw_data` refuses an empty one for every interface. Erasing all hidden
   keys is a separate member, which only the word `none` sets. `check_output_path` moved to `src/query`, and the listings pass
   through `resolve_selection`.
+- **Review.** A second model found that `confirm="no"` erased; it is now refused. It also noted that
+  `withdraw $UNSET --keep-info CSQ --yes` decides for every pending batch. That stays: the program receives the documented
+  command for that decision, and `"$UNSET"` in quotes is refused.
 - **Tests.** The two scripts of L1 in `tests/regression`, and `tests/python/test_destructive_calls.py`.
 - **Cost.** `keep_info=[]`, which the docstring offered, is now an error: a computed list that happens to be empty must not
   erase every key. `test_ingest_freeze_genes_and_withdraw` passes `"none"` instead.

@@ -265,6 +265,8 @@ class Client:
         `keep_info` names the hidden INFO keys to return again, and erases the others. "none"
         erases all of them. An empty list or string is an error.
         """
+        if confirm not in (True, False):
+            raise InvalidArgumentError(f"confirm={confirm!r} is neither True nor False")
         if isinstance(samples, str) and "," in samples and samples in self.list_samples():
             raise InvalidArgumentError(f'samples="{samples}" is one name or several; pass a list')
         keeps_no_keys = isinstance(keep_info, str) and keep_info == "none"

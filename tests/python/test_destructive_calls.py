@@ -42,6 +42,11 @@ def test_withdrawal_refuses_an_empty_argument(client, arguments):
         client.withdraw(**arguments, confirm=False)
 
 
+def test_withdrawal_takes_no_text_for_a_confirmation(client):
+    with pytest.raises(fidelis.InvalidArgumentError, match="neither True nor False"):
+        client.withdraw(["a1"], confirm="no")
+
+
 def test_listing_refuses_an_empty_freeze_name(client):
     with pytest.raises(fidelis.InvalidArgumentError, match="freeze name is empty"):
         client.list_batches(freeze="")

@@ -34,9 +34,9 @@ def list_script_parameters():
             marks.append(
                 pytest.mark.xfail(reason=bug_id, raises=PromiseViolationError, strict=is_strict)
             )
-        for script in bug["scripts"]:
+        for script in bug["scripts"] + bug.get("fixed_scripts", []):
             test_id = f"{bug_id}-{script.split('/')[1].replace('.py', '').replace(' ', '')}"
-            yield pytest.param(script, id=test_id, marks=marks)
+            yield pytest.param(script, id=test_id, marks=marks if script in bug["scripts"] else [])
 
 
 @pytest.mark.parametrize("script", list(list_script_parameters()))
