@@ -21,3 +21,8 @@ every restart. Writing a record to every node of a machine multiplies the fsyncs
 
 **Cost.** A restart waits for late nodes on 4 or more machines. Each acknowledged event and each watermark reads up to 15
 copies of the machine list, in one more round of calls; that was not timed.
+
+**Review.** A model that reviewed the fix found a regression: the first start after an upgrade waited for disks that had died
+and been repaired long before. For a list without node IDs, a catalog with events now awaits only the nodes that hold its chunks
+or that it does not know. So at that one start, a late node with a record and no chunk is still not awaited. A recovery awaits
+all registered nodes. Test: `test_repaired_disks_leave_three_losses_and_an_upgrade_possible`.

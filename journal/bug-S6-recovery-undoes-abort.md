@@ -21,3 +21,7 @@ stored plans lack, and would leave the cells on disk while the erasure counts as
 `test_data_that_returns_after_an_incomplete_recovery_changes_nothing_later`.
 
 **Cost.** `--abort` of finished parts needs 4 writable machines to exit with 0.
+
+**Review.** A model that reviewed the fix found that parts of another history were compared only with kept batches of a greater
+sequence, although the sequences of two histories say nothing about their order. They are now compared with every committed
+batch. Test: `HistoryMergeTest.MergedPartsConflictWithAKeptBatchOfAnySequence`.

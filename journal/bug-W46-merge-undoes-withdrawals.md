@@ -15,3 +15,7 @@ counterpart. Optional INFO keys stay visible if a decision followed every withdr
 `InfoKeysStayVisibleOnlyIfEveryWithdrawalHasADecision`.
 
 **Cost.** None.
+
+**Review.** A model that reviewed the fix found that a sample's withdrawal was still lost if the other history had withdrawn its
+batch and ingested it again. It now reaches that later batch, whichever history is kept. Test:
+`HistoryMergeTest.WithdrawalReachesTheBatchThatReplacedItsOwn`.

@@ -18,3 +18,8 @@ with a node that missed the recovery, which is beyond invariant 6 of the catalog
 pauses the siblings first, and waits until the machine list lacks them. With only the fix of L22 it then shows the bug.
 
 **Cost.** The probe, once a second, calls each node of up to 12 machines instead of one.
+
+**Review.** A model that reviewed the fix found a regression. Repaired disks and retired machines stay registered, so with 2
+such disks and 3 machines down, fewer than half of 14 nodes answered, and scans failed. A probe that falls short now also
+succeeds if its nodes cover the machine list. A leader without a lease rewrites that list only if it covers it, or the cut-off side
+would grant itself one. Test: `test_repaired_disks_leave_three_losses_and_an_upgrade_possible`.

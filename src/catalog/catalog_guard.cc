@@ -32,9 +32,24 @@ std::string describe_difference(const CatalogSummary& catalog, const RecordSumma
       records.watermark.revision);
 }
 
+std::set<uint32_t> list_chunk_holders(const CatalogSnapshot& snapshot) {
+  std::set<uint32_t> node_ids;
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    for (const auto& stored : batch->stripes) {
+      if (!stored) continue;
+      const proto::Stripe stripe = stored->parse_stripe();
+      for (const proto::Slot& slot : stripe.slots()) {
+        node_ids.insert({slot.primary().node_id(), slot.secondary().node_id()});
+      }
+    }
+  }
+  return node_ids;
+}
+
 }  // namespace
 
-Status check_replica_coverage(const CoordinatorContext& context, const RecordReplicas& replicas) {
+Status check_replica_coverage(const CoordinatorContext& context, const RecordReplicas& replicas,
+                              const CatalogSnapshot* snapshot) {
   // The catalog may be old or empty, and it lists nodes that were lost long ago.
   MachineList expected = replicas.read_machine_list();
   const bool has_list = !expected.empty();
@@ -44,6 +59,13 @@ Status check_replica_coverage(const CoordinatorContext& context, const RecordRep
       recover_node_list(context.session.get_rpc_client(), replicas.get_nodes());
   for (const NodeStatus& node : context.registry.list_nodes()) {
     nodes.emplace(node.record.node_id(), node.record);
+  }
+  if (has_list && snapshot != nullptr && snapshot->get_last_sequence() != 0) {
+    // A node that was dead when an earlier release wrote the list has had its chunks repaired.
+    const std::set<uint32_t> holder_ids = list_chunk_holders(*snapshot);
+    std::erase_if(nodes, [&](const auto& node) {
+      return snapshot->find_node(node.first) != nullptr && !holder_ids.contains(node.first);
+    });
   }
   for (const auto& [node_id, node] : nodes) {
     if (!has_list || expected.contains(node.machine())) expected[node.machine()].insert(node_id);
@@ -95,7 +117,7 @@ Status CatalogGuard::admit_load() {
     const SnapshotPointer snapshot = FIDELIS_TRY(compare_with_records(load.load_id, replicas));
     // With kRecoveryKey the catalog refuses requests anyway, and its message is the better one.
     if (snapshot->find_value(kRecoveryKey) == nullptr) {
-      FIDELIS_TRY(check_replica_coverage(context_, replicas));
+      FIDELIS_TRY(check_replica_coverage(context_, replicas, snapshot.get()));
     }
   }
   context_.catalog.admit_load(load.load_id, cold_start_id);
@@ -143,6 +165,10 @@ Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced,
   if (disks != listed_disks_ || machines != replicas.read_machine_list(kMachineListSampleSize) ||
       replicas.get_listing().lowest_fence.epoch_number < position.epoch_number ||
       Clock::now() >= audit_time_ + kFullAuditInterval) {
+    // A catalog that is cut off must not shorten the list that its lease depends on.
+    if (!lease_.has_lease(position.epoch_number)) {
+      FIDELIS_TRY(replicas.check_coverage(replicas.read_machine_list(kMachineListSampleSize)));
+    }
     FIDELIS_TRY(replicas.write_machine_list(position.epoch_number));
     listed_disks_ = std::move(disks);
   }

@@ -11,8 +11,10 @@
 namespace fidelis {
 
 /// Fails unless `replicas` has every node that may hold the latest record, on all but 3 machines.
+/// For a machine list without node IDs, `snapshot` tells which registered nodes are still in use.
 /// Errors: kUnavailable, naming the unresponsive machines and nodes.
-Status check_replica_coverage(const CoordinatorContext& context, const RecordReplicas& replicas);
+Status check_replica_coverage(const CoordinatorContext& context, const RecordReplicas& replicas,
+                              const CatalogSnapshot* snapshot = nullptr);
 
 /// Keeps etcd and the records on the nodes consistent, on a thread of its own.
 ///

@@ -113,6 +113,8 @@ class ChangeMerger {
     if (incoming.state() == proto::BATCH_STATE_WITHDRAWN) {
       if (!merged_.values.contains(key)) withdraw_repeated_ingest(incoming);
       std::swap(current, incoming);
+    } else if (current.state() == proto::BATCH_STATE_WITHDRAWN) {
+      forward_withdrawals(incoming, current);
     }
     if (current.state() == proto::BATCH_STATE_WITHDRAWN) {
       const Batch other{
@@ -177,6 +179,7 @@ class ChangeMerger {
     };
     if (std::optional<BatchRecord> repeated = find_repeated_ingest(record)) {
       if (repeated->state() != proto::BATCH_STATE_COMMITTED) {
+        forward_withdrawals(record, *repeated);
         return report_omission(merged_.warnings, *repeated, "was withdrawn with the same content");
       }
       merge_withdrawals(record, *repeated);
@@ -223,12 +226,11 @@ class ChangeMerger {
     return {};
   }
 
-  /// Withdraws the names from `record` that were withdrawn from batches which its history lacks,
-  /// except those that it has reused deliberately.
+  /// Withdraws the names from `record` that the kept history has withdrawn, except those that its
+  /// own had withdrawn too: it has reused these deliberately.
   void adopt_withdrawals(const proto::Manifest& manifest, BatchRecord& record) const {
     std::set<uint32_t> indexes;
     for (const BatchRecord& other : list_batch_records(merged_.values)) {
-      if (is_in_origin(other)) continue;
       for (const uint32_t index : merged_.find_withdrawn_names(other, manifest)) {
         indexes.insert(index);
       }
@@ -239,6 +241,23 @@ class ChangeMerger {
       }
     }
     add_withdrawals({indexes.begin(), indexes.end()}, record);
+  }
+
+  /// The kept history has withdrawn `counterpart` of `record`, and may have ingested its samples
+  /// again. Passes on the withdrawals that `counterpart` lacked.
+  void forward_withdrawals(const BatchRecord& record, const BatchRecord& counterpart) {
+    const proto::Manifest manifest = merged_.load_manifest(record);
+    if (manifest.sample_names().empty()) return;
+    std::unordered_map<std::string, bool> is_withdrawn_by_name;
+    for (const uint32_t index : record.withdrawn_sample_indexes()) {
+      is_withdrawn_by_name[manifest.sample_names(static_cast<int>(index))] = true;
+    }
+    for (const uint32_t index : merged_.find_withdrawn_names(counterpart, manifest)) {
+      is_withdrawn_by_name.erase(manifest.sample_names(static_cast<int>(index)));
+    }
+    for (BatchRecord& other : list_committed_batches(merged_.values)) {
+      transfer_withdrawals(is_withdrawn_by_name, other);
+    }
   }
 
   /// Returns whether `record` has one of the names, and it is not withdrawn there.

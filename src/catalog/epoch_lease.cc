@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/random.h"
+#include "catalog/record_replicas.h"
 #include "catalog/reply_collector.h"
 #include "proto/node.pb.h"
 
@@ -52,7 +53,6 @@ FenceReplies request_fences(RpcClient& rpc_client, const std::vector<proto::Node
 /// What some nodes have answered so far.
 struct FenceAnswers {
   FenceAnswers(const std::vector<proto::NodeRecord>& nodes, const FenceReplies& replies) {
-    std::set<uint32_t> node_ids;
     for (const proto::GetFenceResponse& fence : replies.get_responses()) {
       node_ids.insert(fence.node_id());
       highest_epoch_number = std::max(highest_epoch_number, fence.epoch_number());
@@ -73,11 +73,24 @@ struct FenceAnswers {
     machine_count = machines.size();
   }
 
+  std::set<uint32_t> node_ids;
   /// One node of each machine that has answered.
   std::vector<proto::NodeRecord> representatives;
   size_t machine_count = 0;
   uint32_t highest_epoch_number = 0;
 };
+
+/// Returns the live nodes, without those of `probed_nodes` that have not answered.
+std::vector<proto::HeartbeatRequest> list_responsive_nodes(
+    const NodeRegistry& registry, const std::vector<proto::NodeRecord>& probed_nodes,
+    const FenceAnswers& answers) {
+  std::vector<proto::HeartbeatRequest> nodes = registry.list_live_nodes();
+  std::erase_if(nodes, [&](const proto::HeartbeatRequest& node) {
+    return !answers.node_ids.contains(node.node_id()) &&
+           std::ranges::count(probed_nodes, node.node_id(), &proto::NodeRecord::node_id) != 0;
+  });
+  return nodes;
+}
 
 }  // namespace
 
@@ -131,6 +144,17 @@ FenceProbe EpochLease::probe_fences() {
     replies.wait_for_all(start_time + kProbeTimeout - Clock::now());
   }
   FenceAnswers answers(nodes, replies);
+  if (answers.machine_count <= kToleratedLossCount &&
+      answers.representatives.size() > kToleratedLossCount) {
+    // Dead disks and retired machines stay registered, but have left the machine list.
+    const RecordReplicas replicas(rpc_client_, list_responsive_nodes(registry_, nodes, answers));
+    const MachineList expected = replicas.read_machine_list(kMachineListSampleSize);
+    if (!expected.empty() && replicas.check_coverage(expected)) {
+      answers.machine_count = answers.representatives.size();
+    }
+    answers.highest_epoch_number =
+        std::max(answers.highest_epoch_number, replicas.get_listing().highest_fence.epoch_number);
+  }
   const FenceProbe probe{start_time, answers.machine_count, answers.highest_epoch_number};
   const MutexLock lock(mutex_);
   representatives_ = std::move(answers.representatives);

@@ -19,6 +19,11 @@ class EpochLease {
   /// new answers of 4 machines. Errors: kUnavailable.
   Status check_lease(uint32_t epoch_number);
 
+  /// Whether the latest probe gives `epoch_number` a lease now.
+  bool has_lease(uint32_t epoch_number) const {
+    return is_lease_valid(get_latest_probe(), epoch_number, Clock::now());
+  }
+
   /// Whether the latest probe found an epoch after `epoch_number`.
   bool is_fenced(uint32_t epoch_number) const {
     return get_latest_probe().highest_epoch_number > epoch_number;

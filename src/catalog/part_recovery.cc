@@ -96,7 +96,8 @@ Status check_reservation(const MergedHistory& history, const proto::PartPlan& pl
       std::ranges::count(history.events[plan.sequence() - 1].writes(),
                          PartKeys(reservation.attempt_id()).plan, &proto::CatalogWrite::key) == 0;
   for (const proto::BatchRecord& record : list_batch_records(history.values)) {
-    const bool is_later = record.commit_sequence() > plan.sequence();
+    const bool is_later = record.commit_sequence() > plan.sequence() ||
+                          (is_merged && record.state() == proto::BATCH_STATE_COMMITTED);
     if (!is_later && !is_merged) continue;
     if (!history.find_withdrawn_names(record, manifest).empty() ||
         (is_later &&

@@ -6,6 +6,7 @@
 #include "catalog/catalog.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/event_history.h"
+#include "catalog/part_recovery.h"
 #include "model/manifest_encoding.h"
 #include "proto/user.pb.h"
 
@@ -289,6 +290,30 @@ TEST_F(HistoryMergeTest, InfoKeysStayVisibleOnlyIfEveryWithdrawalHasADecision) {
   kept_.decide_info_keys(1);
   extend_and_merge();
   EXPECT_EQ(get_batch(1).decided_withdrawal_count(), 2);
+}
+
+TEST_F(HistoryMergeTest, WithdrawalReachesTheBatchThatReplacedItsOwn) {
+  kept_.withdraw_sample(1, 1);
+  other_.withdraw_batch(1);
+  other_.commit_batch(2, "base", "abc");
+  for (int order = 0; order < 2; ++order) {
+    extend_and_merge();
+    EXPECT_THAT(get_batch(2).withdrawn_sample_indexes(), ElementsAre(1));
+    std::swap(kept_, other_);
+  }
+}
+
+TEST_F(HistoryMergeTest, MergedPartsConflictWithAKeptBatchOfAnySequence) {
+  TestHistory draft;
+  draft.commit_batch(3, "draft", "de");
+  proto::PartPlan plan;
+  *plan.mutable_reservation() = draft.batches[3];
+  plan.set_sequence(2);
+  other_.add_event(PartKeys(3).plan, plan);
+  other_.records.back().set_paged_content(draft.records[0].paged_content());
+  kept_.commit_batch(2, "final", "de");
+  extend_and_merge();
+  EXPECT_TRUE(check_reservation(merged_, plan).has_code(ErrorCode::kConflict));
 }
 
 /// Release 0.1.0 lost the commit of batch 3, and its recovery continued without it.
