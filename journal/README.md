@@ -3,6 +3,12 @@
 One file per design decision: the problem, every option with its numbers, what failed, and the choice. An entry describes
 the code at the time of its decision, and [the manual](../README.md#documentation) the present.
 
+## Bugs
+
+`bug-ID-*.md` says who found a bug, how it showed, its cause, its fix and its test. All testers and reviewers were models.
+The letter gives the kind: L is lost data, W a wrong answer, S privacy or security, H a crash, hang or outage, M a memory
+limit, D another promise, and T a faulty test. A tester's "part" is the directory of its scripts in `tests/regression`.
+
 ## Storage formats
 
 - [Tile geometry](tile-geometry.md)
@@ -84,6 +90,7 @@ the code at the time of its decision, and [the manual](../README.md#documentatio
 
 - [Placement](placement.md)
 - [Repair scheduling](repair-scheduling.md)
+- [Hung disks](hung-disks.md)
 - [Deletion needs evidence from the nodes](deletion.md)
 - [Erasing withdrawn samples](erasure.md)
 

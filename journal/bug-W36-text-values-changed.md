@@ -1,7 +1,5 @@
 # W36: Calls under FORMAT `.` are dropped, and a GT index wraps around
 
-Status: open.
-
 **Found by** a model that tested part `ingest`. `0/4294967297` was stored as `0/1`, the Float `0x10` as 16, and the
 byte 7 as `.`.
 
@@ -12,4 +10,4 @@ byte 7 as `.`.
 **Tests.** `RefusesValuesThatWouldChange`, and two cases of
 `tests/regression/ingest/text_values_changed_silently.py`.
 
-**What remains.** Only the third case of that script, which is W41.
+That script's third case, `--output`, is W41, and runs as a test of that bug.

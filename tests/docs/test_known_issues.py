@@ -1,0 +1,20 @@
+"""The README, the journal and the regression tests agree on which bugs are open."""
+
+import re
+import tomllib
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+BUGS = tomllib.loads((ROOT / "tests/regression/bugs.toml").read_text())
+OPEN_BUG_IDS = {bug_id for bug_id, bug in BUGS.items() if "status" in bug}
+
+
+def test_readme_lists_the_open_bugs():
+    section = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    assert set(re.findall(r"^\| \[(\w+)\]", section, re.MULTILINE)) == OPEN_BUG_IDS
+
+
+def test_journal_has_each_bug_with_its_status():
+    texts = {path.name.split("-")[1]: path.read_text() for path in ROOT.glob("journal/bug-*.md")}
+    assert BUGS.keys() - texts.keys() == set()
+    assert {bug_id for bug_id in BUGS if "Status: open." in texts[bug_id]} == OPEN_BUG_IDS
