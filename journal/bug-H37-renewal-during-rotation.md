@@ -10,3 +10,7 @@
 - **Cost.** Until `--finish`, each of these commands calls every server, and waits up to 1 s for a silent one.
 - **Options.** Always writing all roots would leave clients trusting a root that was replaced because it was exposed.
   Not built.
+- **Review.** Another model found two bugs. The first version asked the servers inside the transaction, so with one silent node
+  34 of 60 concurrent renewals failed (`review/silent_node_fails_renewals_during_rotation.py`). Callers now share one round
+  before their queue. A second renewal through a host without its new files kept the new certificate and wrote only the former
+  root (`review/second_renewal_drops_new_root.py`). That host now signs under its own root, which `user list` then shows.

@@ -62,6 +62,19 @@ bool is_renewal_due(const proto::UserRecord& user) {
          std::time(nullptr) >= issue_time + validity_seconds / kMaxRenewalsPerValidity;
 }
 
+/// Whether the chain of `user` links one of `roots` to a later root that is not among them.
+bool has_later_root(const proto::UserRecord& user, std::span<const CertificatePointer> roots) {
+  const auto chain = parse_certificates(user.certificate());
+  return chain && std::ranges::any_of(*chain, [&](const CertificatePointer& link) {
+           const CertificateSummary summary = summarize_certificate(*link);
+           const auto has_same_key = [&](const CertificatePointer& root) {
+             return summarize_certificate(*root).key_fingerprint == summary.key_fingerprint;
+           };
+           return summary.role_name.empty() && std::ranges::none_of(roots, has_same_key) &&
+                  is_signed_under(format_certificate(*link), roots);
+         });
+}
+
 }  // namespace
 
 template <typename Request, typename Response>
@@ -75,6 +88,8 @@ void UserService::add_write_method(Access access,
       access, context_.pool,
       [this, access, change, queue](const Request& request, ServerCall& call) -> Result<Response> {
         FIDELIS_TRY(context_.audit_request(call.get_peer(), request));
+        if constexpr (std::is_same_v<Response, Certificate>)
+          FIDELIS_TRY(root_refresh_.get_result());
         Digest former_digest;
         Result<Response> response = Error{ErrorCode::kUnavailable, "the queued call was cancelled"};
         const TimePoint change_time = queue->run_change([&] {
@@ -157,8 +172,10 @@ Result<UserService::Certificate> UserService::renew_user(const CatalogSnapshot& 
                       "renews the certificates that set-up made",
                       caller.serial_number);
   }
-  const CertificatePointer root = FIDELIS_TRY(read_roots()).front();
-  const bool is_due = is_renewal_due(*user);
+  const auto roots = FIDELIS_TRY(read_roots());
+  const CertificatePointer& root = roots.front();
+  // `user list` must show the root that the user's ca.crt gets.
+  const bool is_due = is_renewal_due(*user) || has_later_root(*user, roots);
   proto::UserRecord renewed = *user;
   FIDELIS_TRY(sign_certificate(policy, renewed));
   const bool changes_root = is_signed_under(renewed.certificate(), {&root, 1}) &&
@@ -248,6 +265,19 @@ Result<std::vector<CertificatePointer>> UserService::read_roots() const {
                     issuer_.files.ca_file.string());
 }
 
+Result<std::monostate> UserService::refresh_unused_roots() {
+  const std::vector<std::string> roots = context_.server.list_root_fingerprints();
+  std::set<std::string> unused_roots(roots.begin() + 1, roots.end());
+  if (!unused_roots.empty()) {
+    const AccessReports reports =
+        fetch_access_reports(context_.session.get_rpc_client(), access_.list_server_addresses());
+    for (const std::string& root : reports.root_fingerprints) unused_roots.erase(root);
+  }
+  const MutexLock lock(mutex_);
+  unused_roots_ = std::move(unused_roots);
+  return std::monostate();
+}
+
 Status UserService::sign_certificate(const AccessPolicy& policy, proto::UserRecord& user) const {
   const int64_t offset_seconds = std::time(nullptr) - access_.get_voter_unix_seconds();
   if (std::abs(offset_seconds) > kMaxClockOffsetSeconds) {
@@ -280,13 +310,14 @@ Result<UserService::Certificate> UserService::make_response(const proto::UserRec
   response.set_certificate(user.certificate());
   const auto roots = FIDELIS_TRY(read_roots());
   response.set_root_certificate(format_certificate(*roots.front()));
-  if (roots.size() == 1) return response;
+  if (has_later_root(user, roots)) {
+    return make_error(ErrorCode::kUnavailable, "{} lacks the root of user \"{}\"",
+                      issuer_.files.ca_file.string(), user.name());
+  }
   // During a rotation, the user also needs the roots of the hosts that lack their new files.
-  const auto used_roots =
-      fetch_access_reports(context_.session.get_rpc_client(), access_.list_server_addresses())
-          .root_fingerprints;
+  const MutexLock lock(mutex_);
   for (const CertificatePointer& root : std::span(roots).subspan(1)) {
-    if (!used_roots.contains(summarize_certificate(*root).key_fingerprint)) continue;
+    if (unused_roots_.contains(summarize_certificate(*root).key_fingerprint)) continue;
     *response.mutable_root_certificate() += format_certificate(*root);
   }
   return response;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 
 #include "catalog/coordinator_context.h"
@@ -43,6 +44,8 @@ class UserService {
 
   AccessPolicy make_policy(const CatalogSnapshot& snapshot) const;
   Result<std::vector<CertificatePointer>> read_roots() const;
+  /// During a rotation it calls every server, so it must not run inside a transaction.
+  Result<std::monostate> refresh_unused_roots();
   /// Appends a new certificate to `user`.
   Status sign_certificate(const AccessPolicy& policy, proto::UserRecord& user) const;
   Result<Certificate> make_response(const proto::UserRecord& user) const;
@@ -53,6 +56,10 @@ class UserService {
   AccessService& access_;
   const IssuerConfig issuer_;
   const std::filesystem::path etcd_ca_file_;
+  mutable Mutex mutex_;
+  /// The fingerprints of the former roots that no server has reported as its current one.
+  std::set<std::string> unused_roots_ FIDELIS_GUARDED_BY(mutex_);
+  SharedRequest<std::monostate> root_refresh_{[this] { return refresh_unused_roots(); }};
 };
 
 }  // namespace fidelis
