@@ -13,3 +13,8 @@ size asked for the prototype of a map entry, which has none, and a description h
 entry without one.
 
 **Limit.** Counters that differ at random between samples compress less. That was not measured.
+
+**Review.** Another model found that the ploidy runs of a chrX of unknown length were still uncompressed: 20,000
+samples in 300 files failed in the same way, and took 1,378 MiB. They are one zstd frame too, and that part now
+finishes in under 80 MiB (`review/part_with_many_chrx_files_is_refused.py`, and
+`PloidyMerge.UncompressedRunsOfEarlierPartsAreRead`).

@@ -7,3 +7,4 @@ Status: open.
 - **Cause.** `TlsContext` loaded any parsable roots. etcd reads the operator's file for each connection.
 - **Fix.** A reload needs a root that has signed the process's own certificate. The case of `etcd.crt` remains.
 - **Test.** `access/invalid_certificate_file_is_used.py`, which still fails for `etcd.crt`.
+- **Also open.** A reviewing model saw once that a `ca.crt` which ends within its second root's BEGIN line takes effect.

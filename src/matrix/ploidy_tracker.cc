@@ -52,6 +52,23 @@ bool has_only_called_alleles(const TypedValue& codes) {
   });
 }
 
+template <typename Integer>
+std::string compress_integers(const std::vector<Integer>& values) {
+  const Bytes frame = compress_zstd(
+      {reinterpret_cast<const uint8_t*>(values.data()), values.size() * sizeof(Integer)});
+  return {frame.begin(), frame.end()};
+}
+
+template <typename Integer>
+std::vector<Integer> decompress_integers(std::string_view frame, size_t count) {
+  std::vector<Integer> values(count);
+  FIDELIS_CHECK(
+      decompress_zstd_into(view_as_bytes(frame),
+                           {reinterpret_cast<uint8_t*>(values.data()), count * sizeof(Integer)})
+          .is_ok());
+  return values;
+}
+
 }  // namespace
 
 PloidyTracker::PloidyTracker(const PloidyZones& zones, PositionRange zone, uint32_t sample_count)
@@ -125,18 +142,17 @@ proto::PloidyCounts PloidyTracker::export_counts() const {
     added.set_ploidy(ploidy);
     added.set_common_count(cells.common_count);
     if (cells.corrections.empty()) continue;
-    const Bytes frame = compress_zstd({reinterpret_cast<const uint8_t*>(cells.corrections.data()),
-                                       sample_count_ * sizeof(int32_t)});
-    added.set_compressed_corrections(frame.data(), frame.size());
+    added.set_compressed_corrections(compress_integers(cells.corrections));
   }
-  for (const auto& [runs, run_count] : sample_runs_) {
-    counts.add_run_counts(run_count);
-    for (const Run& run : runs) {
-      for (const int64_t value : {run.range.start, run.range.end, int64_t{run.ploidy}}) {
-        counts.add_runs(value);
-      }
+  if (sample_runs_.empty()) return counts;
+  std::vector<int64_t> values(sample_count_);
+  for (size_t sample = 0; sample < sample_count_; ++sample) {
+    values[sample] = static_cast<int64_t>(sample_runs_[sample].run_count);
+    for (const Run& run : sample_runs_[sample].runs) {
+      values.insert(values.end(), {run.range.start, run.range.end, int64_t{run.ploidy}});
     }
   }
+  counts.set_compressed_runs(compress_integers(values));
   return counts;
 }
 
@@ -149,28 +165,30 @@ void PloidyTracker::add_counts(const proto::PloidyCounts& counts) {
     cells.common_count += added.common_count();
     std::vector<int32_t> corrections(added.corrections().begin(), added.corrections().end());
     if (!added.compressed_corrections().empty()) {
-      corrections.resize(sample_count_);
-      FIDELIS_CHECK(decompress_zstd_into(view_as_bytes(added.compressed_corrections()),
-                                         {reinterpret_cast<uint8_t*>(corrections.data()),
-                                          sample_count_ * sizeof(int32_t)})
-                        .is_ok());
+      corrections = decompress_integers<int32_t>(added.compressed_corrections(), sample_count_);
     }
     if (corrections.empty()) continue;
     cells.corrections.resize(sample_count_);
     std::ranges::transform(cells.corrections, corrections, cells.corrections.begin(), std::plus());
   }
+  constexpr size_t kValuesPerRun = 3;
+  std::vector<int64_t> values(counts.run_counts().begin(), counts.run_counts().end());
+  values.insert(values.end(), counts.runs().begin(), counts.runs().end());
+  if (!counts.compressed_runs().empty()) {
+    values = decompress_integers<int64_t>(counts.compressed_runs(),
+                                          sample_count_ * (1 + (kMaxRunCount * kValuesPerRun)));
+  }
   if (counts.first_position() < std::exchange(last_position_, counts.last_position()) ||
-      counts.run_counts().empty()) {
+      values.empty()) {
     sample_runs_ = {};
   }
-  constexpr size_t kValuesPerRun = 3;
   for (size_t sample = 0; sample < sample_runs_.size(); ++sample) {
-    const size_t run_count = counts.run_counts().at(static_cast<int>(sample));
+    const size_t run_count = values.at(sample);
     if (run_count > kMaxRunCount) sample_runs_[sample].run_count = run_count;
     for (size_t index = 0; index < std::min(run_count, kMaxRunCount); ++index) {
-      const auto offset = static_cast<int>(((sample * kMaxRunCount) + index) * kValuesPerRun);
-      sample_runs_[sample].append_run({{counts.runs().at(offset), counts.runs().at(offset + 1)},
-                                       static_cast<uint8_t>(counts.runs().at(offset + 2))});
+      const size_t offset = sample_count_ + (((sample * kMaxRunCount) + index) * kValuesPerRun);
+      sample_runs_[sample].append_run({{values.at(offset), values.at(offset + 1)},
+                                       static_cast<uint8_t>(values.at(offset + 2))});
     }
   }
 }

@@ -44,5 +44,22 @@ TEST(Ploidy, CountsOfPartsGiveTheZoneOfAllRecords) {
   }
 }
 
+TEST(PloidyMerge, UncompressedRunsOfEarlierPartsAreRead) {
+  const PloidyZones zones("chrX", 0);
+  PloidyTracker tracker(zones, zones.find_zone(0), 1);
+  proto::PloidyCounts counts;
+  counts.set_record_count(2);
+  counts.set_first_position(10);
+  counts.set_last_position(20);
+  counts.add_run_counts(2);
+  for (const int value : {10, 11, 2, 20, 21, 1, 0, 0, 0}) counts.add_runs(value);
+  tracker.add_counts(counts);
+  const proto::PloidyZone zone = tracker.describe_zone().value_or(proto::PloidyZone());
+  ASSERT_EQ(zone.exceptions_size(), 2);
+  EXPECT_EQ(zone.exceptions(0).end(), 11);
+  EXPECT_EQ(zone.exceptions(1).start(), 20);
+  EXPECT_EQ(zone.exceptions(1).ploidy(), 1);
+}
+
 }  // namespace
 }  // namespace fidelis
