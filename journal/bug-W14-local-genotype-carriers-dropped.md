@@ -15,3 +15,7 @@ recount after a withdrawal takes it as missing, so that no stored value blocks a
 
 **Options and limits.** The derived GT has no phase prefix; LGT keeps it, also when split. Refusing a bad LGT at ingest
 would not have helped stored batches.
+
+**Review of `--fields LGT`.** A model that tested the fix found that this refused valid batches, because absent cells were
+derived from an LGT whose LAA was not read. Calls are now derived only if the output depends on them
+(`test_lgt_without_its_local_alleles_is_returned_across_batches`).

@@ -17,3 +17,12 @@ a new wire field.
 
 **Options and limits.** A no-call inside an END block stays missing: there the record contradicts the block. A plain
 `view` of part of one batch still recomputes a stored AF from the cells, as bcftools does.
+
+**Review.** A model that tested the fix found that it had caused two bugs. `tests/cluster/test_length_blocks.py` has both.
+
+- A masked `view` of one batch that defines LEN ended with SIGSEGV, because the scan lacked the structural INFO column. A
+  scan that derives cells now asks for it, and for the rows without a carrier.
+- With staggered blocks, each row read every sample in one record per sample: `count` of 2,000 samples and 4,000 rows took
+  over 90 s. A derivation now names a range of one shared list of those records, and `LengthCoverage` reads each once per
+  task or row block. That `count` takes 0.1 s (one run). On two random batches, 31 queries with 412,030 rows gave the same
+  output before and after. Rule 3, for a batch that lacks the row, still reads every open record, as at 727122b.

@@ -11,3 +11,7 @@ ingested. `returns_alternate_counts` refuses a batch that has only LGT.
 `tests/cluster/test_call_fields.py`; `tests/python/test_local_genotypes.py`.
 
 **Cost.** Those rows have a recomputed AC, AN and AF, and take the slower path of merged rows.
+
+**Review.** A model that tested the fix found that such rows ignored LEN blocks: a stored AF=0.005 became 0.5, and a
+variant record with LEN ended the export with SIGSEGV. The matrix plan did not know of the conversion, so the scan had
+neither a context nor the structural INFO column. It now has both (`tests/cluster/test_length_blocks.py`).

@@ -89,6 +89,7 @@ Absence AbsenceResolver::resolve_batch(uint32_t batch_index) {
   find_overlaps(batch_index);
   derivation_.evidence.clear();
   derivation_.length = 0;
+  derivation_.length_range.reset();
   derivation_.record_count = 0;
   if (const std::optional<Absence> absence = resolve_by_other_records(batch_index)) return *absence;
   if (plan_.batches[batch_index].has_reference_blocks ||
@@ -101,32 +102,52 @@ Absence AbsenceResolver::resolve_batch(uint32_t batch_index) {
 std::optional<Absence> AbsenceResolver::resolve_source(uint32_t batch_index, uint32_t site_index) {
   if (!resolves_sources_ || !plan_.batches[batch_index].schema.fields.block_length || is_block_)
     return std::nullopt;
-  find_overlaps(batch_index);
+  // Only has_unknown_coverage() needs every record.
+  find_overlaps(batch_index, get_context_end(span_.start, span_.end) < span_.end);
   derivation_ = {.rule = DerivationRule::kUncalledSamples, .evidence = {{.site_key = site_index}}};
-  if (!add_length_blocks()) return std::nullopt;
+  if (!add_length_blocks(batch_index)) return std::nullopt;
   return has_unknown_coverage(batch_index) ? Absence::kUnknownOverlap : Absence::kInsideBlocks;
 }
 
 bool AbsenceResolver::lists_allele_elsewhere(uint32_t batch_index, uint32_t site_index) {
-  find_overlaps(batch_index);
+  find_overlaps(batch_index, false);
   return std::ranges::any_of(overlaps_, [&](const Overlap& overlap) {
     return overlap.evidence.site_key != site_index && overlap.lists_allele;
   });
 }
 
-void AbsenceResolver::find_overlaps(uint32_t batch_index) {
+void AbsenceResolver::open_site(uint32_t batch_index, uint32_t site_index) {
+  BatchCursor& cursor = cursors_[batch_index];
+  const Record record = plan_.get_record(block_, batch_index, site_index);
+  OpenSite& site = cursor.open_sites.emplace_back(site_index, record.get_end(), record.get_end());
+  if (!record.has_block_length()) return;
+  const Overlap overlap = describe_overlap(batch_index, site_index);
+  if (!overlap.evidence.uses_length) return;
+  site.allele_end = record.get_reference_end();
+  if (!overlap.is_block) site.allele_end = std::max(site.allele_end, record.get_variant_end());
+  cursor.length_records.push_back(
+      {.site_key = site_index,
+       .start = record.get_position(),
+       .end = site.end,
+       .uses_length = overlap.passes_filters,
+       .overlapping_alleles = overlap.is_block ? overlap.evidence.overlapping_alleles : 0});
+}
+
+void AbsenceResolver::find_overlaps(uint32_t batch_index, bool includes_length_only) {
   const SiteBlock& sites = *block_.batches[batch_index].sites;
   BatchCursor& cursor = cursors_[batch_index];
-  const auto ends_before_row = [&](uint32_t index) { return sites.get_end(index) <= span_.start; };
-  std::erase_if(cursor.open_site_indexes, ends_before_row);
+  std::erase_if(cursor.open_sites, [&](const OpenSite& site) { return site.end <= span_.start; });
   uint32_t index = cursor.next_site_index;
   for (; index < sites.get_site_count() && sites.positions[index] <= span_.start; ++index) {
-    if (!ends_before_row(index)) cursor.open_site_indexes.push_back(index);
+    if (sites.get_end(index) > span_.start) open_site(batch_index, index);
   }
   cursor.next_site_index = index;
   overlaps_.clear();
-  for (const uint32_t open_index : cursor.open_site_indexes) {
-    overlaps_.push_back(describe_overlap(batch_index, open_index));
+  for (const OpenSite& site : cursor.open_sites) {
+    const bool is_length_only = site.allele_end <= span_.start;
+    if (is_length_only && !includes_length_only) continue;
+    overlaps_.push_back(describe_overlap(batch_index, site.site_index));
+    overlaps_.back().is_length_only = is_length_only;
   }
   const int64_t context_end = get_context_end(span_.start, span_.end);
   for (; index < sites.get_site_count() && sites.positions[index] < context_end; ++index) {
@@ -209,6 +230,7 @@ bool AbsenceResolver::has_unknown_coverage(uint32_t batch_index) const {
 bool AbsenceResolver::add_block_evidence() {
   bool has_coverage = false;
   for (const Overlap& overlap : overlaps_) {
+    if (overlap.is_length_only && derivation_.length_range) continue;
     Evidence evidence = overlap.evidence;
     if (!overlap.passes_filters) {
       evidence = {.site_key = evidence.site_key,
@@ -221,14 +243,22 @@ bool AbsenceResolver::add_block_evidence() {
   return has_coverage;
 }
 
-bool AbsenceResolver::add_length_blocks() {
+bool AbsenceResolver::add_length_blocks(uint32_t batch_index) {
   derivation_.record_count = derivation_.evidence.size();
-  const auto reaches_row = [&](const Overlap& overlap) {
-    const Evidence& evidence = overlap.evidence;
-    return overlap.passes_filters && evidence.uses_length && evidence.start <= 0 &&
-           std::ranges::count(derivation_.evidence, evidence.site_key, &Evidence::site_key) == 0;
+  BatchCursor& cursor = cursors_[batch_index];
+  auto records = get_length_records(batch_index).subspan(cursor.first_length_index);
+  for (; !records.empty() && records.front().end <= span_.start; records = records.subspan(1))
+    ++cursor.first_length_index;
+  const auto reaches_row = [&](const Evidence& record) {
+    return record.uses_length && record.end > span_.start &&
+           std::ranges::count(derivation_.evidence, record.site_key, &Evidence::site_key) == 0;
   };
-  return std::ranges::any_of(overlaps_, reaches_row) && add_block_evidence();
+  if (std::ranges::none_of(records, reaches_row)) return false;
+  derivation_.length_range = {.last_site_key = records.back().site_key,
+                              .first_site_key = records.front().site_key,
+                              .position = span_.start};
+  add_block_evidence();
+  return true;
 }
 
 std::optional<Absence> AbsenceResolver::resolve_by_other_records(uint32_t batch_index) {
@@ -252,7 +282,8 @@ std::optional<Absence> AbsenceResolver::resolve_by_other_records(uint32_t batch_
   if (plan_.row_form == RowForm::kStored) return Absence::kOtherRow;
   derivation_.rule = DerivationRule::kOtherRecords;
   derivation_.reference_calls.reset();
-  if (add_length_blocks() && has_unknown_coverage(batch_index)) return Absence::kUnknownOverlap;
+  if (add_length_blocks(batch_index) && has_unknown_coverage(batch_index))
+    return Absence::kUnknownOverlap;
   return Absence::kDerived;
 }
 

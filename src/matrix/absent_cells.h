@@ -76,6 +76,10 @@ class AbsenceResolver {
   bool resolves_sources() const { return resolves_sources_; }
   /// Valid after a result for which has_derivation() holds, until the next call.
   const Derivation& get_derivation() const { return derivation_; }
+  /// The list that Derivation::length_range selects from. It grows from row to row.
+  std::span<const Evidence> get_length_records(uint32_t batch_index) const {
+    return cursors_[batch_index].length_records;
+  }
   /// After a result of kAssumed, whether some of `sample_count` samples, whose reference calls give
   /// `calls`, are left out of AN for their unknown ploidy.
   bool lacks_ploidies(uint32_t batch_index, size_t sample_count, SiteTally calls) const {
@@ -89,10 +93,19 @@ class AbsenceResolver {
   bool lists_allele_elsewhere(uint32_t batch_index, uint32_t site_index);
 
  private:
+  struct OpenSite {
+    uint32_t site_index = 0;
+    int64_t end = 0;
+    /// From this position on, the record reaches a row only by FORMAT/LEN.
+    int64_t allele_end = 0;
+  };
   struct BatchCursor {
     /// The sites before `next_site_index` that reach the row's position.
-    std::vector<uint32_t> open_site_indexes;
+    std::vector<OpenSite> open_sites;
     uint32_t next_site_index = 0;
+    std::vector<Evidence> length_records;
+    /// The elements of `length_records` before this index end before the row.
+    size_t first_length_index = 0;
     const ReferenceAssumption::Contig* contig = nullptr;
     ReferenceAssumption::CallRange reference;
   };
@@ -105,13 +118,16 @@ class AbsenceResolver {
     bool shares_position = false;
     /// Whether one of its alleles and one of the row's may be two estimates of one event.
     bool may_be_same_event = false;
+    /// Whether it reaches the row only by FORMAT/LEN.
+    bool is_length_only = false;
   };
 
   void clear_row(const NormalizedAllele* split_allele);
   void add_source(const Record& record, const NormalizedAllele* split_allele);
   void add_allele(const NormalizedAllele& allele);
 
-  void find_overlaps(uint32_t batch_index);
+  void open_site(uint32_t batch_index, uint32_t site_index);
+  void find_overlaps(uint32_t batch_index, bool includes_length_only = true);
   Overlap describe_overlap(uint32_t batch_index, uint32_t site_index);
   void compare_alleles(const Record& record, Overlap& overlap);
   /// Whether a structural record of the batch may start in the part of the row beyond its context.
@@ -122,7 +138,7 @@ class AbsenceResolver {
   bool add_block_evidence();
   /// Completes a derivation whose evidence is its records, for the samples without a call in them.
   /// Returns false if no other record reaches the row by FORMAT/LEN.
-  bool add_length_blocks();
+  bool add_length_blocks(uint32_t batch_index);
   std::optional<Absence> resolve_by_other_records(uint32_t batch_index);
   Absence resolve_by_blocks(uint32_t batch_index);
   Absence resolve_unlisted(uint32_t batch_index);

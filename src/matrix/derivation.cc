@@ -38,9 +38,15 @@ StoredCall read_call(const EvidenceCells& cells, size_t sample_index) {
   return call;
 }
 
+/// The result is not positive for a sample without a LEN.
+int32_t read_block_length(const Evidence& evidence, const EvidenceCells& cells,
+                          size_t sample_index) {
+  if (!evidence.uses_length || !cells.lengths.has_integers()) return 0;
+  return cells.lengths.get_cell(sample_index).get_integer(0);
+}
+
 int64_t get_sample_end(const Evidence& evidence, const EvidenceCells& cells, size_t sample_index) {
-  if (!evidence.uses_length || !cells.lengths.has_integers()) return evidence.end;
-  const int32_t length = cells.lengths.get_cell(sample_index).get_integer(0);
+  const int32_t length = read_block_length(evidence, cells, sample_index);
   return length > 0 ? evidence.start + length : evidence.end;
 }
 
@@ -54,9 +60,17 @@ DerivedCall derive_from_records(std::span<const EvidenceCells> cells, size_t sam
 }
 
 DerivedCall derive_from_blocks(const Derivation& derivation, std::span<const EvidenceCells> cells,
-                               size_t sample_index) {
+                               const LengthCoverage& coverage, size_t sample_index) {
   int64_t covered_end = 0;
   uint8_t ploidy = UINT8_MAX;
+  if (const std::optional<LengthRange>& range = derivation.length_range) {
+    for (const auto& [block_ploidy, ends] : coverage.get_ends()) {
+      if (ends[sample_index] <= range->position) continue;
+      if (block_ploidy == 0) return {};
+      covered_end = std::max(covered_end, ends[sample_index] - range->position);
+      ploidy = std::min(ploidy, block_ploidy);
+    }
+  }
   for (size_t index = derivation.record_count; index < cells.size(); ++index) {
     const Evidence& evidence = derivation.evidence[index];
     const StoredCall call = read_call(cells[index], sample_index);
@@ -76,16 +90,17 @@ bool contradicts_reference(const Evidence& evidence, const StoredCall& call) {
 }
 
 DerivedCall derive_call(const Derivation& derivation, std::span<const EvidenceCells> cells,
-                        size_t sample_index, uint32_t first_sample_index) {
+                        const LengthCoverage& coverage, size_t sample_index,
+                        uint32_t first_sample_index) {
   if (derivation.rule == DerivationRule::kReferenceBlocks)
-    return derive_from_blocks(derivation, cells, sample_index);
+    return derive_from_blocks(derivation, cells, coverage, sample_index);
   if (derivation.rule != DerivationRule::kAssumedReference) {
     const std::span records = cells.first(derivation.record_count);
     const auto has_call = [&](const EvidenceCells& record) {
       return read_call(record, sample_index).allele_bits != 0;
     };
-    if (records.size() < cells.size() && std::ranges::none_of(records, has_call)) {
-      const DerivedCall call = derive_from_blocks(derivation, cells, sample_index);
+    if (derivation.length_range && std::ranges::none_of(records, has_call)) {
+      const DerivedCall call = derive_from_blocks(derivation, cells, coverage, sample_index);
       if (call.called_count > 0) return call;
     }
     if (derivation.rule == DerivationRule::kUncalledSamples) return {};
@@ -159,8 +174,51 @@ ReferenceCalls::ReferenceCalls(std::span<const uint8_t> ploidies) {
   write_genotypes(calls, genotype_shape, genotypes.data());
 }
 
+std::span<const Evidence> LengthRange::select_records(
+    std::span<const Evidence> length_records) const {
+  const auto first =
+      std::ranges::lower_bound(length_records, first_site_key, {}, &Evidence::site_key);
+  return {first, std::ranges::upper_bound(first, length_records.end(), last_site_key, {},
+                                          &Evidence::site_key)};
+}
+
+std::span<const Evidence> LengthCoverage::advance_range(const LengthRange& range,
+                                                        std::span<const Evidence> length_records) {
+  LengthRange added = range;
+  // The records before `range` end before its row, and overlapping ranges are on one contig.
+  if (range_ && range_->first_site_key <= range.first_site_key &&
+      range.first_site_key <= range_->last_site_key &&
+      range_->last_site_key <= range.last_site_key) {
+    added.first_site_key = range_->last_site_key + 1;
+    range_->last_site_key = range.last_site_key;
+  } else {
+    range_ = range;
+    ends_.clear();
+  }
+  return added.select_records(length_records);
+}
+
+void LengthCoverage::add_record(const Evidence& record, const EvidenceCells& cells,
+                                size_t sample_count) {
+  const auto extend_block = [&](uint8_t ploidy, size_t sample, int64_t end) {
+    std::vector<int64_t>& ends = ends_.try_emplace(ploidy, sample_count, INT64_MIN).first->second;
+    ends[sample] = std::max(ends[sample], end);
+  };
+  for (size_t sample = 0; sample < sample_count; ++sample) {
+    const int32_t length = read_block_length(record, cells, sample);
+    if (length <= 0 && record.overlapping_alleles == 0) continue;
+    const StoredCall call = read_call(cells, sample);
+    if ((call.allele_bits & record.overlapping_alleles) != 0) {
+      extend_block(0, sample, record.end);
+    } else if (length > 0 && call.is_complete()) {
+      extend_block(call.counts.ploidy, sample, std::min(record.end, record.start + length));
+    }
+  }
+}
+
 void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> cells,
-                  uint32_t first_sample_index, std::span<DerivedCall> calls) {
+                  const LengthCoverage& coverage, uint32_t first_sample_index,
+                  std::span<DerivedCall> calls) {
   const Bytes is_reference = flag_reference_samples(cells, calls.size());
   const DerivedCall* const assumed_calls =
       derivation.rule == DerivationRule::kAssumedReference
@@ -175,7 +233,7 @@ void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> c
       calls[sample] = reference_call;
       continue;
     }
-    calls[sample] = derive_call(derivation, cells, sample, first_sample_index);
+    calls[sample] = derive_call(derivation, cells, coverage, sample, first_sample_index);
     if (is_reference[sample] == 0) continue;
     reference_call = calls[sample];
     reference_ploidy = ploidy;

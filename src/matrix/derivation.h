@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -72,7 +74,23 @@ enum class DerivationRule : uint8_t {
   kUncalledSamples,
 };
 
+/// Selects length records: the records with FORMAT/LEN that start at or before a row. One per
+/// sample may reach the row, so all derivations share one list of them, which ascends by site key.
+/// Each is an Evidence whose `start` and `end` are the record's span on the contig.
+struct LengthRange {
+  /// Inclusive. The member order sorts derivations so that LengthCoverage reads each record once.
+  uint64_t last_site_key = 0;
+  uint64_t first_site_key = 0;
+  /// Of the row.
+  int64_t position = 0;
+
+  std::span<const Evidence> select_records(std::span<const Evidence> length_records) const;
+  auto operator<=>(const LengthRange&) const = default;
+};
+
 struct Derivation {
+  /// For kOtherRecords and kUncalledSamples, further evidence for kReferenceBlocks.
+  std::optional<LengthRange> length_range;
   DerivationRule rule = DerivationRule::kOtherRecords;
   /// For kOtherRecords and kUncalledSamples, how many of `evidence` are those records. The rest is
   /// the evidence for kReferenceBlocks.
@@ -106,10 +124,29 @@ inline Result<EvidenceCells> read_evidence_cells(const CellBlock& cells, uint32_
                        fields.mask.has_minimum() ? genotypes : FieldCells()};
 }
 
+/// The end of each sample's FORMAT/LEN blocks, accumulated over the rows of one batch.
+class LengthCoverage {
+ public:
+  /// Returns those of `length_records` that the caller must add before it evaluates `range`.
+  std::span<const Evidence> advance_range(const LengthRange& range,
+                                          std::span<const Evidence> length_records);
+  void add_record(const Evidence& record, const EvidenceCells& cells, size_t sample_count);
+
+  /// By ploidy and then by sample. The ploidy 0 is for blocks with a call that is not reference.
+  const std::map<uint8_t, std::vector<int64_t>>& get_ends() const { return ends_; }
+
+ private:
+  /// The range of the added records.
+  std::optional<LengthRange> range_;
+  std::map<uint8_t, std::vector<int64_t>> ends_;
+};
+
 /// Sets the call of each sample. `cells` has one element per element of the evidence. The samples
-/// are those of `reference_calls` from `first_sample_index` on.
+/// are those of `reference_calls` from `first_sample_index` on. `coverage` has the records of
+/// `length_range`.
 void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> cells,
-                  uint32_t first_sample_index, std::span<DerivedCall> calls);
+                  const LengthCoverage& coverage, uint32_t first_sample_index,
+                  std::span<DerivedCall> calls);
 
 /// Whether `evidence` contributes to the sample's call under kReferenceBlocks.
 bool covers_sample(const Evidence& evidence, const EvidenceCells& cells, size_t sample_index);

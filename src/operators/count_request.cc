@@ -15,6 +15,19 @@ constexpr std::array kCallFieldMembers = {&CallFields::genotype,      &CallField
 /// Far beyond any contig, and far from an overflow.
 constexpr int64_t kMaxOffset = int64_t{1} << 48;
 
+void encode_evidence(const Evidence& evidence, proto::Evidence& encoded) {
+  encoded.set_site_index(static_cast<uint32_t>(evidence.site_key));
+  encoded.set_start(evidence.start);
+  encoded.set_end(evidence.end);
+  encoded.set_uses_length(evidence.uses_length);
+  encoded.set_overlapping_alleles(static_cast<int64_t>(evidence.overlapping_alleles));
+}
+
+Evidence decode_evidence(const proto::Evidence& encoded) {
+  return {encoded.site_index(), std::min(encoded.start(), kMaxOffset), encoded.end(),
+          encoded.uses_length(), static_cast<uint64_t>(encoded.overlapping_alleles())};
+}
+
 }  // namespace
 
 proto::CallFields encode_call_fields(const CallFields& fields) {
@@ -63,6 +76,7 @@ Result<SampleSubsets> decode_groups(const proto::CountsOperator& request, size_t
 }
 
 std::vector<const ReferenceCalls*> encode_derivations(std::span<const Derivation> derivations,
+                                                      std::span<const Evidence> length_records,
                                                       proto::CountsOperator& request) {
   std::vector<const ReferenceCalls*> reference_calls;
   std::map<const ReferenceCalls*, uint32_t> ploidies_indexes;
@@ -72,13 +86,13 @@ std::vector<const ReferenceCalls*> encode_derivations(std::span<const Derivation
     encoded.set_rule(static_cast<uint32_t>(derivation.rule));
     encoded.set_length(derivation.length);
     encoded.set_record_count(derivation.record_count);
-    for (const Evidence& evidence : derivation.evidence) {
-      proto::Evidence& added = *encoded.add_evidence();
-      added.set_site_index(static_cast<uint32_t>(evidence.site_key));
-      added.set_start(evidence.start);
-      added.set_end(evidence.end);
-      added.set_uses_length(evidence.uses_length);
-      added.set_overlapping_alleles(static_cast<int64_t>(evidence.overlapping_alleles));
+    for (const Evidence& evidence : derivation.evidence)
+      encode_evidence(evidence, *encoded.add_evidence());
+    if (const std::optional<LengthRange>& range = derivation.length_range) {
+      proto::LengthRange& encoded_range = *encoded.mutable_length_range();
+      encoded_range.set_first_site_index(static_cast<uint32_t>(range->first_site_key));
+      encoded_range.set_last_site_index(static_cast<uint32_t>(range->last_site_key));
+      encoded_range.set_position(range->position);
     }
     if (!derivation.reference_calls) continue;
     const auto [entry, is_new] =
@@ -86,6 +100,7 @@ std::vector<const ReferenceCalls*> encode_derivations(std::span<const Derivation
     encoded.set_ploidies_index(entry->second);
     if (is_new) reference_calls.push_back(entry->first);
   }
+  for (const Evidence& record : length_records) encode_evidence(record, *list.add_length_records());
   request.set_derivations(list.SerializeAsString());
   return reference_calls;
 }
@@ -102,8 +117,8 @@ void encode_ploidies(std::span<const ReferenceCalls* const> reference_calls,
   }
 }
 
-Result<std::vector<Derivation>> decode_derivations(const proto::CountsOperator& request,
-                                                   size_t sample_count) {
+Result<DecodedDerivations> decode_derivations(const proto::CountsOperator& request,
+                                              size_t sample_count) {
   std::vector<std::shared_ptr<const ReferenceCalls>> reference_calls;
   for (const std::string& ploidies : request.ploidies()) {
     if (ploidies.size() != sample_count) {
@@ -132,13 +147,20 @@ Result<std::vector<Derivation>> decode_derivations(const proto::CountsOperator& 
                                             .record_count = encoded.record_count(),
                                             .length = encoded.length()});
     if (is_assumed) derivation.reference_calls = reference_calls[encoded.ploidies_index()];
-    for (const proto::Evidence& evidence : encoded.evidence()) {
-      derivation.evidence.push_back({evidence.site_index(), std::min(evidence.start(), kMaxOffset),
-                                     evidence.end(), evidence.uses_length(),
-                                     static_cast<uint64_t>(evidence.overlapping_alleles())});
-    }
+    for (const proto::Evidence& evidence : encoded.evidence())
+      derivation.evidence.push_back(decode_evidence(evidence));
+    if (!encoded.has_length_range()) continue;
+    const proto::LengthRange& range = encoded.length_range();
+    derivation.length_range = {.last_site_key = range.last_site_index(),
+                               .first_site_key = range.first_site_index(),
+                               .position = std::max(range.position(), -kMaxOffset)};
   }
-  return derivations;
+  std::vector<Evidence> length_records(list.length_records_size());
+  std::ranges::transform(list.length_records(), length_records.begin(), decode_evidence);
+  if (!std::ranges::is_sorted(length_records, {}, &Evidence::site_key)) {
+    return make_error(ErrorCode::kInvalidArgument, "length_records must ascend by site_index");
+  }
+  return DecodedDerivations{std::move(derivations), std::move(length_records)};
 }
 
 }  // namespace fidelis

@@ -22,15 +22,22 @@ Result<SampleSubsets> decode_groups(const proto::CountsOperator& request, size_t
 /// The low 32 bits of each site key are the index in the tile. Returns the argument of
 /// encode_ploidies().
 std::vector<const ReferenceCalls*> encode_derivations(std::span<const Derivation> derivations,
+                                                      std::span<const Evidence> length_records,
                                                       proto::CountsOperator& request);
 /// The tile's selected samples are `sample_count` of the calls, from `first_sample_index` on.
 void encode_ploidies(std::span<const ReferenceCalls* const> reference_calls,
                      uint32_t first_sample_index, uint32_t sample_count,
                      proto::CountsOperator& request);
 
+struct DecodedDerivations {
+  std::vector<Derivation> derivations;
+  std::vector<Evidence> length_records;
+};
+
 /// Each site key is an index in the tile.
-/// Errors: kInvalidArgument for an unknown rule, or ploidies that do not fit `sample_count`.
-Result<std::vector<Derivation>> decode_derivations(const proto::CountsOperator& request,
-                                                   size_t sample_count);
+/// Errors: kInvalidArgument for an unknown rule, unsorted length records, or ploidies that do not
+/// fit `sample_count`.
+Result<DecodedDerivations> decode_derivations(const proto::CountsOperator& request,
+                                              size_t sample_count);
 
 }  // namespace fidelis

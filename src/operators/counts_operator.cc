@@ -41,9 +41,8 @@ Result<Bytes> run_counts_operator(const proto::CountsOperator& request, const Se
   if (!std::ranges::equal(fields.list_field_ids(), tile.selection.field_ids)) {
     return make_error(ErrorCode::kInvalidArgument, "field_ids differs from call_field_ids");
   }
-  const std::vector<Derivation> derivations =
-      FIDELIS_TRY(decode_derivations(request, sample_count));
-  DerivationCounter derivation_counter(derivations, fields);
+  const auto [derivations, length_records] = FIDELIS_TRY(decode_derivations(request, sample_count));
+  DerivationCounter derivation_counter(derivations, length_records, fields);
   if (derivation_counter.get_site_count() * sample_count > kMaxEvidenceCellCount) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the evidence has site_count={} and sample_count={}; the limit is {} cells",

@@ -5,8 +5,10 @@
 namespace fidelis {
 
 DerivationCounter::DerivationCounter(std::span<const Derivation> derivations,
+                                     std::span<const Evidence> length_records,
                                      const CallFields& fields)
-    : derivations_(derivations), fields_(fields) {
+    : derivations_(derivations), length_records_(length_records), fields_(fields) {
+  for (const Evidence& record : length_records) cells_by_key_.try_emplace(record.site_key);
   for (const Derivation& derivation : derivations) {
     for (const Evidence& evidence : derivation.evidence)
       cells_by_key_.try_emplace(evidence.site_key);
@@ -44,12 +46,17 @@ DerivationCounter::Tallies DerivationCounter::compute_tallies(uint32_t first_sam
   tallies.groups.resize(groups.size());
   std::vector<DerivedCall> calls(sample_count);
   std::vector<EvidenceCells> cells;
+  LengthCoverage coverage;
   for (const Derivation& derivation : derivations_) {
+    if (const std::optional<LengthRange>& range = derivation.length_range) {
+      for (const Evidence& record : coverage.advance_range(*range, length_records_))
+        coverage.add_record(record, cells_by_key_.at(record.site_key), sample_count);
+    }
     cells.clear();
     for (const Evidence& evidence : derivation.evidence) {
       cells.push_back(cells_by_key_.at(evidence.site_key));
     }
-    derive_calls(derivation, cells, first_sample_index, calls);
+    derive_calls(derivation, cells, coverage, first_sample_index, calls);
     tallies.total.push_back(tally_calls(calls));
     for (size_t index = 0; index < groups.size(); ++index) {
       tallies.groups[index].push_back(tally_calls(calls, groups[index]));

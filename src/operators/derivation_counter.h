@@ -12,8 +12,9 @@ namespace fidelis {
 /// Tallies the calls of derivations whose evidence arrives in several decoded blocks.
 class DerivationCounter {
  public:
-  /// The derivations must outlive the counter.
-  DerivationCounter(std::span<const Derivation> derivations, const CallFields& fields);
+  /// `derivations` and `length_records` must outlive the counter.
+  DerivationCounter(std::span<const Derivation> derivations,
+                    std::span<const Evidence> length_records, const CallFields& fields);
 
   /// The number of different records among the evidence.
   size_t get_site_count() const { return cells_by_key_.size(); }
@@ -37,6 +38,7 @@ class DerivationCounter {
 
  private:
   std::span<const Derivation> derivations_;
+  std::span<const Evidence> length_records_;
   CallFields fields_;
   std::unordered_map<uint64_t, EvidenceCells> cells_by_key_;
   ScratchArena arena_;

@@ -58,3 +58,9 @@ def test_unreadable_local_genotype_blocks_no_erasure(batches, store):
     store.wait_for_chunks()
     assert store.get_status()["erasure"]["is_complete"]
     assert batches.view_info("-G") == ["AC=1"]
+
+
+def test_lgt_without_its_local_alleles_is_returned_across_batches(batches):
+    for site in ("20 ACG A", "21 C G"):
+        batches.add_batch([f"{site} . . LGT:LAA 0/1:1"], "--unlisted=reference", keys=LOCAL_KEYS)
+    assert batches.view_cells("--fields=LGT") == ["20 A 0/1 .", "21 G . 0/1"]

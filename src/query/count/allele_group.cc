@@ -65,8 +65,22 @@ void AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
     return key;
   };
   AbsenceResolver resolver(plan, block);
+  // By batch, the length records of the block before this site index are already in the query.
+  std::vector<uint64_t> next_length_sites(plan.batches.size());
+  const auto request_length_records = [&](uint32_t batch_index, LengthRange& range) {
+    LengthRange added = range;
+    added.first_site_key = std::max(range.first_site_key, next_length_sites[batch_index]);
+    next_length_sites[batch_index] = range.last_site_key + 1;
+    for (Evidence record : added.select_records(resolver.get_length_records(batch_index))) {
+      record.site_key = request_site(batch_index, record.site_key);
+      queries_[batch_index].length_records.push_back(record);
+    }
+    range.first_site_key = site_keys[batch_index][range.first_site_key];
+    range.last_site_key = site_keys[batch_index][range.last_site_key];
+  };
   const auto add_derived_term = [&](uint32_t batch_index, Absence absence) {
     Derivation derivation = resolver.get_derivation();
+    if (derivation.length_range) request_length_records(batch_index, *derivation.length_range);
     for (Evidence& evidence : derivation.evidence) {
       evidence.site_key = request_site(batch_index, evidence.site_key);
     }
@@ -138,7 +152,9 @@ void AlleleGroup::report_unknown_overlap(uint32_t batch_index) {
 
 void AlleleGroup::finish_queries() {
   for (size_t batch_index = 0; batch_index < queries_.size(); ++batch_index) {
-    auto& [sites, derivations] = queries_[batch_index];
+    auto& [sites, derivations, length_records] = queries_[batch_index];
+    std::ranges::sort(length_records);
+    length_records.erase(std::ranges::unique(length_records).begin(), length_records.end());
     if (!std::ranges::is_sorted(sites, {}, &CountedSite::key)) {
       std::ranges::sort(sites, {}, &CountedSite::key);
     }

@@ -24,6 +24,14 @@ std::vector<GroupSites> list_group_sites(std::span<const CountedSite> sites) {
   return site_groups;
 }
 
+/// Both lists are parts of BatchQuery::length_records, and `added` is a consecutive one.
+void merge_length_records(std::span<const Evidence> added, std::vector<Evidence>& records) {
+  const auto first = std::ranges::lower_bound(records, added.front());
+  const auto last = std::ranges::upper_bound(records, added.back());
+  if (last - first < std::ssize(added))
+    records.insert(records.erase(first, last), added.begin(), added.end());
+}
+
 }  // namespace
 
 void CountTask::add_tallies(std::span<const SiteTally> tallies, BatchCounts& counts) const {
@@ -44,10 +52,18 @@ CountTasks divide_query(const BatchQuery& query) {
     return std::ranges::lower_bound(last_keys, evidence.site_key) - last_keys.begin();
   };
   std::map<uint64_t, CountedSite> spanning_sites;
+  const auto add_spanning_site = [&](const Evidence& evidence) {
+    spanning_sites[evidence.site_key] = query.sites[query.find_site_index(evidence.site_key)];
+  };
   std::vector<size_t> evidence_counts(tasks.tile_tasks.size());
   for (uint32_t index = 0; index < query.derivations.size(); ++index) {
     const Derivation& derivation = query.derivations[index];
-    const auto [first, last] = std::ranges::minmax(derivation.evidence, {}, &Evidence::site_key);
+    auto [first, last] = std::ranges::minmax(derivation.evidence, {}, &Evidence::site_key);
+    const std::optional<LengthRange>& range = derivation.length_range;
+    if (range) {
+      first.site_key = std::min(first.site_key, range->first_site_key);
+      last.site_key = std::max(last.site_key, range->last_site_key);
+    }
     const auto task_index = find_task_index(first);
     evidence_counts[task_index] += derivation.evidence.size();
     const bool runs_on_node =
@@ -55,11 +71,11 @@ CountTasks divide_query(const BatchQuery& query) {
     CountTask& task = runs_on_node ? tasks.tile_tasks[task_index] : tasks.spanning_task;
     task.derivations.push_back(derivation);
     task.derivation_indexes.push_back(index);
-    if (runs_on_node) continue;
-    for (const Evidence& evidence : derivation.evidence) {
-      spanning_sites[evidence.site_key] = query.sites[query.find_site_index(evidence.site_key)];
-    }
+    if (range)
+      merge_length_records(range->select_records(query.length_records), task.length_records);
+    if (!runs_on_node) std::ranges::for_each(derivation.evidence, add_spanning_site);
   }
+  std::ranges::for_each(tasks.spanning_task.length_records, add_spanning_site);
   std::vector<CountedSite> sites;
   sites.reserve(spanning_sites.size());
   for (const auto& [key, site] : spanning_sites) sites.push_back(site);

@@ -25,6 +25,8 @@ struct BatchQuery {
   std::vector<CountedSite> sites;
   /// Each has evidence, which is among `sites`.
   std::vector<Derivation> derivations;
+  /// The records of their length ranges, which are among `sites` too.
+  std::vector<Evidence> length_records;
 
   size_t find_site_index(uint64_t key, size_t likely_index = 0) const {
     if (likely_index < sites.size() && sites[likely_index].key == key) return likely_index;
@@ -54,6 +56,7 @@ struct CountTask {
   /// The derivations whose evidence is among those sites, and the query's index of each.
   std::vector<Derivation> derivations;
   std::vector<uint32_t> derivation_indexes;
+  std::vector<Evidence> length_records;
 
   /// Adds one tally per derivation to `counts`.
   void add_tallies(std::span<const SiteTally> tallies, BatchCounts& counts) const;

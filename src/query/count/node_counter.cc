@@ -144,7 +144,7 @@ void NodeCounter::add_tile_calls(size_t batch_index, const CountTask& task,
   proto::TileTask common_task = make_task(batch_index, group_sites);
   proto::CountsOperator& request = *common_task.mutable_counts();
   *request.mutable_call_fields() = encode_call_fields(tiles.fields);
-  const auto reference_calls = encode_derivations(task.derivations, request);
+  const auto reference_calls = encode_derivations(task.derivations, task.length_records, request);
   request.set_lists_carriers(lists_carriers_);
   for (const TileSamples& samples :
        split_for_evidence(*tiles.samples, task.derivations.empty() ? 0 : site_count)) {
@@ -187,7 +187,7 @@ Status NodeCounter::count_spanning_task(size_t batch_index, const CountTask& tas
   }
   auto next_result = results.begin();
   for (const TileSamples& samples : parts) {
-    DerivationCounter counter(task.derivations, tiles.fields);
+    DerivationCounter counter(task.derivations, task.length_records, tiles.fields);
     for (const auto& [site_group_index, site_indexes, first_output_index] : task.site_groups) {
       const Buffer bytes = FIDELIS_TRY((next_result++)->get());
       boundary_bytes_ += bytes.size();

@@ -19,11 +19,12 @@ bool has_block_lengths(const MatrixPlan& plan) {
   });
 }
 
-bool needs_context(const MatrixPlan& plan, const MatrixOptions& options, MatrixUse use) {
+bool needs_context(const MatrixPlan& plan, const MatrixOptions& options, MatrixUse use,
+                   bool converts_genotypes) {
   if (use == MatrixUse::kHeader) return false;
   if (plan.batches.size() < 2) {
     return plan.row_form == RowForm::kSplit ||
-           (options.depends_on_calls() && has_block_lengths(plan));
+           ((options.depends_on_calls() || converts_genotypes) && has_block_lengths(plan));
   }
   if (plan.row_form != RowForm::kStored || has_block_lengths(plan)) return true;
   const auto resolves_absent_cells = [&](const BatchRules& batch) {
@@ -47,9 +48,9 @@ Status check_mask_fields(const MatrixPlan& plan, const CallMask& mask) {
                     has_quality ? "--min-dp" : "--min-gq", has_quality ? "DP" : "GQ");
 }
 
-Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(const ScanSnapshot& snapshot,
-                                                     const MatrixOptions& options, RowForm row_form,
-                                                     MatrixUse use) {
+Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
+    const ScanSnapshot& snapshot, const MatrixOptions& options, RowForm row_form, MatrixUse use,
+    const GenotypeConversionPredicate& converts_genotypes) {
   auto plan = std::make_shared<MatrixPlan>();
   // Only the records of different batches are merged.
   plan->row_form =
@@ -66,7 +67,9 @@ Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(const ScanSnapshot& snapsho
                       fmt::join(*options.filter_names, ","));
   }
   FIDELIS_TRY(check_mask_fields(*plan, options.mask));
-  plan->has_context = needs_context(*plan, options, use);
+  plan->has_context = needs_context(*plan, options, use,
+                                    converts_genotypes && snapshot.batches.size() == 1 &&
+                                        converts_genotypes(*snapshot.batches[0].manifest));
   return plan;
 }
 
@@ -96,10 +99,13 @@ class MatrixScanOpener {
   MatrixScanOpener(ScanClient& client, ScanRequest request)
       : client_(client), request_(std::move(request)) {}
 
-  Result<MatrixScan> open_scan(const MatrixOptions& options, RowForm row_form, MatrixUse use) {
+  Result<MatrixScan> open_scan(const MatrixOptions& options, RowForm row_form, MatrixUse use,
+                               const GenotypeConversionPredicate& converts_genotypes) {
     scan_ = FIDELIS_TRY(client_.open_scan(request_));
     for (bool is_covered = false; !is_covered;) {
-      plan_ = FIDELIS_TRY(make_matrix_plan(scan_->get_snapshot(), options, row_form, use));
+      plan_ = FIDELIS_TRY(
+          make_matrix_plan(scan_->get_snapshot(), options, row_form, use, converts_genotypes));
+      if (derives_cells()) request_block_records();
       is_covered = FIDELIS_TRY(cover_context());
     }
     FIDELIS_TRY(extend_scan());
@@ -118,6 +124,16 @@ class MatrixScanOpener {
     return plan_->has_context && (plan_->batches.size() > 1 || has_block_lengths(*plan_));
   }
   bool has_context_ranges() const { return !context_.ranges.get_contigs().empty(); }
+
+  /// A scan of several batches reads these columns and rows without being asked.
+  void request_block_records() {
+    constexpr SiteColumnMask kColumns = kSiteAlleles | kSiteStructuralInfo;
+    if (plan_->batches.size() > 1) return;
+    has_changed_request_ |=
+        (request_.site_columns & kColumns) != kColumns || request_.needs_only_carrier_rows;
+    request_.site_columns |= kColumns;
+    request_.needs_only_carrier_rows = false;
+  }
 
   ScanRequest make_extended_request() const {
     ScanRequest request = request_;
@@ -144,7 +160,7 @@ class MatrixScanOpener {
           list_needed_fields(batches[index], plan_->batches[index], request_, derives_cells()));
       FIDELIS_TRY(check_field_layout(request_, *batches[index].manifest, field_ids.back()));
     }
-    if (!has_context_ranges() &&
+    if (!has_changed_request_ && !has_context_ranges() &&
         std::ranges::equal(batches, field_ids, {}, &ScanBatch::field_ids)) {
       return {};
     }
@@ -165,7 +181,9 @@ class MatrixScanOpener {
 
   const TimePoint start_time_ = Clock::now();
   ScanClient& client_;
-  const ScanRequest request_;
+  ScanRequest request_;
+  /// Whether `request_` has changed since the first scan was opened.
+  bool has_changed_request_ = false;
   std::unique_ptr<Scan> scan_;
   std::shared_ptr<MatrixPlan> plan_;
   RegionContext context_;
@@ -174,7 +192,8 @@ class MatrixScanOpener {
 }  // namespace
 
 Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
-                                    const MatrixOptions& options, RowForm row_form, MatrixUse use) {
+                                    const MatrixOptions& options, RowForm row_form, MatrixUse use,
+                                    const GenotypeConversionPredicate& converts_genotypes) {
   if (options.filter_names && options.filter_names->empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the filter list is empty");
   }
@@ -187,7 +206,8 @@ Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
     request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
     if (request.info_key_names) request.add_info_keys(kAlleleKeyNames);
   }
-  return MatrixScanOpener(client, std::move(request)).open_scan(options, row_form, use);
+  return MatrixScanOpener(client, std::move(request))
+      .open_scan(options, row_form, use, converts_genotypes);
 }
 
 }  // namespace fidelis

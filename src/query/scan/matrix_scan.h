@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "matrix/matrix_plan.h"
@@ -23,12 +24,16 @@ enum class MatrixUse : uint8_t {
   kCalls,
 };
 
+/// Whether the caller gives a batch's stored rows a GT from LGT, and so recomputes their AF.
+using GenotypeConversionPredicate = std::function<bool(const proto::Manifest&)>;
+
 /// Opens `request` with everything that its rows depend on: more site columns, the fields of
 /// reference blocks, the context of each block, and the records that overlap a variant on a
 /// region's edge. Finding those reads the site pages on the edges, if several batches have context.
 /// Errors: kInvalidArgument for filter names of which no batch defines any; those of
 /// ScanClient::open_scan() and Scan::run_scan().
 Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
-                                    const MatrixOptions& options, RowForm row_form, MatrixUse use);
+                                    const MatrixOptions& options, RowForm row_form, MatrixUse use,
+                                    const GenotypeConversionPredicate& converts_genotypes = {});
 
 }  // namespace fidelis

@@ -60,7 +60,8 @@ Status DerivedCells::derive_cells(const MatrixRow& row) {
         resolver_.lists_allele_elsewhere(source.batch_index, source.site_index)) {
       samples_.defines_frequency = false;
     }
-    if (resolver_.resolves_sources()) FIDELIS_TRY(add_uncalled_samples(source));
+    if (resolver_.resolves_sources() && plan_.options.reads_genotypes())
+      FIDELIS_TRY(add_uncalled_samples(source));
   }
   Status status;
   matrix.visit_absent_batches(row.sources, [&](uint32_t batch_index) {
@@ -77,6 +78,11 @@ Status DerivedCells::add_absent_batch(uint32_t batch_index) {
     return {};
   }
   const Derivation& derivation = resolver_.get_derivation();
+  const bool derives_values =
+      derivation.rule == DerivationRule::kReferenceBlocks &&
+      (plan_.depth_key_index != kNoKey || plan_.quality_key_index != kNoKey);
+  // Nothing then depends on the calls, and the scan may have read LGT without LAA.
+  if (!derives_values && !plan_.options.reads_genotypes()) return {};
   const SiteTally tally =
       FIDELIS_TRY(add_genotypes(batch_index, derivation, plan_.genotype_key_index));
   samples_.add_batch(absence, batch.sample_count, tally);
@@ -84,8 +90,7 @@ Status DerivedCells::add_absent_batch(uint32_t batch_index) {
                                                                derivation.reference_calls->tally)) {
     samples_.add_batch(Absence::kUnknownPloidy, 0);
   }
-  if (derivation.rule != DerivationRule::kReferenceBlocks || tally.called_sample_count == 0)
-    return {};
+  if (!derives_values || tally.called_sample_count == 0) return {};
   add_least_values(batch_index, derivation, plan_.depth_key_index,
                    {batch.min_depth_field_id, batch.depth_field_id});
   add_least_values(batch_index, derivation, plan_.quality_key_index, {batch.quality_field_id});
@@ -108,6 +113,15 @@ Status DerivedCells::add_uncalled_samples(const SiteSource& source) {
   return {};
 }
 
+Result<EvidenceCells> DerivedCells::read_evidence(uint32_t batch_index, const Evidence& evidence,
+                                                  ScratchArena& arena) const {
+  const BatchRows& rows = block_.batches[batch_index];
+  if (!rows.packed_rows.empty())
+    return EvidenceCells{unpack_cells(rows.packed_rows[evidence.site_key], arena)};
+  return plan_.matrix->batches[batch_index].read_evidence_cells(rows.cells, evidence.site_key,
+                                                                arena);
+}
+
 Result<SiteTally> DerivedCells::add_genotypes(uint32_t batch_index, const Derivation& derivation,
                                               int32_t key_index) {
   const BatchRules& rules = plan_.matrix->batches[batch_index];
@@ -123,15 +137,19 @@ Result<SiteTally> DerivedCells::add_genotypes(uint32_t batch_index, const Deriva
     return calls.tally;
   }
   evidence_cells_.clear();
-  for (const Evidence& evidence : derivation.evidence) {
-    const BatchRows& rows = block_.batches[batch_index];
-    evidence_cells_.push_back(
-        rows.packed_rows.empty()
-            ? FIDELIS_TRY(rules.read_evidence_cells(rows.cells, evidence.site_key, arena_))
-            : EvidenceCells{unpack_cells(rows.packed_rows[evidence.site_key], arena_)});
+  for (const Evidence& evidence : derivation.evidence)
+    evidence_cells_.push_back(FIDELIS_TRY(read_evidence(batch_index, evidence, arena_)));
+  LengthCoverage& coverage = coverages_[batch_index];
+  if (const std::optional<LengthRange>& range = derivation.length_range) {
+    for (const Evidence& record :
+         coverage.advance_range(*range, resolver_.get_length_records(batch_index))) {
+      length_arena_.release_bytes();
+      const EvidenceCells cells = FIDELIS_TRY(read_evidence(batch_index, record, length_arena_));
+      coverage.add_record(record, cells, rules.sample_count);
+    }
   }
   calls_.resize(rules.sample_count);
-  derive_calls(derivation, evidence_cells_, 0, calls_);
+  derive_calls(derivation, evidence_cells_, coverage, 0, calls_);
   if (key_index != kNoKey) {
     const FieldShape shape = choose_genotype_shape(calls_);
     uint8_t* const cells = arena_.allocate_bytes(calls_.size() * shape.get_cell_size());

@@ -25,7 +25,10 @@ class DerivedCells {
  public:
   /// Both arguments must outlive this.
   DerivedCells(const ViewPlan& plan, const RowBlock& block)
-      : plan_(plan), block_(block), resolver_(*plan.matrix, block) {}
+      : plan_(plan),
+        block_(block),
+        resolver_(*plan.matrix, block),
+        coverages_(plan.batches.size()) {}
 
   /// `row` is not before the previous one. The results are valid until the next call.
   /// Errors: those of read_genotypes().
@@ -40,6 +43,8 @@ class DerivedCells {
   Status add_absent_batch(uint32_t batch_index);
   /// Handles the samples of `source` that have no call in it, because they are inside blocks.
   Status add_uncalled_samples(const SiteSource& source);
+  Result<EvidenceCells> read_evidence(uint32_t batch_index, const Evidence& evidence,
+                                      ScratchArena& arena) const;
   /// Adds the field `key_index`, unless that is kNoKey.
   Result<SiteTally> add_genotypes(uint32_t batch_index, const Derivation& derivation,
                                   int32_t key_index);
@@ -51,6 +56,10 @@ class DerivedCells {
   const ViewPlan& plan_;
   const RowBlock& block_;
   AbsenceResolver resolver_;
+  /// One per batch.
+  std::vector<LengthCoverage> coverages_;
+  /// For the cells of one length record at a time.
+  ScratchArena length_arena_;
   ScratchArena arena_;
   std::vector<BatchField> fields_;
   AbsentSamples samples_;

@@ -87,8 +87,11 @@ Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOption
       request.excludes_samples ? std::vector<std::string>() : request.sample_names;
   MatrixUse use = options.reads_cells() ? MatrixUse::kCalls : MatrixUse::kSites;
   if (!options.reads_records) use = MatrixUse::kHeader;
-  auto [scan, matrix] = FIDELIS_TRY(
-      open_matrix_scan(client, std::move(request), options.matrix, options.row_form, use));
+  const auto converts_genotypes = [&](const proto::Manifest& manifest) {
+    return converts_local_genotypes(manifest, options);
+  };
+  auto [scan, matrix] = FIDELIS_TRY(open_matrix_scan(client, std::move(request), options.matrix,
+                                                     options.row_form, use, converts_genotypes));
   FIDELIS_TRY(check_view_info_keys(scan->get_snapshot(), options));
   ViewPlan plan = make_view_plan(scan->get_snapshot(), std::move(matrix), options, sample_order);
   // make_column_batch() needs columns only to convert LGT.

@@ -34,13 +34,6 @@ BatchMapping map_batch(const ScanSnapshot& snapshot, const ScanBatch& batch,
   return mapping;
 }
 
-/// Whether the query asks for a GT that some records of the batch may have only as LGT.
-bool converts_local_genotypes(const proto::Manifest& manifest, const ViewOptions& options) {
-  if (!find_field_id(manifest, "LGT")) return false;
-  if (options.field_names) return options.includes_field(kGenotypeFieldName);
-  return options.returns_arrays && find_field_id(manifest, kGenotypeFieldName);
-}
-
 SiteMode choose_site_mode(const ScanSnapshot& snapshot, const ViewOptions& options) {
   if (snapshot.batches.size() > 1 || options.changes_stored_rows()) return SiteMode::kMerged;
   if (snapshot.batches.empty()) return SiteMode::kUnchanged;
@@ -188,6 +181,12 @@ Status ViewPlan::check_contig_index(uint32_t snapshot_index) const {
   if (contig_indexes[snapshot_index] != kNoKey) return {};
   return make_error(ErrorCode::kCorruption, "no batch header defines contig_index={}",
                     snapshot_index);
+}
+
+bool converts_local_genotypes(const proto::Manifest& manifest, const ViewOptions& options) {
+  if (!find_field_id(manifest, "LGT")) return false;
+  if (options.field_names) return options.includes_field(kGenotypeFieldName);
+  return options.returns_arrays && find_field_id(manifest, kGenotypeFieldName);
 }
 
 Status check_view_info_keys(const ScanSnapshot& snapshot, const ViewOptions& options) {

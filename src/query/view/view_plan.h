@@ -116,6 +116,9 @@ struct ViewPlan {
   }
 };
 
+/// Whether the query asks for a GT that some records of the batch may have only as LGT.
+bool converts_local_genotypes(const proto::Manifest& manifest, const ViewOptions& options);
+
 /// As check_info_key_names(), but the keys that a view may compute or always keeps are known.
 Status check_view_info_keys(const ScanSnapshot& snapshot, const ViewOptions& options);
 

@@ -1,0 +1,72 @@
+"""Batches in which each sample's FORMAT/LEN blocks start at other positions."""
+
+import random
+
+import pytest
+
+from harness.literal_batches import COMMON_KEYS
+
+LENGTH_KEYS = [*COMMON_KEYS, "FORMAT LEN 1 Integer", "FORMAT GQ 1 Integer"]
+LOCAL_KEYS = [*LENGTH_KEYS, "FORMAT LGT 1 String", "FORMAT LAA . Integer"]
+
+
+@pytest.mark.parametrize("options", [[], ["-rchr1:20"], ["--non-reference"]])
+def test_masked_stored_row_has_no_frequency_inside_blocks(batches, options):
+    records = ["10 A <*> . . GT:LEN:GQ . 0/0:50:40 .", "20 A G . . GT:GQ 0/1:40 . 0/1:5"]
+    batches.add_batch(records, keys=LENGTH_KEYS)
+    assert batches.view_info("--min-gq=20", *options)[-1] == "AC=1;AN=2;N_UNLISTED=0"
+
+
+def test_genotypes_from_lgt_have_no_frequency_inside_blocks(batches, tmp_path):
+    records = ["10 A G,<*> . . LGT:LAA:LEN 0/1:1 0/0:.:50", "20 A G . . LGT:LAA 0/1:1 ."]
+    batches.add_batch(records, keys=LOCAL_KEYS)
+    expected = ["AC=1,0;AN=4;AF=0.25,0;N_UNLISTED=0", "AC=1;AN=2;N_UNLISTED=0"]
+    assert batches.view_info("--fields=GT") == expected
+    assert batches.view_info("--fields=GT", "-rchr1:20") == expected
+    batches.cluster.run_command("view", "--batch", *batches.names, "-o", tmp_path / "output.pgen")
+    assert (tmp_path / "output.pvar").read_text().split()[-1] == expected[1]
+
+
+def test_staggered_blocks_cross_site_groups_and_tiles(batches):
+    generator = random.Random(1)
+    records, expected_rows = [], []
+    for contig in ("chr1", "chr2"):
+        blocks = [(0, ".")] * 7
+        for position in range(1, 6001):
+            cells, calls = [], []
+            for index, (end, call) in enumerate(blocks):
+                cell = "."
+                if end <= position:
+                    cell = call = generator.choice(["0/0", "0/0", "0", "./.", "0/1"])
+                    if call != "0/1":
+                        length = generator.choice([1, 2, 9, 90])
+                        blocks[index] = (position + length, call)
+                        cell += f":{length}"
+                cells.append(cell)
+                calls.append(call.replace("./.", "."))
+            records.append(f"{contig}:{position} A G,<*> . . GT:LEN {' '.join(cells)}")
+            expected_rows.append(calls)
+    batches.add_batch(records, "--extent-size=1", "--samples-per-tile=3", keys=LENGTH_KEYS)
+    for options, expected in (
+        ([], expected_rows),
+        (["-rchr1:70-80,chr1:100,chr2:200"], [*expected_rows[69:80], *expected_rows[99::6100]]),
+    ):
+        rows = batches.view_cells("--split-alleles", "--fields=GT", *options)
+        assert [row.replace("./.", ".").split()[2:] for row in rows] == expected
+        allele_numbers = [int(row.split()[3]) for row in batches.count_alleles(*options)]
+        assert allele_numbers == [sum(map(str.isdigit, "".join(calls))) for calls in expected]
+
+
+def test_rows_do_not_read_one_record_per_sample(batches):
+    """Reading every open record for every row visits 10^10 cells, and exceeds the timeout."""
+    sample_count = 2000
+    records = []
+    for offset in range(2 * sample_count):
+        cells = ["."] * sample_count
+        cells[offset % sample_count] = f"0/0:{sample_count - 1}"
+        cells[(offset + 1) % sample_count] = "0/1"
+        records.append(f"{offset + 1} A G,<*> . . GT:LEN {' '.join(cells)}")
+    batches.add_batch(records, keys=LENGTH_KEYS)
+    result = batches.cluster.run_command("count", "-H", "--batch", *batches.names, timeout=40)
+    lines = result.stdout.splitlines()[sample_count:]
+    assert [int(line.split()[5]) for line in lines] == [2 * sample_count] * sample_count
