@@ -12,3 +12,5 @@
   until it is idle after 60 s.
 - **Cost.** One more call to each node of an erased stripe. A degraded read on those nodes decodes again.
 - **Options.** Restarting the decoder would fail unrelated reads on all of a stripe's nodes at once. Not built.
+- **Review.** Another model found that after `withdraw --batch`, a decoder that had lost its own chunks got no deletion
+  (`review/decoded_tile_outlives_batch_erasure.py`). A node now also clears the cache when it learns of a withdrawal.

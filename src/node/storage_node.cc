@@ -80,30 +80,6 @@ Status StorageNode::start_components() {
   disk_watchdog_ = std::make_unique<DiskWatchdog>(
       *server_, kDiskTimeout, std::vector{&get_method_info<proto::GetFenceRequest>()});
   disk_probe_ = std::make_unique<DiskProbe>(config_.data_directory / "identity.toml");
-  const auto fetch_list = [this](const proto::GetAccessListRequest& request) {
-    return session_->call_coordinator<proto::GetAccessListResponse>(request, kAccessListTimeout);
-  };
-  const auto fetch_reports = [this] {
-    return fetch_access_reports(session_->get_rpc_client(), session_->get_coordinator_addresses());
-  };
-  access_ = std::make_unique<AccessControl>(
-      *server_,
-      AccessControlOptions{.cluster_id = config_.cluster_id,
-                           .data_directory = config_.data_directory,
-                           .tls = tls,
-                           .fetch_list = fetch_list,
-                           .fetch_reports = fetch_reports,
-                           .handle_list = std::bind_front(&GrantVerifier::update_keys, &grants_),
-                           .lease_duration = kAccessLeaseDuration,
-                           .leased_server_methods = list_chunk_methods()});
-  // Without a majority, the background task repeats it.
-  static_cast<void>(access_->refresh_reports());
-  metrics_endpoint_ = FIDELIS_TRY(start_metrics_endpoint(config_.metrics_address, tls));
-  heartbeat_sender_ = std::make_unique<HeartbeatSender>(
-      *session_, *access_, config_.session.standby_addresses, config_.heartbeat_interval,
-      [this] { return make_heartbeat(); });
-  scrubber_ = std::make_unique<ChunkScrubber>(*store_, config_.file_check_interval,
-                                              [this] { heartbeat_sender_->trigger_heartbeat(); });
   reconstruction_ = std::make_unique<ReconstructionService>(
       make_session_transport(session_),
       ReconstructionOptions{.cache_size_bytes = config_.store.reader.cache_size_bytes / 2,
@@ -114,6 +90,36 @@ Status StorageNode::start_components() {
                                 heartbeat_sender_->trigger_heartbeat();
                               }
                             }});
+  // A node that has lost its own chunks of a withdrawn batch gets no deletion request.
+  const auto handle_list =
+      [this, revision = int64_t{0}](const proto::GetAccessListResponse& response) mutable {
+        grants_.update_keys(response);
+        if (response.withdrawal_revision() != revision) reconstruction_->clear_cache();
+        revision = response.withdrawal_revision();
+      };
+  const auto fetch_list = [this](const proto::GetAccessListRequest& request) {
+    return session_->call_coordinator<proto::GetAccessListResponse>(request, kAccessListTimeout);
+  };
+  const auto fetch_reports = [this] {
+    return fetch_access_reports(session_->get_rpc_client(), session_->get_coordinator_addresses());
+  };
+  access_ = std::make_unique<AccessControl>(
+      *server_, AccessControlOptions{.cluster_id = config_.cluster_id,
+                                     .data_directory = config_.data_directory,
+                                     .tls = tls,
+                                     .fetch_list = fetch_list,
+                                     .fetch_reports = fetch_reports,
+                                     .handle_list = handle_list,
+                                     .lease_duration = kAccessLeaseDuration,
+                                     .leased_server_methods = list_chunk_methods()});
+  // Without a majority, the background task repeats it.
+  static_cast<void>(access_->refresh_reports());
+  metrics_endpoint_ = FIDELIS_TRY(start_metrics_endpoint(config_.metrics_address, tls));
+  heartbeat_sender_ = std::make_unique<HeartbeatSender>(
+      *session_, *access_, config_.session.standby_addresses, config_.heartbeat_interval,
+      [this] { return make_heartbeat(); });
+  scrubber_ = std::make_unique<ChunkScrubber>(*store_, config_.file_check_interval,
+                                              [this] { heartbeat_sender_->trigger_heartbeat(); });
 
   const NodeContext context{*server_,         session_->get_rpc_client(),
                             *store_,          *scrubber_,

@@ -49,12 +49,12 @@ class StorageNode {
   std::unique_ptr<RpcServer> server_;
   std::unique_ptr<DiskWatchdog> disk_watchdog_;
   std::unique_ptr<DiskProbe> disk_probe_;
+  std::unique_ptr<ReconstructionService> reconstruction_;
   std::unique_ptr<AccessControl> access_;
   std::unique_ptr<HttpServer> metrics_endpoint_;
   std::unique_ptr<HeartbeatSender> heartbeat_sender_;
   std::unique_ptr<ChunkScrubber> scrubber_;
   std::unique_ptr<RelayService> relay_service_;
-  std::unique_ptr<ReconstructionService> reconstruction_;
   std::unique_ptr<WriteService> write_service_;
   ThreadPool control_pool_;
   ThreadPool build_pool_;
