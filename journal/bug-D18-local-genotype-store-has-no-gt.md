@@ -10,3 +10,6 @@ A model that tested the part `connectors` found it. They failed with `unknown FO
 `tests/cluster/test_call_fields.py`.
 
 **Cost.** None.
+
+**Review.** A model that tested the fix found that `open_dataset` failed for a triploid LGT, whose stored shape is that
+of text. It now reads GT to measure the ploidy if an LGT has 5 or more characters (`tests/python/test_local_genotypes.py`).

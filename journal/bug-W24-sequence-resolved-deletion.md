@@ -13,6 +13,11 @@ alleles in bases if one has a REF of over 200. Ingest records alleles of 50 base
 
 **Cost.** More contigs exceed 4,096 structural starts, so more long alleles have no AF.
 
-**Options and limits.** Earlier batches lack those starts. For them, the carrier of such an allele that starts over 200
-bases inside a symbolic one is still assumed to be reference, until the batch is ingested again. Treating their starts
-as unknown would have removed the AF of every long allele beside every earlier batch.
+**Earlier batches** lack those starts, so `find_structural_starts` reads them from the sites before a query derives absent
+cells (`test_starts_of_structural_alleles_in_bases` in `tests/cluster/test_stored_profiles.py`, on a store of 727122b). Such
+a query reads its alleles twice: `count` of two batches of 2,000,000 sites took 1.52, 1.75 and 1.73 s before, and 1.89, 2.31
+and 1.94 s after, on an overloaded machine. Treating their starts as unknown would have removed the AF of every long allele
+beside every earlier batch.
+
+**Review.** A model that tested the fix found that the carrier of a 45-base insertion was `0/0` for `<INS>` with
+SVLEN=50, whose span gives no length. Its SVLEN now counts (`tests/cluster/test_structural_alleles.py`).

@@ -15,3 +15,6 @@ which now holds for breakends and `*` too. SVLEN=0 is the same as none.
 **Cost.** None known.
 
 **Options and limits.** Stored and merged rows still differ by REF=N, and have no AF then.
+
+**Review.** A model that tested the fix found that `<del>` with only SVLEN spanned one base. `measure_span` now ignores
+the letter case too (`tests/cluster/test_structural_alleles.py`).

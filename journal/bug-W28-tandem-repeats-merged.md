@@ -13,3 +13,7 @@ A model that tested the part `known` found it. They had one row with AC=2.
 
 **Options and limits.** INFO/CN is not used, because a withdrawal hides it, and rows would then join. Two descriptions
 of one repeat get two rows, in which the other's carriers are missing.
+
+**Review.** A model that tested the fix found that the split rows of one record had equal site columns, because they
+lacked RUS and RUC. Each now keeps its part of those lists (`tests/cluster/test_structural_alleles.py`).
+`test_structural_info_follows_its_allele` expected no RUS, and now expects each allele's exact value.

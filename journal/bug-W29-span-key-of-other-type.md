@@ -14,3 +14,6 @@ integer. Readers correct earlier batches, and ignore their stored ends if either
 
 **Options and limits.** The stored ends are also ignored where END has Number=A or `.`. With several values under
 Number=1, a region beyond an earlier page's stored end still misses the record, until the batch is ingested again.
+
+**Review.** A model that tested the fix found that `<DEL>,<DUP> END=150,180` was counted with another batch's
+`<DEL> END=180`. Each allele now has its own END (`tests/cluster/test_structural_alleles.py`).

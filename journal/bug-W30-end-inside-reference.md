@@ -14,3 +14,6 @@ A model that tested the part `answers` found it. `100 ACGT A END=100` had AN=2 o
 **Options and limits.** Cutting the allele at END would have given it another row than the same deletion without END. In
 an earlier batch, a region that starts after the stored end of every record of the site page still misses the record,
 until the batch is ingested again.
+
+**Review.** A model that tested the fix found that `100 ACGT ACGA END=100` was split into `103 T A END=100`. END is now
+compared with the record's position, not the row's (`tests/cluster/test_structural_alleles.py`).

@@ -12,3 +12,6 @@ A model that tested the part `answers` found it. A row whose REF ended at 1560 h
 **Cost.** Such records have separate rows, without AF.
 
 **Options and limits.** Alleles in bases without END still join whatever their SVLEN.
+
+**Review.** A model that tested the fix found that a row with `<NON_REF>`, which is not trimmed, kept the REF of a
+longer record that did not join it. A row with an explicit extent now drops that suffix (`tests/cluster/test_structural_alleles.py`).

@@ -12,5 +12,7 @@ A>T was `0/0`.
 
 **Cost.** None known.
 
-**Options and limits.** The cell stays `0/0`, which is the sample's stored call in the passing A>G record. Making the
-batch missing would lose its passing carriers of G.
+**The cell.** The first fix left it `0/0`, the sample's call in the passing A>G record. `mask_filtered_carriers` now makes
+REF missing in such a carrier's call, and AN omits it (`test_carrier_of_a_filtered_record_is_not_reference_in_a_merged_row`).
+Making the whole batch missing would lose its passing carriers of G. Where both records pass, each has its own row with its
+stored calls, and the row that lacks carriers has no AF.

@@ -14,7 +14,8 @@ bool may_be_same_event(const NormalizedAllele& left, const NormalizedAllele& rig
   }
   const NormalizedAllele& symbolic = left.is_symbolic() ? left : right;
   const NormalizedAllele& other = left.is_symbolic() ? right : left;
-  const int64_t length = symbolic.end - symbolic.position - 1;
+  const int64_t length =
+      std::max<int64_t>(symbolic.end - symbolic.position - 1, symbolic.inserted_length);
   return other.is_structural() || (length > 0 && 2 * other.get_sequence_length() >= length);
 }
 
@@ -114,6 +115,25 @@ bool AbsenceResolver::lists_allele_elsewhere(uint32_t batch_index, uint32_t site
   return std::ranges::any_of(overlaps_, [&](const Overlap& overlap) {
     return overlap.evidence.site_key != site_index && overlap.lists_allele;
   });
+}
+
+std::vector<Evidence> AbsenceResolver::list_filtered_alleles(uint32_t batch_index,
+                                                             uint32_t site_index) {
+  std::vector<NormalizedAllele> source_alleles;
+  plan_.get_record(block_, batch_index, site_index).normalize_alleles(source_alleles);
+  std::vector<Evidence> records;
+  for (const Overlap& overlap : overlaps_) {
+    if (!overlap.lists_allele || overlap.passes_filters) continue;
+    Evidence& evidence = records.emplace_back(overlap.evidence.site_key);
+    plan_.get_record(block_, batch_index, evidence.site_key).normalize_alleles(record_alleles_);
+    for (size_t index = 0; index < record_alleles_.size(); ++index) {
+      const NormalizedAllele& allele = record_alleles_[index];
+      if (std::ranges::count(alleles_, allele) > 0 &&
+          std::ranges::count(source_alleles, allele) == 0)
+        evidence.overlapping_alleles |= get_allele_bit(index + 1);
+    }
+  }
+  return records;
 }
 
 void AbsenceResolver::open_site(uint32_t batch_index, uint32_t site_index) {

@@ -91,6 +91,9 @@ class AbsenceResolver {
   /// Whether a record of the batch other than its source `site_index` lists one of the row's
   /// alleles, so that the row lacks some of that allele's carriers.
   bool lists_allele_elsewhere(uint32_t batch_index, uint32_t site_index);
+  /// After lists_allele_elsewhere(), returns those of such records that fail the filters, with the
+  /// row's alleles that the source lacks as `overlapping_alleles`.
+  std::vector<Evidence> list_filtered_alleles(uint32_t batch_index, uint32_t site_index);
 
  private:
   struct OpenSite {

@@ -40,6 +40,8 @@ struct NormalizedAllele {
   /// What else tells symbolic alleles apart: their length, partner locus and repeats. Opaque.
   std::string qualifier;
   AlleleKind kind = AlleleKind::kSequence;
+  /// The SVLEN of a symbolic insertion, or 0.
+  uint32_t inserted_length = 0;
 
   /// Whether it is a symbolic allele or a breakend.
   bool is_symbolic() const { return kind >= AlleleKind::kSymbolic; }

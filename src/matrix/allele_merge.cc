@@ -139,6 +139,18 @@ MatrixRow build_row(const Candidates& candidates,
     alleles.push_back(candidates.alleles[index]);
   }
   const PendingSite& first = *chosen.begin()->second;
+  if (std::ranges::any_of(chosen,
+                          [](const auto& entry) { return entry.second->has_explicit_extent(); })) {
+    // A candidate that is not in the row may have extended the alleles beyond END.
+    size_t reference_size = 0;
+    for (const auto& [batch_index, site] : chosen)
+      reference_size = std::max(reference_size, site->alleles[0].size());
+    const size_t suffix_size = alleles[0].size() - std::min(reference_size, alleles[0].size());
+    for (std::string& allele : alleles) {
+      if (get_allele_kind(allele) == AlleleKind::kSequence && allele.size() > suffix_size)
+        allele.resize(allele.size() - suffix_size);
+    }
+  }
   trim_alleles(alleles, /*max_prefix_size=*/0);
   MatrixRow row{.allele_count = static_cast<uint32_t>(alleles.size()),
                 .reference_length = first.has_explicit_extent()

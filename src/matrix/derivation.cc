@@ -240,6 +240,11 @@ void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> c
   }
 }
 
+bool has_overlapping_allele(const Evidence& evidence, const EvidenceCells& cells,
+                            size_t sample_index) {
+  return (read_call(cells, sample_index).allele_bits & evidence.overlapping_alleles) != 0;
+}
+
 bool covers_sample(const Evidence& evidence, const EvidenceCells& cells, size_t sample_index) {
   return get_sample_end(evidence, cells, sample_index) > 0 &&
          read_call(cells, sample_index).is_complete();

@@ -148,6 +148,9 @@ void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> c
                   const LengthCoverage& coverage, uint32_t first_sample_index,
                   std::span<DerivedCall> calls);
 
+bool has_overlapping_allele(const Evidence& evidence, const EvidenceCells& cells,
+                            size_t sample_index);
+
 /// Whether `evidence` contributes to the sample's call under kReferenceBlocks.
 bool covers_sample(const Evidence& evidence, const EvidenceCells& cells, size_t sample_index);
 

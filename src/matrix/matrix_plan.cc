@@ -49,6 +49,11 @@ BatchRules::BatchRules(const std::shared_ptr<const proto::Manifest>& manifest,
 
 bool BatchRules::may_have_structural_start(std::string_view contig, PositionRange range) const {
   if (range.start >= range.end) return false;
+  if (const auto scanned = scanned_structural_starts.find(contig);
+      scanned != scanned_structural_starts.end() &&
+      scanned->second.lower_bound(range.start) != scanned->second.lower_bound(range.end)) {
+    return true;
+  }
   if (!has_batch_profile(*manifest_))
     return has_info_key(*manifest_, "END") || has_info_key(*manifest_, "SVLEN");
   const auto& contigs = manifest_->structural_starts();

@@ -2,8 +2,11 @@
 
 #include <atomic>
 #include <limits>
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "matrix/matrix_options.h"
@@ -51,6 +54,8 @@ class BatchRules {
   bool has_reference_blocks = false;
   /// Also true where only the header tells: for FORMAT/LEN, and for a manifest without a profile.
   bool may_have_reference_blocks = false;
+  /// By contig, structural starts that the manifest may lack, from find_structural_starts().
+  std::map<std::string, std::set<int64_t>, std::less<>> scanned_structural_starts;
 
  private:
   bool has_listed_filter(const SiteBlock& sites, uint32_t site_index) const;

@@ -71,14 +71,7 @@ std::string format_repeats(const Record& record, size_t alternate_index) {
   const auto get_element = [](const std::vector<std::string>& elements, size_t index) {
     return index < elements.size() ? convert_to_upper_case(elements[index]) : "";
   };
-  // The lists have RN elements for each allele, and without RN one.
-  size_t start = 0;
-  size_t end = 0;
-  for (size_t index = 0; index <= alternate_index; ++index) {
-    start = end;
-    end += parse_index(get_element(sequence_counts, index), ValueType::kChar)
-               .value_or(sequence_counts.empty() ? 1 : 0);
-  }
+  const auto [start, end] = find_repeat_range(record, alternate_index);
   std::string text;
   for (size_t index = start; index < std::min(end, sequence_count); ++index) {
     // RUS implies RUL, and with it RUC implies RB.
@@ -91,6 +84,24 @@ std::string format_repeats(const Record& record, size_t alternate_index) {
 }
 
 }  // namespace
+
+bool is_tandem_repeat(const NormalizedAllele& allele) {
+  return convert_to_upper_case(allele.alternate).starts_with("<CNV:TR");
+}
+
+std::pair<size_t, size_t> find_repeat_range(const Record& record, size_t alternate_index) {
+  // The lists have RN elements for each allele, and without RN one.
+  auto sequence_counts = read_info_elements(record, record.schema.repeat_key_indexes[0]);
+  if (sequence_counts.empty()) return {alternate_index, alternate_index + 1};
+  sequence_counts.resize(alternate_index + 1);
+  size_t start = 0;
+  size_t end = 0;
+  for (const std::string& sequence_count : sequence_counts) {
+    start = end;
+    end += parse_index(sequence_count, ValueType::kChar).value_or(0);
+  }
+  return {start, end};
+}
 
 void qualify_symbolic_alleles(const Record& record, std::span<NormalizedAllele> alleles) {
   // The record's end is that of its longest allele that spans the reference.
@@ -108,7 +119,12 @@ void qualify_symbolic_alleles(const Record& record, std::span<NormalizedAllele> 
     }
     const std::optional<int64_t> length = find_sv_length(record, index);
     const bool has_reference_span = spans_reference(allele);
-    if (has_reference_span && length && length < max_length) {
+    if (is_insertion(allele)) allele.inserted_length = length.value_or(0);
+    const std::optional<int64_t> end =
+        read_allele_end(record.sites, record.site_index, record.schema.span_keys, index);
+    if (end) {
+      allele.end = std::min(allele.end, *end);
+    } else if (has_reference_span && length && length < max_length) {
       allele.end = std::min(allele.end, allele.position + 1 + *length);
     } else if (!has_reference_span && max_length && (length || is_insertion(allele))) {
       allele.end = allele.position + 1;
@@ -117,8 +133,7 @@ void qualify_symbolic_alleles(const Record& record, std::span<NormalizedAllele> 
     if (length && *length != allele.end - allele.position - 1)
       allele.qualifier = std::to_string(*length);
     if (!has_reference_span && !is_insertion(allele)) allele.qualifier += format_partner(record);
-    if (convert_to_upper_case(allele.alternate).starts_with("<CNV:TR"))
-      allele.qualifier += format_repeats(record, index);
+    if (is_tandem_repeat(allele)) allele.qualifier += format_repeats(record, index);
   }
 }
 

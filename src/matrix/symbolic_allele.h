@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <utility>
 
 #include "matrix/record.h"
 
@@ -9,5 +10,12 @@ namespace fidelis {
 /// Sets the ends and the qualifiers of those ALT `alleles` of `record` that are no sequences, so
 /// that they do not depend on its other alleles.
 void qualify_symbolic_alleles(const Record& record, std::span<NormalizedAllele> alleles);
+
+/// Whether it is <CNV:TR>.
+bool is_tandem_repeat(const NormalizedAllele& allele);
+
+/// Returns the first and the end index of the elements of RUS, RUL, RUC and RB that describe one
+/// ALT allele. The record's schema has repeat keys.
+std::pair<size_t, size_t> find_repeat_range(const Record& record, size_t alternate_index);
 
 }  // namespace fidelis

@@ -15,7 +15,12 @@ namespace fidelis {
 namespace {
 
 bool spans_reference(std::string_view allele) {
-  const std::string_view type = allele.substr(0, allele.find_first_of(":>"));
+  if (!allele.starts_with('<')) return false;
+  std::string type(allele.substr(0, allele.find_first_of(":>")));
+  // std::toupper() depends on the locale.
+  std::ranges::transform(type, type.begin(), [](char letter) {
+    return letter >= 'a' && letter <= 'z' ? static_cast<char>(letter - 'a' + 'A') : letter;
+  });
   return type == "<DEL" || type == "<DUP" || type == "<INV" || type == "<CNV";
 }
 
@@ -56,6 +61,17 @@ void visit_integers(const TypedValue& value, const auto& visit_element) {
     const int32_t integer = value.get_integer(index);
     visit_element(integer > kEndOfVectorInt32 ? std::optional<int64_t>(integer) : std::nullopt);
   }
+}
+
+/// Calls `visit_value` with the value of each END of a record.
+void visit_ends(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys,
+                const auto& visit_value) {
+  if (sites.structural_info.pair_counts[site_index] == 0) return;
+  sites.structural_info.visit_site(site_index, [&](ByteSpan pairs) {
+    for (ByteReader reader(pairs); const std::optional<InfoPair> pair = read_info_pair(reader);) {
+      if (pair->key_index == keys.end_key_index) visit_value(pair->value);
+    }
+  });
 }
 
 }  // namespace
@@ -111,13 +127,23 @@ std::optional<int64_t> read_greatest_integer(const TypedValue& value) {
 }
 
 std::optional<int64_t> read_end(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys) {
-  if (sites.structural_info.pair_counts[site_index] == 0) return std::nullopt;
   std::optional<int64_t> end;
-  sites.structural_info.visit_site(site_index, [&](ByteSpan pairs) {
-    for (ByteReader reader(pairs); const std::optional<InfoPair> pair = read_info_pair(reader);) {
-      if (pair->key_index == keys.end_key_index) end = read_greatest_integer(pair->value);
-    }
+  visit_ends(sites, site_index, keys,
+             [&](const TypedValue& value) { end = read_greatest_integer(value); });
+  return end > sites.positions[site_index] ? end : std::nullopt;
+}
+
+std::optional<int64_t> read_allele_end(const SiteBlock& sites, uint32_t site_index,
+                                       const SpanKeys& keys, size_t alternate_index) {
+  std::optional<int64_t> end;
+  size_t value_count = 0;
+  visit_ends(sites, site_index, keys, [&](const TypedValue& value) {
+    value_count = 0;
+    visit_integers(value, [&](std::optional<int64_t> element) {
+      if (value_count++ == alternate_index) end = element;
+    });
   });
+  if (value_count + 1 != sites.allele_counts[site_index]) return std::nullopt;
   return end > sites.positions[site_index] ? end : std::nullopt;
 }
 

@@ -36,6 +36,9 @@ std::optional<int64_t> read_greatest_integer(const TypedValue& value);
 
 /// Returns nothing for an END that is absent, missing or before POS.
 std::optional<int64_t> read_end(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys);
+/// As read_end(), for one ALT allele. Returns nothing unless END has one value per ALT allele.
+std::optional<int64_t> read_allele_end(const SiteBlock& sites, uint32_t site_index,
+                                       const SpanKeys& keys, size_t alternate_index);
 /// Returns the absolute value of SVLEN, which before VCF 4.4 is negative for a deletion. A single
 /// value holds for every ALT allele.
 std::optional<int64_t> read_sv_length(const SiteBlock& sites, uint32_t site_index,

@@ -32,6 +32,24 @@ class RequestedAlleles {
   size_t next_allele_index_ = 0;
 };
 
+/// A GT from LGT has the ploidy of the tile's selected samples. Pads it to the greatest ploidy that
+/// the record's LGT has room for, which is the same in all tiles.
+FieldCells pad_local_genotypes(const FieldCells& genotypes, FieldShape local_shape,
+                               size_t sample_count, ScratchArena& arena) {
+  const FieldShape shape{ValueType::kInt32, (local_shape.value_count + 1) / 2};
+  if (local_shape.type != ValueType::kChar || genotypes.shape.value_count >= shape.value_count)
+    return genotypes;
+  uint8_t* const cells = arena.allocate_bytes(sample_count * shape.get_cell_size());
+  uint8_t* output = cells;
+  for (size_t sample = 0; sample < sample_count; ++sample) {
+    const TypedValue cell = genotypes.get_cell(sample);
+    for (size_t index = 0; index < shape.value_count; ++index, output += sizeof(int32_t))
+      store_unaligned(output,
+                      index < cell.shape.value_count ? cell.get_integer(index) : kEndOfVectorInt32);
+  }
+  return {shape, cells};
+}
+
 class CallsWriter {
  public:
   CallsWriter(const proto::CallsOperator& request, std::span<const uint32_t> site_indexes)
@@ -49,6 +67,12 @@ class CallsWriter {
     if (alleles.empty()) return {};
     arena_.release_bytes();
     fields_.assign(1, FIDELIS_TRY(read_genotypes(cells, row, call_fields_, arena_)));
+    if (call_fields_.local_genotype &&
+        !find_field_cells(cells, row, call_fields_.genotype).has_integers()) {
+      const FieldShape local_shape =
+          find_field_cells(cells, row, call_fields_.local_genotype).shape;
+      fields_[0] = pad_local_genotypes(fields_[0], local_shape, cells.sample_count, arena_);
+    }
     for (const uint32_t field_id : request_.returned_field_ids()) {
       fields_.push_back(find_field_cells(cells, row, field_id));
     }

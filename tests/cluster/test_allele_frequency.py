@@ -96,6 +96,15 @@ def test_filtered_record_of_a_merged_allele_leaves_the_frequency_undefined(batch
     assert "AF=" not in batches.view_info("--merge-alleles", "-fPASS")[0]
 
 
+def test_carrier_of_a_filtered_record_is_not_reference_in_a_merged_row(batches):
+    batches.add_batch(["100 A T PASS . GT 0/1"])
+    records = ["100 A G PASS . GT 0/0 0|1 0/1 0/0 0", "100 A C,T LowQual . GT 2/2 2|0 0/0 0/1 2"]
+    batches.add_batch(records)
+    options = ["--merge-alleles", "-fPASS"]
+    assert batches.view_cells(*options) == ["100 T,G 0/1 ./. .|2 0/2 0/0 ."]
+    assert batches.view_info(*options) == ["AC=1,2;AN=7;N_UNLISTED=0"]
+
+
 def test_missing_cell_has_the_ploidy_of_its_row(batches):
     batches.add_batch(["chrY:50 A G . . GT 0/1"])
     batches.add_batch(["chrY:10 A <*> . END=99 GT 0 ."])

@@ -64,3 +64,11 @@ def test_lgt_without_its_local_alleles_is_returned_across_batches(batches):
     for site in ("20 ACG A", "21 C G"):
         batches.add_batch([f"{site} . . LGT:LAA 0/1:1"], "--unlisted=reference", keys=LOCAL_KEYS)
     assert batches.view_cells("--fields=LGT") == ["20 A 0/1 .", "21 G . 0/1"]
+
+
+@pytest.mark.parametrize("options", [[], ["--min-gq=5"]])
+def test_calls_of_lgt_may_differ_in_ploidy_between_tiles(batches, options):
+    record = "20 A G . . LGT:LAA:GQ 1:1:9 0/1:1:9 0/1/1:1:9"
+    batches.add_batch([record], "--samples-per-tile=1", keys=[*LOCAL_KEYS, "FORMAT GQ 1 Integer"])
+    rows, _ = batches.run_query("calls", "--fields=GT", *options)
+    assert [row[-1] for row in rows] == ["1", "0/1", "0/1/1"]

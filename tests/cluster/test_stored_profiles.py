@@ -3,6 +3,7 @@
 import contextlib
 
 from harness import REPOSITORY_DIRECTORY, Cluster
+from harness.literal_batches import write_literal_batch
 from harness.stored_deployment import lock_fixed_ports, restore_deployment
 
 
@@ -49,3 +50,15 @@ def test_span_keys_of_type_string(tmp_path):
         assert count_alleles(cluster, "-rchr1:500,chr1:1400") == ["100 500 1 2", "1000 1400 1 2"]
         assert cluster.view_records("-H", "-rchr1:1400")
         assert cluster.view_records("-H", "-rchr1:501,chr1:1401") == []
+
+
+def test_starts_of_structural_alleles_in_bases(tmp_path):
+    with open_store("long_alleles", tmp_path) as cluster:
+        for options in ([], ["-rchr1:1000,chr1:5000"], ["-rchr1:1800-5100"], ["-rchr1:900-6000"]):
+            rows = map(str.split, cluster.view_records("-H", "--split-alleles", *options))
+            assert [row[10] for row in rows if row[4] == "<DEL>"] == ["./.", "0/0"]
+        assert count_alleles(cluster, "-rchr1:1100,chr1:5100") == ["1000 1800 1 2", "5000 5800 1 4"]
+
+        path = write_literal_batch(tmp_path / "later.vcf", ["later"], ["chr3:10 A G . . GT 0/1"])
+        cluster.ingest_batch("later", path)
+        assert count_alleles(cluster, "-rchr3") == ["10 10 1 2"]

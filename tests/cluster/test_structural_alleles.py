@@ -86,3 +86,46 @@ def test_end_inside_the_reference_hides_no_carrier(batches):
     batches.add_batch(["100 ACGT A . END=100 GT 1/1"], DECLARATION)
     batches.add_batch(["102 G T . . GT 0/1"], DECLARATION)
     assert batches.view_cells("-rchr1:102") == ["100 A 1/1 ./.", "102 T ./. 0/1"]
+
+
+def test_each_allele_has_its_own_end(batches):
+    keys = ["INFO END A Integer", "FORMAT GT 1 String"]
+    batches.add_batch(["100 A <DEL>,<DUP> . END=150,180 GT 0/1 0/2"], keys=keys)
+    batches.add_batch(["100 A <DEL> . END=180 GT 1/1"], keys=keys)
+    rows = sorted(f"{row[3]} {row[13]} {row[4]}" for row in batches.run_query("count")[0])
+    assert rows == ["<DEL> 150 1", "<DEL> 180 2", "<DUP> 180 1"]
+
+
+def test_lower_case_allele_has_the_span_of_its_svlen(batches):
+    for allele in ("<DEL>", "<del>"):
+        batches.add_batch([f"100 A {allele} . SVLEN=-80 GT 0/1"])
+    assert batches.count_alleles("-rchr1:150") == ["100 <DEL> 2 4 0.5 0 0 0 0"]
+
+
+@pytest.mark.parametrize(("length", "expected"), [(25, "./."), (24, "0/0")])
+def test_insertion_of_half_the_svlen_may_be_the_same_event(batches, length, expected):
+    batches.add_batch(["100 A <INS> . SVLEN=50 GT 0/1"], DECLARATION)
+    batches.add_batch([f"100 A A{'C' * length} . . GT 1/1"], DECLARATION)
+    assert batches.view_cells("--split-alleles")[0] == f"100 <INS> 0/1 {expected}"
+
+
+def test_split_tandem_repeats_keep_their_units_and_counts(batches):
+    keys = [*COMMON_KEYS, "INFO RN A Integer", "INFO RUS . String", "INFO RUC . Float"]
+    info = "SVLEN=30,30;RN=2,1;RUS=CAG,CAA,CTG;RUC=12,3,45"
+    batches.add_batch([f"100 A <CNV:TR>,<CNV:TR> . {info} GT 1/2"], keys=keys)
+    assert batches.view_info("--split-alleles", "-G") == [
+        "SVLEN=30;RN=2;RUS=CAG,CAA;RUC=12,3",
+        "SVLEN=30;RN=1;RUS=CTG;RUC=45",
+    ]
+
+
+def test_split_row_does_not_end_before_its_position(batches):
+    batches.add_batch(["100 ACGT ACGA . END=100 GT 0/1"])
+    assert batches.view_info("--split-alleles", "-G") == ["END=103"]
+
+
+def test_record_of_another_merged_row_does_not_extend_the_reference(batches):
+    batches.add_batch(["300 ACG A,<NON_REF> . END=302 GT 0/1"])
+    batches.add_batch(["300 ACGTT A,<NON_REF> . END=304 GT 0/1"])
+    rows, _ = batches.run_query("view", "--merge-alleles")
+    assert [row[3:5] for row in rows] == [["ACG", "A,<NON_REF>"], ["ACGTT", "A,<NON_REF>"]]

@@ -106,8 +106,8 @@ def test_structural_info_follows_its_allele(batches):
     assert list_stored_info(batches, "--split-alleles") == [
         "SVLEN=10;CIPOS=-5,5;MEINFO=a,1,2,+;",
         "SVLEN=20;CIPOS=-9,9;MEINFO=b,3,4,-;",
-        "SVLEN=30;RN=1;",
-        "SVLEN=30;RN=2;",
+        "SVLEN=30;RN=1;RUS=CAG;",
+        "SVLEN=30;RN=2;RUS=CA,TG;",
     ]
 
 

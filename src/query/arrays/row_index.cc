@@ -129,6 +129,19 @@ FieldShape find_genotype_shape(const View& view, const StoredShapes& shapes,
   return shape;
 }
 
+/// Whether GT may come from an LGT of Type String with over two alleles, which only its cells tell.
+bool may_have_polyploid_text(const View& view, const StoredShapes& shapes) {
+  if (view.plan.genotype_key_index == kNoKey) return false;
+  for (size_t batch_index = 0; batch_index < shapes.size(); ++batch_index) {
+    const auto field_id =
+        find_field_id(*view.scan->get_snapshot().batches[batch_index].manifest, "LGT");
+    const FieldShape shape = field_id ? shapes[batch_index][*field_id] : FieldShape();
+    if (shape.type == ValueType::kChar && shape.value_count >= std::string_view("0/0/0").size())
+      return true;
+  }
+  return false;
+}
+
 /// Returns the vector length of a field for `allele_count` alleles, or 0 if they do not decide it.
 uint64_t count_remapped_values(AlleleDependence dependence, uint32_t allele_count,
                                uint32_t ploidy) {
@@ -146,7 +159,12 @@ bool has_string_vectors(const ArrayKey& key) {
 void infer_format_extents(const View& view, const ArraySchema& schema, const StoredShapes& shapes,
                           NamedExtents& extents) {
   const RowForm row_form = view.plan.matrix->row_form;
-  const FieldShape genotype_shape = find_genotype_shape(view, shapes, extents.allele_count);
+  FieldShape genotype_shape = find_genotype_shape(view, shapes, extents.allele_count);
+  for (const ArrayKey& key : schema.keys) {
+    if (!key.is_genotype() || !may_have_polyploid_text(view, shapes)) continue;
+    genotype_shape.value_count =
+        std::max(genotype_shape.value_count, extents.keys[key.array_name].shape.value_count);
+  }
   const uint32_t ploidy = genotype_shape.value_count;
   for (size_t batch_index = 0; batch_index < shapes.size(); ++batch_index) {
     for (size_t field_id = 0; field_id < shapes[batch_index].size(); ++field_id) {
@@ -333,8 +351,9 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
         sites, RowChunker(request.regions, view.plan.header.contig_names, chunk_row_count), index);
   };
   StoredShapes shapes = FIDELIS_TRY(scan_sites());
-  if (const auto names = list_revealing_fields(view, shapes, index.extents.allele_count);
-      !names.empty()) {
+  std::vector<std::string> names = list_revealing_fields(view, shapes, index.extents.allele_count);
+  if (may_have_polyploid_text(view, shapes)) names.emplace_back(kGenotypeFieldName);
+  if (!names.empty()) {
     std::ranges::copy(names, std::back_inserter(*site_options.field_names));
     shapes = FIDELIS_TRY(scan_sites());
   }

@@ -176,7 +176,8 @@ class MatrixScanOpener {
     const std::vector<ScanBatch>& batches = scan_->get_snapshot().batches;
     for (size_t index = 0; batches.size() > 1 && index < batches.size(); ++index)
       FIDELIS_TRY(correct_batch_profile(client_, request_, batches[index], plan_->batches[index]));
-    return {};
+    return find_structural_starts(client_, request_, context_.long_spans, scan_->get_snapshot(),
+                                  *plan_);
   }
 
   const TimePoint start_time_ = Clock::now();

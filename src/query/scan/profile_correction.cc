@@ -4,6 +4,7 @@
 
 #include "matrix/ploidy_tracker.h"
 #include "model/profile_version.h"
+#include "query/scan/region_context.h"
 
 namespace fidelis {
 namespace {
@@ -131,7 +132,59 @@ class ProfileCorrector {
   const RecordSchema schema_;
 };
 
+/// Returns the ranges of `regions` that may hold an allele that is longer than its context.
+RegionSet select_long_ranges(const RegionSet& regions) {
+  RegionSet::RangesByContig selected;
+  for (const auto& [contig, ranges] : regions.get_contigs()) {
+    for (const PositionRange range : ranges) {
+      if (get_context_end(range.start, range.end) < range.end) selected[contig].push_back(range);
+    }
+  }
+  return RegionSet(std::move(selected));
+}
+
+void add_structural_starts(const SiteBlock& sites, const std::string& contig, BatchRules& rules) {
+  std::vector<NormalizedAllele> alleles;
+  for (uint32_t index = 0; index < sites.get_site_count(); ++index) {
+    if (std::ssize(sites.alleles.get_value(index)) <= kMinStructuralLength) continue;
+    Record{sites, index, rules.schema}.normalize_alleles(alleles);
+    if (std::ranges::any_of(alleles, &NormalizedAllele::is_structural))
+      rules.scanned_structural_starts[contig].insert(sites.positions[index]);
+  }
+}
+
 }  // namespace
+
+Status find_structural_starts(ScanClient& client, const ScanRequest& request,
+                              const RegionSet& long_spans, const ScanSnapshot& snapshot,
+                              MatrixPlan& plan) {
+  ScanRequest site_request{.freeze_name = request.freeze_name,
+                           .field_names = std::vector<std::string>(),
+                           .site_columns = kSiteAlleles | kSiteStructuralInfo,
+                           .loads_sample_names = false,
+                           .memory_limit_bytes = request.memory_limit_bytes};
+  std::map<std::string, BatchRules*> rules_by_name;
+  for (size_t index = 0; index < snapshot.batches.size(); ++index) {
+    const proto::Manifest& manifest = *snapshot.batches[index].manifest;
+    if (manifest.profile_version() >= kProfileVersion) continue;
+    site_request.batch_names.push_back(manifest.batch_name());
+    rules_by_name[manifest.batch_name()] = &plan.batches[index];
+  }
+  if (rules_by_name.empty()) return {};
+  if (request.regions) {
+    site_request.regions = select_long_ranges(unite_regions(*request.regions, long_spans));
+    if (site_request.regions->get_contigs().empty()) return {};
+  }
+  const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(std::move(site_request)));
+  const ScanSnapshot& scanned = scan->get_snapshot();
+  return scan->consume_blocks([&](const RowBlock& block) {
+    for (size_t index = 0; index < scanned.batches.size(); ++index) {
+      add_structural_starts(*block.batches[index].sites, scanned.contigs[block.contig_index].name(),
+                            *rules_by_name.at(scanned.batches[index].manifest->batch_name()));
+    }
+    return Status();
+  });
+}
 
 Status correct_batch_profile(ScanClient& client, const ScanRequest& request, const ScanBatch& batch,
                              BatchRules& rules) {

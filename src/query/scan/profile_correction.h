@@ -11,4 +11,10 @@ namespace fidelis {
 Status correct_batch_profile(ScanClient& client, const ScanRequest& request, const ScanBatch& batch,
                              BatchRules& rules);
 
+/// The manifests of such batches lack the starts of structural alleles that are spelled in bases.
+/// Finds those in the regions of `request` and in `long_spans`. Errors: as above.
+Status find_structural_starts(ScanClient& client, const ScanRequest& request,
+                              const RegionSet& long_spans, const ScanSnapshot& snapshot,
+                              MatrixPlan& plan);
+
 }  // namespace fidelis

@@ -25,11 +25,13 @@ ScanSnapshot make_site_snapshot(const ScanSnapshot& snapshot) {
 }
 
 void add_context_ranges(const SiteBlock& sites, const RecordSchema& schema,
-                        std::span<const PositionRange> regions,
-                        std::vector<PositionRange>& ranges) {
+                        std::span<const PositionRange> regions, std::vector<PositionRange>& ranges,
+                        std::vector<PositionRange>& long_spans) {
   for (uint32_t index = 0; index < sites.get_site_count(); ++index) {
     if (Record{sites, index, schema}.is_reference_block()) continue;
     const PositionRange range{sites.positions[index], get_context_end(sites, index)};
+    if (sites.get_end(index) - range.start > kMaxContextLength)
+      long_spans.push_back({range.start, sites.get_end(index)});
     const auto overlapping = find_overlapping_ranges(regions, range);
     if (overlapping.empty() || range.start < overlapping[0].start ||
         range.end > overlapping[0].end) {
@@ -78,16 +80,20 @@ Result<RegionContext> find_region_context(ScanClient& client, const ScanRequest&
   for (const ScanBatch& batch : snapshot.batches)
     schemas.push_back(make_record_schema(*batch.manifest));
   RegionSet::RangesByContig ranges;
+  RegionSet::RangesByContig long_spans;
   FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
     const std::string& contig = snapshot.contigs[block.contig_index].name();
     for (size_t index = 0; index < schemas.size(); ++index) {
       add_context_ranges(*block.batches[index].sites, schemas[index],
-                         request.regions->get_ranges(contig), ranges[contig]);
+                         request.regions->get_ranges(contig), ranges[contig], long_spans[contig]);
     }
     return Status();
   }));
-  std::erase_if(ranges, [](const auto& entry) { return entry.second.empty(); });
-  return RegionContext{RegionSet(std::move(ranges)), scan->get_stats()};
+  const auto has_no_range = [](const auto& entry) { return entry.second.empty(); };
+  std::erase_if(ranges, has_no_range);
+  std::erase_if(long_spans, has_no_range);
+  return RegionContext{RegionSet(std::move(ranges)), RegionSet(std::move(long_spans)),
+                       scan->get_stats()};
 }
 
 bool covers_regions(const ScanSnapshot& snapshot, const RegionSet& regions) {

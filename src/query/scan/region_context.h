@@ -7,6 +7,8 @@ namespace fidelis {
 struct RegionContext {
   /// The ranges that reach outside the regions, and whose records decide absent cells inside them.
   RegionSet ranges;
+  /// The whole spans of the records on the edges that are longer than their context.
+  RegionSet long_spans;
   /// Of the reads that found them.
   ScanStats stats;
 };

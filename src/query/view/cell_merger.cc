@@ -53,8 +53,13 @@ Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField>
   for (const SiteSource& source : row.sources) FIDELIS_TRY(collect_source_fields(row, source));
   for (const BatchField& field : derived_fields) {
     if (field.cells.shape.value_count == 0) continue;
-    if (!std::ranges::binary_search(row.sources, field.batch_index, {}, &SiteSource::batch_index) ||
-        !fill_uncalled_cells(field)) {
+    if (const SiteSource* const source = field.replaced_source) {
+      const FieldCells cells =
+          FIDELIS_TRY(remap_field(row, *source, field.cells, AlleleDependence::kGenotype));
+      source_fields_.push_back({field.batch_index, field.key_index, cells, true});
+    } else if (!std::ranges::binary_search(row.sources, field.batch_index, {},
+                                           &SiteSource::batch_index) ||
+               !fill_uncalled_cells(field)) {
       source_fields_.push_back(field);
     }
   }

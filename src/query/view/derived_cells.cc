@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "formats/vcf/output_record.h"
+#include "matrix/genotype_code.h"
 #include "matrix/value_list.h"
 
 namespace fidelis {
@@ -50,6 +51,7 @@ Status DerivedCells::derive_cells(const MatrixRow& row) {
   const MatrixPlan& matrix = *plan_.matrix;
   fields_.clear();
   samples_ = {};
+  removed_reference_count_ = 0;
   const bool is_remapped = matrix.row_form == RowForm::kMerged && !row.alleles.empty();
   if (row.sources.size() == matrix.batches.size() && !is_remapped && !resolver_.resolves_sources())
     return {};
@@ -59,6 +61,7 @@ Status DerivedCells::derive_cells(const MatrixRow& row) {
     if (is_remapped && !source.allele_map.empty() &&
         resolver_.lists_allele_elsewhere(source.batch_index, source.site_index)) {
       samples_.defines_frequency = false;
+      if (plan_.options.reads_genotypes()) FIDELIS_TRY(mask_filtered_carriers(source));
     }
     if (resolver_.resolves_sources() && plan_.options.reads_genotypes())
       FIDELIS_TRY(add_uncalled_samples(source));
@@ -110,6 +113,37 @@ Status DerivedCells::add_uncalled_samples(const SiteSource& source) {
   } else if (tally.called_sample_count > 0) {
     samples_.defines_frequency = false;
   }
+  return {};
+}
+
+Status DerivedCells::mask_filtered_carriers(const SiteSource& source) {
+  const std::vector<Evidence> records =
+      resolver_.list_filtered_alleles(source.batch_index, source.site_index);
+  if (records.empty()) return {};
+  const BatchRules& rules = plan_.matrix->batches[source.batch_index];
+  const FieldCells stored = FIDELIS_TRY(
+      rules.read_genotypes(block_.batches[source.batch_index].cells, source.site_index, arena_));
+  if (!stored.has_integers()) return {};
+  const ByteSpan stored_codes = stored.get_cells(rules.sample_count).data;
+  uint8_t* const codes = arena_.allocate_bytes(stored_codes.size());
+  std::ranges::copy(stored_codes, codes);
+  const FieldCells masked{stored.shape, codes};
+  for (const Evidence& evidence : records) {
+    const EvidenceCells cells = FIDELIS_TRY(read_evidence(source.batch_index, evidence, arena_));
+    for (size_t sample = 0; sample < rules.sample_count; ++sample) {
+      if (!has_overlapping_allele(evidence, cells, sample)) continue;
+      for (size_t index = 0; index < masked.shape.value_count; ++index) {
+        if (decode_allele(masked.get_cell(sample).get_integer(index)) != 0) continue;
+        // Only the phase bit remains of the code, which fits its first byte.
+        codes[(sample * masked.shape.get_cell_size()) +
+              (index * get_value_size(masked.shape.type))] &= 1;
+        ++removed_reference_count_;
+      }
+    }
+  }
+  if (plan_.genotype_key_index != kNoKey)
+    fields_.push_back(
+        {source.batch_index, plan_.genotype_key_index, masked, true, nullptr, &source});
   return {};
 }
 

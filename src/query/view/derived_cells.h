@@ -18,6 +18,8 @@ struct BatchField {
   bool is_temporary;
   /// For a derived GT, the call of each sample. One of unknown ploidy takes that of the row.
   const DerivedCall* calls = nullptr;
+  /// Set for a GT that replaces all of this source's, and has the allele indexes of its record.
+  const SiteSource* replaced_source = nullptr;
 };
 
 /// Computes the cells of the batches that do not list a row. Not thread-safe.
@@ -35,14 +37,19 @@ class DerivedCells {
   Status derive_cells(const MatrixRow& row);
 
   /// A field that is not among these is missing. For a source of the row, only the called cells of
-  /// GT count, and replace the stored ones.
+  /// GT count, and replace the stored ones, unless BatchField::replaced_source is set.
   const std::vector<BatchField>& get_fields() const { return fields_; }
   const AbsentSamples& get_samples() const { return samples_; }
+  /// The number of REF alleles in the sources' calls that get_fields() makes missing.
+  uint32_t get_removed_reference_count() const { return removed_reference_count_; }
 
  private:
   Status add_absent_batch(uint32_t batch_index);
   /// Handles the samples of `source` that have no call in it, because they are inside blocks.
   Status add_uncalled_samples(const SiteSource& source);
+  /// Makes REF missing in the calls of the samples that carry an allele of the row in a filtered
+  /// record, since the source's 0 stands for that allele too.
+  Status mask_filtered_carriers(const SiteSource& source);
   Result<EvidenceCells> read_evidence(uint32_t batch_index, const Evidence& evidence,
                                       ScratchArena& arena) const;
   /// Adds the field `key_index`, unless that is kNoKey.
@@ -63,6 +70,7 @@ class DerivedCells {
   ScratchArena arena_;
   std::vector<BatchField> fields_;
   AbsentSamples samples_;
+  uint32_t removed_reference_count_ = 0;
   std::vector<EvidenceCells> evidence_cells_;
   std::vector<DerivedCall> calls_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "matrix/symbolic_allele.h"
 #include "query/view/allele_remap.h"
 #include "query/view/computed_info.h"
 
@@ -17,6 +18,22 @@ TypedValue write_end(int64_t end, ValueType type, ScratchArena& arena) {
   return write_value_lists({&list, 1}, type, arena).get_cell(0);
 }
 
+/// Whether the key is RUS, RUL, RUC or RB of a <CNV:TR> allele.
+bool is_repeat_list(const Record& record, const NormalizedAllele& allele, int32_t key_index) {
+  const std::span key_indexes = record.schema.repeat_key_indexes;
+  return !key_indexes.empty() && std::ranges::count(key_indexes.subspan(1), key_index) > 0 &&
+         is_tandem_repeat(allele);
+}
+
+std::optional<TypedValue> slice_repeat_list(const Record& record, size_t alternate_index,
+                                            const TypedValue& value, ScratchArena& arena) {
+  const ValueList elements = read_value_list(value);
+  const auto [start, end] = find_repeat_range(record, alternate_index);
+  if (end > elements.size()) return std::nullopt;
+  const ValueList list(elements.data() + start, elements.data() + end);
+  return write_value_lists({&list, 1}, value.shape.type, arena).get_cell(0);
+}
+
 }  // namespace
 
 InfoMerger::InfoMerger(const ViewPlan& plan, const RowBlock& block)
@@ -26,7 +43,16 @@ InfoMerger::InfoMerger(const ViewPlan& plan, const RowBlock& block)
       candidate_indexes_(plan.info_actions.size()) {}
 
 std::optional<TypedValue> InfoMerger::remap_value(const MatrixRow& row, const SiteSource& source,
-                                                  int32_t key_index, const TypedValue& value) {
+                                                  int32_t key_index, const InfoPair& pair) {
+  const TypedValue& value = pair.value;
+  if (row.split_allele != nullptr && !source.allele_map.empty() && !value.data.empty()) {
+    const Record record = plan_.matrix->get_record(block_, source.batch_index, source.site_index);
+    if (is_repeat_list(record, *row.split_allele, pair.key_index)) {
+      const size_t allele_index =
+          std::ranges::find(source.allele_map, 1U) - source.allele_map.begin();
+      return slice_repeat_list(record, allele_index - 1, value, arena_);
+    }
+  }
   const AlleleDependence dependence = plan_.info_dependences[key_index];
   if (source.allele_map.empty() || dependence == AlleleDependence::kNone || value.data.empty()) {
     return value;
@@ -72,24 +98,25 @@ void InfoMerger::add_pair(const MatrixRow& row, size_t source_index, const InfoP
     if (action == InfoAction::kCopy) {
       // SVLEN gains the lengths of the alleles that the earlier sources lack.
       if (source_index == 0 || plan_.matrix->row_form != RowForm::kMerged) return;
-      if (const auto value = remap_value(row, source, key_index, pair.value))
+      if (const auto value = remap_value(row, source, key_index, pair))
         combine_values(candidate, *value);
       return;
     }
     // An earlier source disagreed, or this record repeats the key.
     if (candidate.source_count != source_index) return;
-    const std::optional<TypedValue> value = remap_value(row, source, key_index, pair.value);
+    const std::optional<TypedValue> value = remap_value(row, source, key_index, pair);
     candidate.source_count = value && combine_values(candidate, *value) ? source_index + 1 : 0;
     --pending_count_;
     return;
   }
   if (source_index > 0 && action != InfoAction::kCopy) return;
-  std::optional<TypedValue> value = remap_value(row, source, key_index, pair.value);
+  std::optional<TypedValue> value = remap_value(row, source, key_index, pair);
   if (!value && action != InfoAction::kCopy) return;
   const int64_t end = row.position + row.reference_length;
   const auto is_inside_allele = [&] {
     const std::optional<int64_t> stored_end = read_greatest_integer(pair.value);
-    return row.split_allele != nullptr && stored_end > row.position && stored_end < end;
+    return row.split_allele != nullptr &&
+           stored_end > get_sites(block_, source).positions[source.site_index] && stored_end < end;
   };
   if (key_index == plan_.end_key_index &&
       (end != get_sites(block_, source).get_end(source.site_index) || is_inside_allele())) {

@@ -34,7 +34,7 @@ class InfoMerger {
   void add_pair(const MatrixRow& row, size_t source_index, const InfoPair& pair);
   /// Returns nothing for a value that does not fit the alleles of its record.
   std::optional<TypedValue> remap_value(const MatrixRow& row, const SiteSource& source,
-                                        int32_t key_index, const TypedValue& value);
+                                        int32_t key_index, const InfoPair& pair);
   /// Returns false when the values differ. Per-allele values complete each other.
   bool combine_values(Candidate& candidate, const TypedValue& value);
 

@@ -45,6 +45,8 @@ class RecordBuilder {
       allele_counts_.resize(row.allele_count);
       allele_counts_[0] += absent_samples.called_allele_count;
     }
+    if (needs_counts && !allele_counts_.empty())
+      allele_counts_[0] -= derived_cells_.get_removed_reference_count();
     if (filters_frequency && !FIDELIS_TRY(is_rare_row(row, absent_samples))) return {};
     site_merger_.merge_site(row, record_.site);
     info_merger_.merge_info(row, allele_counts_, absent_samples, record_.site);
