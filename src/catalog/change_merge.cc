@@ -303,9 +303,14 @@ class ChangeMerger {
 
   void merge_freeze(const std::string& value) {
     auto freeze = parse_message<proto::FreezeRecord>(value);
-    std::set<std::string> contents;
+    std::set<uint64_t> attempt_ids;
     for (const BatchRecord& batch : list_committed_batches(origin_values_)) {
-      if (is_in_freeze(batch, freeze)) contents.insert(identify_content(batch));
+      if (!is_in_freeze(batch, freeze)) continue;
+      if (merged_.values.contains(make_batch_key(batch.attempt_id()))) {
+        attempt_ids.insert(batch.attempt_id());
+      } else if (const std::optional<BatchRecord> repeated = find_repeated_ingest(batch)) {
+        attempt_ids.insert(repeated->attempt_id());
+      }
     }
     const auto current =
         parse_value<proto::FreezeRecord>(merged_.values, kFreezePrefix + freeze.name());
@@ -313,7 +318,7 @@ class ChangeMerger {
     freeze.set_sequence(sequence_);
     freeze.clear_excluded_attempt_ids();
     for (const BatchRecord& batch : list_committed_batches(merged_.values)) {
-      const bool is_member = contents.contains(identify_content(batch));
+      const bool is_member = attempt_ids.contains(batch.attempt_id());
       if (!is_member) freeze.add_excluded_attempt_ids(batch.attempt_id());
       has_same_batches &= is_member == is_in_freeze(batch, current);
     }

@@ -199,9 +199,20 @@ void repair_history(const History& history, uint32_t epoch_number, MergedHistory
         .push_back(fmt::format("two histories have an event of sequence={}, and no record says "
                                "which one the later events follow, so a later freeze may differ",
                                sequence));
-    // A later event of the other history may have overwritten a withdrawal or a revocation.
-    for (const proto::CatalogWrite& write : stored.event.writes()) {
-      if (write.key().starts_with(kBatchPrefix) || write.key().starts_with(kUserPrefix)) {
+  }
+  // A catalog without an event may have overwritten its withdrawal or revocation.
+  for (const auto& [sequence, stored] : history.events) {
+    const bool was_missed =
+        merged.former_absent_sequences.contains(sequence) ||
+        (history.ambiguous_sequences.contains(sequence) && !stored->is_in_catalog);
+    for (const proto::CatalogWrite& write : stored->event.writes()) {
+      proto::BatchRecord latest;
+      const bool is_batch = write.key().starts_with(kBatchPrefix) &&
+                            latest.ParseFromString(merged.values.at(write.key()));
+      // Earlier releases listed no absent events. A committed batch's record only grows, so
+      // repeating a write that it has changes nothing.
+      if (latest.state() == proto::BATCH_STATE_COMMITTED ||
+          (was_missed && (is_batch || write.key().starts_with(kUserPrefix)))) {
         apply_writes(merge_value(write.key(), write.value(), merged));
       }
     }

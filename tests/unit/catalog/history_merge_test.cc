@@ -316,6 +316,36 @@ TEST_F(HistoryMergeTest, MergedPartsConflictWithAKeptBatchOfAnySequence) {
   EXPECT_TRUE(check_reservation(merged_, plan).has_code(ErrorCode::kConflict));
 }
 
+TEST_F(HistoryMergeTest, ReturnedWithdrawalsAndRevocationsAreNotOverwritten) {
+  kept_.commit_batch(2, "week", "de");
+  const auto former_batches = kept_.batches;
+  kept_.withdraw_sample(1, 0);
+  kept_.withdraw_batch(2);
+  proto::UserRecord user;
+  user.add_certificates()->set_is_revoked(true);
+  kept_.add_event("users/u", user);
+  kept_.end_recovery({3, 4, 5});
+  kept_.batches = former_batches;
+  kept_.withdraw_sample(1, 1);
+  kept_.withdraw_sample(2, 1);
+  user.mutable_certificates(0)->set_is_revoked(false);
+  kept_.add_event("users/u", user);
+  merged_ = merge_histories(kept_.records, {}, 2);
+  EXPECT_THAT(get_batch(1).withdrawn_sample_indexes(), ElementsAre(1, 0));
+  EXPECT_TRUE(merged_.reordered_attempt_ids.contains(1));
+  EXPECT_EQ(get_batch(2).state(), proto::BATCH_STATE_WITHDRAWN);
+  user.ParseFromString(merged_.values.at("users/u"));
+  EXPECT_TRUE(user.certificates(0).is_revoked());
+}
+
+TEST_F(HistoryMergeTest, MergedFreezeGainsNoLaterIngestOfItsContent) {
+  for (const uint32_t index : {0, 1, 2}) kept_.withdraw_sample(1, index);
+  kept_.commit_batch(2, "again", "abc");
+  other_.create_freeze("paper");
+  extend_and_merge();
+  EXPECT_THAT(list_frozen_attempts("paper"), ElementsAre(1));
+}
+
 /// Release 0.1.0 lost the commit of batch 3, and its recovery continued without it.
 class ReleaseHistoryTest : public HistoryMergeTest {
  protected:
