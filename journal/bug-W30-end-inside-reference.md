@@ -11,9 +11,8 @@ A model that tested the part `answers` found it. `100 ACGT A END=100` had AN=2 o
 
 **Cost.** As for W26.
 
-**Options and limits.** Cutting the allele at END would have given it another row than the same deletion without END. In
-an earlier batch, a region that starts after the stored end of every record of the site page still misses the record,
-until the batch is ingested again.
+**Options and limits.** Cutting the allele at END would have given it another row than the same deletion without END.
+Queries ignore the stored page ends of earlier batches, which hid such a record; W29's file has the test and the cost.
 
 **Review.** A model that tested the fix found that `100 ACGT ACGA END=100` was split into `103 T A END=100`. END is now
 compared with the record's position, not the row's (`tests/cluster/test_structural_alleles.py`).

@@ -8,7 +8,6 @@
 #include "model/header_line.h"
 #include "model/number_text.h"
 #include "model/profile_version.h"
-#include "model/vcf_version.h"
 #include "proto/manifest.pb.h"
 
 namespace fidelis {
@@ -197,17 +196,6 @@ bool needs_span_correction(const proto::Manifest& manifest) {
   return manifest.profile_version() < kProfileVersion &&
          (!find_key_type(manifest.info_keys(), "END").empty() ||
           !find_key_type(manifest.info_keys(), "SVLEN").empty());
-}
-
-bool lacks_symbolic_spans(const proto::Manifest& manifest) {
-  if (!needs_span_correction(manifest)) return false;
-  for (const proto::KeyDefinition& key : manifest.info_keys()) {
-    if ((key.name() == "END" || key.name() == "SVLEN") && key.type() != "Integer") return true;
-    if (key.name() == "END" && (key.number() == "A" || key.number() == ".")) return true;
-  }
-  return !manifest.has_complete_spans() && has_integer_key(manifest.info_keys(), "SVLEN") &&
-         (has_vcf_version(manifest.header_text(), "4.4") ||
-          !has_integer_key(manifest.info_keys(), "END"));
 }
 
 bool lacks_block_spans(const proto::Manifest& manifest) {

@@ -52,11 +52,8 @@ uint32_t measure_span(const SiteBlock& sites, uint32_t site_index, const SpanKey
 void correct_spans(SiteBlock& sites, const SpanKeys& keys);
 
 /// Whether the batch was stored under other rules for spans, so that readers apply correct_spans().
+/// That may lengthen any record, so the stored ends of its pages and site groups bound nothing.
 bool needs_span_correction(const proto::Manifest& manifest);
-
-/// Whether its header also allows an END or SVLEN that those rules ignored. Its stored ends then
-/// bound nothing.
-bool lacks_symbolic_spans(const proto::Manifest& manifest);
 
 /// Whether the batch was stored without the spans of its FORMAT/LEN, which only its tiles hold.
 bool lacks_block_spans(const proto::Manifest& manifest);

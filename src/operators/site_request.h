@@ -17,7 +17,7 @@ class SitesOperator;
 /// What a scan reads of each site of one batch, on a node or in the client.
 struct SiteRequest {
   SiteProjection projection;
-  /// As lacks_symbolic_spans().
+  /// As needs_span_correction().
   bool extends_spans = false;
   /// Set where needs_span_correction() holds. It needs kSpanColumns.
   std::optional<SpanKeys> span_keys;

@@ -57,7 +57,7 @@ Status BatchIndex::add_geometry(const proto::Manifest& manifest) {
                       "sample_group_starts must ascend from 0 to sample_count={}",
                       manifest.sample_names_size());
   }
-  const bool has_unknown_ends = lacks_symbolic_spans(manifest);
+  const bool has_unknown_ends = needs_span_correction(manifest);
   for (const proto::SiteGroup& group : manifest.site_groups()) {
     for (const proto::SiteSpan& span : group.spans()) {
       if (std::cmp_greater_equal(span.contig_index(), manifest.contigs_size())) {

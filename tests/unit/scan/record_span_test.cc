@@ -19,28 +19,18 @@ void add_integer_key(const char* name, proto::Manifest& manifest) {
   key.set_type("Integer");
 }
 
-TEST(RecordSpan, StoredEndsAreIgnoredOnlyWhereTheyMayLackSvlen) {
-  proto::Manifest manifest;
-  manifest.set_header_text("##fileformat=VCFv4.2\n");
-  EXPECT_EQ(plan_end_bound(manifest), 100);
-  add_integer_key("SVLEN", manifest);
-  EXPECT_EQ(plan_end_bound(manifest), PositionRange().end);
-  add_integer_key("END", manifest);
-  EXPECT_EQ(plan_end_bound(manifest), 100);
-  manifest.set_header_text("##fileformat=VCFv4.4\n");
-  EXPECT_EQ(plan_end_bound(manifest), PositionRange().end);
-  manifest.set_has_complete_spans(true);
-  EXPECT_EQ(plan_end_bound(manifest), 100);
-}
-
-TEST(RecordSpan, StoredEndsAreIgnoredWhereEndMayHaveSeveralValues) {
-  proto::Manifest manifest;
-  manifest.set_has_complete_spans(true);
-  add_integer_key("END", manifest);
-  manifest.mutable_info_keys(0)->set_number("A");
-  EXPECT_EQ(plan_end_bound(manifest), PositionRange().end);
-  manifest.set_profile_version(1);
-  EXPECT_EQ(plan_end_bound(manifest), 100);
+TEST(RecordSpan, StoredEndsAreIgnoredOnlyInEarlierBatchesWithEndOrSvlen) {
+  for (const char* const name : {"END", "SVLEN"}) {
+    for (const bool has_complete_spans : {false, true}) {
+      proto::Manifest manifest;
+      manifest.set_has_complete_spans(has_complete_spans);
+      EXPECT_EQ(plan_end_bound(manifest), 100);
+      add_integer_key(name, manifest);
+      EXPECT_EQ(plan_end_bound(manifest), PositionRange().end);
+      manifest.set_profile_version(1);
+      EXPECT_EQ(plan_end_bound(manifest), 100);
+    }
+  }
 }
 
 }  // namespace

@@ -88,7 +88,7 @@ Result<BatchPlan> plan_batch(const ScanBatch& batch, const ContigIndexes& contig
   const proto::Manifest& manifest = *batch.manifest;
   BatchPlan plan;
   plan.batch = &batch;
-  plan.has_unknown_ends = lacks_symbolic_spans(manifest);
+  plan.has_unknown_ends = needs_span_correction(manifest);
   if (!batch.field_ids.empty()) plan.tiles = FIDELIS_TRY(list_tile_samples(batch));
   for (const FieldId field_id : batch.field_ids) {
     (manifest.format_keys(field_id).is_position_major() ? plan.position_major_field_ids

@@ -56,7 +56,7 @@ struct BatchPlan {
   }
 
   const ScanBatch* batch = nullptr;
-  /// As lacks_symbolic_spans().
+  /// As needs_span_correction().
   bool has_unknown_ends = false;
   /// As Scan::pack_genotypes().
   bool packs_genotypes = false;
