@@ -65,7 +65,7 @@ void visit_integers(const TypedValue& value, const auto& visit_element) {
 /// Calls `visit_value` with the value of each END of a record.
 void visit_ends(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys,
                 const auto& visit_value) {
-  if (sites.structural_info.pair_counts[site_index] == 0) return;
+  if (keys.end_key_index < 0 || sites.structural_info.pair_counts[site_index] == 0) return;
   sites.structural_info.visit_site(site_index, [&](ByteSpan pairs) {
     for (ByteReader reader(pairs); const std::optional<InfoPair> pair = read_info_pair(reader);) {
       if (pair->key_index == keys.end_key_index) visit_value(pair->value);
