@@ -1,5 +1,12 @@
 # W14: carriers in LGT are omitted
 
+Status: open.
+
+The wrong answer is fixed. A model that tested the fix found a refusal that it causes, which remains: `--layout position`
+refuses a batch with `--position-fields GT` whose header defines LGT, even if no record has it, since the manifest does not
+say so (`tests/regression/answers/unused_local_genotype_refuses_position_layout.py`). The error names the batch and asks for
+the layout `auto`.
+
 A model that tested the part `answers` found it. With GT in the header, or with `|0|1` in LGT, AC was 0.
 
 **Cause.** `make_record_schema` looked for LGT only without GT, `parse_genotype_text` rejected a phase prefix, and any
