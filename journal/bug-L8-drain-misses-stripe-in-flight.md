@@ -1,5 +1,7 @@
 # L8: A drain missed a stripe in flight
 
+Status: open.
+
 **Found by** a model that tested the operator's procedures.
 
 **How it showed.** Four drains exited with 0 while an ingest wrote a stripe to those machines. The ingest was acknowledged, and with the
@@ -18,3 +20,7 @@ open ingests would hold it for days behind an uncommitted part.
 `test_ingest_whose_stripes_no_longer_fit_is_refused_and_can_be_repeated`.
 
 **Cost.** One more comparison in each stripe's transaction.
+
+**What remains.** A model that tested the fix found that the drain exits with 0 while the unrecorded stripe's chunk is still on the machine. No data is lost. But if the machine is switched off
+before the ingest goes on, a later erasure is complete without that chunk (`storage/drained_machine_keeps_stripe_in_flight.py`). No fix has been tried. Waiting would hold the drain behind a suspended
+ingest, and a deletion must exclude that the stripe is recorded after a cancelled drain.

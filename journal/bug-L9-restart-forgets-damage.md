@@ -1,5 +1,7 @@
 # L9: A restart forgot detected damage
 
+Status: open.
+
 **Found by** a model that tested storage.
 
 **How it showed.** A scrub found a zeroed page during a pause. After that node's restart, `wait` exited with 0 at a margin of 3, and 3 losses lost data.
@@ -15,4 +17,7 @@ A chunk whose inode cannot be read no longer keeps the node from starting.
 **Tests.** `tests/regression/storage/restart_forgets_detected_damage.py`, `test_damage_outlives_a_restart`, `ChunkScrubberTest.HealthSurvivesARestartUntilTheChunkIsReplaced`.
 No test covers an election between the leader's mark and its repair.
 
-**Cost.** Two lookups per chunk at a start. A finding is still lost if the disk refuses the marker and both the node and the leader restart before the repair.
+**Cost.** Two lookups per chunk at a start.
+
+**What remains.** A finding is lost until the next scrub if the disk refuses the marker, and both the node and the leader restart before the repair (the script's `--refused-marker`).
+The untried fix is to store such findings in the catalog. Removing the chunk's location instead would take its intact pages from scans.

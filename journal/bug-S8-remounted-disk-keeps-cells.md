@@ -12,3 +12,6 @@ Each inventory request lists the directory, so a file that returns is listed aga
 **Tests.** `tests/regression/storage/remounted_disk_keeps_withdrawn_cells.py`, `test_node_without_its_directory_keeps_the_erasure_pending`, `StorageNodeTest.InventoryListsAFileThatReturns`.
 
 **Cost.** One listing per inventory request, where an unchanged directory took one `stat`, and a changed one a lookup per chunk.
+
+**Later fix.** A model that tested the fix found that a disk that is replaced under a running node stayed unused. A node whose directory was deleted now restarts on an empty one (`storage/disk_replacement_under_running_node.py`).
+After a lazy unmount the former disk may return, so the operator must restart the node, and the procedure now says so.

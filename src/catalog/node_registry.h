@@ -2,6 +2,7 @@
 
 #include <google/protobuf/repeated_ptr_field.h>
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <optional>
@@ -64,6 +65,11 @@ class NodeRegistry {
   void record_failed_probe(uint32_t node_id);
   void add_endpoints(google::protobuf::RepeatedPtrField<proto::NodeEndpoint>& endpoints) const;
 
+  /// The catalog revision of the latest registration when the nodes' disks were last found to leave
+  /// every batch readable, or 0.
+  int64_t get_checked_revision() const { return checked_revision_; }
+  void set_checked_revision(int64_t revision) { checked_revision_ = revision; }
+
  private:
   struct Contact {
     proto::HeartbeatRequest heartbeat;
@@ -83,6 +89,7 @@ class NodeRegistry {
   const std::string cluster_id_;
   const Duration liveness_timeout_;
   const std::function<TimePoint()> get_time_;
+  std::atomic<int64_t> checked_revision_ = 0;
   mutable Mutex mutex_;
   /// When the first heartbeat arrived. A standby coordinator gets none until it becomes a voter.
   std::optional<TimePoint> first_contact_time_ FIDELIS_GUARDED_BY(mutex_);

@@ -1,5 +1,7 @@
 #include "maintenance/scrubber.h"
 
+#include <thread>
+
 #include "base/log.h"
 
 namespace fidelis {
@@ -8,6 +10,9 @@ namespace {
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kNodeScrubTimeout = 7 * 24h;
 constexpr Duration kVerifyTimeout = 1h;
+/// As long as a node with a stalled disk answers kBusy.
+constexpr Duration kRetryTimeout = 120s;
+constexpr Duration kRetryInterval = 250ms;
 /// A step reads at most 4 nodes at a time, so a pass keeps at most 80 disks busy.
 constexpr unsigned kMaxConcurrentStepCount = 20;
 /// The clock is stored this many times per period.
@@ -68,9 +73,13 @@ void Scrubber::run_due_pass() {
   MutexLock lock(mutex_);
   const bool is_requested = requested_pass_ > completed_pass_;
   lock.unlock();
-  if (!is_requested && !is_period_over()) return;
+  if (!is_requested && !is_period_over()) return scrub_skipped_nodes();
   const Status status = run_pass(is_requested);
-  if (status) store_clock(0);
+  proto::ScrubClock clock;
+  lock.lock();
+  clock.mutable_skipped_node_ids()->Add(skipped_node_ids_.begin(), skipped_node_ids_.end());
+  lock.unlock();
+  if (status) store_clock(clock);
 
   lock.lock();
   status_.set_is_running(false);
@@ -85,20 +94,21 @@ void Scrubber::run_due_pass() {
 
 bool Scrubber::is_period_over() {
   if (interval_ == Duration::zero()) return false;
-  const SnapshotPointer snapshot = context_.catalog.get_snapshot();
-  const double elapsed_seconds =
-      snapshot->parse_value<proto::ScrubClock>(kScrubClockKey).elapsed_seconds() +
-      get_elapsed_seconds(clock_time_);
+  const proto::ScrubClock clock = read_clock();
   if (Clock::now() - clock_time_ >= std::min<Duration>(interval_ / kClockStepCount, 1h)) {
-    store_clock(elapsed_seconds);
+    store_clock(clock);
   }
-  return elapsed_seconds >= convert_to_seconds(interval_) &&
-         !parse_maintenance_settings(*snapshot).is_paused();
+  return clock.elapsed_seconds() >= convert_to_seconds(interval_) &&
+         !parse_maintenance_settings(*context_.catalog.get_snapshot()).is_paused();
 }
 
-void Scrubber::store_clock(double elapsed_seconds) {
-  proto::ScrubClock clock;
-  clock.set_elapsed_seconds(elapsed_seconds);
+proto::ScrubClock Scrubber::read_clock() const {
+  auto clock = context_.catalog.get_snapshot()->parse_value<proto::ScrubClock>(kScrubClockKey);
+  clock.set_elapsed_seconds(clock.elapsed_seconds() + get_elapsed_seconds(clock_time_));
+  return clock;
+}
+
+void Scrubber::store_clock(const proto::ScrubClock& clock) {
   if (context_.catalog.commit_transaction(
           term_.make_fenced_transaction().put_value(kScrubClockKey, clock.SerializeAsString()))) {
     clock_time_ = Clock::now();
@@ -112,6 +122,7 @@ Status Scrubber::run_pass(bool is_requested) {
     const MutexLock lock(mutex_);
     ++started_pass_;
     status_.Clear();
+    skipped_node_ids_.clear();
     status_.set_completed_pass_count(completed_status_.completed_pass_count());
     status_.set_is_running(true);
     step_count_ = completed_step_count_ = 0;
@@ -146,30 +157,86 @@ Status Scrubber::run_pass(bool is_requested) {
   return run_steps(stripe_ids, &Scrubber::verify_stripe);
 }
 
+void Scrubber::scrub_skipped_nodes() {
+  const proto::ScrubClock stored_clock = read_clock();
+  if (stored_clock.skipped_node_ids().empty() ||
+      parse_maintenance_settings(*context_.catalog.get_snapshot()).is_paused()) {
+    return;
+  }
+  std::vector<NodeStatus> nodes = context_.registry.list_nodes();
+  std::erase_if(nodes, [&](const NodeStatus& node) {
+    return !node.is_live ||
+           std::ranges::count(stored_clock.skipped_node_ids(), node.record.node_id()) == 0;
+  });
+  if (nodes.empty()) return;
+  std::set<uint32_t> node_ids(stored_clock.skipped_node_ids().begin(),
+                              stored_clock.skipped_node_ids().end());
+  ThreadPool pool(kMaxConcurrentStepCount);
+  std::ignore = pool.run_parallel(nodes.size(), [&](size_t index) -> Status {
+    if (!try_scrub_node(nodes[index].record)) return {};
+    const MutexLock lock(mutex_);
+    node_ids.erase(nodes[index].record.node_id());
+    return {};
+  });
+  if (std::cmp_equal(node_ids.size(), stored_clock.skipped_node_ids_size())) return;
+  proto::ScrubClock clock = read_clock();
+  clock.mutable_skipped_node_ids()->Assign(node_ids.begin(), node_ids.end());
+  store_clock(clock);
+}
+
+Status Scrubber::retry_step(const std::set<ErrorCode>& codes,
+                            const std::function<Status()>& run_step) {
+  Status status = run_step();
+  const TimePoint deadline = Clock::now() + kRetryTimeout;
+  while (!status && codes.contains(status.get_error().code) && Clock::now() < deadline &&
+         !calls_.is_cancelled()) {
+    std::this_thread::sleep_for(kRetryInterval);
+    status = run_step();
+  }
+  return status;
+}
+
 void Scrubber::scrub_node(const proto::NodeRecord& node) {
+  if (retry_step({ErrorCode::kBusy, ErrorCode::kResourceExhausted},
+                 [&] { return try_scrub_node(node); })) {
+    return;
+  }
+  const MutexLock lock(mutex_);
+  skipped_node_ids_.insert(node.node_id());
+  status_.set_skipped_node_count(skipped_node_ids_.size());
+}
+
+Status Scrubber::try_scrub_node(const proto::NodeRecord& node) {
   proto::ScrubNodeRequest request;
   request.set_node_id(node.node_id());
   const auto response =
       calls_.submit_call<proto::ScrubNodeResponse>(node.address(), request, kNodeScrubTimeout)
           .get();
+  if (!response) return response.get_error();
   const MutexLock lock(mutex_);
-  if (!response) return status_.set_skipped_node_count(status_.skipped_node_count() + 1);
   status_.set_chunk_count(status_.chunk_count() + response->chunk_count());
   status_.set_size_bytes(status_.size_bytes() + response->size_bytes());
   status_.set_corrupt_chunk_count(status_.corrupt_chunk_count() + response->corrupt_chunk_count());
+  return {};
 }
 
 void Scrubber::verify_stripe(StripeId stripe_id) {
+  if (retry_step({ErrorCode::kBusy}, [&] { return try_verify_stripe(stripe_id); })) return;
+  const MutexLock lock(mutex_);
+  status_.set_skipped_stripe_count(status_.skipped_stripe_count() + 1);
+}
+
+Status Scrubber::try_verify_stripe(StripeId stripe_id) {
   const SnapshotPointer snapshot = context_.catalog.get_snapshot();
   const Batch* batch = snapshot->find_batch(stripe_id.attempt_id);
   const StoredStripe* stored =
       batch != nullptr ? batch->find_stripe(stripe_id.stripe_index) : nullptr;
-  if (stored == nullptr) return;
+  if (stored == nullptr) return {};
   proto::VerifyStripeRequest request;
   *request.mutable_stripe() = stored->parse_stripe();
   request.set_traffic_class(proto::TRAFFIC_CLASS_MAINTENANCE);
   const proto::Stripe& stripe = request.stripe();
-  if (!validate_stripe(stripe)) return;
+  if (!validate_stripe(stripe)) return {};
   add_stripe_endpoints(*snapshot, stripe, *request.mutable_nodes());
   const proto::NodeRecord* verifier =
       snapshot->find_node(stripe.slots().rbegin()->primary().node_id());
@@ -178,12 +245,12 @@ void Scrubber::verify_stripe(StripeId stripe_id) {
           .submit_call<proto::VerifyStripeResponse>(verifier != nullptr ? verifier->address() : "",
                                                     request, kVerifyTimeout)
           .get();
-  const size_t corrupt_count =
-      response ? record_mismatches(stripe, stored->mod_revision, *response) : 0;
+  if (!response) return response.get_error();
+  const size_t corrupt_count = record_mismatches(stripe, stored->mod_revision, *response);
   const MutexLock lock(mutex_);
-  if (!response) return status_.set_skipped_stripe_count(status_.skipped_stripe_count() + 1);
   status_.set_stripe_count(status_.stripe_count() + 1);
   status_.set_corrupt_chunk_count(status_.corrupt_chunk_count() + corrupt_count);
+  return {};
 }
 
 size_t Scrubber::record_mismatches(proto::Stripe stripe, int64_t revision,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/mutex.h"
 #include "base/periodic_task.h"
@@ -9,7 +10,8 @@
 namespace fidelis {
 
 /// Runs scrub passes, periodically and on request. A pass has every node verify its files, then
-/// checks each stripe's parity against its data; the reconciler repairs what it finds.
+/// checks each stripe's parity against its data; the reconciler repairs what it finds. A node that
+/// a pass has skipped verifies its files when it returns.
 /// Thread-safe. The destructor cancels the running pass.
 class Scrubber {
  public:
@@ -25,10 +27,17 @@ class Scrubber {
  private:
   void run_due_pass();
   bool is_period_over();
-  void store_clock(double elapsed_seconds);
+  proto::ScrubClock read_clock() const;
+  void store_clock(const proto::ScrubClock& clock);
   Status run_pass(bool is_requested);
+  void scrub_skipped_nodes();
+  /// Repeats `run_step` for a limited time while it fails with one of `codes`.
+  Status retry_step(const std::set<ErrorCode>& codes, const std::function<Status()>& run_step);
+  /// These two retry, and count a failure as skipped.
   void scrub_node(const proto::NodeRecord& node);
   void verify_stripe(StripeId stripe_id);
+  Status try_scrub_node(const proto::NodeRecord& node);
+  Status try_verify_stripe(StripeId stripe_id);
   /// Returns how many were not known to be corrupt.
   size_t record_mismatches(proto::Stripe stripe, int64_t revision,
                            const proto::VerifyStripeResponse& response);
@@ -44,6 +53,8 @@ class Scrubber {
   ConditionVariable condition_;
   proto::ScrubStatus status_ FIDELIS_GUARDED_BY(mutex_);
   proto::ScrubStatus completed_status_ FIDELIS_GUARDED_BY(mutex_);
+  /// Of the running pass, or else the latest.
+  std::set<uint32_t> skipped_node_ids_ FIDELIS_GUARDED_BY(mutex_);
   /// Passes are numbered from 1.
   uint64_t started_pass_ FIDELIS_GUARDED_BY(mutex_) = 0;
   uint64_t completed_pass_ FIDELIS_GUARDED_BY(mutex_) = 0;

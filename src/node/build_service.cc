@@ -61,8 +61,9 @@ Result<std::vector<bool>> read_primaries(const NodeContext& context,
                     .payload;
     }
     if (!payload) {
-      return make_error(ErrorCode::kUnavailable, "cannot read slot_index={}: {}", slot,
-                        payload.get_error().message);
+      return make_error(
+          payload.has_code(ErrorCode::kBusy) ? ErrorCode::kBusy : ErrorCode::kUnavailable,
+          "cannot read slot_index={}: {}", slot, payload.get_error().message);
     }
     const Buffer bytes = FIDELIS_TRY(payload->load_all());
     const MutexLock lock(mutex);

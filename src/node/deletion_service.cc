@@ -9,6 +9,7 @@
 #include "node/reconstruction_service.h"
 #include "proto/catalog.pb.h"
 #include "proto/deletion.pb.h"
+#include "storage/disk_probe.h"
 
 namespace fidelis {
 namespace {
@@ -77,8 +78,7 @@ Result<proto::ChunkDescriptor> retain_chunk(const NodeContext& context,
   return descriptor;
 }
 
-Result<proto::Empty> delete_chunks(const NodeContext& context,
-                                   const proto::DeleteChunksRequest& request, const ServerCall&) {
+Status apply_deletions(const NodeContext& context, const proto::DeleteChunksRequest& request) {
   FIDELIS_TRY(context.store.check_directory());
   if (!request.tombstones().empty()) {
     FIDELIS_TRY(context.store.delete_marked_chunks(
@@ -88,7 +88,16 @@ Result<proto::Empty> delete_chunks(const NodeContext& context,
     FIDELIS_TRY(context.store.delete_attempt(attempt_id));
     context.reconstruction.clear_cache();
   }
-  return proto::Empty();
+  return {};
+}
+
+Result<proto::Empty> delete_chunks(const NodeContext& context,
+                                   const proto::DeleteChunksRequest& request, const ServerCall&) {
+  const Status status = apply_deletions(context, request);
+  if (status) return proto::Empty();
+  // The deletion stays due for as long as the node answers inventory requests.
+  if (status.has_code(ErrorCode::kIoError)) context.disk_probe.record_write_failure();
+  return status.get_error();
 }
 
 Result<proto::Empty> discard_decoded_chunks(const NodeContext& context,

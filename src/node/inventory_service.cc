@@ -24,6 +24,7 @@ Result<proto::GetInventoryResponse> get_inventory(const NodeContext& context,
   // The inventory is in RAM, but its chunks count only while the disk answers.
   context.disk_probe.wait_for_response();
   FIDELIS_TRY(check_node_identity(context, request.node_id()));
+  FIDELIS_TRY(context.disk_probe.check_disk());
   FIDELIS_TRY(context.scrubber.refresh_inventory());
   restore_damage(context, request);
   // The version is read before the list, so a change in between is sent again by the next call.

@@ -17,9 +17,13 @@ class NodeRunner {
   Status follow_directory();
 
  private:
+  /// Whether the node may restart on the directory that is now at the configured path.
+  bool can_adopt_directory() const;
+
   const NodeConfig config_;
-  /// That of the latest node.
+  /// That of the latest node, and the content of its identity file.
   std::unique_ptr<DirectoryHandle> directory_;
+  std::string identity_;
   std::unique_ptr<StorageNode> node_;
 };
 

@@ -160,7 +160,9 @@ Status ChunkFileWriter::finish_file(ByteSpan last_pages, const proto::ChunkDescr
 Status ChunkFileWriter::verify_file(ByteSpan last_page, const proto::ChunkDescriptor& descriptor,
                                     ReadBack read_back) {
   const uint64_t page_index = FIDELIS_TRY(file_.get_size()) / kPageBytes - 1;
-  const Buffer page = FIDELIS_TRY(disk_.read_pages(file_, {page_index, 1}, flow_));
+  // Bypasses the scheduler, where this page would wait for a write of every other upload.
+  Buffer page = Buffer::allocate(kPageBytes, kPageBytes);
+  FIDELIS_TRY(file_.read_at(page_index * kPageBytes, page.get_span()));
   if (!std::ranges::equal(page.get_span(), last_page)) {
     return make_error(ErrorCode::kCorruption, "page_index={} differs", page_index);
   }

@@ -25,6 +25,15 @@ bool DirectoryHandle::is_hidden() const {
   return !is_reachable_at(canonical_path_) && read_canonical_path() == canonical_path_;
 }
 
+bool DirectoryHandle::is_deleted() const {
+  struct stat opened{};
+  return fstat(file_.get_descriptor(), &opened) == 0 && opened.st_nlink == 0;
+}
+
+bool DirectoryHandle::is_unmounted() const {
+  return !is_reachable_at(read_canonical_path()) && !is_hidden() && !is_deleted();
+}
+
 std::filesystem::path DirectoryHandle::get_descriptor_path() const {
   return fmt::format("/proc/self/fd/{}", file_.get_descriptor());
 }

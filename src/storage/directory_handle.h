@@ -16,6 +16,9 @@ class DirectoryHandle {
   Status check_path() const;
   /// Whether the directory keeps its name, but a file system has been mounted over it.
   bool is_hidden() const;
+  bool is_deleted() const;
+  /// Whether the directory's file system has been detached from every path.
+  bool is_unmounted() const;
   /// Returns a path that leads to the open directory, whether or not it is hidden.
   std::filesystem::path get_descriptor_path() const;
 

@@ -17,9 +17,11 @@ DiskProbe::DiskProbe(std::filesystem::path path)
     : path_(std::move(path)),
       shared_read_([this]() -> Result<std::monostate> {
         const TimePoint start_time = Clock::now();
-        read_first_page();
+        has_read_failure_ = read_first_page().has_code(ErrorCode::kIoError);
+        if (!has_read_failure_) has_write_failure_ = false;
         const TimePoint end_time = Clock::now();
-        valid_until_ = end_time + 2 * (end_time - start_time);
+        const Duration duration = end_time - start_time;
+        valid_until_ = end_time + 2 * std::min(duration, std::exchange(last_duration_, duration));
         return std::monostate();
       }),
       task_(kProbeInterval, [this] { std::ignore = shared_read_.get_result(); }) {}
@@ -28,13 +30,19 @@ void DiskProbe::wait_for_response() {
   if (Clock::now() > valid_until_.load()) std::ignore = shared_read_.get_result();
 }
 
-void DiskProbe::read_first_page() {
-  const Result<File> file = open_direct_file(path_, O_RDONLY);
-  if (!file) return;
+Status DiskProbe::check_disk() const {
+  if (!has_read_failure_ || !has_write_failure_) return {};
+  return make_error(ErrorCode::kUnavailable, "the disk of data_directory={} fails reads and writes",
+                    path_.parent_path().string());
+}
+
+Status DiskProbe::read_first_page() {
+  const File file = FIDELIS_TRY(open_direct_file(path_, O_RDONLY));
   const Buffer page = Buffer::allocate(kPageBytes, kPageBytes);
   // File::read_at() would count as progress of the chunk reads, and needs a whole page.
   const FileOperationScope operation(FileOperationKind::kProbe, path_);
-  std::ignore = pread(file->get_descriptor(), page.data(), page.size(), 0);
+  if (TEMP_FAILURE_RETRY(pread(file.get_descriptor(), page.data(), page.size(), 0)) >= 0) return {};
+  return make_errno_error("read", path_);
 }
 
 }  // namespace fidelis

@@ -41,14 +41,30 @@ def test_node_without_its_directory_keeps_the_erasure_pending(
     assert not list(node_directory.glob("*.chunk"))
 
 
-@pytest.mark.parametrize("keeps_marker", [True, False])
-def test_damage_outlives_a_restart(cluster, node_directory, keeps_marker):
-    cluster.run_command("admin", "pause-maintenance")
+def damage_largest_chunk(node_directory):
     path = max(node_directory.glob("*.chunk"), key=lambda path: path.stat().st_size)
     assert path.stat().st_size >= 3 * 4096
     with open(path, "r+b") as file:
         file.seek(4096)
         file.write(bytes(4096))
+    return path
+
+
+def test_node_that_a_scrub_skipped_is_scrubbed_under_the_next_leader(cluster, node_directory):
+    cluster.run_command("admin", "pause-maintenance")
+    end_servers(cluster, [MACHINE], "node-0", signal.SIGKILL)
+    path = damage_largest_chunk(node_directory)
+    assert "0 corrupt; skipped 1 nodes" in cluster.run_command("admin", "scrub").stdout
+    cluster.stop_cluster()
+    cluster.start_cluster()
+    cluster.run_command("admin", "resume-maintenance")
+    wait_until(lambda: not path.exists(), description="the repair of the damaged chunk")
+
+
+@pytest.mark.parametrize("keeps_marker", [True, False])
+def test_damage_outlives_a_restart(cluster, node_directory, keeps_marker):
+    cluster.run_command("admin", "pause-maintenance")
+    path = damage_largest_chunk(node_directory)
     cluster.run_command("admin", "scrub")
     assert cluster.get_status()["corrupt_chunk_count"] == 1
     if keeps_marker:

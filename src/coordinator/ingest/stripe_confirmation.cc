@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "catalog/catalog_keys.h"
 #include "catalog/node_calls.h"
 #include "model/stripe_record.h"
 #include "proto/maintenance.pb.h"
@@ -17,7 +18,7 @@ constexpr Duration kRepairRequestTimeout = 2s;
 using NodeChunks = std::map<uint32_t, std::set<ChunkKey>>;
 
 /// Erases those of an attempt's `chunks` that their nodes list as intact. Returns the nodes that
-/// have answered.
+/// have answered. An `attempt_id` of 0 stands for all attempts.
 std::set<uint32_t> erase_intact_chunks(const CoordinatorContext& context, uint64_t attempt_id,
                                        NodeChunks& chunks) {
   std::vector<proto::HeartbeatRequest> nodes = context.registry.list_live_nodes();
@@ -54,13 +55,16 @@ size_t count_lost_slots(const proto::Stripe& stripe, Predicate is_lost) {
   return slot_count;
 }
 
-/// Returns the machines on whose new disks `batch` lacks chunks, if that leaves a stripe
-/// unreadable. A node is registered again when its disk changes, so only later registrations than
-/// the batch's record need a look.
-Result<std::set<std::string>> find_emptied_machines(const CoordinatorContext& context,
-                                                    const CatalogSnapshot& snapshot,
-                                                    const Batch& batch) {
-  NodeChunks chunks;
+/// A withdrawal raises the revision of the batch's record, but not this one.
+int64_t get_commit_revision(const CatalogSnapshot& snapshot, const Batch& batch) {
+  return snapshot.get_mod_revision(make_event_key(batch.record.commit_sequence()));
+}
+
+/// Adds the chunks of those stripes of `batch` that new disks could leave unreadable. A node is
+/// registered again when its disk changes, so only later registrations than the batch's commit
+/// need a look.
+void add_suspect_chunks(const CatalogSnapshot& snapshot, const Batch& batch, NodeChunks& chunks) {
+  const int64_t commit_revision = get_commit_revision(snapshot, batch);
   for (const auto& stored : batch.stripes) {
     if (!stored) continue;
     const proto::Stripe stripe = stored->parse_stripe();
@@ -68,33 +72,13 @@ Result<std::set<std::string>> find_emptied_machines(const CoordinatorContext& co
     const size_t slot_count = count_lost_slots(stripe, [&](uint32_t node_id, const ChunkKey& key) {
       const auto node = snapshot.get_nodes().find(node_id);
       const bool is_suspect =
-          node != snapshot.get_nodes().end() && node->second.mod_revision > batch.mod_revision;
+          node != snapshot.get_nodes().end() && node->second.mod_revision > commit_revision;
       if (is_suspect) suspect_chunks[node_id].insert(key);
       return is_suspect;
     });
     if (slot_count <= kParitySlotCount) continue;
     for (auto& [node_id, keys] : suspect_chunks) chunks[node_id].merge(keys);
   }
-  std::set<std::string> machines;
-  if (chunks.empty()) return machines;
-  const std::set<uint32_t> node_ids =
-      erase_intact_chunks(context, batch.record.attempt_id(), chunks);
-  const auto is_absent = [&](uint32_t node_id, const ChunkKey& key) {
-    return node_ids.contains(node_id) && chunks[node_id].contains(key);
-  };
-  // A move or an erasure may have deleted chunks since `snapshot`.
-  const SnapshotPointer latest_snapshot = FIDELIS_TRY(context.catalog.synchronize_snapshot());
-  const Batch* latest_batch = latest_snapshot->find_batch(batch.record.attempt_id());
-  if (latest_batch == nullptr || !latest_batch->is_committed() ||
-      std::ranges::all_of(latest_batch->stripes, [&](const auto& stored) {
-        return !stored || count_lost_slots(stored->parse_stripe(), is_absent) <= kParitySlotCount;
-      })) {
-    return machines;
-  }
-  for (const uint32_t node_id : node_ids) {
-    if (!chunks[node_id].empty()) machines.insert(snapshot.find_node(node_id)->machine());
-  }
-  return machines;
 }
 
 }  // namespace
@@ -104,11 +88,32 @@ Status check_replaced_disks(const CoordinatorContext& context) {
   int64_t revision = 0;
   for (const auto& [node_id, node] : snapshot->get_nodes())
     revision = std::max(revision, node.mod_revision);
+  if (revision == context.registry.get_checked_revision()) return {};
+  NodeChunks chunks;
   for (const Batch* batch : snapshot->list_committed_batches()) {
-    if (batch->mod_revision > revision) continue;
-    const std::set<std::string> machines =
-        FIDELIS_TRY(find_emptied_machines(context, *snapshot, *batch));
-    if (machines.empty()) continue;
+    if (get_commit_revision(*snapshot, *batch) > revision) continue;
+    add_suspect_chunks(*snapshot, *batch, chunks);
+  }
+  if (chunks.empty()) return {};
+  const std::set<uint32_t> node_ids = erase_intact_chunks(context, /*attempt_id=*/0, chunks);
+  const auto is_absent = [&](uint32_t node_id, const ChunkKey& key) {
+    return node_ids.contains(node_id) && chunks[node_id].contains(key);
+  };
+  // A move or an erasure may have deleted chunks since `snapshot`.
+  const SnapshotPointer latest_snapshot = FIDELIS_TRY(context.catalog.synchronize_snapshot());
+  for (const Batch* batch : latest_snapshot->list_committed_batches()) {
+    if (std::ranges::all_of(batch->stripes, [&](const auto& stored) {
+          return !stored || count_lost_slots(stored->parse_stripe(), is_absent) <= kParitySlotCount;
+        })) {
+      continue;
+    }
+    std::set<std::string> machines;
+    for (const uint32_t node_id : node_ids) {
+      if (std::ranges::count(chunks[node_id], batch->record.attempt_id(), &ChunkKey::attempt_id) !=
+          0) {
+        machines.insert(snapshot->find_node(node_id)->machine());
+      }
+    }
     return make_error(
         ErrorCode::kFailedPrecondition,
         "batch \"{}\" is unreadable, because machines=[{}] run on other data directories than "
@@ -116,6 +121,7 @@ Status check_replaced_disks(const CoordinatorContext& context) {
         "Mount their disks; if those are lost, withdraw that batch before the next ingest",
         batch->record.batch_name(), fmt::join(machines, ", "));
   }
+  if (node_ids.size() == chunks.size()) context.registry.set_checked_revision(revision);
   return {};
 }
 

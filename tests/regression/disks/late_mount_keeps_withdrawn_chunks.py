@@ -4,7 +4,10 @@ One machine reboots, and its node starts before its disk is mounted. The node ac
 mount point, and repair fills it. The disk is then mounted, and afterwards a batch is withdrawn.
 `wait` and `status` report a complete erasure, but the batch's chunk files remain on the disk and
 below the mount point. With --control the disk is mounted before the node starts.
+With --stopped-node the machine is stopped during the mount.
 """
+
+import sys
 
 from common import (
     IS_CONTROL,
@@ -46,6 +49,8 @@ def check_promise(directory, exit_stack):
         result = cluster.run_command("cluster", "up", cluster.directory, check=False)
         if result.returncode == 0:
             cluster.wait_for_chunks(timeout=60)
+    if "--stopped-node" in sys.argv:
+        cluster.kill_machines([machine])
     run_program("mount", "--bind", disk_directory, mount_point)
     cluster.start_cluster()
     print("after the mount:", summarize_status(cluster))

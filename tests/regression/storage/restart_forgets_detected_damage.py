@@ -2,8 +2,12 @@
 
 `admin scrub` finds a zeroed page during a maintenance pause. The node restarts before the resume,
 and lists the chunk as intact again. The script then destroys as many machines as `margin` allows.
-The control leaves out the restart.
+The control leaves out the restart. With --refused-marker the disk fails writes until then, and the
+whole cluster restarts.
 """
+
+import errno
+import sys
 
 from common import (
     IS_CONTROL,
@@ -13,16 +17,19 @@ from common import (
     list_chunk_files,
     run_main,
     run_query,
+    start_faulty_cluster,
     summarize_status,
 )
 
-from harness import Cluster
-
+REFUSES_MARKER = "--refused-marker" in sys.argv
 QUERY = ("view", "--threads", 2)
 
 
 def main() -> tuple[bool, str]:
-    with create_work_directory() as directory, Cluster(directory / "cluster", 10) as cluster:
+    with (
+        create_work_directory() as directory,
+        start_faulty_cluster(directory, 10) as (cluster, faults),
+    ):
         input_path = generate_batch(directory / "batch.bcf", 200, 4000)
         # The margin of such a batch is 3, so the losses below keep the catalog's quorum.
         cluster.ingest_batch("batch", input_path, "--position-fields", "GT", wait=True)
@@ -40,13 +47,22 @@ def main() -> tuple[bool, str]:
         with open(damaged.path, "r+b") as file:
             file.seek(damaged.path.stat().st_size // 2 // 4096 * 4096)
             file.write(bytes(4096))
+        if REFUSES_MARKER:
+            faults.set_actions(damaged.machine, write=errno.EROFS)
         print("scrub:", cluster.run_command("admin", "scrub").stdout.strip())
         status = summarize_status(cluster)
         print("after the scrub:", status)
         if int(status["corrupt_chunk_count"]) != 1:
             raise TriggerNotReached(f"the scrub did not report the damage: {status}")
         if not IS_CONTROL:
-            cluster.kill_machines([damaged.machine])
+            cluster.kill_machines(
+                cluster.get_machine_names() if REFUSES_MARKER else [damaged.machine]
+            )
+        faults.clear_actions()
+        if REFUSES_MARKER:
+            # The shim fails only the marker's fsync, so its directory entry was never durable.
+            damaged.path.with_suffix(".chunk.damaged").unlink(missing_ok=True)
+        if not IS_CONTROL:
             cluster.start_cluster()
         cluster.run_command("admin", "resume-maintenance")
         cluster.wait_for_chunks(timeout=60)
