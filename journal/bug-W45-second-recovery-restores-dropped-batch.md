@@ -16,7 +16,3 @@ A dropped batch whose machines return stays absent until the next recovery, or u
 `test_part_that_a_recovery_left_out_stays_out`.
 
 **Cost.** None.
-
-**Review.** A model that reviewed the fix found the same mistake for a withdrawal whose record returned: a later write of that
-batch, by the catalog without it, overwrote it. The merge now repeats such withdrawals and revocations. Test:
-`HistoryMergeTest.ReturnedWithdrawalsAndRevocationsAreNotOverwritten`.

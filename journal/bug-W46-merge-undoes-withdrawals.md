@@ -19,6 +19,3 @@ counterpart. Optional INFO keys stay visible if a decision followed every withdr
 **Review.** A model that reviewed the fix found that a sample's withdrawal was still lost if the other history had withdrawn its
 batch and ingested it again. It now reaches that later batch, whichever history is kept. Test:
 `HistoryMergeTest.WithdrawalReachesTheBatchThatReplacedItsOwn`.
-
-It also found that a merged freeze gained any batch with the content of one of its own. It now takes only the paired ingest.
-Test: `HistoryMergeTest.MergedFreezeGainsNoLaterIngestOfItsContent`.
