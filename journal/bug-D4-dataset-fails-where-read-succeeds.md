@@ -1,5 +1,7 @@
 # D4: `open_dataset` cannot be computed in four cases that `read` handles
 
+Status: open.
+
 **Found by** the model that tested the part clients.
 
 **How it showed.** `ConflictError` on an unchanged store: for LAD or a triploid PL with `split_alleles`, for AC with Number=., and for
@@ -7,7 +9,13 @@ a key whose array is renamed because of another key.
 
 **Cause.** A chunk read each key without those that its remapping or its name depends on, and computed keys had no extent.
 
-**Fix.** A vector field of split or merged rows is read with GT and the local alleles, and a renamed key with the other keys of its
-kind. AC and AF get a value per ALT allele. The tester's further case, a Number=G vector of the wrong length, was not run.
+**Fix.** A vector field of split or merged rows is read with GT and the local alleles, and a renamed key with the keys that can affect its
+name. AC and AF get a value per ALT allele. The tester's further case, a Number=G vector of the wrong length, was not run.
 
 **Test.** The regression test of D4. **Cost.** Such chunks read more fields.
+
+**Further cases,** found by the model that tested headers (`tests/regression/headers`). Two are fixed: split LGT was read without
+its local alleles, and a renamed key was read with all other keys, even those that a withdrawal had hidden. Two remain, and were not tried:
+
+- Where the header defines LGT but no GT, a dataset computes AC and AF, and `read` returns the stored ones.
+- Where one batch has DS without GT and the other calls are haploid, a missing call is `[-1, -2]`, and `[-1, -1]` in `read`.

@@ -13,4 +13,17 @@ ID stays, since records refer to it. The names of a batch that was withdrawn who
 
 **Test.** `tests/cluster/test_withdrawn_header_lines.py`.
 
-**Cost.** After each withdrawal, a coordinator searches all headers once. A very short name, such as `1`, hides unrelated lines too.
+**Regressions of the first fix,** found by the model that tested headers, and fixed (`tests/regression/headers`):
+
+- Each withdrawal hashed the substrings of all headers under the index's mutex, and lookups took up to 52 s. An index now
+  evaluates only the lines that contain a name whose state changed since the previous index.
+- Numbers, and parts of remaining samples' names, hid unrelated lines. `docs/withdrawal.md` lists what no longer counts.
+- A reused name hid the lines of later batches. It is now hidden only in the batches before its reuse.
+- The digest of a shard omitted the hidden lines.
+
+**Limits.** Of a definition, only the Description is searched, so `Source="NA1.bam"` stays. Another batch's command line keeps a name
+of up to 6 digits. A part of the name of another batch's remaining sample, as in a file name, still hides its line. Once a sample's
+batch is withdrawn whole, its name is found only if it has at most 128 bytes and no `=`, `,` or `"`.
+
+**Cost.** A coordinator searches all headers in full for its first index, and after a withdrawal of more than 16 samples. With
+500,000 `##SAMPLE` lines, the slowest lookup of one run took 2.1 s. It took 5.4 s before that search was limited to possible sizes.

@@ -1,6 +1,7 @@
 """A query as a lazy xarray dataset. Only this module needs Dask."""
 
 import operator
+import re
 import uuid
 from collections.abc import Iterator
 from typing import Any, cast
@@ -66,6 +67,11 @@ def make_reader(
     return ChunkReader(cluster, samples, pinned, index.extents, index.snapshot)
 
 
+def strip_name_affixes(key: str) -> str:
+    """Only keys with equal results can affect each other's array names."""
+    return re.sub("^(INFO_|FORMAT_)+", "", re.sub("(_mask)+$", "", key))
+
+
 def group_arrays(index: _native.RowIndex, options: QueryOptions) -> list[ArrayGroup]:
     """Gives each array the query that reads the least."""
     # A query without GT refuses these, and they may decide which rows and INFO values it has.
@@ -83,9 +89,14 @@ def group_arrays(index: _native.RowIndex, options: QueryOptions) -> list[ArrayGr
         keys = [] if key is None else [key]
         if key is not None and values_name != f"{prefix}_{key}" and (prefix, key) != ("call", "GT"):
             # The array was renamed, possibly because of another key.
-            keys = [other for array, other in key_names.items() if array.startswith(prefix)]
+            keys = [
+                other
+                for array, other in key_names.items()
+                if array.startswith(prefix) and strip_name_affixes(other) == strip_name_affixes(key)
+            ]
         fields, info_keys = (keys, []) if prefix == "call" else ([], keys)
-        if remaps_alleles and prefix == "call" and key != "GT" and empty_array.ndim > 2:
+        may_depend_on_alleles = key == "LGT" or (key != "GT" and empty_array.ndim > 2)
+        if remaps_alleles and prefix == "call" and may_depend_on_alleles:
             fields = sorted({*fields, *allele_fields})
         if values_name in computed_names:
             info_keys = sorted(key_names[computed_name] for computed_name in computed_names)

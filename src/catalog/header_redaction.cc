@@ -11,6 +11,12 @@ namespace fidelis {
 namespace {
 
 constexpr std::string_view kRedactedDescription = "\"Hidden after a withdrawal\"";
+/// The size limit of a name of which only the hash remains.
+constexpr size_t kAssumedNameBytes = 128;
+/// Up to this count, a substring search per name is faster than hashing a line's substrings.
+constexpr size_t kMaxSubstringSearchCount = 16;
+/// A name of up to this many digits cannot be distinguished from a year or a threshold.
+constexpr size_t kMaxAmbiguousDigitCount = 6;
 
 bool is_definition(const HeaderLine& line) {
   constexpr auto kKinds =
@@ -45,47 +51,168 @@ std::vector<size_t> list_delimiters(const HeaderLine& line, std::string_view tex
   return offsets;
 }
 
-bool has_matching_name(const HeaderLine& line, size_t max_name_bytes, const auto& is_match) {
+bool is_attribute_separator(char character) {
+  return character == '=' || character == ',' || character == '"';
+}
+
+/// A name of unknown size is assumed to contain no attribute separator.
+bool has_matching_name(const HeaderLine& line, const NameSizes& sizes, const auto& is_match) {
   const std::string_view text = find_searched_text(line);
   const std::vector<size_t> offsets = list_delimiters(line, text);
   for (auto left = offsets.begin(); left != offsets.end(); ++left) {
     const size_t start = *left + 1;
-    for (auto right = left + 1; right != offsets.end() && *right - start <= max_name_bytes;
-         ++right) {
-      if (is_match(text.substr(start, *right - start))) return true;
+    bool accepts_any_size = sizes.contains_size(0);
+    for (auto right = left + 1; right != offsets.end(); ++right) {
+      const size_t size = *right - start;
+      if (size > kAssumedNameBytes) accepts_any_size = false;
+      if (!accepts_any_size && size >= sizes.flags.size()) break;
+      if ((accepts_any_size || sizes.contains_size(size)) && is_match(text.substr(start, size))) {
+        return true;
+      }
+      if (*right < text.size() && is_attribute_separator(text[*right])) accepts_any_size = false;
     }
   }
   return false;
 }
 
-std::unordered_set<std::string_view> list_remaining_names(const Batch& batch) {
-  const auto& names = batch.manifest->sample_names();
-  std::unordered_set<std::string_view> remaining(names.begin(), names.end());
-  for (const uint32_t index : batch.record.withdrawn_sample_indexes()) {
-    remaining.erase(names[static_cast<int>(index)]);
+/// Both arguments are views of one string.
+bool is_subrange(std::string_view inner, std::string_view outer) {
+  return !outer.empty() && outer.data() <= inner.data() &&
+         inner.data() + inner.size() <= outer.data() + outer.size();
+}
+
+/// `name` is a view of `line.text`.
+bool is_ambiguous_number(const HeaderLine& line, std::string_view name) {
+  if (name.find_first_not_of("0123456789") != name.npos) return false;
+  const std::string_view kind = line.get_kind();
+  if (kind == "PEDIGREE" || (kind == "SAMPLE" && is_subrange(name, line.find_attribute("ID")))) {
+    return false;
   }
-  return remaining;
+  return name.size() <= kMaxAmbiguousDigitCount || kind == "fileDate";
+}
+
+struct BatchNames {
+  std::unordered_set<std::string_view> remaining;
+  std::unordered_set<std::string_view> withdrawn;
+  NameSizes sizes;
+};
+
+BatchNames collect_batch_names(const Batch& batch) {
+  BatchNames names;
+  for (const std::string& name : batch.manifest->sample_names()) {
+    names.remaining.insert(name);
+    names.sizes.add_size(name.size());
+  }
+  for (const uint32_t index : batch.record.withdrawn_sample_indexes()) {
+    const std::string& name = batch.manifest->sample_names(static_cast<int>(index));
+    names.remaining.erase(name);
+    names.withdrawn.insert(name);
+  }
+  return names;
+}
+
+/// Has false positives, but no false negatives.
+bool may_contain_name(const HeaderLine& line, const RedactedNames& names) {
+  const auto& entries = names.entries_by_hash;
+  if (entries.size() <= kMaxSubstringSearchCount) {
+    // An empty name is found in every line.
+    return std::ranges::any_of(entries, [&](const auto& entry) {
+      return line.text.find(entry.second.name) != std::string::npos;
+    });
+  }
+  return has_matching_name(line, names.sizes, [&](std::string_view name) {
+    return entries.contains(hash_sample_name(name));
+  });
 }
 
 }  // namespace
 
-std::vector<uint32_t> find_naming_lines(const Batch& batch, const WithdrawnNames& names) {
-  std::vector<uint32_t> line_indexes;
-  if (names.get_max_name_size() == 0) return line_indexes;
-  std::optional<std::unordered_set<std::string_view>> remaining_names;
-  const auto is_withdrawn = [&](std::string_view name) {
-    if (names.find_batch(name) == nullptr) return false;
-    if (!remaining_names) remaining_names = list_remaining_names(batch);
-    return !remaining_names->contains(name);
-  };
+void NameSizes::add_size(size_t size) {
+  flags.resize(std::max(flags.size(), size + 1));
+  flags[size] = 1;
+}
+
+void RedactedNames::add_entry(uint64_t hash, Entry entry) {
+  sizes.add_size(entry.name.size());
+  Entry& stored = entries_by_hash[hash];
+  if (stored.name.empty()) stored = std::move(entry);
+}
+
+RedactedNames collect_redacted_names(const CatalogSnapshot& snapshot) {
+  RedactedNames names;
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    for (const uint64_t hash : batch->record.withdrawn_name_hashes()) names.add_entry(hash, {});
+    for (const uint32_t index : batch->record.withdrawn_sample_indexes()) {
+      const std::string& name = batch->manifest->sample_names(static_cast<int>(index));
+      names.add_entry(hash_sample_name(name), {.name = name});
+    }
+  }
+  if (names.entries_by_hash.empty()) return names;
+  for (const Batch* batch : snapshot.list_committed_batches()) {
+    const auto& indexes = batch->record.withdrawn_sample_indexes();
+    const std::unordered_set<uint32_t> withdrawn_indexes(indexes.begin(), indexes.end());
+    uint32_t sample_index = 0;
+    for (const std::string& name : batch->manifest->sample_names()) {
+      if (withdrawn_indexes.contains(sample_index++)) continue;
+      const auto found = names.entries_by_hash.find(hash_sample_name(name));
+      if (found != names.entries_by_hash.end()) {
+        found->second = {.name = name, .reuse_sequence = batch->record.commit_sequence()};
+      }
+    }
+  }
+  return names;
+}
+
+RedactedNames find_changed_names(const RedactedNames& previous, const RedactedNames& current) {
+  RedactedNames changed;
+  for (const auto& [hash, entry] : current.entries_by_hash) {
+    const auto found = previous.entries_by_hash.find(hash);
+    if (found == previous.entries_by_hash.end()) {
+      changed.add_entry(hash, entry);
+    } else if (found->second.reuse_sequence != entry.reuse_sequence) {
+      changed.add_entry(hash, entry.name.empty() ? found->second : entry);
+    }
+  }
+  for (const auto& [hash, entry] : previous.entries_by_hash) {
+    if (!current.entries_by_hash.contains(hash)) changed.add_entry(hash, entry);
+  }
+  return changed;
+}
+
+std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames& names,
+                                        const RedactedNames& changed_names,
+                                        std::span<const uint32_t> previous_line_indexes) {
+  if (changed_names.entries_by_hash.empty()) {
+    return {previous_line_indexes.begin(), previous_line_indexes.end()};
+  }
   HeaderLine line;
+  std::optional<BatchNames> batch_names;
+  const auto is_withdrawn = [&](std::string_view name) {
+    const auto found = names.entries_by_hash.find(hash_sample_name(name));
+    if (found == names.entries_by_hash.end() ||
+        found->second.reuse_sequence <= batch.record.commit_sequence()) {
+      return false;
+    }
+    if (!batch_names) batch_names = collect_batch_names(batch);
+    const BatchNames& own_names = *batch_names;
+    if (own_names.withdrawn.contains(name)) {
+      // In a command line of the batch of "child", "child_2.bam" may be that sample's second file.
+      if (line.get_kind() != "SAMPLE" && line.get_kind() != "PEDIGREE") return true;
+    } else if (is_ambiguous_number(line, name)) {
+      return false;
+    }
+    return !has_matching_name(line, own_names.sizes, [&](std::string_view outer_name) {
+      return is_subrange(name, outer_name) && own_names.remaining.contains(outer_name);
+    });
+  };
+  std::vector<uint32_t> line_indexes;
   uint32_t line_index = 0;
   for (const std::string_view text : split_text(batch.manifest->header_text(), '\n')) {
     line.text = text;
-    if (text.starts_with("##") &&
-        has_matching_name(line, names.get_max_name_size(), is_withdrawn)) {
-      line_indexes.push_back(line_index);
-    }
+    const bool is_hidden = text.starts_with("##") && may_contain_name(line, changed_names)
+                               ? has_matching_name(line, names.sizes, is_withdrawn)
+                               : std::ranges::binary_search(previous_line_indexes, line_index);
+    if (is_hidden) line_indexes.push_back(line_index);
     ++line_index;
   }
   return line_indexes;

@@ -5,9 +5,43 @@
 /// Hides the header lines that name a withdrawn sample, in whichever batch they are.
 namespace fidelis {
 
-/// Returns the ascending indexes of those lines in the header of the committed `batch`. A name that
-/// one of its remaining samples has again does not count. The time is linear in the header's size.
-std::vector<uint32_t> find_naming_lines(const Batch& batch, const WithdrawnNames& names);
+/// The sizes of a set of names, which limit the substrings that a search hashes.
+struct NameSizes {
+  /// `size` is zero if it is unknown.
+  void add_size(size_t size);
+  bool contains_size(size_t size) const { return size < flags.size() && flags[size] != 0; }
+
+  /// Indexed by size.
+  std::vector<uint8_t> flags;
+};
+
+/// Names that were withdrawn as samples.
+struct RedactedNames {
+  struct Entry {
+    /// Empty if only the hash remains, after the withdrawal of the whole batch.
+    std::string name;
+    /// The commit sequence of the batch in which a remaining sample has the name again. From that
+    /// batch on, the name refers to that sample.
+    uint64_t reuse_sequence = UINT64_MAX;
+  };
+
+  void add_entry(uint64_t hash, Entry entry);
+
+  std::unordered_map<uint64_t, Entry> entries_by_hash;
+  NameSizes sizes;
+};
+
+RedactedNames collect_redacted_names(const CatalogSnapshot& snapshot);
+
+/// Returns the names that only one argument has, or whose `reuse_sequence` differs.
+RedactedNames find_changed_names(const RedactedNames& previous, const RedactedNames& current);
+
+/// Returns the ascending indexes of those lines in the header of the committed `batch`. Only lines
+/// with one of `changed_names` are evaluated; the others are returned if they are in
+/// `previous_line_indexes`. For a batch's first search, `changed_names` is `names`.
+std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames& names,
+                                        const RedactedNames& changed_names,
+                                        std::span<const uint32_t> previous_line_indexes);
 
 /// Returns the header without the lines at `line_indexes`. Records cannot be read without their
 /// definitions, so those lose only their Description.

@@ -66,12 +66,12 @@ void redact_ploidies(const proto::BatchRecord& record, proto::Manifest& manifest
   }
 }
 
+}  // namespace
+
 uint64_t hash_sample_name(std::string_view name) {
   const Digest digest = compute_digest(view_as_bytes(name));
   return ByteReader(digest.bytes).read_fixed<uint64_t>();
 }
-
-}  // namespace
 
 std::vector<std::string> list_undecided_info_keys(const proto::Manifest& manifest,
                                                   const proto::BatchRecord& record) {
@@ -183,16 +183,7 @@ uint64_t compute_withdrawal_digest(const CatalogSnapshot& snapshot) {
 }
 
 WithdrawnNames::WithdrawnNames(const CatalogSnapshot& snapshot) {
-  // Of a withdrawn batch's names only the hashes remain.
-  constexpr size_t kAssumedNameBytes = 128;
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
-    if (!batch->record.withdrawn_name_hashes().empty()) {
-      max_name_bytes_ = std::max(max_name_bytes_, kAssumedNameBytes);
-    }
-    for (const uint32_t index : batch->record.withdrawn_sample_indexes()) {
-      const std::string& name = batch->manifest->sample_names(static_cast<int>(index));
-      max_name_bytes_ = std::max(max_name_bytes_, name.size());
-    }
     for (const uint64_t hash : hash_withdrawn_names(*batch)) {
       const Batch*& latest = batches_by_hash_[hash];
       if (latest == nullptr || latest->record.commit_sequence() < batch->record.commit_sequence()) {

@@ -38,6 +38,8 @@ std::vector<int32_t> find_erased_key_indexes(const proto::Manifest& manifest,
 proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::BatchRecord& record,
                                 std::span<const uint32_t> naming_line_indexes);
 
+uint64_t hash_sample_name(std::string_view name);
+
 /// Returns a hash of each name that was withdrawn from `batch`. The hashes outlive its manifest.
 std::vector<uint64_t> hash_withdrawn_names(const Batch& batch);
 
@@ -56,11 +58,8 @@ class WithdrawnNames {
 
   /// Returns the latest batch from which the sample was withdrawn, or null.
   const Batch* find_batch(std::string_view sample_name) const;
-  /// Zero without a name.
-  size_t get_max_name_size() const { return max_name_bytes_; }
 
  private:
-  size_t max_name_bytes_ = 0;
   std::unordered_map<uint64_t, const Batch*> batches_by_hash_;
 };
 

@@ -36,3 +36,41 @@ def test_lines_are_hidden_in_every_batch_that_lacks_the_sample(cluster, tmp_path
     ingest_batch("again", "NA-1", "--allow-reused-names")
     assert list_returned_lines("later") == list_returned_lines("earlier") == OTHER_LINES
     assert list_returned_lines("again") == NAMING_LINES + OTHER_LINES
+
+
+def test_incremental_search_follows_withdrawals_and_reused_names(cluster, tmp_path):
+    lines_by_name = {
+        "17": ["##SAMPLE=<ID=17,Sex=Male>", '##PEDIGREE=<Child="A_2",Father="17">'],
+        "1234567": ["##command=call 1234567.bam"],
+        "A": ["##command=merge A_2.bam A.bam"],
+    }
+    unrelated_lines = ["##command=call --min-depth 17", "##command=call A_2.bam"]
+    all_lines = sum(lines_by_name.values(), unrelated_lines)
+    # More than kMaxSubstringSearchCount.
+    many_names = [f"B{index}" for index in range(20)]
+
+    def ingest_batch(name, sample_names, *options):
+        record = "5 A C . . GT" + " 0/1" * len(sample_names)
+        path = write_literal_batch(tmp_path / "a.vcf", sample_names, [record])
+        path.write_text(path.read_text().replace("#CHROM", "\n".join([*all_lines, "#CHROM"])))
+        cluster.ingest_batch(name, path, *options)
+
+    def check_hidden_names(batch_name, *names):
+        lines = cluster.run_command("view", "-h", "--batch", batch_name).stdout.splitlines()
+        expected = {line for name in names for line in lines_by_name[name]}
+        assert set(all_lines) - set(lines) == expected
+
+    ingest_batch("earlier", ["A_2"])
+    ingest_batch("own", [*lines_by_name, *many_names, "other"])
+    check_hidden_names("earlier")
+    cluster.run_command("withdraw", "--yes", "17")
+    check_hidden_names("earlier", "17")
+    cluster.run_command("withdraw", "--yes", "1234567", "A", *many_names)
+    check_hidden_names("earlier", *lines_by_name)
+
+    ingest_batch("again", ["A", "1234567"], "--allow-reused-names")
+    ingest_batch("later", ["child"])
+    check_hidden_names("earlier", *lines_by_name)
+    check_hidden_names("later", "17")
+    cluster.run_command("withdraw", "--yes", "--allow-reused-names", "1234567")
+    check_hidden_names("later", "17", "1234567")

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/byte_io.h"
 #include "base/digest.h"
 #include "model/site_density.h"
 
@@ -28,7 +29,10 @@ Digest compute_content_digest(const BatchSet& set) {
     *content.mutable_withdrawn_sample_indexes() = batch->record.withdrawn_sample_indexes();
     *content.mutable_erased_info_keys() = batch->record.erased_info_keys();
     content.set_decided_withdrawal_count(batch->record.decided_withdrawal_count());
-    builder.add_bytes(view_as_bytes(content.SerializeAsString()));
+    Bytes identity;
+    append_bytes(identity, view_as_bytes(content.SerializeAsString()));
+    for (const uint32_t line_index : batch->naming_line_indexes) append_fixed(identity, line_index);
+    builder.add_bytes(identity);
   }
   return builder.get_digest();
 }

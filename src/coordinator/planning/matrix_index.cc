@@ -7,7 +7,6 @@
 #include "base/near_match.h"
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
-#include "catalog/header_redaction.h"
 #include "proto/coordinator.pb.h"
 
 namespace fidelis {
@@ -103,10 +102,12 @@ Result<std::vector<const IndexedBatch*>> BatchSet::select_batches(
 Result<std::shared_ptr<const MatrixIndex>> MatrixIndex::build_index(const CatalogSnapshot& snapshot,
                                                                     const MatrixIndex* previous) {
   auto index = std::make_shared<MatrixIndex>();
-  index->withdrawal_digest_ = compute_withdrawal_digest(snapshot);
-  const WithdrawnNames withdrawn_names(snapshot);
+  index->redacted_names_ = collect_redacted_names(snapshot);
+  const RedactedNames changed_names =
+      previous != nullptr ? find_changed_names(previous->redacted_names_, index->redacted_names_)
+                          : RedactedNames();
   for (const Batch* batch : snapshot.list_committed_batches()) {
-    if (const Status status = index->add_batch(*batch, withdrawn_names, previous); !status) {
+    if (const Status status = index->add_batch(*batch, changed_names, previous); !status) {
       return make_error(ErrorCode::kCorruption, "invalid catalog entry of batch_name={}: {}",
                         batch->record.batch_name(), status.get_error().message);
     }
@@ -122,15 +123,15 @@ Result<std::shared_ptr<const MatrixIndex>> MatrixIndex::build_index(const Catalo
   return index;
 }
 
-Status MatrixIndex::add_batch(const Batch& batch, const WithdrawnNames& withdrawn_names,
+Status MatrixIndex::add_batch(const Batch& batch, const RedactedNames& changed_names,
                               const MatrixIndex* previous) {
   const IndexedBatch* known =
       previous != nullptr ? previous->find_batch(batch.record.attempt_id()) : nullptr;
   IndexedBatch indexed{.record = batch.record, .manifest = batch.manifest};
   indexed.naming_line_indexes =
-      known != nullptr && previous->withdrawal_digest_ == withdrawal_digest_
-          ? known->naming_line_indexes
-          : find_naming_lines(batch, withdrawn_names);
+      known != nullptr
+          ? find_naming_lines(batch, redacted_names_, changed_names, known->naming_line_indexes)
+          : find_naming_lines(batch, redacted_names_, redacted_names_, {});
   // The record includes the digest of the stored manifest.
   Bytes identity;
   append_bytes(identity, view_as_bytes(batch.record.SerializeAsString()));

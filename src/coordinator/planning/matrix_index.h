@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/mutex.h"
-#include "catalog/withdrawal.h"
+#include "catalog/header_redaction.h"
 #include "coordinator/planning/batch_index.h"
 #include "coordinator/planning/sample_table.h"
 
@@ -76,12 +76,12 @@ class MatrixIndex {
   Error describe_missing_sample(std::string_view sample_name) const;
 
  private:
-  Status add_batch(const Batch& batch, const WithdrawnNames& withdrawn_names,
+  Status add_batch(const Batch& batch, const RedactedNames& changed_names,
                    const MatrixIndex* previous);
   const SampleTable& get_sample_table() const;
   std::optional<SampleLocation> find_match(std::string_view sample_name, bool is_withdrawn) const;
 
-  uint64_t withdrawal_digest_ = 0;
+  RedactedNames redacted_names_;
   std::vector<IndexedBatch> batches_;
   std::vector<proto::FreezeRecord> freezes_;
   /// That of an earlier index, or null, until `sample_table_flag_` is set. It is updated on first
