@@ -1,5 +1,7 @@
 # H39: A series of withdrawals fails queries that it does not affect
 
+Status: open.
+
 **Found by** the model that tested the part stress.
 
 **How it showed.** With a withdrawal every 100 ms, the queries of a user 150 ms from the coordinators failed after 34 s.
@@ -27,3 +29,8 @@ plans in a row agree.
 every round and restarts its timeout at each new version. That alone left a read failing after 33 s. So nodes also report the
 replaced version for a renewed grant, and maintenance rewrites a stripe at most every 5 s unless `wait` runs. The series test now
 has no erasure delay.
+
+**What remains,** found by the model that tested headers, and not tried. `wait` lifts that interval. With no erasure delay, 6
+withdrawals a second and 2 of 10 machines down, a read 50 ms from the coordinators took the whole 45 s series, against 1.1 s without
+`wait`. None failed. The script is `tests/regression/history/wait_stalls_read_during_withdrawals.py`.
+It is a reduced version of the tester's load, and has not yet reached its limit of 10 s: in one run, a read took 2.7 s, and 0.5 s in the control.
