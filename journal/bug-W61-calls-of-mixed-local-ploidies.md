@@ -1,4 +1,4 @@
-# W65: `calls` of an LGT batch fails where ploidies differ between tiles
+# W61: `calls` of an LGT batch fails where ploidies differ between tiles
 
 A model that tested the fixes for alleles found it. A haploid and a diploid carrier in different tiles gave "a tile's calls
 do not fit the request or the other tiles".
