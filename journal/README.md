@@ -112,6 +112,7 @@ limit, D another promise, and T a faulty test. A tester's "part" is the director
 ## Measurements
 
 - [Against the baseline](baseline.md)
+- [The cost of the fixes since 727122b](cost-of-fixes.md)
 - [Runs on 24, 400 and 963 real machines](scale-runs.md)
 - [The executor on 400 servers and 991 nodes](four-hundred-servers.md)
 - [The read path against 0.1.0 on 48 virtual machines](release-comparison.md)

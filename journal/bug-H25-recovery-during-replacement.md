@@ -1,5 +1,7 @@
 # H25: `recover-catalog` never started if voters were lost during a replacement
 
+Status: open.
+
 **Found by** a model that tested the catalog.
 
 **Symptom.** With 8 members and 4 logs, the recovery timed out, also with `--allow-incomplete`.
@@ -13,3 +15,7 @@ leader a recovery is allowed unless the logs are a majority both of the members 
 **Tests.** The regression case H25; `ColdStart.FourLogsOfEightMembersAreNoCertainQuorum`.
 
 **Cost.** None.
+
+**What remains.** The script passed in two whole runs of the tests, and showed the bug in a third: with 8 members, one of them
+a learner, both recoveries timed out with "this coordinator runs no etcd member". The cause of that case is unknown, and no
+fix has been tried.

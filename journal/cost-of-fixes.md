@@ -1,0 +1,15 @@
+# The cost of the fixes since 727122b
+
+`bench/command_speed.py` ran four times for each commit, alternately, on an idle 32-core AMD EPYC machine: 24 local machines
+on a RAM disk, and 4 batches of 512 samples and 400,000 sites. A query's figure is the median of 15 commands. Each query's
+records had the same digest in all 8 runs.
+
+| Each run | 727122b | 1d0c5e0 | Ratio of the medians |
+|---|---|---|---|
+| Ingest, s | 8.02, 6.28, 6.61, 5.96 | 6.16, 6.87, 6.71, 6.80 | 1.05 |
+| Gene, ms | 49.9, 52.6, 53.2, 50.3 | 50.2, 54.7, 51.5, 52.9 | 1.01 |
+| Genome, ms | 39.1, 38.7, 41.4, 36.6 | 39.1, 40.7, 41.8, 42.2 | 1.06 |
+| Lookup, ms | 32.7, 34.0, 33.0, 30.4 | 30.7, 32.5, 35.0, 34.0 | 1.01 |
+
+All ranges overlap. The queries are short, have one user, and read new batches without withdrawals. So this says nothing of
+uneven traffic, real disks, or the correction of earlier batches, whose costs are in the files of W13, W26 and W29.
