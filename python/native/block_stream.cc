@@ -1,6 +1,7 @@
 #include "block_stream.h"
 
 #include "base/allocation_failure.h"
+#include "blocking_call.h"
 
 namespace fidelis::python {
 
@@ -28,6 +29,12 @@ BlockStream::BlockStream(Producer run_scan) : run_scan_(std::move(run_scan)) {
     status_ = std::move(status);
     condition_.notify_all();
   });
+}
+
+BlockStream::~BlockStream() {
+  std::optional<GilRelease> release;
+  if (Py_IsInitialized() != 0 && PyGILState_Check() != 0) release.emplace();
+  thread_ = {};
 }
 
 bool BlockStream::wait_for_block(Duration timeout) {

@@ -26,6 +26,8 @@ class BlockStream {
   explicit BlockStream(Producer run_scan);
   /// Runs scan_arrays().
   explicit BlockStream(const std::shared_ptr<const View>& view);
+  /// Releases the GIL, if this thread holds it, until the scan has ended.
+  ~BlockStream();
 
   /// Returns whether take_block() can be called.
   bool wait_for_block(Duration timeout);

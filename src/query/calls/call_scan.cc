@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/allocation_failure.h"
+#include "base/scoped_cancellation.h"
 #include "base/task_window.h"
 #include "executor/scan_resources.h"
 
@@ -154,6 +155,7 @@ Result<CallScanStats> CallScan::run_scan(const ProcessFunction& process,
   CallFetcher fetcher(resources, counts_, schema_);
   CallPipeline pipeline(fetcher, counts_, schema_.columns.size(), *resources.options.thread_pool,
                         process);
+  const ScopedCancellation cancellation(counts_.get_stop_token(), [&] { fetcher.finish_tasks(); });
   CallScanStats stats;
   stats.counts = FIDELIS_TRY(
       counts_.run_scan(std::bind_front(&CallPipeline::add_alleles, &pipeline), progress));

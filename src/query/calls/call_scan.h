@@ -49,9 +49,7 @@ class CallScan {
                                  const ProgressCallback& progress = {});
 
   /// As CountScan::set_stop_token().
-  void set_stop_token(const std::stop_token& stop_token) const {
-    counts_.set_stop_token(stop_token);
-  }
+  void set_stop_token(const std::stop_token& stop_token) { counts_.set_stop_token(stop_token); }
 
  private:
   CallScan(ScanClient& client, CountScan counts, CallSchema schema)

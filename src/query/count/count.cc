@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/allocation_failure.h"
+#include "base/scoped_cancellation.h"
 #include "base/task_window.h"
 #include "matrix/frequency_filter.h"
 #include "query/count/allele_group.h"
@@ -188,6 +189,7 @@ Result<CountStats> CountScan::run_scan(const AlleleConsumer& consume,
   NodeCounter counter(*client_, request_, get_snapshot(), options_.lists_carriers,
                       needs_exact_counts(options_) ? options_.matrix.mask : CallMask(), groups_);
   CountPipeline pipeline(matrix_, groups_, counter, options_, request_.memory_limit_bytes, consume);
+  const ScopedCancellation cancellation(stop_token_, [&] { counter.finish_counting(); });
   const auto split_block = [&](RowBlock& block) -> Result<BlockAlleles> {
     std::vector<AlleleRow> rows = split_alleles(get_plan(), block);
     return BlockAlleles{std::make_shared<RowBlock>(std::move(block)), std::move(rows)};

@@ -41,10 +41,12 @@ class CountScan {
   /// counts sites. Errors: those of Scan::run_scan() and passes_frequency_filter().
   Result<CountStats> run_scan(const AlleleConsumer& consume, const ProgressCallback& progress = {});
 
-  /// A stop ends the reading of sites; the requests in flight still finish.
-  void set_stop_token(const std::stop_token& stop_token) const {
+  /// A stop ends the reading of sites, and cancels the tasks in flight.
+  void set_stop_token(const std::stop_token& stop_token) {
+    stop_token_ = stop_token;
     matrix_.scan->set_stop_token(stop_token);
   }
+  const std::stop_token& get_stop_token() const { return stop_token_; }
 
  private:
   ScanClient* client_ = nullptr;
@@ -52,6 +54,7 @@ class CountScan {
   CountOptions options_;
   MatrixScan matrix_;
   CountedGroups groups_;
+  std::stop_token stop_token_;
 };
 
 /// Opens and runs a CountScan. `client` must use `session`.
