@@ -146,6 +146,12 @@ Status ThreadPool::run_parallel(size_t count, const std::function<Status(size_t)
   return jobs->finish_jobs(function);
 }
 
+ThreadPool& ThreadPool::get_nested_pool() {
+  const MutexLock lock(mutex_);
+  if (!nested_pool_) nested_pool_ = std::make_unique<ThreadPool>(max_thread_count_);
+  return *nested_pool_;
+}
+
 void ThreadPool::run_worker() {
   // In the Python module this allocates the thread's exception state. The first throw would do so
   // otherwise, and abort if memory has run out by then.

@@ -3,6 +3,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <memory>
 #include <thread>
 #include <vector>
 
@@ -33,6 +34,9 @@ class ThreadPool {
 
   unsigned get_max_thread_count() const { return max_thread_count_; }
 
+  /// Returns a second pool of this size, for the tasks that a task of this one waits for.
+  ThreadPool& get_nested_pool();
+
  private:
   using TaskQueue = std::multimap<TimePoint, std::function<void()>>;
 
@@ -47,6 +51,7 @@ class ThreadPool {
 
   const unsigned max_thread_count_;
   Mutex mutex_;
+  std::unique_ptr<ThreadPool> nested_pool_ FIDELIS_GUARDED_BY(mutex_);
   ConditionVariable condition_;
   TaskQueue tasks_ FIDELIS_GUARDED_BY(mutex_);
   std::list<std::thread> threads_ FIDELIS_GUARDED_BY(mutex_);

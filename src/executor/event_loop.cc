@@ -5,6 +5,12 @@
 #include "executor/tuning.h"
 
 namespace fidelis {
+namespace {
+
+/// The pool whose task this thread runs for some loop, or null.
+thread_local ThreadPool* current_task_pool = nullptr;
+
+}  // namespace
 
 void EventLoop::post_event(std::function<void()> event) {
   try {
@@ -52,6 +58,10 @@ void EventLoop::run_events() {
   for (const auto& event : events) event();
 }
 
+void EventLoop::register_waiting_thread() {
+  if (current_task_pool != nullptr) nested_pool_ = &current_task_pool->get_nested_pool();
+}
+
 void EventLoop::submit_task(ThreadPool& thread_pool, std::function<void()> task) {
   // Before its first output, a scan is taken to need as much time again.
   const double fraction = progress_fraction_;
@@ -59,14 +69,17 @@ void EventLoop::submit_task(ThreadPool& thread_pool, std::function<void()> task)
       convert_to_seconds(Duration(task_ticks_)) * (fraction > 0 ? (1 - fraction) / fraction : 1);
   const double deferral_seconds = std::min(convert_to_seconds(tuning::kMaxDeferral),
                                            tuning::kDeferralFraction * remaining_seconds);
-  thread_pool.submit_task(
-      [loop = shared_from_this(), task = std::move(task)] {
+  ThreadPool* const pool = nested_pool_ != nullptr ? nested_pool_ : &thread_pool;
+  pool->submit_task(
+      [loop = shared_from_this(), pool, task = std::move(task)] {
         const TimePoint start_time = Clock::now();
+        ThreadPool* const previous_pool = std::exchange(current_task_pool, pool);
         try {
           task();
         } catch (const std::bad_alloc&) {
           loop->record_failed_allocation();
         }
+        current_task_pool = previous_pool;
         loop->task_ticks_ += (Clock::now() - start_time).count();
       },
       convert_from_seconds(deferral_seconds));

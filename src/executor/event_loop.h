@@ -36,6 +36,10 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
   /// Sets the share of the scan's output that is complete. Thread-safe.
   void record_progress(double fraction) { progress_fraction_ = fraction; }
 
+  /// Call it before the first task, on the thread that waits for the scan. If that thread runs a
+  /// task of another loop, whose pool may have no thread left, all tasks go to its nested pool.
+  void register_waiting_thread();
+
   /// Queues `task` behind those of scans that need less further CPU time, so that a lookup does not
   /// wait for an export. The loop lives until the task has run.
   virtual void submit_task(ThreadPool& thread_pool, std::function<void()> task);
@@ -55,6 +59,7 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
  private:
   void record_failed_allocation();
 
+  ThreadPool* nested_pool_ = nullptr;
   Mutex mutex_;
   ConditionVariable condition_;
   std::vector<std::function<void()>> events_ FIDELIS_GUARDED_BY(mutex_);

@@ -129,6 +129,7 @@ double ScanExecution::run_stage(const Function& function) {
 Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
                                    const ProgressCallback& progress) {
   FIDELIS_CHECK(!std::exchange(has_run_, true));
+  loop_->register_waiting_thread();
   limits_ = choose_scan_limits(plans_, request_.memory_limit_bytes, snapshot_.nodes.size(),
                                resources_.options.thread_pool->get_max_thread_count());
   if (snapshot_.recount_snapshot) {
