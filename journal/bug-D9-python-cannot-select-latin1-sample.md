@@ -1,10 +1,11 @@
 # D9: Python cannot select or withdraw a sample with a Latin-1 name
 
-Status: open.
-
 - **Found by** the model that tested the part `clients`.
 - **How it shows.** `read` and `withdraw` raise `TypeError`, and `calls` raises `ArrowInvalid`.
-- **Cause,** from reading the code. Results are decoded with `surrogateescape`, but arguments pass through nanobind's strict
+- **Cause.** Results are decoded with `surrogateescape`, but arguments pass through nanobind's strict
   conversion.
-- **Fix.** None has been tried.
-- **Test.** The script of D9 in `tests/regression`, which is expected to fail.
+- **Fix.** One conversion of `std::string`, with `surrogateescape` in both directions, replaces nanobind's, so it also covers
+  paths, groups and regions. Arrow and xarray cannot hold such text, so `calls`, `scan_counts` and `open_dataset` raise
+  `InvalidArgumentError`, which names the column. The first test expected a dataset to work, but pandas 3 converts its names
+  to Arrow strings.
+- **Test.** The script of D9 in `tests/regression`, and `tests/python/test_text_encoding.py`.

@@ -8,6 +8,7 @@ import numpy as np
 
 from fidelis import _native
 from fidelis.block_iterator import BlockIterator
+from fidelis.errors import InvalidArgumentError
 from fidelis.results import NamedArray, make_count_table
 
 try:
@@ -48,15 +49,24 @@ def take_array(data_type: pa.DataType, length: int, buffers: Iterator[pa.Buffer]
     return pa.Array.from_buffers(data_type, length, own_buffers, children=children)
 
 
+def make_encoding_error(column_name: str, cause: Exception) -> InvalidArgumentError:
+    return InvalidArgumentError(
+        f"column {column_name} has stored text that is not UTF-8, which Arrow requires; "
+        f"use read(), count() or the command line: {cause}"
+    )
+
+
 def convert_calls(schema: pa.Schema, block: list[NamedArray]) -> pa.RecordBatch:
     # The second buffer has the offsets of CHROM.
     row_count = len(block[1][2].view(np.int32)) - 1
     buffers = (pa.py_buffer(values) for _, _, values in block)
     columns = [take_array(field.type, row_count, buffers) for field in schema]
-    batch = pa.RecordBatch.from_arrays(columns, schema=schema)
-    # Stored text need not be UTF-8, which Arrow's consumers assume.
-    batch.validate(full=True)
-    return batch
+    for name, column in zip(schema.names, columns, strict=True):
+        try:
+            column.validate(full=True)
+        except pa.ArrowInvalid as error:
+            raise make_encoding_error(name, error) from error
+    return pa.RecordBatch.from_arrays(columns, schema=schema)
 
 
 def read_calls(stream: _native.TableStream) -> pa.RecordBatchReader:
@@ -73,7 +83,10 @@ def convert_counts(block: list[NamedArray], has_carriers: bool) -> pa.RecordBatc
     columns = {}
     for name, values in make_count_table(block, has_carriers).items():
         text_type = pa.list_(pa.string()) if name == "CARRIERS" else pa.string()
-        columns[name] = pa.array(values, text_type if values.dtype == object else None)
+        try:
+            columns[name] = pa.array(values, text_type if values.dtype == object else None)
+        except UnicodeEncodeError as error:
+            raise make_encoding_error(name, error) from error
     return pa.RecordBatch.from_pydict(columns)
 
 

@@ -1,12 +1,12 @@
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/shared_ptr.h>
-#include <nanobind/stl/string.h>
 #include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
 #include "arrow_columns.h"
 #include "blocking_call.h"
 #include "connection.h"
+#include "string_caster.h"
 #include "table_stream.h"
 
 namespace fidelis::python {

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "string_caster.h"
+
 namespace fidelis::python {
 namespace {
 
@@ -67,7 +69,7 @@ nb::object convert_strings(const Array& array, const std::vector<size_t>& shape)
 
 nb::object convert_text(std::string_view text) {
   PyObject* const object =
-      PyUnicode_DecodeUTF8(text.data(), static_cast<Py_ssize_t>(text.size()), "surrogateescape");
+      PyUnicode_DecodeUTF8(text.data(), static_cast<Py_ssize_t>(text.size()), kTextErrorHandler);
   if (object == nullptr) throw nb::python_error();
   return nb::steal(object);
 }

@@ -1,7 +1,6 @@
 #include "query/count/count.h"
 
 #include <nanobind/stl/optional.h>
-#include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 
 #include <cmath>
@@ -11,6 +10,7 @@
 #include "conversion.h"
 #include "query/arrays/result_size_check.h"
 #include "query/selection/selection.h"
+#include "string_caster.h"
 #include "table_stream.h"
 
 namespace fidelis::python {

@@ -1,7 +1,6 @@
 #include <nanobind/stl/map.h>
 #include <nanobind/stl/pair.h>
 #include <nanobind/stl/set.h>
-#include <nanobind/stl/string.h>
 #include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
@@ -12,6 +11,7 @@
 #include "query.h"
 #include "query/arrays/array_scan.h"
 #include "query/arrays/row_index.h"
+#include "string_caster.h"
 
 /// The reads of fidelis.dataset. What its tasks hold consists of built-in types, so it pickles.
 namespace fidelis::python {

@@ -1,6 +1,5 @@
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/pair.h>
-#include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 
 #include "blocking_call.h"
@@ -13,6 +12,7 @@
 #include "ingest/ingester.h"
 #include "query/selection/gene_import.h"
 #include "query/selection/output_path_check.h"
+#include "string_caster.h"
 
 /// Each function returns the members of a class of fidelis.results as a tuple.
 namespace fidelis::python {

@@ -1,8 +1,8 @@
-#include <nanobind/stl/string.h>
 
 #include "blocking_call.h"
 #include "connection.h"
 #include "rpc/io_threads.h"
+#include "string_caster.h"
 
 namespace fidelis::python {
 namespace {

@@ -1,7 +1,5 @@
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/shared_ptr.h>
-#include <nanobind/stl/string.h>
-#include <nanobind/stl/string_view.h>
 #include <nanobind/stl/vector.h>
 
 #include "block_stream.h"
@@ -11,6 +9,7 @@
 #include "query.h"
 #include "query/arrays/array_layout.h"
 #include "query/view/stats_json.h"
+#include "string_caster.h"
 
 namespace fidelis::python {
 namespace {
@@ -166,7 +165,7 @@ void bind_queries(nb::module_& module) {
             choose_output_fields(take_value(choose_output_format(output_type, path)), field_names));
       },
       nb::arg("path"), nb::arg("output_type"), nb::arg("field_names").none());
-  module.def("split_name_list", split_name_list);
+  module.def("split_name_list", [](const std::string& text) { return split_name_list(text); });
 }
 
 }  // namespace fidelis::python
