@@ -1,5 +1,7 @@
 #include "catalog/coordinator_context.h"
 
+#include "rpc/config_address.h"
+
 namespace fidelis {
 namespace {
 
@@ -21,11 +23,11 @@ Result<CoordinatorConfig> CoordinatorConfig::parse_config(const ConfigFile& file
   config.session = FIDELIS_TRY(SessionConfig::parse_config(file));
   config.cluster_id = FIDELIS_TRY(file.get_string("cluster_id"));
   config.machine = FIDELIS_TRY(file.get_string("machine"));
-  config.listen_address = FIDELIS_TRY(file.get_string("listen_address"));
+  config.listen_address = FIDELIS_TRY(get_address(file, "listen_address"));
   config.advertise_address =
-      FIDELIS_TRY(file.get_string("advertise_address", config.listen_address));
+      FIDELIS_TRY(get_address(file, "advertise_address", config.listen_address));
   config.data_directory = FIDELIS_TRY(file.get_path("data_directory"));
-  config.metrics_address = FIDELIS_TRY(file.get_string("metrics_address", ""));
+  config.metrics_address = FIDELIS_TRY(get_address(file, "metrics_address", ""));
   FIDELIS_TRY(read_timeout(file, "node_timeout_seconds", config.node_timeout));
   FIDELIS_TRY(read_timeout(file, "ingest_timeout_seconds", config.ingest_timeout));
   FIDELIS_TRY(read_timeout(file, "part_retention_seconds", config.part_retention));

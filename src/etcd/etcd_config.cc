@@ -5,17 +5,10 @@
 #include <cstdlib>
 
 #include "base/text.h"
-#include "rpc/host_port.h"
+#include "rpc/config_address.h"
 
 namespace fidelis {
 namespace {
-
-Result<std::string> get_address(const ConfigFile& file, std::string_view key) {
-  std::string address = FIDELIS_TRY(file.get_string(key));
-  const auto parts = parse_host_port(address);
-  if (!parts) return parts.get_error().add_context(key);
-  return address;
-}
 
 Result<Duration> get_timeout(const ConfigFile& file, std::string_view key, double default_seconds,
                              double min_seconds, double max_seconds) {
@@ -69,6 +62,11 @@ Result<EtcdConfig> EtcdConfig::parse_config(const ConfigFile& file) {
   config.replacement_timeout =
       FIDELIS_TRY(get_timeout(file, "etcd.replacement_timeout_seconds", 60, 1, 1e9));
   config.quota_bytes = FIDELIS_TRY(file.get_unsigned("etcd.quota_bytes", uint64_t{8} << 30));
+  constexpr uint64_t kMinQuotaBytes = 64 << 10;
+  if (config.quota_bytes < kMinQuotaBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "etcd.quota_bytes={} must be at least {}",
+                      config.quota_bytes, kMinQuotaBytes);
+  }
   return config;
 }
 

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "rpc/config_address.h"
+
 namespace fidelis {
 namespace {
 
@@ -58,10 +60,10 @@ Result<NodeConfig> NodeConfig::load_file(const std::filesystem::path& path) {
   FIDELIS_TRY(read_number(file, "node_id", node_id, 1, std::numeric_limits<uint32_t>::max()));
   config.node_id = static_cast<uint32_t>(node_id);
   config.machine = FIDELIS_TRY(file.get_string("machine"));
-  config.listen_address = FIDELIS_TRY(file.get_string("listen_address"));
+  config.listen_address = FIDELIS_TRY(get_address(file, "listen_address"));
   config.advertise_address =
-      FIDELIS_TRY(file.get_string("advertise_address", config.listen_address));
-  config.metrics_address = FIDELIS_TRY(file.get_string("metrics_address", ""));
+      FIDELIS_TRY(get_address(file, "advertise_address", config.listen_address));
+  config.metrics_address = FIDELIS_TRY(get_address(file, "metrics_address", ""));
   config.data_directory = FIDELIS_TRY(file.get_path("data_directory"));
 
   FIDELIS_TRY(read_store_options(file, config.store));

@@ -100,6 +100,15 @@ def test_bad_command_is_named(store, tmp_path, command, expected_message):
     [
         ("--node-option=cache_size=1", "key cache_size is unknown"),
         ("--node-option=background_share=5", "background_share=5"),
+        ("--node-option=metrics_address=127.0.0.1:99999", "expected HOST:PORT"),
+        ("--node-option=listen_address=x", "expected HOST:PORT"),
+        ("--node-option=metrics_address=127.0.0.1:9100", "cannot be shared"),
+        ("--node-option=data_directory=chunks", "cannot be shared"),
+        ("--node-option=node_id=1", "identity of every server"),
+        ("--node-option=heartbeat_interval_seconds=10", "below node_timeout_seconds=5"),
+        ("--coordinator-option=machine=a", "identity of every server"),
+        ("--coordinator-option=etcd.quota_bytes=16", "must be at least"),
+        ("--coordinator-option=etcd.program=/none", "is not executable"),
         ("--coordinator-option=maintenance.max_transfer=1", "maintenance.max_transfer is unknown"),
     ],
 )

@@ -6,10 +6,9 @@
 #include "base/process_limits.h"
 #include "base/thread_pool.h"
 #include "cli/deployment/credential_generator.h"
+#include "cli/deployment/option_check.h"
 #include "cli/deployment/toml_writer.h"
-#include "coordinator/coordinator.h"
 #include "etcd/etcd_config.h"
-#include "node/node_config.h"
 #include "rpc/host_port.h"
 
 namespace fidelis {
@@ -53,17 +52,10 @@ class ConfigGenerator {
     return write_config(directory_.get_path() / "client.toml", format_client_config(session));
   }
 
-  /// A running server reads a changed option only at its next start, which is too late to learn
-  /// that the option is misspelled or out of range.
   Status check_options() const {
     const proto::MachineLayout& machine = deployment_.machines(0);
-    if (!deployment_.node_options().empty()) {
-      FIDELIS_TRY(check_config("node", format_node_config(machine, machine.nodes(0)),
-                               NodeConfig::load_file));
-    }
-    if (deployment_.coordinator_options().empty()) return {};
-    return check_config("coordinator", format_coordinator_config(machine),
-                        check_coordinator_config);
+    return check_server_options(directory_, format_node_config(machine, machine.nodes(0)),
+                                format_coordinator_config(machine));
   }
 
   Status write_machine_files(const proto::MachineLayout& machine) const {
@@ -77,15 +69,6 @@ class ConfigGenerator {
   }
 
  private:
-  template <typename Load>
-  Status check_config(std::string_view server, const std::string& content, Load load_file) const {
-    const auto path = directory_.get_path() / fmt::format("proposed-{}.toml", server);
-    FIDELIS_TRY(write_file_atomically(path, content));
-    const auto result = load_file(path);
-    unlink(path.c_str());
-    return result ? Status() : result.get_error().add_context(fmt::format("--{}-option", server));
-  }
-
   std::string format_node_config(const proto::MachineLayout& machine,
                                  const proto::NodeLayout& node) const {
     TomlWriter writer = build_server_keys(machine, node);
