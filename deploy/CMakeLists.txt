@@ -35,7 +35,7 @@ install(SCRIPT install_libraries.cmake ${api_options})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ DESTINATION include ${api_options})
 install(FILES api/scan_client.h DESTINATION include/client/scan ${api_options})
 include(CMakePackageConfigHelpers)
-write_basic_package_version_file(fidelis-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(fidelis-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(EXPORT fidelis-targets NAMESPACE fidelis:: DESTINATION lib/cmake/fidelis ${api_options})
 install(FILES api/fidelis-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/fidelis-config-version.cmake
         DESTINATION lib/cmake/fidelis ${api_options})

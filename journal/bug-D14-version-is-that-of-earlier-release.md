@@ -1,10 +1,10 @@
 # D14: The packages and `--version` still say 0.1.0
 
-Status: open.
-
 - **Found by** a model that read the project's documents.
 - **How it shows.** The changelog calls 0.1.0 the earlier, incompatible release.
-- **Cause,** from reading the code. CMakeLists.txt and pyproject.toml were never changed. A new version also changes the
+- **Cause.** CMakeLists.txt and pyproject.toml were never changed. A new version also changes the
   SONAME and what `find_package(fidelis 0.1)` accepts.
-- **Fix.** None has been tried.
-- **Test.** The script of D14 in `tests/regression`, which is expected to fail.
+- **Fix.** The version is 0.2.0. The SONAME changes with it, which is right because `ScanStats` lost a member. The CMake
+  package now accepts a request for any earlier version of the same major number, so `find_package(fidelis 0.1)` keeps
+  working.
+- **Test.** The script of D14 in `tests/regression`. `test_installed_api.py` builds the example, which asks for 0.1.
