@@ -180,13 +180,13 @@ void add_tuning_options(CLI::App& command, IngestOptions& options) {
   command.add_option("--threads", options.thread_count, "Default one per CPU");
   command
       .add_option("--memory-limit", options.memory_limit_bytes,
-                  "Such as 8G; default half of the RAM, at most 64G")
+                  "Such as 8G; default half of the process's memory, at most 64G")
       ->transform(parse_size)
       ->option_text("SIZE");
   command.add_option("--spill-directory", options.spill_directory,
                      "For temporary files; default $TMPDIR, else /var/tmp");
   command.add_option("--samples-per-tile", options.samples_per_tile,
-                     "Default 256, or fewer to spread a small batch over the machines");
+                     "Default: up to 256, or up to 2048 for a small batch with GT alone");
   command
       .add_option("--extent-size", options.extent_size_bytes,
                   "Compressed bytes of one sample in one tile; default up to 1M. For rotating "

@@ -36,8 +36,8 @@ void add_selection_options(CLI::App& command, Selection& selection) {
              [&](const auto& text) { selection.regions_file = text; });
   add_option("--gene", "NAMES", "Comma-separated genes from `fidelis genes import`",
              [&](const auto& text) { selection.gene_names = split_name_list(text); });
-  add_option("-s,--samples", "[^]NAMES", "Comma-separated samples in output order; ^ excludes",
-             [&](const auto& text) {
+  add_option("-s,--samples", "[^]NAMES",
+             "Comma-separated samples, whose order view keeps; ^ excludes", [&](const auto& text) {
                selection.sample_names = split_name_list(take_exclusion_prefix(text, selection));
              });
   add_option(
@@ -89,8 +89,9 @@ void add_matrix_options(CLI::App& command, MatrixOptions& options) {
 
 void add_memory_limit_option(CLI::App& command, size_t& memory_limit_bytes) {
   command
-      .add_option("--memory-limit", memory_limit_bytes,
-                  "Bound on the buffered data, such as 512M; default: a quarter of the RAM")
+      .add_option(
+          "--memory-limit", memory_limit_bytes,
+          "Bound on the buffered data, such as 512M; default: a quarter of the process's memory")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
 }
 
