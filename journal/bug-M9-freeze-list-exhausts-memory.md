@@ -1,10 +1,10 @@
 # M9: `freeze list` takes a coordinator to 5 GB
 
-Status: open.
-
 - **Found by** the model that tested the part `stress`.
 - **How it shows.** With 3,366 contigs, 1,825 freezes and 5 overlapping listings.
-- **Cause,** from reading the code. `list_freezes` builds and caches every freeze's batch set, with its contigs, for each
-  index version.
-- **Fix.** None has been tried.
-- **Test.** The script of M9 in `tests/regression`, which is expected to fail.
+- **Cause.** `list_freezes` built and cached every freeze's batch set, with three copies of its contigs, for each index
+  version. Scans of many freezes filled the same cache, and each index version also parsed and kept every site density.
+- **Fix.** The listing builds no batch set. Batch sets with equal contigs share one list. Site densities stay serialized,
+  and successive indexes share them.
+- **Tests.** The script of M9, in which the peak is now 52 MiB, and `PlanningTest.FreezesShareEqualContigListsAndKeepNoParsedDensity`.
+- **Cost.** A request for a freeze's site density parses it.

@@ -15,11 +15,12 @@
 namespace fidelis {
 namespace {
 
-proto::FreezeSummary summarize_freeze(const proto::FreezeRecord& freeze, const BatchSet& set) {
+proto::FreezeSummary summarize_freeze(const proto::FreezeRecord& freeze,
+                                      std::span<const IndexedBatch* const> batches) {
   proto::FreezeSummary summary;
   summary.set_name(freeze.name());
   summary.set_creation_unix_seconds(freeze.creation_unix_seconds());
-  for (const IndexedBatch* batch : set.batches) {
+  for (const IndexedBatch* batch : batches) {
     summary.add_batch_names(batch->record.batch_name());
     summary.set_sample_count(summary.sample_count() + batch->sample_indexes.size());
   }
@@ -196,17 +197,18 @@ Result<proto::FreezeSummary> DataManagementService::attempt_freeze(const Catalog
     freeze.set_creation_unix_seconds(get_unix_seconds());
     record_site_density(current, freeze);
     FIDELIS_TRY(context_.event_log.append_event(
-        snapshot, Transaction()
-                      .put_value(key, freeze.SerializeAsString())
-                      .set_response(summarize_freeze(freeze, current).SerializeAsString())));
-    return summarize_freeze(freeze, current);
+        snapshot,
+        Transaction()
+            .put_value(key, freeze.SerializeAsString())
+            .set_response(summarize_freeze(freeze, current.batches).SerializeAsString())));
+    return summarize_freeze(freeze, current.batches);
   }
   const BatchSet& frozen = *FIDELIS_TRY(index->get_batch_set(name));
   if (frozen.batches != current.batches && !is_replaying_write()) {
     return make_error(ErrorCode::kAlreadyExists,
                       "freeze \"{}\" already exists with other batches, and never changes", name);
   }
-  return summarize_freeze(freeze, frozen);
+  return summarize_freeze(freeze, frozen.batches);
 }
 
 Result<proto::ListFreezesResponse> DataManagementService::list_freezes(
@@ -215,8 +217,7 @@ Result<proto::ListFreezesResponse> DataManagementService::list_freezes(
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
   proto::ListFreezesResponse response;
   for (const proto::FreezeRecord& freeze : index->get_freezes()) {
-    const BatchSet& set = *FIDELIS_TRY(index->get_batch_set(freeze.name()));
-    *response.add_freezes() = summarize_freeze(freeze, set);
+    *response.add_freezes() = summarize_freeze(freeze, index->list_batches(&freeze));
   }
   return response;
 }

@@ -50,10 +50,9 @@ Result<proto::GetSiteDensityResponse> find_site_density(
   proto::GetSiteDensityResponse response;
   response.set_content_digest(compute_content_digest(set).serialize_bytes());
   if (request.omits_density()) return response;
-  const auto freeze =
-      std::ranges::find(index.get_freezes(), request.freeze_name(), &proto::FreezeRecord::name);
-  const bool is_stored = freeze != index.get_freezes().end() && freeze->has_site_density();
-  *response.mutable_density() = is_stored ? freeze->site_density() : measure_batches(set);
+  const proto::FreezeRecord freeze = index.parse_freeze(request.freeze_name());
+  *response.mutable_density() =
+      freeze.has_site_density() ? freeze.site_density() : measure_batches(set);
   for (const proto::ContigDensity& contig : response.density().contigs()) {
     if (!set.contig_names.contains(contig.contig()))
       response.add_withdrawn_contigs(contig.contig());

@@ -47,35 +47,43 @@ void restore_contig_order(const proto::SiteDensity& density,
 }
 
 /// `density` is that of a freeze, or empty.
-BatchSet make_batch_set(std::vector<const IndexedBatch*> batches,
-                        const proto::SiteDensity& density) {
-  BatchSet set{.batches = std::move(batches)};
+ContigList merge_contigs(std::span<const IndexedBatch* const> batches,
+                         const proto::SiteDensity& density) {
+  ContigList list;
   std::unordered_map<std::string_view, size_t> contig_indexes;
   std::set<Digest> merged_contig_digests;
-  for (const IndexedBatch* batch : set.batches) {
+  for (const IndexedBatch* batch : batches) {
     const proto::Manifest& manifest = *batch->manifest;
-    merge_keys(manifest.format_keys(), set.format_keys);
-    merge_keys(manifest.info_keys(), set.info_keys);
     if (!merged_contig_digests.insert(batch->index->get_contigs_digest()).second) continue;
     for (int rank = 0; rank < manifest.contigs_size(); ++rank) {
       const proto::Contig& contig = manifest.contigs(
           manifest.contig_order().empty() ? rank : static_cast<int>(manifest.contig_order(rank)));
       if (contig.name().empty()) continue;
-      const auto [entry, is_new] = contig_indexes.try_emplace(contig.name(), set.contigs.size());
+      const auto [entry, is_new] = contig_indexes.try_emplace(contig.name(), list.contigs.size());
       if (is_new) {
-        set.contigs.push_back(contig);
-        set.contig_names.insert(contig.name());
-      } else if (set.contigs[entry->second].length() == 0) {
-        set.contigs[entry->second].set_length(contig.length());
+        list.contigs.push_back(contig);
+        list.names.insert(contig.name());
+      } else if (list.contigs[entry->second].length() == 0) {
+        list.contigs[entry->second].set_length(contig.length());
       }
     }
   }
-  restore_contig_order(density, contig_indexes, set.contigs);
+  restore_contig_order(density, contig_indexes, list.contigs);
+  proto::PlanScanResponse response;
+  response.mutable_contigs()->Assign(list.contigs.begin(), list.contigs.end());
+  list.serialized_contigs = response.SerializeAsString();
+  return list;
+}
+
+BatchSet make_batch_set(std::vector<const IndexedBatch*> batches, const ContigList& list,
+                        const std::string& contigs_digest) {
+  BatchSet set{std::move(batches), list.contigs, list.names, list.serialized_contigs,
+               contigs_digest};
+  for (const IndexedBatch* batch : set.batches) {
+    merge_keys(batch->manifest->format_keys(), set.format_keys);
+    merge_keys(batch->manifest->info_keys(), set.info_keys);
+  }
   proto::PlanScanResponse definitions;
-  definitions.mutable_contigs()->Assign(set.contigs.begin(), set.contigs.end());
-  set.serialized_contigs = definitions.SerializeAsString();
-  set.contigs_digest = compute_digest(view_as_bytes(set.serialized_contigs)).serialize_bytes();
-  definitions.clear_contigs();
   definitions.set_contigs_digest(set.contigs_digest);
   definitions.mutable_format_keys()->Assign(set.format_keys.begin(), set.format_keys.end());
   set.serialized_definitions = definitions.SerializeAsString();
@@ -113,7 +121,16 @@ Result<std::shared_ptr<const MatrixIndex>> MatrixIndex::build_index(const Catalo
     }
   }
   for (const KeyValue* entry : snapshot.list_values(kFreezePrefix)) {
-    index->freezes_.push_back(snapshot.parse_value<proto::FreezeRecord>(entry->key));
+    auto freeze = snapshot.parse_value<proto::FreezeRecord>(entry->key);
+    auto& serialized = index->serialized_freezes_[freeze.name()];
+    if (previous != nullptr && previous->serialized_freezes_.contains(freeze.name())) {
+      serialized = previous->serialized_freezes_.at(freeze.name());
+    }
+    if (!serialized || *serialized != entry->value) {
+      serialized = std::make_shared<const std::string>(entry->value);
+    }
+    freeze.set_allocated_site_density(nullptr);
+    index->freezes_.push_back(std::move(freeze));
   }
   std::ranges::sort(index->freezes_, {}, &proto::FreezeRecord::sequence);
   if (previous != nullptr) {
@@ -173,15 +190,29 @@ Result<const BatchSet*> MatrixIndex::get_batch_set(const std::string& freeze_nam
     return make_error(ErrorCode::kNotFound, "unknown freeze \"{}\"{}", freeze_name,
                       suggest_near_match(freeze_name, names));
   }
+  const auto batches = list_batches(freeze_name.empty() ? nullptr : &*freeze);
+  ContigList list = merge_contigs(batches, parse_freeze(freeze_name).site_density());
+  const std::string digest =
+      compute_digest(view_as_bytes(list.serialized_contigs)).serialize_bytes();
+  const ContigList& shared_list = contig_lists_.try_emplace(digest, std::move(list)).first->second;
+  return &batch_sets_.emplace(freeze_name, make_batch_set(batches, shared_list, digest))
+              .first->second;
+}
+
+proto::FreezeRecord MatrixIndex::parse_freeze(const std::string& freeze_name) const {
+  proto::FreezeRecord freeze;
+  const auto serialized = serialized_freezes_.find(freeze_name);
+  if (serialized != serialized_freezes_.end()) freeze.ParseFromString(*serialized->second);
+  return freeze;
+}
+
+std::vector<const IndexedBatch*> MatrixIndex::list_batches(
+    const proto::FreezeRecord* freeze) const {
   std::vector<const IndexedBatch*> batches;
   for (const IndexedBatch& batch : batches_) {
-    if (freeze_name.empty() || is_in_freeze(batch.record, *freeze)) {
-      batches.push_back(&batch);
-    }
+    if (freeze == nullptr || is_in_freeze(batch.record, *freeze)) batches.push_back(&batch);
   }
-  const proto::SiteDensity& density =
-      freeze_name.empty() ? proto::SiteDensity::default_instance() : freeze->site_density();
-  return &(batch_sets_[freeze_name] = make_batch_set(std::move(batches), density));
+  return batches;
 }
 
 const IndexedBatch* MatrixIndex::find_batch(uint64_t attempt_id) const {

@@ -28,20 +28,28 @@ struct IndexedBatch {
   std::vector<uint32_t> naming_line_indexes = {};
 };
 
+/// The contigs of some batches. Batch sets with equal contigs share one list.
+struct ContigList {
+  /// In the order of first appearance.
+  std::vector<proto::Contig> contigs;
+  std::unordered_set<std::string_view> names;
+  /// A PlanScanResponse with `contigs`.
+  std::string serialized_contigs;
+};
+
 /// The batches of the whole store or of a freeze, with their joint definitions.
 struct BatchSet {
   /// In commit order.
   std::vector<const IndexedBatch*> batches;
-  /// In the order of first appearance.
-  std::vector<proto::Contig> contigs;
-  std::vector<proto::KeyDefinition> format_keys;
-  std::vector<proto::KeyDefinition> info_keys;
-  std::unordered_set<std::string_view> contig_names;
-  /// A PlanScanResponse with `contigs`, and its digest.
-  std::string serialized_contigs;
+  /// The members of a ContigList of the MatrixIndex, and the digest of `serialized_contigs`.
+  const std::vector<proto::Contig>& contigs;
+  const std::unordered_set<std::string_view>& contig_names;
+  const std::string& serialized_contigs;
   std::string contigs_digest;
+  std::vector<proto::KeyDefinition> format_keys = {};
+  std::vector<proto::KeyDefinition> info_keys = {};
   /// A PlanScanResponse with `contigs_digest` and `format_keys`.
-  std::string serialized_definitions;
+  std::string serialized_definitions = {};
 
   /// Returns the named batches in commit order, or all without a name. Errors: kNotFound.
   Result<std::vector<const IndexedBatch*>> select_batches(
@@ -63,7 +71,12 @@ class MatrixIndex {
   /// An empty `freeze_name` selects the whole store. Errors: kNotFound.
   Result<const BatchSet*> get_batch_set(const std::string& freeze_name) const;
   const IndexedBatch* find_batch(uint64_t attempt_id) const;
+  /// Without their site densities.
   const std::vector<proto::FreezeRecord>& get_freezes() const { return freezes_; }
+  /// Returns the whole record, or an empty one for an unknown name.
+  proto::FreezeRecord parse_freeze(const std::string& freeze_name) const;
+  /// In commit order. A null `freeze` selects the whole store.
+  std::vector<const IndexedBatch*> list_batches(const proto::FreezeRecord* freeze) const;
   /// Zero without a batch.
   uint64_t get_last_commit_sequence() const {
     return batches_.empty() ? 0 : batches_.back().record.commit_sequence();
@@ -84,11 +97,15 @@ class MatrixIndex {
   RedactedNames redacted_names_;
   std::vector<IndexedBatch> batches_;
   std::vector<proto::FreezeRecord> freezes_;
+  /// By name. Successive indexes share them, because a site density can have 256 KiB.
+  std::map<std::string, std::shared_ptr<const std::string>> serialized_freezes_;
   /// That of an earlier index, or null, until `sample_table_flag_` is set. It is updated on first
   /// use, under `mutex_`, so that plans of all samples do not wait for it.
   mutable std::shared_ptr<const SampleTable> sample_table_;
   mutable std::once_flag sample_table_flag_;
   mutable Mutex mutex_;
+  /// By digest.
+  mutable std::map<std::string, ContigList> contig_lists_ FIDELIS_GUARDED_BY(mutex_);
   mutable std::map<std::string, BatchSet> batch_sets_ FIDELIS_GUARDED_BY(mutex_);
 };
 

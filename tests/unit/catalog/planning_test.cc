@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "catalog/catalog_keys.h"
 #include "catalog/snapshot_builder.h"
 #include "coordinator/ingest/batch_conflicts.h"
 #include "coordinator/operations/grant_keys.h"
@@ -176,6 +177,19 @@ TEST_F(PlanningTest, WithdrawnSamplesAreInNoPlan) {
   EXPECT_THAT(get_refusal(), HasSubstr("\"S00000009\" has been withdrawn"));
   request_.set_excludes_samples(true);
   EXPECT_THAT(list_sample_indexes(get_plan().batches(0)), ElementsAre(1, 3, 4, 5, 6, 7));
+}
+
+TEST_F(PlanningTest, FreezesShareEqualContigListsAndKeepNoParsedDensity) {
+  proto::FreezeRecord freeze;
+  freeze.set_name("frozen");
+  freeze.set_sequence(100);
+  freeze.mutable_site_density()->add_contigs()->set_contig("chr1");
+  apply_writes({{kFreezePrefix + freeze.name(), freeze.SerializeAsString()}});
+  const BatchSet& frozen = **index_->get_batch_set("frozen");
+  EXPECT_TRUE(frozen.contig_names.contains("chr1"));
+  EXPECT_EQ(&frozen.contigs, &(*index_->get_batch_set(""))->contigs);
+  EXPECT_FALSE(index_->get_freezes().at(0).has_site_density());
+  EXPECT_EQ(index_->parse_freeze("frozen").SerializeAsString(), freeze.SerializeAsString());
 }
 
 TEST_F(PlanningTest, UnknownNamesSuggestTheNearMatch) {
