@@ -1,7 +1,5 @@
 # H25: `recover-catalog` never started if voters were lost during a replacement
 
-Status: open.
-
 **Found by** a model that tested the catalog.
 
 **Symptom.** With 8 members and 4 logs, the recovery timed out, also with `--allow-incomplete`.
@@ -16,6 +14,13 @@ leader a recovery is allowed unless the logs are a majority both of the members 
 
 **Cost.** None.
 
-**What remains.** The script passed in two whole runs of the tests, and showed the bug in a third: with 8 members, one of them
-a learner, both recoveries timed out with "this coordinator runs no etcd member". The cause of that case is unknown, and no
-fix has been tried.
+**A second cause.** The script still showed the bug in about one run of three. A learner has no election timeout, so its etcd
+reports its last leader for good. Its supervisor passed that on, and while any member reports a leader, no recovery starts. That
+needs a learner that has heard from the leader and is not yet promoted.
+
+A learner now reports a leader only while another member does. `catalog/learner_keeps_reporting_lost_leader.py` delays the
+learner's etcd and pauses the voters' coordinators, so it needs no race. It showed the bug before this fix and passes after it
+(one run each).
+
+**A wrong guess.** The stale report should also have blocked a plain restart of the voters. It does not, because a supervisor
+asks its member only while 4 members run.

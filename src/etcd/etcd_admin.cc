@@ -38,7 +38,8 @@ Result<MemberStatus> EtcdAdmin::get_status(const std::string& address) {
   const Json status = FIDELIS_TRY(post_request(address, "/v3/maintenance/status", Json::object()));
   return MemberStatus{get_header_integer(status, "member_id"),
                       get_integer<uint64_t>(status, "leader"),
-                      get_integer<uint64_t>(status, "dbSize"), get_field(status, "errors").dump()};
+                      get_integer<uint64_t>(status, "dbSize"), get_field(status, "errors").dump(),
+                      status.value("isLearner", false)};
 }
 
 Result<Barrier> EtcdAdmin::commit_barrier(const std::string& address) {

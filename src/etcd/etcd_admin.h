@@ -10,11 +10,12 @@ namespace fidelis {
 
 struct MemberStatus {
   uint64_t member_id = 0;
-  /// Zero during an election and without a quorum.
+  /// Zero during an election and without a quorum, except that a learner keeps its last leader.
   uint64_t leader_id = 0;
   uint64_t database_bytes = 0;
   /// A JSON list of texts, which name the raised alarms.
   std::string errors;
+  bool is_learner = false;
 };
 
 struct Barrier {

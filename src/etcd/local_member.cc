@@ -81,10 +81,18 @@ void LocalMember::refresh_report() {
   }
   MemberStatus status;
   // A member accepts connections before its first quorum, but does not answer on them.
+  const auto peers = directory_.list_peers();
   const auto running_count = std::ranges::count_if(
-      directory_.list_peers(), [](const auto& peer) { return peer.second.report.is_running(); });
+      peers, [](const auto& peer) { return peer.second.report.is_running(); });
   if (process_ && running_count >= get_min_quorum_count(membership)) {
     if (const auto answer = admin_.get_status(config_.client_address)) status = *answer;
+  }
+  // A learner has no election timeout, so it never notices by itself that its leader is gone.
+  if (status.is_learner && std::ranges::none_of(peers, [&](const auto& peer) {
+        return peer.second.report.has_leader() && peer.first != config_.supervisor_address &&
+               find_member(membership, peer.first) != nullptr;
+      })) {
+    status.leader_id = 0;
   }
   if (status.leader_id != 0) {
     wal_.last_term = std::max(wal_.last_term, kBootstrapTerm + 1);
