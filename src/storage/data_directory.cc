@@ -74,7 +74,11 @@ Result<uint64_t> establish_identity(const std::filesystem::path& directory,
     const std::string lines =
         fmt::format("format_version = {}\ncluster_id = \"{}\"\nnode_id = {}\ndisk_id = {}\n",
                     kDataDirectoryFormat.version, cluster_id, node_id, disk_id);
-    FIDELIS_TRY(write_file_atomically(path, append_checksum_line(lines)));
+    if (const Status status = write_file_atomically(path, append_checksum_line(lines)); !status) {
+      if (!has_own_identity || stored->format_version == 1) return status.get_error();
+      // Version 2 needs no migration, so a full or read-only disk can serve until a later start.
+      log_warning("cannot raise the directory's format_version: {}", status.get_error().message);
+    }
   }
   if (!is_owner) {
     FIDELIS_TRY(write_cluster_file(directory / "owner", cluster_id, std::to_string(node_id)));
