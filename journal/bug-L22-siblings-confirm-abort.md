@@ -24,5 +24,9 @@ copies of the machine list, in one more round of calls; that was not timed.
 
 **Review.** A model that reviewed the fix found a regression: the first start after an upgrade waited for disks that had died
 and been repaired long before. For a list without node IDs, a catalog with events now awaits only the nodes that hold its chunks
-or that it does not know. So at that one start, a late node with a record and no chunk is still not awaited. A recovery awaits
+or that it does not know. So at that one start, a late node with a record and no chunk was still not awaited. A recovery awaits
 all registered nodes. Test: `test_repaired_disks_leave_three_losses_and_an_upgrade_possible`.
+
+**The first start after an upgrade.** That gap was then reproduced: with 7 late holders on which the restored catalog placed no chunk, `samples` exited with 0 and omitted an acknowledged batch
+(`records/upgrade_admits_catalog_without_record_holders.py`). Every release places a record by the same rendezvous hash, so the 7 nodes that would have received the next event can be computed. Nodes without chunks are
+now disregarded only if one of those 7 has answered from its registered disk. Requiring 4 of them would also cover holders that were down at the write, but a start with 3 machines down and one dead disk could then never finish.

@@ -46,6 +46,17 @@ std::set<uint32_t> list_chunk_holders(const CatalogSnapshot& snapshot) {
   return node_ids;
 }
 
+/// Whether a node has answered that would have received the event after the last of `snapshot`.
+bool has_holder_of_next_event(const RecordReplicas& replicas, const MachineList& machines,
+                              const CatalogSnapshot& snapshot) {
+  const auto holder_ids = list_preferred_holders(machines, snapshot.get_last_sequence() + 1);
+  return std::ranges::any_of(replicas.get_nodes(), [&](const proto::HeartbeatRequest& node) {
+    const proto::NodeRecord* record = snapshot.find_node(node.node_id());
+    return holder_ids.contains(node.node_id()) && record != nullptr &&
+           record->disk_id() == node.disk_id();
+  });
+}
+
 }  // namespace
 
 Status check_replica_coverage(const CoordinatorContext& context, const RecordReplicas& replicas,
@@ -60,15 +71,18 @@ Status check_replica_coverage(const CoordinatorContext& context, const RecordRep
   for (const NodeStatus& node : context.registry.list_nodes()) {
     nodes.emplace(node.record.node_id(), node.record);
   }
-  if (has_list && snapshot != nullptr && snapshot->get_last_sequence() != 0) {
-    // A node that was dead when an earlier release wrote the list has had its chunks repaired.
-    const std::set<uint32_t> holder_ids = list_chunk_holders(*snapshot);
-    std::erase_if(nodes, [&](const auto& node) {
-      return snapshot->find_node(node.first) != nullptr && !holder_ids.contains(node.first);
-    });
-  }
   for (const auto& [node_id, node] : nodes) {
     if (!has_list || expected.contains(node.machine())) expected[node.machine()].insert(node_id);
+  }
+  if (has_list && snapshot != nullptr && snapshot->get_last_sequence() != 0 &&
+      has_holder_of_next_event(replicas, expected, *snapshot)) {
+    // A node that was dead when an earlier release wrote the list has had its chunks repaired.
+    const std::set<uint32_t> holder_ids = list_chunk_holders(*snapshot);
+    for (auto& [machine, node_ids] : expected) {
+      std::erase_if(node_ids, [&](uint32_t node_id) {
+        return snapshot->find_node(node_id) != nullptr && !holder_ids.contains(node_id);
+      });
+    }
   }
   return replicas.check_coverage(expected);
 }

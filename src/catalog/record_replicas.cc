@@ -35,7 +35,23 @@ bool has_node(const MachineList& machines, const std::string& machine, uint32_t 
   return found != machines.end() && found->second.contains(node_id);
 }
 
+/// Rendezvous hashing: a record goes to the nodes of least rank. Every release has used this one.
+uint64_t compute_node_rank(uint64_t seed, uint32_t node_id) {
+  return mix_bits(mix_bits(seed) ^ node_id);
+}
+
 }  // namespace
+
+std::set<uint32_t> list_preferred_holders(const MachineList& machines, uint64_t sequence) {
+  const auto compute_rank = std::bind_front(compute_node_rank, sequence);
+  std::vector<uint32_t> holder_ids;
+  for (const auto& [machine, node_ids] : machines) {
+    if (!node_ids.empty()) holder_ids.push_back(std::ranges::min(node_ids, {}, compute_rank));
+  }
+  std::ranges::sort(holder_ids, {}, compute_rank);
+  holder_ids.resize(std::min(holder_ids.size(), kRecordMachineCount));
+  return {holder_ids.begin(), holder_ids.end()};
+}
 
 RecordReplicas::RecordReplicas(RpcClient& rpc_client, const NodeList& live_nodes)
     : rpc_client_(rpc_client) {
@@ -296,7 +312,7 @@ Status RecordReplicas::spread_record(const proto::PutRecordRequest& request, con
   // Then rendezvous hashing: coordinators that spread one record at once choose the same nodes.
   std::ranges::sort(candidates, {}, [&](const proto::HeartbeatRequest& node) {
     return std::pair(!has_node(*state.machine_list, node.machine(), node.node_id()),
-                     mix_bits(mix_bits(seed) ^ node.node_id()));
+                     compute_node_rank(seed, node.node_id()));
   });
   // After a round that has waited for a hung disk, the next one tolerates the remaining faults.
   size_t spare_count = 0;

@@ -22,6 +22,9 @@ using MachineList = std::map<std::string, std::set<uint32_t>>;
 /// A write reads this many copies of the machine list, and not one from each of a thousand nodes.
 inline constexpr size_t kMachineListSampleSize = 15;
 
+/// Returns the nodes that would hold the record of event `sequence` if all of `machines` were live.
+std::set<uint32_t> list_preferred_holders(const MachineList& machines, uint64_t sequence);
+
 /// Which catalog records the live nodes held at one time, and access to them. Not thread-safe.
 class RecordReplicas {
  public:
