@@ -1,7 +1,5 @@
 # L27: A batch was acknowledged onto bare mount points
 
-Status: open.
-
 **Found by** a model that tested the core.
 
 **How it showed.** After a power cut every node started before its disk was mounted. An ingest was acknowledged, and after the mounts and a restart that batch was unreadable.
@@ -11,9 +9,6 @@ Status: open.
 **Fix.** A node refuses to start below an unmounted entry of `/etc/fstab`. Ingests, parts and commits are refused while a committed stripe is unreadable because its nodes have
 registered other disks. A running node moves its chunks onto a disk that is mounted over them (S19).
 
-**What remains.** All three miss mounts that are not in `/etc/fstab` and happen while the nodes are stopped, if every earlier stripe stays readable, as in an empty store.
-With more than 3 such machines, a batch can still be hidden below the mounts. The script shows that with `--empty-store`.
-
 **Options.** Refusing every empty directory of a known node would end the documented disk replacement. The first draft compared registrations with each stripe's revision, which a failed repair raises; the second with the batch's, which a withdrawal raises
 (`storage/withdrawal_disables_replaced_disk_check.py`, by a model that tested the fix). It now uses that of the commit's event.
 
@@ -22,3 +17,15 @@ With more than 3 such machines, a batch can still be hidden below the mounts. Th
 **Cost.** A batch that was lost with more than 3 disks must be withdrawn before the next ingest. After a node's registration, each acknowledgment parses the stripe records of the earlier batches.
 Added nodes are suspects too, and the first version ran one inventory round per earlier batch. With 60 batches and one disk at 0.4 s per read, that failed an ingest after 30 s (`storage/slow_disk_fails_ingest_after_growth.py`).
 There is now one round for all batches, and each coordinator caches a complete result until the next registration. That ingest took 4.1 s in one run on a loaded machine; the tester measured 1.7 s on 727122b.
+
+**Mounts that change between two starts.** Those three measures missed a mount that is not in `/etc/fstab` and happens while the node is stopped, if no earlier batch became unreadable (`--empty-store`).
+A node now records its directory's mount point and identity in a file outside that directory, before it stores anything. If the next start finds another identity or none:
+
+| The mount | Meaning | The node |
+|---|---|---|
+| The same | A replaced disk | Starts |
+| Absent | A bare mount point | Refuses to start |
+| A new one covers the directory | Its files are hidden | Moves them onto the disk through `open_tree(2)`; without `CAP_SYS_ADMIN` it refuses to start and names them |
+
+Keeping the mount point in the catalog was rejected: a recovery loses it, and an override would need a new command. So was recognizing a bare mount point by its inode, which a replaced directory changes too.
+`storage/mounts_change_between_starts.py` covers each row, and fails on 6c3eb6f. Two mounts at one path are taken for a replaced disk. A node that cannot write the file logs that, and has only the earlier checks.

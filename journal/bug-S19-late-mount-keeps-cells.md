@@ -1,7 +1,5 @@
 # S19: A late mount kept withdrawn cells
 
-Status: open.
-
 **Found by** a model that tested disks.
 
 **How it showed.** A node started on its bare mount point, and its disk was mounted later. A later erasure was complete with chunk files on the disk and below the mount point.
@@ -22,5 +20,5 @@ A node also refuses to start below an unmounted entry of `/etc/fstab`.
 - The move needed space for two generations of every chunk, so a node with a 70% full disk stayed down. It now deletes the earlier generation after each copy (`storage/late_mount_of_half_full_disk_stops_node.py`).
 - A later unmount uncovered the former directory, and the node restarted there, which brought S8 back. After an unmount it now accepts only a directory with the same identity file (`storage/unmount_restarts_node_on_mount_point.py`).
 
-**What remains.** If the disk is not in `/etc/fstab` and is mounted while the node is stopped, the chunks stay below the mount, and an erasure is complete without them (the first script's `--stopped-node`).
-The same follows if the hidden chunks do not fit on the disk, which keeps the node down, and it is then restarted. An unprivileged process cannot reach them, and the cluster cannot tell them from those of a replaced disk.
+**A mount while the node is stopped** left the chunks hidden (the first script's `--stopped-node`), as did a restart after a move that did not fit.
+The [location file](bug-L27-late-mounts-hide-batch.md) now shows such a mount at the next start. The node moves the hidden files or stays down, and a node that is down keeps the erasure pending.

@@ -21,13 +21,22 @@ std::set<std::string> list_mount_points(const std::filesystem::path& table_file)
   return mount_points;
 }
 
+}  // namespace
+
 std::string resolve_directory(const std::filesystem::path& path) {
   std::error_code error;
   const std::filesystem::path canonical_path = weakly_canonical(absolute(path, error), error);
   return (error ? path : canonical_path) / "";
 }
 
-}  // namespace
+std::vector<std::string> list_enclosing_mounts(const std::filesystem::path& directory) {
+  const std::string path = resolve_directory(directory);
+  std::vector<std::string> mount_points = {"/"};
+  for (const std::string& mount_point : list_mount_points("/proc/self/mounts")) {
+    if (mount_point != "/" && path.starts_with(mount_point)) mount_points.push_back(mount_point);
+  }
+  return mount_points;
+}
 
 Status check_mounts(const std::filesystem::path& directory,
                     const std::filesystem::path& fstab_file) {

@@ -80,6 +80,21 @@ Status RecordStore::migrate_records() {
 Status RecordStore::put_record(const std::string& name, ByteSpan content, uint32_t epoch_number) {
   const MutexLock lock(write_mutex_);
   FIDELIS_TRY(raise_fence(apply_record_write(get_fence(), epoch_number), epoch_number));
+  return replace_record(name, content);
+}
+
+Status RecordStore::merge_records(const RecordStore& later_store) {
+  const MutexLock lock(write_mutex_);
+  const EpochFence fence = std::max(get_fence(), later_store.get_fence());
+  FIDELIS_TRY(raise_fence(fence, fence.epoch_number));
+  for (const std::string& name : FIDELIS_TRY(later_store.list_records())) {
+    if (name == kFenceName) continue;
+    FIDELIS_TRY(replace_record(name, FIDELIS_TRY(later_store.get_record(name)).get_span()));
+  }
+  return {};
+}
+
+Status RecordStore::replace_record(const std::string& name, ByteSpan content) {
   // Copies of an event's record differ only in that some lack its manifest or annotation.
   if (name.starts_with("event.")) {
     const Result<Buffer> stored = read_record(name);

@@ -40,6 +40,9 @@ class RecordStore {
   /// writes it again. The file stays, as NAME.damaged, until then.
   Status remove_corrupt_records();
 
+  /// Durably takes the higher fence, and the records of `later_store`, in which the node ran last.
+  Status merge_records(const RecordStore& later_store);
+
   /// Does not wait for the disk.
   EpochFence get_fence() const;
   /// Raises the fence durably. Errors: kConflict unless `epoch_number` is above it.
@@ -50,6 +53,7 @@ class RecordStore {
   Result<std::vector<std::string>> list_files(std::string_view extension) const;
   Result<Buffer> read_record(const std::string& name) const;
   Status migrate_records();
+  Status replace_record(const std::string& name, ByteSpan content) FIDELIS_REQUIRES(write_mutex_);
   Status write_record(const std::string& name, ByteSpan content) FIDELIS_REQUIRES(write_mutex_);
   Status raise_fence(std::optional<EpochFence> fence, uint32_t epoch_number)
       FIDELIS_REQUIRES(write_mutex_);

@@ -75,6 +75,10 @@ void TombstoneLog::add_abort(uint64_t attempt_id) {
   add_tombstone(make_attempt_key(attempt_id, kAbortSlotIndex), 0);
 }
 
+void TombstoneLog::add_entries(const TombstoneLog& other) {
+  for (const auto& [key, generation] : other.generations_) add_tombstone(key, generation);
+}
+
 Status TombstoneLog::sync_entries() {
   if (unsynced_keys_.empty() && durable_size_bytes_ != 0) return {};
   Bytes entries;

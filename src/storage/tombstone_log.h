@@ -14,6 +14,8 @@ namespace fidelis {
 /// Not thread-safe.
 class TombstoneLog {
  public:
+  static constexpr std::string_view kFileName = "tombstones.log";
+
   /// An absent file is empty. Entries that are damaged or have another `owner` are dropped: losing
   /// one can only leave a chunk that maintenance deletes again. A file with such entries, or with
   /// those of format 1, which have no owner, is rewritten.
@@ -23,6 +25,7 @@ class TombstoneLog {
   void add_tombstone(const ChunkKey& chunk, uint64_t generation);
   void add_removed_attempt(uint64_t attempt_id);
   void add_abort(uint64_t attempt_id);
+  void add_entries(const TombstoneLog& other);
   /// After an error the next call writes the entries again.
   Status sync_entries();
 

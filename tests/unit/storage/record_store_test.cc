@@ -22,6 +22,24 @@ class RecordStoreTest : public ::testing::Test {
   std::optional<RecordStore> store_;
 };
 
+TEST(RecordStore, MergeKeepsTheHigherFenceAndAllRecords) {
+  for (const uint32_t hidden_epoch_number : {2, 4}) {
+    const ScratchDirectory directory;
+    RecordStore hidden(directory.get_path() / "hidden", "own");
+    RecordStore mounted(directory.get_path() / "mounted", "own");
+    ASSERT_TRUE(hidden.put_record("event.2", view_as_bytes("second"), 1));
+    ASSERT_TRUE(mounted.put_record("event.1", view_as_bytes("first"), 1));
+    ASSERT_TRUE(hidden.claim_epoch(hidden_epoch_number));
+    ASSERT_TRUE(mounted.claim_epoch(3));
+    ASSERT_TRUE(mounted.merge_records(hidden));
+
+    RecordStore restarted(directory.get_path() / "mounted", "own");
+    ASSERT_TRUE(restarted.load_records());
+    EXPECT_EQ(restarted.get_fence(), (EpochFence{std::max(3U, hidden_epoch_number), false}));
+    EXPECT_THAT(*restarted.list_records(), ElementsAre("epoch", "event.1", "event.2"));
+  }
+}
+
 TEST_F(RecordStoreTest, ReplacesListsAndDetectsDamage) {
   RecordStore& records = open_store();
   EXPECT_THAT(*records.list_records(), IsEmpty());

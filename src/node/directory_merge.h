@@ -1,0 +1,14 @@
+#pragma once
+
+#include "node/node_config.h"
+
+namespace fidelis {
+
+/// Moves the chunks of `hidden_directory`, in which the node ran last, to `config.data_directory`,
+/// and adds its records, fence, tombstones and revocations there. The node must be stopped.
+/// Durable, and repeatable after an error. Errors: also those of DataDirectory::open_directory()
+/// for either.
+Status merge_hidden_directory(const std::filesystem::path& hidden_directory,
+                              const NodeConfig& config);
+
+}  // namespace fidelis

@@ -1,0 +1,90 @@
+#include "node/location_file.h"
+
+#include <fcntl.h>
+#include <sys/mount.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/cluster_file.h"
+#include "base/digest.h"
+#include "base/log.h"
+#include "base/text.h"
+#include "node/directory_merge.h"
+#include "storage/mount_check.h"
+
+namespace fidelis {
+namespace {
+
+/// Returns "" for a directory without a readable identity file.
+std::string compute_identity_digest(const std::filesystem::path& directory) {
+  const Result<std::string> identity = read_file(directory / "identity.toml");
+  return identity ? compute_digest(view_as_bytes(*identity)).format_hex() : "";
+}
+
+}  // namespace
+
+LocationFile::LocationFile(const std::filesystem::path& state_directory, const NodeConfig& config)
+    : path_(state_directory / fmt::format("node-id-{}.location", config.node_id)),
+      config_(config) {}
+
+Status LocationFile::reconcile_mounts() const {
+  const Result<std::string> content = read_cluster_file(path_, config_.cluster_id);
+  if (!content) {
+    if (!content.has_code(ErrorCode::kNotFound)) log_warning("{}", content.get_error().message);
+    return {};
+  }
+  const auto lines = split_text(*content, '\n');
+  const std::string directory = resolve_directory(config_.data_directory);
+  // With another path or the same identity, an operator has moved the directory.
+  if (lines.size() != 3 || lines[0] != directory ||
+      lines[2] == compute_identity_digest(directory)) {
+    return {};
+  }
+  const std::vector<std::string> mount_points = list_enclosing_mounts(directory);
+  const auto former_mount = std::ranges::find(mount_points, lines[1]);
+  if (former_mount == mount_points.end()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "data_directory={} was on {}, which is not mounted. Mount that disk or its "
+                      "replacement; to run without one, delete {}",
+                      directory, lines[1], path_.string());
+  }
+  const auto later_mount = std::next(former_mount);
+  if (later_mount == mount_points.end()) return {};
+  log_warning("moving the node's files from below the mount at {}", *later_mount);
+  const Status status = merge_directory_below(*later_mount);
+  if (status) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the mount at {} hides the files that the node wrote to data_directory={}. "
+                    "Move the hidden *.chunk files onto the mounted disk, and delete {}: {}",
+                    *later_mount, directory, path_.string(), status.get_error().message);
+}
+
+Status LocationFile::merge_directory_below(const std::filesystem::path& mount_point) const {
+  const std::filesystem::path parent = (mount_point / "..").lexically_normal();
+  // A private copy of the parent's mount, without the mounts on it.
+  const int descriptor = open_tree(AT_FDCWD, parent.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC);
+  if (descriptor < 0) return make_errno_error("look below", mount_point);
+  Status status = merge_hidden_directory(
+      fmt::format("/proc/self/fd/{}/{}", descriptor,
+                  resolve_directory(config_.data_directory).substr(parent.native().size())),
+      config_);
+  close(descriptor);
+  return status;
+}
+
+void LocationFile::record_location() const {
+  const std::string directory = resolve_directory(config_.data_directory);
+  const std::string identity_digest = compute_identity_digest(directory);
+  if (identity_digest.empty()) return;
+  const std::string content = fmt::format("{}\n{}\n{}", directory,
+                                          list_enclosing_mounts(directory).back(), identity_digest);
+  const Result<std::string> stored = read_cluster_file(path_, config_.cluster_id);
+  if (stored && *stored == content) return;
+  if (const Status status = write_cluster_file(path_, config_.cluster_id, content); !status) {
+    log_warning("the next start cannot detect a missing or late mount; check --state-directory: {}",
+                status.get_error().message);
+  }
+}
+
+}  // namespace fidelis
