@@ -1,7 +1,5 @@
 # L8: A drain missed a stripe in flight
 
-Status: open.
-
 **Found by** a model that tested the operator's procedures.
 
 **How it showed.** Four drains exited with 0 while an ingest wrote a stripe to those machines. The ingest was acknowledged, and with the
@@ -21,6 +19,10 @@ open ingests would hold it for days behind an uncommitted part.
 
 **Cost.** One more comparison in each stripe's transaction.
 
-**What remains.** A model that tested the fix found that the drain exits with 0 while the unrecorded stripe's chunk is still on the machine. No data is lost. But if the machine is switched off
-before the ingest goes on, a later erasure is complete without that chunk (`storage/drained_machine_keeps_stripe_in_flight.py`). No fix has been tried. Waiting would hold the drain behind a suspended
-ingest, and a deletion must exclude that the stripe is recorded after a cancelled drain.
+**The chunk that stayed behind.** A model that tested the fix found that the drain exited with 0 while the unrecorded stripe's chunk was still on the machine, where a later erasure missed it
+(`storage/drained_machine_keeps_stripe_in_flight.py`). Waiting would hold the drain behind a suspended ingest, so the drain now deletes such chunks. The leader's inventory request also tells a node that it is
+drained, and it then refuses ingests, so nothing arrives after the exit.
+
+The drain may be cancelled and the stripe recorded while the deletion is in flight. So the chunk is marked, the catalog is read again, and the nodes are asked for a commit record; the inventory request that precedes
+an acknowledgment removes the mark, or finds the chunk absent and awaits its repair. If more than 3 such drains are cancelled under one stripe, that ingest cannot commit and must be repeated.
+Tests: `test_drained_node_refuses_a_stripe_that_was_placed_before`, `test_chunk_that_a_cancelled_drain_deleted_is_rebuilt_before_the_commit`, `DeletionTest.ChunkThatACommitHasConfirmedSurvivesADelayedDeletion`.

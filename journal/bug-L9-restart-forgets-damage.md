@@ -1,7 +1,5 @@
 # L9: A restart forgot detected damage
 
-Status: open.
-
 **Found by** a model that tested storage.
 
 **How it showed.** A scrub found a zeroed page during a pause. After that node's restart, `wait` exited with 0 at a margin of 3, and 3 losses lost data.
@@ -19,5 +17,6 @@ No test covers an election between the leader's mark and its repair.
 
 **Cost.** Two lookups per chunk at a start.
 
-**What remains.** A finding is lost until the next scrub if the disk refuses the marker, and both the node and the leader restart before the repair (the script's `--refused-marker`).
-The untried fix is to store such findings in the catalog. Removing the chunk's location instead would take its intact pages from scans.
+**A refused marker.** The finding was still lost if the disk refused the marker, and both the node and the leader restarted (the script's `--refused-marker`). The inventory now lists such chunks,
+`DamageRecorder` stores them in the catalog, and any leader passes them to the node's next process. `status` and `admin scrub` wait for that write. Above 4,096 chunks, the next process verifies all of its chunks.
+Removing the chunk's location instead would take its intact pages from scans, and storing every finding would rewrite the value at each repair. The value is not an event, so if etcd is lost as well, the next scrub finds the damage again.

@@ -1,7 +1,5 @@
 # S9: One full disk blocked an erasure everywhere
 
-Status: open.
-
 **Found by** a model that tested storage.
 
 **How it showed.** With 1 of 10 disks full or read-only, `wait` timed out, and up to 9 healthy machines kept withdrawn cells.
@@ -16,5 +14,6 @@ Status: open.
 
 **Cost.** One move for each such primary of an affected batch.
 
-**What remains.** A read-only disk refuses its deletions, so `wait` and `admin drain` do not return until its node is stopped (`storage/failed_disk_blocks_wait_and_drain.py --read-only` shows the drain).
-The manual has always said that of `wait`. No fix has been tried: counting that node as down would discard readable copies, and let a drain succeed with chunks on a running machine.
+**A read-only disk** refuses its deletions, so `wait` and `admin drain` never returned (`storage/failed_disk_blocks_wait_and_drain.py --read-only`). Its node now reports that until a probe file can be deleted again.
+Meanwhile its chunks count, and no deletion there is due or tried. `wait` succeeds if only surplus copies remain. It exits with 1 and names the machine if withdrawn cells do, and so does the drain of a machine that keeps any chunk.
+Counting the node as down would have discarded readable copies, and let a drain succeed with chunks on a running machine. Test: `storage/read_only_disk_blocks_wait_and_drain.py`, on a real read-only mount.

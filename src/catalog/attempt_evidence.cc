@@ -62,6 +62,17 @@ Status AttemptEvidence::check_not_aborted() const {
       machine_count, attempt_id_, kToleratedLossCount + 1);
 }
 
+Status AttemptEvidence::check_not_committed() const {
+  proto::GetAttemptEvidenceRequest request;
+  request.set_batch_key(make_batch_key(attempt_id_));
+  const Responses responses = collect_responses(request);
+  if (std::ranges::none_of(responses.messages, &proto::GetAttemptEvidenceResponse::has_commit)) {
+    return check_coverage_(responses.nodes);
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "a node holds the commit record of attempt_id={:016x}", attempt_id_);
+}
+
 std::set<std::string> AttemptEvidence::Responses::list_machines(
     const std::function<bool(const proto::GetAttemptEvidenceResponse&)>& predicate) const {
   std::set<std::string> machines;

@@ -39,6 +39,10 @@ class AttemptEvidence {
   /// Errors: kFailedPrecondition when a node has recorded the abort; kUnavailable.
   Status check_not_aborted() const;
 
+  /// Succeeds when all but 3 machines hold no commit of the attempt.
+  /// Errors: kFailedPrecondition when one does; kUnavailable.
+  Status check_not_committed() const;
+
  private:
   struct Responses {
     NodeList nodes;

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/log.h"
+#include "catalog/attempt_evidence.h"
 #include "catalog/part_set.h"
 
 namespace fidelis {
@@ -17,7 +18,9 @@ constexpr Duration kRetryInterval = 1s;
 void AttemptCollector::update_attempts(const CatalogSnapshot& snapshot) {
   const std::vector<uint64_t> previous_ids = std::exchange(removed_attempt_ids_, {});
   const auto previous_records = std::exchange(abandoning_records_, {});
+  const auto previous_batches = std::exchange(ingesting_batches_, {});
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (batch->is_ingesting()) ingesting_batches_[attempt_id] = batch;
     if (batch->is_removed()) removed_attempt_ids_.push_back(attempt_id);
     if (!batch->is_committed() || batch->record.abandoned_stripe_bounds().empty()) continue;
     proto::BatchRecord& record = abandoning_records_[attempt_id];
@@ -26,6 +29,7 @@ void AttemptCollector::update_attempts(const CatalogSnapshot& snapshot) {
     has_changed_attempts_ |= !previous_records.contains(attempt_id);
   }
   has_changed_attempts_ |= removed_attempt_ids_ != previous_ids;
+  has_changed_ingests_ |= ingesting_batches_ != previous_batches;
 }
 
 void AttemptCollector::update_remainders(std::span<const uint32_t> changed_node_ids) {
@@ -33,6 +37,15 @@ void AttemptCollector::update_remainders(std::span<const uint32_t> changed_node_
     for (const auto& [node_id, inventory] : inventories_.get_nodes()) check_node(node_id);
   } else {
     for (const uint32_t node_id : changed_node_ids) check_node(node_id);
+  }
+  const bool has_changed_ingests = std::exchange(has_changed_ingests_, false);
+  const std::set<uint32_t> previous_ids = std::exchange(drained_node_ids_, {});
+  for (const auto& [node_id, inventory] : inventories_.get_nodes()) {
+    if (inventory.is_drained) drained_node_ids_.insert(node_id);
+    if (inventory.is_drained != previous_ids.contains(node_id) ||
+        (inventory.is_drained && has_changed_ingests)) {
+      check_node(node_id);
+    }
   }
 }
 
@@ -43,23 +56,33 @@ void AttemptCollector::check_node(uint32_t node_id) {
     if (chunk_count != 0) remainder.attempt_ids.push_back(attempt_id);
     remainder.chunk_count += chunk_count;
   }
-  for (const auto& [attempt_id, record] : abandoning_records_) {
+  const auto add_abandoned_chunks = [&](const proto::BatchRecord& record) {
     const size_t chunk_count = list_abandoned_chunks(record, {node_id}).size();
-    if (chunk_count != 0) remainder.attempt_ids.push_back(attempt_id);
+    if (chunk_count != 0) remainder.attempt_ids.push_back(record.attempt_id());
     remainder.chunk_count += chunk_count;
-  }
+  };
+  for (const auto& [attempt_id, record] : abandoning_records_) add_abandoned_chunks(record);
+  for (const auto& [attempt_id, batch] : ingesting_batches_) add_abandoned_chunks(batch->record);
   remainders_.erase(node_id);
   if (remainder.chunk_count != 0) remainders_.emplace(node_id, std::move(remainder));
+}
+
+bool AttemptCollector::is_abandoned_on_node(const proto::BatchRecord& record, uint32_t stripe_index,
+                                            const NodeInventory& node) const {
+  const auto batch = ingesting_batches_.find(record.attempt_id());
+  if (batch == ingesting_batches_.end()) return is_stripe_abandoned(record, stripe_index);
+  return node.is_drained && batch->second->find_stripe(stripe_index) == nullptr;
 }
 
 std::vector<proto::Tombstone> AttemptCollector::list_abandoned_chunks(
     const proto::BatchRecord& record, const std::set<uint32_t>& node_ids) const {
   std::vector<proto::Tombstone> tombstones;
   for (const uint32_t node_id : node_ids) {
+    const NodeInventory& node = *inventories_.find_node(node_id);
     for (const InventoryChunk& chunk : std::ranges::equal_range(
-             inventories_.find_node(node_id)->chunks, record.attempt_id(), {},
+             node.chunks, record.attempt_id(), {},
              [](const InventoryChunk& entry) { return entry.key.attempt_id; })) {
-      if (!is_stripe_abandoned(record, chunk.key.stripe_index)) continue;
+      if (!is_abandoned_on_node(record, chunk.key.stripe_index, node)) continue;
       proto::Tombstone& tombstone = tombstones.emplace_back();
       *tombstone.mutable_chunk_id() = make_chunk_id(chunk.key);
       tombstone.set_node_id(node_id);
@@ -72,7 +95,7 @@ std::vector<proto::Tombstone> AttemptCollector::list_abandoned_chunks(
 void AttemptCollector::start_deletions(const CatalogSnapshot& snapshot) {
   std::map<uint64_t, std::set<uint32_t>> node_ids_by_attempt;
   for (const auto& [node_id, remainder] : remainders_) {
-    if (!inventories_.find_node(node_id)->is_reachable()) continue;
+    if (!inventories_.find_node(node_id)->accepts_deletions()) continue;
     for (const uint64_t attempt_id : remainder.attempt_ids) {
       node_ids_by_attempt[attempt_id].insert(node_id);
     }
@@ -86,12 +109,34 @@ void AttemptCollector::start_deletions(const CatalogSnapshot& snapshot) {
   }
 }
 
+/// The drain may be cancelled and a stripe recorded right afterwards. Its acknowledgment then finds
+/// the chunk absent and awaits the repair, or removes its mark, which prevents the deletion.
+Status AttemptCollector::check_stripes_are_unrecorded(
+    uint64_t attempt_id, std::span<const proto::Tombstone> tombstones) const {
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+  const Batch* batch = snapshot->find_batch(attempt_id);
+  if (batch == nullptr || std::ranges::any_of(tombstones, [&](const proto::Tombstone& tombstone) {
+        return batch->find_stripe(tombstone.chunk_id().stripe_index()) != nullptr;
+      })) {
+    return make_error(ErrorCode::kCancelled, "the stripes of attempt_id={:016x} have changed",
+                      attempt_id);
+  }
+  return AttemptEvidence(context_, attempt_id).check_not_committed();
+}
+
 void AttemptCollector::delete_attempt(const proto::BatchRecord& record,
                                       const std::set<uint32_t>& node_ids,
                                       const std::vector<proto::Tombstone>& abandoned_chunks) {
-  const Status status = record.state() == proto::BATCH_STATE_COMMITTED
-                            ? deleter_.delete_abandoned_chunks(record, abandoned_chunks)
-                            : deleter_.delete_attempt(record, node_ids);
+  Status status;
+  if (record.state() == proto::BATCH_STATE_INGESTING) {
+    status = deleter_.delete_copies(abandoned_chunks, [&] {
+      return check_stripes_are_unrecorded(record.attempt_id(), abandoned_chunks);
+    });
+  } else if (record.state() == proto::BATCH_STATE_COMMITTED) {
+    status = deleter_.delete_abandoned_chunks(record, abandoned_chunks);
+  } else {
+    status = deleter_.delete_attempt(record, node_ids);
+  }
   if (!status && !status.has_code(ErrorCode::kCancelled)) {
     log_warning("cannot delete attempt_id={:016x}: {}", record.attempt_id(),
                 status.get_error().message);
@@ -112,7 +157,7 @@ uint64_t AttemptCollector::count_remaining_chunks() const {
 
 bool AttemptCollector::has_due_deletion() const {
   return std::ranges::any_of(remainders_, [&](const auto& entry) {
-    return inventories_.find_node(entry.first)->is_reachable();
+    return inventories_.find_node(entry.first)->accepts_deletions();
   });
 }
 

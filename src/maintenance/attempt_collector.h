@@ -4,18 +4,24 @@
 #include <set>
 
 #include "base/thread_pool.h"
+#include "catalog/coordinator_context.h"
 #include "maintenance/chunk_deleter.h"
 #include "maintenance/inventory_poller.h"
 
 namespace fidelis {
 
 /// Has the chunks of aborted attempts, withdrawn batches and abandoned stripes deleted from each
-/// node that reports one. Use it on the thread that runs `events`.
+/// node that reports one, and those of unrecorded stripes from drained nodes. Use it on the thread
+/// that runs `events`.
 class AttemptCollector {
  public:
-  AttemptCollector(ChunkDeleter& deleter, EventQueue& events, const InventoryIndex& inventories,
-                   InventoryPoller& poller)
-      : deleter_(deleter), events_(events), inventories_(inventories), poller_(poller) {}
+  AttemptCollector(const CoordinatorContext& context, ChunkDeleter& deleter, EventQueue& events,
+                   const InventoryIndex& inventories, InventoryPoller& poller)
+      : context_(context),
+        deleter_(deleter),
+        events_(events),
+        inventories_(inventories),
+        poller_(poller) {}
 
   void update_attempts(const CatalogSnapshot& snapshot);
   /// Brings the other methods up to date with the attempts and the inventories.
@@ -37,12 +43,18 @@ class AttemptCollector {
   };
 
   void check_node(uint32_t node_id);
+  /// No record of such a stripe will name the node.
+  bool is_abandoned_on_node(const proto::BatchRecord& record, uint32_t stripe_index,
+                            const NodeInventory& node) const;
   std::vector<proto::Tombstone> list_abandoned_chunks(const proto::BatchRecord& record,
                                                       const std::set<uint32_t>& node_ids) const;
-  /// Runs on `pool_`. Of a committed attempt it deletes only `abandoned_chunks`.
+  /// Runs on `pool_`. Of a committed or running attempt it deletes only `abandoned_chunks`.
   void delete_attempt(const proto::BatchRecord& record, const std::set<uint32_t>& node_ids,
                       const std::vector<proto::Tombstone>& abandoned_chunks);
+  Status check_stripes_are_unrecorded(uint64_t attempt_id,
+                                      std::span<const proto::Tombstone> tombstones) const;
 
+  const CoordinatorContext& context_;
   ChunkDeleter& deleter_;
   EventQueue& events_;
   const InventoryIndex& inventories_;
@@ -50,11 +62,16 @@ class AttemptCollector {
   std::vector<uint64_t> removed_attempt_ids_;
   /// The committed batches with abandoned stripes, by attempt ID.
   std::map<uint64_t, proto::BatchRecord> abandoning_records_;
+  /// By attempt ID.
+  CatalogSnapshot::BatchMap ingesting_batches_;
+  /// The drained nodes at the last update_remainders().
+  std::set<uint32_t> drained_node_ids_;
   /// By node; only those with something to delete.
   std::map<uint32_t, Remainder> remainders_;
   /// By attempt: when the next deletion may start.
   std::map<uint64_t, TimePoint> start_times_;
   bool has_changed_attempts_ = false;
+  bool has_changed_ingests_ = false;
   ThreadPool pool_{kMaxConcurrentAttemptCount};
 };
 

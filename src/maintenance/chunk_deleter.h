@@ -48,10 +48,12 @@ class ChunkDeleter {
   Status delete_abandoned_chunks(const proto::BatchRecord& record,
                                  std::span<const proto::Tombstone> tombstones);
 
- private:
-  /// Marks the copies, and deletes them if `check_deletion` then succeeds.
+  /// Marks the copies, and deletes them if `check_deletion`, which must consult the nodes, then
+  /// succeeds.
   Status delete_copies(std::span<const proto::Tombstone> tombstones,
                        const std::function<Status()>& check_deletion);
+
+ private:
   Status retain_primaries(const proto::Stripe& stripe);
   /// `requests` is by node ID. Waits for all responses, and returns the first error.
   template <typename Request>

@@ -72,10 +72,11 @@ bool InventoryPoller::is_liveness_in_doubt(uint32_t node_id) {
 
 bool InventoryPoller::is_poll_due(const NodeStatus& node, const NodeState& state) const {
   if (state.is_poll_requested || state.completed_refresh < requested_refresh_) return true;
-  const bool is_current =
-      node.is_live && table_.get_inventories().find_node(node.record.node_id())->is_reachable() &&
-      node.heartbeat.incarnation_id() == state.incarnation_id &&
-      node.heartbeat.inventory_version() <= state.inventory_version;
+  const NodeInventory& inventory = *table_.get_inventories().find_node(node.record.node_id());
+  if (inventory.is_drained != state.is_drained) return true;
+  const bool is_current = node.is_live && inventory.is_reachable() &&
+                          node.heartbeat.incarnation_id() == state.incarnation_id &&
+                          node.heartbeat.inventory_version() <= state.inventory_version;
   return !is_current && Clock::now() - state.poll_time >= kMinPollInterval;
 }
 
@@ -90,8 +91,11 @@ void InventoryPoller::start_poll(const NodeStatus& node, NodeState& state, int64
   request.set_known_inventory_version(state.inventory_version);
   // Such a node confirms no commit and soon serves no user, even if it answers.
   const bool lacks_heartbeats = !node.is_live && node.inactivity_duration >= kHeartbeatTimeout;
-  for (const InventoryChunk& chunk :
-       table_.get_inventories().find_node(request.node_id())->chunks) {
+  const NodeInventory& inventory = *table_.get_inventories().find_node(request.node_id());
+  state.is_drained = inventory.is_drained;
+  request.set_is_drained(inventory.is_drained);
+  *request.mutable_unmarked_damage() = damage_recorder_.find_damage(request.node_id());
+  for (const InventoryChunk& chunk : inventory.chunks) {
     if (!chunk.is_corrupt) continue;
     proto::InventoryEntry& entry = *request.add_corrupt_chunks();
     *entry.mutable_chunk_id() = make_chunk_id(chunk.key);
@@ -140,6 +144,8 @@ void InventoryPoller::apply_inventory(uint32_t node_id,
     changed_node_ids_.push_back(node_id);
   }
   table_.update_inventory(node_id, std::move(chunks), revision);
+  table_.set_refuses_deletions(node_id, response->refuses_deletions());
+  damage_recorder_.update_damage(node_id, response->unmarked_damage());
 }
 
 }  // namespace fidelis

@@ -5,6 +5,7 @@
 
 #include "catalog/node_registry.h"
 #include "maintenance/call_group.h"
+#include "maintenance/damage_recorder.h"
 #include "maintenance/event_queue.h"
 #include "maintenance/placement/stripe_table.h"
 #include "proto/node.pb.h"
@@ -16,8 +17,13 @@ namespace fidelis {
 /// unreachable. Use it on the thread that runs `events`.
 class InventoryPoller {
  public:
-  InventoryPoller(RpcClient& rpc_client, EventQueue& events, StripeTable& table)
-      : rpc_client_(rpc_client), events_(events), table_(table), calls_(rpc_client) {}
+  InventoryPoller(RpcClient& rpc_client, EventQueue& events, StripeTable& table,
+                  DamageRecorder& damage_recorder)
+      : rpc_client_(rpc_client),
+        events_(events),
+        table_(table),
+        damage_recorder_(damage_recorder),
+        calls_(rpc_client) {}
 
   /// Starts the requests that are due. `revision` is that of the catalog that the table reflects.
   void poll_nodes(std::span<const NodeStatus> nodes, int64_t revision);
@@ -60,6 +66,8 @@ class InventoryPoller {
     bool is_poll_requested = false;
     bool has_short_timeout = false;
     bool is_polling = false;
+    /// As in the latest request.
+    bool is_drained = false;
   };
 
   void detect_common_disk_stall();
@@ -71,6 +79,7 @@ class InventoryPoller {
   RpcClient& rpc_client_;
   EventQueue& events_;
   StripeTable& table_;
+  DamageRecorder& damage_recorder_;
   std::map<uint32_t, NodeState> states_;
   std::vector<uint32_t> changed_node_ids_;
   uint64_t requested_refresh_ = 1;

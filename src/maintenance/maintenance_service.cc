@@ -100,7 +100,14 @@ struct MaintenanceService::Leader {
   }
 
   Result<proto::ScrubClusterResponse> scrub_cluster(const proto::ScrubClusterRequest& request) {
-    return scrubber.scrub_cluster(request.request_id());
+    proto::ScrubClusterResponse response = scrubber.scrub_cluster(request.request_id());
+    if (response.is_complete() && response.status().corrupt_chunk_count() != 0) {
+      // This stores the findings that a disk has refused to record.
+      proto::GetStatusRequest status_request;
+      status_request.set_is_fresh(true);
+      std::ignore = reconciler.get_status(status_request);
+    }
+    return response;
   }
 
   const CoordinatorContext& context;

@@ -40,9 +40,10 @@ Reconciler::Reconciler(const CoordinatorContext& context, LeaderTerm term,
           [&context](const proto::BatchRecord& record) {
             return AttemptEvidence(context, record.attempt_id()).confirm_record(record);
           }),
+      damage_recorder_(context.catalog, term),
       scheduler_(config.scheduler),
-      poller_(context.session.get_rpc_client(), events_, scheduler_.get_table()),
-      collector_(deleter_, events_, scheduler_.get_table().get_inventories(), poller_),
+      poller_(context.session.get_rpc_client(), events_, scheduler_.get_table(), damage_recorder_),
+      collector_(context, deleter_, events_, scheduler_.get_table().get_inventories(), poller_),
       grace_suspension_(kGraceSuspensionTime),
       node_list_writer_(context.registry, context.session.get_rpc_client()),
       write_budget_(kMaxConcurrentWriteCount),
@@ -101,13 +102,19 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
 
   proto::ClusterStatus status;
   status.set_leader_address(context_.config.advertise_address);
-  status.set_is_settled(is_refreshed && is_settled());
+  if (is_refreshed && is_settled()) {
+    const std::set<std::string> machines =
+        list_erasure_blocking_machines(*snapshot_, scheduler_.get_table(), collector_);
+    status.mutable_erasure_blocking_machines()->Assign(machines.begin(), machines.end());
+    status.set_is_settled(machines.empty());
+  }
   *status.mutable_repair() = repair_totals_;
   describe_cluster(*snapshot_, nodes_, scheduler_, status);
   *status.mutable_erasure() = describe_erasure(*snapshot_, scheduler_.get_table(), collector_,
                                                context_.registry.list_displaced_nodes());
   const int64_t revision = snapshot_->get_revision();
   lock.unlock();
+  if (request.is_fresh()) damage_recorder_.store_updates();
   // A scan that follows a fresh status must find the chunks that it reports.
   if (request.is_fresh()) FIDELIS_TRY(context_.quorum.confirm_revision(revision));
   return status;

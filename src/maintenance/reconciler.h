@@ -55,6 +55,7 @@ class Reconciler {
   EventQueue events_;
   CallGroup job_calls_;
   ChunkDeleter deleter_;
+  DamageRecorder damage_recorder_;
 
   /// Held for a whole round.
   Mutex mutex_;

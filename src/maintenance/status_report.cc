@@ -33,6 +33,9 @@ proto::NodeStatus describe_node(const NodeStatus& node, const StripeTable& table
   status.set_scan_request_count(node.heartbeat.scan_request_count());
   status.set_scan_request_seconds(node.heartbeat.scan_request_seconds());
   status.set_corrupt_chunk_count(node.heartbeat.corrupt_chunk_count());
+  if (inventory.is_reachable() && inventory.refuses_deletions) {
+    status.set_undeletable_chunk_count(inventory.chunks.size());
+  }
   return status;
 }
 
@@ -177,6 +180,22 @@ int64_t find_withdrawal_revision(const CatalogSnapshot& snapshot) {
 int64_t find_erasure_revision(const CatalogSnapshot& snapshot, const StripeTable& table) {
   const int64_t revision = find_withdrawal_revision(snapshot);
   return revision == 0 ? 0 : std::max(revision, table.get_last_rewrite_revision());
+}
+
+std::set<std::string> list_erasure_blocking_machines(const CatalogSnapshot& snapshot,
+                                                     const StripeTable& table,
+                                                     const AttemptCollector& collector) {
+  std::set<std::string> machines;
+  if (find_withdrawal_revision(snapshot) == 0) return machines;
+  const std::set<uint32_t> holder_node_ids = table.list_replaced_copy_holders();
+  for (const auto& [node_id, node] : snapshot.get_nodes()) {
+    const NodeInventory* inventory = table.get_inventories().find_node(node_id);
+    if (inventory != nullptr && inventory->is_reachable() && inventory->refuses_deletions &&
+        (holder_node_ids.contains(node_id) || collector.has_remaining_chunks(node_id))) {
+      machines.insert(node.record.machine());
+    }
+  }
+  return machines;
 }
 
 proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const StripeTable& table,

@@ -21,6 +21,11 @@ int64_t find_withdrawal_revision(const CatalogSnapshot& snapshot);
 /// from it, or 0 when nothing has been withdrawn.
 int64_t find_erasure_revision(const CatalogSnapshot& snapshot, const StripeTable& table);
 
+/// Returns the machines with a live node whose disk refuses a deletion that the erasure needs.
+std::set<std::string> list_erasure_blocking_machines(const CatalogSnapshot& snapshot,
+                                                     const StripeTable& table,
+                                                     const AttemptCollector& collector);
+
 proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const StripeTable& table,
                                       const AttemptCollector& collector,
                                       std::span<const proto::NodeRecord> displaced_nodes);

@@ -50,10 +50,11 @@ Result<proto::GetAttemptEvidenceResponse> get_attempt_evidence(
     for (const proto::CatalogWrite& write : record.event().writes()) {
       if (write.key() != request.batch_key()) continue;
       // Another history may have committed the attempt, so an abort's event proves nothing.
-      if (proto::BatchRecord batch;
-          batch.ParseFromString(write.value()) && batch.state() == proto::BATCH_STATE_ABORTED) {
+      proto::BatchRecord batch;
+      if (batch.ParseFromString(write.value()) && batch.state() == proto::BATCH_STATE_ABORTED) {
         continue;
       }
+      if (batch.state() == proto::BATCH_STATE_COMMITTED) response.set_has_commit(true);
       response.add_record_digests(compute_digest(view_as_bytes(write.value())).serialize_bytes());
     }
   }
@@ -95,8 +96,11 @@ Result<proto::Empty> delete_chunks(const NodeContext& context,
                                    const proto::DeleteChunksRequest& request, const ServerCall&) {
   const Status status = apply_deletions(context, request);
   if (status) return proto::Empty();
-  // The deletion stays due for as long as the node answers inventory requests.
-  if (status.has_code(ErrorCode::kIoError)) context.disk_probe.record_write_failure();
+  // The deletion stays due until an inventory request shows the failure.
+  if (status.has_code(ErrorCode::kIoError)) {
+    context.disk_probe.record_write_failure();
+    context.store.record_deletion_failure();
+  }
   return status.get_error();
 }
 

@@ -9,12 +9,38 @@
 namespace fidelis {
 namespace {
 
+/// Bounds a value in the catalog.
+constexpr int kMaxUnmarkedChunkCount = 4096;
+
 void restore_damage(const NodeContext& context, const proto::GetInventoryRequest& request) {
   if (request.known_incarnation_id() == context.incarnation_id) return;
-  for (const proto::InventoryEntry& entry : request.corrupt_chunks()) {
+  auto entries = request.corrupt_chunks();
+  if (const proto::UnmarkedDamage& damage = request.unmarked_damage();
+      damage.incarnation_id() != context.incarnation_id) {
+    entries.MergeFrom(damage.chunks());
+    if (damage.is_truncated()) {
+      for (const auto& chunk : context.store.list_chunks()) context.scrubber.restore_damage(chunk);
+    }
+  }
+  for (const proto::InventoryEntry& entry : entries) {
     const auto chunk = context.store.find_chunk(make_chunk_key(entry.chunk_id()));
     if (chunk && (*chunk)->generation == entry.generation())
       context.scrubber.restore_damage(*chunk);
+  }
+}
+
+void add_unmarked_damage(const NodeContext& context, proto::GetInventoryResponse& response) {
+  if (context.store.get_summary().corrupt_chunk_count == 0) return;
+  for (const StoredChunkPointer& chunk : context.store.list_chunks()) {
+    if (chunk->health == ChunkHealth::kIntact || chunk->durable_health != ChunkHealth::kIntact) {
+      continue;
+    }
+    proto::UnmarkedDamage& damage = *response.mutable_unmarked_damage();
+    damage.set_incarnation_id(context.incarnation_id);
+    if (damage.chunks_size() == kMaxUnmarkedChunkCount) return damage.set_is_truncated(true);
+    proto::InventoryEntry& entry = *damage.add_chunks();
+    *entry.mutable_chunk_id() = make_chunk_id(chunk->key);
+    entry.set_generation(chunk->generation);
   }
 }
 
@@ -24,9 +50,11 @@ Result<proto::GetInventoryResponse> get_inventory(const NodeContext& context,
   // The inventory is in RAM, but its chunks count only while the disk answers.
   context.disk_probe.wait_for_response();
   FIDELIS_TRY(check_node_identity(context, request.node_id()));
+  if (request.has_is_drained()) context.store.set_drained(request.is_drained());
   FIDELIS_TRY(context.disk_probe.check_disk());
   FIDELIS_TRY(context.scrubber.refresh_inventory());
   restore_damage(context, request);
+  if (request.attempt_id() != 0) context.store.retain_attempt(request.attempt_id());
   // The version is read before the list, so a change in between is sent again by the next call.
   const uint64_t version = context.store.get_summary().inventory_version;
   proto::GetInventoryResponse response;
@@ -34,6 +62,8 @@ Result<proto::GetInventoryResponse> get_inventory(const NodeContext& context,
   response.set_inventory_version(version);
   response.set_is_unchanged(request.known_incarnation_id() == context.incarnation_id &&
                             request.known_inventory_version() == version);
+  response.set_refuses_deletions(context.store.refuses_deletions());
+  add_unmarked_damage(context, response);
   if (response.is_unchanged()) return response;
   const auto add_entry = [&](const ChunkKey& key, uint64_t generation, bool is_corrupt) {
     if (request.attempt_id() != 0 && key.attempt_id != request.attempt_id()) return;
@@ -58,6 +88,13 @@ Result<proto::GetDescriptorsResponse> get_descriptors(const NodeContext& context
   proto::GetDescriptorsResponse response;
   for (const StoredChunkPointer& chunk : context.store.list_chunks()) {
     if (chunk->key.attempt_id != request.attempt_id()) continue;
+    const uint32_t index = chunk->key.stripe_index;
+    if (index < request.first_stripe_index()) continue;
+    if (request.end_stripe_index() != 0 && index >= request.end_stripe_index()) {
+      const uint32_t next_index = response.next_stripe_index();
+      if (next_index == 0 || index < next_index) response.set_next_stripe_index(index);
+      continue;
+    }
     if (auto descriptor = context.store.read_descriptor(*chunk)) {
       *response.add_descriptors() = descriptor.take_value();
     } else {

@@ -83,6 +83,10 @@ Status WriteService::write_part(const Part& part, std::unique_ptr<ChunkFileWrite
     return make_error(ErrorCode::kUnavailable, "no upload awaits first_page={}: {}",
                       request.first_page(), format_chunk_key(key));
   }
+  // The file exists by now, so the inventory that ends a drain lists every write that passes here.
+  if (request.traffic_class() == proto::TRAFFIC_CLASS_INGEST && context_.store.is_drained()) {
+    return make_error(ErrorCode::kFailedPrecondition, "node_id={} is drained", context_.node_id);
+  }
   if (!request.has_final_stripe()) return writer->append_pages(pages);
 
   const bool is_server = part.call->get_peer().role == Role::kServer;

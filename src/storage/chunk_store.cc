@@ -41,6 +41,10 @@ ChunkHealth read_health_marker(const std::filesystem::path& chunk_path) {
   return ChunkHealth::kIntact;
 }
 
+Metric& get_write_error_counter() {
+  return get_counter("fidelis_disk_write_errors_total", "Failed writes and fsyncs.");
+}
+
 Status rename_chunk_file(const std::filesystem::path& source, const std::filesystem::path& target) {
   const FileOperationScope operation(FileOperationKind::kDirectoryChange, target);
   if (rename(source.c_str(), target.c_str()) != 0) return make_errno_error("rename", target);
@@ -56,13 +60,16 @@ ChunkStore::ChunkStore(std::filesystem::path directory, DirectoryHandle handle,
       reserved_bytes_(options.reserved_bytes),
       disk_(options.disk),
       reader_(disk_, options.reader),
-      tombstones_(std::move(tombstones)) {}
+      tombstones_(std::move(tombstones)) {
+  // An alert on its increase needs the value 0 before the first error.
+  get_write_error_counter();
+}
 
 Result<std::unique_ptr<ChunkStore>> ChunkStore::open_store(const std::filesystem::path& directory,
                                                            const ChunkStoreOptions& options,
                                                            std::string_view owner) {
   TombstoneLog tombstones =
-      FIDELIS_TRY(TombstoneLog::load_log(directory / "tombstones.log", owner));
+      FIDELIS_TRY(TombstoneLog::load_log(directory / TombstoneLog::kFileName, owner));
   DirectoryHandle handle = FIDELIS_TRY(DirectoryHandle::open_directory(directory));
   std::unique_ptr<ChunkStore> store(
       new ChunkStore(directory, std::move(handle), options, std::move(tombstones)));
@@ -107,8 +114,24 @@ Status ChunkStore::check_directory() {
   return status;
 }
 
+void ChunkStore::set_inventory_flag(std::atomic<bool>& flag, bool value) {
+  if (flag.exchange(value) == value) return;
+  const MutexLock lock(mutex_);
+  ++summary_.inventory_version;
+}
+
+Status ChunkStore::probe_deletion() const {
+  const std::filesystem::path path = directory_ / "deletion_probe";
+  FIDELIS_TRY(File::open_path(path, O_WRONLY | O_CREAT));
+  FIDELIS_TRY(remove_file(path));
+  return sync_directory(directory_);
+}
+
 Result<std::vector<StoredChunkPointer>> ChunkStore::scan_directory() {
   FIDELIS_TRY(check_directory());
+  if (refuses_deletions_ && !probe_deletion().has_code(ErrorCode::kIoError)) {
+    set_inventory_flag(refuses_deletions_, false);
+  }
   std::map<std::string, StoredChunkPointer> absent_chunks;
   for (const StoredChunkPointer& chunk : list_chunks()) absent_chunks[chunk->path] = chunk;
   std::set<ChunkKey> partial_chunks;
@@ -175,13 +198,13 @@ Status ChunkStore::check_free_space(uint64_t size_bytes) const {
 
 bool ChunkStore::is_writable() const {
   return Clock::now() >= unwritable_until_.load() && get_available_bytes() > 0 &&
-         handle_.check_path();
+         !refuses_deletions_ && handle_.check_path();
 }
 
 Status ChunkStore::record_write_status(Status status) {
   if (status.has_code(ErrorCode::kIoError) || status.has_code(ErrorCode::kResourceExhausted)) {
     log_error("write failed: {}", status.get_error().message);
-    get_counter("fidelis_disk_write_errors_total", "Failed writes and fsyncs.").add_value();
+    get_write_error_counter().add_value();
     unwritable_until_ = Clock::now() + kUnwritableDuration;
   }
   return status;
@@ -351,7 +374,19 @@ void ChunkStore::mark_chunks(std::span<const ChunkFileName> tombstones, uint64_t
   const MutexLock lock(mutation_mutex_);
   for (const StoredChunkPointer& chunk : find_covered_chunks(tombstones)) {
     chunk->deletion_id = deletion_id;
+    const MutexLock inventory_lock(mutex_);
+    marked_attempt_ids_.insert(chunk->key.attempt_id);
   }
+}
+
+void ChunkStore::retain_attempt(uint64_t attempt_id) {
+  if (const MutexLock lock(mutex_); !marked_attempt_ids_.contains(attempt_id)) return;
+  const MutexLock mutation_lock(mutation_mutex_);
+  const MutexLock lock(mutex_);
+  for (const auto& [key, chunk] : chunks_) {
+    if (key.attempt_id == attempt_id) chunk->deletion_id.reset();
+  }
+  marked_attempt_ids_.erase(attempt_id);
 }
 
 Result<StoredChunkPointer> ChunkStore::retain_chunk(const ChunkKey& key) {

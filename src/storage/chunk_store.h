@@ -21,8 +21,8 @@ struct ChunkStoreOptions {
 };
 
 struct ChunkStoreSummary {
-  /// Changes with list_chunks(), list_partial_chunks() or a chunk's health, and when
-  /// check_directory() fails.
+  /// Changes with list_chunks(), list_partial_chunks(), refuses_deletions(), is_drained() or a
+  /// chunk's health, and when check_directory() fails.
   uint64_t inventory_version = 0;
   uint64_t chunk_count = 0;
   uint64_t corrupt_chunk_count = 0;
@@ -77,6 +77,8 @@ class ChunkStore {
   void mark_chunks(std::span<const ChunkFileName> tombstones, uint64_t deletion_id);
   /// Removes the chunk's mark. Errors: kNotFound; kCorruption when it is known to be damaged.
   Result<StoredChunkPointer> retain_chunk(const ChunkKey& key);
+  /// Removes the marks of all chunks of the attempt.
+  void retain_attempt(uint64_t attempt_id);
   /// These delete the covered chunks with their unfinished files and cached pages, and refuse them
   /// from now on. Durable on success. Errors: kConflict, with no change, when a covered chunk lacks
   /// the mark.
@@ -97,10 +99,16 @@ class ChunkStore {
 
   /// Free space beyond the reserve.
   uint64_t get_available_bytes() const;
-  /// False when the disk is full, and for a while after a failed write.
+  /// False when the disk is full or refuses deletions, and for a while after a failed write.
   bool is_writable() const;
   /// Passes `status` through, and notes a failure of the disk for is_writable().
   Status record_write_status(Status status);
+  /// True from a deletion that fails with kIoError until scan_directory() can change the directory.
+  bool refuses_deletions() const { return refuses_deletions_; }
+  void record_deletion_failure() { set_inventory_flag(refuses_deletions_, true); }
+  /// As the maintenance leader last said. Not durable.
+  bool is_drained() const { return is_drained_; }
+  void set_drained(bool is_drained) { set_inventory_flag(is_drained_, is_drained); }
 
   const std::filesystem::path& get_directory() const { return directory_; }
   Disk& get_disk() { return disk_; }
@@ -110,6 +118,8 @@ class ChunkStore {
   ChunkStore(std::filesystem::path directory, DirectoryHandle handle,
              const ChunkStoreOptions& options, TombstoneLog tombstones);
 
+  void set_inventory_flag(std::atomic<bool>& flag, bool value);
+  Status probe_deletion() const;
   Status load_inventory() FIDELIS_REQUIRES(mutation_mutex_);
   Status load_chunk_file(const ChunkFileName& name) FIDELIS_REQUIRES(mutation_mutex_);
   Status write_health_marker(StoredChunk& chunk, ChunkHealth health)
@@ -138,6 +148,8 @@ class ChunkStore {
   std::atomic<TimePoint> unwritable_until_{};
   /// Set once a chunk has been damaged. Maintenance then reads back all that it writes.
   std::atomic<bool> has_found_damage_ = false;
+  std::atomic<bool> refuses_deletions_ = false;
+  std::atomic<bool> is_drained_ = false;
 
   /// Held while the directory or the tombstones change, fsync included. Taken before `mutex_`.
   Mutex mutation_mutex_;
@@ -147,6 +159,8 @@ class ChunkStore {
   mutable Mutex mutex_;
   std::map<ChunkKey, StoredChunkPointer> chunks_ FIDELIS_GUARDED_BY(mutex_);
   std::set<ChunkKey> partial_chunks_ FIDELIS_GUARDED_BY(mutex_);
+  /// Those that may have a marked chunk. For the others, retain_attempt() waits for no fsync.
+  std::set<uint64_t> marked_attempt_ids_ FIDELIS_GUARDED_BY(mutex_);
   ChunkStoreSummary summary_ FIDELIS_GUARDED_BY(mutex_);
 };
 

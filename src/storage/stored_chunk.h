@@ -27,8 +27,8 @@ struct StoredChunk {
   /// Unique within the process; the key of cached descriptors and pages.
   uint64_t file_id = 0;
   std::atomic<ChunkHealth> health = ChunkHealth::kIntact;
-  /// The health that a restart would find. Guarded by the store's mutation mutex.
-  ChunkHealth durable_health = ChunkHealth::kIntact;
+  /// The health that a restart would find. Changed under the store's mutation mutex.
+  std::atomic<ChunkHealth> durable_health = ChunkHealth::kIntact;
   /// The consecutive file checks that have found `health` damaged. Only their thread uses it.
   uint32_t damaged_check_count = 0;
   /// Set once the store no longer lists this file; nothing may cache it from then on.

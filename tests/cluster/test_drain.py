@@ -19,6 +19,11 @@ def drain_machines(cluster, machines):
         list(executor.map(lambda name: cluster.run_command("admin", "drain", name), machines))
 
 
+def list_chunk_paths(cluster, machines):
+    directories = [cluster.get_machine_directory(machine) / "chunks" for machine in machines]
+    return [path for directory in directories for path in directory.glob("*/*-primary-*")]
+
+
 @pytest.mark.parametrize("options", [[], ["--part=1/1"]], ids=["batch", "part"])
 def test_stripe_in_flight_is_written_again_to_undrained_machines(start_cluster, tmp_path, options):
     cluster = start_cluster(machine_count=11, coordinator_options=LONG_INGEST_TIMEOUT)
@@ -39,11 +44,43 @@ def test_stripe_in_flight_is_written_again_to_undrained_machines(start_cluster, 
         machines = [chunk_path.parents[2].name for chunk_path in chunk_paths[-4:]]
         assert len(set(machines)) == 4
         drain_machines(cluster, machines)
+        assert not list_chunk_paths(cluster, machines)
         cluster.kill_machines(machines)
         exit_code, errors = resume_process(ingest)
         assert exit_code == 0, errors
         if options:
             batch.run_ingest("--commit")
+    assert cluster.get_status()["margin"] >= 3
+    assert cluster.view_records() == read_bcftools_records(path)
+
+
+def test_drained_node_refuses_a_stripe_that_was_placed_before(start_cluster, tmp_path):
+    cluster = start_cluster(machine_count=11, coordinator_options=LONG_INGEST_TIMEOUT)
+    path = write_small_vcf(tmp_path / "batch.vcf", ["A", "B"])
+    machines = cluster.get_machine_names()[:4]
+    with PartedBatch(cluster) as batch:
+        ingest = batch.start_ingest(path, failpoint="ingest.stripe_placed")
+        drain_machines(cluster, machines)
+        # Otherwise maintenance would delete what the nodes accept.
+        cluster.run_command("admin", "pause-maintenance")
+        exit_code, errors = resume_process(ingest)
+    assert not list_chunk_paths(cluster, machines)
+    assert exit_code == 0 and "is drained" in errors, errors
+
+
+def test_chunk_that_a_cancelled_drain_deleted_is_rebuilt_before_the_commit(start_cluster, tmp_path):
+    cluster = start_cluster(machine_count=8, coordinator_options=LONG_INGEST_TIMEOUT)
+    path = write_small_vcf(tmp_path / "batch.vcf", ["A", "B"])
+    with PartedBatch(cluster) as batch:
+        ingest = batch.start_ingest(path, failpoint="ingest.stripe_written")
+        machine = max(
+            name for name in cluster.get_machine_names() if list_chunk_paths(cluster, [name])
+        )
+        cluster.run_command("admin", "drain", machine)
+        assert not list_chunk_paths(cluster, [machine])
+        cluster.run_command("admin", "drain", "--cancel", machine)
+        exit_code, errors = resume_process(ingest)
+        assert exit_code == 0, errors
     assert cluster.get_status()["margin"] >= 3
     assert cluster.view_records() == read_bcftools_records(path)
 

@@ -1,6 +1,9 @@
 #include "client/maintenance/maintenance_client.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <thread>
 
 #include "base/random.h"
 #include "client/maintenance/status_format.h"
@@ -15,6 +18,11 @@ constexpr Duration kRequestTimeout = 60s;
 constexpr Duration kPauseTimeout = 1h;
 /// Spans the start of a standby, and the return of a replaced voter as one.
 constexpr Duration kStandbyTimeout = 20s;
+/// Spans a transient failure of a disk.
+constexpr Duration kRefusedDeletionTimeout = 10s;
+constexpr Duration kRefusedDeletionPollInterval = 500ms;
+constexpr std::string_view kRefusedDeletionRemedy =
+    "Make the disk writable; or stop its node, drain its machine, and destroy the disk";
 
 /// The requests of one command that waits for the cluster to settle.
 class StatusPoller {
@@ -27,13 +35,34 @@ class StatusPoller {
     request.set_waits_until_settled(true);
     request.set_wait_id(wait_id_);
     request.set_poll_index(poll_count_++);
-    return session_.call_coordinator<proto::ClusterStatus>(request, timeout);
+    auto status = FIDELIS_TRY(session_.call_coordinator<proto::ClusterStatus>(request, timeout));
+    FIDELIS_TRY(check_erasure_progress(status));
+    return status;
   }
 
  private:
+  Status check_erasure_progress(const proto::ClusterStatus& status) {
+    if (status.erasure_blocking_machines().empty()) {
+      deletion_deadline_ = TimePoint::max();
+      return {};
+    }
+    deletion_deadline_ = std::min(deletion_deadline_, Clock::now() + kRefusedDeletionTimeout);
+    if (Clock::now() >= deletion_deadline_) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the erasure cannot finish on machines=[{}], where a disk refuses "
+                        "deletions. {}",
+                        fmt::join(status.erasure_blocking_machines(), ", "),
+                        kRefusedDeletionRemedy);
+    }
+    // The leader has no work left, so it answers at once.
+    std::this_thread::sleep_for(kRefusedDeletionPollInterval);
+    return {};
+  }
+
   Session& session_;
   const uint64_t wait_id_ = generate_random_id();
   uint64_t poll_count_ = 0;
+  TimePoint deletion_deadline_ = TimePoint::max();
 };
 
 /// Derives progress from the chunks that remain, whose number may also grow.
@@ -55,6 +84,19 @@ class SettlingProgress {
   uint64_t completed_ = 0;
   uint64_t remainder_ = 0;
 };
+
+/// An erasure does not wait for a drained machine that has been switched off.
+Status check_machine_is_empty(const proto::MachineStatus& machine) {
+  for (const proto::NodeStatus& node : machine.nodes()) {
+    if (node.undeletable_chunk_count() == 0) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no data depends on machine \"{}\", but node_id={} keeps chunk_count={} on a "
+                      "disk that refuses deletions. {}",
+                      machine.name(), node.node_id(), node.undeletable_chunk_count(),
+                      kRefusedDeletionRemedy);
+  }
+  return {};
+}
 
 Status set_drained(Session& session, const std::string& machine, bool is_drained) {
   proto::SetMachineDrainedRequest request;
@@ -126,7 +168,7 @@ Status drain_machine(Session& session, const std::string& machine,
     if (found == status.machines().end() || !found->is_drained()) {
       return make_error(ErrorCode::kConflict, "the drain of machine \"{}\" was cancelled", machine);
     }
-    if (status.is_settled()) return {};
+    if (status.is_settled()) return check_machine_is_empty(*found);
     standby_deadline = status.lacks_standby()
                            ? std::min(standby_deadline, Clock::now() + kStandbyTimeout)
                            : TimePoint::max();

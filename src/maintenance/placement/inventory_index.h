@@ -37,8 +37,11 @@ struct NodeInventory {
   /// Set while the latest request has failed.
   std::optional<TimePoint> unreachable_since;
   bool is_drained = false;
+  /// As on a read-only disk. Its chunks count, but no deletion is due.
+  bool refuses_deletions = false;
 
   bool is_reachable() const { return revision >= 0 && !unreachable_since; }
+  bool accepts_deletions() const { return is_reachable() && !refuses_deletions; }
   /// Drained and down, so not expected to return.
   bool is_retired() const { return is_drained && unreachable_since; }
   size_t count_attempt_chunks(uint64_t attempt_id) const;

@@ -126,7 +126,7 @@ class StripeAssessor {
     const bool is_useful = result_.substitute_node_ids.contains(position) &&
                            get_chunk(stripe_, position).version() == chunk_id.version();
     const NodeInventory* node = inventories_.find_node(tombstone.node_id());
-    if (!is_useful && node != nullptr && node->is_reachable())
+    if (!is_useful && node != nullptr && node->accepts_deletions())
       result_.tombstones.push_back(tombstone);
   }
 
@@ -144,7 +144,7 @@ class StripeAssessor {
     const auto substitute = result_.substitute_node_ids.find(copy.position);
     if (is_current_version(copy) && substitute != result_.substitute_node_ids.end()) {
       if (!copy.is_corrupt) substitute->second = copy.node_id;
-    } else {
+    } else if (node.accepts_deletions()) {
       add_tombstone(copy);
     }
   }

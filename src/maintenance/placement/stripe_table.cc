@@ -87,6 +87,13 @@ void StripeTable::mark_unreachable(uint32_t node_id, TimePoint now) {
     changed_stripe_ids_.merge(waiting.mapped());
 }
 
+void StripeTable::set_refuses_deletions(uint32_t node_id, bool refuses_deletions) {
+  NodeInventory& node = inventories_.get_mutable_node(node_id);
+  if (std::exchange(node.refuses_deletions, refuses_deletions) != refuses_deletions) {
+    changed_node_ids_.insert(node_id);
+  }
+}
+
 bool StripeTable::mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation) {
   changed_stripe_ids_.insert({key.attempt_id, key.stripe_index});
   return inventories_.mark_corrupt(node_id, key, generation);

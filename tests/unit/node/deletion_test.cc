@@ -92,6 +92,24 @@ TEST_F(DeletionTest, OneCommitRecordPreventsAnAbort) {
   EXPECT_TRUE(make_evidence().check_not_aborted());
 }
 
+TEST_F(DeletionTest, OnlyACommitRecordContradictsARunningIngest) {
+  put_event(proto::BATCH_STATE_INGESTING, {1, 2, 3, 4});
+  EXPECT_TRUE(make_evidence().check_not_committed());
+  put_event(proto::BATCH_STATE_COMMITTED, {7});
+  EXPECT_TRUE(make_evidence().check_not_committed().has_code(ErrorCode::kFailedPrecondition));
+}
+
+TEST_F(DeletionTest, ChunkThatACommitHasConfirmedSurvivesADelayedDeletion) {
+  const Status status = deleter_.delete_copies(make_tombstones(stripe_.record), [&]() -> Status {
+    proto::GetInventoryRequest request;
+    request.set_attempt_id(stripe_.record.attempt_id());
+    FIDELIS_TRY(get_client().call_method<proto::GetInventoryResponse>(get_address(1), request, {}));
+    return {};
+  });
+  EXPECT_TRUE(status.has_code(ErrorCode::kConflict));
+  EXPECT_TRUE(has_first_chunk());
+}
+
 TEST_F(DeletionTest, AbortNeedsAllButThreeMachines) {
   nodes_.resize(3);
   EXPECT_TRUE(delete_attempt(proto::BATCH_STATE_ABORTED).has_code(ErrorCode::kUnavailable));
