@@ -383,6 +383,7 @@ Status run_benchmark(const Options& options) {
                                    registry,
                                    event_log,
                                    [](const auto&, const auto&) { return Status(); },
+                                   [](const auto&, const auto&) { return Status(); },
                                    [](const auto&) { return Status(); }};
   MatrixIndexCache indexes;
   QueryService queries(context, indexes);

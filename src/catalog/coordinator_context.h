@@ -54,8 +54,10 @@ struct CoordinatorContext {
   /// Records a request in the audit log. After an error it must not be served. Thread-safe.
   std::function<Status(const PeerIdentity&, const google::protobuf::Message& request)>
       audit_request;
-  /// AccessService::confirm_access().
-  std::function<Status(const PeerIdentity&)> confirm_access;
+  /// The same for a read, with `confirm_read_access`.
+  std::function<Status(const ServerCall&, const google::protobuf::Message& request)> audit_read;
+  /// AccessService::confirm_access() with the call's arrival time.
+  std::function<Status(const ServerCall&)> confirm_read_access;
   /// DiskWatchdog::check_disk().
   std::function<Status()> check_disk;
 };

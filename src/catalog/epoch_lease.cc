@@ -13,7 +13,10 @@ namespace fidelis {
 namespace {
 
 constexpr Duration kRenewalInterval = 1s;
-constexpr Duration kProbeTimeout = 2s;
+/// An answer counts however late it is, because it was requested after the read began.
+constexpr Duration kProbeTimeout = 20s;
+/// For a node that has not been slow.
+constexpr Duration kInactivityTimeout = 2s;
 /// Any 4 machines include a fenced one, unless the recovery was forced with more unresponsive
 /// machines. So more are asked, and awaited for this long.
 constexpr Duration kExtraReplyTimeout = 300ms;
@@ -47,7 +50,10 @@ FenceReplies request_fences(RpcClient& rpc_client, const std::vector<proto::Node
   std::vector<std::string> addresses;
   addresses.reserve(nodes.size());
   for (const proto::NodeRecord& node : nodes) addresses.push_back(node.address());
-  return {rpc_client, addresses, proto::GetFenceRequest(), kProbeTimeout};
+  return {rpc_client, addresses, proto::GetFenceRequest(),
+          CallOptions{.timeout = kProbeTimeout,
+                      .inactivity_timeout = kInactivityTimeout,
+                      .waits_for_slow_server = true}};
 }
 
 /// What some nodes have answered so far.
@@ -105,14 +111,14 @@ Status EpochLease::check_lease(uint32_t epoch_number) {
   if (is_lease_valid(get_latest_probe(), epoch_number, call_time) && confirm_epoch(epoch_number)) {
     return {};
   }
-  const FenceProbe probe = FIDELIS_TRY(renewal_.get_result());
+  const auto [probe, has_slow_node] = FIDELIS_TRY(renewal_.get_result());
   if (is_lease_valid(probe, epoch_number, call_time)) return {};
   if (probe.highest_epoch_number > epoch_number) {
     return make_error(ErrorCode::kUnavailable,
                       "a recovery has replaced this catalog: epoch_number={} is behind {}",
                       epoch_number, probe.highest_epoch_number);
   }
-  return make_error(ErrorCode::kUnavailable,
+  return make_error(has_slow_node ? ErrorCode::kBusy : ErrorCode::kUnavailable,
                     "too few machines' nodes confirm the catalog's epoch: machine_count={} "
                     "required_count={}",
                     probe.machine_count, kToleratedLossCount + 1);
@@ -134,14 +140,13 @@ bool EpochLease::confirm_epoch(uint32_t epoch_number) const {
          answers.highest_epoch_number <= epoch_number;
 }
 
-FenceProbe EpochLease::probe_fences() {
+EpochLease::ProbeOutcome EpochLease::probe_fences() {
   const TimePoint start_time = Clock::now();
   const std::vector<proto::NodeRecord> nodes = select_nodes(registry_.list_nodes());
   FenceReplies replies = request_fences(rpc_client_, nodes);
   replies.wait_for_count(kToleratedLossCount + 1, kProbeTimeout);
-  replies.wait_for_all(kExtraReplyTimeout);
-  if (FenceAnswers(nodes, replies).machine_count <= kToleratedLossCount) {
-    replies.wait_for_all(start_time + kProbeTimeout - Clock::now());
+  while (!replies.wait_for_all(kExtraReplyTimeout) &&
+         FenceAnswers(nodes, replies).machine_count <= kToleratedLossCount) {
   }
   FenceAnswers answers(nodes, replies);
   if (answers.machine_count <= kToleratedLossCount &&
@@ -158,7 +163,8 @@ FenceProbe EpochLease::probe_fences() {
   const FenceProbe probe{start_time, answers.machine_count, answers.highest_epoch_number};
   const MutexLock lock(mutex_);
   representatives_ = std::move(answers.representatives);
-  return latest_probe_ = probe;
+  latest_probe_ = probe;
+  return {probe, replies.has_slow_server()};
 }
 
 }  // namespace fidelis

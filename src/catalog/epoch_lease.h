@@ -16,7 +16,7 @@ class EpochLease {
   EpochLease(const NodeRegistry& registry, RpcClient& rpc_client);
 
   /// Succeeds if no epoch after `epoch_number` had acknowledged a change before the call. Waits for
-  /// new answers of 4 machines. Errors: kUnavailable.
+  /// new answers of 4 machines. Errors: kUnavailable; kBusy when a node is only slow.
   Status check_lease(uint32_t epoch_number);
 
   /// Whether the latest probe gives `epoch_number` a lease now.
@@ -30,10 +30,15 @@ class EpochLease {
   }
 
  private:
+  struct ProbeOutcome {
+    FenceProbe probe;
+    bool has_slow_node = false;
+  };
+
   FenceProbe get_latest_probe() const;
   /// Asks `representatives_` again, and waits only for the first 4.
   bool confirm_epoch(uint32_t epoch_number) const;
-  FenceProbe probe_fences();
+  ProbeOutcome probe_fences();
 
   const NodeRegistry& registry_;
   RpcClient& rpc_client_;
@@ -41,7 +46,7 @@ class EpochLease {
   FenceProbe latest_probe_ FIDELIS_GUARDED_BY(mutex_);
   /// One node of each machine that answered that probe.
   std::vector<proto::NodeRecord> representatives_ FIDELIS_GUARDED_BY(mutex_);
-  SharedRequest<FenceProbe> renewal_{[this] { return probe_fences(); }};
+  SharedRequest<ProbeOutcome> renewal_{[this] { return probe_fences(); }};
   PeriodicTask renewal_task_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
@@ -16,21 +17,18 @@ class ReplyCollector {
  public:
   /// Skips empty addresses.
   ReplyCollector(RpcClient& rpc_client, const std::vector<std::string>& addresses,
-                 const google::protobuf::MessageLite& request, Duration timeout) {
+                 const google::protobuf::MessageLite& request, const CallOptions& options) {
     const MutexLock lock(state_->mutex);
     for (const std::string& address : addresses) {
       if (address.empty()) continue;
-      ++state_->pending_count;
-      rpc_client.start_call<Response>(address, request, {.timeout = timeout},
-                                      [state = state_](auto reply) {
-                                        const MutexLock callback_lock(state->mutex);
-                                        --state->pending_count;
-                                        if (reply)
-                                          state->responses.push_back(std::move(reply->message));
-                                        if (state->is_decided()) state->condition.notify_all();
-                                      });
+      state_->pending_addresses.push_back(address);
+      rpc_client.start_call<Response>(address, request, options,
+                                      std::bind_front(&State::record_reply, state_, address));
     }
   }
+  ReplyCollector(RpcClient& rpc_client, const std::vector<std::string>& addresses,
+                 const google::protobuf::MessageLite& request, Duration timeout)
+      : ReplyCollector(rpc_client, addresses, request, CallOptions{.timeout = timeout}) {}
 
   /// Waits until there are `count` responses, or cannot be. Returns false after `timeout`.
   bool wait_for_count(size_t count, Duration timeout) {
@@ -49,18 +47,46 @@ class ReplyCollector {
     return state_->responses;
   }
 
+  std::vector<std::string> list_pending_addresses() const {
+    const MutexLock lock(state_->mutex);
+    return state_->pending_addresses;
+  }
+
+  /// Counts the responses, and the errors that a server has sent.
+  size_t count_answers() const {
+    const MutexLock lock(state_->mutex);
+    return state_->answer_count;
+  }
+
+  /// Whether a call has ended with kBusy or kTimeout.
+  bool has_slow_server() const {
+    const MutexLock lock(state_->mutex);
+    return state_->has_slow_server;
+  }
+
  private:
   struct State {
+    void record_reply(const std::string& address, Result<Reply<Response>> reply) {
+      const MutexLock lock(mutex);
+      pending_addresses.erase(std::ranges::find(pending_addresses, address));
+      answer_count += reply || !RpcClient::is_transport_error(address, reply.get_error());
+      has_slow_server |= reply.has_code(ErrorCode::kBusy) || reply.has_code(ErrorCode::kTimeout);
+      if (reply) responses.push_back(std::move(reply->message));
+      if (is_decided()) condition.notify_all();
+    }
+
     bool is_decided() const FIDELIS_REQUIRES(mutex) {
-      if (required_count == 0) return pending_count == 0;
+      if (required_count == 0) return pending_addresses.empty();
       return responses.size() >= required_count ||
-             responses.size() + pending_count < required_count;
+             responses.size() + pending_addresses.size() < required_count;
     }
 
     Mutex mutex;
     ConditionVariable condition;
     std::vector<Response> responses FIDELIS_GUARDED_BY(mutex);
-    size_t pending_count FIDELIS_GUARDED_BY(mutex) = 0;
+    std::vector<std::string> pending_addresses FIDELIS_GUARDED_BY(mutex);
+    size_t answer_count FIDELIS_GUARDED_BY(mutex) = 0;
+    bool has_slow_server FIDELIS_GUARDED_BY(mutex) = false;
     /// Zero for all.
     size_t required_count FIDELIS_GUARDED_BY(mutex) = 0;
   };

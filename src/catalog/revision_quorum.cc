@@ -15,7 +15,8 @@ namespace {
 /// Each refresh is a round, so a coordinator knows that it is cut off before a client asks.
 constexpr Duration kRefreshInterval = 100ms;
 /// Calls outlast their round, so that an unresponsive voter stays known as such.
-constexpr Duration kVoteLifetime = 5s;
+constexpr Duration kVoteLifetime = 20s;
+constexpr Duration kVotePollInterval = 50ms;
 constexpr Duration kConfirmationTimeout = 2s;
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 50ms;
@@ -25,15 +26,31 @@ constexpr size_t kMaxLagRefreshCount = 10;
 /// After refreshes have failed for this long, the voter check looks for damage.
 constexpr Duration kMaxDisagreementDuration = 1s;
 
-/// Returns for how long the least unresponsive majority of `voters` has been unresponsive.
-Duration get_majority_inactivity(const RpcClient& rpc_client, const VoterSet& voters) {
+/// Returns for how much longer the voter at `address` is awaited if it sends nothing. That is at
+/// least `timeout` in all, and more for one that has been slow.
+Duration get_remaining_wait(const RpcClient& rpc_client, const std::string& address,
+                            Duration timeout) {
+  return std::max(timeout, rpc_client.get_inactivity_allowance(address)) -
+         rpc_client.get_inactivity_duration(address);
+}
+
+/// Returns the same for the most responsive majority of `voters`.
+Duration get_majority_wait(const RpcClient& rpc_client, const VoterSet& voters, Duration timeout) {
   std::vector<Duration> durations;
   durations.reserve(voters.coordinator_addresses.size());
   for (const std::string& address : voters.coordinator_addresses) {
-    durations.push_back(rpc_client.get_inactivity_duration(address));
+    durations.push_back(get_remaining_wait(rpc_client, address, timeout));
   }
-  std::ranges::sort(durations);
+  std::ranges::sort(durations, std::greater());
   return durations.at(voters.get_quorum_count() - 1);
+}
+
+/// Counts the unresponsive voters that have recently answered late.
+size_t count_slow_voters(const RpcClient& rpc_client, const VoterSet& voters, Duration timeout) {
+  return std::ranges::count_if(voters.coordinator_addresses, [&](const std::string& address) {
+    return rpc_client.get_inactivity_duration(address) > timeout &&
+           rpc_client.get_inactivity_allowance(address) > timeout;
+  });
 }
 
 }  // namespace
@@ -69,6 +86,7 @@ Result<SnapshotPointer> RevisionQuorum::read_confirmed_snapshot() {
   if (votes.has_code(ErrorCode::kTimeout)) {
     return Error{ErrorCode::kUnavailable, votes.get_error().message};
   }
+  if (votes.has_code(ErrorCode::kBusy)) return votes.get_error();
   SnapshotPointer snapshot;
   if (votes) {
     snapshot = FIDELIS_TRY(apply_votes(load_id, *votes));
@@ -90,8 +108,9 @@ Status RevisionQuorum::confirm_revision(int64_t revision) {
     const Status status = run_confirmation(revision);
     if (status) break;
     if (Clock::now() > deadline) {
-      return make_error(ErrorCode::kUnavailable, "revision={} is not confirmed: {}", revision,
-                        status.get_error().message);
+      return make_error(
+          status.has_code(ErrorCode::kBusy) ? ErrorCode::kBusy : ErrorCode::kUnavailable,
+          "revision={} is not confirmed: {}", revision, status.get_error().message);
     }
     std::this_thread::sleep_for(backoff.take_delay());
   }
@@ -141,25 +160,37 @@ Result<std::vector<ContentVersion>> RevisionQuorum::request_votes(uint64_t load_
   request.set_digest(version.digest);
   std::vector<std::string> addresses = voters.coordinator_addresses;
   std::erase_if(addresses, [&](const std::string& address) {
-    return rpc_client_.get_inactivity_duration(address) > timeout_;
+    return get_remaining_wait(rpc_client_, address, timeout_) < Duration::zero();
   });
-  ReplyCollector<proto::RequireVersionResponse> replies(rpc_client_, addresses, request,
-                                                        timeout_ + kVoteLifetime);
+  ReplyCollector<proto::RequireVersionResponse> replies(
+      rpc_client_, addresses, request,
+      {.timeout = timeout_ + kVoteLifetime, .waits_for_slow_server = true});
+  const auto is_unresponsive = [&](const std::string& address) {
+    return rpc_client_.get_inactivity_duration(address) > timeout_;
+  };
   const size_t quorum_count = voters.get_quorum_count();
   std::vector<ContentVersion> votes;
   for (size_t reply_count = 0; votes.size() < quorum_count;) {
     // A busy voter sends keepalives, so it is awaited for longer than an unresponsive one.
-    const Duration timeout = timeout_ - get_majority_inactivity(rpc_client_, voters);
+    const Duration timeout = get_majority_wait(rpc_client_, voters, timeout_);
     if (timeout <= Duration::zero()) {
-      return make_error(ErrorCode::kTimeout,
+      const size_t response_count = replies.get_responses().size();
+      const bool is_busy =
+          response_count + count_slow_voters(rpc_client_, voters, timeout_) >= quorum_count;
+      return make_error(is_busy ? ErrorCode::kBusy : ErrorCode::kTimeout,
                         "the catalog has no quorum: coordinator_count={} required_count={}",
-                        replies.get_responses().size(), quorum_count);
+                        response_count, quorum_count);
     }
     const size_t required_count = reply_count + quorum_count - votes.size();
-    if (!replies.wait_for_count(required_count, timeout)) continue;
+    // Once a majority has answered, another round costs less than the wait for a paused voter.
+    if (!replies.wait_for_count(required_count, std::min(timeout, kVotePollInterval)) &&
+        (replies.count_answers() < quorum_count ||
+         !std::ranges::all_of(replies.list_pending_addresses(), is_unresponsive))) {
+      continue;
+    }
     const std::vector<proto::RequireVersionResponse> responses = replies.get_responses();
     if (responses.size() < required_count) {
-      return make_error(ErrorCode::kUnavailable,
+      return make_error(replies.has_slow_server() ? ErrorCode::kBusy : ErrorCode::kUnavailable,
                         "too few coordinators have voted: vote_count={} required_count={}",
                         quorum_count + responses.size() - required_count, quorum_count);
     }

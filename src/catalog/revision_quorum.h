@@ -24,7 +24,7 @@ class RevisionQuorum {
  public:
   /// Adds the vote method to `server`. `check_lease` is EpochLease::check_lease(). A read fails
   /// once a majority has been unresponsive, or the own cache behind, for `timeout`: the client is
-  /// better off elsewhere.
+  /// better off elsewhere. Voters that have been slow are awaited for longer.
   RevisionQuorum(Catalog& catalog, VoterCheck& voter_check, RpcServer& server,
                  RpcClient& rpc_client, std::function<Status(uint32_t epoch_number)> check_lease,
                  Duration timeout);
@@ -32,10 +32,12 @@ class RevisionQuorum {
   /// Returns a snapshot with every revision that was confirmed before the call, and whose events
   /// are all confirmed. One round of votes serves all callers that were waiting before it began.
   /// A queued request passes its `arrival_time`, which then takes the place of the call's time.
-  /// Errors: those of Catalog::synchronize_snapshot().
+  /// Errors: those of Catalog::synchronize_snapshot(); kBusy when the voters or nodes are only
+  /// slow.
   Result<SnapshotPointer> read_snapshot(TimePoint arrival_time = TimePoint::max());
 
-  /// Returns once `revision`, which the own cache has reached, is confirmed. Errors: kUnavailable.
+  /// Returns once `revision`, which the own cache has reached, is confirmed.
+  /// Errors: kUnavailable; kBusy.
   Status confirm_revision(int64_t revision);
 
  private:
@@ -56,7 +58,7 @@ class RevisionQuorum {
   Result<ContentVersion> require_version(uint64_t voter_set_id, ContentVersion version);
   /// Returns the votes of a majority for `version`.
   /// Errors: kTimeout when so many voters are unresponsive that the others are no majority;
-  /// kUnavailable.
+  /// kBusy when those have only been slow; kUnavailable.
   Result<std::vector<ContentVersion>> request_votes(uint64_t load_id, ContentVersion version);
   /// Returns a snapshot that has reached all `votes`, and notes what they confirm.
   Result<SnapshotPointer> apply_votes(uint64_t load_id, const std::vector<ContentVersion>& votes);

@@ -15,13 +15,15 @@ void add_method(const CoordinatorContext& context, Access access, Audit audit, S
       access, context.pool,
       [&context, audit, &service, method](const Request& request,
                                           ServerCall& call) -> Result<Response> {
-        if (audit == Audit::kRecorded) FIDELIS_TRY(context.audit_request(call.get_peer(), request));
+        const bool is_read = get_method_info<Request>().kind == MethodKind::kRead;
+        if (audit == Audit::kRecorded) {
+          FIDELIS_TRY(is_read ? context.audit_read(call, request)
+                              : context.audit_request(call.get_peer(), request));
+        }
         Response response =
             FIDELIS_TRY((service.*method)(request, static_cast<const Call&>(call)...));
         // The snapshot that the method has read may hold the caller's revocation.
-        if (get_method_info<Request>().kind == MethodKind::kRead) {
-          FIDELIS_TRY(context.confirm_access(call.get_peer()));
-        }
+        if (is_read) FIDELIS_TRY(context.confirm_read_access(call));
         return response;
       });
 }

@@ -65,7 +65,8 @@ Status run_coordinator(const std::filesystem::path& config_path,
                              {&get_method_info<proto::HeartbeatRequest>(),
                               &get_method_info<proto::RelayHeartbeatsRequest>(),
                               &get_method_info<proto::ReadVersionRequest>(),
-                              &get_method_info<proto::RequireVersionRequest>()});
+                              &get_method_info<proto::RequireVersionRequest>()},
+                             &RpcServer::report_inadmissible_calls);
   auto pool = std::make_unique<ThreadPool>(kHandlerThreadCount);
   EtcdClient etcd(operations_config.etcd.client_address, operations_config.etcd.tls);
   Catalog catalog(etcd);
@@ -92,20 +93,35 @@ Status run_coordinator(const std::filesystem::path& config_path,
   request_log.attach_to_server(*server, *pool);
   AuditLog audit_log(operations_config.audit);
   server->set_refusal_observer(std::bind_front(&AuditLog::record_refusal, &audit_log));
-  const auto confirm_access = [&](const PeerIdentity& peer) {
-    return access_pointer->confirm_access(peer);
+  const auto confirm_read_access = [&](const ServerCall& call) {
+    return access_pointer->confirm_access(call.get_peer(), call.get_arrival_time());
   };
   const auto audit_request = [&](const PeerIdentity& peer,
                                  const google::protobuf::Message& request) -> Status {
     FIDELIS_TRY(audit_log.record_request(peer, request));
     const bool needs_catalog =
         request.GetDescriptor() != proto::RecoverCatalogRequest::descriptor();
-    return needs_catalog ? confirm_access(peer) : access_pointer->confirm_recovery_access(peer);
+    return needs_catalog ? access_pointer->confirm_access(peer)
+                         : access_pointer->confirm_recovery_access(peer);
+  };
+  const auto audit_read = [&](const ServerCall& call,
+                              const google::protobuf::Message& request) -> Status {
+    FIDELIS_TRY(audit_log.record_request(call.get_peer(), request));
+    return confirm_read_access(call);
   };
   const auto check_disk = std::bind_front(&DiskWatchdog::check_disk, &disk_watchdog);
-  const CoordinatorContext context{config,        *session,       *server,   *pool,
-                                   catalog,       quorum,         registry,  event_log,
-                                   audit_request, confirm_access, check_disk};
+  const CoordinatorContext context{config,
+                                   *session,
+                                   *server,
+                                   *pool,
+                                   catalog,
+                                   quorum,
+                                   registry,
+                                   event_log,
+                                   audit_request,
+                                   audit_read,
+                                   confirm_read_access,
+                                   check_disk};
 
   AccessService access(context, operations_config.etcd);
   access_pointer = &access;

@@ -18,6 +18,10 @@ namespace {
 
 /// No wait of a CoordinatorCall lasts over 1 s.
 constexpr Duration kMinPauseDuration = 4s;
+/// Each extension leaves twice as much time as the slow call had.
+constexpr int kTimeoutExtensionFactor = 3;
+constexpr Duration kMinSlowCallDuration = 1s;
+constexpr Duration kMaxExtendedTimeout = 10min;
 
 thread_local std::stop_token scope_stop_token;
 
@@ -34,24 +38,40 @@ struct Attempts {
   Mutex mutex;
   ConditionVariable condition;
   std::map<std::string, PendingCall> pending_calls FIDELIS_GUARDED_BY(mutex);
+  /// Those whose coordinators have reported a delay. They hold back no other call, but their
+  /// replies count: every coordinator may be as slow.
+  std::map<std::string, PendingCall> delayed_calls FIDELIS_GUARDED_BY(mutex);
   std::optional<CoordinatorReply> final_reply FIDELIS_GUARDED_BY(mutex);
   /// Of the latest call that has ended.
   Duration latency{};
   /// The latest error of each coordinator.
   std::map<std::string, Error> errors FIDELIS_GUARDED_BY(mutex);
   TimePoint last_busy_time FIDELIS_GUARDED_BY(mutex) = TimePoint::min();
+  /// The sum of the latencies of the calls that have ended with kBusy.
+  Duration busy_duration FIDELIS_GUARDED_BY(mutex){};
 
   void record_reply(const std::string& address, size_t call_index, Result<Reply<Buffer>> reply) {
     const MutexLock lock(mutex);
-    const auto call = pending_calls.find(address);
-    if (final_reply || call == pending_calls.end() || call->second.call_index != call_index) return;
+    auto& calls = delayed_calls.contains(address) ? delayed_calls : pending_calls;
+    const auto call = calls.find(address);
+    if (final_reply || call == calls.end() || call->second.call_index != call_index) return;
     latency = Clock::now() - call->second.start_time;
-    pending_calls.erase(call);
+    calls.erase(call);
+    if (reply.has_code(ErrorCode::kBusy)) busy_duration += latency;
     if (reply || !may_be_server_fault(reply.get_error())) {
       final_reply = {address, std::move(reply)};
     } else {
       record_error(address, reply.get_error());
     }
+    condition.notify_all();
+  }
+
+  void record_delay(const std::string& address, size_t call_index, const Error& reason) {
+    const MutexLock lock(mutex);
+    const auto call = pending_calls.find(address);
+    if (final_reply || call == pending_calls.end() || call->second.call_index != call_index) return;
+    delayed_calls.insert(pending_calls.extract(call));
+    record_error(address, reason);
     condition.notify_all();
   }
 
@@ -101,8 +121,8 @@ struct Attempts {
       const auto error = errors.find(address);
       if (error == errors.end()) continue;
       const std::string& message = error->second.message;
-      // RpcClient puts the address before its own errors.
-      const int count = message.starts_with(address + ":") ? 0 : ++counts[message];
+      const int count =
+          RpcClient::is_transport_error(address, error->second) ? 0 : ++counts[message];
       if (count > max_count) {
         max_count = count;
         selected_error = error->second;
@@ -120,6 +140,11 @@ struct Attempts {
   }
 
   void cancel_calls() FIDELIS_REQUIRES(mutex) {
+    pending_calls.merge(delayed_calls);
+    cancel_pending_calls();
+  }
+
+  void cancel_pending_calls() FIDELIS_REQUIRES(mutex) {
     for (const auto& [address, call] : std::exchange(pending_calls, {}))
       call.stop_source.request_stop();
   }
@@ -155,7 +180,7 @@ class CoordinatorCall {
       if (has_ended()) {
         return {"", attempts_->select_error(list).add_context(
                         fmt::format("no coordinator completed the request within {:.0f} s",
-                                    convert_to_seconds(request_.timeout)))};
+                                    convert_to_seconds(timeout_)))};
       }
       // All coordinators may be slow, and each abandoned write has wasted their time.
       inactivity_timeout_ = std::min(2 * inactivity_timeout_, request_.timeout);
@@ -163,15 +188,34 @@ class CoordinatorCall {
   }
 
  private:
-  /// The timeout of a scan restarts whenever a coordinator reports that it is only busy, and
-  /// that of any read after a pause of this process.
+  /// The timeout of a scan restarts whenever a coordinator reports that it is only busy, and grows
+  /// while one is slow. That of any read restarts after a pause of this process. That of a write
+  /// omits the calls that have ended with kBusy.
   Duration get_remaining_time() FIDELIS_REQUIRES(attempts_->mutex) {
     const TimePoint now = Clock::now();
+    if (request_.method.kind != MethodKind::kRead) {
+      return timeout_ + attempts_->busy_duration - (now - start_time_);
+    }
     const bool was_paused = now - std::exchange(check_time_, now) > kMinPauseDuration;
-    if (was_paused && request_.method.kind == MethodKind::kRead) start_time_ = now;
+    if (was_paused) start_time_ = now;
+    if (is_needed_by_scans_ && kTimeoutExtensionFactor * timeout_ <= kMaxExtendedTimeout &&
+        (was_paused || has_slow_call(now))) {
+      timeout_ *= kTimeoutExtensionFactor;
+    }
     const TimePoint start =
         is_scan_ ? std::max(start_time_, attempts_->last_busy_time) : start_time_;
-    return request_.timeout - (now - start);
+    return timeout_ - (now - start);
+  }
+
+  /// Whether a call has taken half of the timeout, although its coordinator is live.
+  bool has_slow_call(TimePoint now) const FIDELIS_REQUIRES(attempts_->mutex) {
+    const auto is_slow = [&](const auto& entry) {
+      return now - entry.second.start_time > std::max(timeout_ / 2, kMinSlowCallDuration) &&
+             rpc_client_.get_inactivity_duration(entry.first) <
+                 std::max(timeout_ / 4, rpc_client_.get_inactivity_allowance(entry.first));
+    };
+    return std::ranges::any_of(attempts_->pending_calls, is_slow) ||
+           std::ranges::any_of(attempts_->delayed_calls, is_slow);
   }
 
   bool has_ended() FIDELIS_REQUIRES(attempts_->mutex) {
@@ -180,7 +224,10 @@ class CoordinatorCall {
 
   void run_round(const std::vector<std::string>& addresses) FIDELIS_REQUIRES(attempts_->mutex) {
     for (const std::string& address : addresses) {
-      if (attempts_->pending_calls.contains(address)) continue;
+      if (attempts_->pending_calls.contains(address) ||
+          attempts_->delayed_calls.contains(address)) {
+        continue;
+      }
       if (attempts_->pending_calls.empty() && address != addresses.front() &&
           !budget_.take_tokens(RetryBudget::kRetryCost)) {
         wait_for_final_reply(Backoff().take_delay());
@@ -199,7 +246,10 @@ class CoordinatorCall {
         address, request_.message,
         {.timeout = get_remaining_time(),
          .request_id = request_.request_id,
-         .stop_token = call.stop_source.get_token()},
+         .stop_token = call.stop_source.get_token(),
+         .waits_for_slow_server = is_needed_by_scans_,
+         .delay_callback =
+             std::bind_front(&Attempts::record_delay, attempts_, address, call_index)},
         std::bind_front(&Attempts::record_reply, attempts_, address, call_index));
   }
 
@@ -273,7 +323,7 @@ class CoordinatorCall {
           address, make_error(ErrorCode::kUnavailable, "{}: no response for {:.1f} s", address,
                               convert_to_seconds(inactivity_timeout_)));
     }
-    attempts_->cancel_calls();
+    attempts_->cancel_pending_calls();
   }
 
   void wait_for_final_reply(Duration timeout) FIDELIS_REQUIRES(attempts_->mutex) {
@@ -286,6 +336,10 @@ class CoordinatorCall {
   RetryBudget& budget_;
   const CoordinatorRequest& request_;
   const bool is_scan_ = request_.method.priority == MethodPriority::kScan;
+  /// Includes the fetch of the access list, without which a node serves no scan.
+  const bool is_needed_by_scans_ = request_.method.kind == MethodKind::kRead &&
+                                   request_.method.priority != MethodPriority::kNormal;
+  Duration timeout_ = request_.timeout;
   /// Advances while a scan is queued, so that time does not count towards its timeout.
   TimePoint start_time_ = Clock::now();
   TimePoint check_time_ = start_time_;

@@ -23,7 +23,9 @@ void NodeHealth::probe_node(Transport& transport, const TimeSource& get_time,
                           tuning::kProbeInterval.count());
     health->next_probe_time_ = now + (tuning::kProbeInterval / 2) + jitter;
   };
-  transport.start_call(address, proto::ReadChunksRequest(), {}, record_reply);
+  transport.start_call(address, proto::ReadChunksRequest(),
+                       {.timeout = tuning::kRequestTimeout, .waits_for_slow_server = true},
+                       record_reply);
 }
 
 std::shared_ptr<NodeHealth> NodeHealthTable::get_health(uint32_t node_id) {

@@ -139,7 +139,9 @@ void RangeFetcher::send_message(CallIterator call, Request message, Verify verif
                         call->size_bytes <= Transport::kMaxSmallCallBytes;
   (transport_.*(is_small ? &Transport::start_small_call : &Transport::start_call))(
       call->node->endpoint.address(), message,
-      {.timeout = tuning::kRequestTimeout, .stop_token = call->stop_source.get_token()},
+      {.timeout = tuning::kRequestTimeout,
+       .stop_token = call->stop_source.get_token(),
+       .waits_for_slow_server = true},
       [this, call, verify, deliver, loop = loop_, get_time = resources_.get_time,
        start_time = call->start_time](Result<Reply<Buffer>> raw_reply) {
         const auto reply = RpcClient::parse_reply<Response>(std::move(raw_reply));

@@ -219,6 +219,7 @@ void SlotRead::record_error(Source source, const Error& error) {
 
 void SlotRead::request_record(TimePoint min_time) {
   is_waiting_for_record_ = true;
+  record_request_time_ = context_.resources.get_time();
   context_.directory.fetch_stripe(*state_.batch, state_.stripe_index, min_time,
                                   bind_weakly(*this, &SlotRead::apply_record));
 }
@@ -234,6 +235,9 @@ void SlotRead::apply_record(Result<std::shared_ptr<const LocatedStripe>> record)
     }
     return advance_read();
   }
+  // The wait in an overloaded coordinator's queue does not count towards `retry_timeout`.
+  const Duration wait_duration = context_.resources.get_time() - record_request_time_;
+  deadline_ += std::max(Duration::zero(), wait_duration - tuning::kQueuedPollInterval);
   const proto::Stripe& stripe = (*record)->stripe;
   if (const Status status = validate_stripe_chunk(stripe, state_.slot_index, false); !status) {
     return fail_scan(status.get_error());

@@ -82,6 +82,7 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   bool is_racing_stall_ = false;
   bool is_waiting_for_record_ = false;
   bool has_refreshed_record_ = false;
+  TimePoint record_request_time_;
 
   uint32_t round_index_ = 0;
   Backoff backoff_;

@@ -3,7 +3,9 @@
 namespace fidelis {
 namespace {
 
-constexpr Duration kCallTimeout = 5s;
+/// Includes the time for which this node gets no CPU. A dead coordinator is detected by its
+/// inactivity.
+constexpr Duration kCallTimeout = 30s;
 /// Without an answer for this long, every voter may have been replaced.
 constexpr Duration kStandbyDelay = 5s;
 /// Used between the start and the first answer, for at most kStandbyDelay.
@@ -41,7 +43,7 @@ void HeartbeatSender::run_loop(const std::stop_token& stop_token) {
     const auto responses = std::exchange(state_->responses, {});
     lock.unlock();
 
-    for (const proto::HeartbeatResponse& response : responses) apply_response(response);
+    for (const auto& [response, request_time] : responses) apply_response(response, request_time);
     if (!is_due) continue;
     send_heartbeats();
     const bool is_starting =
@@ -88,18 +90,22 @@ void HeartbeatSender::send_heartbeat(const std::string& address,
     state_->relaying_addresses.erase(address);
   }
   session_.get_rpc_client().start_call<proto::HeartbeatResponse>(
-      address, request, {.timeout = kCallTimeout}, [state = state_, address](auto reply) {
+      address, request, {.timeout = kCallTimeout, .waits_for_slow_server = true},
+      [state = state_, address, request_time = Clock::now()](auto reply) {
         const MutexLock lock(state->mutex);
         state->pending_addresses.erase(address);
         if (!reply) return;
         if (reply->message.is_relaying()) state->relaying_addresses.insert(address);
-        state->responses.push_back(std::move(reply->message));
+        state->responses.emplace_back(std::move(reply->message), request_time);
         state->condition.notify_all();
       });
 }
 
-void HeartbeatSender::apply_response(const proto::HeartbeatResponse& response) {
-  if (!response.access_list_digest().empty()) access_.compare_digest(response.access_list_digest());
+void HeartbeatSender::apply_response(const proto::HeartbeatResponse& response,
+                                     TimePoint request_time) {
+  if (!response.access_list_digest().empty()) {
+    access_.compare_digest(response.access_list_digest(), request_time);
+  }
 
   // A partitioned coordinator answers with an old list of voters. A catalog that was recovered
   // starts at a low revision, which is accepted once no other has answered for a while.

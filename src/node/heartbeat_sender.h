@@ -33,7 +33,8 @@ class HeartbeatSender {
     std::condition_variable_any condition;
     std::set<std::string> pending_addresses FIDELIS_GUARDED_BY(mutex);
     std::set<std::string> relaying_addresses FIDELIS_GUARDED_BY(mutex);
-    std::vector<proto::HeartbeatResponse> responses FIDELIS_GUARDED_BY(mutex);
+    /// Each with the time of its request.
+    std::vector<std::pair<proto::HeartbeatResponse, TimePoint>> responses FIDELIS_GUARDED_BY(mutex);
     bool is_triggered FIDELIS_GUARDED_BY(mutex) = false;
   };
 
@@ -42,7 +43,7 @@ class HeartbeatSender {
   /// Removes the relaying ones from `addresses`, and returns the one whose turn it is, or "".
   std::string select_relay(std::vector<std::string>& addresses);
   void send_heartbeat(const std::string& address, const proto::HeartbeatRequest& request);
-  void apply_response(const proto::HeartbeatResponse& response);
+  void apply_response(const proto::HeartbeatResponse& response, TimePoint request_time);
 
   Session& session_;
   AccessControl& access_;

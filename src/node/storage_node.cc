@@ -16,6 +16,7 @@ namespace {
 /// A node that is cut off from the coordinators serves a revoked user for at most this long.
 constexpr Duration kAccessLeaseDuration = 60s;
 constexpr Duration kAccessListTimeout = 2s;
+constexpr Duration kSlowCoordinatorAllowance = 4s;
 constexpr Duration kDiskTimeout = 10s;
 constexpr unsigned kControlThreadCount = 8;
 /// A scrub takes one for hours.
@@ -103,6 +104,12 @@ Status StorageNode::start_components() {
   const auto fetch_reports = [this] {
     return fetch_access_reports(session_->get_rpc_client(), session_->get_coordinator_addresses());
   };
+  const auto are_coordinators_slow = [this] {
+    return std::ranges::any_of(session_->get_coordinator_addresses(), [&](const auto& address) {
+      return session_->get_rpc_client().get_inactivity_allowance(address) >
+             kSlowCoordinatorAllowance;
+    });
+  };
   access_ = std::make_unique<AccessControl>(
       *server_, AccessControlOptions{.cluster_id = config_.cluster_id,
                                      .data_directory = config_.data_directory,
@@ -111,6 +118,7 @@ Status StorageNode::start_components() {
                                      .fetch_reports = fetch_reports,
                                      .handle_list = handle_list,
                                      .lease_duration = kAccessLeaseDuration,
+                                     .are_coordinators_slow = are_coordinators_slow,
                                      .leased_server_methods = list_chunk_methods()});
   // Without a majority, the background task repeats it.
   static_cast<void>(access_->refresh_reports());

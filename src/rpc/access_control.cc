@@ -140,10 +140,13 @@ Status AccessControl::authorize_peer(const PeerIdentity& peer) {
   while (*end_time < next_end_time &&
          !next_end_unix_seconds_.compare_exchange_weak(next_end_time, *end_time)) {
   }
-  if (options_.lease_duration &&
-      Clock::now() > confirmation.lease_time + *options_.lease_duration) {
-    request_refresh();
-    return Error{ErrorCode::kUnavailable, "no coordinator has confirmed this server's access list"};
+  if (!options_.lease_duration) return {};
+  const TimePoint now = Clock::now();
+  // The heartbeats do not renew the lease while a coordinator's quorum checks are slow.
+  if (now > confirmation.lease_time + (*options_.lease_duration / 2)) request_refresh();
+  if (now > confirmation.lease_time + *options_.lease_duration) {
+    return Error{options_.are_coordinators_slow() ? ErrorCode::kBusy : ErrorCode::kUnavailable,
+                 "no coordinator has confirmed this server's access list"};
   }
   return {};
 }
@@ -183,9 +186,9 @@ std::string AccessControl::get_confirmed_digest(Duration max_age) const {
   return Clock::now() < confirmation.lease_time + max_age ? confirmation.digest : "";
 }
 
-void AccessControl::compare_digest(const std::string& digest) {
+void AccessControl::compare_digest(const std::string& digest, TimePoint request_time) {
   if (const MutexLock lock(mutex_); digest == confirmation_.digest) {
-    confirmation_.lease_time = Clock::now();
+    confirmation_.lease_time = std::max(confirmation_.lease_time, request_time);
     return;
   }
   request_refresh();

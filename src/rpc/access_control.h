@@ -33,6 +33,8 @@ struct AccessControlOptions {
   std::function<void()> handle_change = [] {};
   /// If set, users get kUnavailable unless the list was confirmed within this time.
   std::optional<Duration> lease_duration;
+  /// While this holds, they get kBusy instead. It must not block.
+  std::function<bool()> are_coordinators_slow = [] { return false; };
   /// Servers need the lease only for these, because the catalog cannot start without the nodes'
   /// records. For servers, the reports of a majority renew it too.
   std::vector<const MethodInfo*> leased_server_methods;
@@ -68,8 +70,9 @@ class AccessControl {
 
   /// Returns the digest of the list if it was confirmed within `max_age`, else "".
   std::string get_confirmed_digest(Duration max_age) const;
-  /// Takes a coordinator's confirmed digest, and renews the lease or requests a refresh.
-  void compare_digest(const std::string& digest);
+  /// Takes a coordinator's confirmed digest, and renews the lease from `request_time` or requests a
+  /// refresh.
+  void compare_digest(const std::string& digest, TimePoint request_time);
 
  private:
   struct Confirmation {

@@ -1,5 +1,7 @@
 #include "rpc/client_connection.h"
 
+#include <netinet/tcp.h>
+
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
@@ -22,13 +24,15 @@ constexpr Duration kInactivityCheckInterval = 100ms;
 /// inactivity.
 constexpr Duration kMaxCheckDelay = 50ms;
 constexpr uint64_t kMaxKeepaliveDelayMilliseconds = 4000;
+/// Shorter inactivity is the interval of the keepalives.
+constexpr Duration kMinRecordedInactivity = 100ms;
+constexpr Duration kInactivityHalfLife = 30s;
+constexpr int kInactivityAllowanceFactor = 8;
+constexpr Duration kMaxInactivityAllowance = 45s;
+/// A connection that has been inactive for this long beyond its allowance is closed.
+constexpr Duration kKeepaliveRequestTimeout = 16s;
 constexpr Duration kDescriptorPollInterval = 10ms;
 constexpr Duration kDescriptorTimeout = 500ms;
-
-Error make_inactivity_error(Duration timeout) {
-  return make_error(ErrorCode::kUnavailable, "no response for {:.1f} s",
-                    convert_to_seconds(timeout));
-}
 
 Error make_cancellation_error() { return {ErrorCode::kCancelled, "the call was cancelled"}; }
 
@@ -43,30 +47,29 @@ ClientConnection::ClientConnection(asio::io_context& context, std::shared_ptr<Tl
       address_(std::move(address)),
       inactivity_timeout_(inactivity_timeout),
       handshake_queue_timeout_(handshake_queue_timeout),
-      inactivity_timer_(context) {}
+      inactivity_timer_(context),
+      peak_inactivity_(kInactivityHalfLife) {}
 
-void ClientConnection::start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline,
-                                  Duration inactivity_timeout, const std::stop_token& stop_token,
+void ClientConnection::start_call(uint64_t call_id, EncodedFrame request, CallSettings settings,
                                   Callback& callback) {
   if (is_stopped_) {
     callback(Error{ErrorCode::kCancelled, "the client is closing"});
     return;
   }
-  if (stop_token.stop_requested()) return callback(make_cancellation_error());
+  if (settings.stop_token.stop_requested()) return callback(make_cancellation_error());
   if (pending_calls_.empty()) restart_inactivity();
+  asio::steady_timer timer(context_, settings.deadline);
   PendingCall& call =
-      pending_calls_
-          .emplace(call_id,
-                   PendingCall{nullptr, asio::steady_timer(context_, deadline), inactivity_timeout})
+      pending_calls_.emplace(call_id, PendingCall{nullptr, std::move(timer), std::move(settings)})
           .first->second;
   call.callback.swap(callback);
   call.timer.async_wait([self = shared_from_this(), call_id](error_code error) {
     if (error) return;
     self->cancel_call(call_id, make_error(ErrorCode::kTimeout, "{}: timed out", self->address_));
   });
-  if (stop_token.stop_possible()) {
+  if (call.settings.stop_token.stop_possible()) {
     call.cancellation = std::make_unique<std::stop_callback<std::function<void()>>>(
-        stop_token, [this, call_id] { post_cancellation(call_id); });
+        call.settings.stop_token, [this, call_id] { post_cancellation(call_id); });
   }
   if (stall_start_.load() == TimePoint::max()) watch_inactivity();
   open_channel();
@@ -85,17 +88,49 @@ void ClientConnection::post_cancellation(uint64_t call_id) {
 
 void ClientConnection::cancel_call(uint64_t call_id, const Error& error) {
   if (!pending_calls_.contains(call_id)) return;
+  const Duration inactivity = get_inactivity_duration();
+  const bool waits_for_slow_server = pending_calls_.at(call_id).settings.waits_for_slow_server;
   // Calls that always end before the inactivity timeout would otherwise keep a dead connection, and
   // its growing queue, for as long as TCP retransmits.
-  const bool is_abandoned =
-      pending_calls_.size() == 1 && get_inactivity_duration() > inactivity_timeout_ / 8;
+  const bool is_abandoned = pending_calls_.size() == 1 && inactivity > inactivity_timeout_ / 8;
   // An overloaded server then skips the handshake of a hedge that is no longer needed.
   const bool is_handshake_unused = pending_calls_.size() == 1 &&
                                    error.code == ErrorCode::kCancelled &&
                                    !channel_->has_tls_input();
   channel_->send_frame(encode_empty_frame(FrameKind::kCancel, call_id));
   finish_call(call_id, error);
-  if (is_abandoned || is_handshake_unused) fail_connection(error);
+  if (is_handshake_unused ||
+      (is_abandoned && !(waits_for_slow_server && request_keepalive(inactivity)))) {
+    fail_connection(error);
+  }
+}
+
+bool ClientConnection::request_keepalive(Duration inactivity) {
+  former_inactivity_ += inactivity;
+  if (!is_host_responsive() ||
+      former_inactivity_ >= get_inactivity_allowance() + kKeepaliveRequestTimeout) {
+    peak_inactivity_.clear_durations();
+    return false;
+  }
+  channel_->send_frame(encode_empty_frame(FrameKind::kKeepalive, 0));
+  return true;
+}
+
+bool ClientConnection::is_host_responsive() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  return channel_ &&
+         getsockopt(channel_->get_socket().native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) ==
+             0 &&
+         info.tcpi_state == TCP_ESTABLISHED && info.tcpi_retransmits == 0;
+}
+
+void ClientConnection::update_inactivity_allowance() {
+  const Duration allowance =
+      std::min(kInactivityAllowanceFactor * peak_inactivity_.get_duration(Clock::now()),
+               kMaxInactivityAllowance);
+  inactivity_allowance_ =
+      allowance > kMinRecordedInactivity && is_host_responsive() ? allowance : Duration::zero();
 }
 
 void ClientConnection::stop_connection() {
@@ -131,6 +166,11 @@ Status ClientConnection::handle_handshake_keepalive() {
 }
 
 void ClientConnection::handle_input() {
+  const Duration inactivity = std::exchange(former_inactivity_, {}) + get_inactivity_duration();
+  if (inactivity > kMinRecordedInactivity) {
+    peak_inactivity_.record_duration(inactivity, Clock::now());
+    update_inactivity_allowance();
+  }
   if (!pending_calls_.empty()) restart_inactivity();
 }
 
@@ -143,6 +183,12 @@ void ClientConnection::handle_frame(Frame frame) {
     finish_call(frame.header.call_id, Reply<Buffer>{frame.get_message(), frame.attachment});
   } else if (frame.header.kind == FrameKind::kError) {
     finish_call(frame.header.call_id, frame.get_error());
+  } else if (frame.header.kind == FrameKind::kDelay) {
+    const auto call = pending_calls_.find(frame.header.call_id);
+    if (call == pending_calls_.end()) return;
+    const auto& delay_callback = call->second.settings.delay_callback;
+    delay_callback ? delay_callback(frame.get_error())
+                   : cancel_call(call->first, frame.get_error());
   } else if (frame.header.kind == FrameKind::kKeepalive) {
     keepalive_delay_end_ =
         Clock::now() +
@@ -155,6 +201,8 @@ void ClientConnection::handle_close(const Error& error) {
   channel_ = nullptr;
   registration_ = nullptr;
   keepalive_delay_end_ = {};
+  former_inactivity_ = {};
+  inactivity_allowance_ = Duration::zero();
   handshake_queue_time_.reset();
   while (!pending_calls_.empty()) {
     finish_call(pending_calls_.begin()->first, error.add_context(address_));
@@ -269,6 +317,7 @@ void ClientConnection::watch_inactivity() {
 }
 
 void ClientConnection::check_inactivity() {
+  update_inactivity_allowance();
   if (pending_calls_.empty()) {
     stall_start_ = TimePoint::max();
     return;
@@ -278,13 +327,16 @@ void ClientConnection::check_inactivity() {
   if (now > stall_start_.load())
     inactivity_start_ = std::max(now - inactivity, keepalive_delay_end_);
   watch_inactivity();
-  if (inactivity >= inactivity_timeout_) {
-    return fail_connection(make_inactivity_error(inactivity_timeout_));
-  }
   for (auto next = pending_calls_.begin(); next != pending_calls_.end();) {
     const auto& [call_id, call] = *next++;
-    if (inactivity < call.inactivity_timeout) continue;
-    cancel_call(call_id, make_inactivity_error(call.inactivity_timeout).add_context(address_));
+    const Duration timeout = std::min(call.settings.inactivity_timeout, inactivity_timeout_);
+    const Duration allowance =
+        call.settings.waits_for_slow_server ? get_inactivity_allowance() : Duration::zero();
+    if (inactivity < std::max(timeout, allowance)) continue;
+    cancel_call(call_id,
+                make_error(allowance > timeout ? ErrorCode::kBusy : ErrorCode::kUnavailable,
+                           "{}: no response for {:.1f} s", address_,
+                           convert_to_seconds(std::max(timeout, allowance))));
   }
 }
 

@@ -8,24 +8,33 @@
 
 #include "base/time.h"
 #include "rpc/channel.h"
+#include "rpc/decaying_peak.h"
 #include "rpc/host_resolver.h"
 
 namespace fidelis {
 
 /// The calls to one address. It connects whenever there is a call and no connection. Use it only
-/// on its event loop, except for get_inactivity_duration().
+/// on its event loop, except for the const methods.
 class ClientConnection : public Channel::Listener,
                          public std::enable_shared_from_this<ClientConnection> {
  public:
   using Callback = std::function<void(Result<Reply<Buffer>>)>;
+
+  /// As in CallOptions.
+  struct CallSettings {
+    TimePoint deadline;
+    Duration inactivity_timeout;
+    std::stop_token stop_token;
+    bool waits_for_slow_server;
+    std::function<void(const Error&)> delay_callback;
+  };
 
   ClientConnection(boost::asio::io_context& context, std::shared_ptr<TlsContext> tls,
                    std::shared_ptr<HostResolver> resolver, std::string address,
                    Duration inactivity_timeout, Duration handshake_queue_timeout);
 
   /// Empties `callback` once the call is pending, which a failed allocation may prevent.
-  void start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline,
-                  Duration inactivity_timeout, const std::stop_token& stop_token,
+  void start_call(uint64_t call_id, EncodedFrame request, CallSettings settings,
                   Callback& callback);
   /// Starts connecting, unless there is a channel or the connection is stopped.
   void open_channel();
@@ -34,6 +43,7 @@ class ClientConnection : public Channel::Listener,
   /// Fails the pending calls and all later ones.
   void stop_connection();
   Duration get_inactivity_duration() const;
+  Duration get_inactivity_allowance() const { return inactivity_allowance_; }
 
   Status handle_handshake(const PeerIdentity& peer) override;
   Status handle_handshake_keepalive() override;
@@ -45,7 +55,7 @@ class ClientConnection : public Channel::Listener,
   struct PendingCall {
     Callback callback;
     boost::asio::steady_timer timer;
-    Duration inactivity_timeout;
+    CallSettings settings;
     std::unique_ptr<std::stop_callback<std::function<void()>>> cancellation;
   };
 
@@ -60,6 +70,11 @@ class ClientConnection : public Channel::Listener,
   /// Thread-safe.
   bool close_if_idle();
   void restart_inactivity();
+  void update_inactivity_allowance();
+  bool is_host_responsive() const;
+  /// Asks a server whose last call has ended after `inactivity` for a keepalive, which would show
+  /// that it is only slow. Returns false if the connection is to be closed instead.
+  bool request_keepalive(Duration inactivity);
   void finish_call(uint64_t call_id, Result<Reply<Buffer>> reply);
   void watch_inactivity();
   void check_inactivity();
@@ -75,6 +90,11 @@ class ClientConnection : public Channel::Listener,
   std::map<uint64_t, PendingCall> pending_calls_;
   /// When the server last sent something or a call began to wait; max() when none waits.
   std::atomic<TimePoint> inactivity_start_ = TimePoint::max();
+  /// Of the calls that have ended since the server last sent something.
+  Duration former_inactivity_{};
+  /// Of the periods of inactivity that the server has ended.
+  DecayingPeak peak_inactivity_;
+  std::atomic<Duration> inactivity_allowance_{};
   /// From when the next inactivity check is overdue; max() when none is scheduled.
   std::atomic<TimePoint> stall_start_ = TimePoint::max();
   /// The server has announced that it may send no keepalive until then.

@@ -13,8 +13,12 @@ constexpr Duration kMaxBusyDuration = 120s;
 }  // namespace
 
 DiskWatchdog::DiskWatchdog(RpcServer& server, Duration timeout,
-                           std::vector<const MethodInfo*> exempt_methods)
-    : server_(server), timeout_(timeout), task_(kCheckInterval, [this] { update_status(); }) {
+                           std::vector<const MethodInfo*> exempt_methods,
+                           OpenCallHandler handle_open_calls)
+    : server_(server),
+      timeout_(timeout),
+      handle_open_calls_(handle_open_calls),
+      task_(kCheckInterval, [this] { update_status(); }) {
   server.set_admission_check(
       [this, exempt_methods = std::move(exempt_methods)](const MethodInfo& method) {
         return std::ranges::count(exempt_methods, &method) != 0 ? Status() : check_disk();
@@ -39,7 +43,7 @@ void DiskWatchdog::update_status() {
   lock.unlock();
   if (status) return log_info("the disk completes operations again");
   // This comes first, because the log may be on the same disk.
-  server_.fail_inadmissible_calls();
+  (server_.*handle_open_calls_)();
   log_error("refusing calls: {}", status.get_error().message);
 }
 

@@ -28,7 +28,7 @@ Status check_header(const FrameHeader& header) {
   // A request of another version is parsed, so that the server can answer it with the reason.
   if (header.magic != FrameHeader::kMagic ||
       (header.version != FrameHeader::kVersion && header.kind != FrameKind::kRequest) ||
-      header.kind < FrameKind::kRequest || header.kind > FrameKind::kKeepalive) {
+      header.kind < FrameKind::kRequest || header.kind > FrameKind::kDelay) {
     return make_error(ErrorCode::kUnsupported, "unknown frame: magic={:#06x} version={} kind={}",
                       header.magic, header.version, static_cast<int>(header.kind));
   }
@@ -82,6 +82,13 @@ Result<EncodedFrame> encode_message_frame(FrameHeader header, std::string_view m
   return attachment;
 }
 
+EncodedFrame encode_error(FrameHeader header, const Error& error) {
+  const std::string_view text = std::string_view(error.message).substr(0, kMaxMessageBytes);
+  header.error_code = static_cast<uint8_t>(error.code);
+  header.message_size = static_cast<uint32_t>(text.size());
+  return {allocate_frame(header, text)};
+}
+
 }  // namespace
 
 const std::string& get_method_name(const google::protobuf::MessageLite& request) {
@@ -133,13 +140,12 @@ Result<EncodedFrame> encode_response_frame(uint64_t call_id,
 }
 
 EncodedFrame encode_error_frame(uint64_t call_id, const Error& error, uint8_t wire_version) {
-  const std::string_view text = std::string_view(error.message).substr(0, kMaxMessageBytes);
-  return {allocate_frame({.version = wire_version,
-                          .kind = FrameKind::kError,
-                          .error_code = static_cast<uint8_t>(error.code),
-                          .message_size = static_cast<uint32_t>(text.size()),
-                          .call_id = call_id},
-                         text)};
+  return encode_error({.version = wire_version, .kind = FrameKind::kError, .call_id = call_id},
+                      error);
+}
+
+EncodedFrame encode_delay_frame(uint64_t call_id, const Error& reason) {
+  return encode_error({.kind = FrameKind::kDelay, .call_id = call_id}, reason);
 }
 
 EncodedFrame encode_empty_frame(FrameKind kind, uint64_t call_id) {

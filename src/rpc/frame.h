@@ -10,7 +10,7 @@
 /// The frames of docs/format/wire.md.
 namespace fidelis {
 
-enum class FrameKind : uint8_t { kRequest = 1, kResponse, kError, kCancel, kKeepalive };
+enum class FrameKind : uint8_t { kRequest = 1, kResponse, kError, kCancel, kKeepalive, kDelay };
 
 struct FrameHeader {
   static constexpr uint16_t kMagic = 0x4446;
@@ -68,6 +68,8 @@ Result<EncodedFrame> encode_response_frame(uint64_t call_id,
 /// The header and the error frame are the same in every `wire_version`.
 EncodedFrame encode_error_frame(uint64_t call_id, const Error& error,
                                 uint8_t wire_version = FrameHeader::kVersion);
+/// Says why a call that stays open may take long, in the fields of an error frame.
+EncodedFrame encode_delay_frame(uint64_t call_id, const Error& reason);
 EncodedFrame encode_empty_frame(FrameKind kind, uint64_t call_id);
 
 /// Parses a byte stream that the caller reads directly into the frames' own buffers.

@@ -1,7 +1,6 @@
 #include "rpc/retry_policy.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/random.h"
 
@@ -46,19 +45,12 @@ void RetryBudget::record_success() {
 
 void RetryBudget::record_latency(Duration latency, TimePoint now) {
   const MutexLock lock(mutex_);
-  peak_latency_ = std::max(latency, decay_latency(now));
-  peak_time_ = now;
+  peak_latency_.record_duration(latency, now);
 }
 
 Duration RetryBudget::get_recent_latency(TimePoint now) {
   const MutexLock lock(mutex_);
-  return decay_latency(now);
-}
-
-Duration RetryBudget::decay_latency(TimePoint now) const {
-  const double half_life_count =
-      convert_to_seconds(now - peak_time_) / convert_to_seconds(kLatencyHalfLife);
-  return convert_from_seconds(convert_to_seconds(peak_latency_) * std::exp2(-half_life_count));
+  return peak_latency_.get_duration(now);
 }
 
 }  // namespace fidelis

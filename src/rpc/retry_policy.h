@@ -3,6 +3,7 @@
 #include "base/mutex.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "rpc/decaying_peak.h"
 
 /// When a failed or slow request is sent again (docs/format/wire.md).
 namespace fidelis {
@@ -51,12 +52,9 @@ class RetryBudget {
   Duration get_recent_latency(TimePoint now = Clock::now());
 
  private:
-  Duration decay_latency(TimePoint now) const;
-
   Mutex mutex_;
   int token_count_ FIDELIS_GUARDED_BY(mutex_) = kCapacity;
-  Duration peak_latency_{};
-  TimePoint peak_time_;
+  DecayingPeak peak_latency_ FIDELIS_GUARDED_BY(mutex_){kLatencyHalfLife};
 };
 
 }  // namespace fidelis

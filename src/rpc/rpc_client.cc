@@ -44,6 +44,13 @@ struct RpcClient::State {
     for (const auto& connection : connections) connection->fail_connection(make_allocation_error());
   }
 
+  /// Returns null for an address that has not been called.
+  const ClientConnection* find_connection(const std::string& address) {
+    const MutexLock lock(mutex);
+    const auto found = peers.find(address);
+    return found == peers.end() ? nullptr : found->second.connection.get();
+  }
+
   /// The reference stays valid: peers are never removed.
   const Peer& get_peer(const std::string& address) {
     const MutexLock lock(mutex);
@@ -88,14 +95,15 @@ void RpcClient::start_raw_call(const std::string& address,
   boost::asio::post(
       *peer.context,
       [connection = peer.connection, call_id, callback = std::move(callback),
-       deadline = Clock::now() + timeout, inactivity_timeout = options.inactivity_timeout,
-       stop_token = std::move(options.stop_token),
+       settings = ClientConnection::CallSettings{Clock::now() + timeout, options.inactivity_timeout,
+                                                 std::move(options.stop_token),
+                                                 options.waits_for_slow_server,
+                                                 std::move(options.delay_callback)},
        frame = encode_request_frame(call_id, header, request,
                                     std::move(options.attachment))]() mutable {
         try {
           if (!frame) return callback(frame.get_error());
-          connection->start_call(call_id, frame.take_value(), deadline, inactivity_timeout,
-                                 stop_token, callback);
+          connection->start_call(call_id, frame.take_value(), std::move(settings), callback);
         } catch (const std::bad_alloc&) {
           if (callback && is_io_thread_recovery_enabled()) callback(make_allocation_error());
           throw;
@@ -109,15 +117,17 @@ void RpcClient::open_connection(const std::string& address) {
 }
 
 bool RpcClient::has_called(const std::string& address) const {
-  const MutexLock lock(state_->mutex);
-  return state_->peers.contains(address);
+  return state_->find_connection(address) != nullptr;
 }
 
 Duration RpcClient::get_inactivity_duration(const std::string& address) const {
-  const MutexLock lock(state_->mutex);
-  const auto found = state_->peers.find(address);
-  return found == state_->peers.end() ? Duration::zero()
-                                      : found->second.connection->get_inactivity_duration();
+  const ClientConnection* connection = state_->find_connection(address);
+  return connection == nullptr ? Duration::zero() : connection->get_inactivity_duration();
+}
+
+Duration RpcClient::get_inactivity_allowance(const std::string& address) const {
+  const ClientConnection* connection = state_->find_connection(address);
+  return connection == nullptr ? Duration::zero() : connection->get_inactivity_allowance();
 }
 
 }  // namespace fidelis

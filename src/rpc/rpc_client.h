@@ -35,6 +35,12 @@ struct CallOptions {
   /// A stop cancels the call: its callback gets kCancelled unless it has completed, and the server
   /// is told. It may be requested on any thread, also after the client is destroyed.
   std::stop_token stop_token;
+  /// Extends both inactivity timeouts to RpcClient::get_inactivity_allowance(), after which the
+  /// error is kBusy. For a caller that does not depend on a failure to try another server.
+  bool waits_for_slow_server = false;
+  /// Runs on an I/O thread when the server reports why the call may take long. The call stays
+  /// pending. Without this callback, it fails with that error.
+  std::function<void(const Error&)> delay_callback;
 };
 
 /// Calls servers over mutual TLS, with one multiplexed connection per address ("host:port"),
@@ -85,11 +91,21 @@ class RpcClient {
   /// A stall of this process adds at most 150 ms.
   Duration get_inactivity_duration(const std::string& address) const;
 
+  /// Returns for how long `address` may be inactive and still count as slow instead of failed: a
+  /// multiple of the periods of inactivity that it has recently ended. Zero while its host does not
+  /// acknowledge packets.
+  Duration get_inactivity_allowance(const std::string& address) const;
+
   /// Starts connecting to `address`, for calls that will follow. A failure is not reported.
   void open_connection(const std::string& address);
 
   /// Whether a call or a connection to `address` has ever been started.
   bool has_called(const std::string& address) const;
+
+  /// Whether this client has made the `error` of a call to `address`, and not that server.
+  static bool is_transport_error(const std::string& address, const Error& error) {
+    return error.message.starts_with(address + ":");
+  }
 
   template <typename Response>
   static Result<Reply<Response>> parse_reply(Result<Reply<Buffer>> raw) {

@@ -253,6 +253,10 @@ void RpcServer::fail_inadmissible_calls() {
   state_->visit_connections(&ServerConnection::fail_inadmissible_calls);
 }
 
+void RpcServer::report_inadmissible_calls() {
+  state_->visit_connections(&ServerConnection::report_inadmissible_calls);
+}
+
 void RpcServer::close_connections(std::function<bool(const PeerIdentity&)> predicate) {
   state_->close_connections([predicate = std::move(predicate)](const ServerConnection& connection) {
     return connection.get_peer() != nullptr && predicate(*connection.get_peer());

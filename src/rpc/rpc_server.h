@@ -114,6 +114,9 @@ class RpcServer {
   /// Cancels each open call that the admission check now refuses, and answers it with that error.
   /// Its handler may still take effect. Thread-safe.
   void fail_inadmissible_calls();
+  /// Leaves those calls open, and passes the error to their CallOptions::delay_callback.
+  /// Thread-safe.
+  void report_inadmissible_calls();
   /// Closes each open connection for which `predicate` holds. Thread-safe.
   void close_connections(std::function<bool(const PeerIdentity&)> predicate);
 

@@ -12,6 +12,7 @@ namespace {
 namespace asio = boost::asio;
 
 constexpr Duration kHandshakeTimeout = 20s;
+constexpr Duration kHandshakeCheckInterval = 1s;
 constexpr Duration kKeepaliveInterval = 40ms;
 /// An overloaded server would otherwise spend its CPU on keepalives to the clients that wait.
 constexpr Duration kFirstQueuedKeepaliveDelay = 1s;
@@ -114,11 +115,19 @@ ServerConnection::ServerConnection(const std::shared_ptr<asio::io_context>& cont
       timer_(*context) {}
 
 void ServerConnection::start_connection() {
-  timer_.expires_after(kHandshakeTimeout);
-  timer_.async_wait([self = shared_from_this()](boost::system::error_code) {
-    if (!self->peer_) self->close_connection({ErrorCode::kTimeout, "the handshake timed out"});
-  });
+  watch_handshake(kHandshakeTimeout);
   channel_->start_channel(Channel::Side::kServer, shared_from_this());
+}
+
+void ServerConnection::watch_handshake(Duration remaining_time) {
+  if (peer_ || is_closed_) return;
+  if (remaining_time <= Duration::zero()) {
+    return close_connection({ErrorCode::kTimeout, "the handshake timed out"});
+  }
+  timer_.expires_after(kHandshakeCheckInterval);
+  timer_.async_wait([self = shared_from_this(), remaining_time](boost::system::error_code) {
+    self->watch_handshake(remaining_time - kHandshakeCheckInterval);
+  });
 }
 
 Status ServerConnection::handle_handshake(const PeerIdentity& peer) {
@@ -133,6 +142,9 @@ void ServerConnection::handle_frame(Frame frame) {
   if (frame.header.kind == FrameKind::kCancel) {
     if (existing != open_calls_.end()) existing->second.flags->stop_source.request_stop();
     return;
+  }
+  if (frame.header.kind == FrameKind::kKeepalive) {
+    return channel_->send_frame(encode_empty_frame(FrameKind::kKeepalive, 0));
   }
   if (frame.header.kind != FrameKind::kRequest || existing != open_calls_.end()) {
     return close_connection({ErrorCode::kInvalidArgument, "unexpected frame"});
@@ -182,6 +194,13 @@ void ServerConnection::fail_inadmissible_calls() {
     const std::shared_ptr<CallFlags> flags = open_calls_.at(call_id).flags;
     finish_call(call_id, encode_error_frame(call_id, error));
     flags->stop_source.request_stop();
+  }
+}
+
+void ServerConnection::report_inadmissible_calls() {
+  for (const auto& [call_id, call] : open_calls_) {
+    const Status status = handler_table_.admission_check(*call.method);
+    if (!status) channel_->send_frame(encode_delay_frame(call_id, status.get_error()));
   }
 }
 

@@ -43,6 +43,7 @@ class ServerConnection : public Channel::Listener,
   void start_connection();
   void close_connection(const Error& error) { channel_->close_channel(error); }
   void fail_inadmissible_calls();
+  void report_inadmissible_calls();
   /// Null until the handshake is complete.
   const PeerIdentity* get_peer() const { return peer_.get(); }
 
@@ -69,6 +70,8 @@ class ServerConnection : public Channel::Listener,
     TimePoint deadline;
   };
 
+  /// Counts intervals, which leaves out the time for which this process gets no CPU.
+  void watch_handshake(Duration remaining_time);
   void finish_call(uint64_t call_id, EncodedFrame reply);
   void schedule_keepalive(Duration extra_delay = {});
 

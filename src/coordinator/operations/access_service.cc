@@ -48,6 +48,10 @@ AccessService::AccessService(const CoordinatorContext& context, EtcdConfig etcd)
                                                   session.get_coordinator_addresses());
                     },
                 .handle_change = [this] { static_cast<void>(update_revocation_file(etcd_)); }}),
+      refresh_([this]() -> Result<std::monostate> {
+        FIDELIS_TRY(control_.refresh_list());
+        return std::monostate();
+      }),
       task_(1s, [this] {
         refresh_list();
         rotate_due_keys();
@@ -59,12 +63,14 @@ std::string AccessService::get_confirmed_digest() const {
   return control_.get_confirmed_digest(kAnnouncementTimeout);
 }
 
-Status AccessService::confirm_access(const PeerIdentity& peer) {
+Status AccessService::confirm_access(const PeerIdentity& peer, TimePoint arrival_time) {
   if (peer.role == Role::kServer) return {};
   const int64_t head_revision = context_.catalog.get_snapshot()->get_mod_revision(kHeadKey);
-  if (head_revision != applied_head_revision_ || get_confirmed_digest().empty()) {
+  if (head_revision != applied_head_revision_) {
     FIDELIS_TRY(control_.refresh_list());
     applied_head_revision_ = head_revision;
+  } else if (get_confirmed_digest().empty()) {
+    FIDELIS_TRY(refresh_.get_result(arrival_time));
   }
   return control_.authorize_peer(peer);
 }
@@ -151,7 +157,7 @@ void AccessService::rotate_due_keys() {
 }
 
 void AccessService::refresh_list() {
-  if (!control_.refresh_list() && Clock::now() >= next_remote_time_) {
+  if (!refresh_.get_result() && Clock::now() >= next_remote_time_) {
     next_remote_time_ = Clock::now() + kRemoteInterval;
     static_cast<void>(control_.refresh_list([this](const proto::GetAccessListRequest& request) {
       return context_.session.call_coordinator<proto::GetAccessListResponse>(request,

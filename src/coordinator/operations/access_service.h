@@ -27,8 +27,9 @@ class AccessService {
   /// Authorizes `peer` by a confirmed list that has every event of the own cache. The check on
   /// arrival uses the last known one, because an administrator must be able to recover a catalog
   /// that does not serve. Errors: those of RevisionQuorum::read_snapshot() and
-  /// AccessControl::authorize_peer().
-  Status confirm_access(const PeerIdentity& peer);
+  /// AccessControl::authorize_peer(). A read passes its `arrival_time`, and then also accepts the
+  /// latest refresh if that began later, however long it took.
+  Status confirm_access(const PeerIdentity& peer, TimePoint arrival_time = TimePoint::max());
 
   /// The same without a catalog, by the revocations that the voters have saved. Only the keys of
   /// set-up are accepted unless a majority answers.
@@ -62,6 +63,7 @@ class AccessService {
   SharedRequest<std::monostate> announcement_;
   SharedRequest<std::monostate> replication_;
   AccessControl control_;
+  SharedRequest<std::monostate> refresh_;
   /// Only `task_` uses these. The first two say since when it has seen which grant keys.
   int64_t key_revision_ = 0;
   TimePoint key_time_;

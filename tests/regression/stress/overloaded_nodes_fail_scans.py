@@ -17,7 +17,7 @@ from common import IS_CONTROL, get_error, get_option, log_message, run_reproduce
 from harness import get_program_path, run_program
 from harness.users import add_user
 
-TIMEOUT_SECONDS = 170
+TIMEOUT_SECONDS = get_option("timeout", 170)
 
 
 def check_promise(cluster, directory):

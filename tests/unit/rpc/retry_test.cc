@@ -45,6 +45,9 @@ class RetryTest : public ::testing::Test {
     };
     server.add_method<ReadRequest>(Access::kAnyRole, pool_, answer_call);
     server.add_method<WriteRequest>(Access::kAnyRole, pool_, answer_call);
+    server.set_admission_check([this](const MethodInfo&) {
+      return is_stalled_ ? Error{ErrorCode::kBusy, "stalled"} : Status();
+    });
     server.start_serving();
     addresses_.push_back(fmt::format("127.0.0.1:{}", server.get_port()));
   }
@@ -77,6 +80,7 @@ class RetryTest : public ::testing::Test {
       std::filesystem::temp_directory_path() / fmt::format("retry-test-{:x}", generate_random_id());
   const TlsFiles tls_{directory_ / "ca.crt", directory_ / "tls.crt", directory_ / "tls.key"};
   std::atomic<int> call_count_ = 0;
+  std::atomic<bool> is_stalled_ = false;
   std::latch release_latch_{1};
   ThreadPool pool_{1};
   std::vector<std::unique_ptr<RpcServer>> servers_;
@@ -181,6 +185,37 @@ TEST_F(RetryTest, ScanOutlastsItsTimeoutWhileTheServerIsBusy) {
   auto write = std::async(std::launch::async, [&] { return send_request<WriteRequest>(3s); });
   EXPECT_TRUE(send_request<ReadRequest>(3s));
   EXPECT_FALSE(write.get());
+}
+
+TEST_F(RetryTest, DelayedWriteGoesToTheNextServerAndItsReplyStillCounts) {
+  add_server([this](ServerCall&) {
+    is_stalled_ = true;
+    servers_[0]->report_inadmissible_calls();
+    release_latch_.wait();
+    return Status();
+  });
+  add_paused_server();
+  auto write = std::async(std::launch::async, [&] { return send_request<WriteRequest>(); });
+  const auto socket = listeners_.front().accept();
+  release_latch_.count_down();
+  EXPECT_TRUE(write.get());
+  EXPECT_EQ(call_count_, 1);
+}
+
+TEST_F(RetryTest, ScanGetsMoreTimeWhileALiveServerIsSlow) {
+  add_server([](ServerCall&) {
+    std::this_thread::sleep_for(3500ms);
+    return Status();
+  });
+  EXPECT_TRUE(send_request<ReadRequest>(3s));
+}
+
+TEST_F(RetryTest, WriteOutlastsItsTimeoutWhileItWaitsInAQueue) {
+  add_server([end_time = Clock::now() + 4s](ServerCall&) {
+    std::this_thread::sleep_for(1s);
+    return Clock::now() < end_time ? Error{ErrorCode::kBusy, "queued"} : Status();
+  });
+  EXPECT_TRUE(send_request<WriteRequest>(3500ms));
 }
 
 TEST_F(RetryTest, QueuedCallHasItsDeadlineAndIsNotTakenForInactivity) {

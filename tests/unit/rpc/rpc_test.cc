@@ -54,10 +54,12 @@ class RpcTest : public ::testing::Test {
     server_.reset();
     server_ = RpcServer::create_server({address, issue_files("server", role), 2}).take_value();
     address_ = fmt::format("127.0.0.1:{}", server_->get_port());
-    server_->add_async_method<EchoRequest>(Access::kAnyRole, [](EchoRequest request, auto call) {
-      request.set_name(call->get_peer().name + request.name());
-      call->send_response(request, {call->get_attachment()});
-    });
+    server_->add_async_method<EchoRequest>(
+        Access::kAnyRole, [this](EchoRequest request, auto call) {
+          std::this_thread::sleep_for(echo_delay_.exchange({}));
+          request.set_name(call->get_peer().name + request.name());
+          call->send_response(request, {call->get_attachment()});
+        });
     server_->add_async_method<HoldRequest>(Access::kAnyRole, [this](const auto&, auto call) {
       const MutexLock lock(mutex_);
       held_call_ = std::move(call);
@@ -91,6 +93,8 @@ class RpcTest : public ::testing::Test {
   Mutex mutex_;
   std::shared_ptr<ServerCall> held_call_ FIDELIS_GUARDED_BY(mutex_);
   std::atomic<const MethodInfo*> refused_method_ = nullptr;
+  /// Blocks the server's I/O thread once, as a lack of CPU does.
+  std::atomic<Duration> echo_delay_{};
   ThreadPool pool_{2};
   std::unique_ptr<RpcServer> server_;
   std::string address_;
@@ -181,6 +185,30 @@ TEST_F(RpcTest, AdmissionCheckFailsOpenAndNewCallsOfItsMethod) {
   EXPECT_TRUE(
       client->call_method<proto::Empty>(address_, HoldRequest()).has_code(ErrorCode::kBusy));
   EXPECT_TRUE(client->call_method<EchoRequest>(address_, EchoRequest()).is_ok());
+}
+
+TEST_F(RpcTest, DelayFailsACallWithoutADelayCallback) {
+  const auto client = create_client();
+  auto reply = client->submit_call<proto::Empty>(address_, HoldRequest());
+  const std::shared_ptr<ServerCall> call = wait_for_held_call();
+  refused_method_ = &get_method_info<HoldRequest>();
+  server_->report_inadmissible_calls();
+  EXPECT_TRUE(reply.get().has_code(ErrorCode::kBusy));
+  EXPECT_TRUE(wait_until([&] { return call->get_stop_token().stop_requested(); }, 20s));
+}
+
+TEST_F(RpcTest, ServerThatHasAnsweredLateIsAwaitedPastTheInactivityTimeout) {
+  const auto client = create_client(Role::kReader, 300ms);
+  const auto send_echo = [&](bool waits_for_slow_server) {
+    return client->call_method<EchoRequest>(address_, EchoRequest(),
+                                            {.waits_for_slow_server = waits_for_slow_server});
+  };
+  echo_delay_ = 3s;
+  EXPECT_TRUE(wait_until([&] { return send_echo(true).is_ok(); }));
+  echo_delay_ = 1s;
+  EXPECT_TRUE(send_echo(true));
+  echo_delay_ = 3s;
+  EXPECT_TRUE(send_echo(false).has_code(ErrorCode::kUnavailable));
 }
 
 TEST_F(RpcTest, SlowServerTimesOutWithoutCountingAsUnresponsive) {
