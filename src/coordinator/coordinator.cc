@@ -15,6 +15,7 @@
 #include "maintenance/maintenance_service.h"
 #include "proto/quorum.pb.h"
 #include "rpc/disk_watchdog.h"
+#include "rpc/validated_tls_files.h"
 
 namespace fidelis {
 namespace {
@@ -56,7 +57,10 @@ Status check_coordinator_config(const std::filesystem::path& config_path) {
 
 Status run_coordinator(const std::filesystem::path& config_path,
                        const std::function<void()>& wait_for_stop) {
-  const Configs configs = FIDELIS_TRY(load_configs(config_path));
+  Configs configs = FIDELIS_TRY(load_configs(config_path));
+  TlsFiles& etcd_tls = std::get<OperationsConfig>(configs).etcd.tls;
+  const auto etcd_credentials = FIDELIS_TRY(ValidatedTlsFiles::watch_files(etcd_tls));
+  etcd_tls = etcd_credentials->get_files();
   const auto& [config, operations_config, maintenance_config] = configs;
   const auto session = FIDELIS_TRY(Session::create_session(config.session));
   const auto server = FIDELIS_TRY(

@@ -43,6 +43,12 @@ Result<std::vector<CertificatePointer>> parse_certificates(std::string_view text
     return make_openssl_error("parse a PEM certificate");
   }
   ERR_clear_error();
+  // OpenSSL skips an incomplete BEGIN line as a comment.
+  const std::string_view last_line = text.substr(text.rfind('\n') + 1);
+  if (!last_line.empty() &&
+      std::string_view("-----BEGIN CERTIFICATE-----").starts_with(last_line)) {
+    return make_error(ErrorCode::kInvalidArgument, "the PEM text ends within a BEGIN line");
+  }
   return certificates;
 }
 
