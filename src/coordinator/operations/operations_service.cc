@@ -47,13 +47,17 @@ struct OperationsService::State {
         .set_value(supervisor.count_healthy_voters());
     get_gauge("fidelis_root_key_present", "Whether this host still has a root's key.")
         .set_value(issuer.has_root_key() ? 1 : 0);
-    const auto voters = supervisor.get_voter_machines();
-    const bool is_voter = std::ranges::count(voters, context.config.machine) != 0;
-    const auto status = is_voter ? fetch_status() : Error{ErrorCode::kUnavailable};
+    const auto status = is_voter() ? fetch_status() : Error{ErrorCode::kUnavailable};
     export_cluster_metrics(status ? &*status : nullptr);
   }
 
+  bool is_voter() const {
+    return std::ranges::count(supervisor.get_voter_machines(), context.config.machine) != 0;
+  }
+
   Result<proto::ClusterStatus> fetch_status() const {
+    // A maintenance leader that has lost its quorum still answers a request without is_fresh.
+    if (is_voter()) FIDELIS_TRY(context.quorum.read_snapshot());
     return context.session.call_coordinator<proto::ClusterStatus>(proto::GetStatusRequest(),
                                                                   kStatusTimeout);
   }
