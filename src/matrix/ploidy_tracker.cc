@@ -193,11 +193,20 @@ void PloidyTracker::add_counts(const proto::PloidyCounts& counts) {
   }
 }
 
-uint8_t PloidyTracker::choose_ploidy(uint32_t sample_index) const {
+int64_t PloidyTracker::count_calls(uint32_t sample_index) const {
   int64_t call_count = 0;
   for (const auto& [ploidy, counts] : cell_counts_) call_count += counts.get_count(sample_index);
+  return call_count;
+}
+
+bool PloidyTracker::has_sparse_calls(uint32_t sample_index) const {
+  return 2 * count_calls(sample_index) < std::max<int64_t>(record_count_, 1);
+}
+
+uint8_t PloidyTracker::choose_ploidy(uint32_t sample_index) const {
+  const int64_t call_count = count_calls(sample_index);
   // Mismapped reads give a sample without chrY a few calls there.
-  if (call_count == 0 || (zones_.is_chromosome_y() && 2 * call_count < record_count_)) {
+  if (call_count == 0 || (zones_.is_chromosome_y() && has_sparse_calls(sample_index))) {
     return zones_.get_default_ploidy(zone_);
   }
   for (const auto& [ploidy, counts] : cell_counts_) {

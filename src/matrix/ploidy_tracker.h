@@ -34,6 +34,8 @@ class PloidyTracker {
 
   /// Returns the sample's ploidy in the whole zone, whatever its runs.
   uint8_t choose_ploidy(uint32_t sample_index) const;
+  /// Whether the sample has no call, or one in fewer than half of the records.
+  bool has_sparse_calls(uint32_t sample_index) const;
   /// Returns the zone without its contig, or nothing when every ploidy is the default.
   std::optional<proto::PloidyZone> describe_zone() const;
 
@@ -63,6 +65,7 @@ class PloidyTracker {
     void append_run(const Run& run);
   };
 
+  int64_t count_calls(uint32_t sample_index) const;
   void correct_counts(uint8_t record_ploidy);
   void extend_runs(int64_t position);
   /// Returns false when the runs of the sample do not describe it.

@@ -62,3 +62,17 @@ def test_starts_of_structural_alleles_in_bases(tmp_path):
         path = write_literal_batch(tmp_path / "later.vcf", ["later"], ["chr3:10 A G . . GT 0/1"])
         cluster.ingest_batch("later", path)
         assert count_alleles(cluster, "-rchr3") == ["10 10 1 2"]
+
+
+def test_ploidies_that_no_calls_made_diploid(tmp_path):
+    with open_store("ploidies", tmp_path) as cluster:
+
+        def view_absent_cells(*options):
+            lines = cluster.view_records("-H", "-rchr1:500,chr2:500", *options)
+            return [" ".join(line.split()[10:]) for line in lines]
+
+        assert view_absent_cells() == ["0/0 0 0 0/0", "0 0/0 0/0 0/0"]
+        assert view_absent_cells("-svariants-0,long-2") == ["0", "0/0"]
+        assert count_alleles(cluster, "-rchr1:500") == ["500 500 1 8"]
+        cluster.run_command("withdraw", "--yes", "long-1")
+        assert view_absent_cells() == ["0/0 0 0/0", "0 0/0 0/0"]

@@ -12,6 +12,42 @@ namespace {
 /// Nearly every other record of a gVCF is a block.
 constexpr uint64_t kProbedSiteCount = 4096;
 
+/// The records of a contig that confirm a stored ploidy of 2 have this many cells, within a range.
+constexpr int64_t kPloidyProbeCellCount = 1 << 24;
+constexpr int64_t kMinPloidyProbeSiteCount = 1 << 10;
+constexpr int64_t kMaxPloidyProbeSiteCount = 1 << 17;
+
+/// Returns the range of about the first `site_count` records of each autosome in `regions`.
+RegionSet select_leading_ranges(const proto::Manifest& manifest,
+                                const std::optional<RegionSet>& regions, int64_t site_count) {
+  std::map<int, std::vector<const proto::SiteSpan*>> spans_by_contig;
+  for (const proto::SiteGroup& group : manifest.site_groups()) {
+    for (const proto::SiteSpan& span : group.spans())
+      spans_by_contig[static_cast<int>(span.contig_index())].push_back(&span);
+  }
+  RegionSet::RangesByContig ranges;
+  for (auto& [contig_index, spans] : spans_by_contig) {
+    const std::string& contig = manifest.contigs().at(contig_index).name();
+    if (!PloidyZones(contig, 0).is_autosome()) continue;
+    if (regions && regions->get_ranges(contig).empty()) continue;
+    std::ranges::sort(spans, {}, &proto::SiteSpan::first_position);
+    PositionRange& range = ranges[contig].emplace_back();
+    for (int64_t remaining_count = site_count; const proto::SiteSpan* span : spans) {
+      if (remaining_count < span->site_count()) {
+        const int64_t length = span->last_position() - span->first_position();
+        range.end = span->first_position() + (length * remaining_count / span->site_count()) + 1;
+        break;
+      }
+      remaining_count -= span->site_count();
+    }
+  }
+  return RegionSet(std::move(ranges));
+}
+
+uint8_t get_stored_ploidy(const proto::PloidyZone& zone, uint32_t sample_index) {
+  return zone.ploidies().at(zone.ploidies().size() == 1 ? 0 : sample_index);
+}
+
 class ProfileCorrector {
  public:
   ProfileCorrector(ScanClient& client, const ScanRequest& request, const ScanBatch& batch)
@@ -35,16 +71,60 @@ class ProfileCorrector {
     return find_block(std::nullopt, UINT64_MAX);
   }
 
-  /// Returns null if no zone needs it.
+  /// Returns null if no selected sample needs a correction.
   Result<std::shared_ptr<proto::Manifest>> correct_ploidies() const {
-    std::shared_ptr<proto::Manifest> corrected;
-    for (int index = 0; index < manifest_.ploidy_zones_size(); ++index) {
-      const std::string& contig = manifest_.ploidy_zones(index).contig();
-      if (!PloidyZones(contig, 0).is_autosome()) continue;
-      if (request_.regions && request_.regions->get_ranges(contig).empty()) continue;
-      if (!corrected) corrected = std::make_shared<proto::Manifest>(manifest_);
-      FIDELIS_TRY(correct_zone(*corrected->mutable_ploidy_zones(index)));
+    if (!schema_.fields.has_genotypes()) return std::shared_ptr<proto::Manifest>();
+    std::map<std::string, const proto::PloidyZone*> stored_zones;
+    for (const proto::PloidyZone& zone : manifest_.ploidy_zones())
+      stored_zones[zone.contig()] = &zone;
+    proto::PloidyZone diploid_zone;
+    diploid_zone.set_start(-1);
+    diploid_zone.set_ploidies(std::string(1, 2));
+    const auto find_zone = [&](const std::string& contig) -> const proto::PloidyZone& {
+      return *stored_zones.try_emplace(contig, &diploid_zone).first->second;
+    };
+    std::map<std::string, proto::PloidyZone> corrected_zones;
+    const auto set_ploidy = [&](const std::string& contig, uint32_t sample_index, uint8_t ploidy) {
+      if (ploidy == get_stored_ploidy(find_zone(contig), sample_index)) return;
+      proto::PloidyZone& zone =
+          corrected_zones.try_emplace(contig, find_zone(contig)).first->second;
+      zone.set_contig(contig);
+      zone.mutable_ploidies()->resize(batch_.get_stored_sample_count(), zone.ploidies()[0]);
+      zone.mutable_ploidies()->at(sample_index) = static_cast<char>(ploidy);
+    };
+
+    const RegionSet leading_ranges =
+        select_leading_ranges(manifest_, request_.regions,
+                              std::clamp(kPloidyProbeCellCount / batch_.get_stored_sample_count(),
+                                         kMinPloidyProbeSiteCount, kMaxPloidyProbeSiteCount));
+    std::map<std::string, std::set<uint32_t>> suspects_by_contig;
+    std::set<uint32_t> suspects;
+    RegionSet::RangesByContig suspect_ranges;
+    FIDELIS_TRY(measure_ploidies(
+        leading_ranges, batch_.sample_indexes,
+        [&](const std::string& contig, uint32_t sample_index, uint8_t ploidy, bool is_sparse) {
+          if (leading_ranges.get_ranges(contig).back().end == PositionRange().end) {
+            set_ploidy(contig, sample_index, ploidy);
+          } else if (is_sparse || ploidy != 2 ||
+                     get_stored_ploidy(find_zone(contig), sample_index) != 2) {
+            suspects_by_contig[contig].insert(sample_index);
+            suspects.insert(sample_index);
+            suspect_ranges[contig].resize(1);
+          }
+        }));
+    FIDELIS_TRY(measure_ploidies(
+        RegionSet(std::move(suspect_ranges)), {suspects.begin(), suspects.end()},
+        [&](const std::string& contig, uint32_t sample_index, uint8_t ploidy, bool /*is_sparse*/) {
+          if (suspects_by_contig[contig].contains(sample_index))
+            set_ploidy(contig, sample_index, ploidy);
+        }));
+
+    if (corrected_zones.empty()) return std::shared_ptr<proto::Manifest>();
+    auto corrected = std::make_shared<proto::Manifest>(manifest_);
+    for (proto::PloidyZone& zone : *corrected->mutable_ploidy_zones()) {
+      if (auto entry = corrected_zones.extract(zone.contig())) zone = std::move(entry.mapped());
     }
+    for (auto& [contig, zone] : corrected_zones) *corrected->add_ploidy_zones() = std::move(zone);
     return corrected;
   }
 
@@ -77,9 +157,9 @@ class ProfileCorrector {
     return has_block;
   }
 
-  /// Returns the samples that are not withdrawn, and not diploid in `zone`.
-  Result<std::vector<std::string>> list_suspect_samples(const proto::PloidyZone& zone,
-                                                        const RegionSet& regions) const {
+  /// Returns the names of those of the ascending `sample_indexes` that are not withdrawn.
+  Result<std::vector<std::string>> list_sample_names(
+      const RegionSet& regions, const std::vector<uint32_t>& sample_indexes) const {
     const std::unique_ptr<Scan> scan =
         FIDELIS_TRY(open_scan({.regions = regions,
                                .field_names = std::vector<std::string>(),
@@ -87,40 +167,57 @@ class ProfileCorrector {
     std::vector<std::string> names;
     for (const ScanBatch& batch : scan->get_snapshot().batches) {
       for (size_t index = 0; index < batch.sample_indexes.size(); ++index) {
-        const uint32_t sample_index = batch.sample_indexes[index];
-        if (sample_index < zone.ploidies().size() && zone.ploidies()[sample_index] != 2)
+        if (std::ranges::binary_search(sample_indexes, batch.sample_indexes[index]))
           names.emplace_back(batch.sample_names[index]);
       }
     }
     return names;
   }
 
-  Status correct_zone(proto::PloidyZone& zone) const {
-    std::string& ploidies = *zone.mutable_ploidies();
-    ploidies.resize(batch_.get_stored_sample_count(), ploidies[0]);
-    const RegionSet regions(RegionSet::RangesByContig{{zone.contig(), {PositionRange()}}});
-    const std::vector<std::string> names = FIDELIS_TRY(list_suspect_samples(zone, regions));
-    if (names.empty()) return {};
-    std::vector<std::string> field_names;
+  /// `is_sparse` means that the sample has a call in fewer than half of the records.
+  using PloidyVisitor = std::function<void(const std::string& contig, uint32_t sample_index,
+                                           uint8_t ploidy, bool is_sparse)>;
+
+  /// Visits the ploidy that each sample has in each contig of `regions`, which are autosomes.
+  Status measure_ploidies(const RegionSet& regions, const std::vector<uint32_t>& sample_indexes,
+                          const PloidyVisitor& visit_ploidy) const {
+    if (regions.get_contigs().empty()) return {};
+    ScanRequest request{.regions = regions,
+                        .field_names = std::vector<std::string>(),
+                        .site_columns = kSiteCore,
+                        .loads_sample_names = false};
+    if (!batch_.selects_remaining_samples() || sample_indexes != batch_.sample_indexes) {
+      request.sample_names = FIDELIS_TRY(list_sample_names(regions, sample_indexes));
+      if (request.sample_names.empty()) return {};
+    }
     for (const FieldId field_id : schema_.fields.list_field_ids())
-      field_names.push_back(manifest_.format_keys(field_id).name());
-    const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan({.regions = regions,
-                                                              .sample_names = names,
-                                                              .field_names = std::move(field_names),
-                                                              .site_columns = kSiteCore}));
-    const PloidyZones zones(zone.contig(), 0);
-    PloidyTracker tracker(zones, zones.find_zone(0), names.size());
+      request.field_names->push_back(manifest_.format_keys(field_id).name());
+    const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan(std::move(request)));
+    const ScanSnapshot& snapshot = scan->get_snapshot();
+    std::optional<PloidyTracker> tracker;
+    std::string contig;
+    const auto finish_contig = [&] {
+      if (!tracker) return;
+      for (uint32_t index = 0; const uint32_t sample_index : snapshot.batches[0].sample_indexes) {
+        visit_ploidy(contig, sample_index, tracker->choose_ploidy(index),
+                     tracker->has_sparse_calls(index));
+        ++index;
+      }
+    };
     ScratchArena arena;
     FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
       const BatchRows& rows = block.batches[0];
+      if (contig != snapshot.contigs[block.contig_index].name()) {
+        finish_contig();
+        contig = snapshot.contigs[block.contig_index].name();
+        const PloidyZones zones(contig, 0);
+        tracker.emplace(zones, zones.find_zone(0), snapshot.batches[0].sample_indexes.size());
+      }
       for (uint32_t site = 0; site < block.row_count; ++site)
-        tracker.add_record(rows.sites->positions[site], rows.cells, site, schema_.fields, arena);
+        tracker->add_record(rows.sites->positions[site], rows.cells, site, schema_.fields, arena);
       return Status();
     }));
-    for (const ScanBatch& batch : scan->get_snapshot().batches) {
-      for (uint32_t index = 0; const uint32_t sample_index : batch.sample_indexes)
-        ploidies.at(sample_index) = static_cast<char>(tracker.choose_ploidy(index++));
-    }
+    finish_contig();
     return {};
   }
 
