@@ -1,12 +1,5 @@
 # W14: carriers in LGT are omitted
 
-Status: open.
-
-The wrong answer is fixed. A model that tested the fix found a refusal that it causes, which remains: `--layout position`
-refuses a batch with `--position-fields GT` whose header defines LGT, even if no record has it, since the manifest does not
-say so (`tests/regression/answers/unused_local_genotype_refuses_position_layout.py`). The error names the batch and asks for
-the layout `auto`.
-
 A model that tested the part `answers` found it. With GT in the header, or with `|0|1` in LGT, AC was 0.
 
 **Cause.** `make_record_schema` looked for LGT only without GT, `parse_genotype_text` rejected a phase prefix, and any
@@ -26,3 +19,12 @@ would not have helped stored batches.
 **Review of `--fields LGT`.** A model that tested the fix found that this refused valid batches, because absent cells were
 derived from an LGT whose LAA was not read. Calls are now derived only if the output depends on them
 (`test_lgt_without_its_local_alleles_is_returned_across_batches`).
+
+**Review of `--layout position`.** The fix refused a batch with `--position-fields GT` whose header defines LGT, even if no record
+needs it (`tests/regression/answers/unused_local_genotype_refuses_position_layout.py`). Such a query now first reads the FORMAT keys of
+its sites, and is refused only if one has LGT without GT (`test_position_layout_needs_lgt_only_for_records_without_gt`). That costs a
+second read of the sites. Falling back to the other layout would hide an absent copy.
+
+**After a withdrawal.** A plain `view` of a batch with an unreadable LGT worked until a sample was withdrawn, and then failed, because
+it recomputed AC. A view of all remaining samples now counts as the recount does, so it equals `view -G`
+(`test_unreadable_local_genotype_blocks_no_erasure`). `count`, `calls`, `--non-reference` and other subsets still fail.

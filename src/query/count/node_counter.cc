@@ -8,6 +8,7 @@
 #include "operators/counts_operator.h"
 #include "operators/derivation_counter.h"
 #include "operators/tile_counts.h"
+#include "query/scan/local_genotype_layout.h"
 
 namespace fidelis {
 namespace {
@@ -72,7 +73,9 @@ NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
       thread_pool_(*scan_client.get_resources().options.thread_pool),
       executor_(scan_client.get_resources(), request, snapshot) {
   for (const ScanBatch& batch : snapshot.batches) {
-    const CallFields fields = make_record_schema(*batch.manifest, mask).fields;
+    CallFields fields = make_record_schema(*batch.manifest, mask).fields;
+    // A query that needs them was refused when its scan was opened.
+    omit_unavailable_local_fields(request, *batch.manifest, fields);
     batches_.push_back({fields, fields.list_field_ids(), list_tile_samples(batch)});
     if (!groups.names.empty()) batches_.back().groups = groups.batches[batches_.size() - 1];
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "query/scan/local_genotype_layout.h"
 #include "query/scan/profile_correction.h"
 #include "query/scan/region_context.h"
 #include "query/selection/shard_selection.h"
@@ -108,6 +109,7 @@ class MatrixScanOpener {
       if (derives_cells()) request_block_records();
       is_covered = FIDELIS_TRY(cover_context());
     }
+    FIDELIS_TRY(omit_unused_local_fields(use == MatrixUse::kCalls || request_.lists_tile_slots));
     FIDELIS_TRY(extend_scan());
     if (use == MatrixUse::kCalls && derives_cells()) FIDELIS_TRY(correct_profiles());
     if (plan_->has_context) scan_->include_context();
@@ -150,6 +152,20 @@ class MatrixScanOpener {
       return true;
     scan_ = FIDELIS_TRY(client_.open_scan(make_extended_request()));
     return false;
+  }
+
+  Status omit_unused_local_fields(bool reads_calls) {
+    const ScanSnapshot& snapshot = scan_->get_snapshot();
+    for (size_t index = 0; index < snapshot.batches.size(); ++index) {
+      CallFields fields = plan_->batches[index].schema.fields;
+      if (!omit_unavailable_local_fields(request_, *snapshot.batches[index].manifest, fields))
+        continue;
+      if (!reads_calls ||
+          !FIDELIS_TRY(has_local_calls(client_, make_extended_request(), snapshot, index))) {
+        plan_->batches[index].schema.fields = fields;
+      }
+    }
+    return {};
   }
 
   Status extend_scan() {
