@@ -1,7 +1,5 @@
 # D4: `open_dataset` cannot be computed in four cases that `read` handles
 
-Status: open.
-
 **Found by** the model that tested the part clients.
 
 **How it showed.** `ConflictError` on an unchanged store: for LAD or a triploid PL with `split_alleles`, for AC with Number=., and for
@@ -15,7 +13,10 @@ name. AC and AF get a value per ALT allele. The tester's further case, a Number=
 **Test.** The regression test of D4. **Cost.** Such chunks read more fields.
 
 **Further cases,** found by the model that tested headers (`tests/regression/headers`). Two are fixed: split LGT was read without
-its local alleles, and a renamed key was read with all other keys, even those that a withdrawal had hidden. Two remain, and were not tried:
+its local alleles, and a renamed key was read with all other keys, even those that a withdrawal had hidden. Two more gave other values than `read`:
 
-- Where the header defines LGT but no GT, a dataset computes AC and AF, and `read` returns the stored ones.
-- Where one batch has DS without GT and the other calls are haploid, a missing call is `[-1, -2]`, and `[-1, -1]` in `read`.
+- Where the header defines LGT but no GT, a chunk named GT, which converts LGT and computes AC and AF for every record. It now names
+  GT only if the dataset has it, and otherwise reads all fields for those arrays.
+- Where one batch has DS without GT, a missing call was diploid only if the query returned DS. The stored FORMAT now decides.
+
+`test_dataset_equals_read_whatever_gives_the_calls` compares the two in 90 queries.

@@ -64,7 +64,8 @@ class RowChunk:
 class ArrayGroup:
     """Arrays that one query returns together."""
 
-    fields: list[str]
+    # None for all of them.
+    fields: list[str] | None
     info_keys: list[str]
     # Each array without its rows.
     empty_arrays: dict[str, NDArray[Any]]

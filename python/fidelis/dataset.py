@@ -44,13 +44,14 @@ def open_dataset(
     options["apply_filters"] = convert_names(options.get("apply_filters"))
     if not isinstance(info := options.get("info"), bool | str | None):
         options["info"] = list(info)
+    fields = convert_names(fields)
     query = make_query(regions, samples, fields, options)
     index = _native.index_rows(connection, query, chunk_row_count or 0)
     reader = make_reader(cluster, options, index)
 
     variables = {name: (dimensions, values) for name, dimensions, values in index.header_arrays}
     chunks = [RowChunk(*chunk) for chunk in index.chunks]
-    lazy_arrays = dict(make_lazy_arrays(reader, group_arrays(index, options), chunks))
+    lazy_arrays = dict(make_lazy_arrays(reader, group_arrays(index, fields, options), chunks))
     for name, dimensions, _ in index.empty_arrays:
         variables[name] = (dimensions, lazy_arrays[name])
     return xarray.Dataset(variables)
@@ -72,7 +73,9 @@ def strip_name_affixes(key: str) -> str:
     return re.sub("^(INFO_|FORMAT_)+", "", re.sub("(_mask)+$", "", key))
 
 
-def group_arrays(index: _native.RowIndex, options: QueryOptions) -> list[ArrayGroup]:
+def group_arrays(
+    index: _native.RowIndex, requested_fields: list[str] | None, options: QueryOptions
+) -> list[ArrayGroup]:
     """Gives each array the query that reads the least."""
     # A query without GT refuses these, and they may decide which rows and INFO values it has.
     masks_calls = options.get("min_gq") is not None or options.get("min_dp") is not None
@@ -100,11 +103,17 @@ def group_arrays(index: _native.RowIndex, options: QueryOptions) -> list[ArrayGr
             fields = sorted({*fields, *allele_fields})
         if values_name in computed_names:
             info_keys = sorted(key_names[computed_name] for computed_name in computed_names)
-        if masks_calls or values_name in computed_names:
+        counts_alleles = values_name in computed_names
+        # Naming a GT that the dataset lacks would convert LGT, which gives every row AC, AN and AF.
+        if (masks_calls or counts_alleles) and "GT" in allele_fields:
             fields = sorted({*fields, "GT"})
         if options.get("info") is False:
             info_keys = []
-        group = groups.setdefault(repr((fields, info_keys)), ArrayGroup(fields, info_keys, {}))
+        counts_local_genotypes = requested_fields is None and "GT" not in allele_fields
+        group_fields = None if counts_alleles and counts_local_genotypes else fields
+        group = groups.setdefault(
+            repr((group_fields, info_keys)), ArrayGroup(group_fields, info_keys, {})
+        )
         group.empty_arrays[name] = empty_array
     return list(groups.values())
 

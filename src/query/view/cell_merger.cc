@@ -74,7 +74,7 @@ Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField>
     field.is_temporary = true;
   }
   FIDELIS_TRY(choose_shapes(record));
-  keep_dosages_diploid(record);
+  keep_dosages_diploid(row, record);
   joins_runs_ ? join_runs(record) : convert_runs(record);
   if (!plan_.sample_order.empty()) reorder_samples(plan_.sample_order, arena_, record);
   return {};
@@ -187,20 +187,23 @@ Status CellMerger::choose_shapes(OutputRecord& record) const {
   return {};
 }
 
-void CellMerger::keep_dosages_diploid(OutputRecord& record) const {
+void CellMerger::keep_dosages_diploid(const MatrixRow& row, OutputRecord& record) const {
   const int32_t genotype_key = plan_.header.genotype_key_index;
-  if (record.fields.size() < 2 || record.fields[0].key_index != genotype_key ||
+  if (record.fields.empty() || record.fields[0].key_index != genotype_key ||
       record.fields[0].shape.value_count != 1) {
     return;
   }
-  for (const BatchField& dosages : source_fields_) {
-    const auto is_genotype = [&](const BatchField& field) {
-      return field.batch_index == dosages.batch_index && field.key_index == genotype_key;
+  // The stored FORMAT decides, so that GT does not depend on the other returned fields.
+  for (const SiteSource& source : row.sources) {
+    const auto has_field = [&](std::string_view name) {
+      return std::ranges::any_of(
+          get_sites(block_, source).get_format(source.site_index), [&](const RecordField& field) {
+            const int32_t key = plan_.batches[source.batch_index].fields[field.field_id].key_index;
+            return key != kNoKey && plan_.header.key_names[key] == name;
+          });
     };
-    if (plan_.header.key_names[dosages.key_index] == "DS" &&
-        std::ranges::none_of(source_fields_, is_genotype)) {
+    if (!has_field("GT") && !has_field("LGT") && has_field("DS"))
       record.fields[0].shape.value_count = 2;
-    }
   }
 }
 

@@ -36,7 +36,7 @@ class CellMerger {
                                  const FieldCells& cells, AlleleDependence dependence);
   Status choose_shapes(OutputRecord& record) const;
   /// Readers take the ploidy of DS from GT, so a batch with DS and no GT gets "./.", never ".".
-  void keep_dosages_diploid(OutputRecord& record) const;
+  void keep_dosages_diploid(const MatrixRow& row, OutputRecord& record) const;
   /// Writes the calls of `derived` over its batch's GT. Returns false if that has none.
   bool fill_uncalled_cells(const BatchField& derived);
   CellRun convert_cells(const BatchField& source, FieldShape shape);
