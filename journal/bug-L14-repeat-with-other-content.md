@@ -14,9 +14,13 @@ A stored part may also match the former digest.
 **Tests.** `tests/regression/ingest/repeat_with_other_content_acknowledged.py`; the repeat tests in
 `tests/cluster/test_ingest_declarations.py`, one of them on a store that 727122b wrote.
 
-**Limits.** For a part that 727122b stored, a repeat with only another BCF dictionary is still taken as equal, and
-so is another Number or length before the commit: the stored digest lacks them. An identical repeat is refused where
-the earlier version stored that input wrongly (L7, W16, W20), since the batch must be ingested again.
+**Parts of 727122b.** Their digest lacks Numbers, lengths and dictionaries, so the first fix still took some changed repeats as equal.
+`LegacyPartCheck` now compares a finished part's stored header and file digests. The commit deletes those, so for BCF input it then
+reads the part's sites back, and compares a checksum of their contig, FILTER, INFO and FORMAT names
+(`tests/cluster/test_stored_part_repeats.py`). Refusing every such repeat would have failed the retries of a workflow across the upgrade.
+
+**Limits.** An identical repeat is refused where the earlier version stored that input wrongly (L7, W16, W20), since the batch
+must be ingested again. So is that of an earlier BCF part after a withdrawal from its batch, which cannot be compared.
 
 **Options.** Adding Numbers to the content digest would refuse every repeat of a stored batch. It would also be
 unstable, because an undeclared key takes the store's Number, which a later batch can change.

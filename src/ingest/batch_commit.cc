@@ -9,6 +9,7 @@
 #include "executor/chunk_recovery.h"
 #include "ingest/part_merge.h"
 #include "ingest/reference_index.h"
+#include "model/manifest_encoding.h"
 #include "proto/grant.pb.h"
 #include "rpc/retry_policy.h"
 
@@ -200,7 +201,10 @@ Status commit_manifest(Session& session, const proto::Manifest& manifest,
                        const ReferenceCheck& check_references, Duration timeout) {
   proto::CommitBatchRequest request;
   request.set_attempt_id(manifest.attempt_id());
-  *request.mutable_manifest() = manifest;
+  request.mutable_manifest()->set_batch_name(manifest.batch_name());
+  request.mutable_manifest()->set_attempt_id(manifest.attempt_id());
+  *request.mutable_manifest()->mutable_sample_names() = manifest.sample_names();
+  request.set_manifest_frame(FIDELIS_TRY(compress_new_manifest(manifest)));
   // Each conflict means that another batch was committed, so their number has no limit.
   for (Backoff backoff(10ms, 100ms);;) {
     const std::vector<uint64_t> checked_ids = FIDELIS_TRY(check_references());

@@ -5,15 +5,18 @@
 #include <set>
 
 #include "base/allocation_failure.h"
+#include "base/compression.h"
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "ingest/batch_commit.h"
 #include "ingest/batch_manifest.h"
 #include "ingest/batch_profile.h"
 #include "ingest/batch_writer.h"
+#include "ingest/legacy_part_check.h"
 #include "ingest/part_dictionary.h"
 #include "ingest/part_merge.h"
 #include "ingest/repeated_ingest.h"
+#include "model/manifest_encoding.h"
 
 namespace fidelis {
 namespace {
@@ -50,8 +53,8 @@ class Ingester::Execution {
                                        reader_->get_header().get_contigs(),
                                        options_.part.has_value()));
     if (options_.part) reader_->start_raw_digest();
-    const proto::BeginIngestResponse cluster =
-        FIDELIS_TRY(attempt_.begin_attempt(make_begin_request()));
+    const proto::BeginIngestRequest request = FIDELIS_TRY(make_begin_request());
+    const proto::BeginIngestResponse cluster = FIDELIS_TRY(attempt_.begin_attempt(request));
     hit_failpoint("ingest.reserved");
     adopt_store_keys(cluster, reader_->get_header());
     stats_.was_already_stored =
@@ -60,6 +63,10 @@ class Ingester::Execution {
       if (options_.part) FIDELIS_TRY(join_batch());
       writer_.emplace(options_, *reader_, cluster, attempt_, allocator_, scan_client_,
                       *thread_pool_);
+    } else if (options_.part) {
+      legacy_check_.emplace(scan_client_, *reader_, options_);
+      if (!cluster.finished_part_digest().empty())
+        FIDELIS_TRY(legacy_check_->load_finished_part(cluster.attempt_id()));
     }
     FIDELIS_TRY(read_input());
     if (writer_) {
@@ -80,9 +87,12 @@ class Ingester::Execution {
     return manifest;
   }
 
-  proto::BeginIngestRequest make_begin_request() const {
+  Result<proto::BeginIngestRequest> make_begin_request() const {
     proto::BeginIngestRequest request;
     *request.mutable_manifest() = make_manifest();
+    // The reservation needs no header, but one that the commit would refuse should fail now.
+    FIDELIS_TRY(compress_new_manifest(request.manifest()));
+    request.mutable_manifest()->set_allocated_header_text(nullptr);
     request.set_allows_reused_names(options_.allows_reused_names);
     if (!options_.part) return request;
     request.set_part_index(options_.part->number - 1);
@@ -106,7 +116,8 @@ class Ingester::Execution {
                         "this writer was fenced: a later ingest of batch \"{}\" replaced it",
                         options_.batch_name);
     }
-    part_.set_header_text(reader_->get_header().format_text());
+    const Bytes frame = compress_zstd(view_as_bytes(reader_->get_header().format_text()));
+    part_.set_header_frame(frame.data(), frame.size());
     const auto& names = response.reservation().sample_names();
     return reader_->join_batch({names.begin(), names.end()},
                                std::bind_front(&PartDictionary::extend_header, &dictionary_));
@@ -122,6 +133,7 @@ class Ingester::Execution {
       stats_.input_bytes = records.consumed_bytes;
       FIDELIS_TRY(profile_.add_records(records));
       if (writer_) FIDELIS_TRY(writer_->add_records(records));
+      if (legacy_check_) legacy_check_->add_records(records);
       if (options_.progress) options_.progress(static_cast<double>(stats_.input_bytes), input_size);
       return {};
     };
@@ -218,9 +230,16 @@ class Ingester::Execution {
     const bool is_committed = cluster.finished_part_digest().empty();
     part_.set_content_digest(is_committed ? cluster.committed_content_digest()
                                           : cluster.finished_part_digest());
-    if (part_.content_digest() == compute_content_digest() ||
-        (options_.part &&
-         part_.content_digest() == add_declaration(reader_->compute_legacy_raw_digest()))) {
+    const bool has_legacy_digest =
+        legacy_check_ &&
+        part_.content_digest() == add_declaration(reader_->compute_legacy_raw_digest());
+    if (const Status status = has_legacy_digest ? legacy_check_->compare_content() : Status();
+        !status) {
+      return status.get_error().add_context(fmt::format(
+          "comparing part {}/{} of batch \"{}\" with the one that an earlier version stored",
+          options_.part->number, options_.part->count, options_.batch_name));
+    }
+    if (has_legacy_digest || part_.content_digest() == compute_content_digest()) {
       // The earlier ingest may have ended before its records were written to the nodes.
       if (!is_committed) return send_finish(cluster.attempt_id(), cluster.finished_writer_id());
       FIDELIS_TRY(check_committed_declarations(cluster.committed_attempt_id()));
@@ -251,6 +270,7 @@ class Ingester::Execution {
   BatchProfile profile_;
   proto::PartDescription part_;
   std::optional<BatchWriter> writer_;
+  std::optional<LegacyPartCheck> legacy_check_;
 };
 
 Ingester::Ingester(std::shared_ptr<Session> session, IngestOptions options)

@@ -7,8 +7,10 @@
 #include <utility>
 #include <vector>
 
+#include "base/compression.h"
 #include "ingest/batch_manifest.h"
 #include "ingest/batch_profile.h"
+#include "model/manifest_encoding.h"
 
 namespace fidelis {
 namespace {
@@ -153,6 +155,13 @@ Status merge_geometry(Parts parts, proto::Manifest& manifest) {
 
 }  // namespace
 
+Result<std::string> read_part_header(const proto::PartDescription& part) {
+  if (part.header_frame().empty()) return part.header_text();
+  const Buffer text =
+      FIDELIS_TRY(decompress_zstd(view_as_bytes(part.header_frame()), kMaxManifestBytes));
+  return std::string(view_as_text(text));
+}
+
 Status merge_part_headers(Parts parts, proto::Manifest& manifest) {
   const proto::PartDescription& latest =
       *std::ranges::max_element(parts, {}, &proto::PartDescription::dictionary_version);
@@ -169,7 +178,8 @@ Status merge_part_headers(Parts parts, proto::Manifest& manifest) {
   std::vector<Digest> file_digests;
   for (const proto::PartDescription& part : parts) {
     manifest.add_part_digests(part.content_digest());
-    if (const auto merged = header.merge_lines(part.header_text()); !merged) {
+    const std::string header_text = FIDELIS_TRY(read_part_header(part));
+    if (const auto merged = header.merge_lines(header_text); !merged) {
       return merged.get_error().add_context(fmt::format("part {}", manifest.part_digests_size()));
     }
     for (const std::string& digest : part.file_digests()) {

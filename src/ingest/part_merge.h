@@ -16,4 +16,7 @@ Status merge_part_headers(std::span<const proto::PartDescription> parts, proto::
 /// Errors: kFailedPrecondition, naming the parts, for overlapping regions or conflicting phases.
 Status merge_part_records(std::span<const proto::PartDescription> parts, proto::Manifest& manifest);
 
+/// Returns the union of the headers of the part's files. Errors: kCorruption.
+Result<std::string> read_part_header(const proto::PartDescription& part);
+
 }  // namespace fidelis

@@ -4,15 +4,23 @@
 #include "model/format_version.h"
 
 namespace fidelis {
-namespace {
-
-/// A manifest reaches the coordinator in one message.
-constexpr size_t kMaxManifestBytes = 64 << 20;
-
-}  // namespace
 
 std::string compress_manifest(const proto::Manifest& manifest) {
   return std::string(view_as_text(compress_zstd(view_as_bytes(manifest.SerializeAsString()))));
+}
+
+Result<std::string> compress_new_manifest(const proto::Manifest& manifest) {
+  if (const size_t size_bytes = manifest.ByteSizeLong(); size_bytes > kMaxManifestBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the manifest has size_bytes={}, more than {}; split the batch", size_bytes,
+                      kMaxManifestBytes);
+  }
+  std::string frame = compress_manifest(manifest);
+  if (frame.size() <= kMaxManifestFrameBytes) return frame;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the compressed manifest has size_bytes={}, more than {}; split the batch or "
+                    "shorten its header",
+                    frame.size(), kMaxManifestFrameBytes);
 }
 
 Result<proto::Manifest> decompress_manifest(std::string_view frame) {

@@ -184,6 +184,11 @@ def test_ingests_of_an_earlier_version_are_repeated_and_finished(stored_director
     for batch, part_number in [(committed, 1), (committed, 2), (unfinished, 1)]:
         assert "already saved" in batch.ingest_part(part_number)
 
+    changed_path = stored_directory / "changed.vcf"
+    for replacement in [("Number=A", "Number=1"), ("chr1>", "chr1,length=9>")]:
+        changed_path.write_text(unfinished.paths[0].read_text().replace(*replacement))
+        assert "but was stored with" in unfinished.get_refusal("--part=1/2", changed_path)
+
     conflict_path = stored_directory / "conflict.vcf"
     write_input(conflict_path, [], ["FORMAT DP 1 Float"], sample="unfinished")
     assert "Type=Float" in unfinished.get_refusal("--part=2/2", conflict_path)

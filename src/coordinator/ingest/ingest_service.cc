@@ -21,8 +21,7 @@
 namespace fidelis {
 namespace {
 
-/// A commit record travels as one attachment.
-constexpr size_t kMaxManifestBytes = kMaxAttachmentBytes - (1 << 20);
+static_assert(kMaxManifestFrameBytes + (1 << 20) <= kMaxAttachmentBytes);
 
 Status check_new_stripe(const proto::Stripe& stripe) {
   FIDELIS_TRY(validate_stripe(stripe));
@@ -312,7 +311,8 @@ Result<proto::Empty> IngestService::commit_batch(const proto::CommitBatchRequest
                      unchecked->record.batch_name());
       return {};
     }
-    return publish_batch(snapshot, batch, request.manifest());
+    return publish_batch(snapshot, batch,
+                         FIDELIS_TRY(decompress_manifest(request.manifest_frame())));
   }));
   FIDELIS_TRY(reference_check);
   FIDELIS_TRY(context_.event_log.replicate_events());
@@ -365,12 +365,7 @@ Status IngestService::publish_batch(const CatalogSnapshot& snapshot, Batch batch
 
 Result<proto::PagedValue> IngestService::write_manifest(const proto::Manifest& manifest) {
   FIDELIS_TRY(check_format_version(kManifestFormat, manifest.format_version()));
-  const std::string frame = compress_manifest(manifest);
-  if (frame.size() > kMaxManifestBytes) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the compressed manifest has size_bytes={}, more than {}; split the batch",
-                      frame.size(), kMaxManifestBytes);
-  }
+  const std::string frame = FIDELIS_TRY(compress_new_manifest(manifest));
   return context_.catalog.write_paged_value(
       make_manifest_prefix(manifest.attempt_id()), frame,
       Transaction().require_presence(make_lease_key(manifest.attempt_id())));

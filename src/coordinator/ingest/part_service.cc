@@ -270,7 +270,9 @@ Result<proto::GetPartsResponse> PartService::get_parts(const proto::GetPartsRequ
   if (!parts) return response;
   response.set_part_count(parts->plan.part_count());
   if (request.includes_reservation()) *response.mutable_reservation() = *batch->manifest;
-  if (!request.part_indexes().empty()) FIDELIS_TRY(check_all_parts_finished(*parts));
+  for (const uint32_t part_index : request.part_indexes()) {
+    if (!parts->finished_parts.contains(part_index)) FIDELIS_TRY(check_all_parts_finished(*parts));
+  }
   for (const auto& [part_index, part] : parts->finished_parts) {
     if (std::ranges::count(request.part_indexes(), part_index) == 0) continue;
     const std::string frame = FIDELIS_TRY(snapshot->read_paged_value(part.description()));

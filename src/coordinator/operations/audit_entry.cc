@@ -34,7 +34,7 @@ bool is_audited(const Message& message, const Field& field) {
   }
   if (field.containing_type()->name() == "FinishPartRequest") return name.ends_with("_id");
   return !name.ends_with("digest") && !name.ends_with("digests") && name != "public_key" &&
-         name != "genes" && name != "max_description_bytes";
+         name != "genes" && name != "manifest_frame" && name != "max_description_bytes";
 }
 
 std::string format_json(const Json& value) {

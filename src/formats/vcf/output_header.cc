@@ -1,16 +1,19 @@
 #include "formats/vcf/output_header.h"
 
+#include "formats/vcf/filter_brackets.h"
 #include "formats/vcf/genotype_phase.h"
 #include "model/vcf_version.h"
 
 namespace fidelis {
 namespace {
 
-std::string format_header_text(const OutputHeader& header, bool includes_indexes) {
+std::string format_header_text(const OutputHeader& header, bool is_bcf) {
   std::string text;
   for (const HeaderLine& line : header.lines) {
-    text += line.text;
-    if (includes_indexes && line.dictionary_index != kNoKey) {
+    // A reader that cannot parse the line loses its IDX, and gives records the names of other keys.
+    const auto encoded = is_bcf ? encode_filter_brackets(line.text) : std::nullopt;
+    text += encoded ? encoded->text : line.text;
+    if (is_bcf && line.dictionary_index != kNoKey) {
       text.insert(text.size() - 1, ",IDX=" + std::to_string(line.dictionary_index));
     }
     text += '\n';

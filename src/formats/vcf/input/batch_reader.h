@@ -65,6 +65,10 @@ class BatchReader {
   }
   /// In the order of the first file.
   const std::vector<std::string>& get_sample_names() const { return sample_names_; }
+  bool has_bcf_input() const {
+    return std::ranges::any_of(
+        inputs_, [](const Input& input) { return input.encoding_digest != Digest(); });
+  }
   /// The total size of the files, unless one is a pipe.
   std::optional<uint64_t> get_input_size() const { return input_size_; }
 

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "formats/vcf/filter_brackets.h"
 #include "formats/vcf/input/c_locale_scope.h"
 
 namespace fidelis {
@@ -41,12 +42,18 @@ Result<ParsedHeader> ParsedHeader::parse_lines(std::string_view meta_lines) {
 }
 
 Status ParsedHeader::append_line(std::string_view line, size_t max_index) const {
-  const std::string text = std::string(line) + '\n';
+  const std::optional<EncodedFilterLine> encoded = encode_filter_brackets(line);
+  const std::string text = (encoded ? encoded->text : std::string(line)) + '\n';
   int size_bytes = 0;
   std::unique_ptr<bcf_hrec_t, void (*)(bcf_hrec_t*)> record(
       bcf_hdr_parse_line(pointer.get(), text.c_str(), &size_bytes), bcf_hrec_destroy);
   if (record == nullptr && size_bytes >= 0) return {};
   if (record != nullptr) FIDELIS_TRY(check_dictionary_index(*record, max_index));
+  if (const int index = record && encoded ? bcf_hrec_find_key(record.get(), "ID") : -1;
+      index >= 0) {
+    const std::string& name = encoded->original_name;
+    FIDELIS_CHECK(bcf_hrec_set_val(record.get(), index, name.c_str(), name.size(), 0) == 0);
+  }
   if (record == nullptr || bcf_hdr_add_hrec(pointer.get(), record.get()) < 0) {
     return make_error(ErrorCode::kInvalidArgument, "htslib cannot parse the header line \"{:.60}\"",
                       line);

@@ -1,0 +1,27 @@
+#include "formats/vcf/filter_brackets.h"
+
+#include "model/header_line.h"
+
+namespace fidelis {
+
+std::optional<EncodedFilterLine> encode_filter_brackets(std::string_view line) {
+  if (!line.starts_with("##FILTER=<") || !line.ends_with('>')) return std::nullopt;
+  const HeaderLine parsed{std::string(line)};
+  const std::string_view name = parsed.find_attribute("ID");
+  std::string encoded_name;
+  int depth = 0;
+  bool closes_line = false;
+  for (const char& character : name) {
+    depth += (character == '<' ? 1 : 0) - (character == '>' ? 1 : 0);
+    closes_line |= depth < 0;
+    encoded_name += character == '<'   ? "%3C"
+                    : character == '>' ? "%3E"
+                                       : std::string_view(&character, 1);
+  }
+  if (depth == 0 && !closes_line) return std::nullopt;
+  EncodedFilterLine encoded{parsed.text, std::string(name)};
+  encoded.text.replace(name.data() - parsed.text.data(), name.size(), encoded_name);
+  return encoded;
+}
+
+}  // namespace fidelis
