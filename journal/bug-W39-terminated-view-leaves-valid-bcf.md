@@ -7,7 +7,14 @@
 **Cause.** The byte that marks the output as incomplete was written only after a returned error.
 
 **Fix.** `RecordWriter` holds back the last byte of uncompressed BCF until the next write or the end, which also covers
-SIGKILL. A buffer that takes several `writev` calls is divided inside a span, since a span may end a record. A write that
-the kernel cuts short can still end between two records by chance; the format has no end marker.
+SIGKILL. A buffer that takes several `writev` calls is divided inside a span, since a span may end a record.
 
-**Test.** The regression test of W39. **Cost.** One more `iovec` per block.
+**Short writes.** A write that the kernel cut short could still end between two records. A file now has major version 0 until its last
+byte is written, which covers a signal, a full disk and a size limit. Linux cuts a write to a pipe only between pages, so the writes
+are sized so that no page ends a record. A socket gets writes of at most 4,096 bytes. A file that is opened for appending cannot be
+overwritten, and has only the first fix. Extending the file first was rejected, because a reader would take its zeros for values.
+
+**Tests.** The regression test of W39, and `tests/cluster/test_incomplete_bcf.py`.
+
+**Cost.** One more `iovec` per block. For a pipe, a pass over the record sizes, and about two more writes per 4,096 records. The file
+of a running or killed `view -Ou` cannot be read.

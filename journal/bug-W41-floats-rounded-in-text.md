@@ -1,16 +1,21 @@
 # W41: Text output rounds stored Floats to six digits
 
-Status: open.
+**Found by** a model that tested part `answers`. QUAL 1234567 returned as `1.23457e+06`.
 
-**Found by** a model that tested part `answers`. QUAL 1234567 returns as `1.23457e+06`, because `write_float`
-reproduces the text of htslib. `tests/regression/answers/vcf_output_rounds_floats_to_six_digits.py` shows it.
+**Cause.** `write_float` reproduced the text of htslib.
 
-**The attempt.** `write_float` kept six digits where they read back, and otherwise wrote the shortest text. The script
-passed. 31 cluster tests then failed, because they take bcftools' six digits of the generator's AF as the truth. A
-reference that restores each Float from bcftools' BCF repaired nearly all of them.
+**Fix.** It keeps six digits where they read back, and otherwise writes the shortest text that does, both as a float and through a
+double. VCF, `.pvar` and `calls` share it. A computed AF is no stored value and stays as it was: six digits in text, as in `count` and
+bcftools, and the nearest Float in BCF and arrays. That includes the AF of a batch after a withdrawal.
 
-**What failed.** A computed AF then has eight digits in text. Rounding it in `view` alone made it differ from
-Python's `count`, and rounding it only for text made BCF and text differ.
+**Tests.** `tests/regression/answers/vcf_output_rounds_floats_to_six_digits.py`, `tests/cluster/test_float_text.py` and
+`tests/unit/view/value_text_test.cc`.
 
-**What remains.** Round a computed AF to six digits in `view`, in the recount and in Python's `count` alike. That was
-not built, and no part of the attempt is in the code.
+**Replaced tests.** Many tests took bcftools' six digits as the truth. `read_bcftools_records` now restores each Float from
+bcftools' BCF, and the comparison stays one of exact text. The recorded output of 0.1.0 has six digits of the generator's AF, so that
+comparison rounds AF. Three ingest tests compare with the file that they ingest instead of one with other digits.
+
+**Cost.** A Float that needs more digits takes `std::to_chars`, and up to three more characters.
+
+**What failed.** The first attempt rounded the value of a computed AF, which made `view` differ from Python's `count`. Rounding it
+there too would have lost precision in BCF and arrays, where nothing was wrong.

@@ -15,8 +15,12 @@ ingested, and have no AF if a block covers such a sample.
 **Cost.** Every row of a batch with LEN blocks needs a derivation, also in a query of that batch alone. `Derivation` has
 a new wire field.
 
-**Options and limits.** A no-call inside an END block stays missing: there the record contradicts the block. A plain
-`view` of part of one batch still recomputes a stored AF from the cells, as bcftools does.
+**Options and limits.** A no-call inside an END block stays missing: there the record contradicts the block.
+
+**Recomputed AF.** A plain `view` of part of one batch still divided by the called samples, and so did the recount after a withdrawal.
+In a batch that defines LEN, both now give `AF=.` where a sample has no call
+(`test_recomputed_frequency_is_missing_where_a_sample_may_be_in_a_block`). That includes true no-calls: telling them apart needs the
+earlier records, which an erasure of one site chunk does not read. `count` and `--split-alleles` give the AF.
 
 **Review.** A model that tested the fix found that it had caused two bugs. `tests/cluster/test_length_blocks.py` has both.
 

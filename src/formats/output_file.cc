@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <climits>
 
 namespace fidelis {
@@ -23,6 +25,32 @@ std::span<iovec> skip_written_bytes(std::span<iovec> vectors, size_t size_bytes)
   return vectors;
 }
 
+/// Returns the size of a write at `offset` that a signal cannot cut at one of `excluded_ends`. Up
+/// to PIPE_BUF bytes are atomic, and Linux cuts a multiple of that only at another multiple.
+size_t choose_write_size(size_t offset, size_t max_size_bytes,
+                         std::span<const size_t> excluded_ends) {
+  if (excluded_ends.empty()) return max_size_bytes;
+  size_t size_bytes = max_size_bytes / PIPE_BUF * PIPE_BUF;
+  for (auto end = std::ranges::upper_bound(excluded_ends, offset);
+       end != excluded_ends.end() && *end - offset <= size_bytes; ++end) {
+    if ((*end - offset) % PIPE_BUF == 0) size_bytes = *end - offset - PIPE_BUF;
+  }
+  if (size_bytes > 0) return size_bytes;
+  size_bytes = std::min<size_t>(max_size_bytes, PIPE_BUF);
+  return size_bytes - (std::ranges::binary_search(excluded_ends, offset + size_bytes) ? 1 : 0);
+}
+
+/// As writev(2), for the first `size_bytes` of `vectors`.
+ssize_t write_leading_bytes(int descriptor, std::span<iovec> vectors, size_t size_bytes) {
+  size_t last_index = 0;
+  for (; size_bytes > vectors[last_index].iov_len; ++last_index)
+    size_bytes -= vectors[last_index].iov_len;
+  std::swap(vectors[last_index].iov_len, size_bytes);
+  const ssize_t result = writev(descriptor, vectors.data(), static_cast<int>(last_index + 1));
+  vectors[last_index].iov_len = size_bytes;
+  return result;
+}
+
 }  // namespace
 
 Result<OutputFile> OutputFile::open_path(const std::filesystem::path& path) {
@@ -34,25 +62,32 @@ Result<OutputFile> OutputFile::open_path(const std::filesystem::path& path) {
   // size that needs no privilege; the call fails harmlessly on anything but a pipe.
   constexpr int kPipeSizeBytes = 1 << 20;
   fcntl(output.get_descriptor(), F_SETPIPE_SZ, kPipeSizeBytes);
+  struct stat status{};
+  if (fstat(output.get_descriptor(), &status) != 0) return make_errno_error("stat", output.name_);
+  output.mode_ = status.st_mode;
   return output;
 }
 
-Status OutputFile::write_spans(std::span<const ByteSpan> spans) const {
+Status OutputFile::write_spans(std::span<const ByteSpan> spans,
+                               std::span<const size_t> excluded_ends) const {
   std::vector<iovec> vectors;
-  for (ByteSpan span : spans) {
-    // A span may end a record, where a signal between two system calls must not end the output.
-    if (vectors.size() % IOV_MAX == IOV_MAX - 1 && !span.empty()) {
-      vectors.push_back({const_cast<uint8_t*>(span.data()), span.size() - 1});
-      span = span.last(1);
-    }
+  for (const ByteSpan span : spans)
     vectors.push_back({const_cast<uint8_t*>(span.data()), span.size()});
-  }
+  size_t offset = 0;
   for (std::span<iovec> remaining = vectors; !remaining.empty();) {
-    const ssize_t size_bytes =
-        writev(get_descriptor(), remaining.data(),
-               static_cast<int>(std::min<size_t>(remaining.size(), IOV_MAX)));
+    size_t max_size_bytes = 0;
+    for (const iovec& vector : remaining.first(std::min<size_t>(remaining.size(), IOV_MAX)))
+      max_size_bytes += vector.iov_len;
+    // A span may end a record, where a signal between two system calls must not end the output.
+    if (remaining.size() > IOV_MAX && max_size_bytes > 1) --max_size_bytes;
+    // A socket cuts a larger write by the size of its buffer.
+    if (S_ISSOCK(mode_) && !excluded_ends.empty())
+      max_size_bytes = std::min<size_t>(max_size_bytes, PIPE_BUF);
+    const ssize_t size_bytes = write_leading_bytes(
+        get_descriptor(), remaining, choose_write_size(offset, max_size_bytes, excluded_ends));
     if (size_bytes >= 0) {
       remaining = skip_written_bytes(remaining, size_bytes);
+      offset += size_bytes;
     } else if (errno == EPIPE) {
       return make_error(ErrorCode::kCancelled, "the reader of {} has closed it", name_.string());
     } else if (errno == EAGAIN) {
@@ -69,6 +104,20 @@ Status OutputFile::write_text(std::string_view text) const {
   OutputBuffer buffer;
   buffer.append_reference(view_as_bytes(text));
   return write_buffer(buffer);
+}
+
+bool OutputFile::is_pipe() const { return S_ISFIFO(mode_) || S_ISSOCK(mode_); }
+
+std::optional<uint64_t> OutputFile::find_overwritable_offset() const {
+  if (!S_ISREG(mode_) || (fcntl(get_descriptor(), F_GETFL) & O_APPEND) != 0) return std::nullopt;
+  const off_t offset = lseek(get_descriptor(), 0, SEEK_CUR);
+  return offset < 0 ? std::nullopt : std::optional<uint64_t>(offset);
+}
+
+Status OutputFile::overwrite_byte(uint64_t offset, uint8_t value) const {
+  if (pwrite(get_descriptor(), &value, 1, static_cast<off_t>(offset)) != 1)
+    return make_errno_error("write", name_);
+  return finish_output();
 }
 
 Status OutputFile::finish_output() const { return report_deferred_errors(get_descriptor(), name_); }

@@ -17,11 +17,21 @@ class OutputFile {
   /// Creates or truncates `path`; "-" is stdout.
   static Result<OutputFile> open_path(const std::filesystem::path& path);
 
+  /// If the process is killed, a pipe ends at none of the ascending `excluded_ends`, which are
+  /// offsets into `spans` and not adjacent.
   /// Errors: kCancelled when the reader of a pipe has closed it (SIGPIPE must be ignored); those of
   /// make_errno_error().
-  Status write_spans(std::span<const ByteSpan> spans) const;
+  Status write_spans(std::span<const ByteSpan> spans,
+                     std::span<const size_t> excluded_ends = {}) const;
   Status write_buffer(const OutputBuffer& buffer) const { return write_spans(buffer.list_spans()); }
   Status write_text(std::string_view text) const;
+
+  /// Whether it is a pipe or a socket.
+  bool is_pipe() const;
+  /// Returns the offset of the next byte, in a regular file that is not opened for appending.
+  std::optional<uint64_t> find_overwritable_offset() const;
+  /// Also calls finish_output().
+  Status overwrite_byte(uint64_t offset, uint8_t value) const;
 
   /// Calls report_deferred_errors().
   Status finish_output() const;
@@ -34,6 +44,8 @@ class OutputFile {
   /// Absent for stdout.
   std::optional<File> file_;
   std::filesystem::path name_;
+  /// As in stat(2).
+  uint32_t mode_ = 0;
 };
 
 }  // namespace fidelis

@@ -60,12 +60,22 @@ AlleleCountTable count_stored_alleles(size_t sample_count, std::span<const uint1
   return table;
 }
 
+bool has_uncalled_sample(const FieldCells& genotypes, size_t sample_count) {
+  for (size_t sample = 0; genotypes.has_integers() && sample < sample_count; ++sample) {
+    bool is_called = false;
+    for (size_t index = 0; index < genotypes.shape.value_count; ++index)
+      is_called |= decode_allele(genotypes.get_cell(sample).get_integer(index)) >= 0;
+    if (!is_called) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<AlleleCountTable> count_site_alleles(const CellBlock& cells, const CallFields& fields) {
   const size_t sample_count = cells.sample_count;
   const auto column = std::ranges::find(cells.columns, fields.genotype, &FieldColumn::field_id);
-  if (column == cells.columns.end() || fields.computes_genotypes()) {
+  if (column == cells.columns.end() || fields.computes_genotypes() || fields.block_length) {
     AlleleCountTable table{std::vector<uint32_t>(cells.site_count)};
     ScratchArena arena;
     for (uint32_t site = 0; site < cells.site_count; ++site) {
@@ -73,6 +83,8 @@ Result<AlleleCountTable> count_site_alleles(const CellBlock& cells, const CallFi
       const FieldCells genotypes = FIDELIS_TRY(read_genotypes(cells, site, fields, arena));
       table.entry_indexes[site] =
           add_entry(table, genotypes, sample_count, cells.allele_counts[site]);
+      if (fields.block_length)
+        table.may_omit_samples.push_back(has_uncalled_sample(genotypes, sample_count));
     }
     return table;
   }

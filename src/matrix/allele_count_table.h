@@ -17,8 +17,14 @@ struct AlleleCountTable {
   /// Entry i is counts[offsets[i], offsets[i + 1]).
   std::vector<uint32_t> offsets = {0};
   std::vector<uint32_t> counts;
+  /// By entry, whether a sample without a call may be inside its FORMAT/LEN block. Empty for a
+  /// batch without that field.
+  std::vector<bool> may_omit_samples;
 
   size_t get_entry_count() const { return offsets.size() - 1; }
+  bool defines_frequency(size_t entry_index) const {
+    return may_omit_samples.empty() || !may_omit_samples[entry_index];
+  }
   /// One count per allele; empty for a record without genotypes.
   std::span<const uint32_t> get_entry(size_t entry_index) const {
     return {counts.data() + offsets[entry_index], counts.data() + offsets[entry_index + 1]};

@@ -107,9 +107,11 @@ class StripeErasure {
                            page.allele_counts.end());
     }
     GenotypeCounts counts(allele_counts, false);
+    uint32_t required_call_count = 0;
     if (request_.count_keys().genotype_field_id() >= 0 ||
         request_.count_keys().local_genotype_field_id() >= 0) {
-      FIDELIS_TRY(count_site_group(site_group_index, erasure, allele_counts, counts));
+      required_call_count =
+          FIDELIS_TRY(count_site_group(site_group_index, erasure, allele_counts, counts));
     }
     const InfoKeyFilter filter{
         {request_.erased_info_key_indexes().begin(), request_.erased_info_key_indexes().end()}};
@@ -118,15 +120,17 @@ class StripeErasure {
     for (uint32_t page_index = 0; page_index < page_count; ++page_index) {
       SiteBlock page = FIDELIS_TRY(reader->decode_whole_page(page_index, fragments));
       filter.filter_info(page.info);
-      recount_info(request_.count_keys(), counts, first_site_index, page);
+      recount_info(request_.count_keys(), counts, first_site_index, required_call_count, page);
       first_site_index += page.get_site_count();
       pages.push_back(FIDELIS_TRY(encode_site_page(page, reader->get_format_version())));
     }
     return build_site_chunk(pages);
   }
 
-  Status count_site_group(uint32_t site_group_index, const proto::SlotErasure& erasure,
-                          std::span<const uint16_t> allele_counts, GenotypeCounts& counts) const {
+  /// Sets `counts`, and returns count_required_calls() for the counted samples.
+  Result<uint32_t> count_site_group(uint32_t site_group_index, const proto::SlotErasure& erasure,
+                                    std::span<const uint16_t> allele_counts,
+                                    GenotypeCounts& counts) const {
     RegionSet::RangesByContig regions;
     for (const proto::Interval& region : erasure.regions()) {
       regions[region.contig()].push_back(
@@ -146,7 +150,7 @@ class StripeErasure {
     const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(request));
     const ScanSnapshot& snapshot = scan->get_snapshot();
     // Every sample has been withdrawn.
-    if (snapshot.batches.empty()) return {};
+    if (snapshot.batches.empty()) return 0U;
     if (snapshot.batches[0].manifest->attempt_id() != stripe_.attempt_id()) {
       return make_error(ErrorCode::kFailedPrecondition, "batch \"{}\" has been withdrawn",
                         request_.batch_name());
@@ -157,7 +161,8 @@ class StripeErasure {
     }
     NodeCounter counter(client, request, snapshot, /*lists_carriers=*/false);
     counts = std::move(FIDELIS_TRY(counter.count_batches({&query, 1})).front().sites);
-    return {};
+    const ScanBatch& batch = snapshot.batches[0];
+    return count_required_calls(*batch.manifest, batch.sample_indexes.size());
   }
 
   Status rewrite_parity() {

@@ -44,6 +44,7 @@ void append_decimal_text(std::span<const double> values, Bytes& output) {
 
 struct SiteCounts {
   bool has_genotypes;
+  bool defines_frequency;
   uint32_t called_allele_count;
   std::span<const AlleleTally> alleles;
 
@@ -52,7 +53,8 @@ struct SiteCounts {
     const double divisor = is_frequency ? called_allele_count : 1;
     std::vector<double> values(alleles.size());
     std::ranges::transform(alleles, values.begin(), [&](const AlleleTally& allele) {
-      return divisor == 0 ? NAN : allele.copy_count / divisor;
+      return divisor == 0 || (is_frequency && !defines_frequency) ? NAN
+                                                                  : allele.copy_count / divisor;
     });
     return values;
   }
@@ -100,8 +102,12 @@ proto::CountKeys find_count_keys(const proto::Manifest& manifest) {
   return keys;
 }
 
+uint32_t count_required_calls(const proto::Manifest& manifest, uint32_t sample_count) {
+  return make_record_schema(manifest).fields.block_length ? sample_count : 0;
+}
+
 void recount_info(const proto::CountKeys& keys, const GenotypeCounts& counts,
-                  uint32_t first_count_index, SiteBlock& sites) {
+                  uint32_t first_count_index, uint32_t required_call_count, SiteBlock& sites) {
   const auto is_genotype = [&](const RecordField& field) {
     return field.field_id == keys.genotype_field_id() ||
            field.field_id == keys.local_genotype_field_id();
@@ -111,6 +117,7 @@ void recount_info(const proto::CountKeys& keys, const GenotypeCounts& counts,
     const uint32_t count_index = first_count_index + site_index;
     const SiteCounts site{
         .has_genotypes = std::ranges::any_of(sites.get_format(site_index), is_genotype),
+        .defines_frequency = counts.sites[count_index].called_sample_count >= required_call_count,
         .called_allele_count = counts.sites[count_index].called_allele_count,
         .alleles = {counts.alleles.begin() + counts.allele_offsets[count_index],
                     counts.alleles.begin() + counts.allele_offsets[count_index + 1]}};

@@ -54,10 +54,12 @@ def test_unreadable_mask_value_is_an_error(batches):
 def test_unreadable_local_genotype_blocks_no_erasure(batches, store):
     batches.add_batch(["20 A G . AC=3 LGT:LAA het:1 0/1:1 0/1:1"], keys=LOCAL_KEYS)
     store.run_command("withdraw", "--yes", f"{batches.names[0]}-2")
-    assert batches.view_info("-G") == ["AC=1"]
+    assert batches.view_info("-G") == batches.view_info() == ["AC=1"]
+    with pytest.raises(RuntimeError, match="FORMAT/LGT"):
+        batches.view_info("--non-reference")
     store.wait_for_chunks()
     assert store.get_status()["erasure"]["is_complete"]
-    assert batches.view_info("-G") == ["AC=1"]
+    assert batches.view_info("-G") == batches.view_info() == ["AC=1"]
 
 
 def test_lgt_without_its_local_alleles_is_returned_across_batches(batches):
@@ -72,3 +74,17 @@ def test_calls_of_lgt_may_differ_in_ploidy_between_tiles(batches, options):
     batches.add_batch([record], "--samples-per-tile=1", keys=[*LOCAL_KEYS, "FORMAT GQ 1 Integer"])
     rows, _ = batches.run_query("calls", "--fields=GT", *options)
     assert [row[-1] for row in rows] == ["1", "0/1", "0/1/1"]
+
+
+def test_position_layout_needs_lgt_only_for_records_without_gt(batches, store):
+    records = ["10 A G . . GT 0/1", "20 A G . . GT:LGT:LAA 1/1:1/1:1", "900 A G . . LGT:LAA 0/1:1"]
+    batches.add_batch(records, "--position-fields=GT,LAA", keys=[*COMMON_KEYS, *LOCAL_KEYS])
+    batches.add_batch(["15 A T . . GT 0/1"])
+    store.wait_for_chunks()
+    for command in (["count"], ["calls", "--fields=GT"], ["view", "--fields=GT"]):
+        arguments = [*command, "--unlisted=reference", "-rchr1:1-100"]
+        rows, _ = batches.run_query(*arguments, "--layout=position")
+        assert len(rows) == 3
+        assert rows == batches.run_query(*arguments, "--layout=sample")[0]
+        with pytest.raises(RuntimeError, match='no position-major copy of field "LGT"'):
+            batches.run_query(*command, "--layout=position")

@@ -3,7 +3,7 @@
 import gzip
 
 from harness import run_program
-from harness.cohort import Cohort
+from harness.cohort import Cohort, read_bcftools_records
 
 REGION = "chr17:43050000-43100000"
 
@@ -18,6 +18,6 @@ def test_htslib_reads_and_indexes_compressed_output(cluster, tmp_path):
     assert gzip.decompress(default) == (tmp_path / "u.bcf").read_bytes()
     assert default != explicit and len(default) < 1.1 * len(explicit)
     run_program("bcftools", "index", tmp_path / "b.bcf")
-    assert run_program("bcftools", "view", "-H", tmp_path / "b.bcf", REGION).stdout == expected
+    assert read_bcftools_records("-H", tmp_path / "b.bcf", REGION) == expected.splitlines()
     run_program("tabix", tmp_path / "z.vcf.gz")
     assert run_program("tabix", tmp_path / "z.vcf.gz", REGION).stdout == expected

@@ -89,10 +89,11 @@ def test_region_finds_a_deletion_that_starts_in_an_earlier_site_group(store, wri
 
 
 @pytest.mark.parametrize("output_type", ["v", "z", "u"])
-def test_stdin_is_read_in_every_format(store, cohort_path, output_type):
+def test_stdin_is_read_in_every_format(store, cohort_path, output_type, tmp_path):
     content = run_program("bcftools", "view", f"-O{output_type}", cohort_path, text=False).stdout
     store.run_command("ingest", "--batch=piped", "-", input=content, text=False)
-    assert store.view_records() == read_bcftools_records(cohort_path)
+    (tmp_path / "input").write_bytes(content)
+    assert store.view_records() == read_bcftools_records(tmp_path / "input")
 
 
 def test_compression_is_detected_from_the_content(store, write_vcf, tmp_path):
@@ -110,12 +111,15 @@ def test_files_may_come_in_any_order_of_regions_and_samples(store, cohort_path, 
         ("chr17:43100001-", samples[::-1], "z"),
         ("chr17:1-43100000", samples[50:] + samples[:50], "b"),
     ]
+    # bcftools rounds the Floats of the VCF part, so all parts are made from its text.
+    source_path = tmp_path / "source.vcf"
+    run_program("bcftools", "view", "-o", source_path, cohort_path)
     paths = [tmp_path / f"part-{index}" for index in range(len(parts))]
     for path, (targets, names, output_type) in zip(paths, parts, strict=True):
         options = ("-I", "-t", targets, "-s", ",".join(names), f"-O{output_type}", "-o", path)
-        run_program("bcftools", "view", *options, cohort_path)
+        run_program("bcftools", "view", *options, source_path)
     store.ingest_batch("parts", *MANY_TILE_OPTIONS, *paths)
-    assert_both_layouts_return(store, read_bcftools_records(cohort_path))
+    assert_both_layouts_return(store, read_bcftools_records(source_path))
 
 
 def test_batch_without_records_adds_its_samples(store, write_vcf):
@@ -189,7 +193,7 @@ def test_retry_succeeds_only_with_the_same_content(store, cohort_path, tmp_path)
     result = store.run_command("ingest", "--batch=week", text_path, check=False)
     assert result.returncode == 1
     assert "different content" in result.stderr
-    assert store.view_records() == read_bcftools_records(cohort_path)
+    assert store.view_records() == read_bcftools_records(bcf_path)
 
 
 def start_stopped_ingest(store, directory, failpoint, *arguments):

@@ -1,5 +1,7 @@
 """The input cases and public files under ../shared/inputs, which are not in the repository."""
 
+import gzip
+
 import pytest
 
 from harness import SHARED_INPUT_DIRECTORY, read_bcftools_records
@@ -35,6 +37,11 @@ def test_public_file_round_trips(store, path, tmp_path):
         assert_refused(store, path, path.name, "line ", "the record at ", "contigs interleave")
         return
     ingest_public_file(store, "public", path)
+    if path.name == "hail_joint_100s_chr22.vcf.gz":
+        # Its QUAL has more than six digits, for which bcftools must be able to write it as BCF.
+        text = gzip.decompress(path.read_bytes()).replace(b"#CHROM", b"##contig=<ID=22>\n#CHROM")
+        path = tmp_path / "declared.vcf"
+        path.write_bytes(text)
     expected = read_bcftools_records(path)
     assert_both_layouts_return(store, expected)
     store.run_command("view", "-o", tmp_path / "output.bcf")

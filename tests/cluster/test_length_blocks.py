@@ -70,3 +70,24 @@ def test_rows_do_not_read_one_record_per_sample(batches):
     result = batches.cluster.run_command("count", "-H", "--batch", *batches.names, timeout=40)
     lines = result.stdout.splitlines()[sample_count:]
     assert [int(line.split()[5]) for line in lines] == [2 * sample_count] * sample_count
+
+
+def test_recomputed_frequency_is_missing_where_a_sample_may_be_in_a_block(batches, tmp_path):
+    records = [
+        "10 A G,<*> . AF=0.5,0 GT:LEN 0/1 0/0:50 1/1",
+        "20 A G . AF=0.5 GT 0/1 . 1/1",
+    ]
+    batches.add_batch(records, keys=[*LENGTH_KEYS, "INFO AF A Float"])
+    (name,) = batches.names
+    subset, expected = f"-s{name}-0,{name}-1", ["AF=0.25,0", "AF=."]
+    assert batches.view_info() == ["AF=0.5,0", "AF=0.5"]
+    assert batches.view_info(f"-s{name}-0,{name}-2") == ["AF=0.75,0", "AF=0.75"]
+    assert batches.view_info(subset) == expected
+    assert batches.view_info(subset, "--non-reference") == expected
+    batches.cluster.run_command("view", subset, "-o", tmp_path / "output.pgen")
+    assert (tmp_path / "output.pvar").read_text().split()[-1] == expected[1]
+
+    batches.cluster.run_command("withdraw", "--yes", f"{name}-2")
+    assert batches.view_info() == batches.view_info("-G") == expected
+    batches.cluster.wait_for_chunks()
+    assert batches.view_info() == batches.view_info("-G") == expected

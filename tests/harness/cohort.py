@@ -1,10 +1,14 @@
 """Synthetic input, and reference output from bcftools."""
 
 import hashlib
+import re
 from dataclasses import dataclass
 from pathlib import Path
 
 from harness.commands import get_program_path, run_program
+from harness.exact_floats import restore_floats
+
+FREQUENCY_PATTERN = re.compile(r"(?<=[\t;]AF=)[^;\t]*")
 
 
 @dataclass(frozen=True)
@@ -58,12 +62,26 @@ def split_records(vcf_text: str) -> list[str]:
     return [line for line in vcf_text.splitlines() if not line.startswith("##")]
 
 
+def copy_frequency(source_line: str, line: str) -> str:
+    return FREQUENCY_PATTERN.sub(FREQUENCY_PATTERN.findall(source_line)[0], line, count=1)
+
+
 def read_bcftools_records(*arguments: object) -> list[str]:
     """Returns the #CHROM line and the records of `bcftools view ARGUMENTS`.
 
     For a sample subset, bcftools recomputes AC and AN. This recomputes AF too, as Fidelis does.
+    Stored Floats get the digits that bcftools omits.
     """
     text = run_program("bcftools", "view", *arguments).stdout
-    if {"-s", "-S"}.intersection(map(str, arguments)) and "##INFO=<ID=AF," in text:
-        text = run_program("bcftools", "+fill-tags", "--", "-t", "AF", input=text).stdout
-    return split_records(text)
+    lines = split_records(text)
+    options = [argument for argument in arguments if argument != "-H"]
+    binary = run_program("bcftools", "view", "-Ou", *options, text=False, check=False)
+    # bcftools cannot write a record with an undeclared name as BCF.
+    exact_lines = restore_floats(lines, binary.stdout) if binary.returncode == 0 else lines
+    if not {"-s", "-S"}.intersection(map(str, arguments)) or "##INFO=<ID=AF," not in text:
+        return exact_lines
+    text = run_program("bcftools", "+fill-tags", "--", "-t", "AF", input=text).stdout
+    return [
+        filled if exact == line else copy_frequency(filled, exact)
+        for line, exact, filled in zip(lines, exact_lines, split_records(text), strict=True)
+    ]

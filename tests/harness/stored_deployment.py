@@ -1,10 +1,12 @@
 """Stores the whole directory of a stopped local cluster, and restores it years later."""
 
 import contextlib
+import decimal
 import fcntl
 import itertools
 import re
 import shutil
+import struct
 import subprocess
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -120,11 +122,26 @@ def assert_added_info(rows: list[list[str]], expected_outputs: dict[str, list[st
             assert info.get(name) == (None if other_values else value), row[:8]
 
 
+def round_frequencies(pair: re.Match[str]) -> str:
+    context = decimal.Context(prec=6, rounding=decimal.ROUND_HALF_UP)
+
+    def round_frequency(text: str) -> str:
+        (value,) = struct.unpack("f", struct.pack("f", float(text)))
+        return f"{float(context.create_decimal(value)):g}"
+
+    texts = pair[1].split(",")
+    return "AF=" + ",".join(text if text == "." else round_frequency(text) for text in texts)
+
+
 def assert_release_output(
     command: str, output: str, expected_outputs: dict[str, list[str]]
 ) -> None:
     """Compares `output` with that of 0.1.0, which across batches lacked the keys DP and MQ."""
     rows = [line.split("\t") for line in split_records(output)]
+    # That version printed the generator's stored AF with six digits.
+    for row in rows:
+        if len(row) > 7:
+            row[7] = re.sub(r"(?<![^;])AF=([^;]*)", round_frequencies, row[7])
     if "--freeze" in command:
         assert_added_info(rows[1:], expected_outputs)
         for row in rows:

@@ -33,8 +33,11 @@ uint8_t* InfoTextWriter::write_key(uint8_t* text, char separator, int32_t key_in
 uint8_t* InfoTextWriter::write_pairs(uint8_t* text, ByteSpan pairs) const {
   const bool is_valid = visit_info_pairs(pairs, [&](const InfoPair& pair) {
     if (text != nullptr) text = write_key(text, ';', pair.key_index);
-    if (text != nullptr && pair.value.shape.value_count > 0)
-      text = value_writer_.write_vector(text, '=', pair.value.shape, pair.value.data.data());
+    const FieldShape shape = pair.value.shape;
+    if (text == nullptr || shape.value_count == 0) return;
+    text = pair.key_index == header_.rounded_info_key_index && shape.type == ValueType::kFloat
+               ? write_rounded_vector(text, '=', shape, pair.value.data.data())
+               : value_writer_.write_vector(text, '=', shape, pair.value.data.data());
   });
   return is_valid ? text : nullptr;
 }

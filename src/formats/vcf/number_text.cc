@@ -56,6 +56,27 @@ uint32_t round_significand(double magnitude, double scale) {
   return static_cast<uint32_t>(static_cast<int32_t>((2 * magnitude * scale) + 1)) / 2;
 }
 
+bool is_same_float(double magnitude, uint32_t significand, double scale) {
+  return static_cast<float>(static_cast<int32_t>(significand) / scale) == magnitude;
+}
+
+/// Readers parse a Float either directly or, as htslib does, as a double.
+bool is_text_of_float(const uint8_t* start, const uint8_t* end, float value) {
+  const std::string_view text = view_as_text({start, end});
+  float narrow_value = 0;
+  double wide_value = 0;
+  std::from_chars(text.begin(), text.end(), narrow_value);
+  std::from_chars(text.begin(), text.end(), wide_value);
+  return narrow_value == value && static_cast<float>(wide_value) == value;
+}
+
+/// `format` has the further arguments of std::to_chars().
+uint8_t* write_formatted_float(uint8_t* output, float value, auto... format) {
+  char* const text = reinterpret_cast<char*>(output);
+  return output +
+         (std::to_chars(text, text + kMaxNumberTextBytes - 1, value, format...).ptr - text);
+}
+
 struct FixedPointText {
   uint64_t first_word;
   uint64_t second_word;
@@ -78,12 +99,15 @@ struct FixedPointText {
           is_fraction ? head_size + digit_count : mixed_size};
 }
 
+template <bool kIsExact>
 uint8_t* write_fixed_point(uint8_t* output, double magnitude, bool is_zero) {
   // 1233 / 4096 is log10(2), so the binary exponent gives the decade or the one before it.
   const int exponent = static_cast<int>(std::bit_cast<uint64_t>(magnitude) >> 52) - 1023;
   uint32_t decade = std::max(0, ((exponent * 1233) >> 12) + 4);
   decade += magnitude >= kDecades[decade + 1];
   uint32_t significand = round_significand(magnitude, kScales[decade]);
+  if (kIsExact && !is_same_float(magnitude, significand, kScales[decade]))
+    return write_formatted_float(output, static_cast<float>(magnitude));
   if (significand == kSignificandLimit) [[unlikely]] {
     significand /= 10;
     ++decade;
@@ -96,6 +120,23 @@ uint8_t* write_fixed_point(uint8_t* output, double magnitude, bool is_zero) {
   store_unaligned(output, text.first_word);
   store_unaligned(output + sizeof(uint64_t), text.second_word);
   return output + text.size;
+}
+
+template <bool kIsExact>
+uint8_t* write_signed_float(uint8_t* output, float value) {
+  *output = '-';
+  output += std::signbit(value) ? 1 : 0;
+  const auto bits = std::bit_cast<uint32_t>(value);
+  const double magnitude = get_magnitude(bits);
+  if (has_fixed_point(magnitude)) [[likely]]
+    return write_fixed_point<kIsExact>(output, magnitude, is_zero(bits));
+  value = std::abs(value);
+  uint8_t* end = write_formatted_float(output, value, std::chars_format::general, 6);
+  if (!kIsExact || is_text_of_float(output, end, value)) return end;
+  end = write_formatted_float(output, value);
+  if (is_text_of_float(output, end, value)) return end;
+  // As a double, the shortest text 7.038531e-26 rounds to the next float.
+  return write_formatted_float(output, value, std::chars_format::general, 8);
 }
 
 /// Returns the three digits of `value` as bytes from 0 to 9.
@@ -117,16 +158,11 @@ uint8_t* internal::write_large_integer(uint8_t* output, int64_t value) {
 }
 
 uint8_t* write_float(uint8_t* output, float value) {
-  *output = '-';
-  output += std::signbit(value) ? 1 : 0;
-  const auto bits = std::bit_cast<uint32_t>(value);
-  const double magnitude = get_magnitude(bits);
-  if (has_fixed_point(magnitude)) [[likely]]
-    return write_fixed_point(output, magnitude, is_zero(bits));
-  char* const text = reinterpret_cast<char*>(output);
-  const auto result =
-      std::to_chars(text, text + kMaxNumberTextBytes - 1, magnitude, std::chars_format::general, 6);
-  return output + (result.ptr - text);
+  return write_signed_float<true>(output, value);
+}
+
+uint8_t* write_rounded_float(uint8_t* output, float value) {
+  return write_signed_float<false>(output, value);
 }
 
 void FloatTexts::format_magnitudes(const std::array<uint32_t, kCount>& float_bits) {
@@ -151,7 +187,8 @@ void FloatTexts::format_magnitudes(const std::array<uint32_t, kCount>& float_bit
       const FixedPointText text = insert_point(digits, digit_count, decade);
       first_words[index] = text.first_word;
       second_words[index] = text.second_word;
-      sizes[index] = is_regular && significand < kSignificandLimit ? text.size : 0;
+      const bool is_exact = is_same_float(magnitude, significand, scale);
+      sizes[index] = is_regular && is_exact && significand < kSignificandLimit ? text.size : 0;
     });
   });
 }

@@ -31,6 +31,9 @@ inline uint8_t* write_integer(uint8_t* output, int64_t value) {
 }
 
 /// Writes six significant digits without trailing zeros.
+uint8_t* write_rounded_float(uint8_t* output, float value);
+/// The same if those read back as `value`, and otherwise, unlike htslib, the shortest text that
+/// does.
 uint8_t* write_float(uint8_t* output, float value);
 
 /// The text of write_float() after the sign, for many floats at once, in vector registers.

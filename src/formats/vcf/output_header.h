@@ -16,6 +16,8 @@ struct OutputHeader {
   std::vector<std::string> contig_names;
   std::vector<std::string> sample_names;
   int32_t genotype_key_index = kNoKey;
+  /// A computed AF, whose text has six significant digits like that of `count`.
+  int32_t rounded_info_key_index = kNoKey;
   /// By sample, Manifest.has_phase_prefixes of its batch. Empty when no batch has any.
   std::vector<bool> has_phase_prefixes;
 

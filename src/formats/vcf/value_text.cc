@@ -57,7 +57,8 @@ const TextWord* get_integer_words() {
 template const TextWord* get_integer_words<uint8_t>();
 template const TextWord* get_integer_words<uint16_t>();
 
-uint8_t* internal::write_wide_vector(uint8_t* output, FieldShape shape, const uint8_t* values) {
+uint8_t* internal::write_wide_vector(uint8_t* output, FieldShape shape, const uint8_t* values,
+                                     bool rounds_floats) {
   if (shape.get_cell_size() == 0) return write_missing_value(output);
   if (shape.type == ValueType::kChar) return write_characters(output, {values, shape.value_count});
   const bool is_float = shape.type == ValueType::kFloat;
@@ -68,6 +69,8 @@ uint8_t* internal::write_wide_vector(uint8_t* output, FieldShape shape, const ui
     if (index > 0) *output++ = ',';
     if (bits == missing_bits) {
       output = write_missing_value(output);
+    } else if (rounds_floats) {
+      output = write_rounded_float(output, std::bit_cast<float>(bits));
     } else {
       output = is_float ? write_float(output, std::bit_cast<float>(bits))
                         : write_integer(output, static_cast<int32_t>(bits));

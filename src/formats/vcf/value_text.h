@@ -7,13 +7,14 @@
 #include "formats/vcf/number_text.h"
 
 /// VCF text of BCF vectors, byte for byte as htslib prints it, except that a tab or line end in a
-/// string is percent-encoded. Each write_ function writes `separator` and the vector, and returns
-/// the end. It may overwrite get_max_text_size() bytes and kMaxNumberTextBytes more.
+/// string is percent-encoded and that Floats are exact. Each write_ function writes `separator` and
+/// the vector, and returns the end. It may overwrite get_max_text_size() bytes and
+/// kMaxNumberTextBytes more.
 namespace fidelis {
 
 /// Includes the separator.
 inline size_t get_max_text_size(FieldShape shape) {
-  constexpr uint8_t kValueTextSizes[8] = {0, 5, 7, 12, 0, 14, 0, 3};
+  constexpr uint8_t kValueTextSizes[8] = {0, 5, 7, 12, 0, 16, 0, 3};
   return (size_t{kValueTextSizes[static_cast<uint8_t>(shape.type)]} * shape.value_count) + 2;
 }
 
@@ -48,7 +49,8 @@ inline uint32_t get_diploid_text(uint8_t first_code, uint8_t second_code) {
 namespace internal {
 
 /// These write no separator.
-uint8_t* write_wide_vector(uint8_t* output, FieldShape shape, const uint8_t* values);
+uint8_t* write_wide_vector(uint8_t* output, FieldShape shape, const uint8_t* values,
+                           bool rounds_floats = false);
 uint8_t* write_any_genotype(uint8_t* output, FieldShape shape, const uint8_t* values);
 
 }  // namespace internal
@@ -62,6 +64,13 @@ inline uint8_t* write_genotype(uint8_t* output, uint8_t separator, FieldShape sh
   store_unaligned(output, get_diploid_text(values[0], values[1]));
   *output = separator;
   return output + 4;
+}
+
+/// Writes a vector of ValueType::kFloat with write_rounded_float().
+inline uint8_t* write_rounded_vector(uint8_t* output, uint8_t separator, FieldShape shape,
+                                     const uint8_t* values) {
+  *output = separator;
+  return internal::write_wide_vector(output + 1, shape, values, /*rounds_floats=*/true);
 }
 
 class ValueTextWriter {

@@ -31,7 +31,10 @@ InfoRecounter::InfoRecounter(const ScanResources& resources, const ScanRequest& 
   counter_.skip_unreadable_calls();
   for (size_t index = 0; index < snapshot.batches.size(); ++index) {
     const ScanBatch& batch = snapshot.batches[index];
-    if (batch.needs_recount) batches_.push_back({index, find_count_keys(*batch.manifest)});
+    if (!batch.needs_recount) continue;
+    const uint32_t sample_count = batch.get_stored_sample_count() - batch.withdrawn_sample_count;
+    batches_.push_back({index, find_count_keys(*batch.manifest),
+                        count_required_calls(*batch.manifest, sample_count)});
   }
 }
 
@@ -47,7 +50,8 @@ Status InfoRecounter::recount_block(RowBlock& block) {
     // The stored sites may be in the client's cache.
     const auto sites = std::make_shared<SiteBlock>(*rows.sites);
     interleave_info(sites->info);
-    recount_info(batches_[index].keys, counts[index].sites, 0, *sites);
+    recount_info(batches_[index].keys, counts[index].sites, 0, batches_[index].required_call_count,
+                 *sites);
     rows.sites = sites;
   }
   return {};

@@ -27,6 +27,7 @@ class InfoRecounter {
     /// Index into RowBlock::batches.
     size_t batch_index = 0;
     proto::CountKeys keys;
+    uint32_t required_call_count = 0;
   };
 
   /// It has its own threads, because all of the scan's may be waiting for counts.

@@ -73,7 +73,7 @@ InfoPart compute_key_pairs(const ViewPlan& plan, std::span<const InfoKeyColumn> 
         for (const InfoKeyColumn& key : keys.first(index < entry_count ? keys.size() : 0)) {
           undefined_counts[index] +=
               1 - write_computed_pair(output, key.key_index, plan.get_info_action(key.key_index),
-                                      counts.get_entry(index));
+                                      counts.get_entry(index), counts.defines_frequency(index));
         }
         return output;
       }));
@@ -108,7 +108,8 @@ ByteColumn compute_site_pairs(const ViewPlan& plan, const InfoColumn& stored,
         output = copy_bytes(pair.bytes, output);
         ++pair_count;
       } else if (action != InfoAction::kDrop) {
-        pair_count += write_computed_pair(output, pair.key_index, action, get_counts(row));
+        pair_count += write_computed_pair(output, pair.key_index, action, get_counts(row),
+                                          counts.defines_frequency(counts.entry_indexes[row]));
       }
     });
     batch.info_pair_counts[row] = pair_count;
@@ -174,7 +175,7 @@ Result<AlleleCountTable> count_alleles(const BatchRows& rows, const CallFields& 
   if (!rows.packed_rows.empty()) return count_site_alleles(rows.packed_rows, allele_counts);
   const std::vector<FieldColumn>& columns = rows.cells.columns;
   const auto column = std::ranges::find(columns, call_fields.genotype, &FieldColumn::field_id);
-  if (column == columns.end() || call_fields.computes_genotypes())
+  if (column == columns.end() || call_fields.computes_genotypes() || call_fields.block_length)
     return count_site_alleles(rows.cells, call_fields);
   return count_site_alleles(batch.fields[column - columns.begin()], batch.sample_count,
                             allele_counts);
@@ -195,7 +196,9 @@ Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& bloc
   AlleleCountTable counts;
   if (plan.counts_alleles || plan.options.is_non_reference_only) {
     const BatchRules& rules = plan.matrix->batches[0];
-    Result<AlleleCountTable> table = count_alleles(rows, rules.schema.fields, batch);
+    CallFields fields = rules.schema.fields;
+    fields.skips_unreadable_calls = plan.recounts_batch && !plan.options.is_non_reference_only;
+    Result<AlleleCountTable> table = count_alleles(rows, fields, batch);
     if (!table) return rules.add_batch_name(table.get_error());
     counts = table.take_value();
   }

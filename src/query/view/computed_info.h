@@ -17,10 +17,11 @@ inline size_t get_max_pair_size(size_t value_count) {
 }
 
 /// Writes AC, AN or AF at `output` and advances it. Returns the number of pairs written: none where
-/// the value is undefined.
-[[gnu::always_inline]] inline uint32_t write_computed_pair(
-    uint8_t*& output, int32_t key_index, InfoAction action,
-    std::span<const uint32_t> allele_counts) {
+/// the value is undefined. Without `defines_frequency`, the values of AF are missing.
+[[gnu::always_inline]] inline uint32_t write_computed_pair(uint8_t*& output, int32_t key_index,
+                                                           InfoAction action,
+                                                           std::span<const uint32_t> allele_counts,
+                                                           bool defines_frequency = true) {
   if (allele_counts.size() < (action == InfoAction::kAlleleNumber ? 1 : 2)) return 0;
   const std::span<const uint32_t> alternate_counts = allele_counts.subspan(1);
   output = write_typed_index(output, key_index);
@@ -39,7 +40,8 @@ inline size_t get_max_pair_size(size_t value_count) {
       output, {ValueType::kFloat, static_cast<uint32_t>(alternate_counts.size())});
 #pragma clang loop vectorize(disable) unroll(disable)
   for (const uint32_t count : alternate_counts) {
-    const std::optional<double> frequency = compute_allele_frequency(count, total);
+    const std::optional<double> frequency =
+        defines_frequency ? compute_allele_frequency(count, total) : std::nullopt;
     store_unaligned(output, frequency ? std::bit_cast<uint32_t>(static_cast<float>(*frequency))
                                       : kMissingFloatBits);
     output += sizeof(float);

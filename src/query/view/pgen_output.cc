@@ -35,6 +35,7 @@ Result<std::string> format_psam(std::span<const std::string> sample_names) {
 /// A .pvar file is VCF without samples.
 OutputHeader make_pvar_header(const OutputHeader& header) {
   OutputHeader result{header.lines, header.key_names, header.contig_names};
+  result.rounded_info_key_index = header.rounded_info_key_index;
   std::erase_if(result.lines, [](const HeaderLine& line) { return line.get_kind() == "FORMAT"; });
   return result;
 }
@@ -43,12 +44,13 @@ OutputHeader make_pvar_header(const OutputHeader& header) {
 /// need another field. Returns the plan for the scan's blocks.
 ViewPlan choose_genotype_form(const View& view) {
   ViewPlan plan = view.plan;
-  const auto computes_genotypes = [](const BatchRules& batch) {
-    return batch.schema.fields.computes_genotypes();
+  const auto needs_cells = [&](const BatchRules& batch) {
+    return batch.schema.fields.computes_genotypes() ||
+           (batch.schema.fields.block_length && plan.site_mode == SiteMode::kSubset);
   };
   if (plan.matrix->row_form != RowForm::kStored || !plan.sample_order.empty() ||
       !plan.options.includes_field(kGenotypeFieldName) ||
-      std::ranges::any_of(plan.matrix->batches, computes_genotypes) ||
+      std::ranges::any_of(plan.matrix->batches, needs_cells) ||
       !std::ranges::all_of(view.scan->get_snapshot().batches, &ScanBatch::selects_only_genotypes)) {
     return plan;
   }

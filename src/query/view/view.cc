@@ -2,8 +2,8 @@
 
 #include <atomic>
 
-#include "formats/output_file.h"
 #include "formats/vcf/bgzf_compressor.h"
+#include "formats/vcf/record_writer.h"
 #include "query/scan/matrix_scan.h"
 #include "query/view/bcf_block.h"
 #include "query/view/pgen_output.h"
@@ -38,43 +38,6 @@ Result<OutputBuffer> format_block(const ViewPlan& plan, const RowBlock& block,
   return compress_output(std::move(buffer), format);
 }
 
-/// Writes output that a reader finds incomplete until finish_output(), even if the process is
-/// killed. BGZF has its EOF block for that. Uncompressed BCF lacks the last byte of its last
-/// record.
-class RecordWriter {
- public:
-  RecordWriter(OutputFile file, const OutputFormat& format)
-      : file_(std::move(file)), format_(format) {}
-
-  Status write_records(const OutputBuffer& buffer) {
-    std::vector<ByteSpan> spans = buffer.list_spans();
-    if (!is_uncompressed_bcf() || spans.empty()) return file_.write_spans(spans);
-    const std::optional<uint8_t> first_byte = std::exchange(pending_byte_, spans.back().back());
-    spans.back() = spans.back().first(spans.back().size() - 1);
-    if (first_byte) spans.insert(spans.begin(), {&*first_byte, 1});
-    return file_.write_spans(spans);
-  }
-
-  /// After a failure, uncompressed BCF gets the rest of its last record and the start of another.
-  Status finish_output(const Status& scan_status) {
-    OutputBuffer trailer;
-    if (pending_byte_) trailer.append_bytes({&*pending_byte_, 1});
-    if (is_uncompressed_bcf() && !scan_status) trailer.append_text("\xff");
-    if (format_.compression_level && scan_status) trailer.append_bytes(get_bgzf_eof_block());
-    const Status trailer_status = file_.write_buffer(trailer);
-    FIDELIS_TRY(scan_status);
-    FIDELIS_TRY(trailer_status);
-    return file_.finish_output();
-  }
-
- private:
-  bool is_uncompressed_bcf() const { return format_.is_bcf && !format_.compression_level; }
-
-  const OutputFile file_;
-  const OutputFormat& format_;
-  std::optional<uint8_t> pending_byte_;
-};
-
 }  // namespace
 
 Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOptions& options) {
@@ -94,9 +57,10 @@ Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOption
                                                      options.row_form, use, converts_genotypes));
   FIDELIS_TRY(check_view_info_keys(scan->get_snapshot(), options));
   ViewPlan plan = make_view_plan(scan->get_snapshot(), std::move(matrix), options, sample_order);
-  // make_column_batch() needs columns only to convert LGT.
+  // make_column_batch() needs columns only to convert LGT, and to find the no-calls beside LEN.
   if (plan.site_mode != SiteMode::kMerged && !plan.batches.empty() &&
-      !plan.matrix->batches[0].schema.fields.computes_genotypes()) {
+      !plan.matrix->batches[0].schema.fields.computes_genotypes() &&
+      !plan.matrix->batches[0].schema.fields.block_length) {
     scan->omit_cell_columns();
   }
   return View{std::move(scan), std::move(plan)};
@@ -110,16 +74,18 @@ Status write_view(const View& view, const OutputOptions& options,
   }
   RecordWriter writer(FIDELIS_TRY(OutputFile::open_path(options.path)), options.format);
   if (options.includes_header) {
-    FIDELIS_TRY(writer.write_records(format_header(view.plan.header, options.format)));
+    FIDELIS_TRY(writer.write_header(format_header(view.plan.header, options.format)));
   }
   Status status;
   std::atomic<size_t> row_size_estimate = 0;
   if (options.includes_records) {
-    status = view.scan->run_scan<OutputBuffer>(
-        [&](RowBlock& block) {
-          return format_block(view.plan, block, options.format, row_size_estimate);
+    status = view.scan->run_scan<RecordWriter::Records>(
+        [&](RowBlock& block) -> Result<RecordWriter::Records> {
+          return writer.prepare_records(
+              FIDELIS_TRY(format_block(view.plan, block, options.format, row_size_estimate)));
         },
-        [&](const OutputBuffer& buffer) { return writer.write_records(buffer); }, progress);
+        [&](const RecordWriter::Records& records) { return writer.write_records(records); },
+        progress);
   }
   return writer.finish_output(status);
 }

@@ -235,6 +235,11 @@ ViewPlan make_view_plan(const ScanSnapshot& snapshot, std::shared_ptr<const Matr
   if (plan.counts_alleles) define_computed_keys(plan, merger);
   build_header(plan, snapshot, merger);
   select_header_keys(plan);
+  plan.recounts_batch = snapshot.batches.size() == 1 &&
+                        snapshot.batches[0].withdrawn_sample_count > 0 &&
+                        snapshot.batches[0].selects_remaining_samples();
+  if (plan.site_mode != SiteMode::kUnchanged || plan.recounts_batch)
+    plan.header.rounded_info_key_index = merger.find_key_index("AF");
   if (plan.site_mode == SiteMode::kMerged) map_merged_keys(plan, snapshot, merger);
   if (!options.field_names || !options.field_names->empty()) {
     order_samples(plan, snapshot, sample_names);

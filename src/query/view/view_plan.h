@@ -92,6 +92,9 @@ struct ViewPlan {
   int32_t end_key_index = kNoKey;
   /// Whether INFO has values that are computed from GT.
   bool counts_alleles = false;
+  /// Whether the samples are all that a withdrawal has left of one batch. The stored AC, AN and AF
+  /// are then replaced as by recount_info().
+  bool recounts_batch = false;
   /// Set when the mode is kMerged, `counts_alleles` holds and the key is returned.
   int32_t allele_counts_key_index = kNoKey;
   int32_t allele_number_key_index = kNoKey;

@@ -45,15 +45,22 @@ Bytes make_random_values(ValueType type, size_t value_count, std::mt19937& gener
 
 void expect_float_text(float value) {
   constexpr FieldShape kShape = {ValueType::kFloat, 1};
-  ASSERT_EQ(format_vector(kShape, &value), format_with_htslib(kShape, &value))
-      << std::bit_cast<uint32_t>(value);
+  const std::string text = format_vector(kShape, &value);
+  const std::string rounded_text = format_with_htslib(kShape, &value);
+  ASSERT_LT(text.size(), get_max_text_size(kShape) - 2);
+  if (std::isnan(value) || std::strtof(rounded_text.c_str(), nullptr) == value) {
+    ASSERT_EQ(text, rounded_text) << std::bit_cast<uint32_t>(value);
+  } else {
+    ASSERT_EQ(std::strtof(text.c_str(), nullptr), value) << text;
+    ASSERT_EQ(static_cast<float>(std::strtod(text.c_str(), nullptr)), value) << text;
+  }
 }
 
 TEST(ValueText, FloatColumnsEqualSingleFloats) {
   std::array<uint32_t, FloatTexts::kCount> bits{};
   FloatTexts texts;
   size_t formatted_count = 0;
-  for (uint64_t index = 0; index < 2000 * bits.size(); ++index) {
+  for (uint64_t index = 0; index < 4000 * bits.size(); ++index) {
     const uint32_t near_decade =
         std::bit_cast<uint32_t>(std::pow(10.0F, (index / 4 % 13) - 5.0F)) + (index / 52 % 9) - 4;
     const std::array<uint32_t, 4> values = {
@@ -79,7 +86,25 @@ TEST(ValueText, FloatColumnsEqualSingleFloats) {
   EXPECT_GT(formatted_count, 1000 * bits.size());
 }
 
-TEST(ValueText, FloatsEqualHtslib) {
+TEST(ValueText, FloatsOfMoreThanSixDigitsHaveTheirShortestText) {
+  const float values[] = {1234567.0F, 0.9999999F, -1.2345678e-9F};
+  EXPECT_EQ(format_vector({ValueType::kFloat, 3}, values), "1234567,0.9999999,-1.2345678e-09");
+  expect_float_text(7.038531e-26F);
+}
+
+TEST(ValueText, ComputedFrequenciesEqualHtslib) {
+  constexpr FieldShape kShape = {ValueType::kFloat, 1};
+  for (const double total : {3.0, 1024.0, 5008.0, 1'000'002.0, 16'777'216.0}) {
+    for (uint32_t count = 0; count <= std::min(total, 6000.0); ++count) {
+      const auto frequency = static_cast<float>(count / total);
+      std::array<uint8_t, kMaxNumberTextBytes> text{};
+      ASSERT_EQ(std::string(text.data(), write_rounded_float(text.data(), frequency)),
+                format_with_htslib(kShape, &frequency));
+    }
+  }
+}
+
+TEST(ValueText, FloatsReadBackAndEqualHtslibWhereItsTextDoes) {
   for (uint64_t index = 0; index < 300000 && !HasFailure(); ++index) {
     expect_float_text(std::bit_cast<float>(static_cast<uint32_t>(mix_bits(index))));
     expect_float_text(static_cast<float>(index) / 1000);

@@ -1,0 +1,90 @@
+#include "formats/vcf/record_writer.h"
+
+#include <utility>
+
+#include "formats/vcf/bgzf_compressor.h"
+
+namespace fidelis {
+namespace {
+
+constexpr size_t kMajorVersionOffset = 3;
+constexpr uint8_t kMajorVersion = 2;
+constexpr uint8_t kIncompleteVersion = 0;
+
+/// Returns the offset of each BCF record in `spans`, which start at `span_offset`.
+std::vector<size_t> list_record_offsets(std::span<const ByteSpan> spans, size_t span_offset) {
+  std::vector<size_t> offsets;
+  size_t offset = span_offset;
+  for (const ByteSpan span : spans) {
+    while (offset < span_offset + span.size()) {
+      // l_shared and l_indiv are appended together.
+      const ByteSpan sizes = span.subspan(offset - span_offset);
+      FIDELIS_CHECK(sizes.size() >= 2 * sizeof(uint32_t));
+      offsets.push_back(offset);
+      offset += (2 * sizeof(uint32_t)) + load_unaligned<uint32_t>(sizes.data()) +
+                load_unaligned<uint32_t>(sizes.data() + sizeof(uint32_t));
+    }
+    span_offset += span.size();
+  }
+  return offsets;
+}
+
+}  // namespace
+
+RecordWriter::RecordWriter(OutputFile file, const OutputFormat& format)
+    : file_(std::move(file)),
+      is_compressed_(format.compression_level.has_value()),
+      is_uncompressed_bcf_(format.is_bcf && !is_compressed_) {
+  if (const auto offset = file_.find_overwritable_offset(); offset && is_uncompressed_bcf_)
+    version_offset_ = *offset + kMajorVersionOffset;
+}
+
+Status RecordWriter::write_header(const OutputBuffer& header) {
+  std::vector<ByteSpan> spans = header.list_spans();
+  if (version_offset_) {
+    const ByteSpan first_span = std::exchange(spans[0], spans[0].subspan(kMajorVersionOffset + 1));
+    spans.insert(spans.begin(),
+                 {first_span.first(kMajorVersionOffset), ByteSpan(&kIncompleteVersion, 1)});
+  }
+  return write_spans(std::move(spans), {});
+}
+
+RecordWriter::Records RecordWriter::prepare_records(OutputBuffer buffer) const {
+  Records records{std::move(buffer)};
+  // The write starts with the pending byte.
+  if (is_uncompressed_bcf_ && file_.is_pipe())
+    records.start_offsets = list_record_offsets(records.buffer.list_spans(), 1);
+  return records;
+}
+
+Status RecordWriter::write_records(const Records& records) {
+  return write_spans(records.buffer.list_spans(), records.start_offsets);
+}
+
+Status RecordWriter::write_spans(std::vector<ByteSpan> spans,
+                                 std::span<const size_t> start_offsets) {
+  std::optional<uint8_t> first_byte;
+  if (is_uncompressed_bcf_ && !spans.empty()) {
+    first_byte = std::exchange(pending_byte_, spans.back().back());
+    spans.back() = spans.back().first(spans.back().size() - 1);
+  }
+  if (first_byte) spans.insert(spans.begin(), {&*first_byte, 1});
+  write_status_ = file_.write_spans(spans, start_offsets);
+  return write_status_;
+}
+
+Status RecordWriter::finish_output(const Status& scan_status) {
+  FIDELIS_TRY(Status(write_status_));
+  OutputBuffer trailer;
+  if (pending_byte_) trailer.append_bytes({&*pending_byte_, 1});
+  if (is_uncompressed_bcf_ && !scan_status) trailer.append_text("\xff");
+  if (is_compressed_ && scan_status) trailer.append_bytes(get_bgzf_eof_block());
+  Status trailer_status = file_.write_buffer(trailer);
+  if (trailer_status) trailer_status = file_.finish_output();
+  if (trailer_status && version_offset_)
+    trailer_status = file_.overwrite_byte(*version_offset_, kMajorVersion);
+  FIDELIS_TRY(scan_status);
+  return trailer_status;
+}
+
+}  // namespace fidelis

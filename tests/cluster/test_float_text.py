@@ -1,0 +1,26 @@
+"""Text has the exact value of each stored Float, and six digits of a computed AF."""
+
+from harness.literal_batches import COMMON_KEYS
+
+KEYS = [*COMMON_KEYS, "INFO AF A Float", "INFO X . Float", "FORMAT Y . Float"]
+VALUES = "1234567,0.9999999,-1.2345678e-09,0.1,1e+06,3.4028235e+38"
+
+
+def test_stored_floats_are_exact_in_every_text(batches, tmp_path):
+    info = f"AF=0.33333334;X={VALUES}"
+    # INFO is formatted by column from 64 rows on.
+    records = [f"{position} A G . {info} GT:Y 0/1:{VALUES} 0 0" for position in range(1, 101)]
+    batches.add_batch(records, keys=KEYS)
+    assert batches.view_info() == [info] * 100
+    assert batches.view_info("-rchr1:1") == [info]
+    assert batches.view_cells("-rchr1:1") == [f"1 G 0/1:{VALUES} 0:. 0:."]
+    assert batches.run_query("calls", "-rchr1:1")[0][0][-1] == VALUES
+    assert batches.view_info("--split-alleles")[0].startswith(f"X={VALUES};")
+    batches.cluster.run_command("view", "--batch", *batches.names, "-o", tmp_path / "output.pgen")
+    assert (tmp_path / "output.pvar").read_text().split()[-1] == info
+
+    (name,) = batches.names
+    expected = ["AF=0.333333"] * 100
+    assert batches.view_info("--info=AF", f"-s{name}-0,{name}-1") == expected
+    batches.cluster.run_command("withdraw", "--yes", "--keep-info=X", f"{name}-2")
+    assert batches.view_info("--info=AF") == batches.view_info("--info=AF", "-G") == expected
