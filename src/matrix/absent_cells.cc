@@ -274,8 +274,8 @@ bool AbsenceResolver::add_length_blocks(uint32_t batch_index) {
            std::ranges::count(derivation_.evidence, record.site_key, &Evidence::site_key) == 0;
   };
   if (std::ranges::none_of(records, reaches_row)) return false;
-  derivation_.length_range = {.last_site_key = records.back().site_key,
-                              .first_site_key = records.front().site_key,
+  derivation_.length_range = {.end_index = cursor.length_records.size(),
+                              .first_index = cursor.first_length_index,
                               .position = span_.start};
   add_block_evidence();
   return true;

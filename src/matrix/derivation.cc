@@ -176,21 +176,17 @@ ReferenceCalls::ReferenceCalls(std::span<const uint8_t> ploidies) {
 
 std::span<const Evidence> LengthRange::select_records(
     std::span<const Evidence> length_records) const {
-  const auto first =
-      std::ranges::lower_bound(length_records, first_site_key, {}, &Evidence::site_key);
-  return {first, std::ranges::upper_bound(first, length_records.end(), last_site_key, {},
-                                          &Evidence::site_key)};
+  return length_records.subspan(first_index, end_index - first_index);
 }
 
 std::span<const Evidence> LengthCoverage::advance_range(const LengthRange& range,
                                                         std::span<const Evidence> length_records) {
   LengthRange added = range;
   // The records before `range` end before its row, and overlapping ranges are on one contig.
-  if (range_ && range_->first_site_key <= range.first_site_key &&
-      range.first_site_key <= range_->last_site_key &&
-      range_->last_site_key <= range.last_site_key) {
-    added.first_site_key = range_->last_site_key + 1;
-    range_->last_site_key = range.last_site_key;
+  if (range_ && range_->first_index <= range.first_index && range.first_index < range_->end_index &&
+      range_->end_index <= range.end_index) {
+    added.first_index = range_->end_index;
+    range_->end_index = range.end_index;
   } else {
     range_ = range;
     ends_.clear();

@@ -75,12 +75,13 @@ enum class DerivationRule : uint8_t {
 };
 
 /// Selects length records: the records with FORMAT/LEN that start at or before a row. One per
-/// sample may reach the row, so all derivations share one list of them, which ascends by site key.
+/// sample may reach the row, so all derivations share one list of them, in the order of the rows.
 /// Each is an Evidence whose `start` and `end` are the record's span on the contig.
 struct LengthRange {
-  /// Inclusive. The member order sorts derivations so that LengthCoverage reads each record once.
-  uint64_t last_site_key = 0;
-  uint64_t first_site_key = 0;
+  /// Into that list; the end is exclusive. The member order sorts derivations so that
+  /// LengthCoverage reads each record once.
+  size_t end_index = 0;
+  size_t first_index = 0;
   /// Of the row.
   int64_t position = 0;
 

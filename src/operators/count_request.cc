@@ -90,8 +90,8 @@ std::vector<const ReferenceCalls*> encode_derivations(std::span<const Derivation
       encode_evidence(evidence, *encoded.add_evidence());
     if (const std::optional<LengthRange>& range = derivation.length_range) {
       proto::LengthRange& encoded_range = *encoded.mutable_length_range();
-      encoded_range.set_first_site_index(static_cast<uint32_t>(range->first_site_key));
-      encoded_range.set_last_site_index(static_cast<uint32_t>(range->last_site_key));
+      encoded_range.set_first_index(range->first_index);
+      encoded_range.set_end_index(range->end_index);
       encoded_range.set_position(range->position);
     }
     if (!derivation.reference_calls) continue;
@@ -151,15 +151,18 @@ Result<DecodedDerivations> decode_derivations(const proto::CountsOperator& reque
       derivation.evidence.push_back(decode_evidence(evidence));
     if (!encoded.has_length_range()) continue;
     const proto::LengthRange& range = encoded.length_range();
-    derivation.length_range = {.last_site_key = range.last_site_index(),
-                               .first_site_key = range.first_site_index(),
+    if (range.first_index() > range.end_index() ||
+        std::cmp_greater(range.end_index(), list.length_records_size())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "first_index={} and end_index={} do not fit length_records_size={}",
+                        range.first_index(), range.end_index(), list.length_records_size());
+    }
+    derivation.length_range = {.end_index = range.end_index(),
+                               .first_index = range.first_index(),
                                .position = std::max(range.position(), -kMaxOffset)};
   }
   std::vector<Evidence> length_records(list.length_records_size());
   std::ranges::transform(list.length_records(), length_records.begin(), decode_evidence);
-  if (!std::ranges::is_sorted(length_records, {}, &Evidence::site_key)) {
-    return make_error(ErrorCode::kInvalidArgument, "length_records must ascend by site_index");
-  }
   return DecodedDerivations{std::move(derivations), std::move(length_records)};
 }
 

@@ -1,10 +1,11 @@
 """Batches in which each sample's FORMAT/LEN blocks start at other positions."""
 
+import collections
 import random
 
 import pytest
 
-from harness.literal_batches import COMMON_KEYS
+from harness.literal_batches import COMMON_KEYS, write_literal_batch
 
 LENGTH_KEYS = [*COMMON_KEYS, "FORMAT LEN 1 Integer", "FORMAT GQ 1 Integer"]
 LOCAL_KEYS = [*LENGTH_KEYS, "FORMAT LGT 1 String", "FORMAT LAA . Integer"]
@@ -27,7 +28,24 @@ def test_genotypes_from_lgt_have_no_frequency_inside_blocks(batches, tmp_path):
     assert (tmp_path / "output.pvar").read_text().split()[-1] == expected[1]
 
 
-def test_staggered_blocks_cross_site_groups_and_tiles(batches):
+def add_shuffled_files(batches, records, generator, *options):
+    """Ingests files of 40 positions, each with the records of all contigs, in random order."""
+    records_by_file = collections.defaultdict(list)
+    for record in records:
+        records_by_file[int(record.split()[0].partition(":")[2]) // 40].append(record)
+    name = batches.directory.name
+    samples = [f"{name}-{index}" for index in range(len(records[0].split()) - 6)]
+    paths = [
+        write_literal_batch(batches.directory / f"{index}.vcf", samples, file_records, LENGTH_KEYS)
+        for index, file_records in records_by_file.items()
+    ]
+    generator.shuffle(paths)
+    batches.cluster.ingest_batch(name, *options, *paths)
+    batches.names.append(name)
+
+
+@pytest.mark.parametrize("file_options", [None, [], ["--extent-size=1"]])
+def test_staggered_blocks_cross_site_groups_and_tiles(batches, file_options):
     generator = random.Random(1)
     records, expected_rows = [], []
     for contig in ("chr1", "chr2"):
@@ -46,7 +64,10 @@ def test_staggered_blocks_cross_site_groups_and_tiles(batches):
                 calls.append(call.replace("./.", "."))
             records.append(f"{contig}:{position} A G,<*> . . GT:LEN {' '.join(cells)}")
             expected_rows.append(calls)
-    batches.add_batch(records, "--extent-size=1", "--samples-per-tile=3", keys=LENGTH_KEYS)
+    if file_options is None:
+        batches.add_batch(records, "--extent-size=1", "--samples-per-tile=3", keys=LENGTH_KEYS)
+    else:
+        add_shuffled_files(batches, records, generator, "--samples-per-tile=3", *file_options)
     for options, expected in (
         ([], expected_rows),
         (["-rchr1:70-80,chr1:100,chr2:200"], [*expected_rows[69:80], *expected_rows[99::6100]]),

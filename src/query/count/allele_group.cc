@@ -27,6 +27,7 @@ Result<AlleleGroup> AlleleGroup::count_alleles(const MatrixPlan& plan, const Sca
   group.options_ = options;
   group.queries_.resize(plan.batches.size());
   group.derivation_indexes_.resize(plan.batches.size());
+  group.length_record_indexes_.resize(plan.batches.size());
   group.parts_ = std::move(parts);
   size_t source_count = 0;
   for (const BlockAlleles& part : group.parts_) {
@@ -65,18 +66,26 @@ void AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
     return key;
   };
   AbsenceResolver resolver(plan, block);
-  // By batch, the length records of the block before this site index are already in the query.
-  std::vector<uint64_t> next_length_sites(plan.batches.size());
+  // By batch, the resolver's length records before this index are already in the query.
+  std::vector<size_t> next_length_indexes(plan.batches.size());
   const auto request_length_records = [&](uint32_t batch_index, LengthRange& range) {
-    LengthRange added = range;
-    added.first_site_key = std::max(range.first_site_key, next_length_sites[batch_index]);
-    next_length_sites[batch_index] = range.last_site_key + 1;
-    for (Evidence record : added.select_records(resolver.get_length_records(batch_index))) {
-      record.site_key = request_site(batch_index, record.site_key);
-      queries_[batch_index].length_records.push_back(record);
-    }
-    range.first_site_key = site_keys[batch_index][range.first_site_key];
-    range.last_site_key = site_keys[batch_index][range.last_site_key];
+    const std::span<const Evidence> records = resolver.get_length_records(batch_index);
+    std::vector<Evidence>& requested = queries_[batch_index].length_records;
+    // The context of a block repeats records of the earlier blocks.
+    const auto request_record = [&](Evidence record) {
+      const auto [entry, is_new] = length_record_indexes_[batch_index].try_emplace(
+          site_keys[batch_index][record.site_key], requested.size());
+      if (is_new) {
+        record.site_key = request_site(batch_index, record.site_key);
+        requested.push_back(record);
+      }
+      return entry->second;
+    };
+    size_t& index = next_length_indexes[batch_index];
+    for (index = std::max(index, range.first_index); index < range.end_index; ++index)
+      request_record(records[index]);
+    range.first_index = request_record(records[range.first_index]);
+    range.end_index = request_record(records[range.end_index - 1]) + 1;
   };
   const auto add_derived_term = [&](uint32_t batch_index, Absence absence) {
     Derivation derivation = resolver.get_derivation();
@@ -153,8 +162,6 @@ void AlleleGroup::report_unknown_overlap(uint32_t batch_index) {
 void AlleleGroup::finish_queries() {
   for (size_t batch_index = 0; batch_index < queries_.size(); ++batch_index) {
     auto& [sites, derivations, length_records] = queries_[batch_index];
-    std::ranges::sort(length_records);
-    length_records.erase(std::ranges::unique(length_records).begin(), length_records.end());
     if (!std::ranges::is_sorted(sites, {}, &CountedSite::key)) {
       std::ranges::sort(sites, {}, &CountedSite::key);
     }

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "matrix/allele_split.h"
@@ -100,6 +101,8 @@ class AlleleGroup {
   std::vector<BatchQuery> queries_;
   std::vector<std::map<Derivation, uint32_t>> derivation_indexes_;
   std::vector<BatchCounts> counts_;
+  /// Into BatchQuery::length_records, by batch and site key.
+  std::vector<std::unordered_map<uint64_t, size_t>> length_record_indexes_;
   size_t next_allele_index_ = 0;
 };
 

@@ -24,12 +24,22 @@ std::vector<GroupSites> list_group_sites(std::span<const CountedSite> sites) {
   return site_groups;
 }
 
-/// Both lists are parts of BatchQuery::length_records, and `added` is a consecutive one.
-void merge_length_records(std::span<const Evidence> added, std::vector<Evidence>& records) {
-  const auto first = std::ranges::lower_bound(records, added.front());
-  const auto last = std::ranges::upper_bound(records, added.back());
-  if (last - first < std::ssize(added))
-    records.insert(records.erase(first, last), added.begin(), added.end());
+/// Copies the records that the ranges of `task` select from the query's `records`, and makes the
+/// ranges refer to that copy.
+void gather_length_records(std::span<const Evidence> records, CountTask& task) {
+  std::vector<LengthRange*> ranges;
+  for (Derivation& derivation : task.derivations) {
+    if (derivation.length_range) ranges.push_back(&*derivation.length_range);
+  }
+  std::ranges::sort(ranges, {}, &LengthRange::first_index);
+  size_t index = 0;
+  for (LengthRange* range : ranges) {
+    for (index = std::max(index, range->first_index); index < range->end_index; ++index)
+      task.length_records.push_back(records[index]);
+    const size_t skipped_count = index - task.length_records.size();
+    range->first_index -= skipped_count;
+    range->end_index -= skipped_count;
+  }
 }
 
 }  // namespace
@@ -55,26 +65,32 @@ CountTasks divide_query(const BatchQuery& query) {
   const auto add_spanning_site = [&](const Evidence& evidence) {
     spanning_sites[evidence.site_key] = query.sites[query.find_site_index(evidence.site_key)];
   };
+  // The sites of a task need not be consecutive rows, since files may come in any order.
+  std::vector<size_t> run_starts(query.length_records.size());
+  for (size_t index = 1; index < run_starts.size(); ++index) {
+    const bool continues_run = find_task_index(query.length_records[index]) ==
+                               find_task_index(query.length_records[index - 1]);
+    run_starts[index] = continues_run ? run_starts[index - 1] : index;
+  }
   std::vector<size_t> evidence_counts(tasks.tile_tasks.size());
   for (uint32_t index = 0; index < query.derivations.size(); ++index) {
     const Derivation& derivation = query.derivations[index];
-    auto [first, last] = std::ranges::minmax(derivation.evidence, {}, &Evidence::site_key);
-    const std::optional<LengthRange>& range = derivation.length_range;
-    if (range) {
-      first.site_key = std::min(first.site_key, range->first_site_key);
-      last.site_key = std::max(last.site_key, range->last_site_key);
-    }
+    const auto [first, last] = std::ranges::minmax(derivation.evidence, {}, &Evidence::site_key);
     const auto task_index = find_task_index(first);
+    const std::optional<LengthRange>& range = derivation.length_range;
+    const bool has_range_in_task =
+        !range || (run_starts[range->end_index - 1] <= range->first_index &&
+                   find_task_index(query.length_records[range->first_index]) == task_index);
     evidence_counts[task_index] += derivation.evidence.size();
-    const bool runs_on_node =
-        task_index == find_task_index(last) && evidence_counts[task_index] <= kMaxTaskEvidenceCount;
+    const bool runs_on_node = has_range_in_task && task_index == find_task_index(last) &&
+                              evidence_counts[task_index] <= kMaxTaskEvidenceCount;
     CountTask& task = runs_on_node ? tasks.tile_tasks[task_index] : tasks.spanning_task;
     task.derivations.push_back(derivation);
     task.derivation_indexes.push_back(index);
-    if (range)
-      merge_length_records(range->select_records(query.length_records), task.length_records);
     if (!runs_on_node) std::ranges::for_each(derivation.evidence, add_spanning_site);
   }
+  for (CountTask& task : tasks.tile_tasks) gather_length_records(query.length_records, task);
+  gather_length_records(query.length_records, tasks.spanning_task);
   std::ranges::for_each(tasks.spanning_task.length_records, add_spanning_site);
   std::vector<CountedSite> sites;
   sites.reserve(spanning_sites.size());
