@@ -119,7 +119,8 @@ def test_slurm_array_example(store, tmp_path):
         )
     paths = sorted(tmp_path.glob("x.*.bcf"))
     run_program("bcftools", "concat", "--naive", "-o", tmp_path / "all.bcf", *paths)
-    assert read_bcftools_records(tmp_path / "all.bcf") == store.view_records("--freeze=first")
+    records = read_bcftools_records(tmp_path / "all.bcf", has_computed_frequency=True)
+    assert records == store.view_records("--freeze=first")
 
 
 def test_invalid_shards_are_refused(store):

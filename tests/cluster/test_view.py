@@ -152,7 +152,7 @@ def test_every_output_type_has_the_same_records(store, tmp_path, selection):
     ]:
         path = tmp_path / name
         store.run_command("view", "-o", path, *options, *selection)
-        assert read_bcftools_records(path) == expected
+        assert read_bcftools_records(path, has_computed_frequency=True) == expected
         content = path.read_bytes()
         if magic is None:
             assert content.startswith(b"BCF")
@@ -174,7 +174,8 @@ def test_every_output_type_has_the_same_records(store, tmp_path, selection):
 )
 def test_bcf_of_one_batch_has_the_records_of_its_vcf(store, tmp_path, selection):
     store.run_command("view", "-Ou", "-o", tmp_path / "output", *selection)
-    assert read_bcftools_records(tmp_path / "output") == store.view_records(*selection)
+    records = read_bcftools_records(tmp_path / "output", has_computed_frequency="-s" in selection)
+    assert records == store.view_records(*selection)
 
 
 def test_layouts_give_identical_bytes_from_their_own_chunks(store, tmp_path):

@@ -63,14 +63,14 @@ def split_records(vcf_text: str) -> list[str]:
 
 
 def copy_frequency(source_line: str, line: str) -> str:
-    return FREQUENCY_PATTERN.sub(FREQUENCY_PATTERN.findall(source_line)[0], line, count=1)
+    return FREQUENCY_PATTERN.sub(lambda _: FREQUENCY_PATTERN.findall(source_line)[0], line, count=1)
 
 
-def read_bcftools_records(*arguments: object) -> list[str]:
+def read_bcftools_records(*arguments: object, has_computed_frequency: bool = False) -> list[str]:
     """Returns the #CHROM line and the records of `bcftools view ARGUMENTS`.
 
     For a sample subset, bcftools recomputes AC and AN. This recomputes AF too, as Fidelis does.
-    Stored Floats get the digits that bcftools omits.
+    Stored Floats get the digits that bcftools omits; with `has_computed_frequency`, AF does not.
     """
     text = run_program("bcftools", "view", *arguments).stdout
     lines = split_records(text)
@@ -78,9 +78,10 @@ def read_bcftools_records(*arguments: object) -> list[str]:
     binary = run_program("bcftools", "view", "-Ou", *options, text=False, check=False)
     # bcftools cannot write a record with an undeclared name as BCF.
     exact_lines = restore_floats(lines, binary.stdout) if binary.returncode == 0 else lines
-    if not {"-s", "-S"}.intersection(map(str, arguments)) or "##INFO=<ID=AF," not in text:
+    if {"-s", "-S"}.intersection(map(str, arguments)) and "##INFO=<ID=AF," in text:
+        text = run_program("bcftools", "+fill-tags", "--", "-t", "AF", input=text).stdout
+    elif not has_computed_frequency:
         return exact_lines
-    text = run_program("bcftools", "+fill-tags", "--", "-t", "AF", input=text).stdout
     return [
         filled if exact == line else copy_frequency(filled, exact)
         for line, exact, filled in zip(lines, exact_lines, split_records(text), strict=True)

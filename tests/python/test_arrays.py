@@ -148,7 +148,8 @@ def test_count_equals_the_command(store, client):
 
 def test_export_equals_view(store, client, tmp_path):
     client.export(tmp_path / "x.bcf", "chr2", fields="GT,DP")
-    assert read_bcftools_records(tmp_path / "x.bcf") == store.view_records(
+    records = read_bcftools_records(tmp_path / "x.bcf", has_computed_frequency=True)
+    assert records == store.view_records(
         "-rchr2", "--fields=GT,DP"
     )
 
