@@ -32,8 +32,8 @@ follows a selected position, which such a row must cover.
 Wrong first version: contigs that only a withdrawn batch defined were dropped before the cut, which moved every
 boundary. They are now dropped after it.
 
-If the withdrawn batch had set the order of the contigs, shards still have each row once, but their concatenation
-is no longer in the order of a whole scan.
+If the withdrawn batch had set the order of the contigs, shards still had each row once, but their concatenation
+was no longer in the order of a whole scan. That is fixed as [W50](bug-W50-shard-order-after-batch-withdrawal.md).
 
 ## The digest
 

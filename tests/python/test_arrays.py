@@ -149,9 +149,7 @@ def test_count_equals_the_command(store, client):
 def test_export_equals_view(store, client, tmp_path):
     client.export(tmp_path / "x.bcf", "chr2", fields="GT,DP")
     records = read_bcftools_records(tmp_path / "x.bcf", has_computed_frequency=True)
-    assert records == store.view_records(
-        "-rchr2", "--fields=GT,DP"
-    )
+    assert records == store.view_records("-rchr2", "--fields=GT,DP")
 
 
 def test_export_writes_the_pgen_of_view(store, client, tmp_path):
