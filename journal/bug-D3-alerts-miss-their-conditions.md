@@ -1,11 +1,11 @@
 # D3: Two alerts miss their conditions
 
-Status: open.
-
 - **Found by** the model that tested the part `operations`.
 - **How it shows.** `FidelisCatalogUnavailable` is silent with 4 or 7 voters dead, and `FidelisNodeReadOnly` after failed
   fsyncs.
-- **Cause,** from reading the code. The metric needs no quorum, the rule has no series without coordinators, and a node is
+- **Cause.** The metric needs no quorum, the rule has no series without coordinators, and a node is
   unwritable for 10 s where the rule waits 5 minutes.
-- **Fix.** None has been tried.
-- **Test.** The script of D3 in `tests/regression`, which is expected to fail.
+- **Fix.** A voter confirms its catalog with a quorum before it exports or displays the status. `is_fresh` was not used,
+  since it polls every node. The alert uses `absent()`, so it also fires without a series. `FidelisNodeReadOnly` also fires
+  for an hour after `fidelis_disk_write_errors_total` grows, and a node exports that counter from its start.
+- **Test.** The script of D3 in `tests/regression`.

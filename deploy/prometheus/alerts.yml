@@ -51,10 +51,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "etcd refuses writes under alarm {{ $labels.alarm }}"}
       - alert: FidelisNodeReadOnly
-        expr: fidelis_node_writable == 0
+        expr: fidelis_node_writable == 0 or increase(fidelis_disk_write_errors_total[1h]) > 0
         for: 5m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} accepts no chunks"}
+        annotations: {summary: "{{ $labels.instance }} accepts no chunks, or a write has failed"}
       - alert: FidelisCertificateExpiring
         expr: fidelis_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 15m
@@ -76,7 +76,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} still has the key of a root"}
       - alert: FidelisCatalogUnavailable
-        expr: max(fidelis_cluster_status_available) == 0
+        expr: absent(fidelis_cluster_status_available == 1)
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "No coordinator can report the cluster status"}
