@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/name_hash_pages.h"
 #include "catalog/request_log.h"
 #include "catalog/withdrawal.h"
 #include "coordinator/add_method.h"
@@ -264,9 +265,16 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_batch(
   FIDELIS_TRY(check_commit_sequence(batch, request));
   response.set_sample_count(batch.sample_indexes.size());
   if (request.is_dry_run()) return response;
+  Batch removed = *snapshot.find_batch(batch.record.attempt_id());
+  for (const proto::BatchRecord& page : take_name_hash_pages(removed)) {
+    if (snapshot.find_batch(page.attempt_id()) != nullptr) continue;
+    Transaction creation;
+    add_record_change({}, page, creation);
+    FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(creation)));
+    return make_error(ErrorCode::kConflict, "the snapshot lacks a page of withdrawn names");
+  }
   Transaction transaction;
-  add_batch_removal(*snapshot.find_batch(batch.record.attempt_id()), proto::BATCH_STATE_WITHDRAWN,
-                    "", transaction);
+  add_batch_removal(removed, proto::BATCH_STATE_WITHDRAWN, "", transaction);
   transaction.set_response(response.SerializeAsString());
   FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(transaction)));
   return response;

@@ -10,6 +10,13 @@ std::string compress_manifest(const proto::Manifest& manifest) {
 }
 
 Result<std::string> compress_new_manifest(const proto::Manifest& manifest) {
+  // A transaction has the indexes of a batch's withdrawn samples twice, at 3 bytes each.
+  constexpr int kMaxSampleCount = 1'500'000;
+  if (manifest.sample_names_size() > kMaxSampleCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the batch has sample_count={}, more than {}; split the batch",
+                      manifest.sample_names_size(), kMaxSampleCount);
+  }
   if (const size_t size_bytes = manifest.ByteSizeLong(); size_bytes > kMaxManifestBytes) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the manifest has size_bytes={}, more than {}; split the batch", size_bytes,

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <vector>
+
+#include "catalog/catalog_snapshot.h"
+
+namespace fidelis {
+
+/// The record of a withdrawn batch has a hash per withdrawn name, and must fit in one transaction.
+/// Removes the withdrawn samples that exceed one page from `batch`, and returns their hashes as the
+/// records of aborted attempts, which have no chunks. Their IDs follow from their content.
+std::vector<proto::BatchRecord> take_name_hash_pages(Batch& batch);
+
+}  // namespace fidelis
