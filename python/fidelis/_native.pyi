@@ -53,13 +53,15 @@ class ViewOptions:
         matrix: MatrixOptions,
     ) -> None: ...
 
+class ExecutionOptions:
+    def __init__(self, layout: str, memory_limit_bytes: int | None) -> None: ...
+
 class Query:
     def __init__(
         self,
         selection: Selection,
         options: ViewOptions,
-        layout: str,
-        memory_limit_bytes: int | None,
+        execution: ExecutionOptions,
     ) -> None: ...
 
 class DeferredArray:
@@ -170,20 +172,20 @@ def stream_calls(
     selection: Selection,
     field_names: list[str] | None,
     matrix: MatrixOptions,
-    memory_limit_bytes: int | None,
+    execution: ExecutionOptions,
     /,
 ) -> TableStream: ...
 def stream_counts(
     connection: Connection,
     selection: Selection,
     options: CountOptions,
-    memory_limit_bytes: int | None,
+    execution: ExecutionOptions,
     /,
 ) -> TableStream: ...
 def count_alleles(
     connection: Connection,
     selection: Selection,
     options: CountOptions,
-    memory_limit_bytes: int | None,
+    execution: ExecutionOptions,
     /,
 ) -> tuple[list[NamedArray], Shard | None]: ...

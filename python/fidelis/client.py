@@ -21,6 +21,7 @@ from fidelis.query import (
     check_option_names,
     convert_names,
     convert_path,
+    make_execution_options,
     make_group_table,
     make_matrix_options,
     make_query,
@@ -186,7 +187,7 @@ class Client:
             make_selection(regions, samples, options),
             convert_names(fields),
             make_matrix_options(options),
-            options.get("memory_limit_bytes"),
+            make_execution_options(options),
         )
         return arrow.read_calls(stream)
 
@@ -299,7 +300,9 @@ class Client:
         non_reference: bool,
         groups: Groups | None,
         options: CountOptions,
-    ) -> tuple[_native.Connection, _native.Selection, _native.CountOptions, int | None]:
+    ) -> tuple[
+        _native.Connection, _native.Selection, _native.CountOptions, _native.ExecutionOptions
+    ]:
         check_option_names(options, CountOptions.__optional_keys__)
         connection = self._get_connection()
         freeze = options.get("freeze")
@@ -308,7 +311,7 @@ class Client:
             connection,
             make_selection(regions, samples, options),
             _native.CountOptions(carriers, non_reference, make_matrix_options(options), table),
-            options.get("memory_limit_bytes"),
+            make_execution_options(options),
         )
 
     def _open_cursor(

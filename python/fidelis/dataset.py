@@ -54,7 +54,17 @@ def open_dataset(
     lazy_arrays = dict(make_lazy_arrays(reader, group_arrays(index, fields, options), chunks))
     for name, dimensions, _ in index.empty_arrays:
         variables[name] = (dimensions, lazy_arrays[name])
-    return xarray.Dataset(variables)
+    return xarray.Dataset({name: make_variable(name, *parts) for name, parts in variables.items()})
+
+
+def make_variable(name: str, dimensions: list[str], values: NDArray[Any]) -> xarray.Variable:
+    try:
+        return xarray.Variable(dimensions, values)
+    except UnicodeEncodeError as error:
+        raise InvalidArgumentError(
+            f"{name} has stored text that is not UTF-8, which pandas requires; use read() or "
+            f"scan(): {error.object!r}"
+        ) from error
 
 
 def make_reader(

@@ -35,6 +35,7 @@ class CountOptions(SelectionOptions, total=False):
     min_gq: int | None
     min_dp: int | None
     max_af: float | None
+    layout: Literal["auto", "position", "sample"]
     memory_limit_bytes: int | None
 
 
@@ -44,7 +45,6 @@ class QueryOptions(CountOptions, total=False):
     non_reference: bool
     merge_alleles: bool
     split_alleles: bool
-    layout: Literal["auto", "position", "sample"]
 
 
 def convert_names(names: Names | None) -> list[str] | None:
@@ -99,6 +99,12 @@ def make_matrix_options(options: CountOptions) -> _native.MatrixOptions:
     )
 
 
+def make_execution_options(options: CountOptions) -> _native.ExecutionOptions:
+    return _native.ExecutionOptions(
+        layout=options.get("layout", "auto"), memory_limit_bytes=options.get("memory_limit_bytes")
+    )
+
+
 def make_group_table(
     connection: _native.Connection, groups: Groups, freeze: str | None
 ) -> _native.GroupTable:
@@ -144,6 +150,5 @@ def make_query(
     return _native.Query(
         selection=make_selection(regions, samples, options),
         options=view_options,
-        layout=options.get("layout", "auto"),
-        memory_limit_bytes=options.get("memory_limit_bytes"),
+        execution=make_execution_options(options),
     )

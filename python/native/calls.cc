@@ -6,6 +6,7 @@
 #include "arrow_columns.h"
 #include "blocking_call.h"
 #include "connection.h"
+#include "query.h"
 #include "string_caster.h"
 #include "table_stream.h"
 
@@ -18,10 +19,9 @@ struct RunningCalls {
 };
 
 Result<TableStream> start_calls(const Connection& connection, const Selection& selection,
-                                const CallScanOptions& options,
-                                std::optional<size_t> memory_limit_bytes) {
+                                const CallScanOptions& options, const ExecutionOptions& execution) {
   ScanRequest request = FIDELIS_TRY(resolve_selection(*connection.session, selection));
-  request.memory_limit_bytes = memory_limit_bytes.value_or(request.memory_limit_bytes);
+  request = FIDELIS_TRY(execution.apply_options(std::move(request)));
   const std::optional<Shard> shard = request.shard;
   CallScan scan =
       FIDELIS_TRY(CallScan::open_scan(*connection.scan_client, std::move(request), options));
@@ -53,10 +53,9 @@ Result<TableStream> start_calls(const Connection& connection, const Selection& s
 
 TableStream stream_calls(const Connection& connection, const Selection& selection,
                          const std::optional<std::vector<std::string>>& field_names,
-                         const MatrixOptions& matrix, std::optional<size_t> memory_limit_bytes) {
-  return call_blocking([=] {
-    return start_calls(connection, selection, {field_names, matrix}, memory_limit_bytes);
-  });
+                         const MatrixOptions& matrix, const ExecutionOptions& execution) {
+  return call_blocking(
+      [=] { return start_calls(connection, selection, {field_names, matrix}, execution); });
 }
 
 }  // namespace
@@ -72,7 +71,7 @@ void bind_calls(nanobind::module_& module) {
         if (stream.stats->has_undeclared_cells) warnings.emplace_back(kUndeclaredBatchWarning);
         return warnings;
       });
-  module.def("stream_calls", stream_calls, arg(), arg(), arg().none(), arg(), arg().none());
+  module.def("stream_calls", stream_calls, arg(), arg(), arg().none(), arg(), arg());
 }
 
 }  // namespace fidelis::python

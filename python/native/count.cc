@@ -8,6 +8,7 @@
 #include "blocking_call.h"
 #include "connection.h"
 #include "conversion.h"
+#include "query.h"
 #include "query/arrays/result_size_check.h"
 #include "query/selection/selection.h"
 #include "string_caster.h"
@@ -112,19 +113,17 @@ struct CountResult {
 };
 
 Result<CountScan> open_count_scan(const Connection& connection, const Selection& selection,
-                                  const CountOptions& options,
-                                  std::optional<size_t> memory_limit_bytes) {
+                                  const CountOptions& options, const ExecutionOptions& execution) {
   ScanRequest request =
       FIDELIS_TRY(resolve_grouped_selection(*connection.session, selection, options.groups));
-  request.memory_limit_bytes = memory_limit_bytes.value_or(request.memory_limit_bytes);
+  request = FIDELIS_TRY(execution.apply_options(std::move(request)));
   return CountScan::open_scan(*connection.scan_client, std::move(request), options);
 }
 
 Result<CountResult> collect_counts(const Connection& connection, const Selection& selection,
-                                   const CountOptions& options,
-                                   std::optional<size_t> memory_limit_bytes,
+                                   const CountOptions& options, const ExecutionOptions& execution,
                                    const std::stop_token& stop_token) {
-  CountScan scan = FIDELIS_TRY(open_count_scan(connection, selection, options, memory_limit_bytes));
+  CountScan scan = FIDELIS_TRY(open_count_scan(connection, selection, options, execution));
   scan.set_stop_token(stop_token);
   CountTable table(options.groups.has_value());
   ResultSizeCheck size_check;
@@ -147,10 +146,9 @@ struct RunningCount {
 
 /// The first block has no row.
 TableStream stream_counts(const Connection& connection, const Selection& selection,
-                          const CountOptions& options, std::optional<size_t> memory_limit_bytes) {
+                          const CountOptions& options, const ExecutionOptions& execution) {
   const auto query = call_blocking([=]() -> Result<std::shared_ptr<RunningCount>> {
-    CountScan scan =
-        FIDELIS_TRY(open_count_scan(connection, selection, options, memory_limit_bytes));
+    CountScan scan = FIDELIS_TRY(open_count_scan(connection, selection, options, execution));
     return std::make_shared<RunningCount>(connection, std::move(scan));
   });
   const auto stats = std::make_shared<CountStats>();
@@ -181,9 +179,9 @@ SampleList load_group_table(const Connection& connection, const std::string& pat
 }
 
 nanobind::tuple run_count(const Connection& connection, const Selection& selection,
-                          const CountOptions& options, std::optional<size_t> memory_limit_bytes) {
+                          const CountOptions& options, const ExecutionOptions& execution) {
   const CountResult result = call_cancellable([=](const std::stop_token& stop_token) {
-    return collect_counts(connection, selection, options, memory_limit_bytes, stop_token);
+    return collect_counts(connection, selection, options, execution, stop_token);
   });
   if (result.stats.has_undeclared_cells &&
       PyErr_WarnEx(PyExc_UserWarning, kUndeclaredBatchWarning, /*stack_level=*/2) != 0) {
@@ -203,8 +201,8 @@ void bind_count(nanobind::module_& module) {
            arg("lists_carriers"), arg("is_non_reference_only"), arg("matrix"),
            arg("groups").none());
   module.def("load_group_table", load_group_table);
-  module.def("count_alleles", run_count, arg(), arg(), arg(), arg().none());
-  module.def("stream_counts", stream_counts, arg(), arg(), arg(), arg().none());
+  module.def("count_alleles", run_count, arg(), arg(), arg(), arg());
+  module.def("stream_counts", stream_counts, arg(), arg(), arg(), arg());
 }
 
 }  // namespace fidelis::python

@@ -117,10 +117,12 @@ void bind_parameters(nb::module_& module) {
            nb::arg("row_form"), nb::arg("matrix"))
       .def_rw("info_key_names", &ViewOptions::info_key_names)
       .def_rw("returns_arrays", &ViewOptions::returns_arrays);
-  nb::class_<Query>(module, "Query")
-      .def(nb::init<Selection, ViewOptions, std::string, std::optional<size_t>>(),
-           nb::arg("selection"), nb::arg("options"), nb::arg("layout"),
+  nb::class_<ExecutionOptions>(module, "ExecutionOptions")
+      .def(nb::init<std::string, std::optional<size_t>>(), nb::arg("layout"),
            nb::arg("memory_limit_bytes"));
+  nb::class_<Query>(module, "Query")
+      .def(nb::init<Selection, ViewOptions, ExecutionOptions>(), nb::arg("selection"),
+           nb::arg("options"), nb::arg("execution"));
 }
 
 }  // namespace

@@ -26,5 +26,7 @@ def test_latin1_sample_and_path(cluster, tmp_path):
             client.calls().read_all()
         with pytest.raises(fidelis.InvalidArgumentError, match=r"CARRIERS .* not UTF-8"):
             client.scan_counts(carriers=True).read_all()
+        with pytest.raises(fidelis.InvalidArgumentError, match=r"sample_id .* not UTF-8"):
+            client.open_dataset()
         client.withdraw([LATIN1_NAME], confirm=True)
         assert client.list_samples() == ["B"]
