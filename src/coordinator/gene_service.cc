@@ -4,6 +4,7 @@
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
 #include "coordinator/add_method.h"
+#include "model/annotation_assembly.h"
 #include "model/refseq_chromosomes.h"
 
 namespace fidelis {
@@ -78,13 +79,15 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
   const auto table = FIDELIS_TRY(get_table(*snapshot));
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
   const BatchSet& batches = *FIDELIS_TRY(index->get_batch_set(request.freeze_name()));
+  FIDELIS_TRY(check_assembly(table->contig_lengths, batches.contigs));
   proto::FindGenesResponse response;
   for (const std::string& name : request.names()) {
-    auto found = table->find(name);
-    if (found == table->end()) found = table->find(remove_ensembl_version(name));
-    if (found == table->end()) {
+    auto found = table->intervals.find(name);
+    if (found == table->intervals.end())
+      found = table->intervals.find(remove_ensembl_version(name));
+    if (found == table->intervals.end()) {
       std::vector<std::string> names;
-      for (const auto& entry : *table) names.push_back(entry.first);
+      for (const auto& entry : table->intervals) names.push_back(entry.first);
       return make_error(ErrorCode::kNotFound, "unknown gene \"{}\"{}", name,
                         suggest_near_match(name, names));
     }
@@ -117,12 +120,15 @@ Result<std::shared_ptr<const GeneService::GeneTable>> GeneService::get_table(
     return make_error(ErrorCode::kCorruption, "invalid gene annotation: key={}", kAnnotationKey);
   }
   auto table = std::make_shared<GeneTable>();
+  for (const proto::ContigLength& contig : annotation.contig_lengths()) {
+    table->contig_lengths[contig.name()] = contig.length();
+  }
   for (const proto::Gene& gene : annotation.genes()) {
     for (const std::string& name : gene.names()) {
-      (*table)[name].push_back(gene.interval());
+      table->intervals[name].push_back(gene.interval());
       const std::string stable_name = remove_ensembl_version(name);
       if (std::ranges::count(gene.names(), stable_name) == 0)
-        (*table)[stable_name].push_back(gene.interval());
+        table->intervals[stable_name].push_back(gene.interval());
     }
   }
   table_digest_ = reference.digest();

@@ -17,7 +17,10 @@ class GeneService {
   GeneService(const CoordinatorContext& context, MatrixIndexCache& indexes);
 
  private:
-  using GeneTable = std::map<std::string, std::vector<proto::Interval>>;
+  struct GeneTable {
+    std::map<std::string, std::vector<proto::Interval>> intervals;
+    std::map<std::string, uint64_t> contig_lengths;
+  };
 
   Result<proto::Empty> import_genes(const proto::ImportGenesRequest& request);
   Status attempt_import(const CatalogSnapshot& snapshot, std::string_view frame);
