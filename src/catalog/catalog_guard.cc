@@ -193,6 +193,7 @@ Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced,
                       "node_count={} of live_node_count={} have listed their records",
                       replicas.get_nodes().size(), live_nodes.size());
   }
+  FIDELIS_TRY(context_.event_log.add_missing_events());
   audited_fingerprint_ = fingerprint;
   // A drained machine may be switched off next, with the chunks that an older catalog refers to.
   if (!is_forced || position.sequence == 0) return {};

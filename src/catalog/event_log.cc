@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/random.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/event_history.h"
@@ -14,6 +15,39 @@ namespace {
 
 /// A watermark goes to 7 of this many machines, so that it does not call every node.
 constexpr size_t kWatermarkCandidateCount = 10;
+/// Precedes the key of a batch whose manifest is in the record of a later event than its commit's.
+const std::string kLateEventPrefix = "late_events/";
+
+bool has_write(const proto::CatalogEvent& event, const std::string& key) {
+  return std::ranges::count(event.writes(), key, &proto::CatalogWrite::key) != 0;
+}
+
+/// Returns the writes of one missing event, or none.
+Transaction find_missing_event(const CatalogSnapshot& snapshot) {
+  const std::vector<proto::CatalogEvent> events = list_events(snapshot);
+  for (const Batch* batch : snapshot.list_committed_batches()) {
+    const std::string key = make_batch_key(batch->record.attempt_id());
+    const uint64_t event_index = batch->record.commit_sequence() - 1;
+    if ((event_index >= events.size() || !has_write(events[event_index], key)) &&
+        snapshot.find_value(kLateEventPrefix + key) == nullptr) {
+      return Transaction()
+          .put_value(key, batch->record.SerializeAsString())
+          .put_value(kLateEventPrefix + key, "");
+    }
+  }
+  std::set<std::string_view> written_keys;
+  for (const proto::CatalogEvent& event : events) {
+    for (const proto::CatalogWrite& write : event.writes()) written_keys.insert(write.key());
+  }
+  for (const std::string& prefix :
+       {kFreezePrefix, kUserPrefix, kRevocationPrefix, kAnnotationKey, kDrainsKey}) {
+    for (const KeyValue* entry : snapshot.list_values(prefix)) {
+      if (!written_keys.contains(entry->key))
+        return Transaction().put_value(entry->key, entry->value);
+    }
+  }
+  return {};
+}
 
 std::set<std::string> list_drained_machines(const CatalogSnapshot& snapshot) {
   const auto drains = snapshot.parse_value<proto::MaintenanceSettings>(kDrainsKey);
@@ -29,7 +63,8 @@ proto::EventRecord make_event_record(const CatalogSnapshot& snapshot,
     if (proto::BatchRecord written;
         write.key().starts_with(kBatchPrefix) && written.ParseFromString(write.value())) {
       const Batch* batch = snapshot.find_batch(written.attempt_id());
-      if (batch != nullptr && written.commit_sequence() == event.sequence()) {
+      if (batch != nullptr && (written.commit_sequence() == event.sequence() ||
+                               has_write(event, kLateEventPrefix + write.key()))) {
         record.set_paged_content(*batch->compressed_manifest);
       }
     }
@@ -62,6 +97,20 @@ Result<uint64_t> EventLog::append_event(const CatalogSnapshot& snapshot, Transac
   transaction.require_revision(kHeadKey, snapshot.get_mod_revision(kHeadKey));
   FIDELIS_TRY(catalog_.commit_transaction(std::move(transaction)));
   return event.sequence();
+}
+
+Status EventLog::add_missing_events() {
+  while (!find_missing_event(*catalog_.get_snapshot()).puts.empty()) {
+    FIDELIS_TRY(retry_transaction(catalog_, [&](const CatalogSnapshot& snapshot) -> Status {
+      Transaction transaction = find_missing_event(snapshot);
+      if (transaction.puts.empty()) return {};
+      log_warning("adding the missing event of key={}", transaction.puts.front().key);
+      FIDELIS_TRY(append_event(snapshot, std::move(transaction)));
+      return {};
+    }));
+    FIDELIS_TRY(replicate_events());
+  }
+  return {};
 }
 
 Status EventLog::replicate_events() const {

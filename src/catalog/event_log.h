@@ -20,6 +20,11 @@ class EventLog {
   /// Errors: those of Catalog::commit_transaction(); kConflict also when `snapshot` is outdated.
   Result<uint64_t> append_event(const CatalogSnapshot& snapshot, Transaction transaction);
 
+  /// Appends and replicates an event for each key that needs one and has none, as an interrupted
+  /// recovery of an earlier release could leave them. Errors: those of retry_transaction() and
+  /// replicate_events().
+  Status add_missing_events();
+
   /// Returns once every event so far is confirmed (RevisionQuorum), and its record is on 7
   /// machines, or on all live ones if they are at least 4. Acknowledge only after this, also when a
   /// request finds its change already made. Records are written in order, so a gap among them is a
