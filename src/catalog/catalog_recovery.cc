@@ -4,6 +4,7 @@
 #include <span>
 #include <thread>
 #include <tuple>
+#include <utility>
 
 #include "base/failpoint.h"
 #include "base/log.h"
@@ -34,6 +35,15 @@ constexpr Duration kRunRenewalInterval = 500ms;
 constexpr Duration kRunTimeout = 3s;
 constexpr size_t kMaxPutCount = 100;
 constexpr size_t kMaxPutBytes = 1 << 20;
+/// The parsed descriptors of one stripe take up to 400 KB.
+constexpr uint32_t kRangeStripeCount = 256;
+
+struct StripeRange {
+  /// The chunk files by stripe index.
+  std::map<uint32_t, std::vector<DescribedChunk>> copies;
+  /// The first stripe after the range that has a chunk file.
+  std::optional<uint32_t> next_stripe_index;
+};
 
 Error describe_loss(const std::string& message) {
   return make_error(ErrorCode::kFailedPrecondition,
@@ -166,7 +176,7 @@ class CatalogRecovery {
       response_.add_warnings(reservation.get_error().message);
       return {};
     }
-    RecoveredParts parts = recover_parts(history_, plan, FIDELIS_TRY(collect_copies(attempt_id)));
+    RecoveredParts parts = recover_parts(history_, plan, FIDELIS_TRY(recover_stripes(attempt_id)));
     for (const std::string& warning : parts.warnings) response_.add_warnings(warning);
     history_.absent_sequences.merge(parts.absent_sequences);
     return put_values(std::move(parts.writes));
@@ -220,15 +230,15 @@ class CatalogRecovery {
       return make_error(ErrorCode::kNotFound, "no live node holds its manifest");
     }
     const proto::Manifest manifest = FIDELIS_TRY(decompress_manifest(frame));
-    auto copies = FIDELIS_TRY(collect_copies(attempt_id));
+    StripeRecords stripes = FIDELIS_TRY(recover_stripes(attempt_id));
     size_t stripe_count = 0;
     for (uint32_t index = 0; index < manifest.stripe_count(); ++index) {
       if (is_stripe_abandoned(record, index)) continue;
       ++stripe_count;
-      if (copies[index].empty()) {
+      if (!stripes.contains(index)) {
         return make_error(ErrorCode::kNotFound, "no live node holds stripe_index={}", index);
       }
-      RecoveredStripe recovered = recover_stripe(std::move(copies[index]));
+      RecoveredStripe recovered = stripes.extract(index).mapped().parse_stripe();
       if (!recovered.is_readable) {
         FIDELIS_TRY(tolerate_loss(make_error(ErrorCode::kNotFound,
                                              "stripe_index={} of batch \"{}\" has too few chunks",
@@ -249,11 +259,7 @@ class CatalogRecovery {
   /// Errors: kNotFound when its stripe has too few chunks; those of recover_chunk().
   Result<Buffer> load_site_chunk(uint64_t attempt_id, uint32_t site_group_index) {
     if (!compared_stripes_.contains(attempt_id)) {
-      std::vector<RecoveredStripe> stripes;
-      for (auto& [index, copies] : FIDELIS_TRY(collect_copies(attempt_id))) {
-        stripes.push_back(recover_stripe(std::move(copies)));
-      }
-      compared_stripes_[attempt_id] = std::move(stripes);
+      compared_stripes_[attempt_id] = FIDELIS_TRY(recover_stripes(attempt_id));
     }
     NodeEndpoints nodes;
     for (const proto::HeartbeatRequest& node : replicas_.get_nodes()) {
@@ -262,7 +268,8 @@ class CatalogRecovery {
       endpoint.set_address(node.address());
       endpoint.set_is_live(true);
     }
-    for (const auto& [stripe, is_readable] : compared_stripes_[attempt_id]) {
+    for (const auto& [index, record] : compared_stripes_[attempt_id]) {
+      const auto [stripe, is_readable] = record.parse_stripe();
       const auto slot = std::ranges::find_if(stripe.slots(), [&](const proto::Slot& candidate) {
         return candidate.kind() == proto::SLOT_KIND_SITE &&
                candidate.site_group_index() == site_group_index;
@@ -277,31 +284,51 @@ class CatalogRecovery {
                       site_group_index);
   }
 
-  /// Returns the attempt's chunk files by stripe index.
-  Result<std::map<uint32_t, std::vector<DescribedChunk>>> collect_copies(
-      uint64_t attempt_id) const {
+  /// Reads the descriptors in ranges of stripes, because each repeats its whole stripe.
+  Result<StripeRecords> recover_stripes(uint64_t attempt_id) const {
+    StripeRecords stripes;
+    for (std::optional<uint32_t> first_index = 0; first_index;) {
+      StripeRange range = FIDELIS_TRY(collect_copies(attempt_id, *first_index));
+      for (auto& [index, copies] : range.copies) {
+        const auto [stripe, is_readable] = recover_stripe(std::move(copies));
+        stripes[index] = {stripe.SerializeAsString(), is_readable};
+      }
+      first_index = range.next_stripe_index;
+    }
+    return stripes;
+  }
+
+  Result<StripeRange> collect_copies(uint64_t attempt_id, uint32_t first_stripe_index) const {
     proto::GetDescriptorsRequest request;
     request.set_attempt_id(attempt_id);
+    request.set_first_stripe_index(first_stripe_index);
+    const uint64_t end_index = uint64_t{first_stripe_index} + kRangeStripeCount;
+    if (std::in_range<uint32_t>(end_index)) request.set_end_stripe_index(end_index);
     auto replies = call_nodes<proto::GetDescriptorsResponse>(context_.session.get_rpc_client(),
                                                              replicas_.get_nodes(), request,
                                                              {.timeout = kDescriptorTimeout});
-    std::map<uint32_t, std::vector<DescribedChunk>> copies;
+    StripeRange range;
     for (size_t index = 0; index < replies.size(); ++index) {
       const proto::HeartbeatRequest& node = replicas_.get_nodes()[index];
       if (!replies[index]) {
         return make_error(ErrorCode::kUnavailable, "node_id={} did not list its chunks: {}",
                           node.node_id(), replies[index].get_error().message);
       }
+      if (const uint32_t next_index = replies[index]->message.next_stripe_index();
+          next_index != 0) {
+        range.next_stripe_index =
+            std::min(next_index, range.next_stripe_index.value_or(next_index));
+      }
       for (proto::ChunkDescriptor& descriptor : *replies[index]->message.mutable_descriptors()) {
         const proto::ChunkId chunk_id = descriptor.chunk_id();
         if (validate_stripe_chunk(descriptor.stripe(), chunk_id.slot_index(),
                                   chunk_id.is_secondary())) {
-          copies[chunk_id.stripe_index()].push_back(
+          range.copies[chunk_id.stripe_index()].push_back(
               {node.node_id(), node.machine(), std::move(descriptor)});
         }
       }
     }
-    return copies;
+    return range;
   }
 
   Status put_value(std::string key, std::string value) {
@@ -347,7 +374,7 @@ class CatalogRecovery {
 
   MergedHistory history_;
   /// By attempt ID.
-  std::map<uint64_t, std::vector<RecoveredStripe>> compared_stripes_;
+  std::map<uint64_t, StripeRecords> compared_stripes_;
   Transaction pending_;
   size_t pending_bytes_ = 0;
   proto::RecoverCatalogResponse response_;

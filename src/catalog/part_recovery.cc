@@ -12,8 +12,6 @@
 namespace fidelis {
 namespace {
 
-using Copies = std::map<uint32_t, std::vector<DescribedChunk>>;
-
 /// The lost catalog may have issued stripe indexes that no chunk shows yet.
 constexpr uint32_t kStripeIndexGap = 1 << 14;
 
@@ -39,7 +37,8 @@ uint64_t find_last_write(const MergedHistory& history, const std::string& key) {
 
 /// Appends to `all_writes` only on success.
 Result<proto::PartDescription> restore_part(const MergedHistory& history, uint64_t attempt_id,
-                                            const proto::FinishedPart& part, const Copies& copies,
+                                            const proto::FinishedPart& part,
+                                            const StripeRecords& stripes,
                                             std::vector<Transaction::Put>& all_writes) {
   const PartKeys keys(attempt_id);
   std::vector<Transaction::Put> writes;
@@ -47,12 +46,11 @@ Result<proto::PartDescription> restore_part(const MergedHistory& history, uint64
       FIDELIS_TRY(restore_pages(history, keys.page_prefix, part.description(), writes));
   proto::PartDescription description = FIDELIS_TRY(decompress_description(frame));
   for (const uint32_t index : part.writer().stripe_indexes()) {
-    const RecoveredStripe recovered =
-        copies.contains(index) ? recover_stripe(copies.at(index)) : RecoveredStripe();
-    if (!recovered.is_readable) {
+    const auto stripe = stripes.find(index);
+    if (stripe == stripes.end() || !stripe->second.is_readable) {
       return make_error(ErrorCode::kNotFound, "stripe_index={} has too few chunks", index);
     }
-    writes.push_back({make_stripe_key(attempt_id, index), recovered.stripe.SerializeAsString()});
+    writes.push_back({make_stripe_key(attempt_id, index), stripe->second.content});
   }
   writes.push_back({keys.make_finished_key(part.writer().part_index()), part.SerializeAsString()});
   std::ranges::move(writes, std::back_inserter(all_writes));
@@ -114,7 +112,7 @@ Status check_reservation(const MergedHistory& history, const proto::PartPlan& pl
 }
 
 RecoveredParts recover_parts(const MergedHistory& history, const proto::PartPlan& plan,
-                             const Copies& copies) {
+                             const StripeRecords& stripes) {
   const proto::BatchRecord& record = plan.reservation();
   const PartKeys keys(record.attempt_id());
   RecoveredParts recovered;
@@ -134,7 +132,7 @@ RecoveredParts recover_parts(const MergedHistory& history, const proto::PartPlan
       if (history.former_absent_sequences.contains(sequence)) {
         return make_error(ErrorCode::kNotFound, "an earlier recovery has left it out");
       }
-      return restore_part(history, record.attempt_id(), part, copies, writes);
+      return restore_part(history, record.attempt_id(), part, stripes, writes);
     }();
     if (!description) {
       absent_sequences.insert(sequence);
@@ -153,7 +151,7 @@ RecoveredParts recover_parts(const MergedHistory& history, const proto::PartPlan
     }
   }
   if (dictionary_text.empty()) return recovered;
-  allocation.set_stripe_count((copies.empty() ? 0 : copies.rbegin()->first) + kStripeIndexGap);
+  allocation.set_stripe_count((stripes.empty() ? 0 : stripes.rbegin()->first) + kStripeIndexGap);
   *allocation.mutable_dictionary() = split_into_pages(keys.page_prefix, dictionary_text, writes);
   writes.push_back({keys.allocation, allocation.SerializeAsString()});
   writes.push_back({keys.plan, plan.SerializeAsString()});

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -33,8 +32,8 @@ struct RecoveredParts {
   std::vector<std::string> warnings;
 };
 
-/// `copies` are the attempt's chunk files, by stripe index.
+/// `stripes` are those of the attempt that have a chunk file.
 RecoveredParts recover_parts(const MergedHistory& history, const proto::PartPlan& plan,
-                             const std::map<uint32_t, std::vector<DescribedChunk>>& copies);
+                             const StripeRecords& stripes);
 
 }  // namespace fidelis

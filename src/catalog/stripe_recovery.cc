@@ -65,6 +65,12 @@ uint32_t count_readable_slots(const proto::Stripe& stripe) {
 
 }  // namespace
 
+RecoveredStripe SerializedStripe::parse_stripe() const {
+  RecoveredStripe recovered{.is_readable = is_readable};
+  recovered.stripe.ParseFromString(content);
+  return recovered;
+}
+
 RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies) {
   std::ranges::sort(copies, {}, [](const DescribedChunk& copy) {
     return std::tuple(copy.descriptor.chunk_id().is_secondary(), ~copy.descriptor.generation(),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,17 @@ struct RecoveredStripe {
   /// At least k slots have a source.
   bool is_readable = false;
 };
+
+/// A RecoveredStripe in a fraction of its memory.
+struct SerializedStripe {
+  RecoveredStripe parse_stripe() const;
+
+  std::string content;
+  bool is_readable = false;
+};
+
+/// Of one attempt, by stripe index.
+using StripeRecords = std::map<uint32_t, SerializedStripe>;
 
 /// Rebuilds a stripe record from the valid, non-empty `copies` of its chunks.
 ///
