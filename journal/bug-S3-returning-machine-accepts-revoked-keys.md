@@ -10,8 +10,12 @@
   not passed on to servers, because a revoked host could otherwise have every key revoked through one stale machine.
 - **Tests.** `access/returning_machine_accepts_revoked_keys.py`, and
   `ServersNeedTheReportsOfAMajorityWhileThereIsNoCatalog`.
-- **Limit.** A stale node that reaches no voter still serves its records and inventory to any server key, because a
-  catalog cannot start without them.
+- **A stale node that reaches no voter** still stored any server key's records. With one invented event from a revoked host, the
+  restarted catalog refused every command (`access/isolated_node_stores_revoked_hosts_record.py`). `PutRecordRequest` now needs the
+  same lease, which every running catalog can give. A heartbeat's answer makes a node without the lease ask at once.
+- **Limit.** That node still lists and returns its records and inventory, and accepts a fence. A recovery needs those while no majority
+  of voters exists, and to a node that missed the revocation, the two callers look alike. What it returns precedes the revocation, so
+  that host could already read it. A false fence stops the catalog until a recovery, and the highest epoch number would leave none for it.
 - **Cost.** A node's start waits up to 1 s for a silent voter.
 - **A wrong first version** refused a server's whole `ReadChunksRequest` without the lease. An empty one is the liveness
   probe, so `test_node_with_an_old_disk_serves_no_user_before_it_has_caught_up` failed. Each read is refused instead, which

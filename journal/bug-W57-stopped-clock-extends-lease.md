@@ -10,8 +10,13 @@
 machines have the fence, so that needs no clock. The timed probe stays, because it waits for more machines, and so usually
 notices a recovery that was forced without 4 of them.
 
-**Options.** `CLOCK_BOOTTIME` costs nothing, but a hypervisor's pause can stop it too. The leases of the access list use the
-monotonic clock in the same way, and are unchanged.
+**Options.** `CLOCK_BOOTTIME` costs nothing, but a hypervisor's pause can stop it too.
+
+**The access leases** had the same mistake: after a suspend of 2 minutes, a node that reached no coordinator served users by its
+former list (`core/stopped_clock_extends_access_lease.py`). A lease now ends when the wall clock has gained over 1 s on the
+monotonic one, which a suspend causes at once, and a hypervisor's pause when the guest's time is set. So a forward step of the clock
+costs one fetch of the list. While no clock shows the pause, a node that is also cut off cannot tell it from no pause, and serves
+for the rest of its 60 s. Only a coordinator call for each read would close that, and scans would then end with every catalog outage.
 
 **Test.** The regression case W57.
 

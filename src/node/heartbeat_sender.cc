@@ -106,6 +106,8 @@ void HeartbeatSender::apply_response(const proto::HeartbeatResponse& response,
   if (!response.access_list_digest().empty()) {
     access_.compare_digest(response.access_list_digest(), request_time);
   }
+  // A coordinator that knows this node is about to store records on it.
+  access_.request_missing_reports();
 
   // A partitioned coordinator answers with an old list of voters. A catalog that was recovered
   // starts at a low revision, which is accepted once no other has answered for a while.

@@ -22,16 +22,13 @@ constexpr unsigned kControlThreadCount = 8;
 /// A scrub takes one for hours.
 constexpr unsigned kVerifyThreadCount = 3;
 
-/// Those that reveal, replace or delete the content of a chunk. GrantVerifier checks each read and
-/// task instead, because an empty ReadChunksRequest is a liveness probe.
+/// Those that reveal, replace or delete the content of a chunk, or store a record. GrantVerifier
+/// checks each read and task instead, because an empty ReadChunksRequest is a liveness probe.
 std::vector<const MethodInfo*> list_chunk_methods() {
   return {
-
-      &get_method_info<proto::VerifyStripeRequest>(),
-      &get_method_info<proto::WriteChunkRequest>(),
-      &get_method_info<proto::BuildChunkRequest>(),
-      &get_method_info<proto::EraseStripeRequest>(),
-      &get_method_info<proto::MarkChunksRequest>(),
+      &get_method_info<proto::PutRecordRequest>(),   &get_method_info<proto::VerifyStripeRequest>(),
+      &get_method_info<proto::WriteChunkRequest>(),  &get_method_info<proto::BuildChunkRequest>(),
+      &get_method_info<proto::EraseStripeRequest>(), &get_method_info<proto::MarkChunksRequest>(),
       &get_method_info<proto::DeleteChunksRequest>()};
 }
 

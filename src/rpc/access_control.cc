@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kReportInterval = 10s;
 /// A list that was confirmed within this time needs no reported revocations.
 constexpr Duration kMaxListAge = 2s;
+/// The wall clock's gain on Clock that counts as a suspend.
+constexpr Duration kMinSuspendDuration = 1s;
 /// Exceeds the timeout of a handshake, which keeps the roots that it began with.
 constexpr Duration kRemovedRootRetention = 60s;
 
@@ -80,7 +82,8 @@ Status AccessControl::check_server_lease() {
 }
 
 bool AccessControl::has_recent_revocations(Duration max_age) const {
-  return Clock::now() < std::max(get_confirmation().lease_time, report_time_.load()) + max_age;
+  const TimePoint time = std::max(get_confirmation().lease_time, report_time_.load());
+  return time >= detect_resume_time() && Clock::now() < time + max_age;
 }
 
 Status AccessControl::refresh_reports() {
@@ -181,6 +184,11 @@ void AccessControl::request_refresh() {
   if (!is_refresh_requested_.exchange(true)) task_.trigger_run();
 }
 
+void AccessControl::request_missing_reports() {
+  if (options_.lease_duration && !has_recent_revocations(*options_.lease_duration))
+    task_.trigger_run();
+}
+
 std::string AccessControl::get_confirmed_digest(Duration max_age) const {
   const Confirmation confirmation = get_confirmation();
   return Clock::now() < confirmation.lease_time + max_age ? confirmation.digest : "";
@@ -195,8 +203,24 @@ void AccessControl::compare_digest(const std::string& digest, TimePoint request_
 }
 
 AccessControl::Confirmation AccessControl::get_confirmation() const {
+  const TimePoint resume_time = detect_resume_time();
   const MutexLock lock(mutex_);
-  return confirmation_;
+  Confirmation confirmation = confirmation_;
+  if (confirmation.lease_time < resume_time) confirmation.lease_time = TimePoint::min();
+  return confirmation;
+}
+
+TimePoint AccessControl::detect_resume_time() const {
+  const MutexLock lock(mutex_);
+  // The readings enclose that of the wall clock, so a preemption between them is no gain.
+  const TimePoint start_time = Clock::now();
+  const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
+  const TimePoint end_time = Clock::now();
+  if (wall_time - end_time.time_since_epoch() - kMinSuspendDuration > max_clock_offset_) {
+    resume_time_ = end_time;
+  }
+  max_clock_offset_ = wall_time - start_time.time_since_epoch();
+  return resume_time_;
 }
 
 void AccessControl::run_background_work() {

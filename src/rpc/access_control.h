@@ -65,6 +65,8 @@ class AccessControl {
   /// Applies the revocations and the time that the voters report. Errors: kUnavailable unless a
   /// majority has answered.
   Status refresh_reports();
+  /// The same in the background, if the lease for servers has ended.
+  void request_missing_reports();
   /// Returns the time by the voters' clocks, or by the own one until a majority has reported.
   int64_t get_voter_unix_seconds() const;
 
@@ -84,6 +86,9 @@ class AccessControl {
   };
 
   Confirmation get_confirmation() const;
+  /// Returns when the latest suspend was noticed. Clock stands still in one, so it ends every
+  /// lease.
+  TimePoint detect_resume_time() const;
   Status authorize_call(const PeerIdentity& peer, const MethodInfo& method);
   bool has_recent_revocations(Duration max_age) const;
   int64_t get_latest_unix_seconds() const;
@@ -99,6 +104,10 @@ class AccessControl {
   Mutex refresh_mutex_;
   mutable Mutex mutex_;
   Confirmation confirmation_ FIDELIS_GUARDED_BY(mutex_);
+  /// An upper bound of the wall clock's lead over Clock at the latest comparison.
+  mutable std::chrono::nanoseconds max_clock_offset_ FIDELIS_GUARDED_BY(mutex_) =
+      std::chrono::nanoseconds::max();
+  mutable TimePoint resume_time_ FIDELIS_GUARDED_BY(mutex_) = TimePoint::min();
   /// When the last fetch began that had the reports of a majority.
   std::atomic<TimePoint> report_time_ = TimePoint::min();
   /// The time of Clock at which the voters' clocks had 0.
