@@ -11,8 +11,10 @@ ran instead. Their coordinators listed a withdrawn sample for as long as the scr
 For that remaining case, the lease's probe asks every node of its machines. If fewer than half answer, only machines whose
 nodes all answer count. Requiring that always would stop the scans of a small cluster with a few dead disks.
 
-A partition that has half of the probed nodes, none of them fenced, still renews a lease. That needs 4 or more machines
-with a node that missed the recovery, which is beyond invariant 6 of the catalog protocol.
+With half of the probed nodes, none of them fenced, a replaced catalog still renewed its lease. The script's `--all-machines`
+listed the withdrawn sample for all 12 s. To the nodes, that looks like a dead disk in each machine, so the coordinators decide: partly
+answering machines count only if all but 3 of the known voters and standbys answer without a later epoch. A recovery needs 4 of them.
+That costs one round of supervisor probes for each lease while fewer than 4 machines answer completely.
 
 **Test.** The regression case W58. The original script no longer reaches its trigger, because its recovery is refused. It now
 pauses the siblings first, and waits until the machine list lacks them. With only the fix of L22 it then shows the bug.

@@ -69,12 +69,9 @@ struct FenceAnswers {
         representatives.push_back(node);
       }
     }
-    // Only a sibling may have got a machine's fence. A few dead disks must not stop the reads, so
-    // that counts once most nodes are out of reach, as on the smaller side of a partition.
-    if (2 * node_ids.size() < nodes.size()) {
-      for (const proto::NodeRecord& node : nodes) {
-        if (!node_ids.contains(node.node_id())) machines.erase(node.machine());
-      }
+    // Only a sibling may have got a machine's fence.
+    for (const proto::NodeRecord& node : nodes) {
+      if (!node_ids.contains(node.node_id())) machines.erase(node.machine());
     }
     machine_count = machines.size();
   }
@@ -82,6 +79,7 @@ struct FenceAnswers {
   std::set<uint32_t> node_ids;
   /// One node of each machine that has answered.
   std::vector<proto::NodeRecord> representatives;
+  /// Of the machines whose nodes have all answered.
   size_t machine_count = 0;
   uint32_t highest_epoch_number = 0;
 };
@@ -100,9 +98,11 @@ std::vector<proto::HeartbeatRequest> list_responsive_nodes(
 
 }  // namespace
 
-EpochLease::EpochLease(const NodeRegistry& registry, RpcClient& rpc_client)
+EpochLease::EpochLease(const NodeRegistry& registry, RpcClient& rpc_client,
+                       CoordinatorProbe probe_coordinators)
     : registry_(registry),
       rpc_client_(rpc_client),
+      probe_coordinators_(std::move(probe_coordinators)),
       renewal_task_(kRenewalInterval, [this] { std::ignore = renewal_.get_result(); }) {}
 
 Status EpochLease::check_lease(uint32_t epoch_number) {
@@ -145,10 +145,23 @@ EpochLease::ProbeOutcome EpochLease::probe_fences() {
   const std::vector<proto::NodeRecord> nodes = select_nodes(registry_.list_nodes());
   FenceReplies replies = request_fences(rpc_client_, nodes);
   replies.wait_for_count(kToleratedLossCount + 1, kProbeTimeout);
-  while (!replies.wait_for_all(kExtraReplyTimeout) &&
-         FenceAnswers(nodes, replies).machine_count <= kToleratedLossCount) {
+  // A few dead disks must not stop the reads, so the coordinators can stand in for them.
+  std::optional<uint32_t> coordinator_epoch_number;
+  for (bool is_complete = false; !is_complete && !coordinator_epoch_number;) {
+    is_complete = replies.wait_for_all(kExtraReplyTimeout);
+    const FenceAnswers received(nodes, replies);
+    if (received.machine_count > kToleratedLossCount) break;
+    if (received.representatives.size() > kToleratedLossCount &&
+        2 * received.node_ids.size() >= nodes.size()) {
+      coordinator_epoch_number = probe_coordinators_();
+    }
   }
   FenceAnswers answers(nodes, replies);
+  if (coordinator_epoch_number) {
+    answers.machine_count = answers.representatives.size();
+    answers.highest_epoch_number =
+        std::max(answers.highest_epoch_number, *coordinator_epoch_number);
+  }
   if (answers.machine_count <= kToleratedLossCount &&
       answers.representatives.size() > kToleratedLossCount) {
     // Dead disks and retired machines stay registered, but have left the machine list.

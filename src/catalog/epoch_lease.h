@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+#include <optional>
+
 #include "base/mutex.h"
 #include "base/periodic_task.h"
 #include "base/shared_request.h"
@@ -13,7 +16,11 @@ namespace fidelis {
 /// so only the nodes can tell; some of them are asked for their fence every second. Thread-safe.
 class EpochLease {
  public:
-  EpochLease(const NodeRegistry& registry, RpcClient& rpc_client);
+  /// EtcdSupervisor::probe_epoch_number().
+  using CoordinatorProbe = std::function<std::optional<uint32_t>()>;
+
+  EpochLease(const NodeRegistry& registry, RpcClient& rpc_client,
+             CoordinatorProbe probe_coordinators);
 
   /// Succeeds if no epoch after `epoch_number` had acknowledged a change before the call. Waits for
   /// new answers of 4 machines. Errors: kUnavailable; kBusy when a node is only slow.
@@ -42,6 +49,7 @@ class EpochLease {
 
   const NodeRegistry& registry_;
   RpcClient& rpc_client_;
+  const CoordinatorProbe probe_coordinators_;
   mutable Mutex mutex_;
   FenceProbe latest_probe_ FIDELIS_GUARDED_BY(mutex_);
   /// One node of each machine that answered that probe.

@@ -129,6 +129,11 @@ Status revoke_user(Session& session, const UserArguments& arguments) {
     }
   }
   FIDELIS_TRY(session.call_coordinator<proto::Empty>(request));
+  if (!request.name().empty()) return {};
+  // After the revocation of a server's key, the etcd members restart in turn.
+  constexpr Duration kRevocationTimeout = 120s;
+  FIDELIS_TRY(session.call_coordinator<proto::Empty>(proto::ConfirmRevocationsRequest(),
+                                                     kRevocationTimeout));
   return {};
 }
 

@@ -11,6 +11,7 @@
 #include "coordinator/ingest/ingest_service.h"
 #include "coordinator/operations/audit_log.h"
 #include "coordinator/operations/operations_service.h"
+#include "coordinator/operations/revocation_service.h"
 #include "coordinator/planning/query_service.h"
 #include "maintenance/maintenance_service.h"
 #include "proto/quorum.pb.h"
@@ -84,7 +85,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
   VoterCheck voter_check(
       catalog, *server, *vote_client, [&] { return supervisor->get_voter_set(); },
       [&] { supervisor->discard_database(); });
-  EpochLease lease(registry, *vote_client);
+  EpochLease lease(registry, *vote_client, [&] { return supervisor->probe_epoch_number(); });
   RevisionQuorum quorum(catalog, voter_check, *server, *vote_client,
                         std::bind_front(&EpochLease::check_lease, &lease),
                         operations_config.etcd.election_timeout / 2);
@@ -131,6 +132,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
   access_pointer = &access;
   const auto operations = FIDELIS_TRY(
       OperationsService::start_service(context, operations_config, *supervisor, access));
+  RevocationService revocations(context, *supervisor, access);
   MatrixIndexCache indexes;
   ClusterPlacer placer(catalog, registry);
   std::atomic<bool> is_leader = false;

@@ -59,7 +59,8 @@ struct EtcdSupervisor::State {
     has_seen_leader = own_report.has_leader() || std::ranges::any_of(reports, &Report::has_leader);
     const bool is_standby = !find_member(own_report.membership(), config.supervisor_address);
     return is_standby || needs_reset() ||
-           (own_report.has_leader() && has_more_changes && !*has_more_changes);
+           (own_report.has_leader() && !needs_restart(own_report) && has_more_changes &&
+            !*has_more_changes);
   }
 
   /// Only the time between two rounds that both found too few logs counts towards a reset: a round
@@ -168,6 +169,28 @@ Status EtcdSupervisor::start_epoch(uint32_t epoch_number,
   state_->directory->offer_membership(membership);
   state_->directory->probe_peers(true);
   return {};
+}
+
+std::optional<uint32_t> EtcdSupervisor::probe_epoch_number() {
+  PeerDirectory& directory = *state_->directory;
+  const size_t answer_count = directory.probe_peers(true).size();
+  if (directory.list_addresses(true).size() >= answer_count + kQuorumCount) return std::nullopt;
+  return get_epoch_number(directory.get_membership().epoch());
+}
+
+bool EtcdSupervisor::confirm_revocations(uint32_t revocation_count) {
+  const std::vector<Report> reports = state_->probe_all_candidates();
+  const auto is_current = [&](const Report& report) {
+    return report.revocation_count() >= revocation_count && !needs_restart(report);
+  };
+  const proto::Membership& membership = reports.back().membership();
+  int current_count = 0;
+  for (const Report& report : reports) {
+    if (find_member(membership, report.candidate().supervisor_address()) == nullptr) continue;
+    if (!is_current(report)) return false;
+    ++current_count;
+  }
+  return current_count > membership.members_size() / 2 && !state_->directory->has_revoked_member();
 }
 
 void EtcdSupervisor::discard_database() { state_->is_database_damaged = true; }

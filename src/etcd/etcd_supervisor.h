@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -47,6 +48,14 @@ class EtcdSupervisor {
   /// former data stays on disk. Returns before the cluster is ready.
   /// Errors: kUnavailable with too few live machines; those of `claim_epoch`.
   Status start_epoch(uint32_t epoch_number, const std::function<Status()>& claim_epoch);
+
+  /// Returns the latest epoch number among the known voters and standbys if all but 3 answer. A
+  /// recovery needs 4 of them. Blocks for up to a second.
+  std::optional<uint32_t> probe_epoch_number();
+
+  /// Whether no member is revoked, and each that answers has started after all revocations that it
+  /// knows, which are at least `revocation_count`. Blocks for up to a second.
+  bool confirm_revocations(uint32_t revocation_count);
 
   /// Has the local member stopped, and its data deleted and copied from the others.
   void discard_database();

@@ -16,6 +16,10 @@ using Report = proto::SupervisorReport;
 constexpr Duration kAbsenceGracePeriod = 3s;
 /// A member of a new cluster that has created no log by then is not waited for.
 constexpr Duration kBootstrapTimeout = 5s;
+/// A restart for a revocation waits this long for the previous member to return.
+constexpr Duration kRestartTurnTimeout = 5s;
+/// It waits this long in all, because a revoked leader may refuse its removal.
+constexpr Duration kRestartTimeout = 45s;
 /// After this many, the data directory is taken to be damaged.
 constexpr int kMaxFailedStartCount = 3;
 
@@ -164,6 +168,12 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
     stop_process();
     return true;
   }
+  if (is_restart_due(reports)) {
+    log_info("restarting the etcd member to close the connections of revoked keys");
+    stop_process();
+    refresh_report();
+    return true;
+  }
   const bool has_had_leader = std::ranges::any_of(
       reports, [](const Report& report) { return report.last_term() > kBootstrapTerm; });
   const Duration bootstrap_duration = bootstrap_timer_.update_condition(
@@ -189,6 +199,24 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
   if (!status) log_info("the etcd member cannot start yet: {}", status.get_error().message);
   if (!has_leader && has_had_leader) return has_certain_quorum(membership, reports);
   return decision != StartDecision::kTooFewLogs;
+}
+
+bool LocalMember::is_restart_due(const std::vector<Report>& reports) {
+  const Report own_report = directory_.get_own_report();
+  const TimePoint now = directory_.get_time();
+  const bool is_needed = process_ && needs_restart(own_report);
+  const bool is_next = is_needed && !directory_.has_revoked_member() &&
+                       std::ranges::none_of(reports, [&](const Report& report) {
+                         return needs_restart(report) && report.candidate().supervisor_address() <
+                                                             config_.supervisor_address;
+                       });
+  const Duration total_duration = restart_timer_.update_condition(is_needed, now);
+  const Duration turn_duration = restart_turn_timer_.update_condition(is_next, now);
+  const auto is_ready = [&](const Report& report) {
+    return report.has_leader() && report.revocation_count() >= own_report.revocation_count();
+  };
+  return total_duration > kRestartTimeout || turn_duration > kRestartTurnTimeout ||
+         (is_next && std::ranges::all_of(reports, is_ready));
 }
 
 void LocalMember::discard_database() {
@@ -280,8 +308,12 @@ Status LocalMember::start_process(const std::vector<proto::Candidate>& initial_m
   ++failed_start_count_;
   change_time_ = Clock::now();
   barrier_term_.reset();
+  const uint32_t revocation_count = directory_.get_own_report().revocation_count();
   process_ = FIDELIS_TRY(EtcdProcess::start_process(config_, epoch_, initial_members));
-  directory_.update_own_report([](Report& report) { report.set_is_running(true); });
+  directory_.update_own_report([&](Report& report) {
+    report.set_is_running(true);
+    report.set_initial_revocation_count(revocation_count);
+  });
   report_state_(true, epoch_);
   return {};
 }

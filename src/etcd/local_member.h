@@ -35,6 +35,8 @@ class LocalMember {
   /// Has the data from before a restart that the member missed, until it has been copied again.
   std::filesystem::path get_former_directory() const;
   void read_logs();
+  /// Members restart for a revocation one at a time, after the removal of any revoked member.
+  bool is_restart_due(const std::vector<proto::SupervisorReport>& reports);
   /// The copy was interrupted, so a start without a quorum takes the former data.
   bool needs_former_data() const;
   const WalSummary& get_reported_wal() const { return needs_former_data() ? former_wal_ : wal_; }
@@ -60,6 +62,8 @@ class LocalMember {
   StartMonitor start_monitor_{config_, directory_};
   /// Runs while all members answer and none has seen an election.
   ConditionTimer bootstrap_timer_;
+  ConditionTimer restart_timer_;
+  ConditionTimer restart_turn_timer_;
   uint64_t epoch_ = 0;
   WalSummary wal_;
   WalSummary former_wal_;

@@ -94,9 +94,19 @@ bool is_same_member(const proto::EtcdMember& member, uint64_t member_id) {
   return member.member_id() == 0 || member_id == 0 || member.member_id() == member_id;
 }
 
+bool needs_restart(const Report& report) {
+  return report.is_running() && report.initial_revocation_count() < report.revocation_count();
+}
+
 std::optional<MembershipChange> plan_membership_change(
     const std::vector<MemberHealth>& members, const std::vector<proto::Candidate>& standbys) {
   using Kind = MembershipChange::Kind;
+  // etcd does not check revocations on the connections that it opens to its members.
+  const auto revoked = std::ranges::find_if(
+      members, [](const MemberHealth& health) { return health.is_revoked && !health.is_leader; });
+  if (revoked != members.end() && std::ssize(members) > kQuorumCount) {
+    return MembershipChange{Kind::kRemoveMember, revoked->member};
+  }
   const auto learner = std::ranges::find_if(
       members, [](const MemberHealth& health) { return health.member.is_learner(); });
   if (learner != members.end()) {

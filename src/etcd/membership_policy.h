@@ -46,6 +46,10 @@ bool is_newer_membership(const proto::Membership& offered, const proto::Membersh
 /// again is another member.
 bool is_same_member(const proto::EtcdMember& member, uint64_t member_id);
 
+/// Whether the member may have a connection of a key that was revoked after its start. etcd checks
+/// revocations only in a handshake.
+bool needs_restart(const proto::SupervisorReport& report);
+
 struct MemberHealth {
   proto::EtcdMember member;
   bool is_leader = false;
@@ -53,6 +57,7 @@ struct MemberHealth {
   bool is_healthy = false;
   /// It is drained, or has been unhealthy for the replacement timeout.
   bool needs_replacement = false;
+  bool is_revoked = false;
 };
 
 struct MembershipChange {
@@ -61,8 +66,8 @@ struct MembershipChange {
   proto::EtcdMember member;
 };
 
-/// Returns the leader's next step towards 7 healthy voters. A voter is removed only after its
-/// replacement votes. `standbys` are live and not drained.
+/// Returns the leader's next step towards 7 healthy voters. Unless it is revoked, a voter is
+/// removed only after its replacement votes. `standbys` are live, and neither drained nor revoked.
 std::optional<MembershipChange> plan_membership_change(
     const std::vector<MemberHealth>& members, const std::vector<proto::Candidate>& standbys);
 

@@ -7,6 +7,7 @@
 #include "etcd/membership_file.h"
 #include "etcd/membership_policy.h"
 #include "rpc/host_port.h"
+#include "rpc/server_trust.h"
 
 namespace fidelis {
 namespace {
@@ -59,12 +60,10 @@ PeerDirectory::~PeerDirectory() {
   if (server_) server_->stop_serving();
 }
 
-std::vector<Report> PeerDirectory::probe_peers(bool includes_standbys) {
-  // Until the first probe the own report has no log position, and would pass for an empty disk.
-  std::call_once(serving_flag_, [this] { server_->start_serving(); });
-  const Report own_report = get_own_report();
+std::set<std::string> PeerDirectory::list_addresses(bool includes_standbys) const {
+  const proto::Membership membership = get_membership();
   std::set<std::string> addresses;
-  for (const auto& member : own_report.membership().members()) {
+  for (const auto& member : membership.members()) {
     addresses.insert(member.candidate().supervisor_address());
   }
   if (includes_standbys) {
@@ -76,8 +75,15 @@ std::vector<Report> PeerDirectory::probe_peers(bool includes_standbys) {
     addresses.insert(unconfirmed_addresses_.begin(), unconfirmed_addresses_.end());
   }
   addresses.erase(config_.supervisor_address);
+  return addresses;
+}
+
+std::vector<Report> PeerDirectory::probe_peers(bool includes_standbys) {
+  // Until the first probe the own report has no log position, and would pass for an empty disk.
+  std::call_once(serving_flag_, [this] { server_->start_serving(); });
+  const Report own_report = get_own_report();
   std::map<std::string, std::future<Result<Reply<Report>>>> calls;
-  for (const std::string& address : addresses) {
+  for (const std::string& address : list_addresses(includes_standbys)) {
     calls[address] = client_->submit_call<Report>(address, own_report, {.timeout = kProbeTimeout});
   }
   std::vector<Report> reports;
@@ -95,7 +101,9 @@ std::vector<Report> PeerDirectory::probe_peers(bool includes_standbys) {
 
 Report PeerDirectory::get_own_report() const {
   const MutexLock lock(mutex_);
-  return own_report_;
+  Report report = own_report_;
+  report.set_revocation_count(get_server_trust()->revoked_serial_numbers.size());
+  return report;
 }
 
 VoterSet PeerDirectory::get_voter_set() const {
@@ -166,13 +174,32 @@ bool PeerDirectory::is_inactive(const PeerState& peer) const {
   return peer.inactivity_start_time && get_time() - *peer.inactivity_start_time > kOneWayDuration;
 }
 
+bool PeerDirectory::is_revoked(const proto::Candidate& candidate) const {
+  if (candidate.supervisor_address() == config_.supervisor_address) return false;
+  const MutexLock lock(mutex_);
+  const auto peer = peers_.find(candidate.supervisor_address());
+  if (peer != peers_.end() && peer->second.identity) {
+    return is_server_revoked(*get_server_trust(), *peer->second.identity);
+  }
+  const bool has_answered = peer != peers_.end() && !peer->second.inactivity_start_time;
+  return !has_answered && get_server_trust()->revoked_machines.contains(candidate.machine());
+}
+
+bool PeerDirectory::has_revoked_member() const {
+  return std::ranges::any_of(get_membership().members(), [this](const proto::EtcdMember& member) {
+    return is_revoked(member.candidate());
+  });
+}
+
 void PeerDirectory::answer_probe(const Report& report, ServerCall& call) {
   record_report(report, /*is_request=*/true);
+  const Report own_report = get_own_report();
   const MutexLock lock(mutex_);
+  peers_[report.candidate().supervisor_address()].identity = call.get_peer();
   if (get_time() - peers_[config_.supervisor_address].report_time > kMaxOwnReportAge) {
     return call.send_error({ErrorCode::kUnavailable, "the etcd supervisor is blocked"});
   }
-  call.send_response(own_report_);
+  call.send_response(own_report);
 }
 
 void PeerDirectory::record_report(const Report& report, bool is_request) {

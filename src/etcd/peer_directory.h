@@ -28,6 +28,8 @@ struct PeerState {
   TimePoint standby_time;
   /// When its latest probe arrived.
   TimePoint request_time;
+  /// The certificate of that probe.
+  std::optional<PeerIdentity> identity;
   /// Since when it has answered no probe as a member.
   std::optional<TimePoint> inactivity_start_time;
   /// How often it was removed as a learner.
@@ -49,6 +51,8 @@ class PeerDirectory {
   /// that arrive within a second. Saves a changed membership. Peers are answered from the first
   /// call on.
   std::vector<proto::SupervisorReport> probe_peers(bool includes_standbys);
+  /// Of the supervisors that probe_peers() calls.
+  std::set<std::string> list_addresses(bool includes_standbys) const;
 
   proto::SupervisorReport get_own_report() const;
   proto::Membership get_membership() const { return get_own_report().membership(); }
@@ -67,6 +71,9 @@ class PeerDirectory {
   std::map<std::string, PeerState> list_peers() const;
   /// Whether `peer` has stopped answering, whether or not its own probes arrive.
   bool is_inactive(const PeerState& peer) const;
+  /// A candidate that has sent no probe is judged by its machine's name.
+  bool is_revoked(const proto::Candidate& candidate) const;
+  bool has_revoked_member() const;
   /// Excludes stalls of this process, during which it cannot hear from a peer.
   TimePoint get_time() const { return clock_.get_time(); }
 

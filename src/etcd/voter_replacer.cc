@@ -126,6 +126,7 @@ VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
     if (!is_recent(peer.report_time)) continue;
     if (peer.report.is_replacement_urgent()) timeout = std::min(timeout, kReportLifetime);
     if (find_member(membership, address) == nullptr &&
+        !directory_.is_revoked(peer.report.candidate()) &&
         !drained_machines_.contains(peer.report.candidate().machine())) {
       assessment.standbys.push_back(peer.report.candidate());
     }
@@ -154,7 +155,8 @@ VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
          .is_leader = is_healthy && peer.report.is_leader(),
          .is_healthy = is_healthy,
          .needs_replacement = (!is_healthy && has_timed_out) ||
-                              drained_machines_.contains(member.candidate().machine())});
+                              drained_machines_.contains(member.candidate().machine()),
+         .is_revoked = directory_.is_revoked(member.candidate())});
   }
   return assessment;
 }

@@ -65,6 +65,7 @@ FIDELIS_METHOD(ImportGenesRequest, kWrite, kNormal);
 FIDELIS_METHOD(AddUserRequest, kWrite, kNormal);
 FIDELIS_METHOD(RenewUserRequest, kWrite, kNormal);
 FIDELIS_METHOD(RevokeUserRequest, kWrite, kNormal);
+FIDELIS_METHOD(ConfirmRevocationsRequest, kRead, kNormal);
 FIDELIS_METHOD(UpdateUserRequest, kWrite, kNormal);
 FIDELIS_METHOD(GetAccessListRequest, kRead, kControl);
 FIDELIS_METHOD(GetAccessReportRequest, kRead, kControl);

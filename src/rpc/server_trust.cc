@@ -25,12 +25,7 @@ std::string_view find_refusal_reason(const PeerIdentity& peer) {
   if (peer.role != Role::kServer) return "";
   if (peer.signer == Signer::kIssuer) return "is signed by an issuer of user certificates";
   const auto trust = get_server_trust();
-  if (trust->revoked_fingerprints.contains(peer.key_fingerprint) ||
-      trust->revoked_serial_numbers.contains(peer.serial_number) ||
-      (trust->revoked_machines.contains(peer.name) &&
-       !trust->replacement_fingerprints.contains(peer.key_fingerprint))) {
-    return "is revoked";
-  }
+  if (is_server_revoked(*trust, peer)) return "is revoked";
   const auto& listed = trust->listed_fingerprints;
   const bool is_listed = listed.empty() || listed.contains(peer.key_fingerprint);
   return peer.signer == Signer::kCurrentRoot || is_listed ? "" : "is not listed by the cluster";
@@ -54,6 +49,13 @@ void add_server_trust(ServerTrust trust) {
 std::shared_ptr<const ServerTrust> get_server_trust() {
   const MutexLock lock(get_shared_trust().mutex);
   return get_shared_trust().trust;
+}
+
+bool is_server_revoked(const ServerTrust& trust, const PeerIdentity& server) {
+  return trust.revoked_fingerprints.contains(server.key_fingerprint) ||
+         trust.revoked_serial_numbers.contains(server.serial_number) ||
+         (trust.revoked_machines.contains(server.name) &&
+          !trust.replacement_fingerprints.contains(server.key_fingerprint));
 }
 
 Status check_connection_peer(const PeerIdentity& peer) {

@@ -25,6 +25,8 @@ struct ServerTrust {
 void add_server_trust(ServerTrust trust);
 std::shared_ptr<const ServerTrust> get_server_trust();
 
+bool is_server_revoked(const ServerTrust& trust, const PeerIdentity& server);
+
 /// Whether a connection with `peer` may start or continue. Errors: kUnavailable, so that a client
 /// tries another server, for an expired certificate and for a server that is not trusted.
 Status check_connection_peer(const PeerIdentity& peer);

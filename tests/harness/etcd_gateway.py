@@ -25,11 +25,15 @@ def open_etcd_connection(
 
 
 def call_etcd(
-    cluster: Cluster, machine: str, method: str, request: Mapping[str, Any] | None = None
+    cluster: Cluster,
+    machine: str,
+    method: str,
+    request: Mapping[str, Any] | None = None,
+    client_machine: str = "",
 ) -> dict[str, Any]:
     """Returns the answer of the machine's member, or {} when there is none or it is an error."""
     with (
-        contextlib.closing(open_etcd_connection(cluster, machine)) as connection,
+        contextlib.closing(open_etcd_connection(cluster, machine, client_machine)) as connection,
         contextlib.suppress(OSError),
     ):
         connection.request("POST", f"/v3/{method}", json.dumps(request or {}).encode())

@@ -10,6 +10,15 @@ constexpr int kKeyCount = 3;
 /// A disk ID has 62 random bits.
 constexpr size_t kMinDiskCount = 4;
 
+Status commit_keys(Catalog& catalog, const CatalogSnapshot& snapshot,
+                   const proto::GrantKeys& keys) {
+  FIDELIS_TRY(catalog.commit_transaction(
+      Transaction()
+          .require_revision(kGrantKeysKey, snapshot.get_mod_revision(kGrantKeysKey))
+          .put_value(kGrantKeysKey, keys.SerializeAsString())));
+  return {};
+}
+
 }  // namespace
 
 proto::GrantKeys read_grant_keys(const CatalogSnapshot& snapshot) {
@@ -41,13 +50,15 @@ proto::GrantKeys rotate_grant_keys(proto::GrantKeys keys) {
 }
 
 Status commit_key_rotation(Catalog& catalog, const CatalogSnapshot& snapshot) {
-  const proto::GrantKeys keys =
-      rotate_grant_keys(snapshot.parse_value<proto::GrantKeys>(kGrantKeysKey));
-  FIDELIS_TRY(catalog.commit_transaction(
-      Transaction()
-          .require_revision(kGrantKeysKey, snapshot.get_mod_revision(kGrantKeysKey))
-          .put_value(kGrantKeysKey, keys.SerializeAsString())));
-  return {};
+  return commit_keys(catalog, snapshot,
+                     rotate_grant_keys(snapshot.parse_value<proto::GrantKeys>(kGrantKeysKey)));
+}
+
+Status commit_key_replacement(Catalog& catalog, const CatalogSnapshot& snapshot,
+                              uint32_t revocation_count) {
+  proto::GrantKeys keys = rotate_grant_keys({});
+  keys.set_revocation_count(revocation_count);
+  return commit_keys(catalog, snapshot, keys);
 }
 
 }  // namespace fidelis

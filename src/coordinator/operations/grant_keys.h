@@ -12,7 +12,7 @@ namespace fidelis {
 inline const std::string kGrantKeysKey = "grant_keys";
 
 /// A catalog that was full before it got keys cannot store any. Until it can, its key is derived
-/// from the disk IDs, which are random, and which only servers and admins can read.
+/// from the disk IDs, which are random, and which only servers can read.
 proto::GrantKeys read_grant_keys(const CatalogSnapshot& snapshot);
 
 /// Errors: kUnavailable while the catalog has neither keys nor enough nodes.
@@ -24,5 +24,9 @@ proto::GrantKeys rotate_grant_keys(proto::GrantKeys keys);
 /// Rotates the keys of `snapshot`. Errors: kConflict when another coordinator has done so; those of
 /// Catalog::commit_transaction().
 Status commit_key_rotation(Catalog& catalog, const CatalogSnapshot& snapshot);
+
+/// Replaces all keys at once, which ends every grant. Errors: those of commit_key_rotation().
+Status commit_key_replacement(Catalog& catalog, const CatalogSnapshot& snapshot,
+                              uint32_t revocation_count);
 
 }  // namespace fidelis

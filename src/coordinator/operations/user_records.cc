@@ -1,6 +1,7 @@
 #include "coordinator/operations/user_records.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
@@ -76,6 +77,16 @@ proto::AccessList build_access_list(const CatalogSnapshot& snapshot) {
     }
   }
   return list;
+}
+
+uint32_t count_revoked_server_certificates(const CatalogSnapshot& snapshot) {
+  std::set<std::string> serial_numbers;
+  for (const KeyValue* entry : snapshot.list_values(kRevokedKeyPrefix)) {
+    const auto key = snapshot.parse_value<proto::ListedKey>(entry->key);
+    if (parse_role(key.role()) != Role::kServer) continue;
+    serial_numbers.insert(key.serial_numbers().begin(), key.serial_numbers().end());
+  }
+  return serial_numbers.size();
 }
 
 Digest compute_access_digest(const CatalogSnapshot& snapshot) {

@@ -27,4 +27,6 @@ Digest compute_access_digest(const CatalogSnapshot& snapshot);
 void add_revocation(const CatalogSnapshot& snapshot, proto::ListedKey key,
                     Transaction& transaction);
 
+uint32_t count_revoked_server_certificates(const CatalogSnapshot& snapshot);
+
 }  // namespace fidelis

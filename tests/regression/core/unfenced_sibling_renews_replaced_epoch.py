@@ -4,12 +4,14 @@ Each of 11 machines has 2 nodes. On 4 voters, node-1 is paused until the machine
 and then the coordinator and etcd are too. So `recover-catalog` succeeds without --allow-incomplete.
 A withdrawal is acknowledged. The 4 machines are then partitioned from the other servers, their
 node-0 ends, and the paused processes resume. They serve the former catalog.
+--all-machines does that to the nodes of all machines, and ends the other coordinators.
 --control does not pause node-1.
 """
 
 import contextlib
 import signal
 import subprocess
+import sys
 import time
 
 import partitions
@@ -31,12 +33,13 @@ def check_promise(directory, exit_stack):
     faults = exit_stack.enter_context(start_faulty_cluster(directory, 11, nodes_per_machine=2))
     cluster, machines = faults.cluster, faults.machines[:4]
     cluster.ingest_batch("first", write_batch(directory, "first"), "--threads=2", wait=True)
-    servers = ["coordinator", "etcd"] + ([] if IS_CONTROL else ["node-1"])
+    servers = ["coordinator", "etcd"]
+    node_machines = faults.machines if "--all-machines" in sys.argv else machines
     if not IS_CONTROL:
         paths = list(cluster.directory.glob("machines/*/chunks/node-0/records/machines.record"))
         # Each node ID takes one byte.
-        expected_size = paths[0].stat().st_size - len(machines)
-        signal_servers(cluster, machines, ["node-1"], signal.SIGSTOP)
+        expected_size = paths[0].stat().st_size - len(node_machines)
+        signal_servers(cluster, node_machines, ["node-1"], signal.SIGSTOP)
         wait_until(lambda: all(path.stat().st_size == expected_size for path in paths))
     # Otherwise the new epoch would wait in the paused coordinators' sockets.
     faults.packet_filter.drop_packets(
@@ -48,8 +51,13 @@ def check_promise(directory, exit_stack):
     assert try_command(cluster, "admin", "recover-catalog", "--timeout=120").returncode == 0
     assert try_command(cluster, "withdraw", "--yes", "first_0").returncode == 0
     cluster.ingest_batch("second", write_batch(directory, "second"), "--threads=2")
-    partitions.isolate_from_servers(faults, machines, faults.get_other_machines(machines))
-    cluster.wait_for_exit(signal_servers(cluster, machines, ["node-0"], signal.SIGKILL))
+    other_machines = faults.get_other_machines(machines)
+    if node_machines == machines:
+        partitions.isolate_from_servers(faults, machines, other_machines)
+    else:
+        cluster.wait_for_exit(signal_servers(cluster, other_machines, servers, signal.SIGKILL))
+    cluster.wait_for_exit(signal_servers(cluster, node_machines, ["node-0"], signal.SIGKILL))
+    signal_servers(cluster, node_machines, ["node-1"], signal.SIGCONT)
     signal_servers(cluster, machines, servers, signal.SIGCONT)
 
     address = read_server_config(cluster, machines[0], "coordinator")["listen_address"]

@@ -189,6 +189,16 @@ TEST(Replacement, AddsAndPromotesBeforeItRemoves) {
   EXPECT_EQ(removal.member.member_id(), 3);
 }
 
+TEST(Replacement, RevokedVoterIsRemovedWithoutAStandbyUnlessOnlyFourAreLeft) {
+  auto members = make_healthy_members(7);
+  members[2].is_revoked = true;
+  const MembershipChange removal = plan_membership_change(members, {}).value();
+  EXPECT_EQ(removal.kind, Kind::kRemoveMember);
+  EXPECT_EQ(removal.member.member_id(), 2);
+  members.resize(4);
+  EXPECT_FALSE(plan_membership_change(members, {}));
+}
+
 TEST(Replacement, DrainedLeaderHandsOverFirst) {
   auto members = make_healthy_members(8);
   members[0].needs_replacement = true;
