@@ -1,7 +1,5 @@
 # H39: A series of withdrawals fails queries that it does not affect
 
-Status: open.
-
 **Found by** the model that tested the part stress.
 
 **How it showed.** With a withdrawal every 100 ms, the queries of a user 150 ms from the coordinators failed after 34 s.
@@ -27,10 +25,17 @@ plans in a row agree.
 **A find in the fix.** The model that reviewed it let erasures run during the series. Reads failed with `CorruptionError` or
 `UnavailableError`, because a stripe was rewritten again before the client had followed it. A read now refreshes its record in
 every round and restarts its timeout at each new version. That alone left a read failing after 33 s. So nodes also report the
-replaced version for a renewed grant, and maintenance rewrites a stripe at most every 5 s unless `wait` runs. The series test now
+replaced version for a renewed grant, and maintenance rewrites a stripe at most every 5 s. The series test now
 has no erasure delay.
 
-**What remains,** found by the model that tested headers, and not tried. `wait` lifts that interval. With no erasure delay, 6
+**A second find,** by the model that tested headers. `wait` lifted that interval. With no erasure delay, 6
 withdrawals a second and 2 of 10 machines down, a read 50 ms from the coordinators took the whole 45 s series, against 1.1 s without
-`wait`. None failed. The script is `tests/regression/history/wait_stalls_read_during_withdrawals.py`.
-It is a reduced version of the tester's load, and has not yet reached its limit of 10 s: in one run, a read took 2.7 s, and 0.5 s in the control.
+`wait`. Under `wait`, the interval now starts at 0.3 s and doubles with each rewrite of the stripe, up to the same 5 s. So one
+`withdraw` and `wait` cost nothing more, and from the sixth on, a loop of them takes 5 s per turn.
+
+`history/wait_stalls_read_during_withdrawals.py` showed the bug only now and then, by a limit of 10 s. It now delays the client by
+200 ms each way, and requires that the read ends before a series of 60 s. The read outlasted the series in 2 of 2 runs before the
+fix, and took 11 s in 3 of 3 after it.
+
+**Limit.** Following a rewrite takes 4 coordinator calls. A client that needs over 5 s for those still waits for the series to end, as
+one did behind a proxy that delayed each packet by 500 ms. A longer interval would delay the erasures instead.

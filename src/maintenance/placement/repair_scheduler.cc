@@ -13,6 +13,10 @@ constexpr size_t kMaxRebalancedStripeCount = 1024;
 /// A distant client needs several round trips to follow a stripe to its new version, so a series of
 /// withdrawals must leave each version in place for longer.
 constexpr Duration kMinErasureInterval = 5s;
+/// While `wait` runs, the interval starts at this, and doubles with each erasure of a series.
+constexpr Duration kFirstExpeditedErasureInterval = kMinErasureInterval / 16;
+/// A stripe's series ends after this long without an erasure.
+constexpr Duration kErasureSeriesTimeout = 2 * kMinErasureInterval;
 constexpr Duration kFirstBackoff = 100ms;
 constexpr unsigned kMaxBackoffDoublingCount = 7;
 /// For a stripe without a source or a target; a change of the nodes ends the wait early.
@@ -61,7 +65,9 @@ void RepairScheduler::finish_job(const StripeJob& job, const JobOutcome& outcome
   update_exclusions(job, outcome, now);
   if (!outcome.has_failed) {
     if (std::ranges::count(job.transfers, TransferReason::kErasure, &Transfer::reason) > 0) {
-      next_erasure_times_[stripe_id] = now + kMinErasureInterval;
+      ErasureSeries& series = erasure_series_[stripe_id];
+      series = {now, std::clamp(2 * series.expedited_interval, kFirstExpeditedErasureInterval,
+                                kMinErasureInterval)};
     }
     backoffs_.erase(stripe_id);
     return;
@@ -100,7 +106,9 @@ void RepairScheduler::requeue_deferred_stripes(TimePoint now, bool requeues_all)
     table_.requeue_stripe(deferred_stripes_.extract(deferred_stripes_.begin()).value().second);
   }
   if (requeues_all) backoffs_.clear();
-  std::erase_if(next_erasure_times_, [&](const auto& entry) { return entry.second <= now; });
+  std::erase_if(erasure_series_, [&](const auto& entry) {
+    return entry.second.last_end_time + kErasureSeriesTimeout <= now;
+  });
   table_.assess_changes();
 }
 
@@ -164,10 +172,14 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
                      limiter_, exclusions_);
   TimePoint retry_time = now + kBlockedRetryInterval;
   bool starts_erasure = assessment.needs_erasure() && policy_.starts_erasures;
-  if (const auto next = next_erasure_times_.find(stripe_id);
-      starts_erasure && !policy_.skips_grace_period && next != next_erasure_times_.end()) {
-    starts_erasure = false;
-    retry_time = next->second;
+  if (const auto found = erasure_series_.find(stripe_id);
+      starts_erasure && found != erasure_series_.end()) {
+    const ErasureSeries& series = found->second;
+    const TimePoint start_time =
+        series.last_end_time +
+        (policy_.skips_grace_period ? series.expedited_interval : kMinErasureInterval);
+    starts_erasure = now >= start_time;
+    if (!starts_erasure) retry_time = start_time;
   }
   for (const ChunkNeed& need : assessment.needs) {
     // Its only target may fail every time, and an erasure needs a job of its own.

@@ -71,6 +71,11 @@ class RepairScheduler {
   const TransferLimiter& get_limiter() const { return limiter_; }
 
  private:
+  struct ErasureSeries {
+    TimePoint last_end_time;
+    /// Until the next erasure, under SchedulingPolicy::skips_grace_period.
+    Duration expedited_interval{};
+  };
   struct Backoff {
     unsigned failure_count = 0;
     TimePoint end_time;
@@ -95,8 +100,8 @@ class RepairScheduler {
   /// Stripes that can make no progress now, by the time of their next try.
   std::set<std::pair<TimePoint, StripeId>> deferred_stripes_;
   std::map<StripeId, Backoff> backoffs_;
-  /// Of the stripes that were erased recently. `wait` overrides them.
-  std::map<StripeId, TimePoint> next_erasure_times_;
+  /// Of the stripes that were erased recently.
+  std::map<StripeId, ErasureSeries> erasure_series_;
   MachineExclusions exclusions_;
   uint64_t topology_version_ = 0;
   SchedulingPolicy policy_;
