@@ -17,7 +17,8 @@ constexpr Duration kStallRecoveryDuration = 5s;
 
 }  // namespace
 
-void InventoryPoller::poll_nodes(std::span<const NodeStatus> nodes, int64_t revision) {
+void InventoryPoller::poll_nodes(std::span<const NodeStatus> nodes, int64_t revision,
+                                 int64_t erasure_revision) {
   uint64_t completed_refresh = requested_refresh_;
   for (const NodeStatus& node : nodes) {
     NodeState& state = states_[node.record.node_id()];
@@ -39,7 +40,7 @@ void InventoryPoller::poll_nodes(std::span<const NodeStatus> nodes, int64_t revi
     if (inventory->unreachable_since && (!node.is_live || is_poll_unanswered)) {
       state.completed_refresh = requested_refresh_;
     } else if (!state.is_polling && is_poll_due(node, state)) {
-      start_poll(node, state, revision);
+      start_poll(node, state, revision, erasure_revision);
     }
     completed_refresh = std::min(completed_refresh, state.completed_refresh);
   }
@@ -80,13 +81,15 @@ bool InventoryPoller::is_poll_due(const NodeStatus& node, const NodeState& state
   return !is_current && Clock::now() - state.poll_time >= kMinPollInterval;
 }
 
-void InventoryPoller::start_poll(const NodeStatus& node, NodeState& state, int64_t revision) {
+void InventoryPoller::start_poll(const NodeStatus& node, NodeState& state, int64_t revision,
+                                 int64_t erasure_revision) {
   state.is_poll_requested = false;
   state.is_polling = true;
   state.poll_time = Clock::now();
   state.poll_revision = revision;
   proto::GetInventoryRequest request;
   request.set_node_id(node.record.node_id());
+  request.set_erasure_revision(erasure_revision);
   request.set_known_incarnation_id(state.incarnation_id);
   request.set_known_inventory_version(state.inventory_version);
   // Such a node confirms no commit and soon serves no user, even if it answers.

@@ -25,8 +25,9 @@ class InventoryPoller {
         damage_recorder_(damage_recorder),
         calls_(rpc_client) {}
 
-  /// Starts the requests that are due. `revision` is that of the catalog that the table reflects.
-  void poll_nodes(std::span<const NodeStatus> nodes, int64_t revision);
+  /// Starts the requests that are due. `revision` is that of the catalog that the table reflects,
+  /// and `erasure_revision` is its find_erasure_revision().
+  void poll_nodes(std::span<const NodeStatus> nodes, int64_t revision, int64_t erasure_revision);
 
   /// Makes poll_nodes() send the node a new request.
   void request_poll(uint32_t node_id) { states_[node_id].is_poll_requested = true; }
@@ -72,7 +73,8 @@ class InventoryPoller {
 
   void detect_common_disk_stall();
   bool is_poll_due(const NodeStatus& node, const NodeState& state) const;
-  void start_poll(const NodeStatus& node, NodeState& state, int64_t revision);
+  void start_poll(const NodeStatus& node, NodeState& state, int64_t revision,
+                  int64_t erasure_revision);
   void apply_inventory(uint32_t node_id, const Result<proto::GetInventoryResponse>& response,
                        int64_t revision);
 

@@ -174,7 +174,8 @@ void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {
   }
   request_missing_inventories();
   const uint64_t completed_refresh = poller_.get_completed_refresh();
-  poller_.poll_nodes(nodes_, snapshot_->get_revision());
+  poller_.poll_nodes(nodes_, snapshot_->get_revision(),
+                     find_erasure_revision(*snapshot_, scheduler_.get_table()));
   if (poller_.get_completed_refresh() != completed_refresh) events_.post_event();
   round_condition_.notify_all();
 }

@@ -50,6 +50,7 @@ Result<proto::GetInventoryResponse> get_inventory(const NodeContext& context,
   // The inventory is in RAM, but its chunks count only while the disk answers.
   context.disk_probe.wait_for_response();
   FIDELIS_TRY(check_node_identity(context, request.node_id()));
+  context.reconstruction.apply_erasure(request.erasure_revision());
   if (request.has_is_drained()) context.store.set_drained(request.is_drained());
   FIDELIS_TRY(context.disk_probe.check_disk());
   FIDELIS_TRY(context.scrubber.refresh_inventory());

@@ -366,6 +366,12 @@ void ReconstructionService::clear_cache() {
   former_cache.swap(cache_);
 }
 
+void ReconstructionService::apply_erasure(int64_t revision) {
+  if (revision == 0 || revision == erasure_revision_) return;
+  clear_cache();
+  erasure_revision_ = revision;
+}
+
 void ReconstructionService::stop_service() {
   MutexLock lock(mutex_);
   is_stopping_ = true;

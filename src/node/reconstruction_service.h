@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -41,6 +42,8 @@ class ReconstructionService {
 
   /// Frees all decoded data, in files too. Decodes in progress finish, and cache nothing.
   void clear_cache();
+  /// Calls clear_cache(), unless `revision` is 0 or that of the previous call.
+  void apply_erasure(int64_t revision);
 
   /// Fails the pending reads and all later ones with kUnavailable.
   void stop_service();
@@ -72,6 +75,7 @@ class ReconstructionService {
   std::vector<std::shared_ptr<Read>> arrived_reads_ FIDELIS_GUARDED_BY(mutex_);
   /// Null while nothing is cached.
   std::shared_ptr<Cache> cache_ FIDELIS_GUARDED_BY(mutex_);
+  std::atomic<int64_t> erasure_revision_ = 0;
   bool is_stopping_ FIDELIS_GUARDED_BY(mutex_) = false;
   /// Starts with the first read.
   std::thread thread_;
