@@ -1,15 +1,22 @@
-"""Coordinators that are short of CPU delay scans, and fail none."""
+"""Servers that are short of CPU delay scans, and fail none."""
 
 import contextlib
+import itertools
 import json
 import os
 import select
+import signal
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from harness import Cohort, get_program_path, run_program
 from harness.affinity import pin_processes
 from harness.client_config import write_client_config
+from harness.deployment import read_server_config
+from harness.small_vcf import write_small_vcf
 
 BATCH_COUNT = 25
 SESSION_COUNT = 720
@@ -35,6 +42,30 @@ def test_overloaded_coordinators_fail_no_scan(cluster, tmp_path):
     errors = [json.loads(line)["error"] for line in result.stdout.splitlines()[1:]]
     assert set(errors) == {""}, result.stderr
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize(("server", "idle_seconds"), [("coordinator", 0.3), ("node-0", 1.1)])
+def test_scan_finishes_although_every_quorum_is_late(cluster, tmp_path, server, idle_seconds):
+    """The servers run one at a time, so no 3 vote within 250 ms or report a fence within 2 s."""
+    cluster.ingest_batch("batch", write_small_vcf(tmp_path / "batch.vcf", ["A"]), wait=True)
+    expected = cluster.run_command("view").stdout
+    first_machine, *other_machines = cluster.get_machine_names()
+    address = read_server_config(cluster, first_machine, "coordinator")["listen_address"]
+    config_path = write_client_config(cluster, [address])
+    process_ids = [cluster.get_process_ids(machine, server)[0] for machine in other_machines]
+    with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+            stack.callback(os.kill, process_id, signal.SIGCONT)
+        scan = pool.submit(cluster.run_command, "view", "--config", config_path, timeout=300)
+        for process_id in itertools.cycle(process_ids):
+            if scan.done():
+                break
+            time.sleep(idle_seconds)
+            os.kill(process_id, signal.SIGCONT)
+            time.sleep(0.2)
+            os.kill(process_id, signal.SIGSTOP)
+    assert scan.result().stdout == expected
 
 
 def test_slow_coordinators_get_at_most_three_hedges_in_a_second(cluster):
