@@ -1,10 +1,14 @@
 # H31: Parts that start together fail from contention
 
-Status: open.
-
 - **Found by** the model that tested the part `catalog`.
 - **How it shows.** 66 to 91 of 400 parts failed with "the catalog has changed". It depends on the load.
-- **Cause,** from reading the code. Their transactions retry on the attempt's allocation and on `head`, without a queue. The
+- **Cause.** Their transactions retry on the attempt's allocation and on `head`, without a queue. The
   fix of W21 added one write for each part.
-- **Fix.** One draft was dropped as unproven: in 4 runs the bug showed neither with it nor without it.
-- **Test.** The script of H31 in `tests/regression`, which is expected to fail.
+- **Fix.** After a conflict, `retry_transaction` repeats one change at a time per coordinator. That covers every kind of change. One that waits 10 s for its turn, or
+  loses 50 times, gets `kBusy`. A `kBusy` that follows a wait restarts any request's timeout.
+- **That was not enough for 1,000 parts** on 4 shared cores. After 5 minutes 22 had failed, and 759 were hardly advancing. The catalog had 300 revisions a second, which by the code were
+  renewals, and the waiting parts polled the write window up to 4 times a second. Now a coordinator with many writers stores each one's renewal once per sixth of
+  `ingest_timeout_seconds`, unless it holds a share of the window. A poll's delay grows with its latency. The two changes were not measured apart.
+- **Tests.** `catalog/concurrent_parts_time_out.py` on 4 cores: 58 of 400 failed before, and none with the queue. With all changes and `--parts=1000` on 6 cores, none failed, in
+  224 s (one run each). `RenewalLimiter.*` and `RetryTest.WriteOutlastsItsTimeoutWhileItWaitsInAQueue`.
+- **Cost.** With over 10 writers per coordinator, a paused part can expire after 50 s instead of 60.

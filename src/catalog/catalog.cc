@@ -11,6 +11,7 @@ namespace fidelis {
 namespace {
 
 constexpr Duration kWatchTimeout = 5s;
+constexpr Duration kRetryLockTimeout = 10s;
 constexpr size_t kPageBytes = 512 << 10;
 
 /// Returns "" for a chunk without a location.
@@ -105,6 +106,12 @@ Result<proto::PagedValue> Catalog::write_paged_value(const std::string& key_pref
 Result<SnapshotPointer> Catalog::synchronize_load(uint64_t load_id) {
   const int64_t revision = FIDELIS_TRY(revision_reader_.read_revision());
   return watcher_.wait_for_revision(load_id, revision, kWatchTimeout);
+}
+
+Result<std::unique_lock<std::timed_mutex>> Catalog::acquire_retry_lock() {
+  std::unique_lock lock(retry_mutex_, kRetryLockTimeout);
+  if (lock) return lock;
+  return make_error(ErrorCode::kBusy, "the catalog is busy with other changes");
 }
 
 void Catalog::admit_load(uint64_t load_id, uint64_t cold_start_id) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <thread>
@@ -90,10 +91,15 @@ class Catalog {
   /// Whether the load is admitted and has not ended.
   bool is_serving(uint64_t load_id) const;
 
+  /// Waits until no other change is being repeated after a conflict. Otherwise n concurrent
+  /// changes of one key would send up to n * n / 2 transactions. Errors: kBusy.
+  Result<std::unique_lock<std::timed_mutex>> acquire_retry_lock();
+
  private:
   EtcdClient& etcd_;
   RevisionReader revision_reader_;
   CatalogWatcher watcher_;
+  std::timed_mutex retry_mutex_;
   mutable Mutex mutex_;
   uint64_t admitted_load_id_ FIDELIS_GUARDED_BY(mutex_) = 0;
   uint64_t admitted_cold_start_id_ FIDELIS_GUARDED_BY(mutex_) = 0;
@@ -101,19 +107,25 @@ class Catalog {
 };
 
 /// Calls `attempt_change` with a synchronized snapshot, and again while it fails with kConflict.
+/// Errors: also kBusy, when other changes keep taking precedence.
 template <typename Function>
 auto retry_transaction(Catalog& catalog, Function attempt_change)
     -> std::invoke_result_t<Function, const CatalogSnapshot&> {
   constexpr int kMaxAttemptCount = 50;
   Backoff backoff(2ms, 250ms);
+  std::unique_lock<std::timed_mutex> retry_lock;
   for (int attempt_count = 1;; ++attempt_count) {
     const SnapshotPointer snapshot = FIDELIS_TRY(catalog.synchronize_snapshot());
     auto result = attempt_change(*snapshot);
     if (!result.has_code(ErrorCode::kConflict)) return result;
     if (attempt_count == kMaxAttemptCount) {
-      return Error{ErrorCode::kUnavailable, result.get_error().message};
+      return Error{ErrorCode::kBusy, result.get_error().message};
     }
-    std::this_thread::sleep_for(backoff.take_delay());
+    if (retry_lock) {
+      std::this_thread::sleep_for(backoff.take_delay());
+    } else {
+      retry_lock = FIDELIS_TRY(catalog.acquire_retry_lock());
+    }
   }
 }
 

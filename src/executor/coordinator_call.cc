@@ -47,8 +47,8 @@ struct Attempts {
   /// The latest error of each coordinator.
   std::map<std::string, Error> errors FIDELIS_GUARDED_BY(mutex);
   TimePoint last_busy_time FIDELIS_GUARDED_BY(mutex) = TimePoint::min();
-  /// The sum of the latencies of the calls that have ended with kBusy.
-  Duration busy_duration FIDELIS_GUARDED_BY(mutex){};
+  /// Of the latest kBusy that followed a wait. A coordinator with a hung disk refuses at once.
+  TimePoint last_queue_refusal_time FIDELIS_GUARDED_BY(mutex) = TimePoint::min();
 
   void record_reply(const std::string& address, size_t call_index, Result<Reply<Buffer>> reply) {
     const MutexLock lock(mutex);
@@ -57,7 +57,9 @@ struct Attempts {
     if (final_reply || call == calls.end() || call->second.call_index != call_index) return;
     latency = Clock::now() - call->second.start_time;
     calls.erase(call);
-    if (reply.has_code(ErrorCode::kBusy)) busy_duration += latency;
+    if (reply.has_code(ErrorCode::kBusy) && latency >= kMinSlowCallDuration) {
+      last_queue_refusal_time = Clock::now();
+    }
     if (reply || !may_be_server_fault(reply.get_error())) {
       final_reply = {address, std::move(reply)};
     } else {
@@ -189,21 +191,18 @@ class CoordinatorCall {
 
  private:
   /// The timeout of a scan restarts whenever a coordinator reports that it is only busy, and grows
-  /// while one is slow. That of any read restarts after a pause of this process. That of a write
-  /// omits the calls that have ended with kBusy.
+  /// while one is slow. That of any read restarts after a pause of this process. That of any
+  /// request restarts when a coordinator's queue gives it back.
   Duration get_remaining_time() FIDELIS_REQUIRES(attempts_->mutex) {
     const TimePoint now = Clock::now();
-    if (request_.method.kind != MethodKind::kRead) {
-      return timeout_ + attempts_->busy_duration - (now - start_time_);
-    }
     const bool was_paused = now - std::exchange(check_time_, now) > kMinPauseDuration;
-    if (was_paused) start_time_ = now;
+    if (was_paused && request_.method.kind == MethodKind::kRead) start_time_ = now;
     if (is_needed_by_scans_ && kTimeoutExtensionFactor * timeout_ <= kMaxExtendedTimeout &&
         (was_paused || has_slow_call(now))) {
       timeout_ *= kTimeoutExtensionFactor;
     }
-    const TimePoint start =
-        is_scan_ ? std::max(start_time_, attempts_->last_busy_time) : start_time_;
+    const TimePoint start = std::max(
+        start_time_, is_scan_ ? attempts_->last_busy_time : attempts_->last_queue_refusal_time);
     return timeout_ - (now - start);
   }
 

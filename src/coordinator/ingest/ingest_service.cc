@@ -67,6 +67,7 @@ IngestService::IngestService(const CoordinatorContext& context, MatrixIndexCache
       indexes_(indexes),
       placer_(placer),
       part_service_(context),
+      renewal_limiter_(context.config.ingest_timeout / 6),
       expiry_(context) {
   constexpr Access kAccess = Access::kIngesterOrAbove;
   context.server.add_method<proto::BeginIngestRequest>(
@@ -219,7 +220,13 @@ Result<proto::Empty> IngestService::renew_ingest(const proto::RenewIngestRequest
   const auto attempt_renewal = [&](const CatalogSnapshot& snapshot) -> Result<proto::Empty> {
     std::string key = make_lease_key(request.attempt_id());
     if (request.writer_id() != 0) {
-      FIDELIS_TRY(get_writer_parts(snapshot, request.attempt_id(), request.writer_id()));
+      PartSet parts =
+          FIDELIS_TRY(get_writer_parts(snapshot, request.attempt_id(), request.writer_id()));
+      // A share of the write window expires sooner than the writer.
+      if (parts.find_writer(request.writer_id())->window_stripe_indexes().empty() &&
+          !renewal_limiter_.is_renewal_due(request.writer_id())) {
+        return proto::Empty();
+      }
       key = PartKeys(request.attempt_id()).make_lease_key(request.writer_id());
     }
     const Batch* batch = snapshot.find_batch(request.attempt_id());
@@ -228,6 +235,7 @@ Result<proto::Empty> IngestService::renew_ingest(const proto::RenewIngestRequest
     FIDELIS_TRY(get_ingesting_batch(snapshot, request.attempt_id()));
     FIDELIS_TRY(context_.catalog.commit_transaction(
         Transaction().require_presence(key).put_value(key, "")));
+    renewal_limiter_.record_renewal(request.writer_id());
     return proto::Empty();
   };
   return retry_transaction(context_.catalog, attempt_renewal);

@@ -3,6 +3,7 @@
 #include "catalog/coordinator_context.h"
 #include "coordinator/ingest/attempt_expiry.h"
 #include "coordinator/ingest/part_service.h"
+#include "coordinator/ingest/renewal_limiter.h"
 #include "coordinator/planning/matrix_index.h"
 #include "maintenance/cluster_placer.h"
 
@@ -43,6 +44,7 @@ class IngestService {
   MatrixIndexCache& indexes_;
   ClusterPlacer& placer_;
   PartService part_service_;
+  RenewalLimiter renewal_limiter_;
   AttemptExpiry expiry_;
 };
 

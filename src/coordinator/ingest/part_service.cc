@@ -183,6 +183,8 @@ Result<proto::AllocateIndexesResponse> PartService::allocate_indexes(
         FIDELIS_TRY(get_writer_parts(snapshot, request.attempt_id(), request.writer_id()));
     if (FIDELIS_TRY(add_indexes(request, parts))) {
       Transaction transaction = require_lease(request.attempt_id(), request.writer_id());
+      // The last stored renewal may be older than the timeout of the write window.
+      transaction.put_value(PartKeys(request.attempt_id()).make_lease_key(request.writer_id()), "");
       parts.add_allocation_change(transaction);
       FIDELIS_TRY(context_.catalog.commit_transaction(std::move(transaction)));
     }
