@@ -71,8 +71,12 @@ void choose_count_source(const ScanRequest& request, size_t batch_count, ScanBat
   const bool is_whole_batch = (use == kForRemainingSamples && batch.selects_remaining_samples()) ||
                               (use == kForAllSamples && batch.selects_all_samples());
   batch.reads_stored_counts = use == kAlways || (batch_count == 1 && is_whole_batch);
+  // An earlier version's erasure stored an AF without the samples inside their FORMAT/LEN blocks.
+  const bool may_have_biased_frequency =
+      batch.withdrawn_sample_count > 0 && batch.manifest->profile_version() == 0 &&
+      request.reads_info_key("AF") && find_field_id(*batch.manifest, "LEN");
   batch.needs_recount =
-      batch.reads_stored_counts && batch.has_unerased_samples &&
+      batch.reads_stored_counts && (batch.has_unerased_samples || may_have_biased_frequency) &&
       std::ranges::any_of(batch.manifest->info_keys(), [&](const proto::KeyDefinition& key) {
         return is_recomputed_info_key(key.name()) && request.reads_info_key(key.name());
       });

@@ -1,0 +1,13 @@
+# W63: A withdrawal inflates the AF of a batch with LEN blocks
+
+**Found by** a model that tested the interfaces. After the withdrawal of a non-carrier, AF was 0.5 instead of 0.005, and the erasure stored it.
+
+**Cause.** A subset `view` and the recount divided by the record's own calls, and a sample inside its block has none.
+
+**Fix.** Both give `AF=.` where a sample of such a batch has no call, as the journal of W49 describes. For a batch of an earlier
+version with a withdrawn sample, a query recounts the stored AF, since that version may have erased it.
+
+**Tests.** `withdrawal_inflates_frequency_of_length_blocks.py`, `earlier_erasure_stored_inflated_frequency.py` on a store of 727122b, and
+`test_recomputed_frequency_is_missing_where_a_sample_may_be_in_a_block`.
+
+**Cost.** `view -G` of such an earlier batch makes the nodes read GT.
