@@ -45,7 +45,11 @@ Status visit_requested_row(const MatrixPlan& plan, const RowBlock& block, Matrix
     return plan.is_requested(block,
                              {row.position, get_sites(block, source).get_end(source.site_index)});
   };
-  return std::ranges::any_of(row.sources, is_requested) ? visit_row(row) : Status();
+  // As in bcftools, a merged row may have the longer REF of a record that does not join it.
+  const bool has_requested_base =
+      std::ranges::any_of(row.sources, is_requested) ||
+      plan.is_requested(block, {row.position, row.position + row.reference_length});
+  return has_requested_base ? visit_row(row) : Status();
 }
 
 Status visit_stored_rows(const MatrixPlan& plan, const RowBlock& block,

@@ -83,16 +83,40 @@ std::string format_repeats(const Record& record, size_t alternate_index) {
   return text;
 }
 
+bool is_tandem_repeat_text(std::string_view alternate) {
+  return convert_to_upper_case(alternate).starts_with("<CNV:TR");
+}
+
+/// Without RN, the lists have one element per <CNV:TR>, or are padded to one per ALT allele.
+size_t find_implicit_repeat_index(const Record& record, size_t alternate_index) {
+  size_t repeat_index = 0;
+  size_t repeat_count = 0;
+  ByteReader reader(record.sites.alleles.get_value(record.site_index));
+  for (size_t index = 0; const std::optional<TypedValue> allele = read_typed_value(reader);
+       ++index) {
+    if (index == alternate_index + 1) repeat_index = repeat_count;
+    if (is_tandem_repeat_text(view_as_text(allele->data))) ++repeat_count;
+  }
+  const bool is_padded =
+      std::ranges::any_of(record.schema.repeat_key_indexes, [&](int32_t key_index) {
+        return read_info_elements(record, key_index).size() > repeat_count;
+      });
+  return is_padded ? alternate_index : repeat_index;
+}
+
 }  // namespace
 
 bool is_tandem_repeat(const NormalizedAllele& allele) {
-  return convert_to_upper_case(allele.alternate).starts_with("<CNV:TR");
+  return is_tandem_repeat_text(allele.alternate);
 }
 
 std::pair<size_t, size_t> find_repeat_range(const Record& record, size_t alternate_index) {
-  // The lists have RN elements for each allele, and without RN one.
+  // The lists have RN elements for each allele.
   auto sequence_counts = read_info_elements(record, record.schema.repeat_key_indexes[0]);
-  if (sequence_counts.empty()) return {alternate_index, alternate_index + 1};
+  if (sequence_counts.empty()) {
+    const size_t index = find_implicit_repeat_index(record, alternate_index);
+    return {index, index + 1};
+  }
   sequence_counts.resize(alternate_index + 1);
   size_t start = 0;
   size_t end = 0;

@@ -129,3 +129,24 @@ def test_record_of_another_merged_row_does_not_extend_the_reference(batches):
     batches.add_batch(["300 ACGTT A,<NON_REF> . END=304 GT 0/1"])
     rows, _ = batches.run_query("view", "--merge-alleles")
     assert [row[3:5] for row in rows] == [["ACG", "A,<NON_REF>"], ["ACGTT", "A,<NON_REF>"]]
+
+
+def test_region_selects_a_merged_row_by_its_extended_reference(batches):
+    batches.add_batch(["300 A G,<NON_REF> . . GT 0/1", "300 ACG TTT,<NON_REF> . . GT 0/1"])
+    batches.add_batch(["300 A G,<NON_REF> . . GT 0/1"])
+    rows, _ = batches.run_query("view", "--merge-alleles")
+    assert [row[3:5] for row in rows] == [["ACG", "GCG,<NON_REF>"], ["ACG", "TTT,<NON_REF>"]]
+    assert batches.run_query("view", "--merge-alleles", "-rchr1:302")[0] == rows
+    assert batches.run_query("view", "--merge-alleles", "-rchr1:303")[0] == []
+
+
+def test_tandem_repeats_without_rn_may_follow_another_allele(batches):
+    keys = [*COMMON_KEYS, "INFO RUS . String", "INFO RUC . Float"]
+    for lists in ("RUS=CAG,CAG;RUC=10,40", "RUS=.,CAG,CAG;RUC=.,10,40"):
+        site = f"100 A <DEL>,<CNV:TR>,<CNV:TR> . SVLEN=30,30,30;{lists}"
+        batches.add_batch([f"{site} GT 2/2 0/3"], keys=keys)
+    rows, _ = batches.run_query("view", "--split-alleles", "--info=RUS,RUC")
+    assert {row[7]: row[9:] for row in rows if row[4] == "<CNV:TR>"} == {
+        "SVLEN=30;RUS=CAG;RUC=10": ["1/1", "0/0"] * 2,
+        "SVLEN=30;RUS=CAG;RUC=40": ["0/0", "0/1"] * 2,
+    }
