@@ -43,6 +43,8 @@ struct BatchRows {
   /// them alive.
   std::vector<PackedRow> packed_rows;
   std::vector<std::shared_ptr<const void>> packed_storage;
+  /// With ScanBatch::requires_stored_ploidy, the ascending sites whose calls were narrowed.
+  std::vector<uint32_t> lowered_ploidy_sites;
 };
 
 /// Consecutive stored rows of the matrix, on one contig. The rows of one position are never split

@@ -67,8 +67,10 @@ def test_dragen_local_alleles_as_text(batches):
         "10 G 0/1:1:4,5:9,0,8 0/1:1:1,7:60,30,20 0/0:.:9:0",
         "10 T 0/0:.:.:. 1/0:1:1,6:60,50,40 0/0:.:9:0",
     ]
-    with pytest.raises(RuntimeError, match=r"FORMAT/LAD.*LAA or LA is not selected"):
-        batches.view_cells("--split-alleles", "--fields=LAD")
+    assert batches.view_cells("--split-alleles", "--fields=LAD") == [
+        "10 G 4,5 1,7 9",
+        "10 T . 1,6 9",
+    ]
 
 
 def test_variable_number_follows_the_reserved_name_or_another_batch(batches):

@@ -43,3 +43,22 @@ def test_chunk_fails_where_a_withdrawal_changes_the_ploidy_of_absent_cells(clien
     assert genotypes[1:].values.tolist() == expected[1:]
     with pytest.raises(fidelis.ConflictError, match="ploidy"):
         genotypes[0].compute()
+
+
+def test_chunk_without_absent_cells_outlives_an_unselected_withdrawal(client, tmp_path):
+    for name in ("left", "right"):
+        samples = [f"{name}-{index}" for index in range(3)]
+        records = [
+            "50 A C . . GT 1 0/1 0",
+            f"60 A C {'.' if name == 'left' else 'LowQual'} . GT 1 0/1 0",
+        ]
+        client.ingest(name, write_literal_batch(tmp_path / "a.vcf", samples, records))
+    genotypes, filtered = (
+        client.open_dataset(samples="left-0,right-0", apply_filters=filters)["call_genotype"]
+        for filters in (None, ".")
+    )
+    expected = genotypes.values.tolist()
+    client.withdraw("left-2", confirm=True)
+    assert genotypes.values.tolist() == expected
+    with pytest.raises(fidelis.ConflictError, match="ploidy"):
+        filtered.compute()

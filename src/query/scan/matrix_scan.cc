@@ -9,6 +9,7 @@
 #include "query/scan/profile_correction.h"
 #include "query/scan/region_context.h"
 #include "query/selection/shard_selection.h"
+#include "query/view/allele_dependence.h"
 
 namespace fidelis {
 namespace {
@@ -74,13 +75,32 @@ Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
   return plan;
 }
 
-/// Returns the requested fields of `batch` and those that its calls depend on, ascending.
+/// Returns LAA and LA if a requested field of `batch` refers to them.
+std::vector<FieldId> list_local_allele_fields(const ScanBatch& batch,
+                                              const ScanSnapshot& snapshot) {
+  const proto::Manifest& manifest = *batch.manifest;
+  const auto get_dependence = [&](int field_id) {
+    return get_format_dependence(manifest.format_keys(field_id), manifest, snapshot);
+  };
+  std::vector<FieldId> field_ids;
+  if (std::ranges::none_of(batch.field_ids, refers_to_local_alleles, get_dependence))
+    return field_ids;
+  for (int field_id = 0; field_id < manifest.format_keys_size(); ++field_id) {
+    if (lists_local_alleles(get_dependence(field_id)))
+      field_ids.push_back(static_cast<FieldId>(field_id));
+  }
+  return field_ids;
+}
+
+/// Returns `field_ids`, the requested fields of `batch` and those that its calls depend on,
+/// ascending.
 std::vector<FieldId> list_needed_fields(const ScanBatch& batch, const BatchRules& rules,
-                                        const ScanRequest& request, bool derives_cells) {
+                                        const ScanRequest& request, bool derives_cells,
+                                        std::vector<FieldId> field_ids) {
   const auto is_requested = [&](std::string_view name) {
     return !request.field_names || std::ranges::count(*request.field_names, name) > 0;
   };
-  std::vector<FieldId> field_ids = batch.field_ids;
+  std::ranges::copy(batch.field_ids, std::back_inserter(field_ids));
   const bool reads_blocks = derives_cells && rules.may_have_reference_blocks;
   if ((reads_blocks && (is_requested("GT") || is_requested("GQ") || is_requested("DP"))) ||
       (rules.schema.fields.computes_genotypes() && is_requested("GT"))) {
@@ -173,7 +193,10 @@ class MatrixScanOpener {
     std::vector<std::vector<FieldId>> field_ids;
     for (size_t index = 0; index < batches.size(); ++index) {
       field_ids.push_back(
-          list_needed_fields(batches[index], plan_->batches[index], request_, derives_cells()));
+          list_needed_fields(batches[index], plan_->batches[index], request_, derives_cells(),
+                             plan_->row_form == RowForm::kSplit
+                                 ? list_local_allele_fields(batches[index], scan_->get_snapshot())
+                                 : std::vector<FieldId>()));
       FIDELIS_TRY(check_field_layout(request_, *batches[index].manifest, field_ids.back()));
     }
     if (!has_changed_request_ && !has_context_ranges() &&

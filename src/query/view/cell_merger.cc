@@ -51,6 +51,7 @@ Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField>
   record.runs.clear();
   source_fields_.clear();
   for (const SiteSource& source : row.sources) FIDELIS_TRY(collect_source_fields(row, source));
+  FIDELIS_TRY(check_stored_ploidies(row, derived_fields));
   for (const BatchField& field : derived_fields) {
     if (field.cells.shape.value_count == 0) continue;
     if (const SiteSource* const source = field.replaced_source) {
@@ -77,6 +78,28 @@ Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField>
   keep_dosages_diploid(row, record);
   joins_runs_ ? join_runs(record) : convert_runs(record);
   if (!plan_.sample_order.empty()) reorder_samples(plan_.sample_order, arena_, record);
+  return {};
+}
+
+Status CellMerger::check_stored_ploidies(const MatrixRow& row,
+                                         std::span<const BatchField> derived_fields) const {
+  const auto has_genotypes = [&](const SiteSource& source) {
+    return std::ranges::any_of(source_fields_, [&](const BatchField& field) {
+      return field.batch_index == source.batch_index &&
+             field.key_index == plan_.genotype_key_index && field.cells.has_integers();
+    });
+  };
+  for (const SiteSource& source : row.sources) {
+    const std::vector<uint32_t>& sites = block_.batches[source.batch_index].lowered_ploidy_sites;
+    if (!std::ranges::binary_search(sites, source.site_index)) continue;
+    if (plan_.genotype_key_index == kNoKey ||
+        (row.sources.size() == plan_.batches.size() && derived_fields.empty() &&
+         std::ranges::all_of(row.sources, has_genotypes))) {
+      return {};
+    }
+    return plan_.matrix->batches[source.batch_index].add_batch_name(
+        {ErrorCode::kConflict, "a sample has been withdrawn, which changes the ploidy of a row"});
+  }
   return {};
 }
 
@@ -154,7 +177,7 @@ Result<FieldCells> CellMerger::remap_field(const MatrixRow& row, const SiteSourc
                                       list->field_id),
                      batch.fields[list->field_id].dependence == AlleleDependence::kLocalAlleles};
     if (!local_alleles.is_present()) {
-      return make_error(ErrorCode::kFailedPrecondition, "the field LAA or LA is not selected");
+      return make_error(ErrorCode::kFailedPrecondition, "the field LAA or LA has no cells");
     }
   }
   return remap_local_cells(cells, batch.sample_count, dependence, local_alleles, map, arena_);

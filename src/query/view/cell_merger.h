@@ -34,6 +34,9 @@ class CellMerger {
   Status collect_source_fields(const MatrixRow& row, const SiteSource& source);
   Result<FieldCells> remap_field(const MatrixRow& row, const SiteSource& source,
                                  const FieldCells& cells, AlleleDependence dependence);
+  /// Errors: kConflict if absent cells would take a ploidy of BatchRows::lowered_ploidy_sites.
+  Status check_stored_ploidies(const MatrixRow& row,
+                               std::span<const BatchField> derived_fields) const;
   Status choose_shapes(OutputRecord& record) const;
   /// Readers take the ploidy of DS from GT, so a batch with DS and no GT gets "./.", never ".".
   void keep_dosages_diploid(const MatrixRow& row, OutputRecord& record) const;

@@ -115,23 +115,25 @@ void add_sites(BatchRows& rows, std::span<const RowSlice> slices) {
   rows.sites = slices.empty() ? kNoSites : concatenate_sites(site_slices);
 }
 
-uint64_t sum_ploidies(const CallFields& fields, const BatchRows& rows) {
-  uint64_t sum = 0;
+/// By site.
+std::vector<uint64_t> sum_ploidies(const CallFields& fields, const BatchRows& rows) {
+  std::vector<uint64_t> sums(rows.sites->get_site_count());
   for (const FieldColumn& column : rows.cells.columns) {
     if (column.field_id != fields.genotype && column.field_id != fields.local_genotype) continue;
-    for (const FieldShape shape : column.shapes) sum += shape.value_count;
+    for (size_t site = 0; site < column.shapes.size(); ++site)
+      sums[site] += column.shapes[site].value_count;
   }
-  return sum;
+  return sums;
 }
 
-Status narrow_batch_shapes(const ScanBatch& batch, const CallFields& fields, BatchRows& rows) {
-  const uint64_t stored_sum = batch.requires_stored_ploidy ? sum_ploidies(fields, rows) : 0;
+void narrow_batch_shapes(const ScanBatch& batch, const CallFields& fields, BatchRows& rows) {
+  if (!batch.requires_stored_ploidy) return narrow_shapes(rows);
+  const std::vector<uint64_t> stored_sums = sum_ploidies(fields, rows);
   narrow_shapes(rows);
-  if (!batch.requires_stored_ploidy || sum_ploidies(fields, rows) == stored_sum) return {};
-  return make_error(
-      ErrorCode::kConflict,
-      "a sample of batch \"{}\" has been withdrawn, which changes the ploidy of a row",
-      batch.manifest->batch_name());
+  const std::vector<uint64_t> sums = sum_ploidies(fields, rows);
+  for (uint32_t site = 0; site < sums.size(); ++site) {
+    if (sums[site] != stored_sums[site]) rows.lowered_ploidy_sites.push_back(site);
+  }
 }
 
 }  // namespace
@@ -156,7 +158,7 @@ Result<RowBlock> build_row_block(std::span<const BatchPlan> plans,
     }
     add_cells(block.batches[i], plans[i], slices.batches[i], slices.own_positions.has_value());
     if (plans[i].narrows_shapes()) {
-      FIDELIS_TRY(narrow_batch_shapes(*plans[i].batch, schemas[i].fields, block.batches[i]));
+      narrow_batch_shapes(*plans[i].batch, schemas[i].fields, block.batches[i]);
     }
   }
   return block;

@@ -1,0 +1,12 @@
+# D21: A dataset of males fails after an unrelated withdrawal
+
+**Found by** a model that tested the interfaces. A chrX chunk raised `ConflictError`, although a new dataset had equal values.
+
+**Cause.** After any withdrawal from a batch, its records have the ploidy of the selected calls. The scan failed wherever that was
+lower than the stored one, but only absent cells take the ploidy of their row.
+
+**Fix.** The scan marks those records, and a row fails only if it has absent cells.
+
+**Tests.** `haploid_dataset_fails_after_unselected_withdrawal.py` and `test_chunk_without_absent_cells_outlives_an_unselected_withdrawal`.
+
+**Limit.** A row with absent cells still fails whatever the withdrawn sample's ploidy, because its values do change.
