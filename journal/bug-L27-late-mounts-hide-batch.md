@@ -19,7 +19,7 @@ Added nodes are suspects too, and the first version ran one inventory round per 
 There is now one round for all batches, and each coordinator caches a complete result until the next registration. That ingest took 4.1 s in one run on a loaded machine; the tester measured 1.7 s on 727122b.
 
 **Mounts that change between two starts.** Those three measures missed a mount that is not in `/etc/fstab` and happens while the node is stopped, if no earlier batch became unreadable (`--empty-store`).
-A node now records its directory's mount point and identity in a file outside that directory, before it stores anything. If the next start finds another identity or none:
+A node now records its directory's mount point and inode in a file outside that directory, before it stores anything. If the next start finds another inode or none:
 
 | The mount | Meaning | The node |
 |---|---|---|

@@ -2,12 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "base/cluster_file.h"
-#include "base/digest.h"
 #include "base/log.h"
 #include "base/text.h"
 #include "node/directory_merge.h"
@@ -16,10 +16,11 @@
 namespace fidelis {
 namespace {
 
-/// Returns "" for a directory without a readable identity file.
-std::string compute_identity_digest(const std::filesystem::path& directory) {
-  const Result<std::string> identity = read_file(directory / "identity.toml");
-  return identity ? compute_digest(view_as_bytes(*identity)).format_hex() : "";
+/// Unlike the identity file, this distinguishes a directory from its copy. Empty for an absent one.
+std::string format_inode(const std::filesystem::path& directory) {
+  struct stat status{};
+  if (stat(directory.c_str(), &status) != 0) return "";
+  return fmt::format("{}:{}", status.st_dev, status.st_ino);
 }
 
 }  // namespace
@@ -36,9 +37,8 @@ Status LocationFile::reconcile_mounts() const {
   }
   const auto lines = split_text(*content, '\n');
   const std::string directory = resolve_directory(config_.data_directory);
-  // With another path or the same identity, an operator has moved the directory.
-  if (lines.size() != 3 || lines[0] != directory ||
-      lines[2] == compute_identity_digest(directory)) {
+  // With another path, an operator has moved the directory. With the same inode, nothing is hidden.
+  if (lines.size() != 3 || lines[0] != directory || lines[2] == format_inode(directory)) {
     return {};
   }
   const std::vector<std::string> mount_points = list_enclosing_mounts(directory);
@@ -75,10 +75,10 @@ Status LocationFile::merge_directory_below(const std::filesystem::path& mount_po
 
 void LocationFile::record_location() const {
   const std::string directory = resolve_directory(config_.data_directory);
-  const std::string identity_digest = compute_identity_digest(directory);
-  if (identity_digest.empty()) return;
-  const std::string content = fmt::format("{}\n{}\n{}", directory,
-                                          list_enclosing_mounts(directory).back(), identity_digest);
+  const std::string inode = format_inode(directory);
+  if (inode.empty()) return;
+  const std::string content =
+      fmt::format("{}\n{}\n{}", directory, list_enclosing_mounts(directory).back(), inode);
   const Result<std::string> stored = read_cluster_file(path_, config_.cluster_id);
   if (stored && *stored == content) return;
   if (const Status status = write_cluster_file(path_, config_.cluster_id, content); !status) {

@@ -16,7 +16,7 @@ class LocationFile {
   /// it does without CAP_SYS_ADMIN.
   Status reconcile_mounts() const;
 
-  /// Records the present directory, which must have its identity file. A failure is only logged,
+  /// Records the present directory, which must exist. A failure is only logged,
   /// since a node must also start on a host whose system disk is full.
   void record_location() const;
 

@@ -55,11 +55,14 @@ def test_stripe_in_flight_is_written_again_to_undrained_machines(start_cluster, 
 
 
 def test_drained_node_refuses_a_stripe_that_was_placed_before(start_cluster, tmp_path):
-    cluster = start_cluster(machine_count=11, coordinator_options=LONG_INGEST_TIMEOUT)
+    cluster = start_cluster(machine_count=7, coordinator_options=LONG_INGEST_TIMEOUT)
     path = write_small_vcf(tmp_path / "batch.vcf", ["A", "B"])
+    # A stripe has 4 slots, so one of them is on these.
     machines = cluster.get_machine_names()[:4]
     with PartedBatch(cluster) as batch:
         ingest = batch.start_ingest(path, failpoint="ingest.stripe_placed")
+        cluster.machine_count = 11
+        cluster.start_cluster()
         drain_machines(cluster, machines)
         # Otherwise maintenance would delete what the nodes accept.
         cluster.run_command("admin", "pause-maintenance")

@@ -1,0 +1,64 @@
+"""WDR4: a node counts as down while its disk is unmounted, and keeps an erasure pending.
+
+A node's directory is copied onto a new disk, which is mounted over it. The node moves its chunks
+there, as documented. Later the disk is unmounted and a batch is withdrawn. In the control the
+directory below the mount is empty. With --stopped-node the node does not run during the mount.
+"""
+
+import contextlib
+import shutil
+import sys
+import time
+
+from common import (
+    IS_CONTROL,
+    create_work_directory,
+    enter_mount_namespace,
+    generate_batch,
+    run_main,
+    summarize_status,
+    wait_for_live_machines,
+)
+
+from harness import Cluster, run_program
+
+
+def main() -> tuple[bool, str]:
+    enter_mount_namespace()
+    with create_work_directory() as directory, contextlib.ExitStack() as exit_stack:
+        cluster = Cluster(directory / "cluster")
+        machine = "machine-06"
+        mount_point = cluster.get_machine_directory(machine) / "chunks"
+        disk_directory = directory / "disk"
+        exit_stack.callback(run_program, "umount", "--lazy", mount_point, check=False)
+        exit_stack.enter_context(cluster)
+        path = generate_batch(directory / "batch.bcf", 200, 500)
+        cluster.ingest_batch("batch", path, "--samples-per-tile=8", wait=True)
+
+        cluster.kill_machines([machine])
+        shutil.copytree(mount_point, disk_directory)
+        if IS_CONTROL:
+            shutil.rmtree(mount_point / "node-0")
+        elif "--stopped-node" not in sys.argv:
+            cluster.start_cluster()
+        run_program("mount", "--bind", disk_directory, mount_point)
+        time.sleep(3)
+        cluster.start_cluster()
+        assert wait_for_live_machines(cluster, timeout=30)
+        cluster.wait_for_chunks(timeout=60)
+
+        run_program("umount", "--lazy", mount_point)
+        hidden_paths = list(mount_point.rglob("*.chunk"))
+        time.sleep(3)
+        cluster.run_command("withdraw", "--batch=batch", "--yes")
+        cluster.run_command("wait", "--timeout=20", check=False)
+        status = summarize_status(cluster)
+        file_count = len(list(disk_directory.rglob("*.chunk")))
+        if hidden_paths:
+            return True, f"{len(hidden_paths)} chunk files were below the mount"
+    return bool(status["erasure_is_complete"] and file_count), (
+        f"{file_count} chunk files of the withdrawn batch on the unmounted disk; {status}"
+    )
+
+
+run_main(main)
