@@ -31,3 +31,6 @@ every earlier batch would stop ordinary stores.
 **Measured.** Client CPU seconds of 3 alternating runs with 4 threads, on a machine that other jobs overloaded: an ingest of
 5,000 samples and 20,000 sites with only GT and 1% no-calls took 0.68, 0.67 and 1.00 at 727122b, and 0.84, 1.19 and 1.03
 at fe6b338, which has other fixes too.
+
+**Measured, the probe.** In 3 alternating runs on a busy machine, with 2,000 samples and 60,000 sites per batch, a `count` of 2 kb across two
+earlier batches took 73, 98 and 51 ms at 6c3eb6f, and 172, 120 and 102 ms at 6669ce3, with equal output.

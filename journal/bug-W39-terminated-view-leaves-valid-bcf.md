@@ -18,3 +18,6 @@ overwritten, and has only the first fix. Extending the file first was rejected, 
 
 **Cost.** One more `iovec` per block. For a pipe, a pass over the record sizes, and about two more writes per 4,096 records. The file
 of a running or killed `view -Ou` cannot be read.
+
+**Measured.** In 3 alternating runs on a busy machine, with 2,000 samples and 60,000 sites per batch, `view -Ou` into a pipe took 165, 252 and 183 ms
+at 6c3eb6f, and 192, 213 and 198 ms at 6669ce3. For one sample it took 124, 94 and 88 ms, and 113, 63 and 107 ms. The outputs were equal.

@@ -19,3 +19,6 @@ comparison rounds AF. Three ingest tests compare with the file that they ingest 
 
 **What failed.** The first attempt rounded the value of a computed AF, which made `view` differ from Python's `count`. Rounding it
 there too would have lost precision in BCF and arrays, where nothing was wrong.
+
+**Measured.** In 3 alternating runs on a busy machine, with 2,000 samples and 60,000 sites per batch, `view -G` took 47, 43 and 35 ms at 6c3eb6f,
+and 38, 67 and 47 ms at 6669ce3. An earlier series had 55, 58 and 46 ms against 74, 89 and 92 ms.
