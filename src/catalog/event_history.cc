@@ -1,11 +1,32 @@
 #include "catalog/event_history.h"
 
+#include <algorithm>
+
 #include "base/digest.h"
 #include "catalog/catalog_keys.h"
 #include "etcd/voter_set.h"
 #include "model/format_version.h"
 
 namespace fidelis {
+
+bool has_write(const proto::CatalogEvent& event, const std::string& key) {
+  return std::ranges::count(event.writes(), key, &proto::CatalogWrite::key) != 0;
+}
+
+bool publishes_manifest(const proto::CatalogEvent& event, const proto::BatchRecord& batch) {
+  return batch.state() == proto::BATCH_STATE_COMMITTED &&
+         (batch.commit_sequence() == event.sequence() ||
+          has_write(event, kLateEventPrefix + make_batch_key(batch.attempt_id())));
+}
+
+bool publishes_content(const proto::CatalogEvent& event) {
+  return std::ranges::any_of(event.writes(), [&](const proto::CatalogWrite& write) {
+    proto::BatchRecord batch;
+    return write.key() == kAnnotationKey || write.key().starts_with(kPartPrefix) ||
+           (write.key().starts_with(kBatchPrefix) && batch.ParseFromString(write.value()) &&
+            publishes_manifest(event, batch));
+  });
+}
 
 std::string compute_event_digest(const proto::CatalogEvent& event) {
   return compute_digest(view_as_bytes(event.SerializeAsString())).serialize_bytes();

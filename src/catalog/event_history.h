@@ -13,6 +13,16 @@
 namespace fidelis {
 
 inline constexpr std::string_view kEventRecordPrefix = "event.";
+/// Precedes the key of a batch whose manifest is in the record of a later event than its commit's.
+inline const std::string kLateEventPrefix = "late_events/";
+
+bool has_write(const proto::CatalogEvent& event, const std::string& key);
+
+/// Whether the record of `event`, which writes `batch`, is the one for the batch's manifest.
+bool publishes_manifest(const proto::CatalogEvent& event, const proto::BatchRecord& batch);
+
+/// Whether a complete record of `event` has `paged_content`.
+bool publishes_content(const proto::CatalogEvent& event);
 
 /// Covers the event's history too, through its `previous_digest`.
 std::string compute_event_digest(const proto::CatalogEvent& event);

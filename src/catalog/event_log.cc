@@ -15,12 +15,8 @@ namespace {
 
 /// A watermark goes to 7 of this many machines, so that it does not call every node.
 constexpr size_t kWatermarkCandidateCount = 10;
-/// Precedes the key of a batch whose manifest is in the record of a later event than its commit's.
-const std::string kLateEventPrefix = "late_events/";
-
-bool has_write(const proto::CatalogEvent& event, const std::string& key) {
-  return std::ranges::count(event.writes(), key, &proto::CatalogWrite::key) != 0;
-}
+/// How long an acknowledgment adds copies of earlier events. The maintenance leader adds the rest.
+constexpr Duration kTopUpTimeout = 500ms;
 
 /// Returns the writes of one missing event, or none.
 Transaction find_missing_event(const CatalogSnapshot& snapshot) {
@@ -63,8 +59,7 @@ proto::EventRecord make_event_record(const CatalogSnapshot& snapshot,
     if (proto::BatchRecord written;
         write.key().starts_with(kBatchPrefix) && written.ParseFromString(write.value())) {
       const Batch* batch = snapshot.find_batch(written.attempt_id());
-      if (batch != nullptr && (written.commit_sequence() == event.sequence() ||
-                               has_write(event, kLateEventPrefix + write.key()))) {
+      if (batch != nullptr && publishes_manifest(event, written)) {
         record.set_paged_content(*batch->compressed_manifest);
       }
     }
@@ -123,6 +118,7 @@ Status EventLog::replicate_events() const {
                       snapshot->get_last_sequence());
   }
   FIDELIS_TRY(quorum_.confirm_revision(snapshot->get_mod_revision(kHeadKey)));
+  replicas.set_top_up_timeout(kTopUpTimeout);
   return replicate_events(*snapshot, replicas);
 }
 

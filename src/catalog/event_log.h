@@ -25,8 +25,8 @@ class EventLog {
   /// replicate_events().
   Status add_missing_events();
 
-  /// Returns once every event so far is confirmed (RevisionQuorum), and its record is on 7
-  /// machines, or on all live ones if they are at least 4. Acknowledge only after this, also when a
+  /// Returns once every event so far is confirmed (RevisionQuorum), and its record is on 4
+  /// machines. A new record is on 7, or on all live ones. Acknowledge only after this, also when a
   /// request finds its change already made. Records are written in order, so a gap among them is a
   /// loss. Errors: kUnavailable, also when a node has a later epoch or another history.
   Status replicate_events() const;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/digest.h"
 #include "base/random.h"
@@ -15,6 +16,7 @@ namespace {
 
 constexpr size_t kRecordMachineCount = 2 * kToleratedLossCount + 1;
 constexpr Duration kRecordTimeout = 10s;
+constexpr int kMaxReadAttemptCount = 3;
 const std::string kHistoryPrefix = "history.";
 const std::string kMachineListName = "machines";
 const std::string kWatermarkName = "watermark";
@@ -125,6 +127,12 @@ std::map<size_t, Record> RecordReplicas::read_copies(const std::string& name,
   // The nodes of a machine are adjacent, and fail together.
   std::ranges::sort(indexes, {}, [](size_t index) { return mix_bits(index); });
   indexes.resize(std::min(indexes.size(), max_count));
+  return fetch_copies<Record>(name, indexes);
+}
+
+template <typename Record>
+std::map<size_t, Record> RecordReplicas::fetch_copies(const std::string& name,
+                                                      const std::vector<size_t>& indexes) const {
   NodeList nodes;
   for (const size_t index : indexes) nodes.push_back(nodes_[index]);
   proto::GetRecordRequest request;
@@ -243,31 +251,50 @@ Status RecordReplicas::replicate_history(uint32_t epoch_number,
       make_put_request(name, epoch_number), 0, [&] { return Buffer(content); }, state);
 }
 
-Result<proto::EventRecord> RecordReplicas::read_event(const std::string& name) {
-  auto copies = read_copies<proto::EventRecord>(name);
+Result<proto::EventRecord> RecordReplicas::read_event(const std::string& name,
+                                                      bool allows_incomplete) {
   std::vector<size_t>& holders = holders_[name];
   if (holders.empty()) return proto::EventRecord();
+  std::map<size_t, proto::EventRecord> copies;
   // Any one copy may be the only one with the content.
-  for (const size_t index : holders) {
-    if (copies.contains(index) && make_record_name(copies[index].event()) == name) continue;
+  const auto has_best_copy = [&] {
+    return copies.size() == holders.size() || std::ranges::any_of(copies, [](const auto& copy) {
+             return !copy.second.paged_content().empty() || !publishes_content(copy.second.event());
+           });
+  };
+  for (int attempt = 0; attempt < kMaxReadAttemptCount && !has_best_copy(); ++attempt) {
+    std::vector<size_t> indexes = holders;
+    std::erase_if(indexes, [&](size_t index) {
+      return copies.contains(index) || (attempt == 0 && unreliable_indexes_.contains(index));
+    });
+    for (auto& [index, copy] : fetch_copies<proto::EventRecord>(name, indexes)) {
+      if (make_record_name(copy.event()) == name) copies[index] = std::move(copy);
+    }
+    for (const size_t index : indexes) {
+      if (!copies.contains(index)) unreliable_indexes_.insert(index);
+    }
+  }
+  const auto is_unread = [&](size_t index) { return !copies.contains(index); };
+  if (copies.empty() || (!allows_incomplete && !has_best_copy())) {
     return make_error(ErrorCode::kUnavailable, "node_id={} has not returned its record {}",
-                      nodes_[index].node_id(), name);
+                      nodes_[*std::ranges::find_if(holders, is_unread)].node_id(), name);
   }
   const auto get_content_size = [](const auto& copy) { return copy.second.paged_content().size(); };
   auto& best_copy = *std::ranges::max_element(copies, {}, get_content_size);
   std::erase_if(holders, [&](size_t index) {
-    return get_content_size(*copies.find(index)) < get_content_size(best_copy);
+    return is_unread(index) || get_content_size(*copies.find(index)) < get_content_size(best_copy);
   });
   return std::move(best_copy.second);
 }
 
-Result<std::vector<proto::EventRecord>> RecordReplicas::read_events() {
+Result<std::vector<proto::EventRecord>> RecordReplicas::read_events(bool allows_incomplete) {
   std::vector names(listing_.event_record_names.begin(), listing_.event_record_names.end());
   std::ranges::sort(names, std::greater(),
                     [&](const std::string& name) { return holders_.at(name).size(); });
   std::vector<proto::EventRecord> records;
   records.reserve(names.size());
-  for (const std::string& name : names) records.push_back(FIDELIS_TRY(read_event(name)));
+  for (const std::string& name : names)
+    records.push_back(FIDELIS_TRY(read_event(name, allows_incomplete)));
   return records;
 }
 
@@ -275,24 +302,54 @@ Status RecordReplicas::replicate_events(
     uint32_t epoch_number, std::span<const proto::CatalogEvent> events,
     const std::function<proto::EventRecord(const proto::CatalogEvent&)>& make_record) const {
   WriteState state;
-  for (const proto::CatalogEvent& event : events) {
-    FIDELIS_TRY(replicate_record(
+  const auto replicate_event = [&](const proto::CatalogEvent& event) {
+    return replicate_record(
         make_put_request(make_record_name(event), epoch_number), event.sequence(),
-        [&] { return serialize_record(make_record(event)); }, state));
+        [&] { return serialize_record(make_record(event)); }, state);
+  };
+  std::vector<const proto::CatalogEvent*> durable_events;
+  for (const proto::CatalogEvent& event : events) {
+    const std::string name = make_record_name(event);
+    if (list_holder_machines(name).size() >= kRecordMachineCount) continue;
+    if (&event != &events.back() &&
+        list_holder_machines(name, &load_machine_list(state)).size() > kToleratedLossCount) {
+      durable_events.push_back(&event);
+    } else {
+      FIDELIS_TRY(replicate_event(event));
+    }
+  }
+  const TimePoint start_time = Clock::now();
+  for (const proto::CatalogEvent* event : durable_events | std::views::reverse) {
+    if (Clock::now() - start_time >= top_up_timeout_) break;
+    FIDELIS_TRY(replicate_event(*event));
   }
   return {};
+}
+
+std::set<std::string> RecordReplicas::list_holder_machines(const std::string& name,
+                                                           const MachineList* machine_list) const {
+  std::set<std::string> machines;
+  const auto holders = holders_.find(name);
+  if (holders == holders_.end()) return machines;
+  for (const size_t index : holders->second) {
+    const proto::HeartbeatRequest& node = nodes_[index];
+    if (!drained_machines_.contains(node.machine()) &&
+        (machine_list == nullptr || has_node(*machine_list, node.machine(), node.node_id()))) {
+      machines.insert(node.machine());
+    }
+  }
+  return machines;
+}
+
+const MachineList& RecordReplicas::load_machine_list(WriteState& state) const {
+  if (!state.machine_list) state.machine_list = read_machine_list(kMachineListSampleSize);
+  return *state.machine_list;
 }
 
 Status RecordReplicas::replicate_record(const proto::PutRecordRequest& request, uint64_t seed,
                                         const std::function<Buffer()>& make_content,
                                         WriteState& state) const {
-  std::set<std::string> machines;
-  if (const auto holders = holders_.find(request.name()); holders != holders_.end()) {
-    for (const size_t index : holders->second) {
-      const std::string& machine = nodes_[index].machine();
-      if (!drained_machines_.contains(machine)) machines.insert(machine);
-    }
-  }
+  std::set<std::string> machines = list_holder_machines(request.name());
   if (machines.size() >= kRecordMachineCount) return {};
   FIDELIS_TRY(spread_record(request, make_content(), seed, machines, state));
   if (machines.size() > kToleratedLossCount) return {};
@@ -303,7 +360,7 @@ Status RecordReplicas::replicate_record(const proto::PutRecordRequest& request, 
 Status RecordReplicas::spread_record(const proto::PutRecordRequest& request, const Buffer& content,
                                      uint64_t seed, std::set<std::string>& machines,
                                      WriteState& state) const {
-  if (!state.machine_list) state.machine_list = read_machine_list(kMachineListSampleSize);
+  const MachineList& machine_list = load_machine_list(state);
   std::set<std::string>& unreachable_machines = state.unreachable_machines;
   NodeList candidates = nodes_;
   std::erase_if(candidates,
@@ -311,7 +368,7 @@ Status RecordReplicas::spread_record(const proto::PutRecordRequest& request, con
   // A restarted catalog waits only for the listed nodes, so one that has just appeared comes last.
   // Then rendezvous hashing: coordinators that spread one record at once choose the same nodes.
   std::ranges::sort(candidates, {}, [&](const proto::HeartbeatRequest& node) {
-    return std::pair(!has_node(*state.machine_list, node.machine(), node.node_id()),
+    return std::pair(!has_node(machine_list, node.machine(), node.node_id()),
                      compute_node_rank(seed, node.node_id()));
   });
   // After a round that has waited for a hung disk, the next one tolerates the remaining faults.

@@ -72,10 +72,15 @@ class RecordReplicas {
                            std::span<const proto::CatalogEvent> events) const;
 
   /// Returns the most complete copy of an event's record, or an empty record if none is listed. A
-  /// copy that lacks the paged content counts as missing from then on. Errors: kUnavailable.
-  Result<proto::EventRecord> read_event(const std::string& name);
+  /// copy that is unreadable or lacks the paged content counts as missing from then on.
+  /// Errors: kUnavailable when no copy is readable, or, unless `allows_incomplete`, when an
+  /// unreadable one may be the only one with the content.
+  Result<proto::EventRecord> read_event(const std::string& name, bool allows_incomplete = false);
   /// Reads each listed event record, and returns those with more copies first.
-  Result<std::vector<proto::EventRecord>> read_events();
+  Result<std::vector<proto::EventRecord>> read_events(bool allows_incomplete = false);
+  /// Limits the time that replicate_events() spends on records other than the last, once they are
+  /// on 4 machines of the machine list. These survive 3 losses already.
+  void set_top_up_timeout(Duration timeout) { top_up_timeout_ = timeout; }
   /// Brings each event's record, in order, to 7 machines, or to all that accept it; `make_record`
   /// is called only if a copy is missing. Errors: kUnavailable when fewer than 4 machines then hold
   /// a record, or when more than 3 machines have become unreachable since the listing.
@@ -97,6 +102,13 @@ class RecordReplicas {
   /// Returns the copies that were read, by index into `nodes_`.
   template <typename Record>
   std::map<size_t, Record> read_copies(const std::string& name, size_t max_count = SIZE_MAX) const;
+  template <typename Record>
+  std::map<size_t, Record> fetch_copies(const std::string& name,
+                                        const std::vector<size_t>& indexes) const;
+  /// Returns the holders that are not drained, and if `machine_list` is given, are in it.
+  std::set<std::string> list_holder_machines(const std::string& name,
+                                             const MachineList* machine_list = nullptr) const;
+  const MachineList& load_machine_list(WriteState& state) const;
   Status replicate_record(const proto::PutRecordRequest& request, uint64_t seed,
                           const std::function<Buffer()>& make_content, WriteState& state) const;
   /// Adds nodes' machines to `machines` until it has 7.
@@ -107,6 +119,9 @@ class RecordReplicas {
   RpcClient& rpc_client_;
   NodeList nodes_;
   std::set<std::string> drained_machines_;
+  Duration top_up_timeout_ = Duration::max();
+  /// Indexes into `nodes_`. They have failed a read, and are asked only if no other copy suffices.
+  std::set<size_t> unreliable_indexes_;
   RecordSummary listing_;
   /// Indexes into `nodes_` by record name.
   std::map<std::string, std::vector<size_t>> holders_;

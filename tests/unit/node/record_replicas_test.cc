@@ -1,5 +1,7 @@
 #include "catalog/record_replicas.h"
 
+#include "catalog/catalog_keys.h"
+#include "catalog/event_history.h"
 #include "tests/unit/node/node_fixture.h"
 
 namespace fidelis {
@@ -12,8 +14,18 @@ class RecordReplicasTest : public NodeFixture {
 
   RecordReplicasTest() {
     stub_->add_async_method<proto::ListRecordsRequest>(
-        Access::kServerOnly,
-        [](const auto&, const auto& call) { call->send_response(proto::ListRecordsResponse()); });
+        Access::kServerOnly, [this](const auto&, const auto& call) {
+          proto::ListRecordsResponse response;
+          if (stub_lists_events_) {
+            for (const auto& event : events_) response.add_names(make_record_name(event));
+          }
+          call->send_response(response);
+        });
+    stub_->add_async_method<proto::GetRecordRequest>(
+        Access::kServerOnly, [this](const auto&, const auto& call) {
+          ++failed_call_count_;
+          call->send_error({ErrorCode::kIoError, "Input/output error"});
+        });
     stub_->add_async_method<proto::PutRecordRequest>(
         Access::kServerOnly, [this](const auto&, const auto& call) {
           ++failed_call_count_;
@@ -22,7 +34,7 @@ class RecordReplicasTest : public NodeFixture {
     stub_->start_serving();
   }
 
-  Status replicate_events(uint32_t node_count, uint32_t stub_count) {
+  Status replicate_events(uint32_t node_count, uint32_t stub_count, const std::string& key = "") {
     start_nodes(node_count);
     for (uint32_t node_id = 1; node_id <= node_count + stub_count; ++node_id) {
       proto::HeartbeatRequest& node = live_nodes_.emplace_back();
@@ -31,13 +43,31 @@ class RecordReplicasTest : public NodeFixture {
       node.set_address(node_id <= node_count ? get_address(node_id)
                                              : format_address(stub_->get_port()));
     }
-    std::vector<proto::CatalogEvent> events(kEventCount);
-    for (size_t index = 0; index < events.size(); ++index) events[index].set_sequence(index + 1);
-    return RecordReplicas(get_client(), live_nodes_).replicate_events(0, events, [](const auto&) {
-      return proto::EventRecord();
-    });
+    events_.resize(kEventCount);
+    for (size_t index = 0; index < events_.size(); ++index) {
+      events_[index].set_sequence(index + 1);
+      events_[index].add_writes()->set_key(key);
+    }
+    return RecordReplicas(get_client(), live_nodes_)
+        .replicate_events(0, events_, [](const auto& event) {
+          proto::EventRecord record;
+          *record.mutable_event() = event;
+          return record;
+        });
   }
 
+  /// Stores records without content of events that write `key`, on 4 nodes and an unreadable stub.
+  RecordReplicas store_with_unreadable_copy(const std::string& key) {
+    EXPECT_TRUE(replicate_events(4, 0, key));
+    stub_lists_events_ = true;
+    proto::HeartbeatRequest& node = live_nodes_.emplace_back();
+    node.set_node_id(5);
+    node.set_address(format_address(stub_->get_port()));
+    return {get_client(), live_nodes_};
+  }
+
+  std::vector<proto::CatalogEvent> events_;
+  std::atomic<bool> stub_lists_events_ = false;
   std::vector<proto::HeartbeatRequest> live_nodes_;
   std::atomic<int> failed_call_count_ = 0;
   std::unique_ptr<RpcServer> stub_ =
@@ -54,6 +84,19 @@ TEST_F(RecordReplicasTest, CallsAnUnreachableMachineOnceForAllEvents) {
 TEST_F(RecordReplicasTest, FailsAfterOneRoundOfCallsWhenItIsCutOff) {
   EXPECT_TRUE(replicate_events(1, 100).has_code(ErrorCode::kUnavailable));
   EXPECT_LE(failed_call_count_, 7);
+}
+
+TEST_F(RecordReplicasTest, AsksAnUnreadableNodeOnceIfOtherCopiesAreComplete) {
+  const auto records = store_with_unreadable_copy(kDrainsKey).read_events();
+  ASSERT_TRUE(records);
+  EXPECT_EQ(records->size(), kEventCount);
+  EXPECT_EQ(failed_call_count_, 1);
+}
+
+TEST_F(RecordReplicasTest, SkipsACopyThatMayHaveTheContentOnlyIfAllowed) {
+  RecordReplicas replicas = store_with_unreadable_copy(kAnnotationKey);
+  EXPECT_TRUE(replicas.read_events().has_code(ErrorCode::kUnavailable));
+  EXPECT_TRUE(replicas.read_events(true));
 }
 
 /// 8 machines with 2 real nodes each. Node N is on machine N modulo 8.
@@ -121,6 +164,26 @@ TEST_F(RecordPlacementTest, CopiesOnDrainedMachinesDoNotCount) {
   EXPECT_FALSE(replicas.list_undrained_machines().contains("1"));
   replicas.set_drained_machines({"1", "2", "3", "4", "5"});
   EXPECT_EQ(replicas.list_undrained_machines().size(), 8);
+}
+
+TEST_F(RecordPlacementTest, TopUpTimeoutSkipsOnlyEarlierRecordsOnFourListedMachines) {
+  ASSERT_TRUE(replicate_event(list_replicas(1, 4)));
+  const std::array events{event_, make_next_event(event_, 0)};
+  const auto replicate_both = [&] {
+    RecordReplicas replicas = list_replicas(1, 7);
+    replicas.set_top_up_timeout(0s);
+    return replicas.replicate_events(0, events, [](const proto::CatalogEvent& event) {
+      proto::EventRecord record;
+      *record.mutable_event() = event;
+      return record;
+    });
+  };
+  ASSERT_TRUE(list_replicas(1, 7).write_machine_list(0));
+  ASSERT_TRUE(replicate_both());
+  EXPECT_EQ(count_copies(7), 4 + 7);
+  ASSERT_TRUE(list_replicas(2, 7).write_machine_list(0));
+  ASSERT_TRUE(replicate_both());
+  EXPECT_EQ(count_copies(7), 7 + 7);
 }
 
 TEST_F(RecordPlacementTest, TheOnlyCompleteCopyIsReadAndReplicated) {
