@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/digest.h"
+#include "base/random.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog.h"
 #include "catalog/catalog_keys.h"
@@ -81,20 +82,52 @@ std::string make_alternative_name(const std::string& name, std::string_view orig
                      compute_digest(view_as_bytes(origin)).format_hex());
 }
 
+void add_name_hashes(const std::set<uint64_t>& hashes, BatchRecord& withdrawn) {
+  append_missing({hashes.begin(), hashes.end()}, *withdrawn.mutable_withdrawn_name_hashes());
+}
+
+/// Counts the batches that each name is withdrawn from.
+WithdrawalCounts count_withdrawn_names(const EventValues& values, const MergedHistory& merged) {
+  WithdrawalCounts counts;
+  for (const BatchRecord& record : list_batch_records(values)) {
+    // A page (catalog/name_hash_pages.h) repeats the names of its batch.
+    const bool is_page = record.state() == proto::BATCH_STATE_ABORTED;
+    for (const uint64_t hash : merged.list_withdrawn_hashes(record))
+      counts[hash] += is_page ? 0 : 1;
+  }
+  for (auto& [hash, count] : counts) {
+    count = std::max(1, count);
+  }
+  return counts;
+}
+
+int get_count(const WithdrawalCounts& counts, uint64_t hash) {
+  const auto found = counts.find(hash);
+  return found == counts.end() ? 0 : found->second;
+}
+
 /// Merges the writes of one event.
 class ChangeMerger {
  public:
-  ChangeMerger(const EventValues& origin_values, MergedHistory& merged)
-      : origin_values_(origin_values), merged_(merged), sequence_(merged.events.size() + 1) {}
+  ChangeMerger(const ChangeOrigin& origin, MergedHistory& merged)
+      : origin_(origin), merged_(merged), sequence_(merged.events.size() + 1) {}
 
   void merge_write(const std::string& key, const std::string& value) {
-    if (key.starts_with(kBatchPrefix)) return merge_batch(key, parse_message<BatchRecord>(value));
+    if (key.starts_with(kBatchPrefix)) {
+      const auto record = parse_message<BatchRecord>(value);
+      merge_batch(key, record);
+      return forward_withdrawals(record, parse_value<BatchRecord>(origin_.former_values, key));
+    }
     if (key.starts_with(kFreezePrefix)) return merge_freeze(value);
     const auto current = merged_.values.find(key);
-    const auto base = origin_values_.find(key);
+    const auto base = origin_.former_values.find(key);
     if (current == merged_.values.end() || current->second == value ||
-        (base != origin_values_.end() && base->second == current->second)) {
+        (base != origin_.former_values.end() && base->second == current->second)) {
       writes_[key] = value;
+      return;
+    }
+    if (key.starts_with(kRevocationPrefix)) {
+      if (parse_message<proto::ListedKey>(value).revokes_machine()) writes_[key] = value;
       return;
     }
     merged_.warnings.push_back(fmt::format("two histories changed key={}; check its state", key));
@@ -113,30 +146,22 @@ class ChangeMerger {
     if (incoming.state() == proto::BATCH_STATE_WITHDRAWN) {
       if (!merged_.values.contains(key)) withdraw_repeated_ingest(incoming);
       std::swap(current, incoming);
-    } else if (current.state() == proto::BATCH_STATE_WITHDRAWN) {
-      forward_withdrawals(incoming, current);
     }
     if (current.state() == proto::BATCH_STATE_WITHDRAWN) {
-      const Batch other{
-          .record = incoming,
-          .manifest = std::make_shared<proto::Manifest>(merged_.load_manifest(incoming))};
-      if (!other.manifest->sample_names().empty() || incoming.withdrawn_sample_indexes().empty()) {
-        const std::vector<uint64_t> hashes = hash_withdrawn_names(other);
-        append_missing({hashes.begin(), hashes.end()}, *current.mutable_withdrawn_name_hashes());
-      }
+      add_name_hashes(merged_.list_withdrawn_hashes(incoming), current);
       write_batch(current);
     } else if (current.state() == proto::BATCH_STATE_COMMITTED) {
       merge_withdrawals(incoming, current);
       write_batch(current);
     } else if (incoming.state() == proto::BATCH_STATE_COMMITTED) {
-      add_batch(std::move(incoming), !origin_values_.contains(key));
+      add_batch(std::move(incoming), !origin_.former_values.contains(key));
     } else {
       write_batch(incoming);
     }
   }
 
   bool is_in_origin(const BatchRecord& record) const {
-    return origin_values_.contains(make_batch_key(record.attempt_id()));
+    return origin_.former_values.contains(make_batch_key(record.attempt_id()));
   }
 
   /// A batch that vanished has often been ingested again. Returns that ingest of the content of
@@ -144,10 +169,12 @@ class ChangeMerger {
   /// ingests correspond in order.
   std::optional<BatchRecord> find_repeated_ingest(const BatchRecord& record) const {
     const std::string content = identify_content(record);
-    auto earlier_count =
-        std::ranges::count_if(list_batch_records(origin_values_), [&](const BatchRecord& other) {
-          return other.commit_sequence() < record.commit_sequence() && !merged_.has_commit(other) &&
-                 identify_content(other) == content;
+    auto earlier_count = std::ranges::count_if(
+        list_batch_records(origin_.former_values), [&](const BatchRecord& other) {
+          return other.commit_sequence() < record.commit_sequence() &&
+                 identify_content(other) == content &&
+                 origin_.committed_attempt_ids.contains(other.attempt_id()) &&
+                 !merged_.has_commit(other);
         });
     for (const BatchRecord& other : list_batch_records(merged_.values)) {
       if (is_in_origin(other) || identify_content(other) != content) continue;
@@ -167,48 +194,51 @@ class ChangeMerger {
     for (const Transaction::Put& put : removal.puts) writes_[put.key] = put.value;
   }
 
-  /// The matrix has each sample once. So a batch whose samples another one has is left out, and its
-  /// withdrawals apply to that one.
+  /// The matrix has each sample once, so a batch whose samples another one has is left out.
   void add_batch(BatchRecord record, bool is_commit) {
-    const auto report_omission = [&](std::vector<std::string>& messages, const BatchRecord& other,
-                                     std::string_view reason) {
-      if (!is_commit) return;
-      messages.push_back(
-          fmt::format(R"(batch "{}" with attempt_id={:016x} is left out, because batch "{}" {})",
-                      record.batch_name(), record.attempt_id(), other.batch_name(), reason));
+    const auto describe_omission = [&](const BatchRecord& other, std::string_view reason) {
+      return fmt::format(R"(batch "{}" with attempt_id={:016x} is left out, because batch "{}" {})",
+                         record.batch_name(), record.attempt_id(), other.batch_name(), reason);
     };
     if (std::optional<BatchRecord> repeated = find_repeated_ingest(record)) {
-      if (repeated->state() != proto::BATCH_STATE_COMMITTED) {
-        forward_withdrawals(record, *repeated);
-        return report_omission(merged_.warnings, *repeated, "was withdrawn with the same content");
+      const bool is_committed = repeated->state() == proto::BATCH_STATE_COMMITTED;
+      is_committed ? merge_withdrawals(record, *repeated)
+                   : add_name_hashes(merged_.list_withdrawn_hashes(record), *repeated);
+      if (is_commit) {
+        merged_.warnings.push_back(
+            describe_omission(*repeated, is_committed ? "has the same content"
+                                                      : "was withdrawn with the same content"));
       }
-      merge_withdrawals(record, *repeated);
-      write_batch(*repeated);
-      return report_omission(merged_.warnings, *repeated, "has the same content");
+      return write_batch(*repeated);
     }
-    proto::Manifest manifest = merged_.load_manifest(record);
-    std::unordered_map<std::string, bool> is_withdrawn_by_name;
-    for (const std::string& name : manifest.sample_names()) is_withdrawn_by_name[name] = false;
-    for (const uint32_t index : record.withdrawn_sample_indexes()) {
-      if (std::cmp_less(index, manifest.sample_names_size())) {
-        is_withdrawn_by_name[manifest.sample_names(static_cast<int>(index))] = true;
-      }
-    }
-    bool is_left_out = false;
+    // A sample that either history withdraws is no conflict.
+    const auto final_record =
+        parse_value<BatchRecord>(*origin_.final_values, make_batch_key(record.attempt_id()));
+    add_withdrawals(final_record.withdrawn_sample_indexes(), record);
+    const size_t adopted_count = adopt_withdrawals(record);
+    const auto samples = list_remaining_samples(record);
+    std::vector<std::string> conflicts;
     bool is_name_taken = false;
-    for (BatchRecord& other : list_committed_batches(merged_.values)) {
+    for (const BatchRecord& other : list_committed_batches(merged_.values)) {
       is_name_taken |= other.batch_name() == record.batch_name();
-      if (!transfer_withdrawals(is_withdrawn_by_name, other)) continue;
-      is_left_out = true;
-      report_omission(merged_.losses, other, "has other content for some of its samples");
+      if (std::ranges::any_of(list_remaining_samples(other),
+                              [&](const auto& sample) { return samples.contains(sample.first); })) {
+        conflicts.push_back(describe_omission(other, "has other content for some of its samples"));
+      }
     }
-    if (is_left_out) return;
-    if (const Status status = compare_with_unknown_batches(record); !status) {
-      if (is_commit) merged_.losses.push_back(status.get_error().message);
+    if (conflicts.empty()) {
+      const Status status = compare_with_unknown_batches(record);
+      if (!status) conflicts.push_back(status.get_error().message);
+    }
+    if (!conflicts.empty()) {
+      if (is_commit && final_record.state() != proto::BATCH_STATE_WITHDRAWN) {
+        merged_.losses.insert(merged_.losses.end(), conflicts.begin(), conflicts.end());
+      }
+      if (const auto tombstone = make_name_tombstone(record, merged_)) write_batch(*tombstone);
       return;
     }
-    adopt_withdrawals(manifest, record);
-    if (is_name_taken) rename_batch(std::move(manifest), record);
+    if (is_name_taken) rename_batch(merged_.load_manifest(record), record);
+    report_withdrawals(record, adopted_count);
     record.set_commit_sequence(sequence_);
     write_batch(record);
   }
@@ -226,59 +256,67 @@ class ChangeMerger {
     return {};
   }
 
-  /// Withdraws the names from `record` that the kept history has withdrawn, except those that its
-  /// own had withdrawn too: it has reused these deliberately.
-  void adopt_withdrawals(const proto::Manifest& manifest, BatchRecord& record) const {
+  /// Returns the indexes of the samples that are not withdrawn, by the hash of their name.
+  std::unordered_map<uint64_t, uint32_t> list_remaining_samples(const BatchRecord& record) const {
+    const std::vector<uint64_t>& hashes = merged_.summarize_manifest(record).name_hashes;
+    std::unordered_map<uint64_t, uint32_t> samples;
+    for (uint32_t index = 0; index < hashes.size(); ++index) samples[hashes[index]] = index;
+    for (const uint64_t hash : merged_.list_withdrawn_hashes(record)) samples.erase(hash);
+    return samples;
+  }
+
+  /// Applies another history's withdrawal of `hashes` to `record`, and returns the sample count.
+  /// A sample stays if that history has ingested it again with the content of `record`, and still
+  /// has it in its `final_values`.
+  size_t withdraw_names(const std::set<uint64_t>& hashes, const EventValues& final_values,
+                        BatchRecord& record) const {
+    auto samples = list_remaining_samples(record);
+    std::erase_if(samples, [&](const auto& sample) { return !hashes.contains(sample.first); });
+    if (samples.empty()) return 0;
+    for (const BatchRecord& other : list_committed_batches(final_values)) {
+      if (identify_content(other) != identify_content(record)) continue;
+      for (const auto& [hash, index] : list_remaining_samples(other)) samples.erase(hash);
+    }
     std::set<uint32_t> indexes;
-    for (const BatchRecord& other : list_batch_records(merged_.values)) {
-      for (const uint32_t index : merged_.find_withdrawn_names(other, manifest)) {
-        indexes.insert(index);
-      }
-    }
-    for (const BatchRecord& other : list_batch_records(origin_values_)) {
-      for (const uint32_t index : merged_.find_withdrawn_names(other, manifest)) {
-        indexes.erase(index);
-      }
-    }
+    for (const auto& [hash, index] : samples) indexes.insert(index);
     add_withdrawals({indexes.begin(), indexes.end()}, record);
+    return indexes.size();
   }
 
-  /// The kept history has withdrawn `counterpart` of `record`, and may have ingested its samples
-  /// again. Passes on the withdrawals that `counterpart` lacked.
-  void forward_withdrawals(const BatchRecord& record, const BatchRecord& counterpart) {
-    const proto::Manifest manifest = merged_.load_manifest(record);
-    if (manifest.sample_names().empty()) return;
-    std::unordered_map<std::string, bool> is_withdrawn_by_name;
-    for (const uint32_t index : record.withdrawn_sample_indexes()) {
-      is_withdrawn_by_name[manifest.sample_names(static_cast<int>(index))] = true;
+  /// Withdraws the names from `record` that another history has withdrawn more often than its own.
+  /// Its ingest has reused the other withdrawn names deliberately. Returns the sample count.
+  size_t adopt_withdrawals(BatchRecord& record) const {
+    std::set<uint64_t> hashes;
+    for (const auto& [hash, count] : merged_.withdrawal_counts) {
+      if (count > get_count(origin_.withdrawal_counts, hash)) hashes.insert(hash);
     }
-    for (const uint32_t index : merged_.find_withdrawn_names(counterpart, manifest)) {
-      is_withdrawn_by_name.erase(manifest.sample_names(static_cast<int>(index)));
+    return withdraw_names(hashes, merged_.kept_values, record);
+  }
+
+  /// The reverse of adopt_withdrawals(), for the names that `record` withdraws after `former`.
+  void forward_withdrawals(const BatchRecord& record, const BatchRecord& former) {
+    std::set<uint64_t> hashes;
+    for (const uint64_t hash : merged_.list_withdrawn_hashes(record, former)) {
+      const int count = get_count(origin_.withdrawal_counts, hash);
+      if (count <= get_count(merged_.withdrawal_counts, hash)) continue;
+      merged_.withdrawal_counts[hash] = count;
+      hashes.insert(hash);
     }
-    for (BatchRecord& other : list_committed_batches(merged_.values)) {
-      transfer_withdrawals(is_withdrawn_by_name, other);
+    if (hashes.empty()) return;
+    EventValues values = writes_;
+    values.insert(merged_.values.begin(), merged_.values.end());
+    for (BatchRecord& other : list_committed_batches(values)) {
+      const size_t sample_count = withdraw_names(hashes, *origin_.final_values, other);
+      report_withdrawals(other, sample_count);
+      if (sample_count != 0) write_batch(other);
     }
   }
 
-  /// Returns whether `record` has one of the names, and it is not withdrawn there.
-  bool transfer_withdrawals(const std::unordered_map<std::string, bool>& is_withdrawn_by_name,
-                            BatchRecord& record) {
-    const proto::Manifest manifest = merged_.load_manifest(record);
-    const std::set withdrawn_indexes(record.withdrawn_sample_indexes().begin(),
-                                     record.withdrawn_sample_indexes().end());
-    bool has_name = false;
-    google::protobuf::RepeatedField<uint32_t> sample_indexes;
-    for (int index = 0; index < manifest.sample_names_size(); ++index) {
-      const auto found = is_withdrawn_by_name.find(manifest.sample_names(index));
-      if (found == is_withdrawn_by_name.end() || withdrawn_indexes.contains(index)) continue;
-      // A batch of the same history has reused the name.
-      if (found->second && is_in_origin(record)) continue;
-      has_name = true;
-      if (found->second) sample_indexes.Add(index);
-    }
-    add_withdrawals(sample_indexes, record);
-    if (!sample_indexes.empty()) write_batch(record);
-    return has_name;
+  void report_withdrawals(const BatchRecord& record, size_t sample_count) {
+    if (sample_count == 0) return;
+    merged_.warnings.push_back(fmt::format(
+        R"(batch "{}" loses sample_count={}, whose names another history has withdrawn)",
+        record.batch_name(), sample_count));
   }
 
   void rename_batch(proto::Manifest manifest, BatchRecord& record) {
@@ -297,14 +335,14 @@ class ChangeMerger {
 
   /// Equal for a batch and for a repetition of its ingest.
   std::string identify_content(const BatchRecord& record) const {
-    const std::string digest = merged_.load_manifest(record).content_digest();
+    const std::string& digest = merged_.summarize_manifest(record).content_digest;
     return digest.empty() ? make_batch_key(record.attempt_id()) : digest;
   }
 
   void merge_freeze(const std::string& value) {
     auto freeze = parse_message<proto::FreezeRecord>(value);
     std::set<uint64_t> attempt_ids;
-    for (const BatchRecord& batch : list_committed_batches(origin_values_)) {
+    for (const BatchRecord& batch : list_committed_batches(origin_.former_values)) {
       if (!is_in_freeze(batch, freeze)) continue;
       if (merged_.values.contains(make_batch_key(batch.attempt_id()))) {
         attempt_ids.insert(batch.attempt_id());
@@ -331,6 +369,20 @@ class ChangeMerger {
     writes_[kFreezePrefix + freeze.name()] = freeze.SerializeAsString();
   }
 
+  /// The last end date of a history that has changed it applies. Of two such dates the later change
+  /// applies, or the earlier date if their order is unknown.
+  int64_t merge_end_dates(const std::string& key, int64_t kept_end) const {
+    const auto is_unchanged = [&](int64_t end) {
+      return origin_.common_values.contains(key) &&
+             end == parse_value<proto::UserRecord>(origin_.common_values, key).end_unix_seconds();
+    };
+    const int64_t other_end =
+        parse_value<proto::UserRecord>(*origin_.final_values, key).end_unix_seconds();
+    if (is_unchanged(kept_end)) return other_end;
+    if (is_unchanged(other_end) || origin_.is_earlier || other_end == 0) return kept_end;
+    return kept_end == 0 ? other_end : std::min(kept_end, other_end);
+  }
+
   /// What either history has revoked stays revoked.
   void merge_user(const std::string& key, const proto::UserRecord& incoming) {
     using Certificate = proto::UserCertificate;
@@ -346,10 +398,7 @@ class ChangeMerger {
         known = certificates.insert(certificates.begin(), certificate);
       if (certificate.is_revoked()) known->set_is_revoked(true);
     }
-    if (incoming.end_unix_seconds() != 0 &&
-        (user.end_unix_seconds() == 0 || incoming.end_unix_seconds() < user.end_unix_seconds())) {
-      user.set_end_unix_seconds(incoming.end_unix_seconds());
-    }
+    user.set_end_unix_seconds(merge_end_dates(key, user.end_unix_seconds()));
     user.clear_certificates();
     for (Certificate& certificate : certificates) {
       if (is_revoked) certificate.set_is_revoked(true);
@@ -358,7 +407,7 @@ class ChangeMerger {
     writes_[key] = user.SerializeAsString();
   }
 
-  const EventValues& origin_values_;
+  const ChangeOrigin& origin_;
   MergedHistory& merged_;
   /// Of the event that the writes will form.
   const uint64_t sequence_;
@@ -367,25 +416,67 @@ class ChangeMerger {
 
 }  // namespace
 
-EventValues merge_changes(const proto::CatalogEvent& event, const EventValues& origin_values,
+WithdrawalCounts count_withdrawals(std::span<const proto::CatalogEvent* const> events,
+                                   const MergedHistory& merged) {
+  WithdrawalCounts counts;
+  EventValues values;
+  uint32_t open_epoch_number = 0;
+  for (const proto::CatalogEvent* event : events) {
+    if (ends_recovery(*event)) open_epoch_number = event->epoch_number();
+    for (const proto::CatalogWrite& write : event->writes()) {
+      if (!write.key().starts_with(kBatchPrefix)) continue;
+      const auto former =
+          parse_message<BatchRecord>(std::exchange(values[write.key()], write.value()));
+      const auto record = parse_message<BatchRecord>(write.value());
+      // A recovery repeats a withdrawal in any number of batches, and a page that of its batch.
+      const bool is_repeated = event->epoch_number() != open_epoch_number ||
+                               record.state() == proto::BATCH_STATE_ABORTED;
+      for (const uint64_t hash : merged.list_withdrawn_hashes(record, former)) {
+        if (!is_repeated || !counts.contains(hash)) ++counts[hash];
+      }
+    }
+  }
+  return counts;
+}
+
+EventValues merge_changes(const proto::CatalogEvent& event, const ChangeOrigin& origin,
                           MergedHistory& merged) {
-  ChangeMerger merger(origin_values, merged);
+  ChangeMerger merger(origin, merged);
   for (const auto& write : event.writes()) merger.merge_write(write.key(), write.value());
   return merger.take_writes();
 }
 
-EventValues merge_value(const std::string& key, const std::string& value, MergedHistory& merged) {
-  EventValues origin_values;
-  if (key.starts_with(kBatchPrefix)) {
+EventValues merge_value(const std::string& key, const std::string& value, ChangeOrigin origin,
+                        MergedHistory& merged) {
+  if (key.starts_with(kBatchPrefix) && origin.is_earlier) {
     const uint64_t commit_sequence = parse_message<BatchRecord>(value).commit_sequence();
     for (const BatchRecord& record : list_batch_records(merged.values)) {
       if (record.commit_sequence() >= commit_sequence) break;
-      origin_values[make_batch_key(record.attempt_id())] = record.SerializeAsString();
+      origin.former_values[make_batch_key(record.attempt_id())] = record.SerializeAsString();
     }
+    EventValues values = origin.former_values;
+    values[key] = value;
+    origin.withdrawal_counts = count_withdrawn_names(values, merged);
+    merged.withdrawal_counts = count_withdrawn_names(merged.values, merged);
   }
-  ChangeMerger merger(origin_values, merged);
+  ChangeMerger merger(origin, merged);
   merger.merge_write(key, value);
   return merger.take_writes();
+}
+
+std::optional<BatchRecord> make_name_tombstone(const BatchRecord& omitted,
+                                               const MergedHistory& merged) {
+  const std::set<uint64_t> hashes = merged.list_withdrawn_hashes(omitted);
+  if (hashes.empty()) return std::nullopt;
+  const uint64_t attempt_id = mix_bits(omitted.attempt_id());
+  const std::string key = make_batch_key(attempt_id);
+  auto tombstone = parse_value<BatchRecord>(merged.values, key);
+  tombstone.set_attempt_id(attempt_id);
+  tombstone.set_batch_name(make_alternative_name(omitted.batch_name(), key));
+  tombstone.set_state(proto::BATCH_STATE_WITHDRAWN);
+  if (tombstone.commit_sequence() == 0) tombstone.set_commit_sequence(merged.events.size() + 1);
+  add_name_hashes(hashes, tombstone);
+  return tombstone;
 }
 
 void mark_reordered_batches(const proto::CatalogEvent& event, MergedHistory& merged) {

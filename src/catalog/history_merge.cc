@@ -1,7 +1,8 @@
 #include "catalog/history_merge.h"
 
 #include <algorithm>
-#include <numeric>
+#include <memory>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -107,11 +108,21 @@ std::vector<proto::BatchRecord> list_committed_writes(const proto::CatalogEvent&
   return records;
 }
 
+const std::string& find_manifest_digest(const MergedHistory& merged,
+                                        const proto::BatchRecord& record) {
+  const auto committed = merged.manifest_digests.find(record.attempt_id());
+  return record.has_manifest() || committed == merged.manifest_digests.end()
+             ? record.manifest().digest()
+             : committed->second;
+}
+
+void replay_event(const proto::CatalogEvent& event, EventValues& values) {
+  for (const auto& write : event.writes()) values[write.key()] = write.value();
+}
+
 EventValues replay_history(const History& history) {
   EventValues values;
-  for (const auto& [sequence, stored] : history.events) {
-    for (const auto& write : stored->event.writes()) values[write.key()] = write.value();
-  }
+  for (const auto& [sequence, stored] : history.events) replay_event(stored->event, values);
   return values;
 }
 
@@ -182,6 +193,26 @@ std::set<std::string> list_record_names(const History& history) {
   return names;
 }
 
+/// Describes the catalog that had the event of `sequence`, up to the recovery that left it out.
+ChangeOrigin describe_former_catalog(const MergedHistory& merged, uint64_t sequence) {
+  const auto later_events = merged.events | std::views::drop(sequence);
+  auto end = std::ranges::find_if(later_events, [&](const proto::CatalogEvent& event) {
+    return std::ranges::count(event.absent_sequences(), sequence) != 0;
+  });
+  // Earlier releases listed no absent events.
+  if (end == later_events.end()) end = later_events.begin();
+  ChangeOrigin origin{.is_earlier = true};
+  EventValues final_values;
+  for (const proto::CatalogEvent& event : std::ranges::subrange(merged.events.begin(), end)) {
+    replay_event(event, final_values);
+    if (!merged.former_absent_sequences.contains(event.sequence())) {
+      replay_event(event, origin.common_values);
+    }
+  }
+  origin.final_values = std::make_shared<EventValues>(std::move(final_values));
+  return origin;
+}
+
 /// The kept events need not all have been in one catalog. Appends events that restore what an
 /// ingest, a freeze and a withdrawal ensure.
 void repair_history(const History& history, uint32_t epoch_number, MergedHistory& merged) {
@@ -205,23 +236,78 @@ void repair_history(const History& history, uint32_t epoch_number, MergedHistory
     const bool was_missed =
         merged.former_absent_sequences.contains(sequence) ||
         (history.ambiguous_sequences.contains(sequence) && !stored->is_in_catalog);
+    const ChangeOrigin origin =
+        was_missed ? describe_former_catalog(merged, sequence) : ChangeOrigin();
     for (const proto::CatalogWrite& write : stored->event.writes()) {
       proto::BatchRecord latest;
       const bool is_batch = write.key().starts_with(kBatchPrefix) &&
                             latest.ParseFromString(merged.values.at(write.key()));
+      // A later write of the same catalog includes this one.
+      const bool is_missed_user = was_missed && write.key().starts_with(kUserPrefix) &&
+                                  origin.final_values->at(write.key()) == write.value();
       // Earlier releases listed no absent events. A committed batch's record only grows, so
       // repeating a write that it has changes nothing.
-      if (latest.state() == proto::BATCH_STATE_COMMITTED ||
-          (was_missed && (is_batch || write.key().starts_with(kUserPrefix)))) {
-        apply_writes(merge_value(write.key(), write.value(), merged));
+      if (latest.state() == proto::BATCH_STATE_COMMITTED || (was_missed && is_batch) ||
+          is_missed_user) {
+        apply_writes(merge_value(write.key(), write.value(), origin, merged));
       }
     }
   }
   for (const proto::BatchRecord& record : remove_superseded_batches(merged)) {
-    apply_writes(
-        merge_value(make_batch_key(record.attempt_id()), record.SerializeAsString(), merged));
+    const std::string key = make_batch_key(record.attempt_id());
+    if (record.state() == proto::BATCH_STATE_WITHDRAWN) {
+      apply_writes({{key, record.SerializeAsString()}});
+      continue;
+    }
+    apply_writes(merge_value(key, record.SerializeAsString(),
+                             describe_former_catalog(merged, record.commit_sequence()), merged));
   }
   apply_writes(exclude_absent_batches(merged));
+}
+
+/// Appends an event for each one that `kept` does not cover.
+void merge_other_events(const EventIndex& events, const History& kept, uint32_t epoch_number,
+                        MergedHistory& merged) {
+  const std::set<std::string> kept_names = list_record_names(kept);
+  std::set<std::string> own_names;
+  for (const auto& [sequence, stored] : kept.events) own_names.insert(stored->record_name);
+  // Of the longest history that has the event.
+  std::map<const StoredEvent*, std::shared_ptr<const EventValues>> final_values;
+  for (const auto& [last_sequence, last] : events | std::views::reverse) {
+    if (kept_names.contains(last.record_name) || final_values.contains(&last)) continue;
+    const History history = trace_history(events, last, own_names);
+    const auto values = std::make_shared<EventValues>(replay_history(history));
+    for (const auto& [sequence, stored] : history.events) final_values.emplace(stored, values);
+    final_values.emplace(&last, values);
+  }
+  merged.kept_values = merged.values;
+  std::vector<const proto::CatalogEvent*> kept_events;
+  for (const proto::CatalogEvent& event : merged.events) kept_events.push_back(&event);
+  merged.withdrawal_counts = count_withdrawals(kept_events, merged);
+
+  for (const auto& [sequence, stored] : events) {
+    if (kept_names.contains(stored.record_name)) continue;
+    ChangeOrigin origin{.final_values = final_values.at(&stored)};
+    History history = trace_history(events, stored, own_names);
+    std::vector<const proto::CatalogEvent*> origin_events;
+    for (const auto& entry : history.events) {
+      origin_events.push_back(&entry.second->event);
+      for (const proto::BatchRecord& record : list_committed_writes(entry.second->event)) {
+        origin.committed_attempt_ids.insert(record.attempt_id());
+      }
+    }
+    origin.withdrawal_counts = count_withdrawals(origin_events, merged);
+    history.events.erase(sequence);
+    origin.former_values = replay_history(history);
+    std::erase_if(history.events, [&](const auto& entry) {
+      return !kept_names.contains(entry.second->record_name);
+    });
+    origin.common_values = replay_history(history);
+    proto::CatalogEvent& event =
+        append_writes(merge_changes(stored.event, origin, merged), epoch_number, merged);
+    *event.mutable_merged_record_names() = stored.event.merged_record_names();
+    event.add_merged_record_names(stored.record_name);
+  }
 }
 
 }  // namespace
@@ -247,33 +333,59 @@ bool MergedHistory::has_commit(const proto::BatchRecord& record) const {
 }
 
 proto::Manifest MergedHistory::load_manifest(const proto::BatchRecord& record) const {
-  const auto committed = manifest_digests.find(record.attempt_id());
-  const std::string& digest = record.has_manifest() || committed == manifest_digests.end()
-                                  ? record.manifest().digest()
-                                  : committed->second;
-  const auto frame = paged_contents.find(digest);
+  const auto frame = paged_contents.find(find_manifest_digest(*this, record));
   if (frame == paged_contents.end()) return {};
   Result<proto::Manifest> manifest = decompress_manifest(frame->second);
   return manifest ? manifest.take_value() : proto::Manifest();
 }
 
+const ManifestSummary& MergedHistory::summarize_manifest(const proto::BatchRecord& record) const {
+  const auto [entry, is_new] = manifest_summaries.try_emplace(find_manifest_digest(*this, record));
+  ManifestSummary& summary = entry->second;
+  if (!is_new) return summary;
+  const proto::Manifest manifest = load_manifest(record);
+  summary.content_digest = manifest.content_digest();
+  for (const std::string& name : manifest.sample_names()) {
+    summary.name_hashes.push_back(hash_sample_name(name));
+  }
+  return summary;
+}
+
+std::set<uint64_t> MergedHistory::list_withdrawn_hashes(const proto::BatchRecord& record,
+                                                        const proto::BatchRecord& former) const {
+  // The list of a committed batch only grows, and the usual write adds little to it.
+  const auto& indexes = record.withdrawn_sample_indexes();
+  const auto common_count =
+      std::ranges::mismatch(indexes, former.withdrawn_sample_indexes()).in1 - indexes.begin();
+  const auto list_hashes = [&](const proto::BatchRecord& source) {
+    std::set<uint64_t> hashes(source.withdrawn_name_hashes().begin(),
+                              source.withdrawn_name_hashes().end());
+    if (source.withdrawn_sample_indexes().empty()) return hashes;
+    const std::vector<uint64_t>& name_hashes = summarize_manifest(source).name_hashes;
+    for (const uint32_t index :
+         source.withdrawn_sample_indexes() | std::views::drop(common_count)) {
+      if (index < name_hashes.size()) hashes.insert(name_hashes[index]);
+    }
+    return hashes;
+  };
+  std::set<uint64_t> hashes = list_hashes(record);
+  for (const uint64_t hash : list_hashes(former)) hashes.erase(hash);
+  return hashes;
+}
+
+uint64_t MergedHistory::find_last_write(const std::string& key) const {
+  return std::find_if(events.rbegin(), events.rend(),
+                      [&](const auto& event) { return has_write(event, key); })
+      ->sequence();
+}
+
 std::vector<uint32_t> MergedHistory::find_withdrawn_names(const proto::BatchRecord& record,
                                                           const proto::Manifest& manifest) const {
-  Batch batch{.record = record};
-  if (!record.withdrawn_sample_indexes().empty()) {
-    batch.manifest = std::make_shared<proto::Manifest>(load_manifest(record));
-    if (batch.manifest->sample_names().empty()) return {};
+  const std::set<uint64_t> hashes = list_withdrawn_hashes(record);
+  std::vector<uint32_t> indexes;
+  for (int index = 0; !hashes.empty() && index < manifest.sample_names_size(); ++index) {
+    if (hashes.contains(hash_sample_name(manifest.sample_names(index)))) indexes.push_back(index);
   }
-  const std::vector<uint64_t> hashes = hash_withdrawn_names(batch);
-  if (hashes.empty()) return {};
-  const std::set withdrawn_hashes(hashes.begin(), hashes.end());
-  std::vector<uint32_t> indexes(manifest.sample_names_size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  Batch all_samples{.manifest = std::make_shared<proto::Manifest>(manifest)};
-  all_samples.record.mutable_withdrawn_sample_indexes()->Assign(indexes.begin(), indexes.end());
-  const std::vector<uint64_t> name_hashes = hash_withdrawn_names(all_samples);
-  std::erase_if(indexes,
-                [&](uint32_t index) { return !withdrawn_hashes.contains(name_hashes[index]); });
   return indexes;
 }
 
@@ -303,18 +415,7 @@ MergedHistory merge_histories(std::vector<proto::EventRecord> records, CatalogPo
 
   const History kept = keep_latest_history(events, watermark, merged);
   repair_history(kept, epoch_number, merged);
-  const std::set<std::string> kept_names = list_record_names(kept);
-  std::set<std::string> own_names;
-  for (const auto& [sequence, stored] : kept.events) own_names.insert(stored->record_name);
-  for (const auto& [sequence, stored] : events) {
-    if (kept_names.contains(stored.record_name)) continue;
-    History origin = trace_history(events, stored, own_names);
-    origin.events.erase(sequence);
-    proto::CatalogEvent& event = append_writes(
-        merge_changes(stored.event, replay_history(origin), merged), epoch_number, merged);
-    *event.mutable_merged_record_names() = stored.event.merged_record_names();
-    event.add_merged_record_names(stored.record_name);
-  }
+  merge_other_events(events, kept, epoch_number, merged);
   for (const auto& [sequence, stored] : events) mark_reordered_batches(stored.event, merged);
   append_event(merged, epoch_number);
   return merged;

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "base/result.h"
@@ -16,6 +17,16 @@ namespace fidelis {
 
 /// The last value that events wrote to each key.
 using EventValues = std::map<std::string, std::string>;
+
+/// How often a history has withdrawn each name, by hash_sample_name().
+using WithdrawalCounts = std::unordered_map<uint64_t, int>;
+
+/// What the merge compares of a manifest.
+struct ManifestSummary {
+  std::string content_digest;
+  /// By sample index.
+  std::vector<uint64_t> name_hashes;
+};
 
 /// Returns the batches in any state, in commit order.
 std::vector<proto::BatchRecord> list_batch_records(const EventValues& values);
@@ -32,6 +43,13 @@ struct MergedHistory {
   bool has_commit(const proto::BatchRecord& record) const;
   /// Also finds that of a withdrawn batch. Returns an empty manifest when no record holds it.
   proto::Manifest load_manifest(const proto::BatchRecord& record) const;
+  /// As load_manifest(), but cached.
+  const ManifestSummary& summarize_manifest(const proto::BatchRecord& record) const;
+  /// Returns the hashes of the names that were withdrawn from `record`, and not yet from `former`.
+  std::set<uint64_t> list_withdrawn_hashes(const proto::BatchRecord& record,
+                                           const proto::BatchRecord& former = {}) const;
+  /// Returns the sequence of the last event that writes `key`, which is in `values`.
+  uint64_t find_last_write(const std::string& key) const;
   /// Returns the indexes of the samples of `manifest` whose names were withdrawn from `record`.
   std::vector<uint32_t> find_withdrawn_names(const proto::BatchRecord& record,
                                              const proto::Manifest& manifest) const;
@@ -44,10 +62,16 @@ struct MergedHistory {
   /// From sequence 1 on. The last one has no writes, and opens the new epoch.
   std::vector<proto::CatalogEvent> events;
   EventValues values;
+  /// `values` before the events of the other histories.
+  EventValues kept_values;
+  /// The highest counts of the histories that are merged so far.
+  WithdrawalCounts withdrawal_counts;
   /// Manifests and gene annotations by PagedValue.digest.
   std::map<std::string, std::string> paged_contents;
   /// The PagedValue.digest of each committed manifest of any history, by attempt ID.
   std::map<uint64_t, std::string> manifest_digests;
+  /// By PagedValue.digest.
+  mutable std::map<std::string, ManifestSummary> manifest_summaries;
   /// Batches whose withdrawals have another order in some history, so that the number of them which
   /// a stripe has erased says nothing.
   std::set<uint64_t> reordered_attempt_ids;

@@ -5,29 +5,50 @@
 
 #include "catalog/catalog_keys.h"
 #include "catalog/catalog_snapshot.h"
+#include "catalog/change_merge.h"
 
 namespace fidelis {
 namespace {
 
+std::vector<std::string_view> list_remaining_names(const proto::BatchRecord& record,
+                                                   const proto::Manifest& manifest) {
+  const std::unordered_set withdrawn_indexes(record.withdrawn_sample_indexes().begin(),
+                                             record.withdrawn_sample_indexes().end());
+  std::vector<std::string_view> names;
+  for (int index = 0; index < manifest.sample_names_size(); ++index) {
+    if (!withdrawn_indexes.contains(index)) names.push_back(manifest.sample_names(index));
+  }
+  return names;
+}
+
+/// Returns `record` with the withdrawals of its commit. Only a merge commits a batch with any.
+proto::BatchRecord revert_to_commit(proto::BatchRecord record, const MergedHistory& merged) {
+  record.clear_withdrawn_sample_indexes();
+  const uint64_t event_index = record.commit_sequence() - 1;
+  if (event_index >= merged.events.size()) return record;
+  for (const proto::CatalogWrite& write : merged.events[event_index].writes()) {
+    if (write.key() == make_batch_key(record.attempt_id())) record.ParseFromString(write.value());
+  }
+  return record;
+}
+
 /// The batch names and sample names of some batches.
 class TakenNames {
  public:
+  /// A batch never had the samples that are withdrawn in `record`, that of its commit.
   void add_batch(const proto::BatchRecord& record, const proto::Manifest& manifest) {
     batch_names_.insert(record.batch_name());
-    sample_names_.insert(manifest.sample_names().begin(), manifest.sample_names().end());
+    for (const std::string_view name : list_remaining_names(record, manifest)) {
+      sample_names_.emplace(name);
+    }
   }
 
   /// Ignores the withdrawn samples of `record`, whose names a later batch may reuse.
   bool overlaps_batch(const proto::BatchRecord& record, const proto::Manifest& manifest) const {
-    const std::unordered_set withdrawn_indexes(record.withdrawn_sample_indexes().begin(),
-                                               record.withdrawn_sample_indexes().end());
-    for (int index = 0; index < manifest.sample_names_size(); ++index) {
-      if (sample_names_.contains(manifest.sample_names(index)) &&
-          !withdrawn_indexes.contains(index)) {
-        return true;
-      }
-    }
-    return batch_names_.contains(record.batch_name());
+    return batch_names_.contains(record.batch_name()) ||
+           std::ranges::any_of(list_remaining_names(record, manifest), [&](std::string_view name) {
+             return sample_names_.contains(std::string(name));
+           });
   }
 
  private:
@@ -57,12 +78,15 @@ std::vector<proto::BatchRecord> remove_superseded_batches(MergedHistory& merged)
           R"(batch "{}" with attempt_id={:016x} is left out, because a batch that replaced it has )"
           "been withdrawn",
           record.batch_name(), record.attempt_id()));
+      if (const auto tombstone = make_name_tombstone(record, merged)) {
+        superseded.insert(superseded.begin(), *tombstone);
+      }
     } else if (!manifest.sample_names().empty() &&
                (committed_names.overlaps_batch(record, manifest) ||
                 (was_absent && std::ranges::any_of(later_records, has_conflict)))) {
       superseded.insert(superseded.begin(), record);
     } else {
-      committed_names.add_batch(record, manifest);
+      committed_names.add_batch(revert_to_commit(record, merged), manifest);
       if (!was_absent) later_records.push_back(&record);
       continue;
     }

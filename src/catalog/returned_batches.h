@@ -10,8 +10,8 @@
 namespace fidelis {
 
 /// Removes from `merged.values` each committed batch whose name, or one of whose samples, a later
-/// batch has taken, or that conflicts with one. Returns them in commit order, except those whose
-/// successor has been withdrawn: they stay out, with a warning.
+/// batch has taken, or that conflicts with one. Returns them in commit order. One whose successor
+/// has been withdrawn stays out with a warning, and make_name_tombstone() stands for it.
 std::vector<proto::BatchRecord> remove_superseded_batches(MergedHistory& merged);
 
 /// Returns the writes that exclude each batch from the freezes that were created without it.

@@ -9,6 +9,7 @@
 #include "catalog/part_recovery.h"
 #include "model/manifest_encoding.h"
 #include "proto/user.pb.h"
+#include "tests/unit/catalog/test_history.h"
 
 namespace fidelis {
 namespace {
@@ -16,81 +17,6 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
-
-struct TestHistory {
-  void add_event(const std::string& key, const google::protobuf::MessageLite& value) {
-    proto::CatalogEvent event = make_next_event(
-        records.empty() ? proto::CatalogEvent() : records.back().event(), epoch_number);
-    if (!has_digests) event.clear_previous_digest();
-    event.add_writes()->set_key(key);
-    event.mutable_writes(0)->set_value(value.SerializeAsString());
-    *records.emplace_back().mutable_event() = event;
-  }
-
-  /// Each character of `samples` is a name.
-  void commit_batch(uint64_t attempt_id, const std::string& name, const std::string& samples) {
-    proto::Manifest manifest;
-    manifest.set_format_version(1);
-    manifest.set_attempt_id(attempt_id);
-    manifest.set_content_digest(samples);
-    for (const char sample : samples) manifest.add_sample_names(std::string(1, sample));
-    const std::string frame = compress_manifest(manifest);
-    proto::BatchRecord& batch = batches[attempt_id];
-    batch.set_attempt_id(attempt_id);
-    batch.set_batch_name(name);
-    batch.set_state(proto::BATCH_STATE_COMMITTED);
-    batch.set_commit_sequence(records.size() + 1);
-    std::vector<Transaction::Put> pages;
-    *batch.mutable_manifest() = split_into_pages(make_manifest_prefix(attempt_id), frame, pages);
-    add_event(make_batch_key(attempt_id), batch);
-    records.back().set_paged_content(frame);
-  }
-
-  void withdraw_sample(uint64_t attempt_id, uint32_t sample_index) {
-    batches[attempt_id].add_withdrawn_sample_indexes(sample_index);
-    add_event(make_batch_key(attempt_id), batches[attempt_id]);
-  }
-
-  void decide_info_keys(uint64_t attempt_id) {
-    proto::BatchRecord& batch = batches[attempt_id];
-    batch.set_decided_withdrawal_count(batch.withdrawn_sample_indexes_size());
-    add_event(make_batch_key(attempt_id), batch);
-  }
-
-  void withdraw_batch(uint64_t attempt_id) {
-    batches[attempt_id].set_state(proto::BATCH_STATE_WITHDRAWN);
-    batches[attempt_id].clear_manifest();
-    add_event(make_batch_key(attempt_id), batches[attempt_id]);
-  }
-
-  void create_freeze(const std::string& name) {
-    proto::FreezeRecord freeze;
-    freeze.set_name(name);
-    freeze.set_sequence(records.size() + 1);
-    add_event(kFreezePrefix + name, freeze);
-  }
-
-  /// Appends the event that ends a recovery.
-  void end_recovery(std::initializer_list<uint64_t> absent_sequences = {}) {
-    epoch_number += has_digests;
-    add_event("", proto::FreezeRecord());
-    proto::CatalogEvent& event = *records.back().mutable_event();
-    event.clear_writes();
-    event.mutable_absent_sequences()->Assign(absent_sequences.begin(), absent_sequences.end());
-  }
-
-  std::set<std::string> list_record_names() const {
-    std::set<std::string> names;
-    for (const auto& record : records) names.insert(make_record_name(record.event()));
-    return names;
-  }
-
-  /// False for release 0.1.0.
-  bool has_digests = true;
-  uint32_t epoch_number = 0;
-  std::vector<proto::EventRecord> records;
-  std::map<uint64_t, proto::BatchRecord> batches;
-};
 
 /// Two histories that share batch 1.
 class HistoryMergeTest : public ::testing::Test {
@@ -344,6 +270,73 @@ TEST_F(HistoryMergeTest, MergedFreezeGainsNoLaterIngestOfItsContent) {
   other_.create_freeze("paper");
   extend_and_merge();
   EXPECT_THAT(list_frozen_attempts("paper"), ElementsAre(1));
+}
+
+TEST_F(HistoryMergeTest, ReturnedWithdrawalSparesTheSampleThatItsCatalogIngestedAgain) {
+  const auto former_batches = kept_.batches;
+  kept_.withdraw_sample(1, 0);
+  kept_.withdraw_batch(1);
+  kept_.commit_batch(2, "base", "abc", "corrected");
+  kept_.end_recovery({2, 3, 4});
+  kept_.batches = former_batches;
+  kept_.withdraw_batch(1);
+  kept_.commit_batch(3, "base", "abc", "corrected");
+  merged_ = merge_histories(kept_.records, {}, 2);
+  EXPECT_THAT(get_batch(3).withdrawn_sample_indexes(), IsEmpty());
+}
+
+TEST_F(HistoryMergeTest, SupersededBatchSparesTheNameThatItsCatalogReused) {
+  kept_.withdraw_sample(1, 0);
+  kept_.commit_batch(2, "reuse", "a");
+  kept_.end_recovery({1});
+  kept_.commit_batch(3, "base", "bc");
+  merged_ = merge_histories(kept_.records, {}, 2);
+  EXPECT_THAT(get_batch(2).withdrawn_sample_indexes(), IsEmpty());
+}
+
+TEST_F(HistoryMergeTest, BatchWithAWithdrawnSuccessorLeavesItsWithdrawnNames) {
+  kept_.withdraw_sample(1, 0);
+  kept_.end_recovery({1, 2});
+  kept_.commit_batch(2, "base", "bc");
+  kept_.withdraw_batch(2);
+  merged_ = merge_histories(kept_.records, {}, 2);
+  EXPECT_THAT(list_batch_records(merged_.values).back().withdrawn_name_hashes(),
+              ElementsAre(hash_sample_name("a")));
+}
+
+TEST_F(HistoryMergeTest, ReturnedEndDateAppliesUnlessALaterEventChangedIt) {
+  proto::UserRecord user;
+  user.add_certificates();
+  const auto write_user = [&](const std::string& name, int64_t end_unix_seconds) {
+    user.set_end_unix_seconds(end_unix_seconds);
+    kept_.add_event(kUserPrefix + name, user);
+  };
+  write_user("before", 10);
+  write_user("before", 0);
+  write_user("after", 20);
+  write_user("after", 10);
+  write_user("renewed", 10);
+  write_user("renewed", 0);
+  kept_.end_recovery({2, 5, 7});
+  write_user("after", 30);
+  user.add_certificates()->set_serial_number("02");
+  write_user("renewed", 10);
+  merged_ = merge_histories(kept_.records, {}, 2);
+  for (const auto& [name, expected] : {std::pair("before", 0), {"after", 30}, {"renewed", 0}}) {
+    user.ParseFromString(merged_.values.at(kUserPrefix + name));
+    EXPECT_EQ(user.end_unix_seconds(), expected) << name;
+  }
+  EXPECT_THAT(merged_.warnings, ElementsAre(HasSubstr("users/after"), HasSubstr("users/renewed")));
+}
+
+TEST_F(HistoryMergeTest, RevocationOfAMachineExtendsThatOfItsKey) {
+  proto::ListedKey key;
+  key.set_is_revoked(true);
+  kept_.add_event("revocations/keys/k", key);
+  key.set_revokes_machine(true);
+  other_.add_event("revocations/keys/k", key);
+  extend_and_merge();
+  EXPECT_EQ(merged_.values.at("revocations/keys/k"), key.SerializeAsString());
 }
 
 /// Release 0.1.0 lost the commit of batch 3, and its recovery continued without it.
