@@ -14,6 +14,7 @@
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_guard.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/change_merge.h"
 #include "catalog/event_history.h"
 #include "catalog/history_merge.h"
 #include "catalog/node_calls.h"
@@ -133,8 +134,17 @@ class CatalogRecovery {
     return {};
   }
 
+  /// As tolerate_loss(), unless an earlier recovery has accepted the loss of that event.
+  Status omit_event(uint64_t sequence, const Error& error) {
+    history_.absent_sequences.insert(sequence);
+    if (!history_.former_absent_sequences.contains(sequence)) return tolerate_loss(error);
+    response_.add_warnings(error.message);
+    return {};
+  }
+
   Status read_history(CatalogPosition watermark) {
-    std::vector<proto::EventRecord> records = FIDELIS_TRY(replicas_.read_events());
+    std::vector<proto::EventRecord> records =
+        FIDELIS_TRY(replicas_.read_events(allows_incomplete_));
     for (const auto& record : records)
       FIDELIS_TRY(check_format_version(kCatalogFormat, record.format_version()));
     Status read_status;
@@ -177,6 +187,9 @@ class CatalogRecovery {
       return {};
     }
     RecoveredParts parts = recover_parts(history_, plan, FIDELIS_TRY(recover_stripes(attempt_id)));
+    for (const std::string& loss : parts.losses) {
+      FIDELIS_TRY(tolerate_loss({ErrorCode::kNotFound, loss}));
+    }
     for (const std::string& warning : parts.warnings) response_.add_warnings(warning);
     history_.absent_sequences.merge(parts.absent_sequences);
     return put_values(std::move(parts.writes));
@@ -188,8 +201,9 @@ class CatalogRecovery {
     std::vector<Transaction::Put> pages;
     if (split_into_pages(kAnnotationPagePrefix, history_.paged_contents[reference.digest()], pages)
             .digest() != reference.digest()) {
-      response_.add_warnings("no live node holds the gene annotation; repeat `genes import`");
-      return {};
+      return omit_event(
+          history_.find_last_write(kAnnotationKey),
+          {ErrorCode::kNotFound, "no live node holds the gene annotation; repeat `genes import`"});
     }
     FIDELIS_TRY(put_values(std::move(pages)));
     return put_value(kAnnotationKey, value);
@@ -204,13 +218,12 @@ class CatalogRecovery {
       if (!status.has_code(ErrorCode::kNotFound)) return status;
       const Error error = status.get_error().add_context(
           fmt::format("batch \"{}\" cannot be restored", record.batch_name()));
-      if (history_.former_absent_sequences.contains(record.commit_sequence())) {
-        // An earlier recovery has accepted this loss.
-        response_.add_warnings(error.message);
-      } else {
-        FIDELIS_TRY(tolerate_loss(error));
+      FIDELIS_TRY(omit_event(record.commit_sequence(), error));
+      // Its file is probably ingested again next.
+      if (const auto tombstone = make_name_tombstone(record, history_)) {
+        FIDELIS_TRY(
+            put_value(make_batch_key(tombstone->attempt_id()), tombstone->SerializeAsString()));
       }
-      history_.absent_sequences.insert(record.commit_sequence());
     }
     // A batch that cannot be restored leaves the catalog without a tombstone: its chunks stay.
     FIDELIS_TRY(flush_writes());

@@ -26,15 +26,6 @@ Result<std::string> restore_pages(const MergedHistory& history, const std::strin
   return content->second;
 }
 
-uint64_t find_last_write(const MergedHistory& history, const std::string& key) {
-  return std::find_if(history.events.rbegin(), history.events.rend(),
-                      [&](const auto& event) {
-                        return std::ranges::count(event.writes(), key, &proto::CatalogWrite::key) !=
-                               0;
-                      })
-      ->sequence();
-}
-
 /// Appends to `all_writes` only on success.
 Result<proto::PartDescription> restore_part(const MergedHistory& history, uint64_t attempt_id,
                                             const proto::FinishedPart& part,
@@ -122,23 +113,29 @@ RecoveredParts recover_parts(const MergedHistory& history, const proto::PartPlan
   proto::PartAllocation allocation;
   std::string dictionary_text;
   std::set<uint64_t> absent_sequences;
+  const uint64_t plan_sequence = history.find_last_write(keys.plan);
+  recovered.absent_sequences = {plan_sequence};
   for (uint32_t part_index = 0; part_index < plan.part_count(); ++part_index) {
     const auto value = history.values.find(keys.make_finished_key(part_index));
     proto::FinishedPart part;
     if (value == history.values.end() || !part.ParseFromString(value->second)) continue;
-    const uint64_t sequence = find_last_write(history, value->first);
+    const uint64_t sequence = history.find_last_write(value->first);
+    const bool was_absent = history.former_absent_sequences.contains(sequence);
     const auto description = [&]() -> Result<proto::PartDescription> {
       if (!manifest) return manifest.get_error();
-      if (history.former_absent_sequences.contains(sequence)) {
+      if (was_absent)
         return make_error(ErrorCode::kNotFound, "an earlier recovery has left it out");
-      }
       return restore_part(history, record.attempt_id(), part, stripes, writes);
     }();
     if (!description) {
       absent_sequences.insert(sequence);
-      recovered.warnings.push_back(
-          fmt::format("part {}/{} of batch \"{}\" has to be ingested again: {}", part_index + 1,
-                      plan.part_count(), record.batch_name(), description.get_error().message));
+      if (was_absent) recovered.absent_sequences.insert(sequence);
+      const bool is_accepted =
+          was_absent || history.former_absent_sequences.contains(plan_sequence);
+      (is_accepted ? recovered.warnings : recovered.losses)
+          .push_back(fmt::format("part {}/{} of batch \"{}\" has to be ingested again: {}",
+                                 part_index + 1, plan.part_count(), record.batch_name(),
+                                 description.get_error().message));
       continue;
     }
     allocation.set_sample_group_count(description->sample_group_starts_size() - 1);

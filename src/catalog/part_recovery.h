@@ -26,9 +26,12 @@ struct RecoveredParts {
   /// Empty when no part is complete.
   std::vector<Transaction::Put> writes;
   /// The events of the parts that `writes` continues without. They stay out for good, because their
-  /// site group indexes and dictionary versions can be issued again.
+  /// site group indexes and dictionary versions can be issued again. Without any `writes`, it has
+  /// the event of the plan instead, and a later recovery may restore the parts.
   std::set<uint64_t> absent_sequences;
   /// One for each part that has to be ingested again.
+  std::vector<std::string> losses;
+  /// Instead of the losses that an earlier recovery has accepted.
   std::vector<std::string> warnings;
 };
 

@@ -333,7 +333,9 @@ def test_part_that_a_recovery_left_out_stays_out(cluster, tmp_path):
     cluster.stop_cluster()
     for path in chunks:
         path.unlink()
-    assert "part 2/3" in lose_and_recover_catalog(cluster)
+    with pytest.raises(RuntimeError, match=r"part 2/3.*--allow-incomplete"):
+        lose_and_recover_catalog(cluster)
+    assert "part 2/3" in lose_and_recover_catalog(cluster, "--allow-incomplete")
     # It gets the site group index of part 2.
     ingest_part(3)
     cluster.stop_cluster()
@@ -383,3 +385,35 @@ def test_chunks_of_a_forgotten_ingest_keep_an_erasure_pending(start_cluster, add
         path.unlink()
     cluster.run_command("admin", "scrub")
     wait_until(lambda: cluster.get_status()["erasure"]["is_complete"])
+
+
+def test_lost_part_needs_consent_once_and_a_lost_batch_keeps_its_withdrawn_names(
+    cluster, add_batch, tmp_path
+):
+    def recover_without_chunks(*options):
+        cluster.stop_cluster()
+        for directory in cluster.directory.glob("machines/*/etcd"):
+            shutil.rmtree(directory)
+        for path in cluster.directory.glob("machines/*/chunks/**/*-primary-*"):
+            path.unlink()
+        cluster.start_cluster("--no-wait")
+        return cluster.run_command("admin", "recover-catalog", *options, check=False)
+
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.ingest_batch("parted", "--part=1/2", write_small_vcf(tmp_path / "part.vcf", ["P"]))
+    result = recover_without_chunks()
+    assert result.returncode != 0
+    assert 'part 1/2 of batch "parted"' in result.stderr
+    cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
+    result = recover_without_chunks()
+    assert result.returncode == 0
+    assert 'part 1/2 of batch "parted"' in result.stderr
+
+    cluster.run_command("admin", "pause-maintenance")
+    add_batch(cluster, "week")
+    cluster.run_command("withdraw", "--yes", "week_1")
+    assert recover_without_chunks("--allow-incomplete").returncode == 0
+    result = cluster.run_command("ingest", "--batch=week", tmp_path / "week.vcf", check=False)
+    assert 'sample "week_1" was withdrawn' in result.stderr
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["erasure"]["is_complete"]
