@@ -10,9 +10,11 @@
 - **Tests.** `core/node_accepts_other_content_for_lost_chunk.py`, and
   `StorageNodeTest.UserWritesOnlyWhatItsGrantPlaces`. The node tests' ingester now has a grant, and
   `InvalidRequestsAreRefused` sends its malformed writes as a server, so that they still reach the same checks.
-- **Limit.** A modified ingester can place one stripe with two contents while its batch is open, and write the second
-  for up to 60 minutes on a node that has lost the first. docs/security.md lists that.
+- **A superseded placement.** A modified ingester could still place one stripe with two contents, and so keep a grant for
+  content that it did not record. `core/stripe_is_placed_with_two_contents.py` showed both grants and the record; it does not
+  repeat the write. The first placement now stores the content's digest in etcd, and later placements and the record must match
+  it. That digest is XXH3-128, like those of chunks, so it does not resist a constructed collision.
 - **Cost.** Each part of a write carries the stripe's record and costs one HMAC. A placement synchronizes the catalog's
-  cache once more.
-- **Options.** A node could ask a coordinator at each write. That closes the limit, but adds a coordinator call for each
+  cache once more, and a stripe takes two etcd writes instead of one.
+- **Options.** A node could ask a coordinator at each write. That needs no digest in etcd, but adds a coordinator call for each
   chunk. Not built.

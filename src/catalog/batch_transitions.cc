@@ -30,7 +30,12 @@ void add_attempt_deletions(uint64_t attempt_id, Transaction& transaction) {
   transaction.delete_key(make_lease_key(attempt_id))
       .delete_prefix(make_manifest_prefix(attempt_id))
       .delete_prefix(PartKeys(attempt_id).prefix)
+      .delete_prefix(make_placement_prefix(attempt_id))
       .delete_prefix(make_stripe_prefix(attempt_id));
+}
+
+std::string make_placement_prefix(uint64_t attempt_id) {
+  return fmt::format("placements/{:016x}/", attempt_id);
 }
 
 void add_batch_removal(const Batch& batch, proto::BatchState state, const std::string& reason,

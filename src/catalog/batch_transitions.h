@@ -24,4 +24,7 @@ void add_batch_removal(const Batch& batch, proto::BatchState state, const std::s
 /// For display only.
 int64_t get_unix_seconds();
 
+/// Of the keys that hold the content digest of each placed stripe until it is recorded.
+std::string make_placement_prefix(uint64_t attempt_id);
+
 }  // namespace fidelis

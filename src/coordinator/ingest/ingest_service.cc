@@ -9,6 +9,7 @@
 #include "coordinator/add_method.h"
 #include "coordinator/ingest/batch_conflicts.h"
 #include "coordinator/ingest/part_transitions.h"
+#include "coordinator/ingest/placed_content.h"
 #include "coordinator/ingest/stripe_confirmation.h"
 #include "coordinator/planning/grant_issuer.h"
 #include "maintenance/maintenance_keys.h"
@@ -244,8 +245,11 @@ Result<proto::Empty> IngestService::renew_ingest(const proto::RenewIngestRequest
 Result<proto::PlaceStripeResponse> IngestService::place_stripe(
     const proto::PlaceStripeRequest& request, const ServerCall& call) {
   proto::PlaceStripeResponse response = FIDELIS_TRY(choose_placement(request));
-  // A cache that is behind may have a key which the nodes no longer accept.
-  const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+  // This also synchronizes the cache, which may have a key that the nodes no longer accept.
+  FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& current) {
+    return reserve_placed_content(context_.catalog, current, response.stripe());
+  }));
+  const SnapshotPointer snapshot = context_.catalog.get_snapshot();
   const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, call.get_peer()));
   response.set_grant(issuer.sign_write_grant(response.stripe()));
   return response;
@@ -256,12 +260,7 @@ Result<proto::PlaceStripeResponse> IngestService::choose_placement(
   FIDELIS_TRY(check_new_stripe(request.stripe()));
   if (auto response = forward_placement(context_, request)) return std::move(*response);
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
-  const Batch* batch = FIDELIS_TRY(get_ingesting_batch(*snapshot, request.stripe().attempt_id()));
-  if (batch->find_stripe(request.stripe().stripe_index()) != nullptr) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "stripe_index={} of attempt_id={:016x} is recorded",
-                      request.stripe().stripe_index(), request.stripe().attempt_id());
-  }
+  FIDELIS_TRY(check_unrecorded_stripe(*snapshot, request.stripe()));
   proto::PlaceStripeResponse response;
   *response.mutable_stripe() = request.stripe();
   const std::vector<uint32_t> failed_node_ids(request.failed_node_ids().begin(),
@@ -294,6 +293,7 @@ Result<proto::Empty> IngestService::record_stripe(const proto::RecordStripeReque
           FIDELIS_TRY(get_writer_parts(snapshot, stripe.attempt_id(), request.writer_id()));
       add_window_release(std::move(parts), request.writer_id(), stripe.stripe_index(), transaction);
     }
+    FIDELIS_TRY(release_placed_content(snapshot, stripe, transaction));
     hit_failpoint("record_stripe_before_transaction");
     FIDELIS_TRY(context_.catalog.replace_stripe(stripe, 0, std::move(transaction)));
     hit_failpoint("record_stripe_after_transaction");
@@ -359,6 +359,7 @@ Status IngestService::publish_batch(const CatalogSnapshot& snapshot, Batch batch
   // A stripe recorded since the snapshot would not be in the manifest.
   transaction.delete_key(make_lease_key(record.attempt_id()))
       .delete_prefix(PartKeys(record.attempt_id()).prefix)
+      .delete_prefix(make_placement_prefix(record.attempt_id()))
       .deletions.push_back({make_stripe_key(record.attempt_id(), manifest.stripe_count()),
                             get_prefix_end(make_stripe_prefix(record.attempt_id()))});
   if (batch.record.manifest().digest() != record.manifest().digest()) {
