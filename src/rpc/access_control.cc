@@ -16,6 +16,16 @@ constexpr Duration kMinSuspendDuration = 1s;
 /// Exceeds the timeout of a handshake, which keeps the roots that it began with.
 constexpr Duration kRemovedRootRetention = 60s;
 
+proto::AccessList list_machine_keys(const proto::AccessState& state, const std::string& machine) {
+  proto::AccessList keys;
+  for (const proto::AccessList* list : {&state.former_setup_list(), &state.setup_list()}) {
+    for (const proto::ListedKey& key : list->keys()) {
+      if (key.name() == machine) *keys.add_keys() = key;
+    }
+  }
+  return keys;
+}
+
 }  // namespace
 
 AccessControl::AccessControl(RpcServer& server, AccessControlOptions options)
@@ -46,20 +56,29 @@ void AccessControl::add_methods() {
         return proto::Empty();
       });
   server_.add_async_method<proto::ListRevokedServersRequest>(
-      Access::kAnyRole, [](const auto&, const auto& call) {
+      Access::kAnyRole, [this](const auto&, const auto& call) {
         const auto trust = get_server_trust();
         proto::ListRevokedServersResponse response;
         response.mutable_key_fingerprints()->Assign(trust->revoked_fingerprints.begin(),
                                                     trust->revoked_fingerprints.end());
-        response.mutable_machines()->Assign(trust->revoked_machines.begin(),
-                                            trust->revoked_machines.end());
+        if (has_reported_replacements_ && !trust->revoked_machines.empty()) {
+          response.mutable_machines()->Assign(trust->revoked_machines.begin(),
+                                              trust->revoked_machines.end());
+          const std::vector<std::string> roots = server_.list_root_fingerprints();
+          response.mutable_root_fingerprints()->Assign(roots.begin(), roots.end());
+        }
         response.mutable_replacement_fingerprints()->Assign(trust->replacement_fingerprints.begin(),
                                                             trust->replacement_fingerprints.end());
         call->send_response(response);
       });
   server_.add_async_method<proto::GetAccessReportRequest>(
-      Access::kServerOnly, [this](const auto&, const auto& call) {
+      Access::kServerOnly, [this](const auto& request, const auto& call) {
         proto::GetAccessReportResponse response;
+        *response.mutable_machine_keys() =
+            list_machine_keys(get_policy()->get_state(), request.machine());
+        const auto trust = get_server_trust();
+        response.mutable_replacement_fingerprints()->Assign(trust->replacement_fingerprints.begin(),
+                                                            trust->replacement_fingerprints.end());
         *response.mutable_revocations() = get_policy()->get_state().revocations();
         response.set_unix_seconds(std::time(nullptr));
         response.set_root_fingerprint(server_.list_root_fingerprints().front());
@@ -88,7 +107,13 @@ bool AccessControl::has_recent_revocations(Duration max_age) const {
 
 Status AccessControl::refresh_reports() {
   const TimePoint start_time = Clock::now();
+  // Otherwise a revoked host may be among the reporters.
+  const bool is_list_confirmed = !get_confirmed_digest(kReportInterval).empty();
   const AccessReports reports = options_.fetch_reports();
+  if (is_list_confirmed) {
+    add_server_trust({.replacement_fingerprints = reports.replacement_fingerprints});
+    if (reports.has_majority) has_reported_replacements_ = true;
+  }
   const bool has_changed = reports.revocations.ByteSizeLong() != 0 &&
                            get_confirmed_digest(kMaxListAge).empty() &&
                            store_.update_state([&](proto::AccessState& state) {
@@ -230,9 +255,10 @@ void AccessControl::run_background_work() {
   close_connections_of_removed_roots();
   // After a failure, the next heartbeat or refused call requests it again.
   if (is_refresh_requested_.exchange(false)) static_cast<void>(refresh_list());
-  const bool is_report_due = options_.lease_duration
-                                 ? !has_recent_revocations(kReportInterval)
-                                 : Clock::now() >= report_time_.load() + kReportInterval;
+  const bool is_report_due =
+      options_.lease_duration
+          ? !has_recent_revocations(kReportInterval)
+          : !has_reported_replacements_ || Clock::now() >= report_time_.load() + kReportInterval;
   if (is_report_due) static_cast<void>(refresh_reports());
 }
 

@@ -115,6 +115,8 @@ class AccessControl {
   /// By fingerprint, when each root was last trusted. Only `task_` uses it.
   std::map<std::string, TimePoint> root_times_;
   std::atomic<bool> is_refresh_requested_ = false;
+  /// Whether a majority has reported its replacement keys, which the own listed_keys may lack.
+  std::atomic<bool> has_reported_replacements_ = false;
   /// The earliest end of access among the connected users.
   std::atomic<int64_t> next_end_unix_seconds_ = std::numeric_limits<int64_t>::max();
   /// Announcements that arrive during a fetch share the next one.

@@ -5,13 +5,16 @@
 
 namespace fidelis {
 
-AccessReports fetch_access_reports(RpcClient& rpc_client, std::span<const std::string> addresses) {
+AccessReports fetch_access_reports(RpcClient& rpc_client, std::span<const std::string> addresses,
+                                   const std::string& machine) {
   constexpr Duration kReportTimeout = 1s;
   std::vector<std::future<Result<Reply<proto::GetAccessReportResponse>>>> calls;
   calls.reserve(addresses.size());
+  proto::GetAccessReportRequest request;
+  request.set_machine(machine);
   for (const std::string& address : addresses) {
     calls.push_back(rpc_client.submit_call<proto::GetAccessReportResponse>(
-        address, proto::GetAccessReportRequest(), {.timeout = kReportTimeout}));
+        address, request, {.timeout = kReportTimeout}));
   }
   AccessReports reports;
   std::vector<int64_t> times;
@@ -20,6 +23,9 @@ AccessReports fetch_access_reports(RpcClient& rpc_client, std::span<const std::s
     if (!reply) continue;
     reports.revocations.MergeFrom(reply->message.revocations());
     reports.root_fingerprints.insert(reply->message.root_fingerprint());
+    const auto& replacements = reply->message.replacement_fingerprints();
+    reports.replacement_fingerprints.insert(replacements.begin(), replacements.end());
+    reports.machine_keys.MergeFrom(reply->message.machine_keys());
     times.push_back(reply->message.unix_seconds());
   }
   reports.has_majority = 2 * times.size() > addresses.size();

@@ -16,9 +16,13 @@ struct AccessReports {
   /// The lower median of the servers' clocks.
   int64_t unix_seconds = 0;
   std::set<std::string> root_fingerprints;
+  std::set<std::string> replacement_fingerprints;
+  /// Of the `machine` of the request.
+  proto::AccessList machine_keys;
 };
 
 /// Asks each server for its report, which needs no catalog. Blocks for at most a second.
-AccessReports fetch_access_reports(RpcClient& rpc_client, std::span<const std::string> addresses);
+AccessReports fetch_access_reports(RpcClient& rpc_client, std::span<const std::string> addresses,
+                                   const std::string& machine = "");
 
 }  // namespace fidelis

@@ -19,12 +19,14 @@ void RevocationPoller::poll_server(RpcClient& client, const std::string& address
         if (!reply) return;
         const auto& fingerprints = reply->message.key_fingerprints();
         if (!fingerprints.empty()) {
-          const auto& machines = reply->message.machines();
+          std::set<std::pair<std::string, std::string>> machines;
+          for (const std::string& root : reply->message.root_fingerprints()) {
+            for (const std::string& name : reply->message.machines()) machines.emplace(root, name);
+          }
           const auto& replacements = reply->message.replacement_fingerprints();
-          add_server_trust(
-              {.revoked_fingerprints = {fingerprints.begin(), fingerprints.end()},
-               .revoked_machines = {machines.begin(), machines.end()},
-               .replacement_fingerprints = {replacements.begin(), replacements.end()}});
+          add_server_trust({.revoked_fingerprints = {fingerprints.begin(), fingerprints.end()},
+                            .replacement_fingerprints = {replacements.begin(), replacements.end()},
+                            .revoked_machines_by_root = std::move(machines)});
         }
         *next_time = Clock::now() + kPollInterval;
       });

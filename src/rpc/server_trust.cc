@@ -1,5 +1,6 @@
 #include "rpc/server_trust.h"
 
+#include <algorithm>
 #include <ctime>
 
 #include "base/mutex.h"
@@ -43,6 +44,8 @@ void add_server_trust(ServerTrust trust) {
     const std::set<std::string>& known = (*shared.trust).*member;
     (trust.*member).insert(known.begin(), known.end());
   }
+  const auto& known_machines = shared.trust->revoked_machines_by_root;
+  trust.revoked_machines_by_root.insert(known_machines.begin(), known_machines.end());
   shared.trust = std::make_shared<ServerTrust>(std::move(trust));
 }
 
@@ -54,7 +57,12 @@ std::shared_ptr<const ServerTrust> get_server_trust() {
 bool is_server_revoked(const ServerTrust& trust, const PeerIdentity& server) {
   return trust.revoked_fingerprints.contains(server.key_fingerprint) ||
          trust.revoked_serial_numbers.contains(server.serial_number) ||
-         (trust.revoked_machines.contains(server.name) &&
+         ((trust.revoked_machines.contains(server.name) ||
+           std::ranges::any_of(trust.revoked_machines_by_root,
+                               [&](const auto& entry) {
+                                 return entry.second == server.name &&
+                                        entry.first == server.root_fingerprint;
+                               })) &&
           !trust.replacement_fingerprints.contains(server.key_fingerprint));
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "base/result.h"
 #include "rpc/identity.h"
@@ -19,6 +20,9 @@ struct ServerTrust {
   /// A server with one of these names needs one of `replacement_fingerprints`.
   std::set<std::string> revoked_machines;
   std::set<std::string> replacement_fingerprints;
+  /// The same as `revoked_machines` for a client, which may use several clusters: pairs of a root's
+  /// fingerprint and a name.
+  std::set<std::pair<std::string, std::string>> revoked_machines_by_root;
 };
 
 /// These are thread-safe. The sets only grow.

@@ -204,6 +204,19 @@ def test_revoked_etcd_key_cannot_write_and_a_lost_host_is_replaced(cluster):
     wait_until(write_key)
 
 
+def test_last_four_running_voters_restart_for_a_revocation(start_cluster, tmp_path):
+    cluster = start_cluster()
+    cluster.ingest_batch("first", COHORT.write_batch(tmp_path), wait=True)
+    expected_records = cluster.view_records()
+    machines = cluster.get_machine_names()
+    cluster.kill_machines(machines[4:])
+    former_ids = {machine: cluster.get_process_ids(machine, "etcd") for machine in machines[:4]}
+    cluster.run_command("user", "revoke", "--machine", machines[6])
+    for machine, process_ids in former_ids.items():
+        assert cluster.get_process_ids(machine, "etcd") not in ([], process_ids)
+    assert cluster.view_records() == expected_records
+
+
 def test_cluster_renew_does_not_restore_a_revoked_key(cluster):
     config = add_user(cluster, "second-admin", "admin") / "client.toml"
     revoke_serial_number(cluster, cluster.directory / "admin.crt", "--config", config)

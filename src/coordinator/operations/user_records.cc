@@ -8,6 +8,7 @@
 #include "coordinator/operations/grant_keys.h"
 #include "maintenance/status_report.h"
 #include "rpc/certificate.h"
+#include "rpc/listed_keys.h"
 
 namespace fidelis {
 namespace {
@@ -106,10 +107,12 @@ void add_revocation(const CatalogSnapshot& snapshot, proto::ListedKey key,
                     Transaction& transaction) {
   const std::string catalog_key = kRevokedKeyPrefix + key.fingerprint();
   key.set_is_revoked(true);
-  if (snapshot.find_value(catalog_key) == nullptr ||
-      (key.revokes_machine() &&
-       !snapshot.parse_value<proto::ListedKey>(catalog_key).revokes_machine())) {
-    transaction.put_value(catalog_key, key.SerializeAsString());
+  const auto former = snapshot.parse_value<proto::ListedKey>(catalog_key);
+  proto::ListedKey merged = former;
+  merge_key(key, merged);
+  if (!former.is_revoked() || merged.revokes_machine() != former.revokes_machine() ||
+      merged.serial_numbers_size() != former.serial_numbers_size()) {
+    transaction.put_value(catalog_key, merged.SerializeAsString());
   }
 }
 

@@ -210,9 +210,16 @@ Result<proto::Empty> UserService::update_user(const CatalogSnapshot& snapshot,
 Result<proto::Empty> UserService::revoke_keys(const CatalogSnapshot& snapshot,
                                               const proto::RevokeUserRequest& request,
                                               const PeerIdentity& caller) {
-  const proto::AccessList targets =
-      FIDELIS_TRY(find_revocation_targets(request, snapshot, make_policy(snapshot).get_state(),
-                                          {issuer_.files.ca_file, etcd_ca_file_}));
+  proto::AccessState state = make_policy(snapshot).get_state();
+  if (request.has_machine()) {
+    // etcd needs every serial number, and only another server may have seen one.
+    state.mutable_former_setup_list()->MergeFrom(
+        fetch_access_reports(context_.session.get_rpc_client(), access_.list_server_addresses(),
+                             request.machine())
+            .machine_keys);
+  }
+  const proto::AccessList targets = FIDELIS_TRY(
+      find_revocation_targets(request, snapshot, state, {issuer_.files.ca_file, etcd_ca_file_}));
   Transaction transaction;
   for (const proto::ListedKey& key : targets.keys()) {
     if (key.fingerprint() == caller.key_fingerprint) {
