@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "formats/tables/region_table.h"
 #include "model/contig_name.h"
 #include "model/profile_version.h"
@@ -117,7 +118,8 @@ Status BatchProfile::add_block(const RecordBlock& block) {
   schema_.span_keys = block.span_keys;
   for (uint32_t site_index = 0; site_index < block.sites.get_site_count(); ++site_index) {
     const Record record{block.sites, site_index, schema_};
-    has_reference_blocks_ = has_reference_blocks_ || record.is_reference_block();
+    has_reference_blocks_ =
+        has_reference_blocks_ || record.is_coverage_block(block.locus_key_indexes);
     add_structural_start(record);
     if (declaration_.unlisted_policy() == proto::UNLISTED_POLICY_REFERENCE) {
       FIDELIS_TRY(check_left_alignment(record));
@@ -204,6 +206,12 @@ void merge_part_profiles(std::span<const proto::PartDescription> parts, proto::M
           PloidyZones(contig.name(), contig.length()).find_zone(counts.zone_start());
       counts_by_zone[{counts.contig_index(), zone.start}].push_back(&counts);
     }
+  }
+  if (manifest.has_reference_blocks() &&
+      manifest.unlisted_policy() == proto::UNLISTED_POLICY_REFERENCE) {
+    log_warning(
+        "--unlisted reference has no effect, because the input has reference blocks (END or LEN, "
+        "and no ALT allele); its samples are missing outside of them");
   }
   for (auto& [key, zone_counts] : counts_by_zone) {
     const proto::Contig& contig = manifest.contigs().at(key.first);

@@ -73,6 +73,18 @@ bool Record::is_reference_block() const {
          (!is_trimmed_variant && read_end(sites, site_index, schema.span_keys));
 }
 
+bool Record::is_coverage_block(std::span<const int32_t> locus_key_indexes) const {
+  if (!is_reference_block()) return false;
+  if (sites.allele_counts[site_index] > 1 || sites.info.pair_counts.empty()) return true;
+  bool is_locus = false;
+  sites.info.visit_site(site_index, [&](ByteSpan pairs) {
+    for (ByteReader reader(pairs); const std::optional<InfoPair> pair = read_info_pair(reader);) {
+      is_locus |= std::ranges::count(locus_key_indexes, pair->key_index) > 0;
+    }
+  });
+  return !is_locus;
+}
+
 void Record::normalize_alleles(std::vector<NormalizedAllele>& alleles) const {
   alleles.clear();
   ByteReader reader(sites.alleles.get_value(site_index));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "matrix/ploidy_tracker.h"
+#include "model/locus_keys.h"
 #include "model/profile_version.h"
 #include "query/scan/region_context.h"
 
@@ -137,16 +138,23 @@ class ProfileCorrector {
   }
 
   Result<bool> find_block(std::optional<RegionSet> regions, uint64_t max_site_count) const {
-    const std::unique_ptr<Scan> scan =
-        FIDELIS_TRY(open_scan({.regions = std::move(regions),
-                               .field_names = std::vector<std::string>(),
-                               .site_columns = kSiteAlleles | kSiteStructuralInfo,
-                               .loads_sample_names = false}));
+    std::vector<int32_t> locus_key_indexes;
+    for (const std::string_view name : kLocusKeyNames) {
+      if (const auto index = find_dictionary_index(manifest_, "INFO", name))
+        locus_key_indexes.push_back(*index);
+    }
+    ScanRequest request{.regions = std::move(regions),
+                        .field_names = std::vector<std::string>(),
+                        .site_columns = kSiteAlleles | kSiteStructuralInfo,
+                        .loads_sample_names = false};
+    if (!locus_key_indexes.empty()) request.add_info_keys(kLocusKeyNames);
+    const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan(std::move(request)));
     uint64_t site_count = 0;
     bool has_block = false;
     const Status status = scan->consume_blocks([&](const RowBlock& block) -> Status {
       for (uint32_t index = 0; index < block.row_count; ++index) {
-        has_block = Record{*block.batches[0].sites, index, schema_}.is_reference_block();
+        has_block =
+            Record{*block.batches[0].sites, index, schema_}.is_coverage_block(locus_key_indexes);
         if (has_block || ++site_count == max_site_count) {
           return make_error(ErrorCode::kCancelled, "the probe is complete");
         }

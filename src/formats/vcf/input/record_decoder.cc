@@ -5,6 +5,7 @@
 #include "codec/typed_value.h"
 #include "formats/vcf/genotype_phase.h"
 #include "formats/vcf/input/record_checks.h"
+#include "model/locus_keys.h"
 #include "model/record_span.h"
 
 namespace fidelis {
@@ -151,6 +152,11 @@ class BlockBuilder {
         return make_record_error("INFO key");
       FIDELIS_TRY(check_key_values(NameKind::kInfo, dictionary.info_keys[key], pair->value));
       append_pair(sites.info, key, pair->value);
+      if (sites.allele_counts.back() == 1 &&
+          std::ranges::count(kLocusKeyNames, dictionary.info_keys[key].name) > 0 &&
+          std::ranges::count(block_.locus_key_indexes, key) == 0) {
+        block_.locus_key_indexes.push_back(key);
+      }
       if (key == dictionary.sv_length_index || key == dictionary.end_index)
         FIDELIS_TRY(check_span_value(dictionary.info_keys[key].name, pair->value));
       if (key == dictionary.sv_length_index) {

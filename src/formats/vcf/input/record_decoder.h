@@ -34,6 +34,8 @@ struct RecordBlock {
   SiteBlock sites;
   /// Without `block_length`.
   SpanKeys span_keys;
+  /// The dictionary indexes of those of kLocusKeyNames that a record with ALT=. has.
+  std::vector<int32_t> locus_key_indexes;
   /// Has a column for each field that a record of the block has. `storage` owns the rows.
   CellBlock cells;
   /// Per record: its RawRecord::number, and a digest of all of its values.
