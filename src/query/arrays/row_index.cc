@@ -266,6 +266,31 @@ std::string compute_sample_digest(const ScanSnapshot& snapshot) {
   return compute_digest(bytes).format_hex();
 }
 
+void add_known_ploidy_ranges(const proto::Manifest& manifest, PinnedSnapshot& pinned) {
+  for (const proto::PloidyZone& zone : manifest.ploidy_zones()) {
+    const bool is_known =
+        zone.ploidies().find_first_not_of(static_cast<char>(kUnknownPloidy)) != std::string::npos;
+    // A withdrawal removes a zone in which all remaining samples have the default.
+    if (is_known && PloidyZones(zone.contig(), 0).is_autosome()) continue;
+    const auto contig = std::ranges::find(manifest.contigs(), zone.contig(), &proto::Contig::name);
+    const PloidyZones zones(zone.contig(),
+                            contig == manifest.contigs().end() ? 0 : contig->length());
+    if (is_known && zones.get_default_ploidy(zones.find_zone(zone.start())) != kUnknownPloidy)
+      continue;
+    std::string& text = pinned.known_ploidy_ranges[zone.contig()];
+    text += fmt::format("{:?} {} {};", manifest.batch_name(), zone.start(), is_known);
+    if (is_known) continue;
+    RegionSet::RangesByContig ranges;
+    for (const auto& exception : zone.exceptions()) {
+      ranges[zone.contig()].push_back({exception.start(), exception.end()});
+    }
+    const RegionSet merged(std::move(ranges));
+    for (const auto [start, end] : merged.get_ranges(zone.contig())) {
+      text += fmt::format("{}-{};", start, end);
+    }
+  }
+}
+
 PinnedSnapshot pin_snapshot(const View& view) {
   const ScanSnapshot& snapshot = view.scan->get_snapshot();
   PinnedSnapshot pinned{view.plan.header.contig_names, compute_sample_digest(snapshot)};
@@ -273,6 +298,9 @@ PinnedSnapshot pin_snapshot(const View& view) {
     const ScanBatch& batch = snapshot.batches[index];
     if (snapshot.batches.size() > 1 && batch.withdrawn_sample_count == 0) {
       pinned.stored_ploidy_batch_names.push_back(batch.manifest->batch_name());
+    }
+    if (snapshot.batches.size() > 1 && view.plan.matrix->batches[index].assumption) {
+      add_known_ploidy_ranges(*batch.manifest, pinned);
     }
     for (const proto::KeyDefinition& key : batch.manifest->info_keys()) {
       if (view.plan.options.includes_info_key(key.name())) {
@@ -375,7 +403,7 @@ Result<View> open_pinned_view(ScanClient& client, ScanRequest request, const Vie
                               const PinnedSnapshot& snapshot) {
   request.contig_order = snapshot.contig_order;
   request.stored_ploidy_batch_names = snapshot.stored_ploidy_batch_names;
-  Result<View> view = open_view(client, std::move(request), options);
+  Result<View> view = open_view(client, request, options);
   // Every name and key of the request was valid for the snapshot.
   if (view.has_code(ErrorCode::kNotFound) || view.has_code(ErrorCode::kInvalidArgument)) {
     return make_error(ErrorCode::kConflict, "selected data has been withdrawn: {}",
@@ -392,6 +420,16 @@ Result<View> open_pinned_view(ScanClient& client, ScanRequest request, const Vie
                         "a sample of a selected batch has been withdrawn, which changes INFO/{}",
                         name);
     }
+  }
+  for (const auto& [contig, ranges] : snapshot.known_ploidy_ranges)
+    current.known_ploidy_ranges.try_emplace(contig);
+  for (const auto& [contig, ranges] : current.known_ploidy_ranges) {
+    if (request.regions && request.regions->get_ranges(contig).empty()) continue;
+    const auto pinned = snapshot.known_ploidy_ranges.find(contig);
+    if (pinned != snapshot.known_ploidy_ranges.end() && pinned->second == ranges) continue;
+    return make_error(
+        ErrorCode::kConflict,
+        "a batch's last sample of known ploidy on {} has been withdrawn, which changes AF", contig);
   }
   return view;
 }

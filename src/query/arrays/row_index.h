@@ -48,6 +48,8 @@ struct PinnedSnapshot {
   std::map<std::string, std::vector<uint32_t>> info_key_batches;
   /// For ScanRequest: of several batches, those without a withdrawn sample.
   std::vector<std::string> stored_ploidy_batch_names;
+  /// By contig, identifies where each batch has a sample of known ploidy, selected or not.
+  std::map<std::string, std::string> known_ploidy_ranges;
 };
 
 struct RowIndex {
