@@ -87,7 +87,8 @@ void HardCalls::add_listed_cell(std::span<const ListedCode> cell, uint32_t allel
   const uint32_t first = decode_allele(cell[0].code);
   const uint32_t last = decode_allele(last_code);
   const uint32_t higher = std::max(first, last);
-  if (higher >= allele_count) return;
+  // PLINK 2 gives ALT=. the index 1.
+  if (higher >= std::max(allele_count, 2U)) return;
   CallWord& word = words_[word_index];
   const uint64_t bit = uint64_t{1}
                        << (appended_sample_count_ + cell[0].sample_index - word.first_sample_index);

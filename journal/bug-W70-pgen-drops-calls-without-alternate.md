@@ -1,0 +1,7 @@
+# W70: PGEN drops the index 1 beside `ALT=.`
+
+- **Found by** the model that tested the part `interfaces`.
+- **How it shows.** `0/1` and `1/1` became missing, while plink2's import of the BCF keeps them.
+- **Cause.** The writer took the index 1 for one beyond ALT, although ingest allows it.
+- **Fix.** Every PGEN record has at least two alleles.
+- **Test.** The script of W70 in `tests/regression`.
