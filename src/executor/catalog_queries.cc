@@ -141,6 +141,16 @@ Status add_sample_selection(Session& session, std::span<const std::string> sampl
   return {};
 }
 
+Status check_excluded_samples(Session& session, std::span<const std::string> sample_names) {
+  proto::FindSamplesRequest request;
+  request.set_excludes_samples(true);
+  for (const NamePage page : split_name_pages(sample_names)) {
+    request.mutable_sample_names()->Assign(page.begin(), page.end());
+    FIDELIS_TRY(session.call_coordinator<proto::LocatedSamples>(request));
+  }
+  return {};
+}
+
 Result<std::vector<size_t>> find_unknown_samples(Session& session,
                                                  std::span<const std::string> sample_names,
                                                  const std::vector<std::string>& batch_names,

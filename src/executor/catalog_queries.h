@@ -36,6 +36,9 @@ Result<std::vector<size_t>> find_unknown_samples(Session& session,
                                                  const std::vector<std::string>& batch_names = {},
                                                  const std::string& freeze_name = "");
 
+/// Errors: kNotFound for a name that no sample has, and no withdrawn one had.
+Status check_excluded_samples(Session& session, std::span<const std::string> sample_names);
+
 /// Returns the plan with all of its slots, however many responses they take.
 /// Errors: kConflict after a withdrawal between two calls.
 Result<proto::PlanScanResponse> request_scan_plan(Session& session,

@@ -21,14 +21,7 @@ Result<ScanRequest> resolve_grouped_selection(Session& session, const Selection&
     return request;
   }
   const std::vector<std::string> excluded_names = std::move(request.sample_names);
-  if (!excluded_names.empty()) {
-    const std::vector<size_t> unknown_indexes =
-        FIDELIS_TRY(find_unknown_samples(session, excluded_names));
-    if (!unknown_indexes.empty()) {
-      return make_error(ErrorCode::kNotFound, "unknown sample \"{}\"",
-                        excluded_names[unknown_indexes[0]]);
-    }
-  }
+  if (!excluded_names.empty()) FIDELIS_TRY(check_excluded_samples(session, excluded_names));
   std::unordered_set<std::string_view> seen_names(excluded_names.begin(), excluded_names.end());
   std::vector<std::string> names;
   for (const std::string& name : groups->names) {

@@ -1,0 +1,7 @@
+# D27: `--groups` refuses an excluded, withdrawn sample
+
+- **Found by** the model that tested the part `interfaces`.
+- **How it shows.** `count --groups FILE -s ^X` failed once X was withdrawn, unlike `count -s ^X`.
+- **Cause.** The grouped selection had its own check of the excluded names.
+- **Fix.** It asks the coordinator for the check that every other exclusion gets.
+- **Test.** The script of D27 in `tests/regression`.
