@@ -48,12 +48,19 @@ std::string HeaderMerger::remove_repeated_contigs(std::string_view header_text) 
 }
 
 std::vector<int32_t> HeaderMerger::add_header(std::string_view header_text) {
+  const auto has_length = [](const HeaderLine& line) {
+    return line.find_attribute("length").find_first_of("123456789") != std::string_view::npos;
+  };
   std::vector<int32_t> output_indexes = {0};
   for (HeaderLine& line : parse_header_lines(remove_repeated_contigs(header_text))) {
     const std::string name(line.find_attribute("ID"));
     if (line.get_kind() == "contig") {
       if (contig_lines_.empty()) lines_.emplace_back();
-      contig_lines_.try_emplace(name, std::move(line.text));
+      std::string& text = contig_lines_[name];
+      if (text.empty() ||
+          (text != line.text && !has_length(HeaderLine{text}) && has_length(line))) {
+        text = std::move(line.text);
+      }
       continue;
     }
     if (const int32_t index = line.dictionary_index; index >= 0) {
