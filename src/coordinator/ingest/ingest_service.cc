@@ -156,6 +156,10 @@ Status IngestService::join_attempt(const CatalogSnapshot& snapshot, PartSet part
       finished != parts.finished_parts.end()) {
     response.set_finished_part_digest(finished->second.content_digest());
     response.set_finished_writer_id(finished->second.writer().writer_id());
+    // The write restarts the retention of the parts.
+    Transaction transaction;
+    parts.add_allocation_change(transaction.set_response(response.SerializeAsString()));
+    FIDELIS_TRY(context_.catalog.commit_transaction(std::move(transaction)));
     return {};
   }
   const uint64_t writer_id = request.manifest().attempt_id();
