@@ -88,6 +88,9 @@ bool AccessStore::reload_setup_list() {
   }
   proto::AccessList list;
   if (const Status status = read_message_file(setup_file_, cluster_id_, list); !status) {
+    const MutexLock lock(update_mutex_);
+    setup_file_time_.reset();
+    if (std::exchange(failed_file_time_, file_time) == file_time) return false;
     log_warning("{}; run `fidelis cluster renew` and copy this host's files again",
                 status.get_error().message);
     return false;

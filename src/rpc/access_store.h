@@ -36,6 +36,9 @@ class AccessStore {
   /// Orders the updates without blocking get_policy().
   Mutex update_mutex_;
   std::optional<std::filesystem::file_time_type> setup_file_time_ FIDELIS_GUARDED_BY(update_mutex_);
+  /// The modification time for which a failed read has been logged.
+  std::optional<std::filesystem::file_time_type> failed_file_time_
+      FIDELIS_GUARDED_BY(update_mutex_);
   bool is_saved_ FIDELIS_GUARDED_BY(update_mutex_) = false;
   mutable Mutex mutex_;
   std::shared_ptr<const AccessPolicy> policy_ FIDELIS_GUARDED_BY(mutex_);
