@@ -99,9 +99,12 @@ Status DeploymentDirectory::write_files(CredentialChange change) {
 
 proto::NodeLayout& add_node_layout(proto::Deployment& deployment, proto::MachineLayout& machine) {
   proto::NodeLayout& node = *machine.add_nodes();
-  uint32_t node_count = 0;
-  for (const auto& other_machine : deployment.machines()) node_count += other_machine.nodes_size();
-  node.set_node_id(node_count);
+  uint32_t max_node_id = 0;
+  for (const auto& other_machine : deployment.machines()) {
+    for (const auto& other : other_machine.nodes())
+      max_node_id = std::max(max_node_id, other.node_id());
+  }
+  node.set_node_id(max_node_id + 1);
   return node;
 }
 
