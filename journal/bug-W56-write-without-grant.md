@@ -15,6 +15,7 @@
   repeat the write. The first placement now stores the content's digest in etcd, and later placements and the record must match
   it. That digest is XXH3-128, like those of chunks, so it does not resist a constructed collision.
 - **Cost.** Each part of a write carries the stripe's record and costs one HMAC. A placement synchronizes the catalog's
-  cache once more, and a stripe takes two etcd writes instead of one.
+  cache once more, and a stripe takes two etcd writes instead of one. An ingest of 600 one-sample tiles, with equal
+  answers in alternating runs on a busy host, took 4.59, 4.14 and 5.47 s before, and 4.80, 6.23 and 6.11 s after.
 - **Options.** A node could ask a coordinator at each write. That needs no digest in etcd, but adds a coordinator call for each
   chunk. Not built.
