@@ -5,12 +5,14 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "base/mutex.h"
 #include "base/random.h"
 #include "base/text.h"
 #include "executor/tuning.h"
+#include "proto/access.pb.h"
 #include "reed_solomon/reed_solomon.h"
 
 namespace fidelis {
@@ -22,6 +24,8 @@ constexpr Duration kMinPauseDuration = 4s;
 constexpr int kTimeoutExtensionFactor = 3;
 constexpr Duration kMinSlowCallDuration = 1s;
 constexpr Duration kMaxExtendedTimeout = 10min;
+constexpr Duration kHostProbeInterval = 10ms;
+constexpr Duration kMaxHostProbeWait = 4s;
 
 thread_local std::stop_token scope_stop_token;
 
@@ -46,6 +50,8 @@ struct Attempts {
   Duration latency{};
   /// The latest error of each coordinator.
   std::map<std::string, Error> errors FIDELIS_GUARDED_BY(mutex);
+  /// Reachable, although they have refused a probe and closed its connection.
+  std::set<std::string> refusing_addresses FIDELIS_GUARDED_BY(mutex);
   TimePoint last_busy_time FIDELIS_GUARDED_BY(mutex) = TimePoint::min();
   /// Of the latest kBusy that followed a wait. A coordinator with a hung disk refuses at once.
   TimePoint last_queue_refusal_time FIDELIS_GUARDED_BY(mutex) = TimePoint::min();
@@ -68,6 +74,11 @@ struct Attempts {
     condition.notify_all();
   }
 
+  void record_probe(const std::string& address, const Result<Reply<Buffer>>& reply) {
+    const MutexLock lock(mutex);
+    if (reply.has_code(ErrorCode::kPermissionDenied)) refusing_addresses.insert(address);
+  }
+
   void record_delay(const std::string& address, size_t call_index, const Error& reason) {
     const MutexLock lock(mutex);
     const auto call = pending_calls.find(address);
@@ -84,10 +95,17 @@ struct Attempts {
       return;
     errors.insert_or_assign(address, error);
     if (error.code == ErrorCode::kBusy) last_busy_time = Clock::now();
-    const size_t agreeing_count = std::ranges::count_if(
-        errors, [&](const auto& entry) { return entry.second.code == error.code; });
-    // More coordinators than may be faulty at once.
-    if (!error.is_retryable() && agreeing_count > kParitySlotCount) final_reply = {address, error};
+    if (is_common_refusal(error, /*counts_transport_errors=*/false)) final_reply = {address, error};
+  }
+
+  /// Whether more coordinators than may be faulty at once have the permanent `error`'s code.
+  bool is_common_refusal(const Error& error, bool counts_transport_errors) const
+      FIDELIS_REQUIRES(mutex) {
+    const size_t agreeing_count = std::ranges::count_if(errors, [&](const auto& entry) {
+      return entry.second.code == error.code &&
+             (counts_transport_errors || !RpcClient::is_transport_error(entry.first, entry.second));
+    });
+    return !error.is_retryable() && agreeing_count > kParitySlotCount;
   }
 
   bool may_succeed() const FIDELIS_REQUIRES(mutex) {
@@ -159,6 +177,7 @@ class CoordinatorCall {
   CoordinatorCall(RpcClient& rpc_client, RetryBudget& budget, const CoordinatorRequest& request)
       : rpc_client_(rpc_client), budget_(budget), request_(request) {}
   ~CoordinatorCall() {
+    probe_stop_source_.request_stop();
     const MutexLock lock(attempts_->mutex);
     attempts_->cancel_calls();
   }
@@ -174,6 +193,7 @@ class CoordinatorCall {
       if (!attempts_->final_reply && !attempts_->may_succeed()) {
         return {"", attempts_->select_error(list)};
       }
+      if (std::optional<Error> refusal = find_tls_refusal()) return {"", std::move(*refusal)};
       wait_for_final_reply(backoff.take_delay());
       if (attempts_->final_reply) {
         if (is_scan_) budget_.record_latency(attempts_->latency);
@@ -221,13 +241,63 @@ class CoordinatorCall {
     return attempts_->final_reply || get_remaining_time() <= Duration::zero();
   }
 
-  void run_round(const std::vector<std::string>& addresses) FIDELIS_REQUIRES(attempts_->mutex) {
-    for (const std::string& address : addresses) {
+  bool has_connected_call() const FIDELIS_REQUIRES(attempts_->mutex) {
+    return std::ranges::any_of(attempts_->pending_calls, [&](const auto& entry) {
+      return rpc_client_.is_connected(entry.first);
+    });
+  }
+
+  /// Any number of retired hosts may fail the handshake, so that ends a request only after a round
+  /// in which no coordinator has shown that it may yet serve it.
+  std::optional<Error> find_tls_refusal() const FIDELIS_REQUIRES(attempts_->mutex) {
+    if (attempts_->final_reply || has_connected_call()) return std::nullopt;
+    std::optional<Error> refusal;
+    for (const auto& [address, error] : attempts_->errors) {
+      if (error.is_retryable() && !RpcClient::is_transport_error(address, error))
+        return std::nullopt;
+      if (attempts_->is_common_refusal(error, /*counts_transport_errors=*/true)) refusal = error;
+    }
+    return refusal;
+  }
+
+  /// Connects to `addresses` in quick succession, and moves the first whose host accepts to the
+  /// front. Returns false if none does. Any number of them may be retired and switched off.
+  bool select_reachable_host(std::span<std::string> addresses) FIDELIS_REQUIRES(attempts_->mutex) {
+    TimePoint deadline = TimePoint::max();
+    for (size_t probe_count = 0; !has_ended() && Clock::now() < deadline;) {
+      if (probe_count < addresses.size()) {
+        // Unlike open_connection(), a call ends a connection attempt that gets no answer.
+        const std::string& address = addresses[probe_count++];
+        rpc_client_.start_raw_call(address, proto::ListRevokedServersRequest(),
+                                   {.stop_token = probe_stop_source_.get_token()},
+                                   std::bind_front(&Attempts::record_probe, attempts_, address));
+        deadline = Clock::now() + std::min(inactivity_timeout_, kMaxHostProbeWait);
+      }
+      const std::span probed_addresses = addresses.first(probe_count);
+      const auto found = std::ranges::find_if(
+          probed_addresses, [&](const std::string& address) FIDELIS_REQUIRES(attempts_->mutex) {
+            return rpc_client_.is_connected(address) ||
+                   attempts_->refusing_addresses.contains(address);
+          });
+      if (found != probed_addresses.end()) {
+        std::rotate(probed_addresses.begin(), found, found + 1);
+        return true;
+      }
+      wait_for_final_reply(kHostProbeInterval);
+    }
+    return false;
+  }
+
+  void run_round(std::vector<std::string> addresses) FIDELIS_REQUIRES(attempts_->mutex) {
+    for (size_t index = 0; index < addresses.size(); ++index) {
+      if (has_unreachable_host_ && !select_reachable_host(std::span(addresses).subspan(index)))
+        return;
+      const std::string& address = addresses[index];
       if (attempts_->pending_calls.contains(address) ||
           attempts_->delayed_calls.contains(address)) {
         continue;
       }
-      if (attempts_->pending_calls.empty() && address != addresses.front() &&
+      if (attempts_->pending_calls.empty() && index != 0 &&
           !budget_.take_tokens(RetryBudget::kRetryCost)) {
         wait_for_final_reply(Backoff().take_delay());
       }
@@ -269,6 +339,7 @@ class CoordinatorCall {
         return;
       }
       if (inactivity >= inactivity_timeout_) {
+        has_unreachable_host_ |= !has_connected_call();
         if (!is_read) abandon_calls();
         return;
       }
@@ -347,6 +418,8 @@ class CoordinatorCall {
   const Duration recent_latency_ = budget_.get_recent_latency();
   Duration inactivity_timeout_ = std::max(request_.inactivity_timeout, recent_latency_);
   size_t call_count_ = 0;
+  bool has_unreachable_host_ = false;
+  std::stop_source probe_stop_source_;
 };
 
 }  // namespace

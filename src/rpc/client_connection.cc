@@ -200,6 +200,7 @@ void ClientConnection::handle_frame(Frame frame) {
 void ClientConnection::handle_close(const Error& error) {
   channel_ = nullptr;
   registration_ = nullptr;
+  is_connected_ = false;
   keepalive_delay_end_ = {};
   former_inactivity_ = {};
   inactivity_allowance_ = Duration::zero();
@@ -271,6 +272,7 @@ void ClientConnection::connect_to_endpoints(std::vector<tcp::endpoint> endpoints
     if (error) return self->fail_connection({ErrorCode::kUnavailable, error.message()});
     self->registration_ =
         register_connection([connection = self.get()] { return connection->close_if_idle(); });
+    self->is_connected_ = true;
     channel->start_channel(Channel::Side::kClient, self);
   });
 }

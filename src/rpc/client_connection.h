@@ -42,6 +42,7 @@ class ClientConnection : public Channel::Listener,
   void fail_connection(const Error& error);
   /// Fails the pending calls and all later ones.
   void stop_connection();
+  bool is_connected() const { return is_connected_; }
   Duration get_inactivity_duration() const;
   Duration get_inactivity_allowance() const { return inactivity_allowance_; }
 
@@ -103,6 +104,7 @@ class ClientConnection : public Channel::Listener,
   std::optional<TimePoint> handshake_queue_time_;
   /// Selects the first of a host name's addresses to try, since one may drop all packets.
   size_t failed_connect_count_ = 0;
+  std::atomic<bool> is_connected_ = false;
   bool is_stopped_ = false;
   /// Of register_connection(), while the socket is connected.
   std::shared_ptr<void> registration_;

@@ -116,6 +116,11 @@ void RpcClient::open_connection(const std::string& address) {
   boost::asio::post(*peer.context, [connection = peer.connection] { connection->open_channel(); });
 }
 
+bool RpcClient::is_connected(const std::string& address) const {
+  const ClientConnection* connection = state_->find_connection(address);
+  return connection != nullptr && connection->is_connected();
+}
+
 bool RpcClient::has_called(const std::string& address) const {
   return state_->find_connection(address) != nullptr;
 }

@@ -99,6 +99,9 @@ class RpcClient {
   /// Starts connecting to `address`, for calls that will follow. A failure is not reported.
   void open_connection(const std::string& address);
 
+  /// Whether the host of `address` has accepted the present TCP connection.
+  bool is_connected(const std::string& address) const;
+
   /// Whether a call or a connection to `address` has ever been started.
   bool has_called(const std::string& address) const;
 

@@ -63,6 +63,24 @@ class RetryTest : public ::testing::Test {
     addresses_.push_back(fmt::format("127.0.0.1:{}", listener.local_endpoint().port()));
   }
 
+  /// A listener with a full backlog answers no SYN.
+  void add_unreachable_server() {
+    add_paused_server();
+    listeners_.back().listen(0);
+    backlog_sockets_.emplace_back(context_).connect(listeners_.back().local_endpoint());
+  }
+
+  void add_server_of_another_authority() {
+    const TlsFiles tls{directory_ / "old-ca.crt", directory_ / "old.crt", directory_ / "old.key"};
+    CertificateAuthority::open_directory(directory_ / "old-ca")
+        ->issue_certificate({.name = "server", .role = Role::kServer}, tls)
+        .take_value();
+    RpcServer& server =
+        *servers_.emplace_back(RpcServer::create_server({"127.0.0.1:0", tls}).take_value());
+    server.start_serving();
+    addresses_.push_back(fmt::format("127.0.0.1:{}", server.get_port()));
+  }
+
   template <typename Request>
   Result<Reply<Buffer>> send_request(Duration timeout = 60s, Duration inactivity_timeout = 1h) {
     return call_any_coordinator(
@@ -86,6 +104,7 @@ class RetryTest : public ::testing::Test {
   std::vector<std::unique_ptr<RpcServer>> servers_;
   boost::asio::io_context context_;
   std::list<boost::asio::ip::tcp::acceptor> listeners_;
+  std::list<boost::asio::ip::tcp::socket> backlog_sockets_;
   std::vector<std::string> addresses_;
   RetryBudget budget_;
   std::unique_ptr<RpcClient> client_;
@@ -169,6 +188,21 @@ TEST_F(RetryTest, RefusalIsFinalOnceFourServersOrAllAgree) {
   add_servers(3, Error{ErrorCode::kPermissionDenied, "revoked"});
   EXPECT_TRUE(send_request<WriteRequest>().has_code(ErrorCode::kPermissionDenied));
   EXPECT_EQ(call_count_, 4);
+}
+
+TEST_F(RetryTest, ReadsAndWritesPassManyUnreachableHosts) {
+  for (int index = 0; index < 50; ++index) add_unreachable_server();
+  add_servers(1, {});
+  EXPECT_TRUE(send_request<WriteRequest>(30s, 1s));
+  EXPECT_TRUE(send_request<ReadRequest>(30s, 1s));
+}
+
+TEST_F(RetryTest, FailedHandshakesAreFinalOnlyAfterAllServersWereTried) {
+  add_unreachable_server();
+  for (int index = 0; index < 5; ++index) add_server_of_another_authority();
+  EXPECT_TRUE(send_request<WriteRequest>(30s, 1s).has_code(ErrorCode::kPermissionDenied));
+  add_servers(1, {});
+  EXPECT_TRUE(send_request<ReadRequest>(30s, 1s));
 }
 
 TEST_F(RetryTest, RetriesWithoutTokensAreDelayed) {
