@@ -26,5 +26,6 @@ access lease now runs from the heartbeat's request, not from its response, so a 
 
 - A server that was paused, resumed and paused again counts as slow. A scan races it as before, but a read whose only other
   source is a chunk recovery waits for up to 45 s instead of 4.
-- With more such servers than the cluster tolerates, a scan fails later.
+- With more such servers than the cluster tolerates, a scan fails later: with 4 of 7 machines paused, 3 of them for the fourth time,
+  after 134 s in one run.
 - The maintenance leader still takes a starved node for unreachable, and starts repairs that add to its load.

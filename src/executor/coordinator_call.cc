@@ -23,6 +23,8 @@ constexpr Duration kMinPauseDuration = 4s;
 /// Each extension leaves twice as much time as the slow call had.
 constexpr int kTimeoutExtensionFactor = 3;
 constexpr Duration kMinSlowCallDuration = 1s;
+/// A kBusy that takes this long has waited in a queue.
+constexpr Duration kMinQueueDuration = 2500ms;
 constexpr Duration kMaxExtendedTimeout = 10min;
 constexpr Duration kHostProbeInterval = 10ms;
 constexpr Duration kMaxHostProbeWait = 4s;
@@ -63,7 +65,7 @@ struct Attempts {
     if (final_reply || call == calls.end() || call->second.call_index != call_index) return;
     latency = Clock::now() - call->second.start_time;
     calls.erase(call);
-    if (reply.has_code(ErrorCode::kBusy) && latency >= kMinSlowCallDuration) {
+    if (reply.has_code(ErrorCode::kBusy) && latency >= kMinQueueDuration) {
       last_queue_refusal_time = Clock::now();
     }
     if (reply || !may_be_server_fault(reply.get_error())) {

@@ -245,11 +245,11 @@ TEST_F(RetryTest, ScanGetsMoreTimeWhileALiveServerIsSlow) {
 }
 
 TEST_F(RetryTest, WriteOutlastsItsTimeoutWhileItWaitsInAQueue) {
-  add_server([end_time = Clock::now() + 4s](ServerCall&) {
-    std::this_thread::sleep_for(1s);
-    return Clock::now() < end_time ? Error{ErrorCode::kBusy, "queued"} : Status();
+  add_server([this](ServerCall&) {
+    std::this_thread::sleep_for(2500ms);
+    return call_count_ < 4 ? Error{ErrorCode::kBusy, "queued"} : Status();
   });
-  EXPECT_TRUE(send_request<WriteRequest>(3500ms));
+  EXPECT_TRUE(send_request<WriteRequest>(9s));
 }
 
 TEST_F(RetryTest, QueuedCallHasItsDeadlineAndIsNotTakenForInactivity) {
