@@ -1,5 +1,7 @@
 #include "coordinator/operations/user_service.h"
 
+#include <openssl/x509v3.h>
+
 #include <algorithm>
 #include <ctime>
 #include <memory>
@@ -297,6 +299,17 @@ Status UserService::sign_certificate(const AccessPolicy& policy, proto::UserReco
   if (!authority || policy.is_revoked(authority->get_summary().key_fingerprint)) {
     return make_error(ErrorCode::kUnavailable, "the issuer of user certificates is unusable: {}",
                       authority ? "its key is revoked" : authority.get_error().message);
+  }
+  for (const CertificatePointer& root : FIDELIS_TRY(read_roots())) {
+    // A root of release 0.1.0 allows no issuer below it.
+    const std::string fingerprint = summarize_certificate(*root).key_fingerprint;
+    if (X509_get_pathlen(root.get()) != 0 ||
+        fingerprint == authority->get_summary().key_fingerprint)
+      continue;
+    if (const MutexLock lock(mutex_); unused_roots_.contains(fingerprint)) continue;
+    return Error{ErrorCode::kFailedPrecondition,
+                 "a running host still has the files of version 0.1.0, and would refuse a new "
+                 "certificate; first copy DIR/config/NAME/ to every host"};
   }
   const CertificateSubject subject{.name = user.name(),
                                    .role = parse_role(user.role()).value_or(Role::kReader),

@@ -1,46 +1,52 @@
 """SEC6, SEC8, OPS15: hosts with the files of 0.1.0 refuse each certificate of a new issuer.
 
-The cluster is upgraded from the 0.1.0 programs in $FIDELIS_RELEASE_BIN_DIRECTORY. The new files
-have reached the 7 voters of 20 hosts when a user renews. With --control they have reached all.
+The stored cluster of 0.1.0 is upgraded, and one node still has its former files when a user is
+added. With --control it has the new files too.
 """
 
-import os
-import time
-from pathlib import Path
+import shutil
+import subprocess
 
-from common import IS_CONTROL, Deployment, get_last_line, run_reproducer
+from common import IS_CONTROL, get_last_line, run_reproducer
 
-from harness import get_program_path
-from harness.small_vcf import write_small_vcf
+from harness import REPOSITORY_DIRECTORY, Cluster, run_program, wait_until
+from harness.stored_deployment import lock_fixed_ports, restore_deployment
 
 
 def check_promise(directory, exit_stack):
-    deployment = exit_stack.enter_context(Deployment(directory))
-    hosts = deployment.make_host_names(1, 20)
-    deployment.program_path = Path(os.environ["FIDELIS_RELEASE_BIN_DIRECTORY"]) / "fidelis"
-    deployment.deploy_hosts(hosts, "--coordinators=7")
-    samples = [f"S{index}" for index in range(400)]
-    input_path = write_small_vcf(directory / "a.vcf", samples, site_count=9000)
-    deployment.run_command("ingest", "--batch=a", "--samples-per-tile=25", input_path)
-    config_path = directory / "ada" / "client.toml"
-    deployment.run_command(
-        "user", "add", "ada", "--role=ingester", "--output-directory", config_path.parent
-    )
-    deployment.stop_hosts(hosts)
-    deployment.program_path = get_program_path()
-    deployment.start_hosts(hosts)
-    deployment.run_command("wait", "--timeout=90")
-    deployment.run_command("cluster", "renew", deployment.site_directory)
-    deployment.install_files(hosts if IS_CONTROL else hosts[:7])
-    time.sleep(2)
-    deployment.view_records("--threads=2", config_path=config_path)
-    deployment.run_command("user", "renew", config_path=config_path)
-    input_path = write_small_vcf(directory / "b.vcf", [f"T{index}" for index in range(60)])
-    arguments = ["ingest", "--batch=b", "--samples-per-tile=2", "--threads=2", input_path]
-    result = deployment.run_command(*arguments, config_path=config_path, check=False)
-    return result.returncode != 0, (
-        f"`ingest` after the renewal: exit_code={result.returncode} {get_last_line(result.stderr)}"
-    )
+    cluster = Cluster(directory / "store", machine_count=8)
+    cluster.directory.mkdir()
+    archive_path = REPOSITORY_DIRECTORY / "tests/fixtures/release-0.1.0/cluster.tar.xz"
+    restore_deployment(archive_path, cluster.directory)
+    current_directory = cluster.directory / "config/machine-07"
+    host_directory = shutil.copytree(current_directory, current_directory.with_name("former"))
+    exit_stack.enter_context(lock_fixed_ports())
+    exit_stack.enter_context(cluster)
+    cluster.kill_machines(["machine-07"])
+    if IS_CONTROL:
+        shutil.copytree(current_directory, host_directory, dirs_exist_ok=True)
+
+    def count_live_machines():
+        return cluster.get_status()["live_machine_count"]
+
+    wait_until(lambda: count_live_machines() == 7)
+    config_option = f"--config={host_directory / 'node-0.toml'}"
+    node = cluster.start_command("node", config_option, stderr=subprocess.DEVNULL)
+    exit_stack.callback(node.wait)
+    exit_stack.callback(node.kill)
+    wait_until(lambda: count_live_machines() == 8)
+
+    command = ["user", "add", "new", "--role=ingester", "--output-directory", directory / "new"]
+    result = cluster.run_command(*command, check=False)
+    if "files of version 0.1.0" in result.stderr and not IS_CONTROL:
+        shutil.copytree(current_directory, host_directory, dirs_exist_ok=True)
+        wait_until(lambda: cluster.run_command(*command, check=False).returncode == 0)
+    else:
+        result.check_returncode()
+    path = directory / "new/user.crt"
+    options = ["-CAfile", host_directory / "ca.crt", "-untrusted", path, path]
+    result = run_program("openssl", "verify", *options, check=False)
+    return result.returncode != 0, f"under the host's roots: {get_last_line(result.stderr)}"
 
 
 run_reproducer(check_promise)
