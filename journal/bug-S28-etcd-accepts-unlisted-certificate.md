@@ -13,4 +13,5 @@ Status: open.
 - **Options.** A new etcd root would end it, but etcd reads its roots only at its start, and the former root must be dropped. A TLS
   proxy in front of etcd could check keys. Neither was built.
 - **Tests.** `procedures/revoked_host_reaches_etcd.py`, which passes with `--restore` and is otherwise expected to fail.
+  It signs the unlisted certificate with `openssl`; the tester used the programs of 0.1.0.
 - **Cost.** One call to each server for each revocation of a machine.

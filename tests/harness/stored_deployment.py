@@ -50,13 +50,18 @@ def archive_deployment(directory: Path, archive_path: Path) -> None:
     run_program("tar", "-cJf", archive_path, *options, "-C", directory, ".")
 
 
-def reissue_certificate(path: Path, *signer_options: object) -> str:
+def reissue_certificate(path: Path, *signer_options: object, serial_number: str = "") -> str:
     """Returns the certificate with new dates, and the same key, serial number and extensions."""
     command = ["openssl", "x509", "-copy_extensions", "copyall"]
     key_path = path.with_suffix(".key")
     request = run_program(*command, "-in", path, "-x509toreq", "-key", key_path).stdout
     serial_line = run_program(*command, "-in", path, "-noout", "-serial").stdout
-    options = ["-set_serial", serial_line.strip().replace("serial=", "0x"), "-days", 365]
+    options = [
+        "-set_serial",
+        serial_number or serial_line.strip().replace("serial=", "0x"),
+        "-days",
+        365,
+    ]
     return str(run_program(*command, "-req", *options, *signer_options, input=request).stdout)
 
 

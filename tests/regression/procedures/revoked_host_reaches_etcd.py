@@ -1,21 +1,20 @@
 """SEC7, SEC4: etcd accepts a revoked host's key with a certificate that `listed_keys` lacks.
 
-s008 is retired, `cluster renew` runs, and the cluster is upgraded from the 0.1.0 programs in
-$FIDELIS_RELEASE_BIN_DIRECTORY as the changelog describes. With --control that renewal is left out.
-With --restore no earlier program is needed: the set-up directory is restored from a backup that
+s008 is retired with an unlisted certificate for its key, as after a `cluster renew` of 0.1.0, which
+kept no list. With --control it has the listed one.
+With --restore the set-up directory is restored from a backup that
 precedes a renewal, and one voter's state disk is replaced. --control then leaves out the restore.
 """
 
-import os
 import shutil
 import sys
 import time
-from pathlib import Path
 
 from common import IS_CONTROL, Deployment, run_reproducer
 
-from harness import Cluster, get_program_path
+from harness import Cluster
 from harness.deployment import run_etcdctl
+from harness.stored_deployment import reissue_certificate
 
 
 def retire_host(deployment, host):
@@ -24,16 +23,15 @@ def retire_host(deployment, host):
     deployment.wait_for_hosts(7)
 
 
-def upgrade_after_renewal(deployment, hosts):
-    deployment.program_path = Path(os.environ["FIDELIS_RELEASE_BIN_DIRECTORY"]) / "fidelis"
+def retire_with_unlisted_certificate(deployment, hosts):
     deployment.deploy_hosts(hosts)
     retire_host(deployment, hosts[7])
-    if not IS_CONTROL:
-        deployment.run_command("cluster", "renew", deployment.site_directory)
-        deployment.install_files(hosts[:7])
-    deployment.stop_hosts(hosts)
-    deployment.program_path = get_program_path()
-    deployment.start_hosts(hosts[:7])
+    if IS_CONTROL:
+        return
+    path = deployment.get_config_directory(hosts[7]) / "etcd.crt"
+    root_path = deployment.site_directory / "ca/etcd/ca.crt"
+    options = ["-CA", root_path, "-CAkey", root_path.with_suffix(".key")]
+    path.write_text(reissue_certificate(path, *options, serial_number="12345"))
 
 
 def restore_after_renewal(deployment, hosts):
@@ -57,7 +55,10 @@ def restore_after_renewal(deployment, hosts):
 def check_promise(directory, exit_stack):
     deployment = exit_stack.enter_context(Deployment(directory))
     hosts = deployment.make_host_names(1, 8)
-    (restore_after_renewal if "--restore" in sys.argv else upgrade_after_renewal)(deployment, hosts)
+    if "--restore" in sys.argv:
+        restore_after_renewal(deployment, hosts)
+    else:
+        retire_with_unlisted_certificate(deployment, hosts)
     deployment.run_command("wait", "--timeout=90")
     deployment.run_command("cluster", "renew", deployment.site_directory)
     deployment.install_files(hosts[:7])
