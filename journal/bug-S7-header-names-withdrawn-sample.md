@@ -1,7 +1,5 @@
 # S7: Header lines still name a withdrawn person
 
-Status: open.
-
 **Found by** the model that tested the part access.
 
 **How it showed.** `view -h` had the sample's `##SAMPLE` and `##PEDIGREE` lines from another batch, and its name in a FILTER's
@@ -23,9 +21,12 @@ ID stays, since records refer to it. The names of a batch that was withdrawn who
 - A reused name hid the lines of later batches. It is now hidden only in the batches before its reuse.
 - The digest of a shard omitted the hidden lines.
 
-**What remains.** Of a definition, only the Description is searched, so `Source="NA1.bam"` stays
-(`known/definition_source_names_withdrawn_sample.py`). Another batch's command line keeps a name
-of up to 6 digits. A part of the name of another batch's remaining sample, as in a file name, still hides its line. Once a sample's
+**Remainders, fixed later.** Only a definition's Description was searched, so `Source="NA1.bam"` stayed
+(`known/definition_source_names_withdrawn_sample.py`). All attributes but ID, Number, Type and length are now searched and removed.
+A short number in another batch now counts as the name in `17.bam` and after `-s`.
+
+**Limits,** where a search cannot tell a name from other text. Elsewhere in another batch, a number of up to 6 digits stays.
+A part of the name of another batch's remaining sample, as in a file name, still hides its line. Once a sample's
 batch is withdrawn whole, its name is found only if it has at most 128 bytes and no `=`, `,` or `"`.
 
 **Cost.** A coordinator searches all headers in full for its first index, and after a withdrawal of more than 16 samples. With

@@ -24,9 +24,24 @@ bool is_definition(const HeaderLine& line) {
   return std::ranges::count(kKinds, line.get_kind()) > 0;
 }
 
-/// Returns the part of `line.text` that is searched, and hidden if it has a name.
-std::string_view find_searched_text(const HeaderLine& line) {
-  return is_definition(line) ? line.find_attribute("Description") : line.text;
+/// Whether records cannot be read without this attribute of a definition.
+bool is_required_attribute(const HeaderAttribute& attribute) {
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"ID", "Number", "Type", "length", "IDX"});
+  return std::ranges::count(kNames, attribute.name) > 0;
+}
+
+std::string redact_definition(const HeaderLine& line) {
+  std::string text = fmt::format("##{}=<", line.get_kind());
+  for (const HeaderAttribute& attribute : line.list_attributes()) {
+    if (is_required_attribute(attribute)) {
+      text += fmt::format("{}={},", attribute.name, attribute.value);
+    } else if (attribute.name == "Description") {
+      text += fmt::format("Description={},", kRedactedDescription);
+    }
+  }
+  if (text.ends_with(',')) text.pop_back();
+  return text + '>';
 }
 
 /// Returns the offsets in `text`, a part of `line.text`, of the characters that may delimit a name,
@@ -56,8 +71,8 @@ bool is_attribute_separator(char character) {
 }
 
 /// A name of unknown size is assumed to contain no attribute separator.
-bool has_matching_name(const HeaderLine& line, const NameSizes& sizes, const auto& is_match) {
-  const std::string_view text = find_searched_text(line);
+bool has_matching_substring(const HeaderLine& line, std::string_view text, const NameSizes& sizes,
+                            const auto& is_match) {
   const std::vector<size_t> offsets = list_delimiters(line, text);
   for (auto left = offsets.begin(); left != offsets.end(); ++left) {
     const size_t start = *left + 1;
@@ -75,10 +90,36 @@ bool has_matching_name(const HeaderLine& line, const NameSizes& sizes, const aut
   return false;
 }
 
+bool has_matching_name(const HeaderLine& line, const NameSizes& sizes, const auto& is_match) {
+  if (!is_definition(line)) return has_matching_substring(line, line.text, sizes, is_match);
+  return std::ranges::any_of(line.list_attributes(), [&](const HeaderAttribute& attribute) {
+    // The preceding "=" delimits an unquoted value.
+    const std::string_view text(attribute.value.data() - 1, attribute.value.size() + 1);
+    return !is_required_attribute(attribute) && has_matching_substring(line, text, sizes, is_match);
+  });
+}
+
 /// Both arguments are views of one string.
 bool is_subrange(std::string_view inner, std::string_view outer) {
   return !outer.empty() && outer.data() <= inner.data() &&
          inner.data() + inner.size() <= outer.data() + outer.size();
+}
+
+/// Whether `name`, a view of `text`, is the stem of one sample's file or in the value of an option
+/// that lists samples.
+bool is_sample_argument(std::string_view text, std::string_view name) {
+  constexpr auto kExtensions =
+      std::to_array<std::string_view>({".bam", ".cram", ".g.vcf", ".gvcf", ".fastq", ".fq"});
+  constexpr auto kOptions = std::to_array<std::string_view>(
+      {" -s", " -sn", " --sample", " --samples", " --sample-name", " sample_name"});
+  const std::string_view prefix = text.substr(0, name.data() - text.data());
+  const std::string_view suffix = text.substr(prefix.size() + name.size());
+  const std::string_view command = prefix.substr(0, prefix.find_last_of(" ="));
+  const bool starts_file_name = prefix.find_last_of(" =/,[\"") + 1 == prefix.size();
+  return std::ranges::any_of(kOptions, [&](auto option) { return command.ends_with(option); }) ||
+         (starts_file_name && std::ranges::any_of(kExtensions, [&](auto extension) {
+            return suffix.starts_with(extension);
+          }));
 }
 
 /// `name` is a view of `line.text`.
@@ -88,6 +129,7 @@ bool is_ambiguous_number(const HeaderLine& line, std::string_view name) {
   if (kind == "PEDIGREE" || (kind == "SAMPLE" && is_subrange(name, line.find_attribute("ID")))) {
     return false;
   }
+  if (is_sample_argument(line.text, name)) return false;
   return name.size() <= kMaxAmbiguousDigitCount || kind == "fileDate";
 }
 
@@ -227,9 +269,7 @@ std::string redact_header_lines(std::string_view header_text,
     HeaderLine line{std::string(text)};
     if (std::ranges::binary_search(line_indexes, line_index++)) {
       if (!is_definition(line)) continue;
-      const std::string_view description = find_searched_text(line);
-      line.text.replace(description.data() - line.text.data(), description.size(),
-                        kRedactedDescription);
+      line.text = redact_definition(line);
     }
     if (!text.empty()) redacted.append(line.text).push_back('\n');
   }

@@ -44,7 +44,7 @@ std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames&
                                         std::span<const uint32_t> previous_line_indexes);
 
 /// Returns the header without the lines at `line_indexes`. Records cannot be read without their
-/// definitions, so those lose only their Description.
+/// definitions, so those keep their ID, Number, Type and length.
 std::string redact_header_lines(std::string_view header_text,
                                 std::span<const uint32_t> line_indexes);
 

@@ -41,16 +41,24 @@ std::string_view HeaderLine::get_kind() const {
   return std::string_view(text).substr(2, text.find('=') - 2);
 }
 
-std::string_view HeaderLine::find_attribute(std::string_view name) const {
+std::vector<HeaderAttribute> HeaderLine::list_attributes() const {
+  std::vector<HeaderAttribute> attributes;
   const std::string_view line = text;
   if (!line.substr(2 + get_kind().size()).starts_with("=<")) return {};
   for (size_t start = 4 + get_kind().size(); start < line.size();) {
     const size_t equals = line.find('=', start);
     if (equals == std::string_view::npos) break;
     const size_t end = find_value_end(line, equals + 1);
-    if (line.substr(start, equals - start) == name)
-      return line.substr(equals + 1, end - equals - 1);
+    attributes.push_back(
+        {line.substr(start, equals - start), line.substr(equals + 1, end - equals - 1)});
     start = end + 1;
+  }
+  return attributes;
+}
+
+std::string_view HeaderLine::find_attribute(std::string_view name) const {
+  for (const HeaderAttribute& attribute : list_attributes()) {
+    if (attribute.name == name) return attribute.value;
   }
   return {};
 }

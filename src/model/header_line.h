@@ -10,6 +10,12 @@ namespace fidelis {
 
 inline constexpr int32_t kNoKey = -1;
 
+/// Views of a HeaderLine's text. `value` has its quotes.
+struct HeaderAttribute {
+  std::string_view name;
+  std::string_view value;
+};
+
 /// One "##" line of a VCF header.
 struct HeaderLine {
   /// Without the IDX attribute and the line end.
@@ -19,6 +25,7 @@ struct HeaderLine {
 
   /// Returns the text between "##" and "=", such as "INFO".
   std::string_view get_kind() const;
+  std::vector<HeaderAttribute> list_attributes() const;
   /// Returns the part of `text` that is the value of attribute `name`, or "".
   std::string_view find_attribute(std::string_view name) const;
 };

@@ -9,6 +9,8 @@ NAMING_LINES = [
     "##command=call --sample NA-1",
     '##ALT=<ID=DUP,Description="Seen in NA-1.">',
     '##FORMAT=<ID=XS,Number=1,Type=Integer,Description="Relative to NA-1">',
+    '##FORMAT=<ID=XT,Number=1,Type=Integer,Description="Depth",Source="NA-1.bam">',
+    "##contig=<ID=assembled,length=9,assembly=NA-1>",
 ]
 OTHER_LINES = ["##SAMPLE=<ID=NA-1_b,Sex=Male>", "##PEDIGREE=<ID=NA-1.2>", "##command=call NA-12"]
 
@@ -40,7 +42,12 @@ def test_lines_are_hidden_in_every_batch_that_lacks_the_sample(cluster, tmp_path
 
 def test_incremental_search_follows_withdrawals_and_reused_names(cluster, tmp_path):
     lines_by_name = {
-        "17": ["##SAMPLE=<ID=17,Sex=Male>", '##PEDIGREE=<Child="A_2",Father="17">'],
+        "17": [
+            "##SAMPLE=<ID=17,Sex=Male>",
+            '##PEDIGREE=<Child="A_2",Father="17">',
+            "##command=view -s 16,17",
+            "##command=call /data/17.cram",
+        ],
         "1234567": ["##command=call 1234567.bam"],
         "A": ["##command=merge A_2.bam A.bam"],
     }
