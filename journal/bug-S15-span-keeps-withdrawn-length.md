@@ -5,5 +5,11 @@ Status: open.
 - **Found by** the model that tested the part `access`.
 - **How it shows.** With LEN 4321 withdrawn and LEN 20 remaining, `variant_length` is 4321 after the erasure.
 - **Cause,** from reading the code. The site chunk stores the span of the greatest LEN, and the erasure rewrites only INFO.
-- **Fix.** None has been tried.
-- **Test.** The script of S15 in `tests/regression`, which is expected to fail.
+- **Fix.** The erasure reads the remaining samples' LEN and shortens the stored spans (`FieldUsage`). A scan or a dataset
+  of a batch with LEN that began before the withdrawal therefore fails.
+- **Tests.** `access/block_span_reveals_withdrawn_length.py`, `test_erasure_shortens_spans_to_the_remaining_lengths`.
+- **Cost.** Each erasure reads LEN of the whole batch.
+- **What remains.** The span is the former one until the erasure (`known/span_keeps_withdrawn_length_until_erasure.py`), so a
+  query that starts in between may get both kinds. Hiding it at once needs all samples' LEN before a region is searched, which
+  was not built. A batch that an earlier version erased keeps its spans until its next withdrawal. INFO/END and the
+  manifest's `max_end` stay as stored.

@@ -12,6 +12,9 @@ namespace fidelis {
 struct RecordField {
   FieldId field_id = 0;
   FieldShape shape;
+  /// The batch's number of withdrawn samples when an erasure found that no remaining sample has a
+  /// value, or 0. Scans then omit the field; the tiles still store it with `shape`.
+  uint32_t omission_withdrawal_count = 0;
 
   bool operator==(const RecordField&) const = default;
 };

@@ -1,5 +1,7 @@
 #include "codec/site_format_table.h"
 
+#include <algorithm>
+
 #include "codec/site_page.h"
 #include "codec/typed_value.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 /// BCF counts a record's FORMAT keys in one byte.
 constexpr size_t kMaxFieldCount = 255;
+/// In a stored field count: each field ends with its `omission_withdrawal_count`.
+constexpr uint64_t kOmissionFlag = 256;
 
 }  // namespace
 
@@ -15,10 +19,12 @@ void append_formats(Bytes& output, const std::vector<RecordFormat>& formats,
                     size_t min_compressed_bytes) {
   Bytes table;
   for (const RecordFormat& format : formats) {
-    append_varint(table, format.size());
+    const bool has_omission = std::ranges::any_of(format, &RecordField::omission_withdrawal_count);
+    append_varint(table, format.size() + (has_omission ? kOmissionFlag : 0));
     for (const RecordField& field : format) {
       append_fixed(table, field.field_id);
       append_type_descriptor(table, field.shape);
+      if (has_omission) append_varint(table, field.omission_withdrawal_count);
     }
   }
   append_stream(output, table, min_compressed_bytes);
@@ -30,7 +36,8 @@ Result<std::vector<RecordFormat>> read_formats(ByteReader& page_reader) {
   ByteReader reader(table);
   std::vector<RecordFormat> formats;
   while (!reader.get_remaining().empty()) {
-    const uint64_t field_count = reader.read_varint();
+    const uint64_t header = reader.read_varint();
+    const uint64_t field_count = header & ~kOmissionFlag;
     if (field_count > kMaxFieldCount || formats.size() == kMaxPageSiteCount) {
       return make_site_corruption_error("format table");
     }
@@ -39,6 +46,7 @@ Result<std::vector<RecordFormat>> read_formats(ByteReader& page_reader) {
       const std::optional<FieldShape> shape = read_type_descriptor(reader);
       if (!shape) return make_site_corruption_error("field shape");
       field.shape = *shape;
+      if ((header & kOmissionFlag) != 0) field.omission_withdrawal_count = reader.read_varint();
     }
   }
   return formats;

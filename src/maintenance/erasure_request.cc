@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "catalog/withdrawal.h"
-#include "model/header_line.h"
 #include "model/stripe_record.h"
 #include "operators/info_recount.h"
 
@@ -38,8 +37,10 @@ proto::EraseStripeRequest make_erasure_request(const Batch& batch, proto::Stripe
   std::vector<uint32_t> sample_indexes(withdrawn.begin() + erased_count, withdrawn.end());
   std::ranges::sort(sample_indexes);
   const proto::CountKeys keys = find_count_keys(*batch.manifest);
-  const bool has_count_key = std::max({keys.allele_count_key(), keys.allele_number_key(),
-                                       keys.allele_frequency_key()}) != kNoKey;
+  // A record's FORMAT keys and its span may be those of a withdrawn sample.
+  const bool has_other_fields = std::ranges::any_of(
+      batch.manifest->format_keys(),
+      [](const auto& key) { return !key.name().empty() && key.name() != "GT"; });
   const bool erases_info_keys =
       std::cmp_less(stripe.erased_info_key_count(), batch.record.erased_info_keys_size());
 
@@ -53,7 +54,7 @@ proto::EraseStripeRequest make_erasure_request(const Batch& batch, proto::Stripe
     erasure.set_slot_index(slot_index);
     if (slot.kind() == proto::SLOT_KIND_TILE) {
       add_tile_samples(*batch.manifest, slot.sample_group_index(), sample_indexes, erasure);
-    } else if (has_count_key || erases_info_keys) {
+    } else if (has_count_key(keys) || has_other_fields || erases_info_keys) {
       add_site_regions(*batch.manifest, slot.site_group_index(), erasure);
     }
     if (!erasure.sample_indexes().empty() || !erasure.regions().empty()) {

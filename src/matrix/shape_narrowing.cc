@@ -86,6 +86,55 @@ FieldCells narrow_integer_type(const FieldCells& cells, uint32_t sample_count,
   return {shape, output};
 }
 
+bool has_any_value(const FieldCells& cells, uint32_t sample_count) {
+  if (cells.shape.get_cell_size() == 0) return true;
+  const int32_t end_word = get_end_word(cells.shape.type);
+  const int32_t missing_word = cells.shape.type == ValueType::kChar ? '.' : end_word - 1;
+  for (uint32_t sample = 0; sample < sample_count; ++sample) {
+    const TypedValue cell = cells.get_cell(sample);
+    const int32_t word = read_word(cell, 0);
+    if (word == end_word) continue;
+    if (word != missing_word || (cells.shape.value_count > 1 && read_word(cell, 1) != end_word)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool is_omissible_field(const CallFields& fields, FieldId field_id) {
+  return field_id != fields.genotype && field_id != fields.local_genotype &&
+         field_id != fields.local_alleles && field_id != fields.local_alternates &&
+         field_id != fields.block_length;
+}
+
+void omit_unused_fields(BatchRows& rows, const CallFields& fields, uint32_t withdrawal_count,
+                        bool has_all_samples) {
+  std::shared_ptr<SiteBlock> sites;
+  for (uint32_t site_index = 0; site_index < rows.sites->get_site_count(); ++site_index) {
+    const auto is_unused = [&](const RecordField& field) {
+      if (field.omission_withdrawal_count != 0 &&
+          field.omission_withdrawal_count <= withdrawal_count)
+        return true;
+      return has_all_samples && is_omissible_field(fields, field.field_id) &&
+             !has_any_value(find_field_cells(rows.cells, site_index, field.field_id),
+                            rows.cells.sample_count);
+    };
+    if (std::ranges::none_of(rows.sites->get_format(site_index), is_unused)) continue;
+    RecordFormat format = rows.sites->get_format(site_index);
+    std::erase_if(format, is_unused);
+    for (FieldColumn& column : rows.cells.columns) {
+      if (is_omissible_field(fields, column.field_id)) {
+        column.shapes[site_index] = find_field_shape(format, column.field_id);
+      }
+    }
+    if (!sites) sites = std::make_shared<SiteBlock>(*rows.sites);
+    sites->format_indexes[site_index] = sites->add_format(format);
+  }
+  if (!sites) return;
+  rows.site_slots.clear();
+  rows.sites = sites;
+}
+
 void narrow_shapes(BatchRows& rows) {
   const uint32_t sample_count = rows.cells.sample_count;
   bool has_new_shape = false;

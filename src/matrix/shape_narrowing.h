@@ -1,6 +1,7 @@
 #pragma once
 
 #include "matrix/field_cells.h"
+#include "matrix/record_schema.h"
 #include "matrix/row_block.h"
 #include "matrix/scratch_arena.h"
 
@@ -10,6 +11,19 @@ namespace fidelis {
 /// selected cells. A stored shape is the largest over all input samples, so it can reveal the
 /// ploidy or the magnitude of the values of a withdrawn one.
 void narrow_shapes(BatchRows& rows);
+
+/// Whether one of the first `sample_count` cells differs from a single missing value. A field
+/// without bytes, whose key is its only content, counts as having one.
+bool has_any_value(const FieldCells& cells, uint32_t sample_count);
+
+/// False for a field whose presence changes the meaning of its record.
+bool is_omissible_field(const CallFields& fields, FieldId field_id);
+
+/// Removes the fields that only withdrawn samples may have had: those with an
+/// `omission_withdrawal_count` of 1 to `withdrawal_count`, and, if `rows` has all remaining
+/// samples, those without a value.
+void omit_unused_fields(BatchRows& rows, const CallFields& fields, uint32_t withdrawal_count,
+                        bool has_all_samples);
 
 /// Returns the integer `cells` in the narrowest type that holds them, which may be in `arena`.
 FieldCells narrow_integer_type(const FieldCells& cells, uint32_t sample_count, ScratchArena& arena);

@@ -1,7 +1,9 @@
 #include "node/erasure_service.h"
 
 #include "base/failpoint.h"
+#include "executor/catalog_queries.h"
 #include "executor/chunk_recovery.h"
+#include "node/field_usage.h"
 #include "operators/info_recount.h"
 #include "query/count/node_counter.h"
 
@@ -106,12 +108,21 @@ class StripeErasure {
       allele_counts.insert(allele_counts.end(), page.allele_counts.begin(),
                            page.allele_counts.end());
     }
+    // Without caches, so that nothing of a withdrawn sample stays in memory.
+    ScanClient client(session_, {.thread_pool = std::make_shared<ThreadPool>(kRecountThreadCount),
+                                 .index_cache_bytes = 0,
+                                 .site_cache_bytes = 0});
+    FieldUsage usage(stripe_.attempt_id(), site_group_index, reader->get_site_count());
+    const std::vector<std::string> sample_names =
+        FIDELIS_TRY(list_samples(*session_, {request_.batch_name()}));
+    FIDELIS_TRY(usage.scan_samples(client, make_scan_request(erasure), sample_names));
     GenotypeCounts counts(allele_counts, false);
     uint32_t required_call_count = 0;
-    if (request_.count_keys().genotype_field_id() >= 0 ||
-        request_.count_keys().local_genotype_field_id() >= 0) {
+    const proto::CountKeys& keys = request_.count_keys();
+    if (has_count_key(keys) &&
+        (keys.genotype_field_id() >= 0 || keys.local_genotype_field_id() >= 0)) {
       required_call_count =
-          FIDELIS_TRY(count_site_group(site_group_index, erasure, allele_counts, counts));
+          FIDELIS_TRY(count_site_group(client, site_group_index, erasure, allele_counts, counts));
     }
     const InfoKeyFilter filter{
         {request_.erased_info_key_indexes().begin(), request_.erased_info_key_indexes().end()}};
@@ -121,32 +132,34 @@ class StripeErasure {
       SiteBlock page = FIDELIS_TRY(reader->decode_whole_page(page_index, fragments));
       filter.filter_info(page.info);
       recount_info(request_.count_keys(), counts, first_site_index, required_call_count, page);
+      usage.redact_page(first_site_index, page);
       first_site_index += page.get_site_count();
       pages.push_back(FIDELIS_TRY(encode_site_page(page, reader->get_format_version())));
     }
     return build_site_chunk(pages);
   }
 
-  /// Sets `counts`, and returns count_required_calls() for the counted samples.
-  Result<uint32_t> count_site_group(uint32_t site_group_index, const proto::SlotErasure& erasure,
-                                    std::span<const uint16_t> allele_counts,
-                                    GenotypeCounts& counts) const {
+  ScanRequest make_scan_request(const proto::SlotErasure& erasure) const {
     RegionSet::RangesByContig regions;
     for (const proto::Interval& region : erasure.regions()) {
       regions[region.contig()].push_back(
           {static_cast<int64_t>(region.start()), static_cast<int64_t>(region.end())});
     }
-    const ScanRequest request{.regions = RegionSet(regions),
-                              .batch_names = {request_.batch_name()},
-                              .field_names = std::vector<std::string>(),
-                              .lists_tile_slots = true,
-                              .loads_sample_names = false,
-                              .memory_limit_bytes = kRecountMemoryBytes,
-                              .traffic_class = proto::TRAFFIC_CLASS_MAINTENANCE};
-    // Without caches, so that nothing of a withdrawn sample stays in memory.
-    ScanClient client(session_, {.thread_pool = std::make_shared<ThreadPool>(kRecountThreadCount),
-                                 .index_cache_bytes = 0,
-                                 .site_cache_bytes = 0});
+    return {.regions = RegionSet(regions),
+            .batch_names = {request_.batch_name()},
+            .field_names = std::vector<std::string>(),
+            .lists_tile_slots = true,
+            .loads_sample_names = false,
+            .memory_limit_bytes = kRecountMemoryBytes,
+            .traffic_class = proto::TRAFFIC_CLASS_MAINTENANCE};
+  }
+
+  /// Sets `counts`, and returns count_required_calls() for the counted samples.
+  Result<uint32_t> count_site_group(ScanClient& client, uint32_t site_group_index,
+                                    const proto::SlotErasure& erasure,
+                                    std::span<const uint16_t> allele_counts,
+                                    GenotypeCounts& counts) const {
+    const ScanRequest request = make_scan_request(erasure);
     const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(request));
     const ScanSnapshot& snapshot = scan->get_snapshot();
     // Every sample has been withdrawn.

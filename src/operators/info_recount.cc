@@ -102,6 +102,11 @@ proto::CountKeys find_count_keys(const proto::Manifest& manifest) {
   return keys;
 }
 
+bool has_count_key(const proto::CountKeys& keys) {
+  return std::max(
+             {keys.allele_count_key(), keys.allele_number_key(), keys.allele_frequency_key()}) >= 0;
+}
+
 uint32_t count_required_calls(const proto::Manifest& manifest, uint32_t sample_count) {
   return make_record_schema(manifest).fields.block_length ? sample_count : 0;
 }

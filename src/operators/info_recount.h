@@ -9,6 +9,9 @@ namespace fidelis {
 
 proto::CountKeys find_count_keys(const proto::Manifest& manifest);
 
+/// Whether the batch defines AC, AN or AF.
+bool has_count_key(const proto::CountKeys& keys);
+
 /// Returns how many of a batch's `sample_count` remaining samples need a call for a defined AF.
 /// With FORMAT/LEN that is all of them, since one without a call may be inside its block.
 uint32_t count_required_calls(const proto::Manifest& manifest, uint32_t sample_count);

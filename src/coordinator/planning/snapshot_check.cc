@@ -4,6 +4,7 @@
 
 #include "catalog/withdrawal.h"
 #include "model/info_keys.h"
+#include "model/record_span.h"
 #include "model/sample_runs.h"
 
 namespace fidelis {
@@ -32,6 +33,12 @@ Status check_selected_samples(const IndexedBatch& batch,
 Status check_info_keys(const IndexedBatch& batch, const proto::BatchDependencies& dependencies) {
   const bool has_other_counts = std::cmp_not_equal(batch.record.withdrawn_sample_indexes_size(),
                                                    dependencies.withdrawn_sample_count());
+  if (has_other_counts && make_span_keys(*batch.manifest).block_length) {
+    return make_withdrawal_error(
+        fmt::format("a sample of batch \"{}\" was withdrawn during the scan, which may shorten the "
+                    "spans of FORMAT/LEN",
+                    dependencies.batch_name()));
+  }
   const std::vector<std::string> hidden_keys = list_hidden_info_keys(*batch.manifest, batch.record);
   for (const std::string& key : dependencies.info_keys()) {
     if (is_recomputed_info_key(key) ? has_other_counts : std::ranges::count(hidden_keys, key) > 0) {

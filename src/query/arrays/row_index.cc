@@ -92,7 +92,7 @@ void add_stored_shapes(const ScanSnapshot& snapshot, const RowBlock& block, Stor
     for (const uint32_t format_index : sites.format_indexes) is_used[format_index] = 1;
     for (size_t format_index = 0; format_index < is_used.size(); ++format_index) {
       if (is_used[format_index] == 0) continue;
-      for (const auto& [field_id, shape] : sites.formats[format_index]) {
+      for (const auto& [field_id, shape, withdrawal_count] : sites.formats[format_index]) {
         if (std::ranges::count(columns, field_id, &FieldColumn::field_id) > 0) continue;
         shapes[batch_index][field_id] = unite_shapes(shapes[batch_index][field_id], shape);
       }
@@ -262,6 +262,8 @@ std::string compute_sample_digest(const ScanSnapshot& snapshot) {
     append_fixed(bytes, batch.manifest->attempt_id());
     append_varint(bytes, batch.sample_indexes.size());
     for (const uint32_t sample_index : batch.sample_indexes) append_fixed(bytes, sample_index);
+    // The erasure of any sample may shorten the spans.
+    if (find_field_id(*batch.manifest, "LEN")) append_fixed(bytes, batch.withdrawn_sample_count);
   }
   return compute_digest(bytes).format_hex();
 }

@@ -1,0 +1,106 @@
+#include "node/field_usage.h"
+
+#include <algorithm>
+
+#include "matrix/shape_narrowing.h"
+
+namespace fidelis {
+namespace {
+
+/// A scan takes memory for each selected tile, whatever its limit.
+constexpr size_t kMaxScanSampleCount = 2048;
+
+}  // namespace
+
+Status FieldUsage::scan_samples(ScanClient& client, ScanRequest request,
+                                std::span<const std::string> sample_names) {
+  request.field_names.reset();
+  request.site_columns = kSiteCore;
+  while (!sample_names.empty() && (!request.field_names || !request.field_names->empty())) {
+    const auto names = sample_names.first(std::min(sample_names.size(), kMaxScanSampleCount));
+    sample_names = sample_names.subspan(names.size());
+    request.sample_names.assign(names.begin(), names.end());
+    const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(request));
+    const ScanBatch& batch = scan->get_snapshot().batches.at(0);
+    schema_ = make_record_schema(*batch.manifest);
+    withdrawal_count_ = batch.withdrawn_sample_count;
+    uint32_t site_count = 0;
+    FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
+      site_count += add_rows(block.batches[0]);
+      return Status();
+    }));
+    if (batch.manifest->attempt_id() != attempt_id_ || site_count != site_count_) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "a scan of attempt_id={:016x} has site_count={}; expected {:016x} and {}",
+                        batch.manifest->attempt_id(), site_count, attempt_id_, site_count_);
+    }
+    request.field_names.emplace();
+    for (const auto& [field_id, usages] : usages_) {
+      if (field_id == schema_.fields.block_length ||
+          std::ranges::count(usages, Usage::kUnused) > 0) {
+        request.field_names->push_back(batch.manifest->format_keys(field_id).name());
+      }
+    }
+  }
+  return {};
+}
+
+uint32_t FieldUsage::add_rows(const BatchRows& rows) {
+  uint32_t added_count = 0;
+  uint32_t first_index = 0;
+  for (const SiteRun& run : rows.site_runs) {
+    const uint32_t site_count = run.site_group_index == site_group_index_ ? run.site_count : 0;
+    for (const FieldColumn& column : rows.cells.columns) {
+      for (uint32_t offset = 0; offset < site_count; ++offset) {
+        add_cells(column.field_id, run.first_site_index + offset,
+                  {column.shapes[first_index + offset], column.rows[first_index + offset]},
+                  rows.cells.sample_count);
+      }
+    }
+    first_index += run.site_count;
+    added_count += site_count;
+  }
+  return added_count;
+}
+
+void FieldUsage::add_cells(FieldId field_id, uint32_t site_index, const FieldCells& cells,
+                           uint32_t sample_count) {
+  if (cells.shape == FieldShape()) return;
+  std::vector<Usage>& usages = usages_[field_id];
+  usages.resize(site_count_);
+  if (usages[site_index] != Usage::kUsed) {
+    const bool is_used =
+        !is_omissible_field(schema_.fields, field_id) || has_any_value(cells, sample_count);
+    usages[site_index] = is_used ? Usage::kUsed : Usage::kUnused;
+  }
+  if (field_id != schema_.fields.block_length || !cells.has_integers()) return;
+  int64_t& max_length = max_block_lengths_[site_index];
+  for (uint32_t sample = 0; sample < sample_count; ++sample) {
+    const int64_t length = read_greatest_integer(cells.get_cell(sample)).value_or(0);
+    max_length = std::max({max_length, length, int64_t{0}});
+  }
+}
+
+void FieldUsage::redact_page(uint32_t first_site_index, SiteBlock& page) const {
+  const std::vector<RecordFormat> stored_formats = std::exchange(page.formats, {});
+  for (uint32_t index = 0; index < page.get_site_count(); ++index) {
+    const uint32_t site_index = first_site_index + index;
+    RecordFormat format = stored_formats[page.format_indexes[index]];
+    for (RecordField& field : format) {
+      // kAbsent for a stored field means that the scan has omitted it.
+      const auto usages = usages_.find(field.field_id);
+      const bool is_used = field.shape.get_cell_size() == 0 ||
+                           (usages != usages_.end() && usages->second[site_index] == Usage::kUsed);
+      if (!is_used && field.omission_withdrawal_count == 0) {
+        field.omission_withdrawal_count = withdrawal_count_;
+      }
+    }
+    page.format_indexes[index] = page.add_format(format);
+    if (max_block_lengths_[site_index] < 0) continue;
+    const int64_t span = std::max<int64_t>(measure_span(page, index, schema_.span_keys),
+                                           max_block_lengths_[site_index]);
+    page.reference_lengths[index] = std::min<int64_t>(page.reference_lengths[index], span);
+  }
+}
+
+}  // namespace fidelis
