@@ -1,5 +1,7 @@
 #include "coordinator/gene_service.h"
 
+#include <unordered_set>
+
 #include "base/compression.h"
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
@@ -81,6 +83,7 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
   const BatchSet& batches = *FIDELIS_TRY(index->get_batch_set(request.freeze_name()));
   FIDELIS_TRY(check_assembly(table->contig_lengths, batches.contigs));
   proto::FindGenesResponse response;
+  std::unordered_set<std::string_view> listed_names;
   for (const std::string& name : request.names()) {
     auto found = table->intervals.find(name);
     if (found == table->intervals.end())
@@ -91,6 +94,8 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
       return make_error(ErrorCode::kNotFound, "unknown gene \"{}\"{}", name,
                         suggest_near_match(name, names));
     }
+    // Without repetitions, the annotation bounds the response.
+    if (!listed_names.insert(found->first).second) continue;
     const int previous_count = response.intervals_size();
     for (proto::Interval interval : found->second) {
       interval.set_contig(find_store_contig(batches, interval.contig()));

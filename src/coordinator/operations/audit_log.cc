@@ -56,6 +56,17 @@ AuditLog::AuditLog(AuditConfig config)
 
 Status AuditLog::record_request(const PeerIdentity& peer,
                                 const google::protobuf::Message& request) {
+  // A byte may become an escape of 6 characters, in a string that doubles its capacity.
+  const uint64_t json_bytes = (4 * request.SpaceUsedLong()) + (12 * request.ByteSizeLong());
+  constexpr uint64_t kMinChargedBytes = 2 << 20;
+  ByteBudget::Reservation reservation;
+  if (json_bytes >= kMinChargedBytes) {
+    reservation = json_budget_.try_reserve_bytes(json_bytes);
+    if (!reservation) {
+      return make_error(ErrorCode::kBusy,
+                        "other requests hold the audit log's memory for json_bytes={}", json_bytes);
+    }
+  }
   const std::time_t time = std::time(nullptr);
   return record_entry(time, format_request_entry(time, peer, request),
                       Clock::now() + kAppendQueueTimeout);

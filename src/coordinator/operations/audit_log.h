@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "base/byte_budget.h"
 #include "base/config_file.h"
 #include "base/metrics.h"
 #include "base/mutex.h"
@@ -41,6 +42,8 @@ class AuditLog {
   void delete_old_files(std::time_t time) const;
 
   const AuditConfig config_;
+  /// For the JSON of large requests.
+  ByteBudget json_budget_{uint64_t{512} << 20};
   Metric& failure_count_;
   Mutex file_mutex_;
   ConditionVariable file_condition_;
