@@ -75,6 +75,8 @@ StoredStripe::StoredStripe(std::string serialized_record, int64_t record_mod_rev
     SlotExtent extent;
     if (field.number == proto::Stripe::kErasedSampleCountFieldNumber) {
       erased_sample_count = field.varint;
+    } else if (field.number == proto::Stripe::kErasedInfoKeyCountFieldNumber) {
+      erased_info_key_count = field.varint;
     } else if (field.number == proto::Stripe::kVersionFieldNumber) {
       version = field.varint;
     } else if (field.number == proto::Stripe::kSlotsFieldNumber &&

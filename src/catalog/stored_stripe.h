@@ -35,6 +35,7 @@ struct StoredStripe {
   int64_t mod_revision;
   uint32_t version = 0;
   uint32_t erased_sample_count = 0;
+  uint32_t erased_info_key_count = 0;
   /// By slot index.
   std::vector<SlotExtent> data_slots;
 };

@@ -108,6 +108,26 @@ std::vector<int32_t> find_erased_key_indexes(const proto::Manifest& manifest,
   return indexes;
 }
 
+InfoRedaction make_info_redaction(const proto::Manifest& manifest,
+                                  const proto::BatchRecord& record) {
+  InfoRedaction redaction;
+  if (record.withdrawn_sample_indexes().empty()) return redaction;
+  const std::vector<std::string> hidden_keys = list_hidden_info_keys(manifest, record);
+  for (const HeaderLine& line : parse_header_lines(manifest.header_text())) {
+    if (defines_info_key(line, hidden_keys)) {
+      redaction.hidden_key_indexes.push_back(line.dictionary_index);
+    } else if (line.get_kind() == "INFO" && is_recomputed_info_key(line.find_attribute("ID"))) {
+      redaction.count_key_indexes.push_back(line.dictionary_index);
+    }
+  }
+  std::ranges::sort(redaction.hidden_key_indexes);
+  std::ranges::sort(redaction.count_key_indexes);
+  redaction.has_undecided_keys = !list_undecided_info_keys(manifest, record).empty();
+  redaction.has_sample_dependent_info =
+      !redaction.count_key_indexes.empty() || !list_stored_optional_keys(manifest, record).empty();
+  return redaction;
+}
+
 proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::BatchRecord& record,
                                 std::span<const uint32_t> naming_line_indexes) {
   proto::Manifest redacted = manifest;

@@ -63,4 +63,17 @@ class WithdrawnNames {
   std::unordered_map<uint64_t, const Batch*> batches_by_hash_;
 };
 
+/// What grants tell the nodes about the INFO keys of a batch. Empty without a withdrawn sample.
+struct InfoRedaction {
+  /// Ascending dictionary indexes, of list_hidden_info_keys() and of AC, AN and AF.
+  std::vector<int32_t> hidden_key_indexes;
+  std::vector<int32_t> count_key_indexes;
+  bool has_undecided_keys = false;
+  /// Whether a further withdrawal would hide INFO values.
+  bool has_sample_dependent_info = false;
+};
+
+InfoRedaction make_info_redaction(const proto::Manifest& manifest,
+                                  const proto::BatchRecord& record);
+
 }  // namespace fidelis

@@ -22,10 +22,12 @@ Result<std::shared_ptr<const BatchGrants>> BatchGrants::parse_grants(
     for (int index = 0; index < grant.stripe_indexes_size(); ++index) {
       Entry& entry = grants->entries_.emplace_back(
           Entry{grant.stripe_indexes(index), grant.slot_masks(index), 0, signed_grant});
-      for (const proto::HiddenSamples& hidden : grant.hidden_samples()) {
-        if (hidden.stripe_index() != entry.stripe_index) continue;
-        entry.hidden_slot_mask |= get_slot_bit(hidden.slot_index());
-      }
+      const auto hide_slot = [&](const auto& slot) {
+        if (slot.stripe_index() != entry.stripe_index) return;
+        entry.hidden_slot_mask |= get_slot_bit(slot.slot_index());
+      };
+      std::ranges::for_each(grant.hidden_samples(), hide_slot);
+      std::ranges::for_each(grant.redacted_site_slots(), hide_slot);
     }
   }
   std::ranges::sort(grants->entries_, {}, &Entry::stripe_index);

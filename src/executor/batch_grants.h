@@ -13,7 +13,7 @@ namespace fidelis {
 struct SlotGrant {
   /// Null for a server, and for a slot that no grant covers, which nodes then refuse.
   std::shared_ptr<const std::string> signed_grant;
-  /// False for a tile with a withdrawn sample, which only tasks can read.
+  /// False for a chunk with values that a withdrawal hides, which only tasks can read.
   bool allows_pages = true;
   /// The slots of the stripe that it covers.
   uint32_t slot_mask = UINT32_MAX;

@@ -8,7 +8,16 @@
 namespace fidelis {
 namespace {
 
-Result<std::vector<uint32_t>> apply_grant(const proto::Grant& grant, const ChunkKey& key) {
+const proto::RedactedSiteSlot* find_redacted_site_slot(const proto::Grant& grant,
+                                                       const ChunkKey& key) {
+  for (const proto::RedactedSiteSlot& slot : grant.redacted_site_slots()) {
+    if (slot.stripe_index() == key.stripe_index && slot.slot_index() == key.slot_index)
+      return &slot;
+  }
+  return nullptr;
+}
+
+Result<ChunkRedaction> apply_grant(const proto::Grant& grant, const ChunkKey& key) {
   const auto stripe = std::ranges::find(grant.stripe_indexes(), key.stripe_index);
   const auto mask = grant.slot_masks().begin() + (stripe - grant.stripe_indexes().begin());
   if (grant.attempt_id() != key.attempt_id || mask == grant.slot_masks().end() ||
@@ -24,12 +33,24 @@ Result<std::vector<uint32_t>> apply_grant(const proto::Grant& grant, const Chunk
       return make_error(ErrorCode::kNotFound, "an erasure has replaced {}", format_chunk_key(key));
     }
   }
+  ChunkRedaction redaction;
   for (const proto::HiddenSamples& hidden : grant.hidden_samples()) {
     if (hidden.stripe_index() == key.stripe_index && hidden.slot_index() == key.slot_index) {
-      return std::vector(hidden.sample_indexes().begin(), hidden.sample_indexes().end());
+      redaction.sample_indexes.assign(hidden.sample_indexes().begin(),
+                                      hidden.sample_indexes().end());
+      redaction.allows_pages = false;
     }
   }
-  return std::vector<uint32_t>();
+  if (const proto::RedactedSiteSlot* slot = find_redacted_site_slot(grant, key)) {
+    redaction.allows_pages = false;
+    redaction.hidden_key_indexes.assign(grant.hidden_key_indexes().begin(),
+                                        grant.hidden_key_indexes().end());
+    if (slot->masks_counts()) {
+      redaction.masked_key_indexes.assign(grant.count_key_indexes().begin(),
+                                          grant.count_key_indexes().end());
+    }
+  }
+  return redaction;
 }
 
 /// Returns the Grant.sample_group_numbers of the slots whose cells the chunk holds: its own, or for
@@ -47,7 +68,7 @@ std::span<const uint32_t> find_sample_group_numbers(const proto::Grant& grant,
 }
 
 /// Whether a read of `sample_indexes`, or of all samples if that is empty, may cover cells that
-/// were withdrawn after `grant` was issued. `grant` covers `key`.
+/// were withdrawn after `grant` was issued, or INFO values derived from them. `grant` covers `key`.
 bool may_read_withdrawn_cells(const proto::BatchWithdrawals& withdrawals, const proto::Grant& grant,
                               const ChunkKey& key, std::span<const uint32_t> sample_indexes) {
   if (withdrawals.is_batch_withdrawn()) return true;
@@ -59,6 +80,12 @@ bool may_read_withdrawn_cells(const proto::BatchWithdrawals& withdrawals, const 
     return true;
   }
   const std::span<const uint32_t> group_numbers = find_sample_group_numbers(grant, key);
+  if (grant.has_sample_dependent_info() &&
+      std::ranges::count(group_numbers, kSiteGroupNumber) > 0) {
+    const proto::RedactedSiteSlot* slot = find_redacted_site_slot(grant, key);
+    if (slot == nullptr || (!slot->masks_counts() && !grant.count_key_indexes().empty()))
+      return true;
+  }
   for (auto rank = static_cast<int>(listed_count - added_count); rank < listed_count; ++rank) {
     const uint32_t group_number = kFirstTileGroupNumber + withdrawals.sample_group_indexes(rank);
     if (std::ranges::count(group_numbers, group_number) > 0 &&
@@ -119,24 +146,24 @@ Status GrantVerifier::authorize_write(const PeerIdentity& peer, uint32_t node_id
                     format_chunk_key(key));
 }
 
-Result<std::vector<uint32_t>> GrantVerifier::authorize_task(
+Result<ChunkRedaction> GrantVerifier::authorize_task(
     const PeerIdentity& peer, const ChunkKey& key, const proto::ChunkAccess& access,
     std::span<const uint32_t> sample_indexes) const {
   if (peer.role == Role::kServer) {
     FIDELIS_TRY(check_server_lease_());
-    return std::vector<uint32_t>();
+    return ChunkRedaction();
   }
   const std::shared_ptr<const Keys> state = get_keys();
   const proto::Grant grant = FIDELIS_TRY(verify_grant(*state, peer, access.grant()));
-  auto hidden_samples = apply_grant(grant, key);
-  if (grant.revision() >= state->withdrawal_revision) return hidden_samples;
+  auto redaction = apply_grant(grant, key);
+  if (grant.revision() >= state->withdrawal_revision) return redaction;
   if (access.is_grant_renewed()) {
-    if (!hidden_samples) return hidden_samples;
+    if (!redaction) return redaction;
     const auto batch = std::ranges::find(state->withdrawals, grant.attempt_id(),
                                          &proto::BatchWithdrawals::attempt_id);
     if (batch == state->withdrawals.end() ||
         !may_read_withdrawn_cells(*batch, grant, key, sample_indexes)) {
-      return hidden_samples;
+      return redaction;
     }
   }
   return make_error(ErrorCode::kConflict,
@@ -146,9 +173,9 @@ Result<std::vector<uint32_t>> GrantVerifier::authorize_task(
 
 Status GrantVerifier::authorize_pages(const PeerIdentity& peer, const ChunkKey& key,
                                       const proto::ChunkAccess& access) const {
-  if (FIDELIS_TRY(authorize_task(peer, key, access, {})).empty()) return {};
-  return make_error(ErrorCode::kPermissionDenied, "the pages of {} hold a withdrawn sample",
-                    format_chunk_key(key));
+  if (FIDELIS_TRY(authorize_task(peer, key, access, {})).allows_pages) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "the pages of {} hold values of a withdrawn sample", format_chunk_key(key));
 }
 
 }  // namespace fidelis

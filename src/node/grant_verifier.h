@@ -15,6 +15,16 @@
 
 namespace fidelis {
 
+/// What a user must not get of one chunk.
+struct ChunkRedaction {
+  /// Of a tile.
+  std::vector<uint32_t> sample_indexes;
+  /// Of a site chunk: the INFO keys that a task must omit, and those whose values it masks.
+  std::vector<int32_t> hidden_key_indexes;
+  std::vector<int32_t> masked_key_indexes;
+  bool allows_pages = true;
+};
+
 /// Decides what a node sends of a chunk. It reads no clock: a grant expires with its key.
 /// Thread-safe.
 class GrantVerifier {
@@ -27,15 +37,15 @@ class GrantVerifier {
 
   void update_keys(const proto::GetAccessListResponse& response);
 
-  /// Returns the samples of the tile whose cells `peer` must not get. A server needs no grant.
+  /// Returns what `peer` must not get of the chunk. A server needs no grant.
   /// `sample_indexes` are those of the task, and empty for all samples.
   /// Errors: kConflict for a grant that has expired or precedes a withdrawal; kNotFound for a chunk
   /// that an erasure has replaced; kPermissionDenied.
-  Result<std::vector<uint32_t>> authorize_task(const PeerIdentity& peer, const ChunkKey& key,
-                                               const proto::ChunkAccess& access,
-                                               std::span<const uint32_t> sample_indexes) const;
+  Result<ChunkRedaction> authorize_task(const PeerIdentity& peer, const ChunkKey& key,
+                                        const proto::ChunkAccess& access,
+                                        std::span<const uint32_t> sample_indexes) const;
 
-  /// As authorize_task(), and refuses a tile with such samples.
+  /// As authorize_task(), and refuses a chunk that only tasks may read.
   Status authorize_pages(const PeerIdentity& peer, const ChunkKey& key,
                          const proto::ChunkAccess& access) const;
 

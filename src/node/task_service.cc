@@ -5,6 +5,7 @@
 #include "base/allocation_failure.h"
 #include "executor/page_request.h"
 #include "node/read_service.h"
+#include "operators/site_request.h"
 #include "operators/tile_task.h"
 #include "proto/tile_task.pb.h"
 
@@ -115,18 +116,9 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
         outcome_(batch_->outcomes[task_index]) {}
 
   void start_task() {
-    const auto& samples = request_.task().sample_indexes();
-    const auto hidden_samples =
-        context_.grants.authorize_task(batch_->call->get_peer(), key_, request_.access(),
-                                       std::span(samples.data(), samples.size()));
-    if (!hidden_samples) {
-      outcome_ = hidden_samples.get_error();
+    if (const Status status = authorize_task(); !status) {
+      outcome_ = status.get_error();
       return;
-    }
-    if (!hidden_samples->empty()) {
-      masked_task_.emplace(request_.task())
-          .mutable_hidden_sample_indexes()
-          ->Assign(hidden_samples->begin(), hidden_samples->end());
     }
     const auto& site_counts = request_.task().site_counts();
     const int64_t site_count = std::reduce(site_counts.begin(), site_counts.end(), int64_t{0});
@@ -139,6 +131,29 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
   enum class Dispatch : uint8_t { kInline, kQueue, kDecline };
 
   const proto::TileTask& get_task() const { return masked_task_ ? *masked_task_ : request_.task(); }
+
+  Status authorize_task() {
+    const auto& samples = request_.task().sample_indexes();
+    const ChunkRedaction redaction = FIDELIS_TRY(
+        context_.grants.authorize_task(batch_->call->get_peer(), key_, request_.access(),
+                                       std::span(samples.data(), samples.size())));
+    if (redaction.allows_pages) return {};
+    masked_task_.emplace(request_.task())
+        .mutable_hidden_sample_indexes()
+        ->Assign(redaction.sample_indexes.begin(), redaction.sample_indexes.end());
+    if (!masked_task_->has_sites()) return {};
+    proto::SitesOperator& sites = *masked_task_->mutable_sites();
+    sites.mutable_masked_key_indexes()->Assign(redaction.masked_key_indexes.begin(),
+                                               redaction.masked_key_indexes.end());
+    // Omitting the key instead would change the rows of a scan that expects it.
+    const SiteProjection projection = FIDELIS_TRY(SiteRequest::parse_request(sites)).projection;
+    for (const int32_t key_index : redaction.hidden_key_indexes) {
+      if (projection.has_column(kSiteInfo) && projection.info_keys.keeps_key(key_index)) {
+        return make_error(ErrorCode::kConflict, "a withdrawal hides INFO key_index={}", key_index);
+      }
+    }
+    return {};
+  }
 
   Dispatch choose_dispatch(Duration cpu_time) const {
     if (cpu_time <= kMaxInlineTime) return Dispatch::kInline;
@@ -245,7 +260,7 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
                                      : service_.analysis_queue_;
   Result<std::optional<TaskResult>>& outcome_;
   const ChunkKey key_ = make_chunk_key(request_.chunk_id());
-  /// Replaces the request's task for a tile that holds a withdrawn sample.
+  /// Replaces the request's task for a chunk with a ChunkRedaction.
   std::optional<proto::TileTask> masked_task_;
   /// Of the latest read.
   int64_t input_bytes_ = 0;

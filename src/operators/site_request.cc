@@ -6,6 +6,42 @@
 #include "proto/sites_operator.pb.h"
 
 namespace fidelis {
+namespace {
+
+void append_missing_value(Bytes& output, ValueType type) {
+  constexpr uint32_t kMissingFloatBits = 0x7f800001;
+  constexpr uint8_t kMissingInt8Bits = 0x80;
+  if (type == ValueType::kFloat) {
+    append_type_descriptor(output, {type, 1});
+    append_fixed(output, kMissingFloatBits);
+  } else if (type == ValueType::kChar) {
+    append_type_descriptor(output, {type, 1});
+    output.push_back('.');
+  } else {
+    append_type_descriptor(output, {ValueType::kInt8, 1});
+    output.push_back(kMissingInt8Bits);
+  }
+}
+
+void mask_values(std::span<const int32_t> key_indexes, InfoColumn& info) {
+  interleave_info(info);
+  ByteColumn pairs;
+  for (size_t site_index = 0; site_index < info.pair_counts.size(); ++site_index) {
+    ByteReader reader(info.pairs.get_value(site_index));
+    while (const std::optional<InfoPair> pair = read_info_pair(reader)) {
+      if (pair->value.data.empty() || !std::ranges::binary_search(key_indexes, pair->key_index)) {
+        append_bytes(pairs.bytes, pair->bytes);
+      } else {
+        append_typed_integer(pairs.bytes, pair->key_index);
+        append_missing_value(pairs.bytes, pair->value.shape.type);
+      }
+    }
+    pairs.finish_value();
+  }
+  info.pairs = std::move(pairs);
+}
+
+}  // namespace
 
 Result<SiteRequest> SiteRequest::parse_request(const proto::SitesOperator& message) {
   if ((message.extends_spans() || message.has_span_keys()) &&
@@ -23,6 +59,9 @@ Result<SiteRequest> SiteRequest::parse_request(const proto::SitesOperator& messa
                        message.lists_kept_keys(),
                        {valueless_keys.begin(), valueless_keys.end()}};
   SiteRequest request{{message.columns(), std::move(filter)}, message.extends_spans()};
+  request.masked_key_indexes.assign(message.masked_key_indexes().begin(),
+                                    message.masked_key_indexes().end());
+  std::ranges::sort(request.masked_key_indexes);
   if (!message.has_span_keys()) return request;
   const proto::SpanKeys& encoded = message.span_keys();
   const auto type = static_cast<ValueType>(encoded.sv_length_type());
@@ -53,12 +92,15 @@ Result<SiteBlock> SiteRequest::decode_page(const SiteChunkReader& reader, uint32
                                            const ChunkFragments& fragments, PageRows rows) const {
   SiteBlock sites = FIDELIS_TRY(reader.decode_page(page_index, projection, fragments, rows));
   if (span_keys) correct_spans(sites, *span_keys);
+  if (!masked_key_indexes.empty() && projection.has_column(kSiteInfo)) {
+    mask_values(masked_key_indexes, sites.info);
+  }
   return sites;
 }
 
 Status SiteRequest::append_rows(Bytes& output, const SiteChunkReader& reader, uint32_t page_index,
                                 const ChunkFragments& fragments, PageRows rows) const {
-  if (span_keys) {
+  if (span_keys || !masked_key_indexes.empty()) {
     return append_site_rows(output, FIDELIS_TRY(decode_page(reader, page_index, fragments, rows)),
                             projection.columns);
   }

@@ -21,6 +21,8 @@ struct SiteRequest {
   bool extends_spans = false;
   /// Set where needs_span_correction() holds. It needs kSpanColumns.
   std::optional<SpanKeys> span_keys;
+  /// Ascending INFO keys whose values are replaced by one missing integer, float or string.
+  std::vector<int32_t> masked_key_indexes = {};
 
   static constexpr SiteColumnMask kSpanColumns = kSiteAlleles | kSiteStructuralInfo;
 

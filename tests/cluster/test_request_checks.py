@@ -1,12 +1,17 @@
 """Servers check the size and the scope of requests that the client library would not send."""
 
 import contextlib
+import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from harness import Cluster, wait_until
 from harness.certificates import sign_new_key
+from harness.literal_batches import write_literal_batch
+from harness.raw_reader import RawReader
 from harness.rpc import call_method, encode_fields, fetch_response, open_connection, parse_fields
 from harness.users import UNAVAILABLE, add_user, call_servers
 
@@ -37,6 +42,41 @@ def test_request_is_refused_by_its_parsed_size(cluster):
             code, message = fetch_response(connection, method, request)
             assert (code, b"parsed_size_bytes" in message) == (INVALID_ARGUMENT, True), method
             assert call_method(connection, "ListRevokedServersRequest") == 0
+
+
+def test_repeated_elements_do_not_multiply_a_response(cluster, tmp_path):
+    cluster.ingest_batch("a", write_literal_batch(tmp_path / "a.vcf", ["A"], ["5 A C . . GT 0/1"]))
+    table = "".join(f"chr1\t{start}\t{start + 5}\tU6\n" for start in range(0, 1000, 10))
+    cluster.run_command("genes", "import", "-", input=table)
+    reader = RawReader(cluster, "repeating")
+    (_, chunk_id), _ = reader.plan_tile("A")
+    with open_connection(cluster, "coordinator", reader.credentials) as connection:
+        request = encode_fields({1: b"U6"})
+        code, response = fetch_response(connection, "FindGenesRequest", request)
+        assert code == 0
+        _, repeated = fetch_response(connection, "FindGenesRequest", 1000 * request)
+        assert len(repeated) == len(response)
+        # A ChunkId starts with the attempt_id field.
+        for index_count, expected_code in [(1, 0), (1000, INVALID_ARGUMENT)]:
+            request = chunk_id[:9] + encode_fields({2: bytes(index_count)})
+            assert call_method(connection, "GetStripesRequest", request) == expected_code
+
+
+def test_audit_of_concurrent_large_requests_takes_bounded_memory(cluster):
+    credentials = add_user(cluster, "escaping", "reader") / "user"
+    # JSON escapes each of these bytes with 6 characters.
+    request = encode_fields({1: b"\x01" * 1000}) * 24_000
+
+    def send_large_request(_):
+        with open_connection(cluster, "coordinator", credentials, "machine-01") as connection:
+            return call_method(connection, "FindSamplesRequest", request)
+
+    with ThreadPoolExecutor(8) as pool:
+        assert None not in list(pool.map(send_large_request, range(8)))
+    (process_id,) = cluster.get_process_ids("machine-01", "coordinator")
+    status = Path(f"/proc/{process_id}/status").read_text()
+    peak_mebibytes = int(re.search(r"VmHWM:\s+(\d+)", status)[1]) >> 10
+    assert peak_mebibytes < 1300
 
 
 def test_revoked_machine_has_no_unlisted_key_and_accepts_a_replacement(cluster, tmp_path):

@@ -38,17 +38,41 @@ bool add_hidden_samples(const Batch& batch, uint32_t stripe_index, uint32_t slot
   return grant.hidden_samples_size() > former_count;
 }
 
+/// Returns whether a site chunk of `slot_mask` still holds INFO values that a withdrawal hides.
+bool add_redacted_site_slots(const Batch& batch, const InfoRedaction& redaction,
+                             uint32_t stripe_index, uint32_t slot_mask, proto::Grant& grant) {
+  const StoredStripe& stripe = *batch.stripes[stripe_index];
+  const bool masks_counts =
+      std::cmp_less(stripe.erased_sample_count, batch.record.withdrawn_sample_indexes_size());
+  const bool has_hidden_keys =
+      redaction.has_undecided_keys ||
+      std::cmp_less(stripe.erased_info_key_count, batch.record.erased_info_keys_size());
+  if (!has_hidden_keys && (!masks_counts || !redaction.has_sample_dependent_info)) return false;
+  const int former_count = grant.redacted_site_slots_size();
+  for (; slot_mask != 0; slot_mask &= slot_mask - 1) {
+    const uint32_t slot_index = std::countr_zero(slot_mask);
+    if (!stripe.data_slots[slot_index].is_site) continue;
+    proto::RedactedSiteSlot& slot = *grant.add_redacted_site_slots();
+    slot.set_stripe_index(stripe_index);
+    slot.set_slot_index(slot_index);
+    slot.set_masks_counts(masks_counts);
+  }
+  return grant.redacted_site_slots_size() > former_count;
+}
+
 uint32_t get_sample_group_number(const StoredStripe& stripe, size_t slot_index) {
   if (slot_index >= stripe.data_slots.size()) return kParityGroupNumber;
   const auto& slot = stripe.data_slots[slot_index];
   return slot.is_site ? kSiteGroupNumber : kFirstTileGroupNumber + slot.sample_group_index;
 }
 
-void add_stripe(const Batch& batch, uint32_t stripe_index, uint32_t slot_mask,
-                proto::Grant& grant) {
+void add_stripe(const Batch& batch, const InfoRedaction& redaction, uint32_t stripe_index,
+                uint32_t slot_mask, proto::Grant& grant) {
   const StoredStripe& stripe = *batch.stripes[stripe_index];
   const size_t data_slot_count = stripe.data_slots.size();
-  if (!add_hidden_samples(batch, stripe_index, slot_mask, grant) &&
+  const bool has_redacted_sites =
+      add_redacted_site_slots(batch, redaction, stripe_index, slot_mask, grant);
+  if (!add_hidden_samples(batch, stripe_index, slot_mask, grant) && !has_redacted_sites &&
       std::cmp_equal(std::popcount(slot_mask), data_slot_count)) {
     slot_mask = (1U << (data_slot_count + kParitySlotCount)) - 1;
   }
@@ -83,8 +107,8 @@ std::string GrantIssuer::sign_write_grant(const proto::Stripe& placed_stripe) co
   return get_thread_signer(key_).sign_grant(grant, user_fingerprint_);
 }
 
-void GrantIssuer::add_grants(const Batch& batch, std::span<const SlotPosition> slots,
-                             SignedGrants& grants) const {
+void GrantIssuer::add_grants(const Batch& batch, const InfoRedaction& redaction,
+                             std::span<const SlotPosition> slots, SignedGrants& grants) const {
   if (key_.empty()) return;
   std::vector<SlotPosition> sorted(slots.begin(), slots.end());
   std::ranges::sort(sorted, {}, [](SlotPosition slot) -> uint32_t { return slot.stripe_index; });
@@ -101,7 +125,14 @@ void GrantIssuer::add_grants(const Batch& batch, std::span<const SlotPosition> s
       for (; next != sorted.end() && next->stripe_index == stripe_index; ++next) {
         slot_mask |= 1U << next->slot_index;
       }
-      add_stripe(batch, stripe_index, slot_mask, grant);
+      add_stripe(batch, redaction, stripe_index, slot_mask, grant);
+    }
+    grant.set_has_sample_dependent_info(redaction.has_sample_dependent_info);
+    if (!grant.redacted_site_slots().empty()) {
+      grant.mutable_hidden_key_indexes()->Assign(redaction.hidden_key_indexes.begin(),
+                                                 redaction.hidden_key_indexes.end());
+      grant.mutable_count_key_indexes()->Assign(redaction.count_key_indexes.begin(),
+                                                redaction.count_key_indexes.end());
     }
     grants.Add(get_thread_signer(key_).sign_grant(grant, user_fingerprint_));
   }

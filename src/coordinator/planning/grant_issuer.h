@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "catalog/withdrawal.h"
 #include "coordinator/planning/batch_index.h"
 #include "rpc/identity.h"
 
@@ -22,9 +23,9 @@ class GrantIssuer {
                                            const PeerIdentity& peer);
 
   /// Appends grants of `slots`, which are data slots of `batch`. They also grant the parity of each
-  /// stripe whose data slots are all among them and hold no withdrawn sample.
-  void add_grants(const Batch& batch, std::span<const SlotPosition> slots,
-                  SignedGrants& grants) const;
+  /// stripe whose data slots are all among them and hold nothing that a withdrawal hides.
+  void add_grants(const Batch& batch, const InfoRedaction& redaction,
+                  std::span<const SlotPosition> slots, SignedGrants& grants) const;
   /// Returns the grant for the writes of the primaries of `placed_stripe`.
   std::string sign_write_grant(const proto::Stripe& placed_stripe) const;
 

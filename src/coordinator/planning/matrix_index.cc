@@ -154,6 +154,9 @@ Status MatrixIndex::add_batch(const Batch& batch, const RedactedNames& changed_n
   append_bytes(identity, view_as_bytes(batch.record.SerializeAsString()));
   for (const uint32_t line_index : indexed.naming_line_indexes) append_fixed(identity, line_index);
   indexed.manifest_digest = compute_digest(identity).serialize_bytes();
+  indexed.info_redaction = known != nullptr && known->manifest_digest == indexed.manifest_digest
+                               ? known->info_redaction
+                               : make_info_redaction(*batch.manifest, batch.record);
   // A reload or a recovery gives the manifest a new address.
   indexed.index = known != nullptr && known->manifest == batch.manifest
                       ? known->index

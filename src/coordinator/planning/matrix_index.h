@@ -26,6 +26,7 @@ struct IndexedBatch {
   std::vector<uint32_t> sample_indexes;
   /// From find_naming_lines().
   std::vector<uint32_t> naming_line_indexes = {};
+  InfoRedaction info_redaction = {};
 };
 
 /// The contigs of some batches. Batch sets with equal contigs share one list.

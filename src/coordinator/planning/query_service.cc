@@ -131,7 +131,8 @@ Result<proto::GetGrantsResponse> QueryService::get_site_grant(
   }
   proto::GetGrantsResponse response;
   FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, call.get_peer()))
-      .add_grants(*batch, positions, *response.mutable_grants());
+      .add_grants(*batch, make_info_redaction(*batch->manifest, batch->record), positions,
+                  *response.mutable_grants());
   return response;
 }
 
@@ -146,11 +147,16 @@ Result<proto::GetStripesResponse> QueryService::get_stripes(const proto::GetStri
   }
   proto::GetStripesResponse response;
   size_t size_bytes = 0;
+  std::unordered_set<uint32_t> listed_indexes;
   for (const uint32_t stripe_index : request.stripe_indexes()) {
     const StoredStripe* stripe = batch != nullptr ? batch->find_stripe(stripe_index) : nullptr;
     if (stripe == nullptr) {
       return make_error(ErrorCode::kNotFound, "unknown stripe: attempt_id={:016x} stripe_index={}",
                         request.attempt_id(), stripe_index);
+    }
+    if (!listed_indexes.insert(stripe_index).second) {
+      return make_error(ErrorCode::kInvalidArgument, "stripe_indexes repeats stripe_index={}",
+                        stripe_index);
     }
     size_bytes += stripe->serialized_stripe.size();
     if (size_bytes > kMaxMessageBytes) {

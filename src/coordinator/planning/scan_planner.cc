@@ -176,7 +176,7 @@ Result<proto::SerializedPlan> plan_scan(const CatalogSnapshot& snapshot, const M
     std::vector<SlotPosition> positions;
     if (!plan.has_deferred_slots()) positions = list_positions(*indexed->index, groups);
     const std::vector<SelectedSlot> slots = gather_slots(batch, positions);
-    issuer.add_grants(batch, positions, *plan.mutable_grants());
+    issuer.add_grants(batch, indexed->info_redaction, positions, *plan.mutable_grants());
     plan.SerializeToString(&serialized_plan);
     append_slots(slots, serialized_plan);
   }
@@ -214,7 +214,7 @@ Result<proto::BatchPlan> list_slots(const CatalogSnapshot& snapshot, const Matri
   const std::vector<SlotPosition> positions = list_positions(*indexed->index, groups);
   append_slots(gather_slots(batch, positions), slots);
   FIDELIS_CHECK(plan.MergeFromString(slots));
-  issuer.add_grants(batch, positions, *plan.mutable_grants());
+  issuer.add_grants(batch, indexed->info_redaction, positions, *plan.mutable_grants());
   return plan;
 }
 
@@ -232,7 +232,7 @@ Result<proto::GetGrantsResponse> renew_grants(const CatalogSnapshot& snapshot,
   const GroupSelection groups = select_groups(*indexed->index, parse_regions(request.regions()),
                                               sample_indexes, request.omits_tiles());
   proto::GetGrantsResponse response;
-  issuer.add_grants(*snapshot.find_batch(request.attempt_id()),
+  issuer.add_grants(*snapshot.find_batch(request.attempt_id()), indexed->info_redaction,
                     list_positions(*indexed->index, groups), *response.mutable_grants());
   return response;
 }

@@ -114,6 +114,10 @@ void SiteLocator::start_node_search() {
 }
 
 bool SiteLocator::advance_search(bool is_blocking_output) {
+  // The read of an index is empty if the grant allows only tasks.
+  if (const auto data = read_->get_data(); data && !data->task_result && !data->index.site) {
+    start_node_search();
+  }
   if (!read_->get_data()) {
     if (is_blocking_output) read_->mark_blocking_output();
     return false;

@@ -20,16 +20,22 @@ PlanFunction make_plan_function(std::span<SitePageLoad* const> pages) {
   };
 }
 
-void start_sites_task(FetchContext& context, const std::shared_ptr<const SlotSources>& sources,
-                      std::span<SitePageLoad* const> pages, double output_fraction) {
+/// The task runs if a source runs tasks on its node, or if the grant allows no pages.
+void start_sites_read(FetchContext& context, const std::shared_ptr<const SlotSources>& sources,
+                      std::span<SitePageLoad* const> pages, bool reads_selected_sites,
+                      double output_fraction) {
   const auto task = std::make_shared<proto::TileTask>();
   proto::SitesOperator& message = *task->mutable_sites();
   pages[0]->request->set_request(message);
   uint64_t result_bytes = 0;
   for (SitePageLoad* load : pages) {
     load->task_page_index = message.pages_size();
-    set_page_rows(load->page_index, load->ranges, *message.add_pages());
-    result_bytes += load->size_bytes * load->count_selected_sites() / load->page.site_count;
+    load->reads_selected_sites = reads_selected_sites;
+    const SiteRange whole_page{0, load->page.site_count};
+    const auto ranges =
+        reads_selected_sites ? std::span<const SiteRange>(load->ranges) : std::span(&whole_page, 1);
+    set_page_rows(load->page_index, ranges, *message.add_pages());
+    result_bytes += load->size_bytes * count_range_sites(ranges) / load->page.site_count;
   }
   const auto read = SlotRead::start_read(context, sources,
                                          {.plan_ranges = make_plan_function(pages),
@@ -39,7 +45,8 @@ void start_sites_task(FetchContext& context, const std::shared_ptr<const SlotSou
   for (SitePageLoad* load : pages) load->read = read;
 }
 
-bool selects_few_sites(std::span<SitePageLoad* const> pages) {
+bool suits_node_selection(FetchContext& context, const SlotState& state,
+                          std::span<SitePageLoad* const> pages) {
   uint64_t selected_count = 0;
   uint64_t site_count = 0;
   for (const SitePageLoad* load : pages) {
@@ -47,7 +54,9 @@ bool selects_few_sites(std::span<SitePageLoad* const> pages) {
     selected_count += load->count_selected_sites();
     site_count += load->page.site_count;
   }
-  return selected_count * tuning::kMinFilterFactor <= site_count;
+  return selected_count * tuning::kMinFilterFactor <= site_count ||
+         !context.grants.find_grant(*state.batch, state.stripe_index, state.slot_index)
+              .allows_pages;
 }
 
 }  // namespace
@@ -72,16 +81,15 @@ void start_page_loads(FetchContext& context, const std::shared_ptr<const SlotSou
     if (!load->sites) missing_pages.push_back(load);
   }
   if (missing_pages.empty()) return;
-  if (!selects_few_sites(missing_pages)) {
-    const auto read = SlotRead::start_read(context, sources,
-                                           {make_plan_function(missing_pages), output_fraction});
-    for (SitePageLoad* load : missing_pages) load->read = read;
-    return;
+  if (!suits_node_selection(context, *sources->state, missing_pages)) {
+    return start_sites_read(context, sources, missing_pages, /*reads_selected_sites=*/false,
+                            output_fraction);
   }
   const std::shared_ptr<const SlotSources> task_sources = make_task_sources(*sources);
   for (std::span remaining = missing_pages; !remaining.empty();) {
     const size_t page_count = std::min(remaining.size(), tuning::kMaxTaskPageCount);
-    start_sites_task(context, task_sources, remaining.first(page_count), output_fraction);
+    start_sites_read(context, task_sources, remaining.first(page_count),
+                     /*reads_selected_sites=*/true, output_fraction);
     remaining = remaining.subspan(page_count);
   }
 }
@@ -90,6 +98,7 @@ SitePageTask::SitePageTask(const SitePageLoad& load)
     : request(load.request),
       page_index(load.page_index),
       task_page_index(load.task_page_index),
+      reads_selected_sites(load.reads_selected_sites),
       page(load.page),
       sites(load.sites),
       data(load.sites ? nullptr : load.read->get_data()) {}
@@ -105,9 +114,10 @@ Result<std::shared_ptr<const SiteBlock>> SitePageTask::decode_page(
     return std::make_shared<const SiteBlock>(std::move(decoded));
   };
   if (data->task_result) {
-    const ByteSpan bytes = find_page_result(data->task_result->bytes.get_span(), *task_page_index);
-    return share_sites(FIDELIS_TRY(
-        decode_site_rows(bytes, page, count_range_sites(selected_ranges), request->projection)));
+    const ByteSpan bytes = find_page_result(data->task_result->bytes.get_span(), task_page_index);
+    const uint32_t site_count =
+        reads_selected_sites ? count_range_sites(selected_ranges) : page.site_count;
+    return share_sites(FIDELIS_TRY(decode_site_rows(bytes, page, site_count, request->projection)));
   }
   const SiteChunkReader& reader = *data->index.site;
   if (const uint32_t count = reader.get_pages()[page_index].site_count; count != page.site_count) {
@@ -116,13 +126,14 @@ Result<std::shared_ptr<const SiteBlock>> SitePageTask::decode_page(
   }
   // The node of a task has declined it, or is down.
   const std::vector<uint32_t> rows =
-      task_page_index ? list_range_sites(selected_ranges) : std::vector<uint32_t>();
+      reads_selected_sites ? list_range_sites(selected_ranges) : std::vector<uint32_t>();
   return share_sites(FIDELIS_TRY(request->decode_page(reader, page_index, data->fragments, rows)));
 }
 
 void SitePageTask::cache_page(ScanResources& resources,
                               std::shared_ptr<const SiteBlock> decoded) const {
-  if (!data || task_page_index || resources.options.site_cache_bytes == 0) return;
+  if (!data || data->task_result || reads_selected_sites || resources.options.site_cache_bytes == 0)
+    return;
   const size_t size_bytes = decoded->get_memory_size();
   resources.site_pages.insert_value({data->digest, page_index, request->projection},
                                     std::move(decoded), size_bytes);

@@ -23,8 +23,10 @@ struct SitePageLoad {
   /// These are set by start_page_loads().
   std::shared_ptr<const SiteRequest> request;
   std::shared_ptr<SlotRead> read;
-  /// The page's index in the task of `read`, which selects `ranges`. Absent without a task.
-  std::optional<uint32_t> task_page_index;
+  /// The page's index in the task of `read`.
+  uint32_t task_page_index = 0;
+  /// Whether `read` selects `ranges` instead of the whole page.
+  bool reads_selected_sites = false;
 
   bool has_arrived() const { return sites || read->get_data(); }
   uint32_t count_selected_sites() const { return count_range_sites(ranges); }
@@ -53,7 +55,8 @@ struct SitePageTask {
 
   std::shared_ptr<const SiteRequest> request;
   uint32_t page_index = 0;
-  std::optional<uint32_t> task_page_index;
+  uint32_t task_page_index = 0;
+  bool reads_selected_sites = false;
   SitePage page;
   std::shared_ptr<const SiteBlock> sites;
   std::shared_ptr<const SlotData> data;

@@ -117,8 +117,8 @@ SitePageQueue::PageDecode SitePageQueue::take_input(Entry& entry) {
   task.interleaves_info = context_.limits.interleaves_info;
   context_.fetch.stats.useful_bytes += task.count_useful_bytes(load);
   const bool defers_columns = context_.limits.may_defer_site_columns &&
-                              !context_.caches_site_pages && task.data && !task.task_page_index &&
-                              !task.request->span_keys &&
+                              !context_.caches_site_pages && task.data && !task.data->task_result &&
+                              !task.reads_selected_sites && !task.request->span_keys &&
                               entry.sites.range.count == task.page.site_count;
   load.sites.reset();
   load.read.reset();
