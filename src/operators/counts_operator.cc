@@ -1,6 +1,7 @@
 #include "operators/counts_operator.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/compression.h"
 #include "matrix/cell_selection.h"
@@ -49,11 +50,22 @@ Result<Bytes> run_counts_operator(const proto::CountsOperator& request, const Se
                       derivation_counter.get_site_count(), sample_count, kMaxEvidenceCellCount);
   }
   const SampleSubsets groups = FIDELIS_TRY(decode_groups(request, sample_count));
+  const GroupTallyLimit limit(groups, request.lists_carriers());
+  uint64_t allele_count = 0;
   proto::TileCounts encoded;
   while (encoded.groups_size() < request.groups_size()) encoded.add_groups();
   ScratchArena arena;
   const auto count_slice = [&](std::span<const uint32_t> site_indexes,
                                const CellBlock& cells) -> Status {
+    allele_count =
+        std::accumulate(cells.allele_counts.begin(), cells.allele_counts.end(), allele_count);
+    if (!limit.admits_sites(tile.selection.site_indexes.size(), allele_count) ||
+        derivations.size() > limit.get_max_row_count()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the tallies of group_count={} exceed the memory of a task: site_count={} "
+                        "derivation_count={}",
+                        groups.size(), tile.selection.site_indexes.size(), derivations.size());
+    }
     GenotypeCounts counts(cells.allele_counts, request.lists_carriers());
     std::vector<GenotypeCounts> group_counts(groups.size(), counts);
     for (uint32_t site = 0; site < cells.site_count; ++site) {

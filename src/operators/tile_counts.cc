@@ -5,6 +5,8 @@
 namespace fidelis {
 namespace {
 
+constexpr uint64_t kMaxGroupTallyBytes = 32 << 20;
+
 uint32_t count_diploid_copies(const AlleleTally& tally) {
   return tally.count_carriers() + tally.homozygous_count;
 }
@@ -26,6 +28,30 @@ Error make_mismatch_error(CountedRectangle rectangle) {
 }
 
 }  // namespace
+
+GroupTallyLimit::GroupTallyLimit(const SampleSubsets& groups, bool lists_carriers) {
+  // Each in a GenotypeCounts and in a TileCounts, with their spare capacity.
+  constexpr uint64_t kAlleleBytes = 48;
+  constexpr uint64_t kCarrierBytes = 16;
+  for (const std::vector<uint32_t>& samples : groups) {
+    allele_size_bytes_ += kAlleleBytes;
+    if (lists_carriers) site_size_bytes_ += samples.size() * kCarrierBytes;
+  }
+}
+
+bool GroupTallyLimit::admits_sites(uint64_t site_count, uint64_t allele_count) const {
+  return site_count <= 1 || (site_count * site_size_bytes_) + (allele_count * allele_size_bytes_) <=
+                                kMaxGroupTallyBytes;
+}
+
+uint64_t GroupTallyLimit::get_max_row_count() const {
+  return std::max<uint64_t>(1, kMaxGroupTallyBytes / (site_size_bytes_ + (2 * allele_size_bytes_)));
+}
+
+void GroupTallyLimit::merge_limit(const GroupTallyLimit& other) {
+  allele_size_bytes_ = std::max(allele_size_bytes_, other.allele_size_bytes_);
+  site_size_bytes_ = std::max(site_size_bytes_, other.site_size_bytes_);
+}
 
 void append_tile_counts(const GenotypeCounts& counts, uint32_t sample_count,
                         proto::TileCounts& encoded) {

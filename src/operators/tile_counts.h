@@ -11,6 +11,26 @@ inline constexpr uint32_t kMaxCountedSiteCount = 1U << 16;
 /// Bounds the cells that a DerivationCounter holds.
 inline constexpr uint64_t kMaxEvidenceCellCount = 1U << 24;
 
+/// A Counts task holds a tally of each allele, and one of each derivation, for each of its groups.
+/// This bounds them to about 30 MB of a node's memory per thread.
+class GroupTallyLimit {
+ public:
+  GroupTallyLimit() = default;
+  /// `groups` are those of one tile.
+  GroupTallyLimit(const SampleSubsets& groups, bool lists_carriers);
+
+  /// `allele_count` includes the REF alleles. One site is always admitted.
+  bool admits_sites(uint64_t site_count, uint64_t allele_count) const;
+  /// Returns how many biallelic sites, and how many derivations, are admitted.
+  uint64_t get_max_row_count() const;
+  /// Makes the limit at least as strict as `other`.
+  void merge_limit(const GroupTallyLimit& other);
+
+ private:
+  uint64_t allele_size_bytes_ = 0;
+  uint64_t site_size_bytes_ = 1;
+};
+
 /// Appends every site of `counts`, which were taken over `sample_count` samples.
 void append_tile_counts(const GenotypeCounts& counts, uint32_t sample_count,
                         proto::TileCounts& encoded);

@@ -16,46 +16,106 @@ std::vector<uint64_t> list_site_keys(const BatchRows& rows) {
   return keys;
 }
 
+/// Keeps `site_indexes` of `counts` and of its groups, and no derivation.
+void select_counts(std::span<const size_t> site_indexes, BatchCounts& counts) {
+  GenotypeCounts source = std::exchange(counts.sites, GenotypeCounts({}, false));
+  GenotypeCounts& selected = counts.sites;
+  for (const size_t site : site_indexes) {
+    selected.sites.push_back(source.sites[site]);
+    for (size_t allele = source.allele_offsets[site]; allele < source.allele_offsets[site + 1];
+         ++allele) {
+      selected.alleles.push_back(source.alleles[allele]);
+      if (!source.carriers.empty()) selected.carriers.push_back(std::move(source.carriers[allele]));
+    }
+    selected.allele_offsets.push_back(selected.alleles.size());
+  }
+  counts.derivations = std::vector<SiteTally>();
+  for (BatchCounts& group : counts.groups) select_counts(site_indexes, group);
+}
+
 }  // namespace
 
-Result<AlleleGroup> AlleleGroup::count_alleles(const MatrixPlan& plan, const ScanSnapshot& snapshot,
-                                               const CountedGroups& groups, NodeCounter& counter,
-                                               Options options, std::vector<BlockAlleles> parts) {
-  AlleleGroup group;
-  group.groups_ = &groups;
-  group.snapshot_ = &snapshot;
-  group.options_ = options;
-  group.queries_.resize(plan.batches.size());
-  group.derivation_indexes_.resize(plan.batches.size());
-  group.length_record_indexes_.resize(plan.batches.size());
-  group.parts_ = std::move(parts);
-  size_t source_count = 0;
-  for (const BlockAlleles& part : group.parts_) {
-    for (const AlleleRow& row : part.rows) source_count += row.sources.size();
+AlleleGroup::AlleleGroup(const ScanSnapshot& snapshot, const CountedGroups& groups, Options options)
+    : groups_(&groups),
+      snapshot_(&snapshot),
+      options_(options),
+      queries_(snapshot.batches.size()),
+      derivation_indexes_(snapshot.batches.size()),
+      length_record_indexes_(snapshot.batches.size()) {}
+
+Result<std::vector<AlleleGroup>> AlleleGroup::count_alleles(const MatrixPlan& plan,
+                                                            const ScanSnapshot& snapshot,
+                                                            const CountedGroups& groups,
+                                                            NodeCounter& counter, Options options,
+                                                            std::vector<BlockAlleles> parts) {
+  std::vector<AlleleGroup> counted_groups;
+  for (auto part = parts.begin(); part != parts.end();) {
+    AlleleGroup group(snapshot, groups, options);
+    while (part != parts.end() && !group.is_full()) {
+      BlockAlleles& added = group.parts_.emplace_back(std::exchange(*part, {}));
+      *part = group.add_alleles(plan, added);
+      if (part->rows.empty()) (part++)->block.reset();
+    }
+    FIDELIS_TRY(group.count_rows(plan, counter));
+    counted_groups.push_back(std::move(group));
   }
-  group.sources_.reserve(source_count);
-  for (BlockAlleles& part : group.parts_) {
-    group.add_alleles(plan, part);
-    part.block.reset();
-  }
-  group.finish_queries();
-  group.counts_ = FIDELIS_TRY(counter.count_batches(group.queries_));
+  return counted_groups;
+}
+
+Status AlleleGroup::count_rows(const MatrixPlan& plan, NodeCounter& counter) {
+  finish_queries();
+  counts_ = FIDELIS_TRY(counter.count_batches(queries_));
   std::vector<SiteTally> group_calls;
-  for (const DerivedTerm& term : group.derived_terms_) {
-    const BatchCounts& counts = group.counts_[term.batch_index];
+  for (const DerivedTerm& term : derived_terms_) {
+    const BatchCounts& counts = counts_[term.batch_index];
     group_calls.clear();
     for (const BatchCounts& subset : counts.groups) {
       group_calls.push_back(subset.derivations[*term.derivation_index]);
     }
-    group.add_absent_samples(term.row_index, term.batch_index, term.absence,
-                             plan.batches[term.batch_index].sample_count,
-                             counts.derivations[*term.derivation_index], group_calls);
+    add_absent_samples(term.row_index, term.batch_index, term.absence,
+                       plan.batches[term.batch_index].sample_count,
+                       counts.derivations[*term.derivation_index], group_calls);
   }
-  group.sum_totals();
-  return group;
+  sum_totals();
+  release_queries();
+  return {};
 }
 
-void AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
+void AlleleGroup::release_queries() {
+  queries_.clear();
+  derivation_indexes_.clear();
+  length_record_indexes_.clear();
+  // Without a derivation, every counted site is a source.
+  if (std::exchange(derived_terms_, {}).empty()) return;
+  std::vector<std::vector<size_t>> site_indexes(counts_.size());
+  for (const auto& [record, site_index] : sources_)
+    site_indexes[record.batch_index].push_back(site_index);
+  for (size_t batch_index = 0; batch_index < counts_.size(); ++batch_index) {
+    std::vector<size_t>& indexes = site_indexes[batch_index];
+    std::ranges::sort(indexes);
+    indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+    select_counts(indexes, counts_[batch_index]);
+  }
+  for (auto& [record, site_index] : sources_) {
+    const std::vector<size_t>& indexes = site_indexes[record.batch_index];
+    site_index = std::ranges::lower_bound(indexes, site_index) - indexes.begin();
+  }
+}
+
+uint64_t AlleleGroup::measure_derivation(uint32_t batch_index, const Derivation& derivation) const {
+  constexpr uint64_t kCopyCount = 4;
+  constexpr uint64_t kEncodedEvidenceBytes = 32;
+  const ScanBatch& batch = snapshot_->batches[batch_index];
+  const uint64_t tile_count =
+      std::min<uint64_t>(batch.sample_indexes.size(), batch.manifest->sample_group_starts_size());
+  const uint64_t evidence_count = derivation.evidence.size();
+  return (kCopyCount * (sizeof(Derivation) + (evidence_count * sizeof(Evidence)))) +
+         (tile_count * (evidence_count + 1) * kEncodedEvidenceBytes);
+}
+
+BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
+  // A CountedSite, or the tallies of an allele.
+  constexpr uint64_t kAlleleBytes = 24;
   const RowBlock& block = *part.block;
   std::vector<std::vector<uint64_t>> site_keys;
   std::ranges::transform(block.batches, std::back_inserter(site_keys), list_site_keys);
@@ -63,6 +123,7 @@ void AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
     const SiteBlock& sites = *block.batches[batch_index].sites;
     const uint64_t key = site_keys[batch_index][site_index];
     queries_[batch_index].sites.push_back({key, sites.allele_counts[site_index]});
+    query_bytes_ += kAlleleBytes * sites.allele_counts[site_index] * (groups_->names.size() + 1);
     return key;
   };
   AbsenceResolver resolver(plan, block);
@@ -78,6 +139,7 @@ void AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
       if (is_new) {
         record.site_key = request_site(batch_index, record.site_key);
         requested.push_back(record);
+        query_bytes_ += measure_derivation(batch_index, {});
       }
       return entry->second;
     };
@@ -93,8 +155,12 @@ void AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
     for (Evidence& evidence : derivation.evidence) {
       evidence.site_key = request_site(batch_index, evidence.site_key);
     }
-    derived_terms_.push_back({static_cast<uint32_t>(rows_.size() - 1), batch_index, absence,
-                              &derivation_indexes_[batch_index][std::move(derivation)]});
+    const auto [entry, is_new] =
+        derivation_indexes_[batch_index].try_emplace(std::move(derivation));
+    derived_terms_.push_back(
+        {static_cast<uint32_t>(rows_.size() - 1), batch_index, absence, &entry->second});
+    query_bytes_ +=
+        sizeof(DerivedTerm) + (is_new ? measure_derivation(batch_index, entry->first) : 0);
   };
   const auto add_absent_batch = [&](uint32_t batch_index) {
     const Absence absence = resolver.resolve_batch(batch_index);
@@ -111,7 +177,9 @@ void AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
     }
     add_derived_term(batch_index, absence);
   };
+  const size_t first_row_index = rows_.size();
   for (AlleleRow& row : part.rows) {
+    if (is_full()) break;
     for (const auto [batch_index, site_index, allele_index] : row.sources) {
       const SiteBlock& sites = *block.batches[batch_index].sites;
       CarrierRecord record{batch_index, request_site(batch_index, site_index), allele_index,
@@ -135,6 +203,16 @@ void AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
       if (absence == Absence::kUnknownOverlap) report_unknown_overlap(source.batch_index);
     }
   }
+  const std::span added_rows = std::span(rows_).subspan(first_row_index);
+  const std::span other_rows = std::span(part.rows).subspan(added_rows.size());
+  BlockAlleles remainder{
+      std::move(part.block),
+      {std::make_move_iterator(other_rows.begin()), std::make_move_iterator(other_rows.end())}};
+  part.rows.resize(added_rows.size());
+  part.rows.shrink_to_fit();
+  for (size_t index = 0; index < added_rows.size(); ++index)
+    added_rows[index].listed = &part.rows[index];
+  return remainder;
 }
 
 void AlleleGroup::report_unknown_ploidies(const AbsenceResolver& resolver, uint32_t batch_index) {

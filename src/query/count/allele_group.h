@@ -25,13 +25,20 @@ class AlleleGroup {
     bool counts_absent_samples = true;
     /// Sets AlleleCount::records.
     bool locates_calls = false;
+    /// A group ends with the row at which its queries and their counts exceed this size.
+    uint64_t max_query_bytes = UINT64_MAX;
   };
 
-  /// `snapshot` and `groups` must outlive the result. Errors: those of
-  /// NodeCounter::count_batches().
-  static Result<AlleleGroup> count_alleles(const MatrixPlan& plan, const ScanSnapshot& snapshot,
-                                           const CountedGroups& groups, NodeCounter& counter,
-                                           Options options, std::vector<BlockAlleles> parts);
+  /// Counts `parts` as one or more groups, one at a time. `snapshot` and `groups` must outlive the
+  /// result. Errors: those of NodeCounter::count_batches().
+  static Result<std::vector<AlleleGroup>> count_alleles(const MatrixPlan& plan,
+                                                        const ScanSnapshot& snapshot,
+                                                        const CountedGroups& groups,
+                                                        NodeCounter& counter, Options options,
+                                                        std::vector<BlockAlleles> parts);
+
+  /// A copy would point into the original.
+  AlleleGroup(AlleleGroup&&) = default;
 
   bool has_alleles() const { return next_allele_index_ < rows_.size(); }
   /// Advances to the next allele, which the following functions describe.
@@ -53,7 +60,7 @@ class AlleleGroup {
   struct Source {
     /// Without its carrier count.
     CarrierRecord record;
-    /// Into BatchQuery::sites; set by sum_totals().
+    /// Into the batch's GenotypeCounts; set by sum_totals().
     size_t site_index = 0;
   };
   /// A batch whose calls of an allele come from a Derivation.
@@ -65,7 +72,16 @@ class AlleleGroup {
     const uint32_t* derivation_index;
   };
 
-  void add_alleles(const MatrixPlan& plan, BlockAlleles& part);
+  AlleleGroup(const ScanSnapshot& snapshot, const CountedGroups& groups, Options options);
+
+  bool is_full() const { return query_bytes_ > options_.max_query_bytes; }
+  /// Adds the rows of `part` until the group is full, and moves the others to the result.
+  BlockAlleles add_alleles(const MatrixPlan& plan, BlockAlleles& part);
+  /// Returns the bytes of `derivation` in the query, in its tasks and in their requests.
+  uint64_t measure_derivation(uint32_t batch_index, const Derivation& derivation) const;
+  Status count_rows(const MatrixPlan& plan, NodeCounter& counter);
+  /// Keeps only what the delivery of the rows needs: the counts of their sources.
+  void release_queries();
   /// These two make AF undefined in the last row, and in its groups with an affected sample.
   void report_unknown_ploidies(const AbsenceResolver& resolver, uint32_t batch_index);
   void report_unknown_overlap(uint32_t batch_index);
@@ -103,6 +119,7 @@ class AlleleGroup {
   std::vector<BatchCounts> counts_;
   /// Into BatchQuery::length_records, by batch and site key.
   std::vector<std::unordered_map<uint64_t, size_t>> length_record_indexes_;
+  uint64_t query_bytes_ = 0;
   size_t next_allele_index_ = 0;
 };
 

@@ -2,21 +2,24 @@
 
 #include <map>
 
-#include "operators/tile_counts.h"
-
 namespace fidelis {
 namespace {
 
 /// An Evidence and its share of a Derivation take at most 64 bytes of a request, so 16 MiB in all.
 constexpr size_t kMaxTaskEvidenceCount = 1 << 18;
 
-std::vector<GroupSites> list_group_sites(std::span<const CountedSite> sites) {
+std::vector<GroupSites> list_group_sites(std::span<const CountedSite> sites,
+                                         const GroupTallyLimit& limit = {}) {
   std::vector<GroupSites> site_groups;
+  uint64_t allele_count = 0;
   for (uint32_t index = 0; index < sites.size(); ++index) {
     const CountedSite& site = sites[index];
     const auto site_group_index = static_cast<uint32_t>(site.key >> 32);
+    allele_count += site.allele_count;
     if (site_groups.empty() || site_groups.back().site_group_index != site_group_index ||
-        site_groups.back().site_indexes.size() == kMaxCountedSiteCount) {
+        site_groups.back().site_indexes.size() == kMaxCountedSiteCount ||
+        !limit.admits_sites(site_groups.back().site_indexes.size() + 1, allele_count)) {
+      allele_count = site.allele_count;
       site_groups.push_back({.site_group_index = site_group_index, .first_output_index = index});
     }
     site_groups.back().site_indexes.push_back(static_cast<uint32_t>(site.key));
@@ -50,10 +53,10 @@ void CountTask::add_tallies(std::span<const SiteTally> tallies, BatchCounts& cou
   }
 }
 
-CountTasks divide_query(const BatchQuery& query) {
+CountTasks divide_query(const BatchQuery& query, const GroupTallyLimit& limit) {
   CountTasks tasks;
   std::vector<uint64_t> last_keys;
-  for (GroupSites& group_sites : list_group_sites(query.sites)) {
+  for (GroupSites& group_sites : list_group_sites(query.sites, limit)) {
     last_keys.push_back(
         make_site_key(group_sites.site_group_index, group_sites.site_indexes.back()));
     tasks.tile_tasks.emplace_back().site_groups.push_back(std::move(group_sites));

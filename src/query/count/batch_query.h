@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "matrix/derivation.h"
-#include "operators/genotype_counts.h"
+#include "operators/tile_counts.h"
 
 namespace fidelis {
 
@@ -71,6 +71,6 @@ struct CountTasks {
   CountTask spanning_task;
 };
 
-CountTasks divide_query(const BatchQuery& query);
+CountTasks divide_query(const BatchQuery& query, const GroupTallyLimit& limit);
 
 }  // namespace fidelis

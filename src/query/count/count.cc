@@ -28,6 +28,25 @@ constexpr uint64_t kDeliveredCarrierBytes = 1024;
 /// The same for the tallies of one row in one batch's part of a sample group. A tile's compressed
 /// result takes less than a sixteenth of it.
 constexpr uint64_t kPendingSubsetBytes = uint64_t{2} * 64 * kMaxPendingGroupCount;
+/// The rows and blocks of the pending groups get an eighth of the limit, and so do their queries.
+constexpr uint64_t kGroupLimitDivisor = uint64_t{8} * kMaxPendingGroupCount;
+constexpr uint64_t kMinGroupBytes = 1 << 20;
+
+/// Returns the bytes that `row` takes until it is delivered, without sample groups and carriers.
+uint64_t measure_row(const AlleleRow& row) {
+  // An AlleleSource, two copies of a CarrierRecord, and the tallies.
+  constexpr uint64_t kSourceBytes = 160;
+  return (2 * (sizeof(AlleleCount) + row.allele.reference.size() + row.allele.alternate.size())) +
+         (row.sources.size() * kSourceBytes);
+}
+
+uint64_t measure_sites(const RowBlock& block) {
+  uint64_t size_bytes = 0;
+  for (const BatchRows& rows : block.batches)
+    size_bytes +=
+        sizeof(rows) + rows.sites->get_memory_size() + std::span(rows.site_indexes).size_bytes();
+  return size_bytes;
+}
 
 bool needs_exact_counts(const CountOptions& options) {
   return !options.locates_calls || options.matrix.max_frequency;
@@ -68,8 +87,11 @@ class CountPipeline {
         counter_(counter),
         sample_groups_(sample_groups),
         options_(options),
-        max_group_row_count_(choose_group_row_count(snapshot_, sample_groups,
-                                                    options.lists_carriers, memory_limit_bytes)),
+        max_group_bytes_(std::max(kMinGroupBytes, memory_limit_bytes / kGroupLimitDivisor)),
+        max_group_row_count_(
+            std::min(counter.get_max_row_count(),
+                     choose_group_row_count(snapshot_, sample_groups, options.lists_carriers,
+                                            memory_limit_bytes))),
         group_row_count_(options.locates_calls
                              ? std::min(kFirstCallGroupRowCount, max_group_row_count_)
                              : max_group_row_count_),
@@ -77,15 +99,23 @@ class CountPipeline {
         consume_(consume) {}
 
   Status add_alleles(BlockAlleles alleles) {
+    // The rows keep their block, which may have far more reference blocks than alleles.
+    const uint64_t row_site_bytes =
+        measure_sites(*alleles.block) / std::max<size_t>(alleles.rows.size(), 1);
     for (std::span<AlleleRow> remaining = alleles.rows; !remaining.empty();) {
-      const auto rows =
-          remaining.first(std::min<size_t>(remaining.size(), group_row_count_ - open_row_count_));
+      const size_t max_row_count =
+          std::min<size_t>(remaining.size(), group_row_count_ - open_row_count_);
+      size_t row_count = 0;
+      do {
+        open_bytes_ += measure_row(remaining[row_count++]) + row_site_bytes;
+      } while (row_count < max_row_count && open_bytes_ < max_group_bytes_);
+      const auto rows = remaining.first(row_count);
       remaining = remaining.subspan(rows.size());
       open_parts_.push_back(
           {alleles.block,
            {std::make_move_iterator(rows.begin()), std::make_move_iterator(rows.end())}});
       open_row_count_ += rows.size();
-      if (open_row_count_ < group_row_count_) break;
+      if (open_row_count_ < group_row_count_ && open_bytes_ < max_group_bytes_) break;
       FIDELIS_TRY(start_group());
     }
     return {};
@@ -100,13 +130,20 @@ class CountPipeline {
 
  private:
   Status start_group() {
-    open_row_count_ = 0;
+    open_row_count_ = open_bytes_ = 0;
     group_row_count_ = std::min(2 * group_row_count_, max_group_row_count_);
     return groups_.submit_task(1, [this, parts = std::exchange(open_parts_, {})]() mutable {
-      return AlleleGroup::count_alleles(plan_, snapshot_, sample_groups_, counter_,
-                                        {needs_exact_counts(options_), options_.locates_calls},
-                                        std::move(parts));
+      return AlleleGroup::count_alleles(
+          plan_, snapshot_, sample_groups_, counter_,
+          {needs_exact_counts(options_), options_.locates_calls, max_group_bytes_},
+          std::move(parts));
     });
+  }
+
+  Status deliver_groups(std::vector<AlleleGroup> groups) {
+    if (groups.empty()) return consume_({});
+    for (AlleleGroup& group : groups) FIDELIS_TRY(deliver_group(std::move(group)));
+    return {};
   }
 
   Status deliver_group(AlleleGroup group) {
@@ -146,17 +183,19 @@ class CountPipeline {
   NodeCounter& counter_;
   const CountedGroups& sample_groups_;
   const CountOptions& options_;
+  const uint64_t max_group_bytes_;
   const uint64_t max_group_row_count_;
   uint64_t group_row_count_;
   const uint64_t max_delivered_carrier_count_;
   const AlleleConsumer& consume_;
   std::vector<BlockAlleles> open_parts_;
   uint64_t open_row_count_ = 0;
+  uint64_t open_bytes_ = 0;
   std::vector<AlleleCount> alleles_;
   uint64_t allele_count_ = 0;
   ThreadPool pool_{kMaxPendingGroupCount};
-  TaskWindow<AlleleGroup> groups_{pool_, kMaxPendingGroupCount,
-                                  std::bind_front(&CountPipeline::deliver_group, this)};
+  TaskWindow<std::vector<AlleleGroup>> groups_{
+      pool_, kMaxPendingGroupCount, std::bind_front(&CountPipeline::deliver_groups, this)};
 };
 
 }  // namespace

@@ -77,7 +77,14 @@ NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
     // A query that needs them was refused when its scan was opened.
     omit_unavailable_local_fields(request, *batch.manifest, fields);
     batches_.push_back({fields, fields.list_field_ids(), list_tile_samples(batch)});
-    if (!groups.names.empty()) batches_.back().groups = groups.batches[batches_.size() - 1];
+    BatchTiles& tiles = batches_.back();
+    if (groups.names.empty() || !tiles.samples) continue;
+    tiles.groups = groups.batches[batches_.size() - 1];
+    for (const TileSamples& tile : *tiles.samples) {
+      tally_limit_.merge_limit(
+          {slice_groups(tiles.groups, tile.first_output_sample, tile.sample_indexes.size()).samples,
+           lists_carriers});
+    }
   }
   if (request.traffic_class == proto::TRAFFIC_CLASS_MAINTENANCE) skip_unreadable_calls();
 }
@@ -100,7 +107,7 @@ Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const Batc
     const BatchTiles& tiles = batches_[batch_index];
     if (!tiles.samples) return tiles.samples.get_error();
     if (!tiles.fields.has_genotypes()) continue;
-    tasks[batch_index] = divide_query(query);
+    tasks[batch_index] = divide_query(query, tally_limit_);
     for (const CountTask& task : tasks[batch_index].tile_tasks) {
       add_tile_calls(batch_index, task, calls[batch_index]);
     }

@@ -19,6 +19,9 @@ class NodeCounter {
   NodeCounter(ScanClient& scan_client, const ScanRequest& request, const ScanSnapshot& snapshot,
               bool lists_carriers, const CallMask& mask = {}, const CountedGroups& groups = {});
 
+  /// Returns the most rows that one count_batches() may have derivations for.
+  uint64_t get_max_row_count() const { return tally_limit_.get_max_row_count(); }
+
   /// Takes and returns one element per batch. Blocks.
   Result<std::vector<BatchCounts>> count_batches(std::span<const BatchQuery> queries);
 
@@ -45,6 +48,8 @@ class NodeCounter {
   const bool lists_carriers_;
   ThreadPool& thread_pool_;
   std::vector<BatchTiles> batches_;
+  /// Holds for every tile.
+  GroupTallyLimit tally_limit_;
   std::atomic<uint64_t> boundary_bytes_ = 0;
   TaskExecutor executor_;
 };
