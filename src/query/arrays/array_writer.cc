@@ -33,7 +33,9 @@ class ArrayWriter {
     write_filters();
     for (const InfoPart& part : measured_.columns.info)
       part.key_index == kNoKey ? write_mixed_info(part) : write_info_key(part);
-    if (schema_.plan.keeps_stored_cells()) {
+    if (measured_.copied_fields) {
+      for (const CopiedField& field : *measured_.copied_fields) write_copied_field(field);
+    } else if (schema_.plan.keeps_stored_cells()) {
       for (const FieldMapping& field : schema_.plan.batches[0].fields) write_stored_field(field);
     } else {
       FIDELIS_TRY(write_record_fields());
@@ -186,6 +188,13 @@ class ArrayWriter {
       key_writers_[index].advance_to_row(first_row_index_ + first);
       append_cells(index, first, values, (end - first) * sample_count);
     }
+  }
+
+  void write_copied_field(const CopiedField& copied) {
+    const int32_t index = schema_.format_indexes[copied.field.key_index];
+    FIDELIS_CHECK(key_writers_[index].advance_to_row(first_row_index_ + copied.row_index));
+    append_cells(index, copied.row_index, {copied.field.shape, copied.cells.data()},
+                 schema_.plan.header.sample_names.size());
   }
 
   Status write_record_fields() {

@@ -147,4 +147,31 @@ Result<MeasuredBlock> measure_block(const ArraySchema& schema, RowBlock block) {
   return measured;
 }
 
+Status release_rejected_rows(const ArraySchema& schema, MeasuredBlock& measured) {
+  // A CopiedField of a few samples is larger than the rejected cells that it would release.
+  constexpr size_t kOverheadSampleCount = 64;
+  const size_t sample_count = schema.plan.header.sample_names.size();
+  if (measured.extents.row_count * ((2 * sample_count) + kOverheadSampleCount) >=
+      measured.block.row_count * (sample_count + 1))
+    return {};
+  std::vector<CopiedField> fields;
+  size_t row_index = 0;
+  FIDELIS_TRY(visit_block_records(schema.plan, measured.block, [&](const OutputRecord& record) {
+    const CellRun* run = record.runs.data();
+    for (const OutputField& field : record.fields) {
+      const size_t cell_size = field.shape.get_cell_size();
+      fields.push_back({row_index, field, Buffer::allocate(cell_size * sample_count)});
+      uint8_t* next_cell = fields.back().cells.data();
+      for (const uint32_t run_sample_count : record.run_sample_counts)
+        next_cell = std::copy_n((run++)->data, cell_size * run_sample_count, next_cell);
+    }
+    ++row_index;
+    return Status();
+  }));
+  measured.copied_fields = std::move(fields);
+  measured.columns.fields.clear();
+  measured.block = {};
+  return {};
+}
+
 }  // namespace fidelis

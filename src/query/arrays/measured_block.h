@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/result.h"
@@ -22,15 +23,28 @@ struct ArrayExtents {
   void add_extents(const ArrayExtents& other);
 };
 
+/// The cells of all samples in one field of an output row.
+struct CopiedField {
+  size_t row_index = 0;
+  OutputField field;
+  Buffer cells;
+};
+
 /// A block of a scan with its output rows.
 struct MeasuredBlock {
   RowBlock block;
   /// Without cells unless ViewPlan::keeps_stored_cells().
   ColumnBatch columns;
   ArrayExtents extents;
+  /// If set, these replace `block` and the cells of `columns`.
+  std::optional<std::vector<CopiedField>> copied_fields;
 };
 
 /// Errors: those of visit_block_records().
 Result<MeasuredBlock> measure_block(const ArraySchema& schema, RowBlock block);
+
+/// If the filters have rejected most rows of `measured`, copies the cells of the others and
+/// releases the block. Errors: those of visit_block_records().
+Status release_rejected_rows(const ArraySchema& schema, MeasuredBlock& measured);
 
 }  // namespace fidelis

@@ -14,8 +14,10 @@ namespace {
 std::optional<std::vector<uint32_t>> select_rows(const ViewPlan& plan, const RowBlock& block,
                                                  const AlleleCountTable& counts) {
   const SiteBlock& sites = *block.batches[0].sites;
-  const int64_t start = plan.matrix->get_shard_start(block);
-  const bool has_site_filter = plan.options.matrix.filter_names || sites.positions.front() < start;
+  const int64_t start = std::max(block.start_position, plan.matrix->get_shard_start(block));
+  const bool has_site_filter = plan.options.matrix.filter_names ||
+                               sites.positions.front() < start ||
+                               sites.positions.back() >= block.end_position;
   std::vector<uint32_t> rows;
   if (plan.options.is_non_reference_only) {
     rows = find_carrier_sites(counts, sites.allele_counts);
@@ -27,7 +29,8 @@ std::optional<std::vector<uint32_t>> select_rows(const ViewPlan& plan, const Row
   }
   if (has_site_filter) {
     std::erase_if(rows, [&](uint32_t site) {
-      return sites.positions[site] < start || !plan.matrix->batches[0].passes_filters(sites, site);
+      return sites.positions[site] < start || sites.positions[site] >= block.end_position ||
+             !plan.matrix->batches[0].passes_filters(sites, site);
     });
   }
   if (rows.size() == sites.get_site_count()) return std::nullopt;

@@ -53,6 +53,7 @@ Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOption
   const auto converts_genotypes = [&](const proto::Manifest& manifest) {
     return converts_local_genotypes(manifest, options);
   };
+  const uint64_t memory_limit_bytes = request.memory_limit_bytes;
   auto [scan, matrix] = FIDELIS_TRY(open_matrix_scan(client, std::move(request), options.matrix,
                                                      options.row_form, use, converts_genotypes));
   FIDELIS_TRY(check_view_info_keys(scan->get_snapshot(), options));
@@ -63,7 +64,7 @@ Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOption
       !plan.matrix->batches[0].schema.fields.block_length) {
     scan->omit_cell_columns();
   }
-  return View{std::move(scan), std::move(plan)};
+  return View{std::move(scan), std::move(plan), memory_limit_bytes};
 }
 
 Status write_view(const View& view, const OutputOptions& options,

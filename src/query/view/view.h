@@ -14,6 +14,8 @@ namespace fidelis {
 struct View {
   std::unique_ptr<Scan> scan;
   ViewPlan plan;
+  /// That of the scan's request.
+  uint64_t memory_limit_bytes = 0;
 };
 
 /// `request` has the selection and the layout; its `sample_names` give the output order.
