@@ -1,10 +1,14 @@
 # M2: A wide `view` exceeds its memory limit
 
-Status: open.
-
 - **Found by** the benchmark `bench/full_gene.py`.
 - **How it shows.** 1.36 times a limit of 1G, and 4.5 times with 3 machines down.
-- **Cause,** from reading the code. Not isolated. `BatchPrefetcher` reserves a window's planned size, whichever source then
-  serves it.
-- **Fix.** None has been tried.
-- **Test.** The script of M2 in `tests/regression`, which is expected to fail.
+- **Causes.**
+  1. A tile that a sample-major chunk served held one or two compressed units of 4,096 sites, outside every budget.
+  2. One parity decode held k + 1 times its ranges, whatever the budget.
+  3. The stages divided the whole limit, although the program, the threads and the samples take a fixed amount.
+  4. The buffer pool kept 64 MiB at any limit, and at exactly 1G `view` kept all freed memory: 1.32 times the limit, against 1.07 at 1023M.
+- **Fix.** A tile reserves its units, or else reads them in parts with the Cells operator, which the client runs if a node
+  declines. `ParityRead` works in parts. The fixed memory is subtracted first, and a stage gets a tenth, not an eighth.
+  Retention follows the limit.
+- **Tests.** The script of M2, and `test_wide_view_of_sample_major_chunks_and_parity` in `tests/python/test_memory_limit.py`.
+- **Tried.** With an eighth per stage, the gene with 3 machines down still took 1.25 times the limit with 8 threads, and 1.33 with 32.

@@ -8,6 +8,7 @@
 #include <bit>
 #include <deque>
 #include <new>
+#include <set>
 #include <vector>
 
 #include "base/allocation_failure.h"
@@ -117,13 +118,23 @@ class BlockPool {
     keeps_peak_ = true;
   }
 
+  void add_retention_limit(size_t size_bytes) {
+    const MutexLock lock(mutex_);
+    retention_limits_.insert(size_bytes);
+  }
+
+  void remove_retention_limit(size_t size_bytes) {
+    const MutexLock lock(mutex_);
+    retention_limits_.erase(retention_limits_.find(size_bytes));
+  }
+
  private:
   std::vector<Block> take_surplus() FIDELIS_REQUIRES(mutex_) {
     const size_t below_peak_bytes = peak_bytes_ - used_bytes_;
     const size_t reusable_bytes = std::max(used_bytes_, cache_count > 0 ? kCachedBytes : 0);
     const size_t max_free_bytes =
         std::max(keeps_peak_ ? below_peak_bytes : std::min(reusable_bytes, below_peak_bytes),
-                 kMinRetainedBytes);
+                 *retention_limits_.begin());
     std::vector<Block> surplus;
     while (free_bytes_ > max_free_bytes) {
       free_bytes_ -= surplus.emplace_back(std::move(free_.front())).size_bytes;
@@ -146,6 +157,8 @@ class BlockPool {
   Block uncut_huge_pages_ FIDELIS_GUARDED_BY(mutex_);
   size_t free_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
   size_t used_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  /// The least of these is how many bytes may be kept beyond the peak.
+  std::multiset<size_t> retention_limits_ FIDELIS_GUARDED_BY(mutex_) = {kMinRetainedBytes};
   bool keeps_peak_ FIDELIS_GUARDED_BY(mutex_) = false;
   size_t peak_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
 };
@@ -175,6 +188,12 @@ std::shared_ptr<void> start_buffer_cache() {
   return {nullptr, [](void*) {
             if (--cache_count == 0 && has_pool) get_pool().release_surplus();
           }};
+}
+
+std::shared_ptr<void> limit_retained_memory(size_t size_bytes) {
+  if (size_bytes >= kMinRetainedBytes) return nullptr;
+  get_pool().add_retention_limit(size_bytes);
+  return {nullptr, [size_bytes](void*) { get_pool().remove_retention_limit(size_bytes); }};
 }
 
 void retain_freed_memory() {

@@ -21,6 +21,10 @@ inline constexpr size_t kHugePageBytes = size_t{2} << 20;
 /// does not raise its peak. A client's next scan then takes no page faults for its buffers.
 std::shared_ptr<void> start_buffer_cache();
 
+/// Until the result is released, released memory raises the process's peak by at most `size_bytes`,
+/// if that is less than 64 MiB.
+std::shared_ptr<void> limit_retained_memory(size_t size_bytes);
+
 /// Keeps released large memory up to the most that was in use, and makes mimalloc, if it is linked,
 /// keep freed memory. That saves the page faults of taking it again: 15% of a long scan's CPU time.
 /// It is off by default because the memory is then never returned, so call it in a process that

@@ -7,7 +7,7 @@
 namespace fidelis {
 
 void configure_query_memory(size_t memory_limit_bytes, unsigned thread_count, bool is_lookup) {
-  constexpr size_t kMinRetainingLimitBytes = size_t{1} << 30;
+  constexpr size_t kMinRetainingLimitBytes = size_t{2} << 30;
   // With more threads, clearing their heaps lengthens the slowest short queries.
   constexpr unsigned kMaxHugeHeapThreadCount = 4;
   if (memory_limit_bytes < kMinRetainingLimitBytes) return;

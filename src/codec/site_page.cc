@@ -81,6 +81,12 @@ Result<SiteBlock> StoredPage::decode_rows(const SiteProjection& projection, Page
       .decode_rows(*this, projection, rows.size() == page.site_count ? PageRows() : rows);
 }
 
+Result<uint64_t> StoredPage::measure_page(const SiteProjection& projection) const {
+  if (format_version == 1) return FIDELIS_TRY(decode_rows(projection)).get_memory_size();
+  const codec::ScratchScope scratch_scope;
+  return packed_sites::measure_page(*this, projection);
+}
+
 Status StoredPage::append_rows(Bytes& output, const SiteProjection& projection,
                                PageRows rows) const {
   if (format_version != kLatestSiteFormat) {
@@ -119,6 +125,10 @@ Status append_site_rows(Bytes& output, const SiteBlock& sites, SiteColumnMask co
 
 Result<SiteBlock> decode_site_rows(ByteSpan bytes, SitePage page, uint32_t site_count,
                                    const SiteProjection& projection) {
+  return FIDELIS_TRY(StoredPage::view_rows(bytes, page, site_count)).decode_rows(projection);
+}
+
+Result<StoredPage> StoredPage::view_rows(ByteSpan bytes, SitePage page, uint32_t site_count) {
   page.site_count = site_count;
   StoredPage stored{page};
   ByteReader reader(bytes);
@@ -130,7 +140,7 @@ Result<SiteBlock> decode_site_rows(ByteSpan bytes, SitePage page, uint32_t site_
     return make_site_corruption_error("site count");
   }
   FIDELIS_TRY(check_column_end(reader));
-  return stored.decode_rows(projection);
+  return stored;
 }
 
 }  // namespace fidelis

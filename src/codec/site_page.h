@@ -60,7 +60,12 @@ struct StoredPage {
   ColumnSpans columns;
 
   static StoredPage view_page(const EncodedSitePage& encoded);
+  /// Views the wire form of `site_count` sites of `page`. Errors: kCorruption.
+  static Result<StoredPage> view_rows(ByteSpan bytes, SitePage page, uint32_t site_count);
 
+  /// Returns about the memory of the decoded page. In the latest format, no value is decoded for
+  /// it. Errors: kCorruption.
+  Result<uint64_t> measure_page(const SiteProjection& projection) const;
   /// Errors: kCorruption.
   Result<SiteBlock> decode_rows(const SiteProjection& projection, PageRows rows = {}) const;
   /// Appends the wire form of what decode_rows() returns, which is about as small per site as the

@@ -9,7 +9,8 @@ namespace fidelis {
 FetchContext::FetchContext(ScanResources& client_resources, std::shared_ptr<EventLoop> event_loop,
                            const ScanRequest& request, size_t parity_limit_bytes,
                            ScanStats& scan_stats)
-    : parity_budget(parity_limit_bytes),
+    : parity_capacity_bytes(parity_limit_bytes),
+      parity_budget(parity_limit_bytes),
       task_input_budget(parity_limit_bytes),
       resources(client_resources),
       loop(std::move(event_loop)),

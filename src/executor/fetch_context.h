@@ -54,6 +54,7 @@ class FetchContext {
 
   /// For the sources of parity decodes, and for the pages of the tasks that the client runs. A read
   /// starts while its budget is within the capacity, whatever its own size.
+  const uint64_t parity_capacity_bytes;
   ByteBudget parity_budget;
   ByteBudget task_input_budget;
   ScanResources& resources;

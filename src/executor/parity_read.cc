@@ -22,10 +22,28 @@ ParityRead::ParityRead(FetchContext& context, std::shared_ptr<const LocatedStrip
     : context_(context),
       record_(std::move(record)),
       slot_index_(slot_index),
-      ranges_(std::move(ranges)),
-      size_bytes_(sum_range_sizes(ranges_)),
+      access_(access),
+      requested_ranges_(std::move(ranges)),
+      remaining_ranges_(requested_ranges_.begin(), requested_ranges_.end()),
       callback_(std::move(callback)) {
+  prepare_part();
+}
+
+void ParityRead::prepare_part() {
+  constexpr uint64_t kMinPartBytes = 256 << 10;
   const proto::Stripe& stripe = record_->stripe;
+  const uint64_t max_size_bytes =
+      std::max(kMinPartBytes, context_.parity_capacity_bytes / (get_data_slot_count(stripe) + 1));
+  ranges_.clear();
+  sources_.clear();
+  for (size_bytes_ = 0; size_bytes_ < max_size_bytes && !remaining_ranges_.empty();) {
+    ByteRange& range = remaining_ranges_.front();
+    const uint64_t size = std::min<uint64_t>(range.size, max_size_bytes - size_bytes_);
+    ranges_.push_back({range.offset, size});
+    size_bytes_ += size;
+    range = {range.offset + size, range.size - size};
+    if (range.size == 0) remaining_ranges_.pop_front();
+  }
   for (uint32_t index = 0; index < get_slot_count(stripe); ++index) {
     if (index == slot_index_) continue;
     const proto::Slot& slot = stripe.slots(static_cast<int>(index));
@@ -37,7 +55,7 @@ ParityRead::ParityRead(FetchContext& context, std::shared_ptr<const LocatedStrip
       const uint32_t node_id = get_chunk(slot, is_secondary).node_id();
       if (node_id == 0 || (is_secondary && slot.kind() != proto::SLOT_KIND_SITE)) continue;
       members_.push_back({{make_chunk_key(stripe, index, is_secondary),
-                           get_chunk_kind(slot, is_secondary), node_id, access}});
+                           get_chunk_kind(slot, is_secondary), node_id, access_}});
     }
   }
 }
@@ -60,7 +78,7 @@ bool ParityRead::check_progress(TimePoint now) {
     }
   }
   advance_read();
-  return is_fetching_;
+  return is_fetching_ || !remaining_ranges_.empty();
 }
 
 void ParityRead::advance_read() {
@@ -160,12 +178,35 @@ void ParityRead::start_decode() {
        sources = std::move(sources_)] {
         return decode_parity_ranges(record->stripe, slot_index, ranges, sources);
       },
-      bind_weakly(*this, &ParityRead::finish_read));
+      bind_weakly(*this, &ParityRead::finish_part));
+}
+
+void ParityRead::finish_part(Result<ChunkFragments> fragments) {
+  if (!fragments || (output_.empty() && remaining_ranges_.empty()))
+    return finish_read(std::move(fragments));
+  if (output_.empty()) output_ = Buffer::allocate(sum_range_sizes(requested_ranges_));
+  for (const ByteRange& range : ranges_) {
+    std::copy_n(fragments->find_range(range), range.size, output_.data() + output_size_bytes_);
+    output_size_bytes_ += range.size;
+  }
+  if (!remaining_ranges_.empty()) {
+    prepare_part();
+    is_fetching_ = true;
+    return advance_read();
+  }
+  ChunkFragments joined;
+  size_t offset = 0;
+  for (const ByteRange& range : requested_ranges_) {
+    joined.add_fragment(range.offset, output_.get_slice(offset, range.size));
+    offset += range.size;
+  }
+  finish_read(std::move(joined));
 }
 
 void ParityRead::finish_read(Result<ChunkFragments> fragments) {
   is_fetching_ = false;
   members_.clear();
+  remaining_ranges_.clear();
   reservation_.reset();
   callback_(std::move(fragments));
 }

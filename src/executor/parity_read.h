@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -10,7 +11,8 @@ namespace fidelis {
 
 /// Reads ranges of a slot's primary chunk from the same ranges of k other slots, and of one more
 /// as a check while the stripe has one to spare. A member that fails, stalls or is slow is
-/// replaced by another. Destroying the read cancels it.
+/// replaced by another. Ranges whose sources exceed FetchContext::parity_budget are read in parts,
+/// one at a time. Destroying the read cancels it.
 class ParityRead : public TimedRead, public std::enable_shared_from_this<ParityRead> {
  public:
   /// `callback` runs as a later event. Errors: kUnavailable when a member that is needed may
@@ -40,6 +42,8 @@ class ParityRead : public TimedRead, public std::enable_shared_from_this<ParityR
     bool is_hedged = false;
   };
 
+  /// Moves the next part of `remaining_ranges_` to `ranges_`, and lists its members.
+  void prepare_part();
   void advance_read();
   size_t count_expected_sources() const;
   bool is_slot_covered(uint32_t slot_index) const;
@@ -48,14 +52,21 @@ class ParityRead : public TimedRead, public std::enable_shared_from_this<ParityR
   void start_member(Member& member);
   void finish_member(size_t member_index, Result<ChunkFragments> fragments);
   void start_decode();
+  void finish_part(Result<ChunkFragments> fragments);
   void finish_read(Result<ChunkFragments> fragments);
 
   FetchContext& context_;
   const std::shared_ptr<const LocatedStripe> record_;
   const uint32_t slot_index_;
-  const std::vector<ByteRange> ranges_;
-  /// Of one member.
-  const uint64_t size_bytes_;
+  const ChunkAccess access_;
+  const std::vector<ByteRange> requested_ranges_;
+  std::deque<ByteRange> remaining_ranges_;
+  /// With several parts, the concatenation of `requested_ranges_`, and how much of it is decoded.
+  Buffer output_;
+  size_t output_size_bytes_ = 0;
+  /// The current part, and its size in one member.
+  std::vector<ByteRange> ranges_;
+  uint64_t size_bytes_ = 0;
   FragmentsCallback callback_;
   std::vector<Member> members_;
   std::vector<ParitySource> sources_;

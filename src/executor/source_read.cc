@@ -25,7 +25,8 @@ SourceRead::SourceRead(FetchContext& context, SlotState& state, const RankedSour
                        const ReadOrder& order, const ReadPlan& plan, Callback callback)
     : context_(context),
       state_(state),
-      runs_on_node_(source.runs_on_node),
+      requires_task_(plan.requires_task_on_primary && source.source != Source::kSecondary),
+      runs_on_node_(source.runs_on_node || requires_task_),
       order_(order),
       plan_(plan),
       callback_(std::move(callback)),

@@ -69,6 +69,9 @@ struct ReadPlan {
   EdgeTrim trim;
   /// If set, it runs as an event once the read has succeeded or failed.
   std::function<void()> end_callback;
+  /// Whether every source but the secondary gives the task's result, because its pages are too
+  /// large.
+  bool requires_task_on_primary = false;
 
   bool reads_only_index() const { return !plan_ranges && !make_task; }
 };
@@ -125,10 +128,13 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   Result<std::vector<ByteRange>> plan_ranges() const;
   void finish_read(Result<ChunkFragments> fragments);
   void finish_task(Result<TaskResult> result);
-  bool runs_task_on_pages() const { return plan_.make_task && !plan_.plan_ranges; }
+  bool runs_task_on_pages() const {
+    return plan_.make_task && (!plan_.plan_ranges || requires_task_);
+  }
 
   FetchContext& context_;
   SlotState& state_;
+  const bool requires_task_;
   const bool runs_on_node_;
   const ReadOrder order_;
   const ReadPlan& plan_;

@@ -83,10 +83,10 @@ Result<Integers> read_presence(ByteSpan bytes, uint32_t site_count, uint32_t pai
   return presence;
 }
 
-/// Calls `visit_key` with each kept key that one of `rows` has.
+/// Calls `visit_key` with each kept key, the bytes of its presence, and a reader of its pairs.
 template <typename Visitor>
-Status visit_keys(const StoredPage& stored, const InfoKeyFilter& filter, PageRows rows,
-                  const Visitor& visit_key) {
+Status visit_stored_keys(const StoredPage& stored, const InfoKeyFilter& filter,
+                         const Visitor& visit_key) {
   const uint32_t site_count = stored.page.site_count;
   ColumnSpans remaining = stored.columns;
   ByteReader layout(stored.columns[kInfoColumnIndex].subspan(1));
@@ -104,24 +104,35 @@ Status visit_keys(const StoredPage& stored, const InfoKeyFilter& filter, PageRow
     ByteReader key_reader(key_column);
     ByteReader pair_reader(read_sized_bytes(key_reader));
     key_column = key_reader.get_remaining();
-    if (!filter.keeps_key(key.key_index)) continue;
-    if (pair_count < site_count) {
-      key.presence = FIDELIS_TRY(read_presence(presence, site_count, pair_count));
-    }
-    Integers selected_pairs;
-    IndexSpan pair_indexes = rows;
-    if (!rows.empty()) {
-      if (pair_count < site_count) pair_indexes = selected_pairs = key.select_presence(rows);
-      if (pair_indexes.empty()) continue;
-      key.pair_count = pair_indexes.size();
-    }
-    if (filter.reads_values(key.key_index)) {
-      key.pairs = FIDELIS_TRY(PackedValues::read_values(pair_reader, pair_count, pair_indexes));
-      FIDELIS_TRY(check_column_end(pair_reader));
-    }
-    FIDELIS_TRY(visit_key(key));
+    if (filter.keeps_key(key.key_index)) FIDELIS_TRY(visit_key(key, presence, pair_reader));
   }
   return {};
+}
+
+/// Calls `visit_key` with each kept key that one of `rows` has.
+template <typename Visitor>
+Status visit_keys(const StoredPage& stored, const InfoKeyFilter& filter, PageRows rows,
+                  const Visitor& visit_key) {
+  const uint32_t site_count = stored.page.site_count;
+  return visit_stored_keys(
+      stored, filter, [&](PackedKey& key, ByteSpan presence, ByteReader& pair_reader) -> Status {
+        const uint32_t pair_count = key.pair_count;
+        if (pair_count < site_count) {
+          key.presence = FIDELIS_TRY(read_presence(presence, site_count, pair_count));
+        }
+        Integers selected_pairs;
+        IndexSpan pair_indexes = rows;
+        if (!rows.empty()) {
+          if (pair_count < site_count) pair_indexes = selected_pairs = key.select_presence(rows);
+          if (pair_indexes.empty()) return {};
+          key.pair_count = pair_indexes.size();
+        }
+        if (filter.reads_values(key.key_index)) {
+          key.pairs = FIDELIS_TRY(PackedValues::read_values(pair_reader, pair_count, pair_indexes));
+          FIDELIS_TRY(check_column_end(pair_reader));
+        }
+        return visit_key(key);
+      });
 }
 
 Result<InfoForm> read_form(const StoredPage& stored) {
@@ -194,6 +205,22 @@ Result<InfoColumn> decode_info_rows(const StoredPage& stored, const InfoKeyFilte
   if (info.keys.empty()) info.pairs.offsets.resize(site_count + 1);
   if (has_repeated_key(info)) interleave_info(info);
   return info;
+}
+
+Result<uint64_t> measure_info(const StoredPage& stored, const InfoKeyFilter& filter) {
+  if (FIDELIS_TRY(read_form(stored)) == InfoForm::kByKeyList) {
+    return FIDELIS_TRY(decode_key_lists(stored, filter, {})).get_memory_size();
+  }
+  uint64_t size_bytes = 0;
+  FIDELIS_TRY(visit_stored_keys(
+      stored, filter,
+      [&](const PackedKey& key, ByteSpan /*presence*/, const ByteReader& pair_reader) -> Status {
+        size_bytes += stored.page.site_count * sizeof(uint32_t);
+        if (filter.reads_values(key.key_index))
+          size_bytes += FIDELIS_TRY(PackedValues::measure_values(pair_reader, key.pair_count));
+        return {};
+      }));
+  return size_bytes;
 }
 
 Status select_info_rows(const StoredPage& stored, const InfoKeyFilter& filter, PageRows rows,

@@ -11,6 +11,8 @@ Status encode_info(const InfoColumn& info, EncodedSitePage& encoded);
 Result<InfoColumn> decode_info_rows(const StoredPage& stored, const InfoKeyFilter& filter,
                                     PageRows rows);
 
+Result<uint64_t> measure_info(const StoredPage& stored, const InfoKeyFilter& filter);
+
 Status select_info_rows(const StoredPage& stored, const InfoKeyFilter& filter, PageRows rows,
                         EncodedColumns& output);
 

@@ -252,6 +252,22 @@ Result<SiteBlock> decode_rows(const StoredPage& stored, const SiteProjection& pr
   return sites;
 }
 
+Result<uint64_t> measure_page(const StoredPage& stored, const SiteProjection& projection) {
+  // The numbers of a site, and the offsets of its values.
+  constexpr uint64_t kFixedSiteBytes = 48;
+  uint64_t size_bytes = stored.page.site_count * kFixedSiteBytes;
+  for (size_t index = 0; index < kCodecs.size(); ++index) {
+    if ((get_site_column(index) & projection.columns & (kSiteAlleles | kSiteIds | kSiteFilters)) !=
+        0) {
+      size_bytes += FIDELIS_TRY(
+          PackedValues::measure_values(ByteReader(stored.columns[index]), stored.page.site_count));
+    }
+  }
+  if (projection.has_column(kSiteInfo))
+    size_bytes += FIDELIS_TRY(measure_info(stored, projection.info_keys));
+  return size_bytes;
+}
+
 Result<EncodedColumns> select_rows(const StoredPage& stored, const SiteProjection& projection,
                                    PageRows rows) {
   EncodedColumns output;

@@ -10,6 +10,8 @@ Status encode_page(const SiteBlock& sites, SiteColumnMask columns, EncodedSitePa
 Result<SiteBlock> decode_rows(const StoredPage& stored, const SiteProjection& projection,
                               PageRows rows);
 
+Result<uint64_t> measure_page(const StoredPage& stored, const SiteProjection& projection);
+
 /// Returns a page of only `rows`, which decode_rows() reads with the same projection.
 Result<EncodedColumns> select_rows(const StoredPage& stored, const SiteProjection& projection,
                                    PageRows rows);

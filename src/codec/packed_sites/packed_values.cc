@@ -125,6 +125,30 @@ Result<PackedValues> PackedValues::read_values(ByteReader& reader, size_t count,
   return values;
 }
 
+Result<uint64_t> PackedValues::measure_values(ByteReader reader, size_t count) {
+  constexpr size_t kMaxShortValueBytes = 32;
+  const uint64_t repeated_count = reader.read_varint();
+  if (repeated_count > count) return make_site_corruption_error("dictionary size");
+  ByteReader template_reader = reader;
+  const uint32_t first_index = 0;
+  if (repeated_count > 0)
+    FIDELIS_TRY(read_packed_integers(template_reader, count, {&first_index, 1}));
+  const size_t max_value_size = FIDELIS_TRY(
+      TemplatedValues::read_max_value_size(template_reader, count, kMaxPageColumnSizeBytes));
+  if (max_value_size <= kMaxShortValueBytes) return max_value_size * count;
+
+  Integers codes(count);
+  std::ranges::fill(codes, 0);
+  if (repeated_count > 0) codes = FIDELIS_TRY(read_packed_integers(reader, count));
+  if (find_maximum(codes) > repeated_count) return make_site_corruption_error("dictionary code");
+  const size_t entry_count = repeated_count + resolve_codes(codes.get_span(), repeated_count);
+  const Integers sizes =
+      FIDELIS_TRY(TemplatedValues::read_value_sizes(reader, entry_count, kMaxPageColumnSizeBytes));
+  uint64_t size_bytes = 0;
+  for (const uint32_t entry : codes) size_bytes += sizes[entry];
+  return size_bytes;
+}
+
 PackedValues PackedValues::select_values(IndexSpan indexes) const {
   Integers entry_indexes = gather_elements(entry_indexes_, indexes);
   const Integers use_counts(entries_.get_count());

@@ -12,6 +12,9 @@ class PackedValues {
   PackedValues(const ByteColumn& column, ValueSyntax syntax);
   /// `indexes` is as in read_packed_integers().
   static Result<PackedValues> read_values(ByteReader& reader, size_t count, IndexSpan indexes);
+  /// Returns the unpacked size of the `count` values that `reader` starts with, without reading
+  /// their elements. For short values it is an upper bound.
+  static Result<uint64_t> measure_values(ByteReader reader, size_t count);
 
   void append_values(Bytes& output) const;
   /// Errors: kCorruption when the values have more than `max_size_bytes`.

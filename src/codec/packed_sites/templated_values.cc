@@ -83,17 +83,44 @@ Status TemplatedValues::read_templates(ByteReader& reader, size_t max_size_bytes
   return {};
 }
 
+Status TemplatedValues::read_template_indexes(ByteReader& reader) {
+  if (templates_.size() > 1) template_indexes_ = FIDELIS_TRY(read_packed_integers(reader, count_));
+  if (find_maximum(template_indexes_) >= templates_.size()) {
+    return make_site_corruption_error("template index");
+  }
+  return {};
+}
+
+Result<size_t> TemplatedValues::read_max_value_size(ByteReader& reader, size_t count,
+                                                    size_t max_size_bytes) {
+  TemplatedValues values;
+  values.count_ = count;
+  FIDELIS_TRY(values.read_templates(reader, max_size_bytes));
+  if (values.templates_.empty()) return make_site_corruption_error("template index");
+  return values.get_max_value_size();
+}
+
+Result<Integers> TemplatedValues::read_value_sizes(ByteReader& reader, size_t count,
+                                                   size_t max_size_bytes) {
+  TemplatedValues values;
+  values.count_ = count;
+  FIDELIS_TRY(values.read_templates(reader, max_size_bytes));
+  FIDELIS_TRY(values.read_template_indexes(reader));
+  Integers sizes(count);
+  for (size_t index = 0; index < count; ++index) {
+    sizes[index] =
+        values.templates_[values.templates_.size() > 1 ? values.template_indexes_[index] : 0]
+            .get_value_size();
+  }
+  return sizes;
+}
+
 Result<TemplatedValues> TemplatedValues::read_values(ByteReader& reader, size_t count,
                                                      size_t max_size_bytes, IndexSpan indexes) {
   TemplatedValues values;
   values.count_ = count;
   FIDELIS_TRY(values.read_templates(reader, max_size_bytes));
-  if (values.templates_.size() > 1) {
-    values.template_indexes_ = FIDELIS_TRY(read_packed_integers(reader, count));
-  }
-  if (find_maximum(values.template_indexes_) >= values.templates_.size()) {
-    return make_site_corruption_error("template index");
-  }
+  FIDELIS_TRY(values.read_template_indexes(reader));
   const ElementCounts counts = values.count_elements();
   if (values.size_bytes_ > max_size_bytes) return make_site_corruption_error("column size");
   if (!indexes.empty() && values.has_one_number_each()) {

@@ -52,6 +52,12 @@ class TemplatedValues {
   /// `count` is positive, and `indexes` is as in read_packed_integers().
   static Result<TemplatedValues> read_values(ByteReader& reader, size_t count,
                                              size_t max_size_bytes, IndexSpan indexes = {});
+  /// Returns the size of the largest of at most `count` values, and reads only the templates for
+  /// it.
+  static Result<size_t> read_max_value_size(ByteReader& reader, size_t count,
+                                            size_t max_size_bytes);
+  /// Returns the size of each value, and reads only the templates and their indexes for it.
+  static Result<Integers> read_value_sizes(ByteReader& reader, size_t count, size_t max_size_bytes);
 
   void append_values(Bytes& output) const;
   /// `indexes` is not empty, and may have any order.
@@ -81,6 +87,7 @@ class TemplatedValues {
     return templates_.size() == 1 && templates_[0].get_number_count() == 1;
   }
   Status read_templates(ByteReader& reader, size_t max_size_bytes);
+  Status read_template_indexes(ByteReader& reader);
   /// Also sets `size_bytes_`.
   ElementCounts count_elements();
   /// Keeps the templates of `source` that `template_indexes_` refers to, and renumbers them.

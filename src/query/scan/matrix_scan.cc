@@ -133,6 +133,7 @@ class MatrixScanOpener {
     FIDELIS_TRY(extend_scan());
     if (use == MatrixUse::kCalls && derives_cells()) FIDELIS_TRY(correct_profiles());
     if (plan_->has_context) scan_->include_context();
+    if (row_form == RowForm::kSplit) scan_->expect_split_rows();
     scan_->add_preceding_reads(context_.stats, start_time_);
     if (has_context_ranges() || row_form == RowForm::kSplit) plan_->regions = request_.regions;
     FIDELIS_TRY(check_shard_digest(client_.get_session(), request_));

@@ -14,6 +14,8 @@ const ScanStats& Scan::get_stats() const { return execution_->get_stats(); }
 
 void Scan::include_context() { execution_->include_context(); }
 
+void Scan::expect_split_rows() { execution_->expect_split_rows(); }
+
 void Scan::pack_genotypes() { execution_->pack_genotypes(); }
 
 void Scan::omit_cell_columns() { execution_->omit_cell_columns(); }

@@ -30,6 +30,9 @@ class Scan {
 
   /// Makes each block include its context (see RowBlock). Call it before run_scan().
   void include_context();
+  /// Sizes the blocks for a consumer that makes a row of each ALT allele. Call it after
+  /// include_context() and before run_scan().
+  void expect_split_rows();
   /// Makes each block have BatchRows::packed_rows in place of cells. Call it before run_scan(), and
   /// only if GT is the only field of every batch.
   void pack_genotypes();

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/allocation_failure.h"
+#include "base/large_allocator.h"
 #include "query/scan/info_recounter.h"
 #include "query/scan/pipeline/batch_prefetcher.h"
 #include "query/scan/pipeline/block_builder.h"
@@ -132,6 +133,7 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
   loop_->register_waiting_thread();
   limits_ = choose_scan_limits(plans_, request_.memory_limit_bytes, snapshot_.nodes.size(),
                                resources_.options.thread_pool->get_max_thread_count());
+  limits_.row_model.splits_alleles = expects_split_rows_;
   if (snapshot_.recount_snapshot) {
     recounter_ = FIDELIS_TRY(catch_allocation_failure([&]() -> Result<decltype(recounter_)> {
       return std::make_shared<InfoRecounter>(resources_, request_, snapshot_);
@@ -159,6 +161,8 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
 }
 
 void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
+  const std::shared_ptr<void> retention_limit =
+      limit_retained_memory(request_.memory_limit_bytes / 16);
   FetchContext fetch(resources_, loop_, request_, limits_.parity_size_bytes, stats_);
   fetch.fetcher.update_nodes(snapshot_.nodes);
   constexpr size_t kMaxDeferringSampleCount = 8;

@@ -44,6 +44,7 @@ class ScanExecution {
   const ScanSnapshot& get_snapshot() const { return snapshot_; }
   const ScanStats& get_stats() const { return stats_; }
   void include_context() { includes_context_ = true; }
+  void expect_split_rows() { expects_split_rows_ = includes_context_; }
   void pack_genotypes();
   void omit_cell_columns();
   void add_preceding_reads(const ScanStats& stats, TimePoint start_time);
@@ -81,6 +82,7 @@ class ScanExecution {
   /// Its status is the outcome of the scan.
   OrderedStage<BlockResult> blocks_;
   bool includes_context_ = false;
+  bool expects_split_rows_ = false;
   bool has_run_ = false;
   std::atomic<uint64_t> estimated_site_count_ = 0;
   /// The control thread writes the figures of the reads, and the calling thread the others.

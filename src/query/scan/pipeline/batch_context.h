@@ -34,6 +34,8 @@ class BatchContext {
   const uint64_t estimated_site_count;
   /// False when the scan's site pages would only flush the client's cache.
   const bool caches_site_pages;
+  /// For the compressed sample-major units of the tiles that hold them.
+  ByteBudget long_unit_budget{limits.max_stage_size_bytes};
 
  private:
   const uint64_t seed_ = Clock::now().time_since_epoch().count();

@@ -86,11 +86,54 @@ void BatchSlab::populate_page(size_t page_index) {
 Status BatchSlab::wait_for_cells() {
   FIDELIS_TRY(allocation_job_.wait_for_jobs());
   FIDELIS_TRY(describe_error(jobs_.wait_for_jobs()));
-  if (!packed_rows_) return {};
-  return join_job_.finish_jobs([this](size_t) {
+  const auto join_parts = [this](size_t) {
     packed_rows_->join_parts();
     return Status();
-  });
+  };
+  if (packed_rows_) FIDELIS_TRY(join_job_.finish_jobs(join_parts));
+  is_decoded_ = true;
+  return {};
+}
+
+std::shared_ptr<BatchSlab> BatchSlab::copy_site(const SiteSlice& slice, uint32_t site_index) const {
+  const SelectedSites& source = *slice.page;
+  const std::span<const FieldId> field_ids = plan_.batch->field_ids;
+  const auto page = std::make_shared<SelectedSites>(
+      select_sites(source.sites, source.first_site_index, {&slice.range, 1}, field_ids,
+                   plan_.batch->has_alternate_counts));
+  page->contig_index = source.contig_index;
+  page->site_group_index = source.site_group_index;
+  page->site_indexes = {source.site_indexes[slice.range.first]};
+  const auto copy = std::make_shared<BatchSlab>(
+      plan_, std::vector{SiteSlice{page, {0, 1}}},
+      std::make_shared<const SlabInput>(std::vector<SlabTile>(), 1), description_);
+  copy->is_site_copy_ = true;
+  copy->allocation_job_.set_job_count(0);
+  copy->join_job_.set_job_count(0);
+  if (packed_rows_) {
+    copy->packed_rows_ = std::make_shared<PackedRows>(packed_rows_->get_rows()[site_index]);
+    return copy;
+  }
+  // The rows of one site have the layout of its slot.
+  CellBlock& cells = copy->cells_;
+  for (size_t index = 0; index < field_ids.size(); ++index)
+    cells.columns.push_back({field_ids[index],
+                             {page->format_shapes[(index * page->sites->formats.size()) +
+                                                  page->sites->format_indexes[0]]}});
+  cells.storage =
+      Buffer::allocate(SiteCells::get_slot_size(page->cell_size_sum * cells.sample_count));
+  cells.assign_rows(cells.storage.data());
+  if (!site_slots_.empty()) {
+    std::copy_n(site_slots_[site_index], cells.storage.size(), cells.storage.data());
+    copy->site_slots_ = {cells.storage.data()};
+    return copy;
+  }
+  for (size_t index = 0; index < field_ids.size(); ++index) {
+    const FieldColumn& column = cells.columns[index];
+    std::copy_n(cells_.columns[index].rows[site_index],
+                column.shapes[0].get_cell_size() * cells.sample_count, column.rows[0]);
+  }
+  return copy;
 }
 
 Status BatchSlab::describe_error(const Status& status) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 #include <vector>
@@ -34,6 +35,13 @@ class BatchSlab {
   void help_decode();
   /// Errors: kCorruption, which names the batch and the region.
   Status wait_for_cells();
+  /// Whether a wait_for_cells() has succeeded.
+  bool is_decoded() const { return is_decoded_; }
+  /// Returns a decoded slab of the one site of `slice`, which is site `site_index` of this decoded
+  /// slab. It shares neither cells, nor its page, nor compressed bytes with this one.
+  std::shared_ptr<BatchSlab> copy_site(const SiteSlice& slice, uint32_t site_index) const;
+  bool is_site_copy() const { return is_site_copy_; }
+  std::span<const SiteSlice> get_sites() const { return sites_; }
 
   /// Complete after wait_for_cells().
   CellBlock& get_cells() { return cells_; }
@@ -65,6 +73,8 @@ class BatchSlab {
   const std::shared_ptr<const SlabInput> input_;
   const std::shared_ptr<const std::string> description_;
   SharedJobs jobs_;
+  bool is_site_copy_ = false;
+  std::atomic<bool> is_decoded_ = false;
 
   /// One job, which allocates the cells.
   SharedJobs allocation_job_;

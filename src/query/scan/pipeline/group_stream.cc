@@ -1,6 +1,7 @@
 #include "query/scan/pipeline/group_stream.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -110,8 +111,30 @@ void GroupStream::finish_opening() {
   is_open_ = true;
   if (get_site_count() == 0) return;
   for (TileStream& tile : tiles_) tile.choose_frame_size();
+  limit_long_units();
   update_unit_site_count();
   site_size_bytes_ = estimate_site_size();
+}
+
+void GroupStream::limit_long_units() {
+  uint64_t size_bytes = 0;
+  for (const TileStream& tile : tiles_) size_bytes += tile.estimate_long_unit_size();
+  limits_long_units_ =
+      size_bytes > std::max(context_.limits.max_prefetch_size_bytes, tuning::kMinLimitedUnitBytes);
+  if (!limits_long_units_) return;
+  for (TileStream& tile : tiles_) tile.limit_long_units();
+}
+
+void GroupStream::choose_part_size() {
+  double site_bytes = 0;
+  for (TileStream& tile : tiles_) site_bytes += tile.reserve_next_read();
+  if (site_bytes == 0) return;
+  const uint64_t part_bytes =
+      context_.limits.max_stage_size_bytes - (context_.long_unit_budget.get_used_bytes() / 2);
+  const auto site_count =
+      static_cast<uint32_t>(std::clamp<double>(part_bytes / site_bytes, 1, tuning::kPartSiteCount));
+  // Parts of different lengths then end together, and a window ends with each.
+  for (TileStream& tile : tiles_) tile.set_part_site_count(std::bit_floor(site_count));
 }
 
 void GroupStream::update_unit_site_count() {
@@ -165,6 +188,7 @@ void GroupStream::request_window(RankRange ranks, double output_fraction) {
   requested_rank_ = ranks.end;
   request_pages(ranks.end, output_fraction);
   windows_.push_back({ranks.end});
+  if (limits_long_units_) choose_part_size();
   for (TileStream& tile : tiles_) tile.request_window(ranks, output_fraction);
 }
 
@@ -198,7 +222,11 @@ uint32_t GroupStream::choose_slab_end(const Window& window) const {
   const BatchLimits& limits = context_.limits;
   const uint32_t unit_end =
       std::min(window.end_rank, selection_.find_unit_end(produced_rank_, unit_site_count_));
-  if (produced_rank_ + pages_.count_ready_sites() < unit_end) return produced_rank_;
+  if (const uint32_t ready_count = pages_.count_ready_sites();
+      produced_rank_ + ready_count < unit_end) {
+    if (ready_count == 0 || !pages_.awaits_large_page()) return produced_rank_;
+    return produced_rank_ + std::max(1U, pages_.count_ready_sites(limits.max_slab_size_bytes));
+  }
   const uint32_t target_end =
       produced_rank_ + pages_.count_ready_sites(limits.target_slab_size_bytes);
   if (target_end >= window.end_rank) return window.end_rank;

@@ -67,6 +67,10 @@ class GroupStream final : public SiteStream<SlabRows> {
   void open_tile(const TileSamples& samples, const proto::LocatedSlot& located, uint32_t site_count,
                  uint32_t run_count);
   void finish_opening();
+  /// Applies TileStream::limit_long_units(), unless the prefetch holds those of all tiles.
+  void limit_long_units();
+  /// Divides the memory for parts between the tiles that read them.
+  void choose_part_size();
   void update_unit_site_count();
   double estimate_site_size() const;
   void request_pages(uint32_t end_rank, double output_fraction);
@@ -88,6 +92,7 @@ class GroupStream final : public SiteStream<SlabRows> {
   /// A deque, because their reads point to them.
   std::deque<TileStream> tiles_;
   bool is_open_ = false;
+  bool limits_long_units_ = false;
   uint32_t unit_site_count_ = 1;
   /// The shortest unit of GT if the batch has sites for many of them, and otherwise
   /// `unit_site_count_`.

@@ -28,6 +28,15 @@ PackedRows::PackedRows(std::span<const SiteSlice> sites,
   }
 }
 
+PackedRows::PackedRows(const PackedRow& row)
+    : word_sample_counts_(row.word_sample_counts.begin(), row.word_sample_counts.end()),
+      storage_(Buffer::allocate(row.words.size_bytes())),
+      listed_codes_(row.listed_codes.begin(), row.listed_codes.end()) {
+  const std::span words(reinterpret_cast<GenotypeWord*>(storage_.data()), row.words.size());
+  std::ranges::copy(row.words, words.begin());
+  rows_.push_back({words, word_sample_counts_, listed_codes_});
+}
+
 PackedDestination PackedRows::get_destination(size_t part_index) {
   Part& part = parts_[part_index];
   return {reinterpret_cast<GenotypeWord*>(storage_.data()) + part.first_word_index,

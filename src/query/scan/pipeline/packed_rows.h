@@ -12,6 +12,8 @@ class PackedRows {
  public:
   /// GT is the only selected field of `sites`.
   PackedRows(std::span<const SiteSlice> sites, std::span<const size_t> part_sample_counts);
+  /// A complete copy of `row`.
+  explicit PackedRows(const PackedRow& row);
 
   const Buffer& get_storage() const { return storage_; }
   PackedDestination get_destination(size_t part_index);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "matrix/record.h"
+#include "query/scan/pipeline/batch_slab.h"
 
 namespace fidelis {
 namespace {
@@ -123,6 +124,14 @@ int64_t RowQueue::find_context_end(RowPosition start, RowPosition end) {
     const SelectedSites& page = *row.sites.page;
     return RowPosition{page.contig_index, page.sites->get_end(row.sites.range.first)} <= start;
   });
+  // A long record would otherwise keep its whole slab and page until its end.
+  for (RowSlice& row : open_rows_) {
+    const bool is_slab_queued = !slices_.empty() && slices_.front().slab == row.slab;
+    if (is_slab_queued || !row.slab || row.slab->is_site_copy() || !row.slab->is_decoded())
+      continue;
+    const std::shared_ptr<BatchSlab> copy = row.slab->copy_site(row.sites, row.first_slab_site);
+    row = {copy->get_sites()[0], copy, 0, true};
+  }
   int64_t context_end = start.position;
   const auto add_sites = [&](const SiteSlice& slice) {
     const uint32_t site_count = count_sites_before(slice, end);

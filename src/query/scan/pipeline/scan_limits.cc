@@ -8,6 +8,9 @@
 namespace fidelis {
 namespace {
 
+/// In the page, in the block, and formatted.
+constexpr uint64_t kSiteCopyCount = 3;
+
 uint64_t estimate_site_size(const BatchPlan& plan) {
   // Decoded and formatted.
   constexpr uint64_t kSiteColumnBytes = 192;
@@ -50,6 +53,18 @@ uint64_t choose_task_block_count(std::span<const BatchPlan> plans, size_t thread
       kMaxBlockCount);
 }
 
+/// Returns the memory outside the stages: the program, its connections, the threads' scratch
+/// memory, and the names, ploidies and tile indexes of the samples.
+uint64_t estimate_fixed_size(std::span<const BatchPlan> plans, size_t thread_count) {
+  constexpr uint64_t kProcessBytes = 32 << 20;
+  constexpr uint64_t kThreadBytes = 4 << 20;
+  constexpr uint64_t kSampleBytes = 320;
+  uint64_t size_bytes = kProcessBytes + (thread_count * kThreadBytes);
+  for (const BatchPlan& plan : plans)
+    size_bytes += plan.batch->sample_indexes.size() * kSampleBytes;
+  return size_bytes;
+}
+
 }  // namespace
 
 uint64_t BatchLimits::get_prefetch_size(uint64_t min_read_bytes) const {
@@ -74,13 +89,16 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
     limits.row_model.sample_count += count_modeled_samples(plan);
     if (plan.spans.empty()) continue;
     limits.row_model.site_size_bytes += estimate_site_size(plan);
+    limits.row_model.site_copy_count += kSiteCopyCount;
     source_count += count_sources(plan);
     long_unit_weight += weigh_long_units(plan);
     ++batch_count;
   }
-  // Four stages take half of the limit. The rest covers a slab's successor, which is allocated
-  // before it is freed, and the memory that the allocators retain.
-  const uint64_t stage_bytes = memory_limit_bytes / 8;
+  // Five stages take half of what is not fixed. The rest covers the successor of a slab or part,
+  // which is allocated before it is freed, and the memory that the allocators retain.
+  const uint64_t fixed_bytes =
+      std::min(estimate_fixed_size(plans, thread_count), memory_limit_bytes / 3);
+  const uint64_t stage_bytes = (memory_limit_bytes - fixed_bytes) / 10;
   const uint64_t prefetch_bytes =
       stage_bytes + (stage_bytes - std::min(stage_bytes, tuning::kFullStageBytes));
   const uint64_t block_bytes =
@@ -103,6 +121,7 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
     const uint64_t sources = count_sources(plan);
     const double share = std::min(1.0, 1.0 * sources / std::max<uint64_t>(source_count, 1));
     const auto take_share = [&](uint64_t total) { return static_cast<uint64_t>(total * share); };
+    const uint64_t page_count = 2 + (take_share(2 * thread_count) * task_block_count);
     limits.batches.push_back({
         .max_prefetch_size_bytes = take_share(prefetch_bytes),
         .source_count = sources,
@@ -110,14 +129,16 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
         .decoder_prefetch_size_bytes = take_share(tuning::kPrefetchBytesPerThread * thread_count),
         .open_group_count =
             std::clamp<size_t>(take_share(2 * node_count) / sources, 2, tuning::kMaxOpenGroupCount),
-        .decoded_page_count = 2 + (take_share(2 * thread_count) * task_block_count),
+        .decoded_page_count = page_count,
+        .max_page_size_bytes =
+            std::max(tuning::kMinPagePartBytes, take_share(stage_bytes) / page_count),
         .target_slab_size_bytes = take_share(limits.target_block_size_bytes),
         .max_slab_size_bytes = take_share(stage_bytes),
         .max_stage_size_bytes =
             plan.spans.empty() ? 0
                                : static_cast<uint64_t>(1.0 * stage_bytes * weigh_long_units(plan) /
                                                        long_unit_weight),
-        .row_model = {count_modeled_samples(plan), estimate_site_size(plan)},
+        .row_model = {count_modeled_samples(plan), estimate_site_size(plan), kSiteCopyCount},
         .interleaves_info = plans.size() > 1,
     });
   }

@@ -22,6 +22,8 @@ struct BatchLimits {
   size_t open_group_count = 0;
   /// Site pages that are decoded ahead of the slabs.
   size_t decoded_page_count = 0;
+  /// A site page of a larger decoded size is decoded in parts.
+  uint64_t max_page_size_bytes = UINT64_MAX;
   /// A slab joins units up to the target, and splits a unit only past the maximum.
   uint64_t target_slab_size_bytes = 0;
   uint64_t max_slab_size_bytes = 0;

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "matrix/row_block.h"
+#include "query/scan/pipeline/tuning.h"
 
 namespace fidelis {
 namespace {
@@ -38,7 +39,28 @@ void measure_cells(SelectedSites& selected, std::span<const FieldId> field_ids,
   selected.cell_size_sum = sum;
 }
 
+/// Returns the size of the rows that splitting adds to those of `range`.
+uint64_t measure_split_rows(const SelectedSites& page, SiteRange range, const RowSizeModel& model) {
+  // The vectors of a split row have two alleles, however long the stored ones are.
+  constexpr uint64_t kMaxSplitCellBytes = 128;
+  uint64_t size_bytes = 0;
+  for (uint32_t site = range.first; site < range.get_end(); ++site) {
+    const uint64_t allele_count = page.sites->allele_counts[site];
+    if (allele_count <= 2) continue;
+    const uint64_t cell_bytes =
+        std::min(page.cell_size_sums[site + 1] - page.cell_size_sums[site], kMaxSplitCellBytes);
+    size_bytes +=
+        (allele_count - 2) * ((cell_bytes * model.sample_count) + model.measure_site(page));
+  }
+  return size_bytes;
+}
+
 }  // namespace
+
+void SelectedSites::set_column_size(uint64_t size_bytes) {
+  extra_site_bytes =
+      std::max(size_bytes / site_count, tuning::kDecodedSiteBytes) - tuning::kDecodedSiteBytes;
+}
 
 SelectedSites select_sites(std::shared_ptr<const SiteBlock> page, uint32_t first_site_index,
                            std::span<const SiteRange> ranges, std::span<const FieldId> field_ids,
@@ -50,6 +72,7 @@ SelectedSites select_sites(std::shared_ptr<const SiteBlock> page, uint32_t first
   } else {
     selected.sites = std::make_shared<const SiteBlock>(copy_site_ranges(*page, ranges));
   }
+  selected.set_column_size(selected.sites->get_memory_size() - sizeof(SiteBlock));
   selected.first_position = selected.sites->positions.front();
   selected.last_position = selected.sites->positions.back();
   selected.site_indexes.resize(selected.site_count);
@@ -88,7 +111,8 @@ uint64_t SiteSlice::measure_sites(const RowSizeModel& model, uint32_t site_count
       site_count == page->site_count
           ? page->cell_size_sum
           : sum_cell_sizes(range.first + site_count) - sum_cell_sizes(range.first);
-  return cell_bytes * model.sample_count + site_count * model.site_size_bytes;
+  return cell_bytes * model.sample_count + site_count * model.measure_site(*page) +
+         (model.splits_alleles ? measure_split_rows(*page, {range.first, site_count}, model) : 0);
 }
 
 uint32_t SiteSlice::count_fitting_sites(const RowSizeModel& model, uint64_t size_bytes) const {

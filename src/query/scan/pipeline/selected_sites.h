@@ -39,12 +39,17 @@ struct SelectedSites {
   int64_t first_position = 0;
   int64_t last_position = 0;
   uint64_t cell_size_sum = 0;
+  /// By how much the site columns of the mean site exceed tuning::kDecodedSiteBytes.
+  uint64_t extra_site_bytes = 0;
   /// Per site, its index in the site group.
   std::vector<uint32_t> site_indexes;
   /// Element column_index * format_count + format_index is the shape of a selected field.
   std::vector<FieldShape> format_shapes;
   /// Element i is the bytes per sample of the selected fields in the first i sites.
   std::vector<uint64_t> cell_size_sums;
+
+  /// Sets `extra_site_bytes` from the decoded size of the site columns.
+  void set_column_size(uint64_t size_bytes);
 };
 
 /// Keeps the non-empty `ranges` of `page`, whose first site has `first_site_index` in its site
@@ -64,6 +69,14 @@ struct RowSizeModel {
   uint64_t sample_count = 0;
   /// Site columns, shapes and row pointers.
   uint64_t site_size_bytes = 0;
+  /// How many times SelectedSites::extra_site_bytes counts.
+  uint64_t site_copy_count = 0;
+  /// Whether a site gives a row for each ALT allele. Its page is then not deferred.
+  bool splits_alleles = false;
+
+  uint64_t measure_site(const SelectedSites& page) const {
+    return site_size_bytes + (site_copy_count * page.extra_site_bytes);
+  }
 };
 
 /// Consecutive sites of a SelectedSites.

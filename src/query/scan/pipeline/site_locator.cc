@@ -204,8 +204,16 @@ void SiteLocator::load_edge_pages() {
 void SiteLocator::start_filter(const EdgePage& edge) {
   SitePageLoad& load = *edge.load;
   const SitePageTask task(load);
-  auto filter = [task, regions = std::vector(edge.regions.begin(),
-                                             edge.regions.end())]() -> Result<FilteredPage> {
+  auto filter =
+      [task, max_size_bytes = context_.limits.max_page_size_bytes,
+       regions = std::vector(edge.regions.begin(), edge.regions.end())]() -> Result<FilteredPage> {
+    if (FIDELIS_TRY(task.measure_page()) > max_size_bytes) {
+      // The page is not kept, and SitePageQueue reads it again.
+      SitePageTask span_task = task;
+      span_task.request = std::make_shared<const SiteRequest>(task.request->make_span_request());
+      return FilteredPage{nullptr,
+                          find_overlapping_sites(*FIDELIS_TRY(span_task.decode_page()), regions)};
+    }
     auto sites = FIDELIS_TRY(task.decode_page());
     return FilteredPage{sites, find_overlapping_sites(*sites, regions)};
   };
@@ -223,7 +231,7 @@ void SiteLocator::finish_filter(SitePageLoad& load, const SitePageTask& task,
                                 Result<FilteredPage> filtered) {
   if (!filtered) return fail_scan(filtered.get_error());
   ++finished_filter_count_;
-  task.cache_page(context_.fetch.resources, filtered->sites);
+  if (filtered->sites) task.cache_page(context_.fetch.resources, filtered->sites);
   load.ranges = std::move(filtered->ranges);
   load.read.reset();
   load.sites = keeps_edge_pages_ ? std::move(filtered->sites) : nullptr;

@@ -1,5 +1,7 @@
 #include "query/scan/pipeline/site_page_load.h"
 
+#include <numeric>
+
 #include "operators/sites_operator.h"
 #include "proto/tile_task.pb.h"
 #include "query/scan/pipeline/tuning.h"
@@ -59,6 +61,13 @@ bool suits_node_selection(FetchContext& context, const SlotState& state,
               .allows_pages;
 }
 
+Result<StoredPage> view_task_result(const SitePageTask& task,
+                                    std::span<const SiteRange> selected_ranges) {
+  return StoredPage::view_rows(
+      find_page_result(task.data->task_result->bytes.get_span(), task.task_page_index), task.page,
+      task.count_stored_sites(selected_ranges));
+}
+
 }  // namespace
 
 std::shared_ptr<const SlotSources> make_task_sources(SlotSources sources) {
@@ -103,8 +112,22 @@ SitePageTask::SitePageTask(const SitePageLoad& load)
       sites(load.sites),
       data(load.sites ? nullptr : load.read->get_data()) {}
 
+uint32_t SitePageTask::count_stored_sites(std::span<const SiteRange> selected_ranges) const {
+  return data->task_result && reads_selected_sites ? count_range_sites(selected_ranges)
+                                                   : page.site_count;
+}
+
+Result<uint64_t> SitePageTask::measure_page(std::span<const SiteRange> selected_ranges) const {
+  if (sites) return uint64_t{0};
+  const StoredPage stored =
+      FIDELIS_TRY(data->task_result ? view_task_result(*this, selected_ranges)
+                                    : data->index.site->open_page(page_index, request->projection,
+                                                                  data->fragments));
+  return stored.measure_page(request->projection);
+}
+
 Result<std::shared_ptr<const SiteBlock>> SitePageTask::decode_page(
-    std::span<const SiteRange> selected_ranges) const {
+    std::span<const SiteRange> selected_ranges, SiteRange part) const {
   if (sites) return sites;
   const auto share_sites = [&](SiteBlock decoded) {
     if (interleaves_info) {
@@ -113,11 +136,15 @@ Result<std::shared_ptr<const SiteBlock>> SitePageTask::decode_page(
     }
     return std::make_shared<const SiteBlock>(std::move(decoded));
   };
+  std::vector<uint32_t> rows;
+  if (part.count > 0) {
+    const std::vector<uint32_t> selected_rows = list_range_sites(selected_ranges);
+    rows.assign(selected_rows.begin() + part.first, selected_rows.begin() + part.get_end());
+  }
   if (data->task_result) {
-    const ByteSpan bytes = find_page_result(data->task_result->bytes.get_span(), task_page_index);
-    const uint32_t site_count =
-        reads_selected_sites ? count_range_sites(selected_ranges) : page.site_count;
-    return share_sites(FIDELIS_TRY(decode_site_rows(bytes, page, site_count, request->projection)));
+    if (reads_selected_sites) std::iota(rows.begin(), rows.end(), part.first);
+    return share_sites(FIDELIS_TRY(FIDELIS_TRY(view_task_result(*this, selected_ranges))
+                                       .decode_rows(request->projection, rows)));
   }
   const SiteChunkReader& reader = *data->index.site;
   if (const uint32_t count = reader.get_pages()[page_index].site_count; count != page.site_count) {
@@ -125,8 +152,7 @@ Result<std::shared_ptr<const SiteBlock>> SitePageTask::decode_page(
                       page_index, count, page.site_count);
   }
   // The node of a task has declined it, or is down.
-  const std::vector<uint32_t> rows =
-      reads_selected_sites ? list_range_sites(selected_ranges) : std::vector<uint32_t>();
+  if (reads_selected_sites && rows.empty()) rows = list_range_sites(selected_ranges);
   return share_sites(FIDELIS_TRY(request->decode_page(reader, page_index, data->fragments, rows)));
 }
 

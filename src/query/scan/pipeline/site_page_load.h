@@ -45,9 +45,14 @@ std::shared_ptr<const SlotSources> make_task_sources(SlotSources sources);
 struct SitePageTask {
   explicit SitePageTask(const SitePageLoad& load);
 
-  /// Returns the whole page, or only its `selected_ranges`. Errors: kCorruption.
+  /// Returns about the memory of decode_page() without a part; zero for a cached page.
+  Result<uint64_t> measure_page(std::span<const SiteRange> selected_ranges = {}) const;
+  /// Returns the sites that measure_page() covers.
+  uint32_t count_stored_sites(std::span<const SiteRange> selected_ranges) const;
+  /// Returns the whole page, or only its `selected_ranges`. A non-empty `part` gives only those of
+  /// the selected sites. Errors: kCorruption.
   Result<std::shared_ptr<const SiteBlock>> decode_page(
-      std::span<const SiteRange> selected_ranges = {}) const;
+      std::span<const SiteRange> selected_ranges = {}, SiteRange part = {}) const;
   /// Call it on the control thread with the result of decode_page().
   void cache_page(ScanResources& resources, std::shared_ptr<const SiteBlock> decoded) const;
   /// Returns the selected sites' share of the page's compressed bytes; zero for a cached page.

@@ -7,8 +7,23 @@ namespace {
 
 struct DecodedPage {
   std::shared_ptr<const SiteBlock> whole_page;
+  /// Null for a large page, which has only been measured.
   std::shared_ptr<const SelectedSites> selected;
+  uint64_t large_size_bytes = 0;
 };
+
+/// Returns the ranges of the sites that have the ranks `part` among those of `ranges`.
+std::vector<SiteRange> slice_ranges(std::span<const SiteRange> ranges, SiteRange part) {
+  std::vector<SiteRange> sliced;
+  for (uint32_t rank = 0; const SiteRange range : ranges) {
+    const uint32_t first_rank = std::max(rank, part.first);
+    const uint32_t end_rank = std::min(rank + range.count, part.get_end());
+    if (first_rank < end_rank)
+      sliced.push_back({range.first + first_rank - rank, end_rank - first_rank});
+    rank += range.count;
+  }
+  return sliced;
+}
 
 }  // namespace
 
@@ -24,6 +39,10 @@ struct SitePageQueue::PageDecode {
   uint32_t contig_index;
   uint32_t site_group_index;
   bool defers_columns;
+  uint64_t max_size_bytes;
+  /// For a large page: its decoded size, and which of its selected sites to decode.
+  uint64_t large_size_bytes = 0;
+  SiteRange part;
 
   uint32_t estimate_cost() const {
     if (defers_columns)
@@ -34,7 +53,8 @@ struct SitePageQueue::PageDecode {
   }
 
   SelectedSites select_page_sites(std::shared_ptr<const SiteBlock> page) const {
-    SelectedSites selected = select_sites(std::move(page), task.page.first_site_index, ranges,
+    SelectedSites selected = select_sites(std::move(page), task.page.first_site_index,
+                                          part.count > 0 ? slice_ranges(ranges, part) : ranges,
                                           *field_ids, has_alternate_counts);
     selected.contig_index = contig_index;
     selected.site_group_index = site_group_index;
@@ -42,7 +62,7 @@ struct SitePageQueue::PageDecode {
   }
 
   /// Returns nothing if the page must not be deferred.
-  Result<std::optional<SelectedSites>> defer_page() const {
+  Result<std::optional<SelectedSites>> defer_page(uint64_t size_bytes) const {
     SelectedSites summary =
         summarize_sites(FIDELIS_TRY(task.request->make_span_request().decode_page(
                             *task.data->index.site, task.page_index, task.data->fragments, {})),
@@ -51,6 +71,7 @@ struct SitePageQueue::PageDecode {
         summary.cell_size_sum > tuning::kMaxDeferredCellBytes * summary.site_count) {
       return std::optional<SelectedSites>();
     }
+    summary.set_column_size(size_bytes);
     summary.contig_index = contig_index;
     summary.site_group_index = site_group_index;
     summary.decode_page = [*this]() -> Result<SelectedSites> {
@@ -62,8 +83,14 @@ struct SitePageQueue::PageDecode {
   }
 
   Result<DecodedPage> decode_page() const {
+    if (part.count > 0) {
+      return DecodedPage{nullptr, std::make_shared<const SelectedSites>(select_page_sites(
+                                      FIDELIS_TRY(task.decode_page(ranges, part))))};
+    }
+    const uint64_t size_bytes = FIDELIS_TRY(task.measure_page(ranges));
+    if (size_bytes > max_size_bytes) return DecodedPage{.large_size_bytes = size_bytes};
     std::optional<SelectedSites> summary;
-    if (defers_columns) summary = FIDELIS_TRY(defer_page());
+    if (defers_columns) summary = FIDELIS_TRY(defer_page(size_bytes));
     if (summary)
       return DecodedPage{nullptr, std::make_shared<const SelectedSites>(std::move(*summary))};
     const auto page = FIDELIS_TRY(task.decode_page(ranges));
@@ -72,7 +99,14 @@ struct SitePageQueue::PageDecode {
 
   void store_page(BatchContext& context, Result<DecodedPage> decoded) const {
     if (!decoded) return context.fetch.fail_scan(decoded.get_error().add_context(*description));
-    if (context.caches_site_pages)
+    entry->reservation.reset();
+    if (!decoded->selected) {
+      entry->is_large = true;
+      entry->next_part = std::make_shared<PageDecode>(*this);
+      entry->next_part->large_size_bytes = decoded->large_size_bytes;
+      return;
+    }
+    if (context.caches_site_pages && !entry->is_large)
       task.cache_page(context.fetch.resources, std::move(decoded->whole_page));
     entry->sites.page = std::move(decoded->selected);
   }
@@ -109,6 +143,29 @@ void SitePageQueue::start_decodes(uint32_t min_site_count) {
     cost = 0;
   }
   if (!decodes.empty()) start_task(std::move(decodes));
+  start_part_decodes();
+}
+
+void SitePageQueue::start_part_decodes() {
+  const BatchLimits& limits = context_.limits;
+  const size_t page_count = std::min(limits.decoded_page_count, tuning::kMaxLargePageCount);
+  const double part_bytes =
+      1.0 * limits.max_page_size_bytes * limits.decoded_page_count / page_count;
+  for (size_t index = 0; index < std::min(page_count, started_count_); ++index) {
+    Entry& entry = entries_[index];
+    if (!entry.next_part || entry.sites.page || entry.reservation) continue;
+    PageDecode& decode = *entry.next_part;
+    entry.reservation = context_.fetch.task_input_budget.try_reserve_bytes(decode.large_size_bytes);
+    if (!entry.reservation) return;
+    const uint32_t remaining_count = count_range_sites(decode.ranges) - decode.part.get_end();
+    const double max_count =
+        decode.task.count_stored_sites(decode.ranges) * part_bytes / decode.large_size_bytes;
+    decode.part = {decode.part.get_end(),
+                   static_cast<uint32_t>(std::clamp<double>(max_count, 1, remaining_count))};
+    entry.sites.range = {0, decode.part.count};
+    start_task({decode});
+    if (decode.part.count == remaining_count) entry.next_part.reset();
+  }
 }
 
 SitePageQueue::PageDecode SitePageQueue::take_input(Entry& entry) {
@@ -168,8 +225,15 @@ uint32_t SitePageQueue::count_ready_sites(uint64_t size_bytes) const {
     }
     size_bytes -= page_size_bytes;
     site_count += entry.sites.range.count;
+    if (entry.next_part) break;
   }
   return site_count;
+}
+
+bool SitePageQueue::awaits_large_page() const {
+  const auto last = std::ranges::find_if(
+      entries_, [](const Entry& entry) { return !entry.sites.page || entry.next_part; });
+  return last != entries_.end() && last->is_large;
 }
 
 std::vector<SiteSlice> SitePageQueue::take_sites(uint32_t site_count) {
@@ -180,6 +244,10 @@ std::vector<SiteSlice> SitePageQueue::take_sites(uint32_t site_count) {
     slices.push_back(sites.take_sites(std::min(site_count, sites.range.count)));
     site_count -= slices.back().range.count;
     if (sites.range.count > 0) break;
+    if (entries_.front().next_part) {
+      sites.page.reset();
+      break;
+    }
     entries_.pop_front();
     --started_count_;
   }

@@ -11,7 +11,8 @@
 namespace fidelis {
 
 /// The selected site pages of one batch, in output order. Pages wait in it compressed, and only
-/// the first few are decoded, on the pool.
+/// the first few are decoded, on the pool. A **large** page, which exceeds
+/// BatchLimits::max_page_size_bytes, is decoded one part at a time.
 class SitePageQueue {
  public:
   explicit SitePageQueue(BatchContext& context) : context_(context) {}
@@ -27,19 +28,28 @@ class SitePageQueue {
   /// Returns how many sites from the start are decoded and together fit in `size_bytes`.
   uint32_t count_ready_sites(uint64_t size_bytes = std::numeric_limits<uint64_t>::max()) const;
 
+  /// Whether a large page waits for the ready sites to be taken.
+  bool awaits_large_page() const;
+
   /// Removes and returns the first `site_count` sites, which are ready.
   std::vector<SiteSlice> take_sites(uint32_t site_count);
 
  private:
+  struct PageDecode;
+
   struct Entry {
     SitePageLoad load;
     std::shared_ptr<const std::string> description;
     /// The sites that have not been taken. `page` is null until they are decoded.
     SiteSlice sites;
+    /// The next part of a large page; `sites` is then the current part.
+    std::shared_ptr<PageDecode> next_part;
+    bool is_large = false;
+    /// Held while a part is decoded, which may take scratch memory of the whole page's size.
+    ByteBudget::Reservation reservation;
   };
 
-  struct PageDecode;
-
+  void start_part_decodes();
   PageDecode take_input(Entry& entry);
   void start_task(std::vector<PageDecode> decodes);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "executor/tuning.h"
+
 namespace fidelis {
 
 TileStream::TileStream(BatchContext& context, SlotSources sources, const TileSamples& samples,
@@ -26,7 +28,31 @@ bool TileStream::advance_opening(bool is_blocking_output) {
 
 void TileStream::record_source(const SlotData& data) {
   source_ = data.source;
-  reader_ = data.index.tile;
+  reader_ = data.task_result ? nullptr : data.index.tile;
+}
+
+uint64_t TileStream::estimate_long_unit_size() const {
+  const uint32_t unit_site_count =
+      estimate_unit_site_count(Source::kPrimary, samples_.tile_sample_count);
+  const bool has_one_unit =
+      selection_.find_unit_end(0, unit_site_count) == selection_.get_site_count();
+  return std::min<uint64_t>(sources_->state->slot.primary().size_bytes(),
+                            std::llround((has_one_unit ? 1 : 2) * unit_site_count *
+                                         result_site_bytes_ / tuning::kResultExpansion));
+}
+
+void TileStream::limit_long_units() {
+  limits_long_units_ = true;
+  if (reserve_next_read() > 0) reader_.reset();
+}
+
+double TileStream::reserve_next_read() {
+  if (source_ == Source::kSecondary || may_hold_long_units()) return 0;
+  if (const uint64_t size_bytes = estimate_long_unit_size();
+      size_bytes <= context_.limits.max_stage_size_bytes) {
+    long_unit_reservation_ = context_.long_unit_budget.try_reserve_bytes(size_bytes);
+  }
+  return long_unit_reservation_ ? 0 : result_site_bytes_;
 }
 
 void TileStream::choose_frame_size() {
@@ -67,8 +93,10 @@ uint64_t TileStream::measure_selection() const {
 
 void TileStream::request_window(RankRange ranks, double output_fraction) {
   if (ranks.end <= requested_end_rank_) return;
-  const uint32_t node_unit_site_count =
+  uint32_t node_unit_site_count =
       reader_ ? 0 : estimate_unit_site_count(source_, samples_.tile_sample_count);
+  if (source_ != Source::kSecondary && !may_hold_long_units())
+    node_unit_site_count = part_site_count_;
   ranks.end = selection_.find_unit_end(ranks.end - 1,
                                        std::max(get_unit_site_count(), node_unit_site_count));
   const uint32_t site_count = ranks.end - ranks.first;
@@ -78,6 +106,7 @@ void TileStream::request_window(RankRange ranks, double output_fraction) {
   if (site_count <= kMaxTaskSiteCount) {
     plan.make_task = [this, ranks] { return make_task(ranks); };
     plan.estimated_result_bytes = std::llround(result_site_bytes_ * site_count);
+    plan.requires_task_on_primary = !may_hold_long_units();
   }
   latest_read_ = SlotRead::start_read(context_.fetch, sources_, std::move(plan));
   reads_.push_back({latest_read_, ranks});

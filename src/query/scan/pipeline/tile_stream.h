@@ -49,6 +49,16 @@ class TileStream final : public SiteStream<SlabTile> {
   /// make_slab() stages up to `site_count` sites of a unit that continues past its slab.
   void set_max_stage_site_count(uint32_t site_count) { max_stage_site_count_ = site_count; }
 
+  /// Returns the compressed bytes of the selected sites of two sample-major units: one is read
+  /// while its predecessor is in use.
+  uint64_t estimate_long_unit_size() const;
+  /// From now on, the tile holds sample-major units only if they fit
+  /// BatchContext::long_unit_budget. Otherwise it reads them in **parts**, with the Cells operator.
+  void limit_long_units();
+  /// Returns the compressed bytes per site of the next part, or 0 if the tile needs no parts.
+  double reserve_next_read();
+  void set_part_site_count(uint32_t site_count) { part_site_count_ = site_count; }
+
   size_t get_sample_count() const { return samples_.sample_indexes.size(); }
 
  private:
@@ -64,6 +74,7 @@ class TileStream final : public SiteStream<SlabTile> {
   uint32_t get_unit_site_count(const TileReader& reader) const {
     return reads_only_genotypes_ ? reader.get_aligned_site_count() : reader.get_unit_site_count();
   }
+  bool may_hold_long_units() const { return !limits_long_units_ || long_unit_reservation_; }
   void record_source(const SlotData& data);
   std::shared_ptr<const proto::TileTask> make_task(RankRange ranks) const;
   Result<std::vector<ByteRange>> plan_ranges(const TileReader& reader, RankRange ranks) const;
@@ -77,6 +88,9 @@ class TileStream final : public SiteStream<SlabTile> {
   std::shared_ptr<SlotRead> index_read_;
   const double result_site_bytes_;
   uint32_t frame_site_count_ = 1;
+  bool limits_long_units_ = false;
+  ByteBudget::Reservation long_unit_reservation_;
+  uint32_t part_site_count_ = 1;
   /// Of the latest read. The reader is null if the node decoded it.
   Source source_ = Source::kSecondary;
   std::shared_ptr<const TileReader> reader_;

@@ -52,6 +52,10 @@ inline constexpr uint32_t kCoreSitesPerSite = 16;
 inline constexpr uint64_t kMaxDeferredCellBytes = 256;
 /// A decoded site with about 10 INFO keys.
 inline constexpr uint64_t kDecodedSiteBytes = 160;
+/// A page of this decoded size is never decoded in parts.
+inline constexpr uint64_t kMinPagePartBytes = 1 << 20;
+/// The leading pages of a batch that may have a part decoded.
+inline constexpr size_t kMaxLargePageCount = 8;
 /// A node selects the sites if at most 1 in this many is selected.
 inline constexpr uint64_t kMinFilterFactor = 2;
 /// A few milliseconds of a node's time.
@@ -80,6 +84,8 @@ inline constexpr uint64_t kPrefetchBytesPerThread = 24 << 20;
 /// With a larger stage, less of the limit is needed for what the allocators retain, and the
 /// prefetch gets the excess twice.
 inline constexpr uint64_t kFullStageBytes = 256 << 20;
+/// Sample-major units of a batch that take less than this are never read in parts.
+inline constexpr uint64_t kMinLimitedUnitBytes = 1 << 20;
 inline constexpr size_t kMaxOpenGroupCount = 32;
 /// A multiple of every codec unit.
 inline constexpr uint32_t kPartSiteCount = 4096;
