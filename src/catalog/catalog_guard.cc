@@ -18,6 +18,8 @@ constexpr Duration kAdmissionInterval = 100ms;
 constexpr Duration kAuditInterval = 1s;
 /// An audit also runs this often without a change, which finds deleted records.
 constexpr Duration kFullAuditInterval = 10min;
+/// Replaces it while the machine list has other chunk holders, because a repair is no event.
+constexpr Duration kRepairAuditInterval = 30s;
 constexpr Duration kWatermarkInterval = 30s;
 
 std::string describe_difference(const CatalogSummary& catalog, const RecordSummary& records) {
@@ -32,18 +34,43 @@ std::string describe_difference(const CatalogSummary& catalog, const RecordSumma
       records.watermark.revision);
 }
 
-std::set<uint32_t> list_chunk_holders(const CatalogSnapshot& snapshot) {
-  std::set<uint32_t> node_ids;
+/// Returns the nodes of `machines` that no stripe refers to.
+std::set<uint32_t> list_unused_nodes(const CatalogSnapshot& snapshot, const MachineList& machines) {
+  std::set<uint32_t> unused_ids;
+  for (const auto& [machine, node_ids] : machines)
+    unused_ids.insert(node_ids.begin(), node_ids.end());
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     for (const auto& stored : batch->stripes) {
+      if (unused_ids.empty()) return {};
       if (!stored) continue;
       const proto::Stripe stripe = stored->parse_stripe();
       for (const proto::Slot& slot : stripe.slots()) {
-        node_ids.insert({slot.primary().node_id(), slot.secondary().node_id()});
+        unused_ids.erase(slot.primary().node_id());
+        unused_ids.erase(slot.secondary().node_id());
       }
     }
   }
-  return node_ids;
+  return unused_ids;
+}
+
+/// Returns the nodes of `previous` that `machines` lacks, and whose chunks are not rebuilt yet.
+MachineList list_other_chunk_holders(const CatalogSnapshot& snapshot,
+                                     const proto::MachineListRecord& previous,
+                                     const MachineList& machines) {
+  const MachineList previous_holders = list_data_holders(previous);
+  MachineList holders;
+  for (const auto& [node_id, node] : snapshot.get_nodes()) {
+    const std::string& machine = node.record.machine();
+    if (!has_node(machines, machine, node_id) &&
+        (previous.write_count() == 0 || has_node(previous_holders, machine, node_id))) {
+      holders[machine].insert(node_id);
+    }
+  }
+  for (const uint32_t node_id : list_unused_nodes(snapshot, holders)) {
+    holders[snapshot.find_node(node_id)->machine()].erase(node_id);
+  }
+  std::erase_if(holders, [](const auto& entry) { return entry.second.empty(); });
+  return holders;
 }
 
 /// Whether a node has answered that would have received the event after the last of `snapshot`.
@@ -77,10 +104,10 @@ Status check_replica_coverage(const CoordinatorContext& context, const RecordRep
   if (has_list && snapshot != nullptr && snapshot->get_last_sequence() != 0 &&
       has_holder_of_next_event(replicas, expected, *snapshot)) {
     // A node that was dead when an earlier release wrote the list has had its chunks repaired.
-    const std::set<uint32_t> holder_ids = list_chunk_holders(*snapshot);
+    const std::set<uint32_t> unused_ids = list_unused_nodes(*snapshot, expected);
     for (auto& [machine, node_ids] : expected) {
       std::erase_if(node_ids, [&](uint32_t node_id) {
-        return snapshot->find_node(node_id) != nullptr && !holder_ids.contains(node_id);
+        return snapshot->find_node(node_id) != nullptr && unused_ids.contains(node_id);
       });
     }
   }
@@ -158,7 +185,8 @@ Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced,
   uint64_t fingerprint = mix_bits(load_id) ^ position.sequence;
   for (const auto& node : live_nodes) fingerprint = mix_bits(fingerprint ^ node.incarnation_id());
   if (!is_forced && fingerprint == audited_fingerprint_ &&
-      Clock::now() < audit_time_ + kFullAuditInterval) {
+      Clock::now() <
+          audit_time_ + (has_other_chunk_holders_ ? kRepairAuditInterval : kFullAuditInterval)) {
     update_watermark(position);
     return {};
   }
@@ -172,20 +200,7 @@ Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced,
   FIDELIS_TRY(migrate_withdrawn_names(context_, *snapshot));
 
   // Only now is every event among these machines, which the list promises.
-  std::set<std::pair<uint32_t, uint64_t>> disks;
-  for (const auto& node : replicas.get_nodes()) disks.emplace(node.node_id(), node.disk_id());
-  const MachineList machines = replicas.list_undrained_machines();
-  // Writing it also raises the fence of a node that has returned with an old disk.
-  if (disks != listed_disks_ || machines != replicas.read_machine_list(kMachineListSampleSize) ||
-      replicas.get_listing().lowest_fence.epoch_number < position.epoch_number ||
-      Clock::now() >= audit_time_ + kFullAuditInterval) {
-    // A catalog that is cut off must not shorten the list that its lease depends on.
-    if (!lease_.has_lease(position.epoch_number)) {
-      FIDELIS_TRY(replicas.check_coverage(replicas.read_machine_list(kMachineListSampleSize)));
-    }
-    FIDELIS_TRY(replicas.write_machine_list(position.epoch_number));
-    listed_disks_ = std::move(disks);
-  }
+  FIDELIS_TRY(update_machine_list(*snapshot, replicas));
   audit_time_ = Clock::now();
   if (replicas.get_nodes().size() != live_nodes.size()) {
     audited_fingerprint_ = 0;
@@ -198,6 +213,34 @@ Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced,
   // A drained machine may be switched off next, with the chunks that an older catalog refers to.
   if (!is_forced || position.sequence == 0) return {};
   return context_.event_log.write_watermark(position.revision);
+}
+
+Status CatalogGuard::update_machine_list(const CatalogSnapshot& snapshot,
+                                         const RecordReplicas& replicas) {
+  const CatalogPosition position = get_position(snapshot);
+  std::set<std::pair<uint32_t, uint64_t>> disks;
+  for (const auto& node : replicas.get_nodes()) disks.emplace(node.node_id(), node.disk_id());
+  // A node that has returned may hold the only copy of the latest version.
+  const proto::MachineListRecord previous =
+      replicas.read_machine_record(disks == listed_disks_ ? kMachineListSampleSize : SIZE_MAX);
+  const MachineList machines = replicas.list_undrained_machines();
+  const proto::MachineListRecord record = make_machine_list(
+      previous, position, machines, list_other_chunk_holders(snapshot, previous, machines));
+  // Writing it also raises the fence of a node that has returned with an old disk.
+  if (disks != listed_disks_ || machines != list_record_holders(previous) ||
+      list_data_holders(record) != list_data_holders(previous) ||
+      replicas.get_listing().lowest_fence.epoch_number < position.epoch_number ||
+      Clock::now() >= audit_time_ + kFullAuditInterval) {
+    // A catalog that is cut off must not shorten the list that its lease depends on.
+    if (!lease_.has_lease(position.epoch_number)) {
+      FIDELIS_TRY(replicas.check_coverage(list_record_holders(previous)));
+    }
+    listed_disks_.clear();
+    FIDELIS_TRY(replicas.write_machine_list(record));
+    listed_disks_ = std::move(disks);
+  }
+  has_other_chunk_holders_ = !record.other_chunk_holders().empty();
+  return {};
 }
 
 /// A catalog that keeps changing gets a watermark only now and then, since each costs 7 fsyncs.

@@ -40,6 +40,8 @@ class CatalogGuard {
   Status admit_load();
   Status audit_records(uint64_t load_id, bool is_forced,
                        const std::set<uint32_t>& down_node_ids = {});
+  Status update_machine_list(const CatalogSnapshot& snapshot, const RecordReplicas& replicas)
+      FIDELIS_REQUIRES(audit_mutex_);
   void update_watermark(CatalogPosition position) FIDELIS_REQUIRES(audit_mutex_);
   /// Returns a snapshot that is newer than `replicas`.
   Result<SnapshotPointer> compare_with_records(uint64_t load_id, const RecordReplicas& replicas);
@@ -59,6 +61,7 @@ class CatalogGuard {
   uint64_t audited_fingerprint_ FIDELIS_GUARDED_BY(audit_mutex_) = 0;
   TimePoint audit_time_ FIDELIS_GUARDED_BY(audit_mutex_);
   std::set<std::pair<uint32_t, uint64_t>> listed_disks_ FIDELIS_GUARDED_BY(audit_mutex_);
+  bool has_other_chunk_holders_ FIDELIS_GUARDED_BY(audit_mutex_) = false;
   CatalogPosition observed_position_ FIDELIS_GUARDED_BY(audit_mutex_);
   CatalogPosition watermark_ FIDELIS_GUARDED_BY(audit_mutex_);
   TimePoint watermark_time_ FIDELIS_GUARDED_BY(audit_mutex_);

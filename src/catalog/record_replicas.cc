@@ -32,11 +32,6 @@ Buffer serialize_record(const google::protobuf::MessageLite& record) {
   return Buffer::copy_from(view_as_bytes(record.SerializeAsString()));
 }
 
-bool has_node(const MachineList& machines, const std::string& machine, uint32_t node_id) {
-  const auto found = machines.find(machine);
-  return found != machines.end() && found->second.contains(node_id);
-}
-
 /// Rendezvous hashing: a record goes to the nodes of least rank. Every release has used this one.
 uint64_t compute_node_rank(uint64_t seed, uint32_t node_id) {
   return mix_bits(mix_bits(seed) ^ node_id);
@@ -124,8 +119,14 @@ std::map<size_t, Record> RecordReplicas::read_copies(const std::string& name,
   const auto holders = holders_.find(name);
   if (holders == holders_.end()) return {};
   std::vector<size_t> indexes = holders->second;
-  // The nodes of a machine are adjacent, and fail together.
+  // The nodes of a machine miss writes together, and so may those that are not writable.
   std::ranges::sort(indexes, {}, [](size_t index) { return mix_bits(index); });
+  std::set<std::string_view> machines;
+  for (size_t& index : indexes) {
+    if (nodes_[index].is_writable() && machines.insert(nodes_[index].machine()).second) {
+      std::swap(index, indexes[machines.size() - 1]);
+    }
+  }
   indexes.resize(std::min(indexes.size(), max_count));
   return fetch_copies<Record>(name, indexes);
 }
@@ -187,36 +188,21 @@ Status RecordReplicas::write_watermark(CatalogPosition position) const {
                        serialize_record(record), 0, machines, state);
 }
 
-MachineList RecordReplicas::read_machine_list(size_t max_copy_count) const {
-  std::map<MachineList, size_t> node_counts;
-  for (const auto& [node_index, record] :
+proto::MachineListRecord RecordReplicas::read_machine_record(size_t max_copy_count) const {
+  std::vector<MachineListCopy> copies;
+  for (auto& [index, record] :
        read_copies<proto::MachineListRecord>(kMachineListName, max_copy_count)) {
-    MachineList machines;
-    for (int index = 0; index < record.machines_size(); ++index) {
-      std::set<uint32_t>& node_ids = machines[record.machines(index)];
-      if (index >= record.machine_nodes_size()) continue;
-      const auto& listed_ids = record.machine_nodes(index).node_ids();
-      node_ids.insert(listed_ids.begin(), listed_ids.end());
-    }
-    ++node_counts[machines];
+    copies.push_back({nodes_[index].machine(), nodes_[index].is_writable(), std::move(record)});
   }
-  if (node_counts.empty()) return {};
-  return std::ranges::max_element(node_counts, {}, [](const auto& entry) { return entry.second; })
-      ->first;
+  return select_machine_list(copies);
 }
 
-Status RecordReplicas::write_machine_list(uint32_t epoch_number) const {
-  proto::MachineListRecord record;
-  for (const auto& [machine, node_ids] : list_undrained_machines()) {
-    record.add_machines(machine);
-    record.add_machine_nodes()->mutable_node_ids()->Assign(node_ids.begin(), node_ids.end());
-  }
-  NodeList writable_nodes = nodes_;
-  std::erase_if(writable_nodes, [](const auto& node) { return !node.is_writable(); });
-  for (const auto& reply : call_nodes<proto::Empty>(
-           rpc_client_, writable_nodes, make_put_request(kMachineListName, epoch_number),
-           {.timeout = kRecordTimeout, .attachment = {serialize_record(record)}})) {
-    if (!reply) return reply.get_error();
+Status RecordReplicas::write_machine_list(const proto::MachineListRecord& record) const {
+  const auto replies = call_nodes<proto::Empty>(
+      rpc_client_, nodes_, make_put_request(kMachineListName, record.epoch_number()),
+      {.timeout = kRecordTimeout, .attachment = {serialize_record(record)}});
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (!replies[index] && nodes_[index].is_writable()) return replies[index].get_error();
   }
   return {};
 }

@@ -9,6 +9,7 @@
 
 #include "catalog/catalog_snapshot.h"
 #include "catalog/epoch_policy.h"
+#include "catalog/machine_list.h"
 #include "proto/coordinator.pb.h"
 #include "rpc/rpc_client.h"
 
@@ -17,8 +18,6 @@ namespace proto {
 class PutRecordRequest;
 }  // namespace proto
 
-/// Node IDs by machine.
-using MachineList = std::map<std::string, std::set<uint32_t>>;
 /// A write reads this many copies of the machine list, and not one from each of a thousand nodes.
 inline constexpr size_t kMachineListSampleSize = 15;
 
@@ -58,11 +57,13 @@ class RecordReplicas {
   /// than 3 machines have become unreachable since the listing.
   Status write_watermark(CatalogPosition position) const;
 
-  /// Returns the machine list that most of `max_copy_count` nodes hold; it is empty when no node
-  /// holds one. That of an earlier release has no node IDs.
-  MachineList read_machine_list(size_t max_copy_count = SIZE_MAX) const;
-  /// Stores list_undrained_machines() on every node. Errors: the first node's that fails.
-  Status write_machine_list(uint32_t epoch_number) const;
+  /// Returns the latest of `max_copy_count` copies; it is empty when no node holds one.
+  proto::MachineListRecord read_machine_record(size_t max_copy_count = SIZE_MAX) const;
+  MachineList read_machine_list(size_t max_copy_count = SIZE_MAX) const {
+    return list_record_holders(read_machine_record(max_copy_count));
+  }
+  /// Stores `record` on every node. Errors: the first writable node's that fails.
+  Status write_machine_list(const proto::MachineListRecord& record) const;
 
   /// Returns the names in all history records. Errors: kUnavailable.
   Result<std::set<std::string>> read_history_names() const;

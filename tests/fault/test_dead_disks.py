@@ -12,14 +12,17 @@ from harness.small_vcf import write_small_vcf
 LEASE_SECONDS = 3
 
 
-def write_machine_lists_without_node_ids(cluster):
-    """Writes the record as earlier releases did."""
-    machines = cluster.get_machine_names()
+def encode_former_machine_list(cluster_id, machines):
+    """Returns the record's file as earlier releases wrote it."""
     content = b"".join(b"\x0a" + bytes([len(name)]) + name.encode() for name in machines)
+    return content + struct.pack("<I", compute_crc32c(f"{cluster_id}machines".encode() + content))
+
+
+def write_machine_lists_without_node_ids(cluster):
+    machines = cluster.get_machine_names()
     cluster_id = read_server_config(cluster, machines[0], "coordinator")["cluster_id"]
-    checksum = compute_crc32c(f"{cluster_id}machines".encode() + content)
     for path in cluster.directory.glob("machines/*/chunks/*/records/machines.record"):
-        path.write_bytes(content + struct.pack("<I", checksum))
+        path.write_bytes(encode_former_machine_list(cluster_id, machines))
 
 
 def test_repaired_disks_leave_three_losses_and_an_upgrade_possible(start_cluster, tmp_path):

@@ -129,6 +129,11 @@ class RecordPlacementTest : public NodeFixture {
     });
   }
 
+  static Status write_machine_list(const RecordReplicas& replicas) {
+    return replicas.write_machine_list(
+        make_machine_list(replicas.read_machine_record(), {}, replicas.list_machines()));
+  }
+
   /// Counts the nodes up to `last_id` whose copy has `content`.
   size_t count_copies(uint32_t last_id, const std::string& content = "") {
     size_t copy_count = 0;
@@ -143,14 +148,21 @@ class RecordPlacementTest : public NodeFixture {
 };
 
 TEST_F(RecordPlacementTest, MachineHasAnsweredOnlyWithAllOfItsListedNodes) {
-  ASSERT_TRUE(list_replicas().write_machine_list(0));
+  ASSERT_TRUE(write_machine_list(list_replicas()));
   const MachineList expected = list_replicas(1, 1).read_machine_list();
   EXPECT_TRUE(list_replicas(1, 13).check_coverage(expected));
   EXPECT_TRUE(list_replicas(1, 12).check_coverage(expected).has_code(ErrorCode::kUnavailable));
 }
 
+TEST_F(RecordPlacementTest, LaterMachineListPrevailsOverMoreCopies) {
+  ASSERT_TRUE(write_machine_list(list_replicas()));
+  ASSERT_TRUE(write_machine_list(list_replicas(1, 4)));
+  EXPECT_EQ(list_replicas().read_machine_list(kMachineListSampleSize),
+            list_replicas(1, 4).list_machines());
+}
+
 TEST_F(RecordPlacementTest, RecordAvoidsNodesThatTheMachineListLacks) {
-  ASSERT_TRUE(list_replicas(1, 7).write_machine_list(0));
+  ASSERT_TRUE(write_machine_list(list_replicas(1, 7)));
   ASSERT_TRUE(replicate_event(list_replicas()));
   EXPECT_EQ(count_copies(7), 7);
 }
@@ -178,10 +190,10 @@ TEST_F(RecordPlacementTest, TopUpTimeoutSkipsOnlyEarlierRecordsOnFourListedMachi
       return record;
     });
   };
-  ASSERT_TRUE(list_replicas(1, 7).write_machine_list(0));
+  ASSERT_TRUE(write_machine_list(list_replicas(1, 7)));
   ASSERT_TRUE(replicate_both());
   EXPECT_EQ(count_copies(7), 4 + 7);
-  ASSERT_TRUE(list_replicas(2, 7).write_machine_list(0));
+  ASSERT_TRUE(write_machine_list(list_replicas(2, 7)));
   ASSERT_TRUE(replicate_both());
   EXPECT_EQ(count_copies(7), 7 + 7);
 }
