@@ -21,11 +21,13 @@
 #include "catalog/node_list.h"
 #include "catalog/part_recovery.h"
 #include "catalog/part_set.h"
+#include "catalog/reply_collector.h"
 #include "catalog/stripe_recovery.h"
 #include "executor/chunk_recovery.h"
 #include "model/format_version.h"
 #include "model/manifest_encoding.h"
 #include "model/stripe_record.h"
+#include "proto/membership.pb.h"
 
 namespace fidelis {
 namespace {
@@ -34,6 +36,9 @@ constexpr Duration kDescriptorTimeout = 10min;
 constexpr Duration kRunRenewalInterval = 500ms;
 /// A run that has not renewed kRecoveryLeaseKey for this long is taken over.
 constexpr Duration kRunTimeout = 3s;
+/// Exceeds the timeout of a node's listing.
+constexpr Duration kNodeCountTimeout = 15s;
+constexpr Duration kNodeCountInactivityTimeout = 2s;
 constexpr size_t kMaxPutCount = 100;
 constexpr size_t kMaxPutBytes = 1 << 20;
 /// The parsed descriptors of one stripe take up to 400 KB.
@@ -50,6 +55,24 @@ Error describe_loss(const std::string& message) {
   return make_error(ErrorCode::kFailedPrecondition,
                     "{}; start any missing machines, or accept the loss with --allow-incomplete",
                     message);
+}
+
+/// Fails with kUnavailable, so that the client asks another coordinator, if `min_peer_count` of
+/// them reach more nodes than have answered in `replicas`.
+Status compare_reachable_nodes(const CoordinatorContext& context, const RecordReplicas& replicas,
+                               int min_peer_count) {
+  ReplyCollector<proto::CountReachableNodesResponse> replies(
+      context.session.get_rpc_client(), context.session.get_coordinator_addresses(),
+      proto::CountReachableNodesRequest(),
+      CallOptions{.timeout = kNodeCountTimeout, .inactivity_timeout = kNodeCountInactivityTimeout});
+  replies.wait_for_all(kNodeCountTimeout);
+  const size_t node_count = replicas.get_nodes().size();
+  const auto peer_count = std::ranges::count_if(
+      replies.get_responses(), [&](const auto& reply) { return reply.node_count() > node_count; });
+  if (peer_count < min_peer_count) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "machine={} reaches node_count={}, and coordinator_count={} reach more",
+                    context.config.machine, node_count, peer_count);
 }
 
 /// The next epoch has only what the nodes hold, so this stores the events of the catalog that it
@@ -405,7 +428,7 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
   // Everything else is read after these two, so a delayed call claims a number that is taken.
   const uint64_t epoch = supervisor.get_voter_set().epoch;
   RecordReplicas replicas = context.event_log.list_replicas();
-  const Status coverage = check_replica_coverage(context, replicas);
+  Status coverage = check_replica_coverage(context, replicas);
   // A standby receives no heartbeats, so the client must ask another coordinator.
   if (!has_coverage(replicas.list_machines().size(), 0)) return coverage.get_error();
   const RecordSummary records = replicas.read_summary();
@@ -424,11 +447,16 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
       plan_recovery(get_epoch_number(epoch), catalog ? &*catalog : nullptr, records);
   proto::RecoverCatalogResponse response;
   if (step.kind == Kind::kNone && context.catalog.is_admitted(load->load_id)) return response;
+  if (coverage && step.kind != Kind::kNone) {
+    // The stripes are restored from the chunks, which may be on machines without any record.
+    coverage = replicas.check_coverage(list_data_holders(replicas.read_machine_record()));
+  }
   if (!coverage && !request.allows_incomplete()) {
     // After a power failure the machines start one by one, so the client retries.
     if (step.kind == Kind::kNone || context.registry.has_recent_node_start()) {
       return coverage.get_error();
     }
+    FIDELIS_TRY(compare_reachable_nodes(context, replicas, 1));
     return describe_loss(coverage.get_error().message);
   }
   if (step.kind == Kind::kStartEpoch) {
@@ -446,9 +474,17 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
     return pending;
   }
   if (step.kind == Kind::kRestore) {
-    response = FIDELIS_TRY(
+    if (request.allows_incomplete()) {
+      // The client may have no link to 3 of them.
+      FIDELIS_TRY(compare_reachable_nodes(context, replicas, kQuorumCount));
+    }
+    Result<proto::RecoverCatalogResponse> outcome =
         CatalogRecovery(context, etcd, replicas, *load->snapshot, request.allows_incomplete())
-            .run_recovery(records.watermark));
+            .run_recovery(records.watermark);
+    if (outcome.has_code(ErrorCode::kFailedPrecondition)) {
+      FIDELIS_TRY(compare_reachable_nodes(context, replicas, 1));
+    }
+    response = FIDELIS_TRY(std::move(outcome));
     // After a failure the maintenance leader does it, and the warnings still reach the client.
     if (const Result<SnapshotPointer> restored = context.catalog.synchronize_load(load->load_id)) {
       std::ignore = EventLog::replicate_events(**restored, replicas);

@@ -14,6 +14,7 @@
 #include "coordinator/operations/revocation_service.h"
 #include "coordinator/planning/query_service.h"
 #include "maintenance/maintenance_service.h"
+#include "proto/membership.pb.h"
 #include "proto/quorum.pb.h"
 #include "rpc/disk_watchdog.h"
 #include "rpc/validated_tls_files.h"
@@ -47,6 +48,13 @@ void add_recovery_method(const CoordinatorContext& context, EtcdClient& etcd,
         FIDELIS_TRY(context.audit_request(call.get_peer(), request));
         return recover_catalog(context, etcd, supervisor, voter_check, request);
       });
+  context.server.add_method<proto::CountReachableNodesRequest>(
+      Access::kServerOnly, context.pool,
+      [&](const auto&, ServerCall&) -> Result<proto::CountReachableNodesResponse> {
+        proto::CountReachableNodesResponse response;
+        response.set_node_count(context.event_log.list_replicas().get_nodes().size());
+        return response;
+      });
 }
 
 }  // namespace
@@ -79,7 +87,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
   NodeRegistry registry(catalog, config.cluster_id, config.node_timeout,
                         [&clock] { return clock.get_time(); });
   const auto supervisor = FIDELIS_TRY(EtcdSupervisor::start_supervisor(
-      operations_config.etcd, std::bind_front(&Catalog::set_active, &catalog)));
+      operations_config.etcd, config.session.tls, std::bind_front(&Catalog::set_active, &catalog)));
   // With a client of its own, votes do not queue behind the replies of a thousand nodes.
   const auto vote_client = FIDELIS_TRY(RpcClient::create_client({.tls = config.session.tls}));
   VoterCheck voter_check(

@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/mutex.h"
 #include "base/random.h"
+#include "etcd/coordinator_probe.h"
 #include "etcd/local_member.h"
 #include "etcd/voter_replacer.h"
 
@@ -49,8 +50,12 @@ struct EtcdSupervisor::State {
     }
     member.refresh_report();
     const std::vector<Report> reports = directory->probe_peers(!has_seen_leader);
-    const uint64_t epoch = directory->get_membership().epoch();
-    record_assessment(epoch, member.try_start(reports));
+    directory->notify_former_voters();
+    const proto::Membership membership = directory->get_membership();
+    const bool is_isolated = coordinator_probe->detect_isolation(membership, reports);
+    directory->update_own_report(
+        [&](Report& report) { report.set_is_coordinator_isolated(is_isolated); });
+    record_assessment(membership.epoch(), member.try_start(reports));
     const auto has_more_changes = replacer->reconcile_members(admin);
     if (!has_more_changes) {
       log_info("cannot change the etcd members yet: {}", has_more_changes.get_error().message);
@@ -88,6 +93,7 @@ struct EtcdSupervisor::State {
   EtcdConfig config;
   std::unique_ptr<PeerDirectory> directory;
   std::unique_ptr<VoterReplacer> replacer;
+  std::unique_ptr<CoordinatorProbe> coordinator_probe;
   /// Without a leader, a standby may hold a newer membership than any member that answers.
   bool has_seen_leader = false;
   std::optional<TimePoint> log_shortage_start_time;
@@ -100,12 +106,14 @@ struct EtcdSupervisor::State {
 };
 
 Result<std::unique_ptr<EtcdSupervisor>> EtcdSupervisor::start_supervisor(
-    EtcdConfig config, MemberStateListener report_member_state) {
+    EtcdConfig config, const TlsFiles& coordinator_tls, MemberStateListener report_member_state) {
   FIDELIS_TRY(fidelis::create_directories(config.data_directory));
   auto state = std::make_unique<State>();
   state->config = std::move(config);
   state->directory = FIDELIS_TRY(PeerDirectory::start_directory(state->config));
   state->replacer = std::make_unique<VoterReplacer>(state->config, *state->directory);
+  state->coordinator_probe = std::make_unique<CoordinatorProbe>(
+      FIDELIS_TRY(RpcClient::create_client({.tls = coordinator_tls})));
   state->thread = std::jthread(std::bind_front(&State::run_supervisor, state.get()),
                                std::move(report_member_state));
   return std::unique_ptr<EtcdSupervisor>(new EtcdSupervisor(std::move(state)));

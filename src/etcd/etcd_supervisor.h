@@ -24,7 +24,7 @@ class EtcdSupervisor {
  public:
   /// Returns at once: etcd starts in the background.
   static Result<std::unique_ptr<EtcdSupervisor>> start_supervisor(
-      EtcdConfig config, MemberStateListener report_member_state);
+      EtcdConfig config, const TlsFiles& coordinator_tls, MemberStateListener report_member_state);
   /// Ends etcd. It also ends when this process is killed.
   ~EtcdSupervisor();
 
@@ -68,7 +68,8 @@ class EtcdSupervisor {
   /// kFailedPrecondition without a standby.
   Status expedite_replacements();
 
-  /// The voters that follow a leader, as far as this supervisor has heard.
+  /// The voters that follow a leader and reach the other coordinators, as far as this supervisor
+  /// has heard.
   int count_healthy_voters() const;
 
  private:

@@ -121,7 +121,7 @@ void LocalMember::refresh_report() {
     report.set_is_leader(status.leader_id != 0 && status.leader_id == status.member_id);
     report.set_has_data(has_log && !is_database_damaged_ && !is_failing &&
                         !start_monitor_.is_excluded());
-    report.set_is_unresponsive(start_monitor_.is_unresponsive());
+    start_monitor_.describe_faults(report);
     report.set_last_term(has_log ? get_reported_wal().last_term : 0);
     report.set_last_index(has_log ? get_reported_wal().last_index : 0);
   });

@@ -80,6 +80,33 @@ StartDecision decide_start(const Report& own_report, const std::vector<Report>& 
   return preceding_count <= member_count / 2 ? StartDecision::kColdStart : StartDecision::kWait;
 }
 
+std::string select_blocking_member(const std::vector<Report>& reports) {
+  const auto lacks_link = [](const Report& source, const Report& target) {
+    return std::ranges::count(source.unreachable_members(),
+                              target.candidate().supervisor_address()) != 0;
+  };
+  std::vector<const Report*> candidates;
+  for (const Report& source : reports) {
+    for (const Report& target : reports) {
+      if (source.is_running() && target.is_running() && lacks_link(source, target)) {
+        candidates.insert(candidates.end(), {&source, &target});
+      }
+    }
+  }
+  if (candidates.empty()) return "";
+  const auto get_usefulness = [&](const Report* report) {
+    const auto link_count = std::ranges::count_if(reports, [&](const Report& peer) {
+      return !lacks_link(*report, peer) && !lacks_link(peer, *report);
+    });
+    return std::pair(link_count, get_rank(*report));
+  };
+  return std::ranges::min(candidates, {}, get_usefulness)->candidate().supervisor_address();
+}
+
+bool can_vote(const Report& report) {
+  return report.has_leader() && !report.is_coordinator_isolated();
+}
+
 bool is_newer_membership(const proto::Membership& offered, const proto::Membership& current) {
   if (offered.members().empty()) return false;
   const auto order = std::pair(offered.epoch(), offered.version()) <=>

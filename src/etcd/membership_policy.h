@@ -39,6 +39,13 @@ StartDecision decide_start(const proto::SupervisorReport& own_report,
                            const std::vector<proto::SupervisorReport>& reports,
                            bool is_grace_period_over, size_t bootstrap_starter_count = 1);
 
+/// Returns the supervisor of the running member that is to yield because a link between two running
+/// members has failed, or "". It has the most failed links, and among those the shortest log.
+std::string select_blocking_member(const std::vector<proto::SupervisorReport>& reports);
+
+/// Whether the sender follows a leader, and its coordinator reaches the others.
+bool can_vote(const proto::SupervisorReport& report);
+
 /// Whether `offered` replaces `current`.
 bool is_newer_membership(const proto::Membership& offered, const proto::Membership& current);
 
@@ -53,7 +60,7 @@ bool needs_restart(const proto::SupervisorReport& report);
 struct MemberHealth {
   proto::EtcdMember member;
   bool is_leader = false;
-  /// It follows a leader now.
+  /// It answers, and can_vote() holds.
   bool is_healthy = false;
   /// It is drained, or has been unhealthy for the replacement timeout.
   bool needs_replacement = false;

@@ -47,6 +47,8 @@ Result<std::unique_ptr<PeerDirectory>> PeerDirectory::start_directory(const Etcd
   const HostPort listen_address{config.listen_host,
                                 parse_host_port(config.supervisor_address)->port};
   directory->client_ = FIDELIS_TRY(RpcClient::create_client({.tls = config.tls}));
+  directory->notification_client_ =
+      FIDELIS_TRY(RpcClient::create_client({.tls = config.tls, .accepts_revoked_servers = true}));
   directory->server_ = FIDELIS_TRY(RpcServer::create_server(
       {.listen_address = listen_address.format_address(), .tls = config.tls}));
   directory->server_->add_async_method<Report>(
@@ -97,6 +99,17 @@ std::vector<Report> PeerDirectory::probe_peers(bool includes_standbys) {
   }
   save_membership();
   return reports;
+}
+
+void PeerDirectory::notify_former_voters() {
+  const Report own_report = get_own_report();
+  const proto::Membership& membership = own_report.membership();
+  if (find_member(membership, config_.supervisor_address) == nullptr) return;
+  for (const std::string& address : config_.initial_voters) {
+    if (find_member(membership, address) != nullptr) continue;
+    notification_client_->start_raw_call(address, own_report, {.timeout = kProbeTimeout},
+                                         [](const auto&) {});
+  }
 }
 
 Report PeerDirectory::get_own_report() const {
@@ -214,7 +227,7 @@ void PeerDirectory::record_report(const Report& report, bool is_request) {
   } else {
     peer.inactivity_start_time.reset();
   }
-  if (report.has_leader() && !is_inactive(peer)) peer.healthy_time = peer.report_time;
+  if (can_vote(report) && !is_inactive(peer)) peer.healthy_time = peer.report_time;
   if (!find_member(own_report_.membership(), report.candidate().supervisor_address())) {
     peer.standby_time = peer.report_time;
     peer.inactivity_start_time.reset();

@@ -51,6 +51,10 @@ class PeerDirectory {
   /// that arrive within a second. Saves a changed membership. Peers are answered from the first
   /// call on.
   std::vector<proto::SupervisorReport> probe_peers(bool includes_standbys);
+  /// On a member, sends the own report to the initial voters that have left, and ignores their
+  /// answers. With erased disks they would form a second cluster, since they are refused if they
+  /// are revoked, and their configuration may name no present member. Does not block.
+  void notify_former_voters();
   /// Of the supervisors that probe_peers() calls.
   std::set<std::string> list_addresses(bool includes_standbys) const;
 
@@ -97,6 +101,7 @@ class PeerDirectory {
   Mutex file_mutex_;
   std::string saved_membership_ FIDELIS_GUARDED_BY(file_mutex_);
   std::unique_ptr<RpcClient> client_;
+  std::unique_ptr<RpcClient> notification_client_;
   std::unique_ptr<RpcServer> server_;
 };
 

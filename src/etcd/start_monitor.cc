@@ -21,6 +21,10 @@ constexpr int kMaxDoublingCount = 6;
 /// Long enough for 3 faulty members to be excluded in turn.
 constexpr Duration kExclusionDuration = 120s;
 
+bool is_spare(const Report& report) { return report.has_data() && !report.is_running(); }
+
+bool is_working(const Report& report) { return report.is_running() && !report.is_unresponsive(); }
+
 }  // namespace
 
 bool StartMonitor::assess_round(const std::vector<Report>& reports) {
@@ -35,17 +39,21 @@ bool StartMonitor::assess_round(const std::vector<Report>& reports) {
   is_partitioned_ =
       one_way_timer_.update_condition(!own_report.is_running() && has_only_incoming_probes(reports),
                                       now) > kOneWayTimeout;
+  blocking_member_ = is_spare(own_report) && !has_leader ? select_blocking_member(reports) : "";
 
   if (leaderless_timer_.update_condition(own_report.is_running() && !own_report.has_leader(), now) <
       kFirstProbeDelay) {
     is_unresponsive_ = false;
+    unreachable_members_.clear();
     blocking_timer_ = {};
     return false;
   }
   if (now < next_probe_time_) return false;
   is_unresponsive_ = !probe_peer_port(own_report);
+  const bool can_yield = !has_leader && std::ranges::any_of(reports, is_spare);
+  unreachable_members_ = can_yield ? list_unreachable_members(reports) : std::set<std::string>();
   const Duration blocking_duration =
-      blocking_timer_.update_condition(!has_leader && blocks_election(reports), now);
+      blocking_timer_.update_condition(can_yield && blocks_election(reports), now);
   next_probe_time_ = directory_.get_time() + kProbeInterval;
   if (blocking_duration < kBlockingTimeout * (1 << exclusion_count_)) return false;
   exclusion_count_ = std::min(exclusion_count_ + 1, kMaxDoublingCount);
@@ -55,6 +63,24 @@ bool StartMonitor::assess_round(const std::vector<Report>& reports) {
 
 bool StartMonitor::is_excluded() const {
   return is_partitioned_ || directory_.get_time() < exclusion_end_time_;
+}
+
+void StartMonitor::describe_faults(Report& report) const {
+  report.set_is_unresponsive(is_unresponsive_);
+  report.mutable_unreachable_members()->Assign(unreachable_members_.begin(),
+                                               unreachable_members_.end());
+  report.set_blocking_member(blocking_member_);
+}
+
+std::set<std::string> StartMonitor::list_unreachable_members(
+    const std::vector<Report>& reports) const {
+  std::set<std::string> addresses = directory_.list_addresses(false);
+  for (const Report& peer : std::span(reports).first(reports.size() - 1)) {
+    if (!is_working(peer) || probe_peer_port(peer)) {
+      addresses.erase(peer.candidate().supervisor_address());
+    }
+  }
+  return addresses;
 }
 
 /// The others then count on this member, which never sees enough logs to start.
@@ -68,19 +94,13 @@ bool StartMonitor::has_only_incoming_probes(const std::vector<Report>& reports) 
   return std::ssize(reports) < quorum_count && caller_count + 1 >= quorum_count;
 }
 
-/// Holds only while a stopped member could start instead, and another running one works.
+/// Holds only while another running member works.
 bool StartMonitor::blocks_election(const std::vector<Report>& reports) const {
   const auto peers = std::span(reports).first(reports.size() - 1);
-  const auto is_spare = [](const Report& peer) { return peer.has_data() && !peer.is_running(); };
-  const auto is_working = [](const Report& peer) {
-    return peer.is_running() && !peer.is_unresponsive();
-  };
-  if (std::ranges::none_of(peers, is_spare) || std::ranges::none_of(peers, is_working)) {
-    return false;
+  if (std::ranges::count(peers, config_.supervisor_address, &Report::blocking_member) != 0) {
+    return true;
   }
-  return is_unresponsive_ || std::ranges::none_of(peers, [&](const Report& peer) {
-           return is_working(peer) && probe_peer_port(peer);
-         });
+  return is_unresponsive_ && std::ranges::any_of(peers, is_working);
 }
 
 /// Unlike the client port, it answers before the first quorum. Any HTTP status will do.

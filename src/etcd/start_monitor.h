@@ -1,6 +1,8 @@
 #pragma once
 
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "etcd/peer_directory.h"
@@ -32,11 +34,13 @@ class StartMonitor {
 
   /// Whether the others are to start as if this member were absent.
   bool is_excluded() const;
-  /// Whether the member has run for seconds without a leader, and does not answer on its peer port.
-  bool is_unresponsive() const { return is_unresponsive_; }
+  /// Sets `is_unresponsive`, `unreachable_members` and `blocking_member`.
+  void describe_faults(proto::SupervisorReport& report) const;
 
  private:
   bool has_only_incoming_probes(const std::vector<proto::SupervisorReport>& reports) const;
+  std::set<std::string> list_unreachable_members(
+      const std::vector<proto::SupervisorReport>& reports) const;
   bool blocks_election(const std::vector<proto::SupervisorReport>& reports) const;
   bool probe_peer_port(const proto::SupervisorReport& report) const;
 
@@ -51,6 +55,8 @@ class StartMonitor {
   int exclusion_count_ = 0;
   bool is_partitioned_ = false;
   bool is_unresponsive_ = false;
+  std::set<std::string> unreachable_members_;
+  std::string blocking_member_;
 };
 
 }  // namespace fidelis

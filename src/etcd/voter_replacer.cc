@@ -125,7 +125,7 @@ VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
   for (const auto& [address, peer] : peers) {
     if (!is_recent(peer.report_time)) continue;
     if (peer.report.is_replacement_urgent()) timeout = std::min(timeout, kReportLifetime);
-    if (find_member(membership, address) == nullptr &&
+    if (find_member(membership, address) == nullptr && !peer.report.is_coordinator_isolated() &&
         !directory_.is_revoked(peer.report.candidate()) &&
         !drained_machines_.contains(peer.report.candidate().machine())) {
       assessment.standbys.push_back(peer.report.candidate());
@@ -143,7 +143,7 @@ VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
                                          : kLearnerStartTimeout;
     const Duration unhealthy_duration =
         directory_.get_time() - std::max(peer.healthy_time, observation_start_);
-    const bool is_healthy = is_reachable && peer.report.has_leader();
+    const bool is_healthy = is_reachable && can_vote(peer.report);
     const bool has_timed_out =
         member.is_learner()
             ? !is_reachable ||

@@ -60,6 +60,10 @@ bool is_certificate_error(unsigned long code) {
 
 }  // namespace
 
+Status Channel::Listener::check_peer(const PeerIdentity& peer) const {
+  return check_connection_peer(peer);
+}
+
 Channel::Channel(asio::ip::tcp::socket socket, SslPointer connection)
     : socket_(std::move(socket)), connection_(std::move(connection)) {}
 
@@ -108,7 +112,7 @@ void Channel::schedule_transfer() {
 
 void Channel::transfer_bytes(bool has_write_turn) {
   if (!listener_) return;
-  Status read_status = is_established_ ? check_connection_peer(peer_) : advance_handshake();
+  Status read_status = is_established_ ? listener_->check_peer(peer_) : advance_handshake();
   if (read_status && is_established_ && !is_waiting_to_read_) {
     read_status = catch_allocation_failure([this] { return read_frames(); });
   }
@@ -153,7 +157,7 @@ Status Channel::advance_handshake() {
   const int result = SSL_do_handshake(connection_.get());
   if (result != 1) return handle_ssl_result(result);
   peer_ = FIDELIS_TRY(get_peer_identity(*connection_));
-  FIDELIS_TRY(check_connection_peer(peer_));
+  FIDELIS_TRY(listener_->check_peer(peer_));
   FIDELIS_TRY(listener_->handle_handshake(peer_));
   if (SSL_is_server(connection_.get()) == 0) FIDELIS_TRY(check_server_wire_version(*connection_));
   is_established_ = true;

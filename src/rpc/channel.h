@@ -21,6 +21,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   class Listener {
    public:
     virtual ~Listener() = default;
+    /// Runs after the handshake and before each read. An error closes the channel.
+    virtual Status check_peer(const PeerIdentity& peer) const;
     virtual Status handle_handshake(const PeerIdentity& peer) = 0;
     /// The server has queued this client's handshake. An error closes the channel.
     virtual Status handle_handshake_keepalive() { return {}; }

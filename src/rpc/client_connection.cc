@@ -40,13 +40,15 @@ Error make_cancellation_error() { return {ErrorCode::kCancelled, "the call was c
 
 ClientConnection::ClientConnection(asio::io_context& context, std::shared_ptr<TlsContext> tls,
                                    std::shared_ptr<HostResolver> resolver, std::string address,
-                                   Duration inactivity_timeout, Duration handshake_queue_timeout)
+                                   Duration inactivity_timeout, Duration handshake_queue_timeout,
+                                   bool accepts_revoked_server)
     : context_(context),
       tls_(std::move(tls)),
       resolver_(std::move(resolver)),
       address_(std::move(address)),
       inactivity_timeout_(inactivity_timeout),
       handshake_queue_timeout_(handshake_queue_timeout),
+      accepts_revoked_server_(accepts_revoked_server),
       inactivity_timer_(context),
       peak_inactivity_(kInactivityHalfLife) {}
 

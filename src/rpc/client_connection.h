@@ -31,7 +31,8 @@ class ClientConnection : public Channel::Listener,
 
   ClientConnection(boost::asio::io_context& context, std::shared_ptr<TlsContext> tls,
                    std::shared_ptr<HostResolver> resolver, std::string address,
-                   Duration inactivity_timeout, Duration handshake_queue_timeout);
+                   Duration inactivity_timeout, Duration handshake_queue_timeout,
+                   bool accepts_revoked_server);
 
   /// Empties `callback` once the call is pending, which a failed allocation may prevent.
   void start_call(uint64_t call_id, EncodedFrame request, CallSettings settings,
@@ -46,6 +47,9 @@ class ClientConnection : public Channel::Listener,
   Duration get_inactivity_duration() const;
   Duration get_inactivity_allowance() const { return inactivity_allowance_; }
 
+  Status check_peer(const PeerIdentity& peer) const override {
+    return accepts_revoked_server_ ? Status() : Listener::check_peer(peer);
+  }
   Status handle_handshake(const PeerIdentity& peer) override;
   Status handle_handshake_keepalive() override;
   void handle_input() override;
@@ -86,6 +90,7 @@ class ClientConnection : public Channel::Listener,
   const std::string address_;
   const Duration inactivity_timeout_;
   const Duration handshake_queue_timeout_;
+  const bool accepts_revoked_server_;
   boost::asio::steady_timer inactivity_timer_;
   std::shared_ptr<Channel> channel_;
   std::map<uint64_t, PendingCall> pending_calls_;

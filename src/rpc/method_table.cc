@@ -89,6 +89,7 @@ FIDELIS_METHOD(ReadVersionRequest, kRead, kControl);
 FIDELIS_METHOD(GetCatalogSpaceRequest, kRead, kControl);
 FIDELIS_METHOD(ProbeLeaderRequest, kRead, kControl);
 FIDELIS_METHOD(GetMembershipRequest, kRead, kControl);
+FIDELIS_METHOD(CountReachableNodesRequest, kRead, kNormal);
 FIDELIS_METHOD(SupervisorReport, kRead, kControl);
 
 // Nodes and coordinators.

@@ -19,6 +19,7 @@ struct RpcClient::State {
 
   const Duration inactivity_timeout;
   const Duration handshake_queue_timeout;
+  const bool accepts_revoked_servers;
   const std::shared_ptr<TlsContext> tls;
   const std::shared_ptr<HostResolver> resolver = std::make_shared<HostResolver>();
   IoThreads io_threads;
@@ -30,6 +31,7 @@ struct RpcClient::State {
   State(const RpcClientOptions& options, std::shared_ptr<TlsContext> tls_context)
       : inactivity_timeout(options.inactivity_timeout),
         handshake_queue_timeout(options.handshake_queue_timeout),
+        accepts_revoked_servers(options.accepts_revoked_servers),
         tls(std::move(tls_context)),
         io_threads(options.io_thread_count, std::bind_front(&State::fail_connections, this)) {}
 
@@ -58,7 +60,8 @@ struct RpcClient::State {
     // Inserted last, because starting a thread can throw.
     Peer peer{.context = io_threads.get_next_context()};
     peer.connection = std::make_shared<ClientConnection>(
-        *peer.context, tls, resolver, address, inactivity_timeout, handshake_queue_timeout);
+        *peer.context, tls, resolver, address, inactivity_timeout, handshake_queue_timeout,
+        accepts_revoked_servers);
     if (is_stopping) peer.connection->stop_connection();
     return peers.emplace(address, std::move(peer)).first->second;
   }

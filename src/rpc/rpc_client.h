@@ -23,6 +23,8 @@ struct RpcClientOptions {
   /// Keepalives before the handshake are not authenticated, so they hold a call for at most this
   /// long. It then gets kBusy, and loses its turn in the server's queue.
   Duration handshake_queue_timeout = 25s;
+  /// Omits check_connection_peer(). Only for requests without secrets, whose replies are ignored.
+  bool accepts_revoked_servers = false;
 };
 
 struct CallOptions {

@@ -3,6 +3,7 @@
 The 7 initial voters are drained, switched off and revoked. Their data directories are erased, and
 they boot once more with /etc/fidelis in place. With --control their directories are kept.
 With --recover they are kept too, and the admin follows the advice of `recover-catalog`.
+With --added-later their configuration predates the other hosts.
 """
 
 import shutil
@@ -19,7 +20,14 @@ RUNS_RECOVERY = "--recover" in sys.argv
 def check_promise(directory, exit_stack):
     deployment = exit_stack.enter_context(Deployment(directory))
     old_hosts, new_hosts = deployment.make_host_names(1, 7), deployment.make_host_names(8, 14)
-    deployment.deploy_hosts(old_hosts + new_hosts)
+    if "--added-later" in sys.argv:
+        deployment.deploy_hosts(old_hosts)
+        deployment.configure_hosts(old_hosts + new_hosts)
+        deployment.install_files(new_hosts)
+        deployment.start_hosts(new_hosts)
+        deployment.wait_for_hosts(len(old_hosts + new_hosts))
+    else:
+        deployment.deploy_hosts(old_hosts + new_hosts)
     deployment.run_command("ingest", "--batch=a", write_small_vcf(directory / "a.vcf", ["A"]))
     for host in old_hosts:
         deployment.run_command("admin", "drain", host)

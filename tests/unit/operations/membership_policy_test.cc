@@ -53,6 +53,17 @@ std::vector<uint64_t> run_cold_start(std::vector<Report> reports) {
   return last_indexes;
 }
 
+TEST(ColdStart, MemberWithMostFailedLinksAndThenTheShortestLogYields) {
+  std::vector<Report> reports = make_reports({23, 22, 21, 20, 10, 10, 10});
+  for (int index = 0; index < kQuorumCount; ++index) reports[index].set_is_running(true);
+  reports[2].add_unreachable_members("6");
+  EXPECT_EQ(select_blocking_member(reports), "");
+  reports[0].add_unreachable_members("1");
+  EXPECT_EQ(select_blocking_member(reports), "1");
+  reports[0].add_unreachable_members("4");
+  EXPECT_EQ(select_blocking_member(reports), "0");
+}
+
 TEST(ColdStart, EveryQuorumHoldsTheCommitAfterAnyThreeFaults) {
   enum State : uint8_t { kStopped, kAbsent, kOldDisk, kEmptyDisk };
   int case_count = 0;

@@ -1,0 +1,22 @@
+# L32: retired initial voters with erased disks formed a second cluster
+
+**Found by** a model that tested the operator's procedures.
+
+**Symptom.** All 7 initial voters were drained, revoked and erased, and booted with their configuration. Clients saw an empty store,
+and it acknowledged a batch that the real cluster never had.
+
+**Cause.** A supervisor learned the membership only through its own probes. Those of a revoked host are refused, and a host whose
+configuration predates the present members does not know whom to probe.
+
+**Fix.** In each round, every member sends its report to the initial voters that have left. They adopt the membership and stay
+standbys, or stop a cluster that they have begun. That one client accepts a revoked server, and never reads an answer.
+
+**Rejected.** Not starting while a standby refuses the connection: the configuration may name no standby. Waiting for the standbys
+at a first start has the same gap, and would refuse a new cluster whose later hosts are still off.
+
+**Limit.** While no member can reach any of the 7, their files and their view equal those of a first start, so they form a cluster. docs/operations.md
+says to delete the configuration with the disks.
+
+**Tests.** The regression case L32, also with `--added-later`.
+
+**Cost.** One connection attempt per second from each member to each retired initial voter. A revoked host at its former address learns the members' addresses and log positions.

@@ -1,0 +1,18 @@
+# L33: after a gradual shutdown, a recovery waited for too few machines
+
+**Found by** a model that tested the operator's procedures.
+
+**Symptom.** 13 of 20 hosts stopped 10 s before the voters, etcd was lost, and the 13 booted 25 s late. `recover-catalog` did not
+wait for them, and dropped a finished part.
+
+**Cause.** The machine list names the holders of the records, which are copied within seconds. A recovery also reads the chunks,
+which are repaired much later. A version on the list (H57) does not help, because the short list was the latest.
+
+**Fix.** The list keeps a node that is down or drained in `other_chunk_holders` while a stripe refers to it. A recovery counts
+those too. The audit drops them after their repair: within 30 s, and before `wait` or `drain` returns.
+
+**Rejected.** Keeping them among the holders of the records. An ordinary restart would then wait for them, although it needs no chunk.
+
+**Tests.** The regression case L33; `MachineListTest.OtherChunkHoldersAreNoRecordHolders`.
+
+**Cost.** While such a node exists, the records are audited every 30 s, and each audit parses stripes until it has found each of these nodes. Not measured.
