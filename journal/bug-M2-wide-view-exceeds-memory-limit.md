@@ -12,3 +12,15 @@
   Retention follows the limit.
 - **Tests.** The script of M2, and `test_wide_view_of_sample_major_chunks_and_parity` in `tests/python/test_memory_limit.py`.
 - **Tried.** With an eighth per stage, the gene with 3 machines down still took 1.25 times the limit with 8 threads, and 1.33 with 32.
+- **Measured,** on a machine with a load of 90 to 400, so only the client's user CPU time is compared. The store of
+  `bench/full_gene.py --sites 10000` (500,000 samples, 20 GB) was read with `view -Ou --memory-limit 1G`, once each, without the
+  benchmark's checks of the answers: 0.88 times the limit healthy (1.32 before), and with 3 machines down 1.08, or 1.15 with 32
+  threads. The script takes 104 and 112 MiB at 128M.
+- **Cost,** in CPU seconds before and after. The nodes' added CPU time was not measured.
+
+  | Scan | Before | After |
+  |---|---|---|
+  | 60,000 samples, default limit, 3 alternating runs | 1.88–1.98 | 1.95–2.03 |
+  | … with 3 of 12 machines down | 2.85–3.14 | 3.04–3.24 |
+  | 60,000 samples at 128M, one run | 5.2 | 9.1 |
+  | 500,000 samples at 1G, one run | 113 | 166 |

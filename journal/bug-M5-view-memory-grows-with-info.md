@@ -9,3 +9,5 @@
 - **Tests.** The script of M5, and `test_view_of_several_batches_whose_later_sites_are_annotated` in `tests/python/test_memory_limit.py`.
 - **Cost.** A page's checksums and templates are read twice, and a page of site format 1 is decoded twice.
 - **Limit.** Parts are cut by the mean size of a page's sites, and each decompresses the text of the whole page.
+- **Measured.** The script takes 141 MiB. At the default limit, `view -Ou` of one sample and 2 million sites took 0.20–0.23 CPU
+  seconds before and 0.22–0.27 after (5 alternating runs).
