@@ -179,7 +179,8 @@ AbsenceResolver::Overlap AbsenceResolver::describe_overlap(uint32_t batch_index,
                                                            uint32_t site_index) {
   const BatchRules& rules = plan_.batches[batch_index];
   const Record record = plan_.get_record(block_, batch_index, site_index);
-  Overlap overlap{.evidence = {.site_key = site_index}, .is_block = record.is_reference_block()};
+  Overlap overlap{.evidence = {.site_key = site_index},
+                  .is_block = rules.is_reference_block(record)};
   Evidence& evidence = overlap.evidence;
   if (overlap.is_block) {
     overlap.passes_filters = rules.block_passes_filters(record.sites, site_index);

@@ -47,6 +47,13 @@ BatchRules::BatchRules(const std::shared_ptr<const proto::Manifest>& manifest,
   }
 }
 
+bool BatchRules::is_reference_block(const Record& record) const {
+  const bool may_be_locus = !has_reference_blocks && has_batch_profile(*manifest_) &&
+                            record.sites.allele_counts[record.site_index] == 1 &&
+                            !record.has_block_length();
+  return !may_be_locus && record.is_reference_block();
+}
+
 bool BatchRules::may_have_structural_start(std::string_view contig, PositionRange range) const {
   if (range.start >= range.end) return false;
   if (const auto scanned = scanned_structural_starts.find(contig);

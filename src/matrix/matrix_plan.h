@@ -43,6 +43,10 @@ class BatchRules {
   Result<EvidenceCells> read_evidence_cells(const CellBlock& cells, uint32_t site_index,
                                             ScratchArena& arena) const;
 
+  /// As Record::is_reference_block(), but false for the monomorphic loci of a batch whose profile
+  /// shows that it has no block.
+  bool is_reference_block(const Record& record) const;
+
   RecordSchema schema;
   uint32_t sample_count = 0;
   /// The query's value, or else the batch's; absent when neither has one.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "model/locus_keys.h"
+
 namespace fidelis {
 
 bool is_structural_info_key(std::string_view name) {
@@ -12,7 +14,8 @@ bool is_structural_info_key(std::string_view name) {
        "END2",   "EVENT",   "EVENTTYPE", "HOMLEN",  "HOMSEQ", "IMPRECISE", "MATEID",
        "MEINFO", "METRANS", "PARID",     "POS2",    "RB",     "RN",        "RUB",
        "RUC",    "RUL",     "RUS",       "SVCLAIM", "SVLEN",  "SVTYPE"});
-  return std::ranges::find(kNames, name) != kNames.end();
+  return std::ranges::find(kNames, name) != kNames.end() ||
+         std::ranges::count(kLocusKeyNames, name) > 0;
 }
 
 bool is_recomputed_info_key(std::string_view name) {

@@ -1,0 +1,8 @@
+# W72: A withdrawal undoes the fix of W68 for an earlier batch
+
+- **Found by** the model that tested the part `values`.
+- **How it shows.** After one withdrawal, AF on another contig went from 0.005 to 0.5.
+- **Cause.** The correction of the stored flag needs INFO keys such as RU, which a withdrawal hid.
+- **Fix.** They describe the locus and depend on no sample, so they stay, as RUS does. A batch from which an earlier
+  `--keep-info` has erased them must be ingested again.
+- **Test.** The script of W72 in `tests/regression`, on a store of 727122b.
