@@ -109,6 +109,8 @@ def test_bad_command_is_named(store, tmp_path, command, expected_message):
         ("--coordinator-option=machine=a", "identity of every server"),
         ("--coordinator-option=etcd.quota_bytes=16", "must be at least"),
         ("--coordinator-option=etcd.program=/none", "is not executable"),
+        ("--coordinator-option=etcd.program=absent", "is not executable"),
+        ("--node-option=tls.certificate_file=absent.crt", "is not readable"),
         ("--coordinator-option=maintenance.max_transfer=1", "maintenance.max_transfer is unknown"),
     ],
 )
