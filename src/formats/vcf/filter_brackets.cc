@@ -1,10 +1,13 @@
 #include "formats/vcf/filter_brackets.h"
 
+#include <algorithm>
+
 #include "model/header_line.h"
 
 namespace fidelis {
 
-std::optional<EncodedFilterLine> encode_filter_brackets(std::string_view line) {
+std::optional<EncodedFilterLine> encode_filter_brackets(std::string_view line,
+                                                        std::span<const std::string> used_names) {
   if (!line.starts_with("##FILTER=<") || !line.ends_with('>')) return std::nullopt;
   const HeaderLine parsed{std::string(line)};
   const std::string_view name = parsed.find_attribute("ID");
@@ -19,6 +22,7 @@ std::optional<EncodedFilterLine> encode_filter_brackets(std::string_view line) {
                                        : std::string_view(&character, 1);
   }
   if (depth == 0 && !closes_line) return std::nullopt;
+  while (std::ranges::count(used_names, encoded_name) > 0) encoded_name += '_';
   EncodedFilterLine encoded{parsed.text, std::string(name)};
   encoded.text.replace(name.data() - parsed.text.data(), name.size(), encoded_name);
   return encoded;

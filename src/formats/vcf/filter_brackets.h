@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -12,7 +13,9 @@ struct EncodedFilterLine {
 };
 
 /// htslib pairs the brackets of a name such as QD<2 with those of its ##FILTER line. Returns such a
-/// line with the name's brackets percent-encoded, and nothing for any other `line`.
-std::optional<EncodedFilterLine> encode_filter_brackets(std::string_view line);
+/// line with the name's brackets percent-encoded, and nothing for any other `line`. The new name
+/// differs from all of `used_names`.
+std::optional<EncodedFilterLine> encode_filter_brackets(
+    std::string_view line, std::span<const std::string> used_names = {});
 
 }  // namespace fidelis
