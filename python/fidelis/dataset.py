@@ -120,7 +120,9 @@ def group_arrays(
         if options.get("info") is False:
             info_keys = []
         counts_local_genotypes = requested_fields is None and "GT" not in allele_fields
-        group_fields = None if counts_alleles and counts_local_genotypes else fields
+        group_fields = (
+            None if (masks_calls or counts_alleles) and counts_local_genotypes else fields
+        )
         group = groups.setdefault(
             repr((group_fields, info_keys)), ArrayGroup(group_fields, info_keys, {})
         )
