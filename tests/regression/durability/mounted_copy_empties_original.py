@@ -1,0 +1,48 @@
+"""P1, DUR1: nodes that start on a mounted backup delete every chunk of the original below it.
+
+A restore test mounts last week's copy of a stopped cluster at the cluster's path, starts it, stops
+it and unmounts it. The original must still have both batches. With --control the copy is mounted,
+but not started.
+"""
+
+from common import (
+    IS_CONTROL,
+    enter_mount_namespace,
+    list_chunk_files,
+    mount_directory,
+    run_reproducer,
+    try_command,
+)
+
+from harness import Cluster, run_program
+from harness.small_vcf import write_small_vcf
+
+
+def check_promise(directory):
+    cluster = Cluster(directory / "cluster")
+    with cluster:
+        cluster.ingest_batch("first", write_small_vcf(directory / "a.vcf", ["A"]), wait=True)
+    run_program("cp", "-a", "--sparse=always", cluster.directory, directory / "backup")
+    with cluster:
+        cluster.ingest_batch("second", write_small_vcf(directory / "b.vcf", ["B"]), wait=True)
+        expected = cluster.run_command("view", "-H").stdout
+    former_chunk_count = len(list_chunk_files(cluster))
+
+    with mount_directory(directory / "backup", cluster.directory):
+        if not IS_CONTROL:
+            # A refusal to start keeps the promise too.
+            is_running = try_command(cluster, "cluster", "up", cluster.directory).returncode == 0
+            try:
+                if is_running:
+                    try_command(cluster, "samples")
+            finally:
+                cluster.stop_cluster()
+
+    chunk_count = len(list_chunk_files(cluster))
+    with cluster:
+        is_readable = try_command(cluster, "view", "-H").stdout == expected
+    return not is_readable, f"original: {chunk_count=} of {former_chunk_count}, {is_readable=}"
+
+
+enter_mount_namespace()
+run_reproducer(check_promise)
