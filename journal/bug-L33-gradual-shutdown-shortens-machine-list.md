@@ -8,10 +8,12 @@ wait for them, and dropped a finished part.
 **Cause.** The machine list names the holders of the records, which are copied within seconds. A recovery also reads the chunks,
 which are repaired much later. A version on the list (H57) does not help, because the short list was the latest.
 
-**Fix.** The list keeps a node that is down or drained in `other_chunk_holders` while a stripe refers to it. A recovery counts
-those too. The audit drops them after their repair: within 30 s, and before `wait` or `drain` returns.
+**Fix.** The list keeps a node that is down or drained in `other_chunk_holders` while a stripe refers to it. A recovery waits for
+those too, until no node has started for 30 s. After that, a stripe with too few chunks stops it (L31). The audit drops them after their repair: within 30 s, and before `wait` or `drain` returns.
 
 **Rejected.** Keeping them among the holders of the records. An ordinary restart would then wait for them, although it needs no chunk.
+The first version refused a recovery without them. The script of W58 showed that this refuses one whose stripes are all readable.
+That script recognized a shorter list by the size of its file; it now counts the machines that are listed with both nodes.
 
 **Tests.** The regression case L33; `MachineListTest.OtherChunkHoldersAreNoRecordHolders`.
 

@@ -447,9 +447,10 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
       plan_recovery(get_epoch_number(epoch), catalog ? &*catalog : nullptr, records);
   proto::RecoverCatalogResponse response;
   if (step.kind == Kind::kNone && context.catalog.is_admitted(load->load_id)) return response;
-  if (coverage && step.kind != Kind::kNone) {
+  if (step.kind != Kind::kNone && !request.allows_incomplete() &&
+      context.registry.has_recent_node_start()) {
     // The stripes are restored from the chunks, which may be on machines without any record.
-    coverage = replicas.check_coverage(list_data_holders(replicas.read_machine_record()));
+    FIDELIS_TRY(replicas.check_coverage(list_data_holders(replicas.read_machine_record())));
   }
   if (!coverage && !request.allows_incomplete()) {
     // After a power failure the machines start one by one, so the client retries.

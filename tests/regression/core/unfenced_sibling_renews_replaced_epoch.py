@@ -28,6 +28,9 @@ from harness import wait_until
 from harness.client_config import write_client_config
 from harness.deployment import read_server_config
 
+# Starts an element of MachineListRecord.machine_nodes with two node IDs below 128.
+TWO_NODE_PREFIX = b"\x12\x04\x0a\x02"
+
 
 def check_promise(directory, exit_stack):
     faults = exit_stack.enter_context(start_faulty_cluster(directory, 11, nodes_per_machine=2))
@@ -37,10 +40,13 @@ def check_promise(directory, exit_stack):
     node_machines = faults.machines if "--all-machines" in sys.argv else machines
     if not IS_CONTROL:
         paths = list(cluster.directory.glob("machines/*/chunks/node-0/records/machines.record"))
-        # Each node ID takes one byte.
-        expected_size = paths[0].stat().st_size - len(node_machines)
+        expected_count = len(faults.machines) - len(node_machines)
         signal_servers(cluster, node_machines, ["node-1"], signal.SIGSTOP)
-        wait_until(lambda: all(path.stat().st_size == expected_size for path in paths))
+        wait_until(
+            lambda: all(
+                path.read_bytes().count(TWO_NODE_PREFIX) == expected_count for path in paths
+            )
+        )
     # Otherwise the new epoch would wait in the paused coordinators' sockets.
     faults.packet_filter.drop_packets(
         "original",
