@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <map>
+#include <set>
 
 #include "rpc/access_store.h"
 #include "storage/data_directory.h"
@@ -26,27 +27,88 @@ Status copy_chunk_file(const std::filesystem::path& source, const std::filesyste
   return sync_directory(target.parent_path());
 }
 
+/// Returns the latest generation of each chunk.
+Result<std::map<ChunkKey, uint64_t>> list_generations(const std::filesystem::path& directory) {
+  std::map<ChunkKey, uint64_t> generations;
+  for (const auto& path : FIDELIS_TRY(list_directory(directory))) {
+    if (const auto name = parse_chunk_file_name(path.filename())) {
+      generations[name->key] = std::max(generations[name->key], name->generation);
+    }
+  }
+  return generations;
+}
+
+/// Returns the digest of an intact chunk file.
+Result<Digest> verify_chunk_file(Disk& disk, const std::filesystem::path& path,
+                                 const ChunkKey& key) {
+  const File file = FIDELIS_TRY(open_direct_file(path, O_RDONLY));
+  const auto descriptor = FIDELIS_TRY(read_chunk_descriptor(disk, file, key));
+  const Digest digest = FIDELIS_TRY(compute_chunk_file_digest(disk, file, descriptor, {}));
+  if (digest == Digest::parse_bytes(get_described_chunk(descriptor).digest())) return digest;
+  return make_error(ErrorCode::kCorruption, "digest mismatch: path={}", path.string());
+}
+
+/// Returns whether `source` replaces `target`, a file of the same chunk. Fails unless the file that
+/// remains is intact, and the other one is earlier, damaged or equal.
+Result<bool> is_source_preferred(Disk& disk, const std::filesystem::path& source,
+                                 const ChunkFileName& name, const std::filesystem::path& target,
+                                 uint64_t target_generation) {
+  const Result<Digest> source_digest = verify_chunk_file(disk, source, name.key);
+  const Result<Digest> target_digest = verify_chunk_file(disk, target, name.key);
+  const bool is_same_generation = name.generation == target_generation;
+  const bool is_preferred =
+      is_same_generation ? !target_digest : name.generation > target_generation;
+  if (is_preferred ? !source_digest : !target_digest) {
+    return make_error(ErrorCode::kCorruption, "neither directory has an intact {}",
+                      (is_preferred ? source : target).filename().string());
+  }
+  if (is_same_generation && source_digest && target_digest && *source_digest != *target_digest) {
+    return make_error(ErrorCode::kCorruption, "the directories have different content in {}",
+                      source.filename().string());
+  }
+  return is_preferred;
+}
+
 /// Durable, also across file systems. Unfinished files are deleted.
 Status move_chunk_files(const std::filesystem::path& source_directory,
                         const std::filesystem::path& target_directory) {
-  std::map<ChunkKey, ChunkFileName> target_names;
-  for (const auto& path : FIDELIS_TRY(list_directory(target_directory))) {
-    if (const auto name = parse_chunk_file_name(path.filename())) target_names[name->key] = *name;
-  }
+  Disk disk(DiskOptions{});
+  auto target_generations = FIDELIS_TRY(list_generations(target_directory));
+  std::set<std::filesystem::path> redundant_names;
   for (const auto& path : FIDELIS_TRY(list_directory(source_directory))) {
     const auto name = parse_chunk_file_name(path.filename());
-    // The stem of a health marker is the name of its chunk's file.
-    const bool is_moved = name || parse_chunk_file_name(path.stem());
-    if (is_moved) FIDELIS_TRY(copy_chunk_file(path, target_directory / path.filename()));
-    // The store keeps only the later generation, and the disk may lack space for both.
-    if (const auto other = name ? target_names.find(name->key) : target_names.end();
-        name && other != target_names.end() && other->second.generation != name->generation) {
-      const uint64_t generation = std::min(name->generation, other->second.generation);
-      FIDELIS_TRY(remove_file(target_directory / format_chunk_file_name({name->key, generation})));
+    // The stem of a health marker is the name of its chunk's file, which is listed before it.
+    const bool is_marker = parse_chunk_file_name(path.stem()).has_value();
+    if (!name && !is_marker && path.extension() != ChunkFileWriter::kExtension) continue;
+    bool is_copied = name || (is_marker && !redundant_names.contains(path.stem()));
+    std::filesystem::path replaced_path;
+    if (name && target_generations.contains(name->key)) {
+      const uint64_t generation = target_generations[name->key];
+      const auto other_path = target_directory / format_chunk_file_name({name->key, generation});
+      is_copied = FIDELIS_TRY(is_source_preferred(disk, path, *name, other_path, generation));
+      if (!is_copied) redundant_names.insert(path.filename());
+      if (generation < name->generation) replaced_path = other_path;
     }
-    if (is_moved || path.extension() == ChunkFileWriter::kExtension) FIDELIS_TRY(remove_file(path));
+    if (is_copied) FIDELIS_TRY(copy_chunk_file(path, target_directory / path.filename()));
+    if (is_copied && name) target_generations[name->key] = name->generation;
+    // The store keeps only the later generation, and the disk may lack space for both.
+    if (!replaced_path.empty()) FIDELIS_TRY(remove_file(replaced_path));
+    FIDELIS_TRY(remove_file(path));
   }
   return sync_directory(source_directory);
+}
+
+/// An outdated copy may be a backup that is mounted for a test, and discarded afterwards.
+Status check_copy_is_current(const std::filesystem::path& original_directory,
+                             const std::filesystem::path& copy_directory) {
+  const auto copied_generations = FIDELIS_TRY(list_generations(copy_directory));
+  for (const auto& [key, generation] : FIDELIS_TRY(list_generations(original_directory))) {
+    const auto copied = copied_generations.find(key);
+    if (copied != copied_generations.end() && copied->second >= generation) continue;
+    return make_error(ErrorCode::kFailedPrecondition, "the mounted directory is a copy without {}",
+                      format_chunk_file_name({key, generation}));
+  }
+  return {};
 }
 
 Status merge_record_stores(const std::filesystem::path& source, const std::filesystem::path& target,
@@ -81,6 +143,12 @@ Status merge_hidden_directory(const std::filesystem::path& hidden_directory,
                               const NodeConfig& config) {
   auto paths = list_directory(hidden_directory);
   if (paths.has_code(ErrorCode::kNotFound) || FIDELIS_TRY(paths).empty()) return {};
+  // Any other mount may be temporary.
+  if (std::error_code ignored; !exists(config.data_directory / "identity.toml", ignored) &&
+                               !FIDELIS_TRY(list_generations(hidden_directory)).empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "node_id={} has never run on the mounted disk", config.node_id);
+  }
   FIDELIS_TRY(fidelis::create_directories(config.data_directory));
   // The handle keeps an unmount from making the source its own target.
   const auto handle = FIDELIS_TRY(DirectoryHandle::open_directory(config.data_directory));
@@ -90,6 +158,13 @@ Status merge_hidden_directory(const std::filesystem::path& hidden_directory,
       DataDirectory::open_directory(hidden_directory, config.cluster_id, config.node_id));
   const DataDirectory locked_target =
       FIDELIS_TRY(DataDirectory::open_directory(target, config.cluster_id, config.node_id));
+  if (locked_source.get_disk_id() == locked_target.get_disk_id()) {
+    FIDELIS_TRY(check_copy_is_current(hidden_directory, target));
+  }
+  // The files of a recent copy must be durable before their originals are deleted.
+  if (syncfs(FIDELIS_TRY(File::open_path(target, O_RDONLY)).get_descriptor()) != 0) {
+    return make_errno_error("syncfs", config.data_directory);
+  }
   FIDELIS_TRY(merge_record_stores(hidden_directory, target, config.cluster_id));
   FIDELIS_TRY(merge_tombstone_logs(hidden_directory, target, locked_target.get_owner()));
   merge_revocations(hidden_directory, target, config);

@@ -56,11 +56,16 @@ Status LocationFile::reconcile_mounts() const {
   if (status) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "the mount at {} hides the files that the node wrote to data_directory={}. "
-                    "Move the hidden *.chunk files onto the mounted disk, and delete {}: {}",
+                    "Unless it is temporary, move the hidden *.chunk files that it lacks onto it. "
+                    "Then delete {}: {}",
                     *later_mount, directory, path_.string(), status.get_error().message);
 }
 
 Status LocationFile::merge_directory_below(const std::filesystem::path& mount_point) const {
+  if (resolve_directory(path_).starts_with(mount_point.native())) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the mount has a copy of the location file, so it may be a backup");
+  }
   const std::filesystem::path parent = (mount_point / "..").lexically_normal();
   // A private copy of the parent's mount, without the mounts on it.
   const int descriptor = open_tree(AT_FDCWD, parent.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC);
