@@ -244,6 +244,8 @@ class CatalogRecovery {
       FIDELIS_TRY(omit_event(record.commit_sequence(), error));
       // Its file is probably ingested again next.
       if (const auto tombstone = make_name_tombstone(record, history_)) {
+        // The event shows the next recovery that a later ingest has reused a name deliberately.
+        history_.record_batch(*tombstone);
         FIDELIS_TRY(
             put_value(make_batch_key(tombstone->attempt_id()), tombstone->SerializeAsString()));
       }

@@ -92,7 +92,9 @@ WithdrawalCounts count_withdrawn_names(const EventValues& values, const MergedHi
   for (const BatchRecord& record : list_batch_records(values)) {
     // A page (catalog/name_hash_pages.h) repeats the names of its batch.
     const bool is_page = record.state() == proto::BATCH_STATE_ABORTED;
-    for (const uint64_t hash : merged.list_withdrawn_hashes(record))
+    // A name tombstone repeats them too, and is counted instead.
+    for (const uint64_t hash : merged.list_withdrawn_hashes(
+             record, parse_value<BatchRecord>(values, make_name_tombstone_key(record))))
       counts[hash] += is_page ? 0 : 1;
   }
   for (auto& [hash, count] : counts) {
@@ -194,6 +196,33 @@ class ChangeMerger {
     for (const Transaction::Put& put : removal.puts) writes_[put.key] = put.value;
   }
 
+  /// Returns `record` without the withdrawals that its name tombstone had when `repeated` was
+  /// committed. That ingest has reused those names deliberately.
+  BatchRecord exclude_reused_names(BatchRecord record, const BatchRecord& repeated) const {
+    const std::string key = make_name_tombstone_key(record);
+    BatchRecord tombstone;
+    for (const proto::CatalogEvent& event : merged_.events) {
+      if (event.sequence() >= repeated.commit_sequence()) break;
+      for (const proto::CatalogWrite& write : event.writes()) {
+        if (write.key() == key) tombstone.ParseFromString(write.value());
+      }
+    }
+    const auto reused_indexes =
+        merged_.find_withdrawn_names(tombstone, merged_.load_manifest(record));
+    if (reused_indexes.empty()) return record;
+    const auto indexes = std::exchange(*record.mutable_withdrawn_sample_indexes(), {});
+    const auto decided_count = record.decided_withdrawal_count();
+    for (int index = 0; index < indexes.size(); ++index) {
+      if (!std::ranges::binary_search(reused_indexes, indexes[index])) {
+        record.add_withdrawn_sample_indexes(indexes[index]);
+      } else if (std::cmp_less(index, decided_count)) {
+        record.set_decided_withdrawal_count(record.decided_withdrawal_count() - 1);
+      }
+    }
+    if (record.withdrawn_sample_indexes().empty()) record.clear_erased_info_keys();
+    return record;
+  }
+
   /// The matrix has each sample once, so a batch whose samples another one has is left out.
   void add_batch(BatchRecord record, bool is_commit) {
     const auto describe_omission = [&](const BatchRecord& other, std::string_view reason) {
@@ -202,7 +231,7 @@ class ChangeMerger {
     };
     if (std::optional<BatchRecord> repeated = find_repeated_ingest(record)) {
       const bool is_committed = repeated->state() == proto::BATCH_STATE_COMMITTED;
-      is_committed ? merge_withdrawals(record, *repeated)
+      is_committed ? merge_withdrawals(exclude_reused_names(record, *repeated), *repeated)
                    : add_name_hashes(merged_.list_withdrawn_hashes(record), *repeated);
       if (is_commit) {
         merged_.warnings.push_back(
@@ -232,7 +261,10 @@ class ChangeMerger {
     }
     if (!conflicts.empty()) {
       if (is_commit && final_record.state() != proto::BATCH_STATE_WITHDRAWN) {
-        merged_.losses.insert(merged_.losses.end(), conflicts.begin(), conflicts.end());
+        const bool is_accepted = origin_.is_earlier &&
+                                 merged_.former_absent_sequences.contains(record.commit_sequence());
+        std::vector<std::string>& messages = is_accepted ? merged_.warnings : merged_.losses;
+        messages.insert(messages.end(), conflicts.begin(), conflicts.end());
       }
       if (const auto tombstone = make_name_tombstone(record, merged_)) write_batch(*tombstone);
       return;
@@ -462,6 +494,10 @@ EventValues merge_value(const std::string& key, const std::string& value, Change
   ChangeMerger merger(origin, merged);
   merger.merge_write(key, value);
   return merger.take_writes();
+}
+
+std::string make_name_tombstone_key(const BatchRecord& omitted) {
+  return make_batch_key(mix_bits(omitted.attempt_id()));
 }
 
 std::optional<BatchRecord> make_name_tombstone(const BatchRecord& omitted,

@@ -394,6 +394,16 @@ Status MergedHistory::compare_batches(const proto::BatchRecord& record,
   return comparison ? comparison(load_manifest(record), load_manifest(other)) : Status();
 }
 
+void MergedHistory::record_batch(const proto::BatchRecord& record) {
+  const std::string key = make_batch_key(record.attempt_id());
+  const std::string value = record.SerializeAsString();
+  if (values[key] == value) return;
+  const uint32_t epoch_number = events.back().epoch_number();
+  events.pop_back();
+  append_writes({{key, value}}, epoch_number, *this);
+  append_event(*this, epoch_number);
+}
+
 MergedHistory merge_histories(std::vector<proto::EventRecord> records, CatalogPosition watermark,
                               uint32_t epoch_number, const std::set<std::string>& history_names,
                               BatchComparison comparison) {

@@ -56,6 +56,8 @@ struct MergedHistory {
   /// Returns why `record` cannot join the committed batch `other`. A batch without a manifest has
   /// no conflict, and cannot be restored.
   Status compare_batches(const proto::BatchRecord& record, const proto::BatchRecord& other) const;
+  /// Unless `values` has `record`, inserts an event that writes it before the last event.
+  void record_batch(const proto::BatchRecord& record);
 
   /// May be empty.
   BatchComparison comparison;

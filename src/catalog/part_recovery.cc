@@ -7,6 +7,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/change_merge.h"
 #include "catalog/part_set.h"
 
 namespace fidelis {
@@ -54,8 +55,11 @@ std::vector<proto::PartPlan> list_uncommitted_plans(const MergedHistory& history
   std::map<std::string, proto::PartPlan> latest_plans;
   std::set<std::string> committed_names;
   for (const auto& [key, value] : history.values) {
-    if (proto::BatchRecord record; key.starts_with(kBatchPrefix) && record.ParseFromString(value) &&
-                                   record.state() == proto::BATCH_STATE_COMMITTED) {
+    if (proto::BatchRecord record;
+        key.starts_with(kBatchPrefix) && record.ParseFromString(value) &&
+        record.state() == proto::BATCH_STATE_COMMITTED &&
+        !history.absent_sequences.contains(record.commit_sequence()) &&
+        !history.former_absent_sequences.contains(record.commit_sequence())) {
       committed_names.insert(record.batch_name());
     }
     if (proto::PartPlan plan; key.starts_with(kPartPrefix) && key.ends_with(kPartPlanSuffix) &&
@@ -84,10 +88,20 @@ Status check_reservation(const MergedHistory& history, const proto::PartPlan& pl
       plan.sequence() > history.events.size() ||
       std::ranges::count(history.events[plan.sequence() - 1].writes(),
                          PartKeys(reservation.attempt_id()).plan, &proto::CatalogWrite::key) == 0;
+  // These only repeat the withdrawals of batches that precede the plan.
+  std::set<std::string> tombstone_keys;
   for (const proto::BatchRecord& record : list_batch_records(history.values)) {
-    const bool is_later = record.commit_sequence() > plan.sequence() ||
-                          (is_merged && record.state() == proto::BATCH_STATE_COMMITTED);
-    if (!is_later && !is_merged) continue;
+    if (tombstone_keys.contains(make_batch_key(record.attempt_id()))) continue;
+    // The plan has taken the name while a recovery had left this batch out.
+    const bool has_returned = record.batch_name() == reservation.batch_name() &&
+                              !history.absent_sequences.contains(record.commit_sequence());
+    const bool is_later =
+        record.commit_sequence() > plan.sequence() ||
+        ((is_merged || has_returned) && record.state() == proto::BATCH_STATE_COMMITTED);
+    if (!is_later && !is_merged) {
+      tombstone_keys.insert(make_name_tombstone_key(record));
+      continue;
+    }
     if (!history.find_withdrawn_names(record, manifest).empty() ||
         (is_later &&
          (record.batch_name() == reservation.batch_name() ||

@@ -1,0 +1,8 @@
+# D28: An accepted loss stopped later recoveries
+
+- **Found by** a model that reviewed the fix of L31.
+- **Symptom.** Once a lost batch's samples were ingested from other files, every recovery demanded `--allow-incomplete`.
+- **Cause.** `add_batch` reported the conflict as a loss without looking at `former_absent_sequences`.
+- **Fix.** It is a warning if the previous recovery has left that batch out.
+- **Test.** `accepted_loss_stops_later_recoveries.py`.
+- **Cost.** None.
