@@ -205,18 +205,30 @@ bool LocalMember::is_restart_due(const std::vector<Report>& reports) {
   const Report own_report = directory_.get_own_report();
   const TimePoint now = directory_.get_time();
   const bool is_needed = process_ && needs_restart(own_report);
+  const proto::Membership& membership = own_report.membership();
+  const auto count_voters = [&](bool (Report::*predicate)() const) {
+    return std::ranges::count_if(reports, [&](const Report& report) {
+      const auto* member = find_member(membership, report.candidate().supervisor_address());
+      return member != nullptr && !member->is_learner() && (report.*predicate)();
+    });
+  };
+  const auto majority_count =
+      (std::ranges::count(membership.members(), false, &proto::EtcdMember::is_learner) / 2) + 1;
+  // Each restart would then end the quorum, so the members share one outage.
+  const bool is_simultaneous = count_voters(&Report::has_data) <= majority_count;
   const bool is_next = is_needed && !directory_.has_revoked_member() &&
-                       std::ranges::none_of(reports, [&](const Report& report) {
-                         return needs_restart(report) && report.candidate().supervisor_address() <
-                                                             config_.supervisor_address;
-                       });
+                       (is_simultaneous || std::ranges::none_of(reports, [&](const Report& report) {
+                          return needs_restart(report) && report.candidate().supervisor_address() <
+                                                              config_.supervisor_address;
+                        }));
   const Duration total_duration = restart_timer_.update_condition(is_needed, now);
   const Duration turn_duration = restart_turn_timer_.update_condition(is_next, now);
   const auto is_ready = [&](const Report& report) {
     return report.has_leader() && report.revocation_count() >= own_report.revocation_count();
   };
   return total_duration > kRestartTimeout || turn_duration > kRestartTurnTimeout ||
-         (is_next && std::ranges::all_of(reports, is_ready));
+         (is_next && (is_simultaneous ? count_voters(&Report::is_running) < majority_count
+                                      : std::ranges::all_of(reports, is_ready)));
 }
 
 void LocalMember::discard_database() {

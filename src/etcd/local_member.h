@@ -36,6 +36,7 @@ class LocalMember {
   std::filesystem::path get_former_directory() const;
   void read_logs();
   /// Members restart for a revocation one at a time, after the removal of any revoked member.
+  /// If the quorum needs all of them, they restart together.
   bool is_restart_due(const std::vector<proto::SupervisorReport>& reports);
   /// The copy was interrupted, so a start without a quorum takes the former data.
   bool needs_former_data() const;
