@@ -182,6 +182,24 @@ History keep_latest_history(const EventIndex& events, CatalogPosition watermark,
   return history;
 }
 
+/// No record has the new manifest of a batch that a recovery has both renamed and left out. It
+/// differs from the earlier one only in the name.
+void rebuild_renamed_manifests(const EventIndex& events, MergedHistory& merged) {
+  std::map<uint64_t, proto::BatchRecord> stored_records;
+  for (const auto& [sequence, stored] : events) {
+    for (const proto::BatchRecord& record : list_committed_writes(stored.event)) {
+      if (merged.paged_contents.contains(record.manifest().digest())) {
+        stored_records.try_emplace(record.attempt_id(), record);
+      } else if (stored_records.contains(record.attempt_id())) {
+        proto::Manifest manifest = merged.load_manifest(stored_records[record.attempt_id()]);
+        manifest.set_batch_name(record.batch_name());
+        const std::string frame = compress_manifest(manifest);
+        merged.paged_contents[compute_digest(view_as_bytes(frame)).serialize_bytes()] = frame;
+      }
+    }
+  }
+}
+
 /// Returns the names of the records that `history` covers.
 std::set<std::string> list_record_names(const History& history) {
   std::set<std::string> names;
@@ -423,6 +441,7 @@ MergedHistory merge_histories(std::vector<proto::EventRecord> records, CatalogPo
                                                  history_names.contains(name)});
   }
 
+  rebuild_renamed_manifests(events, merged);
   const History kept = keep_latest_history(events, watermark, merged);
   repair_history(kept, epoch_number, merged);
   merge_other_events(events, kept, epoch_number, merged);
