@@ -195,7 +195,13 @@ bool PeerDirectory::is_revoked(const proto::Candidate& candidate) const {
     return is_server_revoked(*get_server_trust(), *peer->second.identity);
   }
   const bool has_answered = peer != peers_.end() && !peer->second.inactivity_start_time;
-  return !has_answered && get_server_trust()->revoked_machines.contains(candidate.machine());
+  const auto trust = get_server_trust();
+  // The name stays revoked after the machine has received new keys.
+  return !has_answered && trust->revoked_machines.contains(candidate.machine()) &&
+         std::ranges::none_of(trust->replacement_keys, [&](const auto& key) {
+           return key.first == candidate.machine() &&
+                  !trust->revoked_fingerprints.contains(key.second);
+         });
 }
 
 bool PeerDirectory::has_revoked_member() const {

@@ -68,6 +68,7 @@ ServerTrust AccessPolicy::make_server_trust() const {
     trust.listed_fingerprints.insert(key.fingerprint());
     if (known_machines.contains(key.name()) && !is_revoked(key.fingerprint())) {
       trust.replacement_fingerprints.insert(key.fingerprint());
+      trust.replacement_keys.emplace(key.name(), key.fingerprint());
     }
   }
   return trust;

@@ -44,6 +44,8 @@ void add_server_trust(ServerTrust trust) {
     const std::set<std::string>& known = (*shared.trust).*member;
     (trust.*member).insert(known.begin(), known.end());
   }
+  const auto& known_keys = shared.trust->replacement_keys;
+  trust.replacement_keys.insert(known_keys.begin(), known_keys.end());
   const auto& known_machines = shared.trust->revoked_machines_by_root;
   trust.revoked_machines_by_root.insert(known_machines.begin(), known_machines.end());
   shared.trust = std::make_shared<ServerTrust>(std::move(trust));

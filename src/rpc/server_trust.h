@@ -20,6 +20,8 @@ struct ServerTrust {
   /// A server with one of these names needs one of `replacement_fingerprints`.
   std::set<std::string> revoked_machines;
   std::set<std::string> replacement_fingerprints;
+  /// The same keys, as pairs of a machine name and a fingerprint.
+  std::set<std::pair<std::string, std::string>> replacement_keys;
   /// The same as `revoked_machines` for a client, which may use several clusters: pairs of a root's
   /// fingerprint and a name.
   std::set<std::pair<std::string, std::string>> revoked_machines_by_root;
