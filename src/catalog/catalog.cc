@@ -108,10 +108,19 @@ Result<SnapshotPointer> Catalog::synchronize_load(uint64_t load_id) {
   return watcher_.wait_for_revision(load_id, revision, kWatchTimeout);
 }
 
-Result<std::unique_lock<std::timed_mutex>> Catalog::acquire_retry_lock() {
-  std::unique_lock lock(retry_mutex_, kRetryLockTimeout);
-  if (lock) return lock;
-  return make_error(ErrorCode::kBusy, "the catalog is busy with other changes");
+Result<std::shared_ptr<void>> Catalog::acquire_retry_lock() {
+  if (const MutexLock lock(retry_mutex_);
+      retry_condition_.wait_for(retry_mutex_, kRetryLockTimeout,
+                                [&]() FIDELIS_REQUIRES(retry_mutex_) { return !is_retrying_; })) {
+    is_retrying_ = true;
+  } else {
+    return make_error(ErrorCode::kBusy, "the catalog is busy with other changes");
+  }
+  return std::shared_ptr<void>(this, [this](void*) {
+    const MutexLock lock(retry_mutex_);
+    is_retrying_ = false;
+    retry_condition_.notify_all();
+  });
 }
 
 void Catalog::admit_load(uint64_t load_id, uint64_t cold_start_id) {

@@ -92,14 +92,17 @@ class Catalog {
   bool is_serving(uint64_t load_id) const;
 
   /// Waits until no other change is being repeated after a conflict. Otherwise n concurrent
-  /// changes of one key would send up to n * n / 2 transactions. Errors: kBusy.
-  Result<std::unique_lock<std::timed_mutex>> acquire_retry_lock();
+  /// changes of one key would send up to n * n / 2 transactions. The result holds the lock. Errors:
+  /// kBusy.
+  Result<std::shared_ptr<void>> acquire_retry_lock();
 
  private:
   EtcdClient& etcd_;
   RevisionReader revision_reader_;
   CatalogWatcher watcher_;
-  std::timed_mutex retry_mutex_;
+  Mutex retry_mutex_;
+  ConditionVariable retry_condition_;
+  bool is_retrying_ FIDELIS_GUARDED_BY(retry_mutex_) = false;
   mutable Mutex mutex_;
   uint64_t admitted_load_id_ FIDELIS_GUARDED_BY(mutex_) = 0;
   uint64_t admitted_cold_start_id_ FIDELIS_GUARDED_BY(mutex_) = 0;
@@ -113,7 +116,7 @@ auto retry_transaction(Catalog& catalog, Function attempt_change)
     -> std::invoke_result_t<Function, const CatalogSnapshot&> {
   constexpr int kMaxAttemptCount = 50;
   Backoff backoff(2ms, 250ms);
-  std::unique_lock<std::timed_mutex> retry_lock;
+  std::shared_ptr<void> retry_lock;
   for (int attempt_count = 1;; ++attempt_count) {
     const SnapshotPointer snapshot = FIDELIS_TRY(catalog.synchronize_snapshot());
     auto result = attempt_change(*snapshot);
