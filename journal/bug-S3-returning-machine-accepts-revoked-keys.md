@@ -15,7 +15,11 @@
   same lease, which every running catalog can give. A heartbeat's answer makes a node without the lease ask at once.
 - **Limit.** That node still lists and returns its records and inventory, and accepts a fence. A recovery needs those while no majority
   of voters exists, and to a node that missed the revocation, the two callers look alike. What it returns precedes the revocation, so
-  that host could already read it. A false fence stops the catalog until a recovery, and the highest epoch number would leave none for it.
+  that host could already read it. A false fence stops the catalog until a recovery.
+- **A fence with the highest epoch number** made every recovery fail, because the next number was 0
+  (`access/revoked_hosts_fence_prevents_recovery.py`). A node without the lease now grants no number above its Unix time in seconds,
+  which leaves higher ones until 2106. A node with the lease has no limit, so only a recovery without a majority of voters may
+  have to wait for the nodes' clocks to pass that fence. A limit on each claim's step was rejected: repeated claims defeat it.
 - **Cost.** A node's start waits up to 1 s for a silent voter.
 - **A wrong first version** refused a server's whole `ReadChunksRequest` without the lease. An empty one is the liveness
   probe, so `test_node_with_an_old_disk_serves_no_user_before_it_has_caught_up` failed. Each read is refused instead, which

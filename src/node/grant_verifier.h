@@ -36,6 +36,7 @@ class GrantVerifier {
         check_server_lease_(std::move(check_server_lease)) {}
 
   void update_keys(const proto::GetAccessListResponse& response);
+  bool has_server_lease() const { return check_server_lease_().is_ok(); }
 
   /// Returns what `peer` must not get of the chunk. A server needs no grant.
   /// `sample_indexes` are those of the task, and empty for all samples.

@@ -131,9 +131,22 @@ Result<proto::Empty> put_record(const NodeContext& context, const proto::PutReco
   return proto::Empty();
 }
 
+/// Without the lease, the caller may be a revoked host. The limit grows with the time, so that no
+/// series of claims can use up the numbers that a recovery needs.
+Status check_epoch_limit(const NodeContext& context, uint32_t epoch_number) {
+  const std::time_t unix_seconds = std::time(nullptr);
+  if (std::cmp_less_equal(epoch_number, unix_seconds) || context.grants.has_server_lease())
+    return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "epoch_number={} exceeds unix_seconds={}, the limit while the node reaches no "
+                    "majority of the voters",
+                    epoch_number, unix_seconds);
+}
+
 Result<proto::Empty> claim_epoch(const NodeContext& context,
                                  const proto::ClaimEpochRequest& request, const ServerCall&) {
   FIDELIS_TRY(check_node_identity(context, request.node_id()));
+  FIDELIS_TRY(check_epoch_limit(context, request.epoch_number()));
   FIDELIS_TRY(context.records.claim_epoch(request.epoch_number()));
   return proto::Empty();
 }
