@@ -50,7 +50,7 @@ add_fidelis_library(storage fidelis_model)
 add_fidelis_library(node fidelis_executor fidelis_storage PRIVATE fidelis_query)
 add_fidelis_library(etcd fidelis_rpc)
 add_fidelis_library(catalog fidelis_etcd fidelis_executor)
-add_fidelis_library(maintenance fidelis_catalog)
+add_fidelis_library(maintenance fidelis_catalog PRIVATE fidelis_query)
 add_fidelis_library(coordinator fidelis_maintenance)
 add_fidelis_library(client fidelis_ingest)
 

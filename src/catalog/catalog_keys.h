@@ -23,6 +23,8 @@ inline const std::string kLeasePrefix = "leases/";
 inline const std::string kNodePrefix = "nodes/";
 inline const std::string kPartPrefix = "parts/";
 inline const std::string kPartPlanSuffix = "plan";
+/// Rewritten with each key of make_ploidy_key().
+inline const std::string kPloidyRevisionKey = "ploidy_revision";
 /// While it exists, the catalog is neither read nor written except by recovery. Its value says why.
 inline const std::string kRecoveryKey = "recovery";
 /// A running recovery keeps rewriting it.
@@ -43,6 +45,11 @@ inline std::string make_lease_key(uint64_t attempt_id) {
 }
 inline std::string make_manifest_prefix(uint64_t attempt_id) {
   return fmt::format("manifests/{:016x}/", attempt_id);
+}
+/// Holds the PagedValue of a compressed Manifest with only `measured_ploidies`. It is deleted with
+/// the batch's manifest.
+inline std::string make_ploidy_key(uint64_t attempt_id) {
+  return make_manifest_prefix(attempt_id) + "ploidies";
 }
 inline std::string make_node_key(uint32_t node_id) {
   return fmt::format("{}{:010}", kNodePrefix, node_id);

@@ -36,13 +36,14 @@ bool defines_info_key(const HeaderLine& line, const auto& names) {
 
 /// A sample's ploidy on chrX and chrY reveals its sex, and so may a zone that is recorded only
 /// because of it. Withdrawn samples therefore take the ploidies of the first remaining one.
-void redact_ploidies(const proto::BatchRecord& record, proto::Manifest& manifest) {
+void redact_ploidies(const proto::BatchRecord& record, const proto::Manifest& manifest,
+                     google::protobuf::RepeatedPtrField<proto::PloidyZone>& redacted_zones) {
   const std::set<uint32_t> withdrawn(record.withdrawn_sample_indexes().begin(),
                                      record.withdrawn_sample_indexes().end());
   uint32_t remaining_index = 0;
   while (withdrawn.contains(remaining_index)) ++remaining_index;
   google::protobuf::RepeatedPtrField<proto::PloidyZone> stored_zones;
-  stored_zones.Swap(manifest.mutable_ploidy_zones());
+  stored_zones.Swap(&redacted_zones);
   for (proto::PloidyZone& zone : stored_zones) {
     if (std::string& ploidies = *zone.mutable_ploidies(); ploidies.size() > 1) {
       const char ploidy = remaining_index < ploidies.size() ? ploidies[remaining_index] : '\0';
@@ -61,7 +62,7 @@ void redact_ploidies(const proto::BatchRecord& record, proto::Manifest& manifest
                             contig == manifest.contigs().end() ? 0 : contig->length());
     const uint8_t default_ploidy = zones.get_default_ploidy(zones.find_zone(zone.start()));
     if (auto compacted = compact_zone(std::move(zone), default_ploidy)) {
-      *manifest.add_ploidy_zones() = std::move(*compacted);
+      *redacted_zones.Add() = std::move(*compacted);
     }
   }
 }
@@ -137,7 +138,9 @@ proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::Ba
   const std::vector<std::string> hidden_keys = list_hidden_info_keys(manifest, record);
   redacted.clear_content_digest();
   redacted.clear_part_digests();
-  redact_ploidies(record, redacted);
+  redact_ploidies(record, manifest, *redacted.mutable_ploidy_zones());
+  if (redacted.has_measured_ploidies())
+    redact_ploidies(record, manifest, *redacted.mutable_measured_ploidies()->mutable_zones());
   redacted.clear_info_keys();
   for (const proto::KeyDefinition& key : manifest.info_keys()) {
     if (!contains_name(hidden_keys, key.name())) *redacted.add_info_keys() = key;

@@ -8,6 +8,7 @@
 #include "maintenance/catalog_space_monitor.h"
 #include "maintenance/leader_election.h"
 #include "maintenance/maintenance_config.h"
+#include "maintenance/ploidy_migration.h"
 
 namespace fidelis {
 
@@ -40,6 +41,7 @@ class MaintenanceService {
   /// Handlers wait for up to seconds, which must delay neither scan plans nor leader probes.
   ThreadPool pool_;
   LeaderElection election_;
+  std::shared_ptr<void> ploidy_migration_ = start_ploidy_migration(context_, is_leader_);
 };
 
 }  // namespace fidelis

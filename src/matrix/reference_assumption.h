@@ -44,6 +44,7 @@ class ReferenceAssumption {
   CallRange find_calls(const Contig& contig, int64_t position) const;
   /// Whether `calls` lives as long as this object, so that output may refer to its cells.
   bool owns_calls(const ReferenceCalls& calls) const { return &calls == diploid_calls_.get(); }
+  const proto::Manifest& get_manifest() const { return *manifest_; }
 
  private:
   CallRange select_calls(const proto::PloidyZone& zone, PositionRange range,

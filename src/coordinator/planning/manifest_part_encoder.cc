@@ -12,7 +12,10 @@ namespace {
 Result<proto::Manifest> make_part(const IndexedBatch& batch, uint32_t part_index) {
   proto::Manifest part;
   if (part_index == kDescriptionPartIndex) {
-    part = redact_manifest(*batch.manifest, batch.record, batch.naming_line_indexes);
+    if (batch.compressed_ploidies)
+      part = FIDELIS_TRY(decompress_manifest(*batch.compressed_ploidies));
+    part.MergeFrom(*batch.manifest);
+    part = redact_manifest(part, batch.record, batch.naming_line_indexes);
     part.clear_sample_names();
     return part;
   }

@@ -115,7 +115,8 @@ Result<std::shared_ptr<const MatrixIndex>> MatrixIndex::build_index(const Catalo
       previous != nullptr ? find_changed_names(previous->redacted_names_, index->redacted_names_)
                           : RedactedNames();
   for (const Batch* batch : snapshot.list_committed_batches()) {
-    if (const Status status = index->add_batch(*batch, changed_names, previous); !status) {
+    if (const Status status = index->add_batch(snapshot, *batch, changed_names, previous);
+        !status) {
       return make_error(ErrorCode::kCorruption, "invalid catalog entry of batch_name={}: {}",
                         batch->record.batch_name(), status.get_error().message);
     }
@@ -140,8 +141,8 @@ Result<std::shared_ptr<const MatrixIndex>> MatrixIndex::build_index(const Catalo
   return index;
 }
 
-Status MatrixIndex::add_batch(const Batch& batch, const RedactedNames& changed_names,
-                              const MatrixIndex* previous) {
+Status MatrixIndex::add_batch(const CatalogSnapshot& snapshot, const Batch& batch,
+                              const RedactedNames& changed_names, const MatrixIndex* previous) {
   const IndexedBatch* known =
       previous != nullptr ? previous->find_batch(batch.record.attempt_id()) : nullptr;
   IndexedBatch indexed{.record = batch.record, .manifest = batch.manifest};
@@ -153,7 +154,16 @@ Status MatrixIndex::add_batch(const Batch& batch, const RedactedNames& changed_n
   Bytes identity;
   append_bytes(identity, view_as_bytes(batch.record.SerializeAsString()));
   for (const uint32_t line_index : indexed.naming_line_indexes) append_fixed(identity, line_index);
+  const auto ploidies =
+      snapshot.parse_value<proto::PagedValue>(make_ploidy_key(batch.record.attempt_id()));
+  append_bytes(identity, view_as_bytes(ploidies.digest()));
   indexed.manifest_digest = compute_digest(identity).serialize_bytes();
+  if (known != nullptr && known->manifest_digest == indexed.manifest_digest) {
+    indexed.compressed_ploidies = known->compressed_ploidies;
+  } else if (!ploidies.digest().empty()) {
+    indexed.compressed_ploidies =
+        std::make_shared<std::string>(FIDELIS_TRY(snapshot.read_paged_value(ploidies)));
+  }
   indexed.info_redaction = known != nullptr && known->manifest_digest == indexed.manifest_digest
                                ? known->info_redaction
                                : make_info_redaction(*batch.manifest, batch.record);
@@ -261,16 +271,19 @@ Error MatrixIndex::describe_missing_sample(std::string_view sample_name) const {
 
 Result<std::shared_ptr<const MatrixIndex>> MatrixIndexCache::get_index(
     const CatalogSnapshot& snapshot) {
-  // Only events change what the index holds. The whole event identifies the state, because a
-  // recovered catalog may reuse a sequence.
+  // Only events and measured ploidies change what the index holds. The whole event identifies the
+  // state, because a recovered catalog may reuse a sequence.
+  const int64_t ploidy_revision = snapshot.get_mod_revision(kPloidyRevisionKey);
   const KeyValue* entry = snapshot.find_value(make_event_key(snapshot.get_last_sequence()));
   const std::string_view last_event = entry != nullptr ? std::string_view(entry->value) : "";
   const MutexLock lock(mutex_);
   for (const Entry* cached : {&latest_, &previous_}) {
-    if (cached->index && cached->last_event == last_event) return cached->index;
+    if (cached->index && cached->last_event == last_event &&
+        cached->ploidy_revision == ploidy_revision)
+      return cached->index;
   }
   auto index = FIDELIS_TRY(MatrixIndex::build_index(snapshot, latest_.index.get()));
-  previous_ = std::exchange(latest_, {std::string(last_event), index});
+  previous_ = std::exchange(latest_, {std::string(last_event), ploidy_revision, index});
   return index;
 }
 

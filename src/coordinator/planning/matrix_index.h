@@ -15,7 +15,7 @@
 
 namespace fidelis {
 
-/// A committed batch, without what maintenance changes.
+/// A committed batch, without its stripes.
 struct IndexedBatch {
   proto::BatchRecord record;
   std::shared_ptr<const proto::Manifest> manifest;
@@ -27,6 +27,8 @@ struct IndexedBatch {
   /// From find_naming_lines().
   std::vector<uint32_t> naming_line_indexes = {};
   InfoRedaction info_redaction = {};
+  /// The paged value of make_ploidy_key(), or null.
+  std::shared_ptr<const std::string> compressed_ploidies = {};
 };
 
 /// The contigs of some batches. Batch sets with equal contigs share one list.
@@ -90,8 +92,8 @@ class MatrixIndex {
   Error describe_missing_sample(std::string_view sample_name) const;
 
  private:
-  Status add_batch(const Batch& batch, const RedactedNames& changed_names,
-                   const MatrixIndex* previous);
+  Status add_batch(const CatalogSnapshot& snapshot, const Batch& batch,
+                   const RedactedNames& changed_names, const MatrixIndex* previous);
   const SampleTable& get_sample_table() const;
   std::optional<SampleLocation> find_match(std::string_view sample_name, bool is_withdrawn) const;
 
@@ -120,6 +122,7 @@ class MatrixIndexCache {
  private:
   struct Entry {
     std::string last_event;
+    int64_t ploidy_revision = 0;
     std::shared_ptr<const MatrixIndex> index;
   };
 

@@ -5,6 +5,7 @@
 #include "base/byte_io.h"
 #include "base/digest.h"
 #include "query/arrays/array_layout.h"
+#include "query/scan/profile_correction.h"
 #include "query/view/allele_remap.h"
 
 namespace fidelis {
@@ -109,6 +110,21 @@ uint32_t find_max_assumed_ploidy(const proto::Manifest& manifest) {
   return ploidy;
 }
 
+/// Corrects the ploidies first, because a view of only the header has the stored ones.
+Result<uint32_t> find_max_assumed_ploidy(ScanClient& client, const ScanRequest& request,
+                                         const View& view) {
+  const std::vector<ScanBatch>& batches = view.scan->get_snapshot().batches;
+  uint32_t ploidy = 0;
+  for (size_t index = 0; batches.size() > 1 && index < batches.size(); ++index) {
+    BatchRules rules = view.plan.matrix->batches[index];
+    if (!rules.assumption) continue;
+    if (view.plan.genotype_key_index != kNoKey)
+      FIDELIS_TRY(correct_batch_profile(client, request, batches[index], rules));
+    ploidy = std::max(ploidy, find_max_assumed_ploidy(rules.assumption->get_manifest()));
+  }
+  return ploidy;
+}
+
 /// Returns the shape of GT. It is at least diploid: the stored shapes still cover withdrawn
 /// samples, whose sex a haploid region would reveal.
 FieldShape find_genotype_shape(const View& view, const StoredShapes& shapes,
@@ -121,9 +137,6 @@ FieldShape find_genotype_shape(const View& view, const StoredShapes& shapes,
       const std::optional<FieldId> field_id = find_field_id(manifest, name);
       if (!field_id || shapes[batch_index][*field_id].type > ValueType::kInt32) continue;
       shape = unite_shapes(shape, shapes[batch_index][*field_id]);
-    }
-    if (view.plan.matrix->batches[batch_index].assumption && shapes.size() > 1) {
-      shape.value_count = std::max(shape.value_count, find_max_assumed_ploidy(manifest));
     }
   }
   return shape;
@@ -157,9 +170,10 @@ bool has_string_vectors(const ArrayKey& key) {
 
 /// Sets the extents of the FORMAT keys whose cells were not read.
 void infer_format_extents(const View& view, const ArraySchema& schema, const StoredShapes& shapes,
-                          NamedExtents& extents) {
+                          uint32_t assumed_ploidy, NamedExtents& extents) {
   const RowForm row_form = view.plan.matrix->row_form;
   FieldShape genotype_shape = find_genotype_shape(view, shapes, extents.allele_count);
+  genotype_shape.value_count = std::max(genotype_shape.value_count, assumed_ploidy);
   for (const ArrayKey& key : schema.keys) {
     if (!key.is_genotype() || !may_have_polyploid_text(view, shapes)) continue;
     genotype_shape.value_count =
@@ -388,7 +402,8 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
     shapes = FIDELIS_TRY(scan_sites());
   }
 
-  infer_format_extents(view, schema, shapes, index.extents);
+  infer_format_extents(view, schema, shapes,
+                       FIDELIS_TRY(find_max_assumed_ploidy(client, request, view)), index.extents);
   for (const ArrayKey& key : schema.keys) {
     // Whatever their declared Number, these get a value per ALT allele.
     if (index.computed_array_names.contains(key.array_name) &&

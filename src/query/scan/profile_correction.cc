@@ -13,40 +13,38 @@ namespace {
 /// Nearly every other record of a gVCF is a block.
 constexpr uint64_t kProbedSiteCount = 4096;
 
-/// The records of a contig that confirm a stored ploidy of 2 have this many cells, within a range.
-constexpr int64_t kPloidyProbeCellCount = 1 << 24;
-constexpr int64_t kMinPloidyProbeSiteCount = 1 << 10;
-constexpr int64_t kMaxPloidyProbeSiteCount = 1 << 17;
+bool is_autosome(const std::string& contig) { return PloidyZones(contig, 0).is_autosome(); }
 
-/// Returns the range of about the first `site_count` records of each autosome in `regions`.
-RegionSet select_leading_ranges(const proto::Manifest& manifest,
-                                const std::optional<RegionSet>& regions, int64_t site_count) {
-  std::map<int, std::vector<const proto::SiteSpan*>> spans_by_contig;
+/// Returns the whole of each autosome in `regions` that has records and is not in `zones`.
+RegionSet select_unmeasured_autosomes(const proto::Manifest& manifest,
+                                      const std::optional<RegionSet>& regions,
+                                      const AutosomalZones& zones) {
+  std::set<uint32_t> contig_indexes;
   for (const proto::SiteGroup& group : manifest.site_groups()) {
-    for (const proto::SiteSpan& span : group.spans())
-      spans_by_contig[static_cast<int>(span.contig_index())].push_back(&span);
+    for (const proto::SiteSpan& span : group.spans()) contig_indexes.insert(span.contig_index());
   }
   RegionSet::RangesByContig ranges;
-  for (auto& [contig_index, spans] : spans_by_contig) {
-    const std::string& contig = manifest.contigs().at(contig_index).name();
-    if (!PloidyZones(contig, 0).is_autosome()) continue;
-    if (regions && regions->get_ranges(contig).empty()) continue;
-    std::ranges::sort(spans, {}, &proto::SiteSpan::first_position);
-    PositionRange& range = ranges[contig].emplace_back();
-    for (int64_t remaining_count = site_count; const proto::SiteSpan* span : spans) {
-      if (remaining_count < span->site_count()) {
-        const int64_t length = span->last_position() - span->first_position();
-        range.end = span->first_position() + (length * remaining_count / span->site_count()) + 1;
-        break;
-      }
-      remaining_count -= span->site_count();
-    }
+  for (const uint32_t contig_index : contig_indexes) {
+    const std::string& contig = manifest.contigs().at(static_cast<int>(contig_index)).name();
+    if (!is_autosome(contig) || zones.contains(contig)) continue;
+    if (!regions || !regions->get_ranges(contig).empty()) ranges[contig].emplace_back();
   }
   return RegionSet(std::move(ranges));
 }
 
-uint8_t get_stored_ploidy(const proto::PloidyZone& zone, uint32_t sample_index) {
-  return zone.ploidies().at(zone.ploidies().size() == 1 ? 0 : sample_index);
+/// Returns null if both `manifest` and `measured` have only diploid autosomes.
+std::shared_ptr<proto::Manifest> replace_autosomal_zones(const proto::Manifest& manifest,
+                                                         const proto::MeasuredPloidies& measured) {
+  if (measured.zones().empty() &&
+      std::ranges::none_of(manifest.ploidy_zones(), is_autosome, &proto::PloidyZone::contig)) {
+    return nullptr;
+  }
+  auto corrected = std::make_shared<proto::Manifest>(manifest);
+  *corrected->mutable_ploidy_zones() = measured.zones();
+  for (const proto::PloidyZone& zone : manifest.ploidy_zones()) {
+    if (!is_autosome(zone.contig())) *corrected->add_ploidy_zones() = zone;
+  }
+  return corrected;
 }
 
 class ProfileCorrector {
@@ -72,61 +70,32 @@ class ProfileCorrector {
     return find_block(std::nullopt, UINT64_MAX);
   }
 
-  /// Returns null if no selected sample needs a correction.
-  Result<std::shared_ptr<proto::Manifest>> correct_ploidies() const {
-    if (!schema_.fields.has_genotypes()) return std::shared_ptr<proto::Manifest>();
-    std::map<std::string, const proto::PloidyZone*> stored_zones;
-    for (const proto::PloidyZone& zone : manifest_.ploidy_zones())
-      stored_zones[zone.contig()] = &zone;
-    proto::PloidyZone diploid_zone;
-    diploid_zone.set_start(-1);
-    diploid_zone.set_ploidies(std::string(1, 2));
-    const auto find_zone = [&](const std::string& contig) -> const proto::PloidyZone& {
-      return *stored_zones.try_emplace(contig, &diploid_zone).first->second;
+  Status measure_ploidies(const std::stop_token& stop_token, AutosomalZones& zones) const {
+    const RegionSet regions = select_unmeasured_autosomes(manifest_, request_.regions, zones);
+    if (!schema_.fields.has_genotypes() || regions.get_contigs().empty()) return {};
+    const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_genotype_scan(regions));
+    scan->set_stop_token(stop_token);
+    const ScanSnapshot& snapshot = scan->get_snapshot();
+    std::optional<PloidyTracker> tracker;
+    std::string contig;
+    const auto finish_contig = [&] {
+      if (tracker) zones[contig] = describe_zone(contig, *tracker);
     };
-    std::map<std::string, proto::PloidyZone> corrected_zones;
-    const auto set_ploidy = [&](const std::string& contig, uint32_t sample_index, uint8_t ploidy) {
-      if (ploidy == get_stored_ploidy(find_zone(contig), sample_index)) return;
-      proto::PloidyZone& zone =
-          corrected_zones.try_emplace(contig, find_zone(contig)).first->second;
-      zone.set_contig(contig);
-      zone.mutable_ploidies()->resize(batch_.get_stored_sample_count(), zone.ploidies()[0]);
-      zone.mutable_ploidies()->at(sample_index) = static_cast<char>(ploidy);
-    };
-
-    const RegionSet leading_ranges =
-        select_leading_ranges(manifest_, request_.regions,
-                              std::clamp(kPloidyProbeCellCount / batch_.get_stored_sample_count(),
-                                         kMinPloidyProbeSiteCount, kMaxPloidyProbeSiteCount));
-    std::map<std::string, std::set<uint32_t>> suspects_by_contig;
-    std::set<uint32_t> suspects;
-    RegionSet::RangesByContig suspect_ranges;
-    FIDELIS_TRY(measure_ploidies(
-        leading_ranges, batch_.sample_indexes,
-        [&](const std::string& contig, uint32_t sample_index, uint8_t ploidy, bool is_sparse) {
-          if (leading_ranges.get_ranges(contig).back().end == PositionRange().end) {
-            set_ploidy(contig, sample_index, ploidy);
-          } else if (is_sparse || ploidy != 2 ||
-                     get_stored_ploidy(find_zone(contig), sample_index) != 2) {
-            suspects_by_contig[contig].insert(sample_index);
-            suspects.insert(sample_index);
-            suspect_ranges[contig].resize(1);
-          }
-        }));
-    FIDELIS_TRY(measure_ploidies(
-        RegionSet(std::move(suspect_ranges)), {suspects.begin(), suspects.end()},
-        [&](const std::string& contig, uint32_t sample_index, uint8_t ploidy, bool /*is_sparse*/) {
-          if (suspects_by_contig[contig].contains(sample_index))
-            set_ploidy(contig, sample_index, ploidy);
-        }));
-
-    if (corrected_zones.empty()) return std::shared_ptr<proto::Manifest>();
-    auto corrected = std::make_shared<proto::Manifest>(manifest_);
-    for (proto::PloidyZone& zone : *corrected->mutable_ploidy_zones()) {
-      if (auto entry = corrected_zones.extract(zone.contig())) zone = std::move(entry.mapped());
-    }
-    for (auto& [contig, zone] : corrected_zones) *corrected->add_ploidy_zones() = std::move(zone);
-    return corrected;
+    ScratchArena arena;
+    FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
+      const BatchRows& rows = block.batches[0];
+      if (contig != snapshot.contigs[block.contig_index].name()) {
+        finish_contig();
+        contig = snapshot.contigs[block.contig_index].name();
+        const PloidyZones borders(contig, 0);
+        tracker.emplace(borders, borders.find_zone(0), batch_.sample_indexes.size());
+      }
+      for (uint32_t site = 0; site < block.row_count; ++site)
+        tracker->add_record(rows.sites->positions[site], rows.cells, site, schema_.fields, arena);
+      return Status();
+    }));
+    finish_contig();
+    return {};
   }
 
  private:
@@ -134,6 +103,7 @@ class ProfileCorrector {
     request.batch_names = {manifest_.batch_name()};
     request.freeze_name = request_.freeze_name;
     request.memory_limit_bytes = request_.memory_limit_bytes;
+    request.traffic_class = request_.traffic_class;
     return client_.open_scan(std::move(request));
   }
 
@@ -165,9 +135,8 @@ class ProfileCorrector {
     return has_block;
   }
 
-  /// Returns the names of those of the ascending `sample_indexes` that are not withdrawn.
-  Result<std::vector<std::string>> list_sample_names(
-      const RegionSet& regions, const std::vector<uint32_t>& sample_indexes) const {
+  /// Returns the names of the selected samples that are not withdrawn.
+  Result<std::vector<std::string>> list_sample_names(const RegionSet& regions) const {
     const std::unique_ptr<Scan> scan =
         FIDELIS_TRY(open_scan({.regions = regions,
                                .field_names = std::vector<std::string>(),
@@ -175,58 +144,46 @@ class ProfileCorrector {
     std::vector<std::string> names;
     for (const ScanBatch& batch : scan->get_snapshot().batches) {
       for (size_t index = 0; index < batch.sample_indexes.size(); ++index) {
-        if (std::ranges::binary_search(sample_indexes, batch.sample_indexes[index]))
+        if (std::ranges::binary_search(batch_.sample_indexes, batch.sample_indexes[index]))
           names.emplace_back(batch.sample_names[index]);
       }
     }
     return names;
   }
 
-  /// `is_sparse` means that the sample has a call in fewer than half of the records.
-  using PloidyVisitor = std::function<void(const std::string& contig, uint32_t sample_index,
-                                           uint8_t ploidy, bool is_sparse)>;
-
-  /// Visits the ploidy that each sample has in each contig of `regions`, which are autosomes.
-  Status measure_ploidies(const RegionSet& regions, const std::vector<uint32_t>& sample_indexes,
-                          const PloidyVisitor& visit_ploidy) const {
-    if (regions.get_contigs().empty()) return {};
+  /// The scan has exactly the samples of `batch_`.
+  Result<std::unique_ptr<Scan>> open_genotype_scan(const RegionSet& regions) const {
     ScanRequest request{.regions = regions,
                         .field_names = std::vector<std::string>(),
                         .site_columns = kSiteCore,
                         .loads_sample_names = false};
-    if (!batch_.selects_remaining_samples() || sample_indexes != batch_.sample_indexes) {
-      request.sample_names = FIDELIS_TRY(list_sample_names(regions, sample_indexes));
-      if (request.sample_names.empty()) return {};
-    }
+    if (!batch_.selects_remaining_samples())
+      request.sample_names = FIDELIS_TRY(list_sample_names(regions));
     for (const FieldId field_id : schema_.fields.list_field_ids())
       request.field_names->push_back(manifest_.format_keys(field_id).name());
-    const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan(std::move(request)));
-    const ScanSnapshot& snapshot = scan->get_snapshot();
-    std::optional<PloidyTracker> tracker;
-    std::string contig;
-    const auto finish_contig = [&] {
-      if (!tracker) return;
-      for (uint32_t index = 0; const uint32_t sample_index : snapshot.batches[0].sample_indexes) {
-        visit_ploidy(contig, sample_index, tracker->choose_ploidy(index),
-                     tracker->has_sparse_calls(index));
-        ++index;
-      }
-    };
-    ScratchArena arena;
-    FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
-      const BatchRows& rows = block.batches[0];
-      if (contig != snapshot.contigs[block.contig_index].name()) {
-        finish_contig();
-        contig = snapshot.contigs[block.contig_index].name();
-        const PloidyZones zones(contig, 0);
-        tracker.emplace(zones, zones.find_zone(0), snapshot.batches[0].sample_indexes.size());
-      }
-      for (uint32_t site = 0; site < block.row_count; ++site)
-        tracker->add_record(rows.sites->positions[site], rows.cells, site, schema_.fields, arena);
-      return Status();
-    }));
-    finish_contig();
-    return {};
+    std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan(std::move(request)));
+    const std::vector<ScanBatch>& batches = scan->get_snapshot().batches;
+    if (batches.empty() || batches[0].manifest->attempt_id() != manifest_.attempt_id() ||
+        batches[0].sample_indexes != batch_.sample_indexes) {
+      return make_error(ErrorCode::kConflict,
+                        "a selected sample of batch \"{}\" has been withdrawn; repeat the query",
+                        manifest_.batch_name());
+    }
+    return scan;
+  }
+
+  /// `tracker` has the selected samples. The others get the ploidy of the first one.
+  std::optional<proto::PloidyZone> describe_zone(const std::string& contig,
+                                                 const PloidyTracker& tracker) const {
+    const uint8_t default_ploidy = PloidyZones(contig, 0).get_default_ploidy(tracker.get_zone());
+    proto::PloidyZone zone;
+    zone.set_contig(contig);
+    zone.set_start(tracker.get_zone().start);
+    std::string& ploidies = *zone.mutable_ploidies();
+    ploidies.assign(batch_.get_stored_sample_count(), static_cast<char>(tracker.choose_ploidy(0)));
+    for (uint32_t index = 0; const uint32_t sample_index : batch_.sample_indexes)
+      ploidies.at(sample_index) = static_cast<char>(tracker.choose_ploidy(index++));
+    return compact_zone(std::move(zone), default_ploidy);
   }
 
   ScanClient& client_;
@@ -291,6 +248,29 @@ Status find_structural_starts(ScanClient& client, const ScanRequest& request,
   });
 }
 
+Status measure_autosomal_ploidies(ScanClient& client, const ScanRequest& request,
+                                  const std::string& batch_name, const std::stop_token& stop_token,
+                                  AutosomalZones& zones) {
+  const std::unique_ptr<Scan> scan =
+      FIDELIS_TRY(client.open_scan({.batch_names = {batch_name},
+                                    .freeze_name = request.freeze_name,
+                                    .field_names = std::vector<std::string>(),
+                                    .site_columns = kSiteCore,
+                                    .loads_sample_names = false}));
+  // The scan lacks the batch if all of its samples are withdrawn.
+  for (const ScanBatch& batch : scan->get_snapshot().batches)
+    FIDELIS_TRY(ProfileCorrector(client, request, batch).measure_ploidies(stop_token, zones));
+  return {};
+}
+
+proto::MeasuredPloidies collect_measured_ploidies(const AutosomalZones& zones) {
+  proto::MeasuredPloidies measured;
+  for (const auto& [contig, zone] : zones) {
+    if (zone) *measured.add_zones() = *zone;
+  }
+  return measured;
+}
+
 Status correct_batch_profile(ScanClient& client, const ScanRequest& request, const ScanBatch& batch,
                              BatchRules& rules) {
   if (batch.manifest->profile_version() >= kProfileVersion) return {};
@@ -301,7 +281,23 @@ Status correct_batch_profile(ScanClient& client, const ScanRequest& request, con
   if (lacks_flag || rules.has_reference_blocks)
     rules.has_reference_blocks = FIDELIS_TRY(corrector.has_reference_blocks());
   if (!rules.assumption || rules.has_reference_blocks) return {};
-  if (auto manifest = FIDELIS_TRY(corrector.correct_ploidies())) {
+  std::shared_ptr<proto::Manifest> manifest;
+  if (batch.manifest->has_measured_ploidies()) {
+    manifest = replace_autosomal_zones(*batch.manifest, batch.manifest->measured_ploidies());
+  } else {
+    AutosomalZones zones;
+    FIDELIS_TRY(corrector.measure_ploidies({}, zones));
+    // An absent cell also depends on whether any unselected sample has a known ploidy.
+    const auto is_unknown = [](const AutosomalZones::value_type& entry) {
+      return entry.second && entry.second->ploidies() == std::string(1, kUnknownPloidy);
+    };
+    if (!batch.selects_remaining_samples() && std::erase_if(zones, is_unknown) > 0) {
+      FIDELIS_TRY(
+          measure_autosomal_ploidies(client, request, batch.manifest->batch_name(), {}, zones));
+    }
+    manifest = replace_autosomal_zones(*batch.manifest, collect_measured_ploidies(zones));
+  }
+  if (manifest) {
     rules.assumption =
         std::make_shared<ReferenceAssumption>(std::move(manifest), batch.sample_indexes);
   }

@@ -1,5 +1,10 @@
 #pragma once
 
+#include <map>
+#include <optional>
+#include <stop_token>
+#include <string>
+
 #include "matrix/matrix_plan.h"
 #include "query/scan/scan_client.h"
 
@@ -11,6 +16,17 @@ namespace fidelis {
 /// Scan::run_scan().
 Status correct_batch_profile(ScanClient& client, const ScanRequest& request, const ScanBatch& batch,
                              BatchRules& rules);
+
+/// By contig. An entry is empty if every sample is diploid there.
+using AutosomalZones = std::map<std::string, std::optional<proto::PloidyZone>>;
+
+/// Reads all of the batch's GT on each whole autosome that `request` overlaps and `zones` lacks,
+/// and adds its zone. After an error, `zones` has the finished contigs. Errors: as above.
+Status measure_autosomal_ploidies(ScanClient& client, const ScanRequest& request,
+                                  const std::string& batch_name, const std::stop_token& stop_token,
+                                  AutosomalZones& zones);
+
+proto::MeasuredPloidies collect_measured_ploidies(const AutosomalZones& zones);
 
 /// The manifests of such batches lack the starts of structural alleles that are spelled in bases.
 /// Finds those in the regions of `request` and in `long_spans`. Errors: as above.
