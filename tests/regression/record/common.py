@@ -1,12 +1,15 @@
 """Shared set-up. Exit codes: 1 if the bug shows, 0 if the promise holds, 2 on any other failure."""
 
 import contextlib
+import json
 import os
+import re
 import shutil
 import signal
 import sys
 import tempfile
 import time
+import tomllib
 import traceback
 from pathlib import Path
 
@@ -107,6 +110,20 @@ def start_faulty_cluster(directory, machine_count, **cluster_options):
                 yield FaultyCluster(cluster, shims, packet_filter, seed=1)
             finally:
                 kill_all_machines(cluster)
+
+
+def write_first_voter_config(cluster):
+    """Returns a client configuration that starts with machine-00, not with a random voter."""
+    text = cluster.config_path.read_text()
+    config = tomllib.loads(text)
+    first_address, *other_addresses = config["coordinators"] + config["standby_coordinators"]
+    text = re.sub(r"^\w*coordinators = \[[^\]]*\]", "", text, flags=re.MULTILINE)
+    path = cluster.config_path.with_name("first-voter.toml")
+    path.write_text(
+        f'coordinators = ["{first_address}"]\n'
+        f"standby_coordinators = {json.dumps(other_addresses)}\n{text}"
+    )
+    return path
 
 
 def run_reproducer(check_promise):
