@@ -1,5 +1,7 @@
 #include "maintenance/leader_election.h"
 
+#include <algorithm>
+
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "base/random.h"
@@ -15,10 +17,7 @@ constexpr Duration kProbeTimeout = 2s;
 /// only slow adds to the overload.
 constexpr Duration kMaxQuorumInactivity = 5s;
 constexpr unsigned kMaxFailedProbeCount = 3;
-/// For a former leader that has reached none of its successors. Coordinators that reach etcd but
-/// not each other would otherwise replace each other endlessly. If a successor has really failed,
-/// another follower replaces it.
-constexpr unsigned kMaxFailedSuccessorProbeCount = 200;
+constexpr Duration kIndirectProbeTimeout = 1s;
 constexpr Duration kReachabilityInterval = 2s;
 /// The leader's count may be 5 s old, and the nodes of a starting cluster appear one by one.
 constexpr unsigned kMinBetterReachabilityCount = 5;
@@ -41,7 +40,7 @@ void LeaderElection::run_election() {
   const SnapshotPointer snapshot = context_.catalog.get_snapshot();
   auto leader = snapshot->parse_value<proto::MaintenanceLeader>(kMaintenanceLeaderKey);
   const int64_t leader_revision = snapshot->get_mod_revision(kMaintenanceLeaderKey);
-  if (term_revision_ != 0) has_reached_successor_ = false;
+  has_led_ |= term_revision_ != 0;
   set_term(leader.incarnation_id() == incarnation_id_ ? leader_revision : 0);
   if (term_revision_ != 0 && context_.catalog.synchronize_snapshot())
     quorum_time_ = clock_.get_time();
@@ -68,14 +67,31 @@ bool LeaderElection::has_leader_failed(const proto::MaintenanceLeader& leader,
   }
   const auto reply = context_.session.get_rpc_client().call_method<proto::ProbeLeaderResponse>(
       leader.address(), proto::ProbeLeaderRequest(), {.timeout = kProbeTimeout});
-  has_reached_successor_ |= reply.is_ok();
   leader_unreachable_machine_count_ = reply ? reply->unreachable_machine_count() : 0;
   if (better_reachability_count_ >= kMinBetterReachabilityCount) return true;
   // While etcd has no quorum every probe fails, through no fault of the leader.
   const bool has_failed = !reply && context_.catalog.synchronize_snapshot();
   failed_probe_count_ = has_failed ? failed_probe_count_ + 1 : 0;
-  return failed_probe_count_ >=
-         (has_reached_successor_ ? kMaxFailedProbeCount : kMaxFailedSuccessorProbeCount);
+  failed_term_revision_ = has_failed ? leader_revision : 0;
+  // Each process relies on its own probes only once. Coordinators that reach etcd but not each
+  // other would otherwise replace each other endlessly.
+  return failed_probe_count_ >= kMaxFailedProbeCount &&
+         (!has_led_ || is_failure_confirmed(leader_revision));
+}
+
+bool LeaderElection::is_failure_confirmed(int64_t leader_revision) const {
+  proto::ProbeLeaderRequest request;
+  request.set_is_indirect(true);
+  std::vector<std::future<Result<Reply<proto::ProbeLeaderResponse>>>> calls;
+  for (const std::string& address : context_.session.get_coordinator_addresses()) {
+    calls.push_back(context_.session.get_rpc_client().submit_call<proto::ProbeLeaderResponse>(
+        address, request, {.timeout = kIndirectProbeTimeout}));
+  }
+  const size_t confirmation_count = std::ranges::count_if(calls, [&](auto& call) {
+    const auto reply = call.get();
+    return reply && reply->message.failed_term_revision() == leader_revision;
+  });
+  return confirmation_count > calls.size() / 2;
 }
 
 void LeaderElection::compare_reachability() {

@@ -28,10 +28,14 @@ class LeaderElection {
   bool is_leader_healthy() const;
   /// Zero unless this process leads. Thread-safe.
   size_t get_unreachable_machine_count() const { return unreachable_machine_count_; }
+  /// The term of the leader that has failed the latest probe, or else zero. Thread-safe.
+  int64_t get_failed_term_revision() const { return failed_term_revision_; }
 
  private:
   void run_election();
   bool has_leader_failed(const proto::MaintenanceLeader& leader, int64_t leader_revision);
+  /// Whether the leader fails the probes of a majority of the voters.
+  bool is_failure_confirmed(int64_t leader_revision) const;
   /// Runs on a thread of its own, because its calls may take seconds.
   void compare_reachability();
   void set_term(int64_t revision);
@@ -41,8 +45,8 @@ class LeaderElection {
   const uint64_t incarnation_id_;
   /// Zero while this process is not the leader.
   std::atomic<int64_t> term_revision_ = 0;
-  /// False from this process's term until a later leader answers its probe.
-  bool has_reached_successor_ = true;
+  bool has_led_ = false;
+  std::atomic<int64_t> failed_term_revision_ = 0;
   int64_t probed_revision_ = 0;
   unsigned failed_probe_count_ = 0;
   /// A pause of the whole machine must not end the term of a leader that answers again.

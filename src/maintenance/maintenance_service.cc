@@ -131,9 +131,12 @@ MaintenanceService::MaintenanceService(const CoordinatorContext& context,
       pool_(kHandlerThreadCount),
       election_(context, [this](std::optional<LeaderTerm> term) { set_term(term); }) {
   context.server.add_async_method<proto::ProbeLeaderRequest>(
-      Access::kServerOnly, [this](const auto&, const auto& call) {
-        if (!election_.is_leader_healthy()) return call->send_error(make_no_leader_error());
+      Access::kServerOnly, [this](const auto& request, const auto& call) {
+        if (!request.is_indirect() && !election_.is_leader_healthy()) {
+          return call->send_error(make_no_leader_error());
+        }
         proto::ProbeLeaderResponse response;
+        response.set_failed_term_revision(election_.get_failed_term_revision());
         response.set_unreachable_machine_count(election_.get_unreachable_machine_count());
         call->send_response(response);
       });
