@@ -15,10 +15,15 @@ constexpr Duration kReportLifetime = 3s;
 constexpr Duration kLearnerTimeout = 10min;
 /// By then its etcd must run and answer.
 constexpr Duration kLearnerStartTimeout = 20s;
+/// Etcd's leader replaces a dead voter well before this.
+constexpr Duration kExclusionDelay = 8s;
+/// Exceeds the interval between the requests of a `wait`.
+constexpr Duration kExclusionLifetime = 10s;
 
 }  // namespace
 
 Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
+  publish_exclusions();
   const proto::SupervisorReport own_report = directory_.get_own_report();
   if (!own_report.has_leader()) {
     const MutexLock lock(mutex_);
@@ -66,10 +71,49 @@ Status VoterReplacer::adopt_unsupervised_leadership(EtcdAdmin& admin) {
   return {};
 }
 
-Status VoterReplacer::check_voters() const {
+Status VoterReplacer::check_voters() {
   // A voter that died a moment ago still looks healthy in its last report.
   directory_.probe_peers(false);
   const Assessment assessment = assess_candidates();
+  Status status = check_assessment(assessment);
+  auto peers = directory_.list_peers();
+  const MutexLock lock(mutex_);
+  check_time_ = directory_.get_time();
+  for (const MemberHealth& health : assessment.members) {
+    const std::string& address = health.member.candidate().supervisor_address();
+    if (is_peer_reachable(peers[address])) {
+      unreachable_start_times_.erase(address);
+    } else {
+      unreachable_start_times_.try_emplace(address, check_time_);
+    }
+  }
+  if (!status.has_code(ErrorCode::kUnavailable)) unreachable_start_times_.clear();
+  return status;
+}
+
+/// A voter that only this machine cannot reach is healthy for etcd's leader, which must be told.
+void VoterReplacer::publish_exclusions() {
+  std::set<std::string> relayed_addresses;
+  for (const auto& [address, peer] : directory_.list_peers()) {
+    if (!is_recent(peer.report_time)) continue;
+    const auto& addresses = peer.report.excluded_candidates();
+    relayed_addresses.insert(addresses.begin(), addresses.end());
+  }
+  std::vector<std::string> own_addresses;
+  MutexLock lock(mutex_);
+  if (directory_.get_time() - check_time_ > kExclusionLifetime) unreachable_start_times_.clear();
+  for (const auto& [address, start_time] : unreachable_start_times_) {
+    if (check_time_ - start_time > kExclusionDelay) own_addresses.push_back(address);
+  }
+  lock.unlock();
+  directory_.update_own_report([&](proto::SupervisorReport& report) {
+    report.mutable_excluded_candidates()->Assign(own_addresses.begin(), own_addresses.end());
+    report.mutable_relayed_excluded_candidates()->Assign(relayed_addresses.begin(),
+                                                         relayed_addresses.end());
+  });
+}
+
+Status VoterReplacer::check_assessment(const Assessment& assessment) {
   std::vector<std::string> machines;
   for (const MemberHealth& health : assessment.members) {
     if (health.member.is_learner() || std::ssize(assessment.members) > kVoterCount) {
@@ -116,14 +160,23 @@ bool VoterReplacer::is_recent(TimePoint time) const {
   return directory_.get_time() - time < kReportLifetime;
 }
 
+bool VoterReplacer::is_peer_reachable(const PeerState& peer) const {
+  return is_recent(peer.report_time) && !directory_.is_inactive(peer);
+}
+
 VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
   const proto::Membership membership = directory_.get_membership();
   auto peers = directory_.list_peers();
   const MutexLock lock(mutex_);
   Assessment assessment;
   Duration timeout = config_.replacement_timeout;
+  std::set<std::string> excluded_addresses;
   for (const auto& [address, peer] : peers) {
     if (!is_recent(peer.report_time)) continue;
+    for (const auto* addresses :
+         {&peer.report.excluded_candidates(), &peer.report.relayed_excluded_candidates()}) {
+      excluded_addresses.insert(addresses->begin(), addresses->end());
+    }
     if (peer.report.is_replacement_urgent()) timeout = std::min(timeout, kReportLifetime);
     if (find_member(membership, address) == nullptr && !peer.report.is_coordinator_isolated() &&
         !directory_.is_revoked(peer.report.candidate()) &&
@@ -131,13 +184,16 @@ VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
       assessment.standbys.push_back(peer.report.candidate());
     }
   }
+  std::erase_if(assessment.standbys, [&](const proto::Candidate& standby) {
+    return excluded_addresses.contains(standby.supervisor_address());
+  });
   std::ranges::sort(assessment.standbys, {}, [&](const proto::Candidate& standby) {
     return std::pair(peers[standby.supervisor_address()].failed_learner_count,
                      standby.supervisor_address());
   });
   for (const auto& member : membership.members()) {
     const PeerState& peer = peers[member.candidate().supervisor_address()];
-    const bool is_reachable = is_recent(peer.report_time) && !directory_.is_inactive(peer);
+    const bool is_reachable = is_peer_reachable(peer);
     const Duration learner_timeout = peer.report.is_running() && !peer.report.is_unresponsive()
                                          ? kLearnerTimeout
                                          : kLearnerStartTimeout;
@@ -154,8 +210,10 @@ VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
         {.member = member,
          .is_leader = is_healthy && peer.report.is_leader(),
          .is_healthy = is_healthy,
-         .needs_replacement = (!is_healthy && has_timed_out) ||
-                              drained_machines_.contains(member.candidate().machine()),
+         .needs_replacement =
+             (!is_healthy && has_timed_out) ||
+             excluded_addresses.contains(member.candidate().supervisor_address()) ||
+             drained_machines_.contains(member.candidate().machine()),
          .is_revoked = directory_.is_revoked(member.candidate())});
   }
   return assessment;

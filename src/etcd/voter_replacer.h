@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "base/mutex.h"
@@ -21,7 +22,7 @@ class VoterReplacer {
   // The remaining methods are thread-safe.
   void set_drained_machines(std::set<std::string> machines);
   /// As EtcdSupervisor::expedite_replacements(), without an effect on the timeout.
-  Status check_voters() const;
+  Status check_voters();
   int count_healthy_voters() const;
 
  private:
@@ -31,7 +32,10 @@ class VoterReplacer {
   };
 
   bool is_recent(TimePoint time) const;
+  bool is_peer_reachable(const PeerState& peer) const;
   Assessment assess_candidates() const;
+  static Status check_assessment(const Assessment& assessment);
+  void publish_exclusions();
   Status adopt_unsupervised_leadership(EtcdAdmin& admin);
   Status resign_unreachable_leadership(EtcdAdmin& admin, const Assessment& assessment);
   Status publish_members(EtcdAdmin& admin);
@@ -44,6 +48,10 @@ class VoterReplacer {
   TimePoint supervised_time_ = directory_.get_time();
   mutable Mutex mutex_;
   std::set<std::string> drained_machines_ FIDELIS_GUARDED_BY(mutex_);
+  /// Since when check_voters() has found a member unreachable, by supervisor address. A replaced
+  /// member stays listed, so that it does not return during the same `wait`.
+  std::map<std::string, TimePoint> unreachable_start_times_ FIDELIS_GUARDED_BY(mutex_);
+  TimePoint check_time_ FIDELIS_GUARDED_BY(mutex_);
   /// No member counts as unhealthy from before this: an outage of the quorum is not its fault.
   TimePoint observation_start_ FIDELIS_GUARDED_BY(mutex_) = directory_.get_time();
 };
