@@ -9,6 +9,7 @@
 #include "executor/chunk_recovery.h"
 #include "ingest/part_merge.h"
 #include "ingest/reference_index.h"
+#include "ingest/repair_wait.h"
 #include "model/manifest_encoding.h"
 #include "proto/grant.pb.h"
 #include "rpc/retry_policy.h"
@@ -17,7 +18,7 @@ namespace fidelis {
 namespace {
 
 Status send_commit(Session& session, const proto::CommitBatchRequest& request, Duration timeout) {
-  const auto response = session.call_coordinator<proto::Empty>(request, timeout);
+  const Status response = call_until_repaired(session, request, timeout);
   if (response) return {};
   if (!response.get_error().is_retryable()) return response.get_error();
   return response.get_error().add_context(

@@ -15,6 +15,7 @@
 #include "ingest/legacy_part_check.h"
 #include "ingest/part_dictionary.h"
 #include "ingest/part_merge.h"
+#include "ingest/repair_wait.h"
 #include "ingest/repeated_ingest.h"
 #include "model/manifest_encoding.h"
 
@@ -203,9 +204,7 @@ class Ingester::Execution {
     request.set_attempt_id(attempt_id);
     request.set_writer_id(writer_id);
     *request.mutable_description() = part_;
-    FIDELIS_TRY(
-        attempt_.get_session().call_coordinator<proto::Empty>(request, get_repair_timeout()));
-    return {};
+    return call_until_repaired(attempt_.get_session(), request, get_repair_timeout());
   }
 
   Status check_committed_declarations(uint64_t attempt_id) const {
