@@ -9,4 +9,4 @@ lower than the stored one, but only absent cells take the ploidy of their row.
 
 **Tests.** `haploid_dataset_fails_after_unselected_withdrawal.py` and `test_chunk_without_absent_cells_outlives_an_unselected_withdrawal`.
 
-**Limit.** A row with absent cells still fails whatever the withdrawn sample's ploidy, because its values do change.
+**Limit.** A row with absent cells of unknown ploidy (D29) still fails whatever the withdrawn sample's ploidy, because its values do change.

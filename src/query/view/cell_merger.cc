@@ -89,11 +89,22 @@ Status CellMerger::check_stored_ploidies(const MatrixRow& row,
              field.key_index == plan_.genotype_key_index && field.cells.has_integers();
     });
   };
+  // Only a derived call of unknown ploidy takes that of the row.
+  const auto has_known_ploidies = [&](const BatchField& field) {
+    return field.calls != nullptr &&
+           !std::ranges::binary_search(row.sources, field.batch_index, {},
+                                       &SiteSource::batch_index) &&
+           std::ranges::count(std::span(field.calls, plan_.batches[field.batch_index].sample_count),
+                              0, &DerivedCall::ploidy) == 0;
+  };
   for (const SiteSource& source : row.sources) {
     const std::vector<uint32_t>& sites = block_.batches[source.batch_index].lowered_ploidy_sites;
     if (!std::ranges::binary_search(sites, source.site_index)) continue;
+    const auto known_count = std::ranges::count_if(derived_fields, has_known_ploidies);
     if (plan_.genotype_key_index == kNoKey ||
-        (row.sources.size() == plan_.batches.size() && derived_fields.empty() &&
+        (row.sources.size() + known_count == plan_.batches.size() &&
+         std::ranges::count(derived_fields, plan_.genotype_key_index, &BatchField::key_index) ==
+             known_count &&
          std::ranges::all_of(row.sources, has_genotypes))) {
       return {};
     }
