@@ -2,8 +2,10 @@
 
 A restore test mounts last week's copy of a stopped cluster at the cluster's path, starts it, stops
 it and unmounts it. The original must still have both batches. With --control the copy is mounted,
-but not started.
+but not started. --data-only mounts only its data, which leaves the location files uncovered.
 """
+
+import sys
 
 from common import (
     IS_CONTROL,
@@ -28,7 +30,8 @@ def check_promise(directory):
         expected = cluster.run_command("view", "-H").stdout
     former_chunk_count = len(list_chunk_files(cluster))
 
-    with mount_directory(directory / "backup", cluster.directory):
+    subdirectory = "machines" if "--data-only" in sys.argv else "."
+    with mount_directory(directory / "backup" / subdirectory, cluster.directory / subdirectory):
         if not IS_CONTROL:
             # A refusal to start keeps the promise too.
             is_running = try_command(cluster, "cluster", "up", cluster.directory).returncode == 0
