@@ -43,6 +43,7 @@ struct EtcdSupervisor::State {
   bool run_round(LocalMember& member, EtcdAdmin& admin) {
     directory->update_own_report([this](Report& report) {
       report.set_is_replacement_urgent(Clock::now() < urgency_deadline.load());
+      report.set_is_serving(is_serving());
     });
     if (is_database_damaged) {
       member.discard_database();
@@ -91,6 +92,7 @@ struct EtcdSupervisor::State {
   }
 
   EtcdConfig config;
+  std::function<bool()> is_serving;
   std::unique_ptr<PeerDirectory> directory;
   std::unique_ptr<VoterReplacer> replacer;
   std::unique_ptr<CoordinatorProbe> coordinator_probe;
@@ -106,10 +108,12 @@ struct EtcdSupervisor::State {
 };
 
 Result<std::unique_ptr<EtcdSupervisor>> EtcdSupervisor::start_supervisor(
-    EtcdConfig config, const TlsFiles& coordinator_tls, MemberStateListener report_member_state) {
+    EtcdConfig config, const TlsFiles& coordinator_tls, MemberStateListener report_member_state,
+    std::function<bool()> is_serving) {
   FIDELIS_TRY(fidelis::create_directories(config.data_directory));
   auto state = std::make_unique<State>();
   state->config = std::move(config);
+  state->is_serving = std::move(is_serving);
   state->directory = FIDELIS_TRY(PeerDirectory::start_directory(state->config));
   state->replacer = std::make_unique<VoterReplacer>(state->config, *state->directory);
   state->coordinator_probe = std::make_unique<CoordinatorProbe>(

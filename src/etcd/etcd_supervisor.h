@@ -22,9 +22,11 @@ using MemberStateListener = std::function<void(bool is_running, uint64_t epoch)>
 /// to each other on a port of their own. Thread-safe.
 class EtcdSupervisor {
  public:
-  /// Returns at once: etcd starts in the background.
+  /// Returns at once: etcd starts in the background. `is_serving` returns, without blocking,
+  /// whether this coordinator serves the catalog.
   static Result<std::unique_ptr<EtcdSupervisor>> start_supervisor(
-      EtcdConfig config, const TlsFiles& coordinator_tls, MemberStateListener report_member_state);
+      EtcdConfig config, const TlsFiles& coordinator_tls, MemberStateListener report_member_state,
+      std::function<bool()> is_serving);
   /// Ends etcd. It also ends when this process is killed.
   ~EtcdSupervisor();
 

@@ -18,7 +18,9 @@ constexpr Duration kAbsenceGracePeriod = 3s;
 constexpr Duration kBootstrapTimeout = 5s;
 /// A restart for a revocation waits this long for the previous member to return.
 constexpr Duration kRestartTurnTimeout = 5s;
-/// It waits this long in all, because a revoked leader may refuse its removal.
+/// It waits this long for other coordinators to load the catalog, which takes 25 s at full scale.
+constexpr Duration kCatalogLoadTimeout = 60s;
+/// Apart from that it waits this long in all, because a revoked leader may refuse its removal.
 constexpr Duration kRestartTimeout = 45s;
 /// After this many, the data directory is taken to be damaged.
 constexpr int kMaxFailedStartCount = 3;
@@ -221,8 +223,12 @@ bool LocalMember::is_restart_due(const std::vector<Report>& reports) {
                           return needs_restart(report) && report.candidate().supervisor_address() <
                                                               config_.supervisor_address;
                         }));
-  const Duration total_duration = restart_timer_.update_condition(is_needed, now);
+  // A restart drops this coordinator's catalog, and a majority must keep theirs.
+  const bool awaits_load = !is_simultaneous && own_report.is_serving() &&
+                           count_voters(&Report::is_serving) <= majority_count;
+  const Duration total_duration = restart_timer_.update_condition(is_needed && !awaits_load, now);
   const Duration turn_duration = restart_turn_timer_.update_condition(is_next, now);
+  if (awaits_load) return turn_duration > kCatalogLoadTimeout;
   const auto is_ready = [&](const Report& report) {
     return report.has_leader() && report.revocation_count() >= own_report.revocation_count();
   };
