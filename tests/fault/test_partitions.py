@@ -1,11 +1,15 @@
 """Three voters lose packets under load, the etcd leader and the maintenance leader among them."""
 
+import itertools
+
 import pytest
+from network import format_set
 from partitions import CLIENT_MARK, PARTITIONS, cut_connections
 from scenario import TIMEOUT_SECONDS
 
 from harness import wait_until
 from harness.deployment import read_server_config
+from harness.etcd_gateway import call_etcd, find_etcd_leader, list_voters
 
 
 @pytest.fixture
@@ -32,24 +36,76 @@ def test_partition(scenario, partition_network):
     scenario.finish_run()
 
 
+def get_coordinator_port(cluster, machine, key):
+    config = read_server_config(cluster, machine, "coordinator")
+    return int((config["etcd"] | config)[key].rpartition(":")[2])
+
+
+def count_elections(cluster):
+    paths = (cluster.directory / "logs").glob("*.coordinator.log")
+    return sum(path.read_text().count("elected maintenance leader") for path in paths)
+
+
 def test_coordinators_that_reach_only_etcd_do_not_keep_replacing_each_other(scenario):
     faults, cluster = scenario.faults, scenario.cluster
 
-    def count_elections():
-        paths = (cluster.directory / "logs").glob("*.coordinator.log")
-        return sum(path.read_text().count("elected maintenance leader") for path in paths)
-
     victims = faults.choose_victims()
-    initial_count = count_elections()
+    initial_count = count_elections(cluster)
     for victim in victims:
-        address = read_server_config(cluster, victim, "coordinator")["listen_address"]
+        port = get_coordinator_port(cluster, victim, "listen_address")
         callers = faults.get_group_ids(set(victims) - {victim})
-        faults.packet_filter.drop_packets("original", callers, [int(address.rpartition(":")[2])])
+        faults.packet_filter.drop_packets("original", callers, [port])
     try:
-        wait_until(lambda: count_elections() > initial_count)
+        wait_until(lambda: count_elections(cluster) > initial_count)
         # Long enough for several rounds of failed probes.
         scenario.wait_for_batches(25)
-        assert count_elections() - initial_count < len(victims)
+        assert count_elections(cluster) - initial_count < len(victims)
+    finally:
+        faults.packet_filter.remove_rules()
+    scenario.finish_run()
+
+
+def test_cycle_of_broken_links_ends_the_elections(scenario):
+    """Two faulty machines have no link to two others, so each former leader reaches a later one."""
+    faults, cluster = scenario.faults, scenario.cluster
+    leader = faults.find_maintenance_leader()
+    machines = [leader, *(name for name in list_voters(cluster) if name != leader)][:4]
+    initial_count = count_elections(cluster)
+    for callers, servers in itertools.permutations([machines[:2], machines[2:]]):
+        ports = [get_coordinator_port(cluster, name, "listen_address") for name in servers]
+        faults.packet_filter.run_script(
+            f"add rule inet faults input ct mark {format_set(faults.get_group_ids(callers))}"
+            f" tcp dport {format_set(ports)} counter reject with tcp reset"
+        )
+    try:
+        wait_until(lambda: count_elections(cluster) > initial_count)
+        scenario.wait_for_batches(8)
+        assert count_elections(cluster) - initial_count < len(machines)
+    finally:
+        faults.packet_filter.remove_rules()
+    scenario.finish_run()
+
+
+def test_wait_ends_without_a_link_between_the_two_leaders(scenario):
+    faults, cluster = scenario.faults, scenario.cluster
+    scenario.workload.stop_clients()
+    leader = faults.find_maintenance_leader()
+    victim = next(name for name in list_voters(cluster) if name != leader)
+    member_id = call_etcd(cluster, victim, "maintenance/status")["header"]["member_id"]
+
+    def move_etcd_leader():
+        request = {"targetID": member_id}
+        call_etcd(cluster, find_etcd_leader(cluster), "maintenance/transfer-leadership", request)
+        return find_etcd_leader(cluster) == victim
+
+    wait_until(move_etcd_leader)
+    for caller, server in itertools.permutations([leader, victim]):
+        port = get_coordinator_port(cluster, server, "supervisor_address")
+        faults.packet_filter.drop_packets("original", faults.get_group_ids([caller]), [port])
+    try:
+        scenario.wait_for_repair()
+        # Each of the two may have the other replaced.
+        assert not {leader, victim} <= set(cluster.get_status()["voter_machines"])
     finally:
         faults.packet_filter.remove_rules()
     scenario.finish_run()
