@@ -44,6 +44,10 @@ struct Control {
   Fault hung_read;
   Fault hung_write;
   Fault hung_fsync;
+  /// Reads of the machine's files fail with EIO.
+  Fault failed_read;
+  /// Writes, renames and removals fail with EROFS.
+  Fault read_only_disk;
 };
 
 struct Machine {
@@ -105,6 +109,12 @@ int fail_with(int error_number) {
   return -1;
 }
 
+bool trigger_read_failure(int descriptor) {
+  return machine != nullptr && machine->control->failed_read.value != 0 &&
+         is_machine_path(get_descriptor_path(descriptor)) &&
+         trigger_fault(&Control::failed_read) != 0;
+}
+
 /// Finds the machine in a command line such as `fidelis node --config DIR/config/NAME/node-0.toml`.
 __attribute__((constructor)) void attach_to_machine(int argument_count, char** arguments) {
   const char* const fault_root = std::getenv("FIDELIS_FAULT_DIRECTORY");
@@ -137,7 +147,13 @@ __attribute__((constructor)) void attach_to_machine(int argument_count, char** a
 
 extern "C" {
 
+ssize_t read(int descriptor, void* bytes, size_t size_bytes) {
+  if (trigger_read_failure(descriptor)) return fail_with(EIO);
+  return CALL_NEXT(read, descriptor, bytes, size_bytes);
+}
+
 ssize_t pread(int descriptor, void* bytes, size_t size_bytes, off_t offset) {
+  if (trigger_read_failure(descriptor)) return fail_with(EIO);
   delay_disk_request();
   if (machine != nullptr && machine->control->hung_read.value != 0 &&
       is_machine_path(get_descriptor_path(descriptor))) {
@@ -149,6 +165,7 @@ ssize_t pread(int descriptor, void* bytes, size_t size_bytes, off_t offset) {
 ssize_t pwrite(int descriptor, const void* bytes, size_t size_bytes, off_t offset) {
   if (const std::string path = get_descriptor_path(descriptor); is_machine_path(path)) {
     if (trigger_fault(&Control::full_disk) != 0) return fail_with(ENOSPC);
+    if (trigger_fault(&Control::read_only_disk) != 0) return fail_with(EROFS);
     delay_disk_request();
     block_during_fault(&Control::hung_write);
     append_journal("write", path, std::to_string(offset));
@@ -174,6 +191,7 @@ int fsync(int descriptor) {
 
 int rename(const char* source, const char* target) noexcept {
   if (!is_machine_path(target)) return CALL_NEXT(rename, source, target);
+  if (trigger_fault(&Control::read_only_disk) != 0) return fail_with(EROFS);
   const std::string backup_path = preserve_file(target);
   const int result = CALL_NEXT(rename, source, target);
   if (result == 0) append_journal("rename", target, source + ("\t" + backup_path));
@@ -182,6 +200,7 @@ int rename(const char* source, const char* target) noexcept {
 
 int unlink(const char* path) noexcept {
   if (!is_machine_path(path)) return CALL_NEXT(unlink, path);
+  if (trigger_fault(&Control::read_only_disk) != 0) return fail_with(EROFS);
   const std::string backup_path = preserve_file(path);
   const int result = CALL_NEXT(unlink, path);
   if (result == 0) append_journal("unlink", path, backup_path);

@@ -40,23 +40,35 @@ def pause_one_process(rounds, machine):
     signal_one_process(rounds, machine, signal.SIGSTOP)
 
 
-def partition_machine(rounds, machine):
-    faults, packet_filter = rounds.faults, rounds.faults.packet_filter
+@contextlib.contextmanager
+def expect_dropped_packet(rounds):
+    """Waits until a rule that the context adds has dropped a packet. The round removes it."""
+    packet_filter = rounds.faults.packet_filter
     rounds.undo.callback(packet_filter.remove_rules)
     first_rule_index = len(packet_filter.count_drops_by_rule())
-    rounds.generator.choice(PARTITIONS)(faults, [machine], faults.get_other_machines([machine]))
+    yield
     wait_until(
         lambda: any(packet_filter.count_drops_by_rule()[first_rule_index:]),
         description="a dropped packet",
     )
 
 
-def fail_disk(rounds, machine):
-    name = rounds.generator.choice(list(DISK_FAULT_VALUES))
+def partition_machine(rounds, machine):
+    faults = rounds.faults
+    with expect_dropped_packet(rounds):
+        rounds.generator.choice(PARTITIONS)(faults, [machine], faults.get_other_machines([machine]))
+
+
+def enable_disk_fault(rounds, machine, name, value=1):
     fault = getattr(rounds.faults.shims[machine].control, name)
-    fault.hit_count, fault.value = 0, DISK_FAULT_VALUES[name]
+    fault.hit_count, fault.value = 0, value
     rounds.undo.callback(setattr, fault, "value", 0)
     wait_until(lambda: fault.hit_count, TIMEOUT_SECONDS, name)
+
+
+def fail_disk(rounds, machine):
+    name = rounds.generator.choice(list(DISK_FAULT_VALUES))
+    enable_disk_fault(rounds, machine, name, DISK_FAULT_VALUES[name])
 
 
 def hang_disk(rounds, machine):

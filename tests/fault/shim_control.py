@@ -22,6 +22,8 @@ class Control(ctypes.Structure):
         ("hung_read", Fault),
         ("hung_write", Fault),
         ("hung_fsync", Fault),
+        ("failed_read", Fault),
+        ("read_only_disk", Fault),
     ]
 
 

@@ -7,6 +7,12 @@ from disk_images import DiskImages, age_foreign_cluster, fill_foreign_cluster
 from fault_round import FaultRounds
 from file_faults import FILE_FAULTS, FILE_KIND_FAULTS, list_machine_kinds
 from machine_faults import MACHINE_FAULTS, hang_disk, partition_machine
+from partial_faults import (
+    CLUSTER_STEPS,
+    PARTIAL_FAULTS,
+    choose_victims_by_role,
+    wait_for_each_command,
+)
 from recoveries import CATALOG_LOSSES, lose_etcd_data, run_recovery_round
 
 ROUND_COUNT = int(os.environ.get("FIDELIS_FAULT_ROUND_COUNT", "4"))
@@ -66,6 +72,30 @@ def test_random_faults_with_hung_disks(start_rounds, machine_count, nodes_per_ma
     for _ in range(ROUND_COUNT):
         chosen_faults = [hang_disk, *rounds.generator.choices(candidates, k=2)]
         rounds.run_round(rounds.generator.sample(chosen_faults, 3))
+    rounds.scenario.finish_run()
+
+
+@pytest.mark.parametrize("run_step", CLUSTER_STEPS)
+def test_step_finishes_during_partial_faults(has_private_network, start_rounds, run_step):
+    if not has_private_network:
+        pytest.skip("broken links need the right to create a network namespace")
+    rounds = start_rounds(machine_count=10, nodes_per_machine=2)
+    # The cases draw from one permutation, so that together they have each fault.
+    permutation = rounds.generator.sample(PARTIAL_FAULTS, len(PARTIAL_FAULTS))
+    start_index = 3 * CLUSTER_STEPS.index(run_step)
+    chosen_faults = (permutation * 2)[start_index : start_index + 3]
+    rounds.generator.seed(f"{rounds.scenario.history.matrix.seed}/{run_step.__name__}")
+    with rounds.undo:
+        for machine, inject_fault in zip(
+            choose_victims_by_role(rounds), chosen_faults, strict=True
+        ):
+            rounds.log_step(f"{inject_fault.__name__} {machine}")
+            inject_fault(rounds, machine)
+        wait_for_each_command(rounds)
+        rounds.log_step(run_step.__name__)
+        run_step(rounds)
+        wait_for_each_command(rounds)
+    rounds.restore_cluster()
     rounds.scenario.finish_run()
 
 
