@@ -30,6 +30,9 @@ class Guard:
     substitutions: list[Substitution]
 
 
+PAGE_CHECKSUM = Substitution(
+    "src/model/page_format.cc", "if (actual != expected) {", "if (false) {"
+)
 GUARDS = {
     "fsync": Guard(
         "test_machine_faults.py::test_power_cut_of_the_whole_cluster[ingest_only]",
@@ -47,7 +50,10 @@ GUARDS = {
     ),
     "checksum": Guard(
         "test_corruption.py::test_every_chunk_of_three_machines_is_damaged",
-        [Substitution("src/model/page_format.cc", "if (actual != expected) {", "if (false) {")],
+        [PAGE_CHECKSUM],
+    ),
+    "count-checksum": Guard(
+        "test_corruption.py::test_count_bypasses_damaged_genotypes", [PAGE_CHECKSUM]
     ),
     "revision-check": Guard(
         "test_partitions.py::test_partition[isolate_from_servers]",

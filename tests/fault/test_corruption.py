@@ -5,6 +5,7 @@ import json
 
 import corruption
 import pytest
+from history.model import Matrix
 
 from harness import wait_until
 
@@ -77,6 +78,28 @@ def test_every_chunk_of_three_machines_is_damaged(start_scenario, tmp_path):
     scenario.assert_promises()
     assert json.loads((tmp_path / "stats.json").read_text())["node_task_count"] > 0
     repair_and_check_disks(scenario, len(paths))
+
+
+@pytest.mark.parametrize(
+    "matrix", [Matrix(seed=1, samples_per_batch=192, site_count=2500)], ids=["long_tiles"]
+)
+def test_count_bypasses_damaged_genotypes(start_scenario):
+    """Only the page checksum covers a position-major chunk's genotypes, which span pages here."""
+    scenario = start_scenario(machine_count=7, scanner_count=0, ingest_interval_seconds=3600)
+    # The suite's options would cut the batch into tiles whose genotypes fit in the first page.
+    scenario.client.ingest_options = ["--threads=2", "--samples-per-tile=16"]
+    assert scenario.client.ingest_batch(1).succeeded
+    scenario.wait_for_repair()
+    scenario.cluster.run_command("admin", "pause-maintenance")
+
+    def damage_position_major_chunk(path, generator):
+        if "-secondary-" in path.name and path.read_bytes().startswith(b"FTIL"):
+            corruption.flip_bits_after_first_page(path, generator)
+
+    damage_all_chunks(scenario, damage_position_major_chunk)
+    scenario.client.count_alleles(region=(200_000, 240_000))
+    scenario.assert_promises()
+    wait_until(lambda: count_found_chunks(scenario), description="damage that the count has read")
 
 
 def test_wrong_parity_under_a_valid_checksum(start_scenario):
