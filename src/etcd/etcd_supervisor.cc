@@ -190,7 +190,7 @@ std::optional<uint32_t> EtcdSupervisor::probe_epoch_number() {
   return get_epoch_number(directory.get_membership().epoch());
 }
 
-bool EtcdSupervisor::confirm_revocations(uint32_t revocation_count) {
+std::optional<int> EtcdSupervisor::confirm_revocations(uint32_t revocation_count) {
   const std::vector<Report> reports = state_->probe_all_candidates();
   const auto is_current = [&](const Report& report) {
     return report.revocation_count() >= revocation_count && !needs_restart(report);
@@ -199,10 +199,13 @@ bool EtcdSupervisor::confirm_revocations(uint32_t revocation_count) {
   int current_count = 0;
   for (const Report& report : reports) {
     if (find_member(membership, report.candidate().supervisor_address()) == nullptr) continue;
-    if (!is_current(report)) return false;
+    if (!is_current(report)) return std::nullopt;
     ++current_count;
   }
-  return current_count > membership.members_size() / 2 && !state_->directory->has_revoked_member();
+  if (current_count <= membership.members_size() / 2 || state_->directory->has_revoked_member()) {
+    return std::nullopt;
+  }
+  return membership.members_size() - current_count;
 }
 
 void EtcdSupervisor::discard_database() { state_->is_database_damaged = true; }

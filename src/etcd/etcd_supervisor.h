@@ -55,9 +55,10 @@ class EtcdSupervisor {
   /// recovery needs 4 of them. Blocks for up to a second.
   std::optional<uint32_t> probe_epoch_number();
 
-  /// Whether no member is revoked, and each that answers has started after all revocations that it
-  /// knows, which are at least `revocation_count`. Blocks for up to a second.
-  bool confirm_revocations(uint32_t revocation_count);
+  /// Returns how many members do not answer, if no member is revoked, and each that answers has
+  /// started after all revocations that it knows, which are at least `revocation_count`. Blocks for
+  /// up to a second.
+  std::optional<int> confirm_revocations(uint32_t revocation_count);
 
   /// Has the local member stopped, and its data deleted and copied from the others.
   void discard_database();

@@ -55,9 +55,10 @@ Status commit_key_rotation(Catalog& catalog, const CatalogSnapshot& snapshot) {
 }
 
 Status commit_key_replacement(Catalog& catalog, const CatalogSnapshot& snapshot,
-                              uint32_t revocation_count) {
+                              uint32_t revocation_count, bool is_provisional) {
   proto::GrantKeys keys = rotate_grant_keys({});
   keys.set_revocation_count(revocation_count);
+  keys.set_is_provisional(is_provisional);
   return commit_keys(catalog, snapshot, keys);
 }
 

@@ -27,6 +27,6 @@ Status commit_key_rotation(Catalog& catalog, const CatalogSnapshot& snapshot);
 
 /// Replaces all keys at once, which ends every grant. Errors: those of commit_key_rotation().
 Status commit_key_replacement(Catalog& catalog, const CatalogSnapshot& snapshot,
-                              uint32_t revocation_count);
+                              uint32_t revocation_count, bool is_provisional);
 
 }  // namespace fidelis

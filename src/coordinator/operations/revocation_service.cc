@@ -33,10 +33,15 @@ RevocationService::RevocationService(const CoordinatorContext& context, EtcdSupe
 
 Status RevocationService::replace_exposed_keys() {
   const SnapshotPointer snapshot = context_.catalog.get_snapshot();
-  if (!has_exposed_keys(*snapshot)) return {};
+  const bool is_exposed = has_exposed_keys(*snapshot);
+  if (!is_exposed && !snapshot->parse_value<proto::GrantKeys>(kGrantKeysKey).is_provisional()) {
+    return {};
+  }
   const uint32_t revocation_count = count_revoked_server_certificates(*snapshot);
-  if (!supervisor_.confirm_revocations(revocation_count)) return {};
-  FIDELIS_TRY(commit_key_replacement(context_.catalog, *snapshot, revocation_count));
+  const std::optional<int> silent_count = supervisor_.confirm_revocations(revocation_count);
+  if (!silent_count || (!is_exposed && *silent_count != 0)) return {};
+  FIDELIS_TRY(
+      commit_key_replacement(context_.catalog, *snapshot, revocation_count, *silent_count != 0));
   log_info("replaced the grant keys: revocation_count={}", revocation_count);
   return announce_keys();
 }
