@@ -101,6 +101,17 @@ Status move_chunk_files(const std::filesystem::path& source_directory,
 /// An outdated copy may be a backup that is mounted for a test, and discarded afterwards.
 Status check_copy_is_current(const std::filesystem::path& original_directory,
                              const std::filesystem::path& copy_directory) {
+  // A later batch need not have a chunk on this node.
+  if (const auto paths = list_directory(original_directory / "records")) {
+    for (const auto& path : *paths) {
+      const std::string name = path.filename();
+      if (std::error_code ignored;
+          name.starts_with("event.") && !exists(copy_directory / "records" / name, ignored)) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "the mounted directory is a copy without records/{}", name);
+      }
+    }
+  }
   const auto copied_generations = FIDELIS_TRY(list_generations(copy_directory));
   for (const auto& [key, generation] : FIDELIS_TRY(list_generations(original_directory))) {
     const auto copied = copied_generations.find(key);

@@ -3,6 +3,7 @@
 A restore test mounts last week's copy of a stopped cluster at the cluster's path, starts it, stops
 it and unmounts it. The original must still have both batches. With --control the copy is mounted,
 but not started. --data-only mounts only its data, which leaves the location files uncovered.
+With --current-copy the backup has both batches.
 """
 
 import sys
@@ -28,6 +29,8 @@ def check_promise(directory):
     with cluster:
         cluster.ingest_batch("second", write_small_vcf(directory / "b.vcf", ["B"]), wait=True)
         expected = cluster.run_command("view", "-H").stdout
+    if "--current-copy" in sys.argv:
+        run_program("cp", "-aT", "--sparse=always", cluster.directory, directory / "backup")
     former_chunk_count = len(list_chunk_files(cluster))
 
     subdirectory = "machines" if "--data-only" in sys.argv else "."
@@ -42,6 +45,8 @@ def check_promise(directory):
                 cluster.stop_cluster()
 
     chunk_count = len(list_chunk_files(cluster))
+    if chunk_count < former_chunk_count:
+        return True, f"original: {chunk_count=} of {former_chunk_count}"
     with cluster:
         is_readable = try_command(cluster, "view", "-H").stdout == expected
     return not is_readable, f"original: {chunk_count=} of {former_chunk_count}, {is_readable=}"
