@@ -123,6 +123,7 @@ def test_format_2_is_read_repaired_and_recovered(format_2_directory, start_clust
     cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks()
     assert cluster.get_status()["erasure"]["is_complete"]
+    assert_store_is_whole()
     # These scans need the repaired chunks. The position-major layout has no parity.
     cluster.kill_machines(machines[3:6])
     assert_store_is_whole(position_layout="auto")

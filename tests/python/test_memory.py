@@ -82,6 +82,11 @@ def test_result_beyond_the_available_memory_is_refused(store, expression, free_m
     assert output.startswith("OutOfMemoryError the result needs")
 
 
+def test_result_beyond_the_available_memory_is_refused_with_default_arenas(store):
+    """Their address space may make an allocation fail before the size check."""
+    assert "MemoryError" in run_limited(store, "client.read()", 1000)
+
+
 @pytest.mark.parametrize("free_mebibytes", [50, 200, 350])
 def test_failed_allocation_in_a_worker_raises_memory_error(store, free_mebibytes):
     assert "MemoryError" in run_limited(store, "list(client.scan())", free_mebibytes)
