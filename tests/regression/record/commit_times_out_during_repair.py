@@ -6,7 +6,7 @@ from common import IS_CONTROL, run_reproducer, start_faulty_cluster, try_command
 def check_promise(directory, exit_stack):
     faults = exit_stack.enter_context(start_faulty_cluster(directory, 7))
     cluster = faults.cluster
-    path = write_batch(directory, "a", 100, site_count=15000)
+    path = write_batch(directory, "a", 40, site_count=15000)
     cluster.ingest_batch("a", path, "--part=1/1", "--samples-per-tile=4", "--threads=2", wait=True)
     # Scales the disks down with the data.
     cluster.node_options.update(disk_bytes_per_second=1500, disk_request_size_bytes=16384)
