@@ -1,12 +1,11 @@
 # L35: Nodes that started on a mounted backup emptied the original
 
-Status: open.
-
 - **Found by** a model that reviewed the fixes of L27 and S27.
 - **Symptom.** A backup was mounted at a stopped cluster's path, started with `CAP_SYS_ADMIN`, and unmounted. The original then had 0 of 20 chunks.
 - **Cause.** A starting node moved its hidden chunks onto any new mount.
 - **Fix.** It refuses to start, and moves nothing, if the mount has no identity file, is a copy that lacks a hidden event record or the latest generation of a hidden chunk, or covers the location file too.
-- **Options.** Never moving files at a start is simpler, but the `--stopped-node` scripts of S19 and S27 require that the node starts with no chunk left below the mount.
+- **Options.** Never moving files at a start is simpler, but the `--stopped-node` script of S19 requires that the node starts with no chunk left below the mount.
 - **Test.** `mounted_copy_empties_original.py`, also with `--data-only`. The first fix compared only chunks, and failed the latter when a node had no chunk of the later batch.
 - **Cost.** After mounting an empty disk over a stopped node's chunks, the operator moves them and deletes the location file, as without `CAP_SYS_ADMIN`.
-- **What remains** (`--data-only --current-copy`). A mounted copy of only the data directory, with every chunk and event record of that node, cannot be told from the disk migration of S27. A node with `CAP_SYS_ADMIN` verifies each copied chunk and deletes its original, so that copy must be kept. Refusing every copy would close this, but S27's script requires that migration.
+- **A current copy** (`--data-only --current-copy`) cannot be told from a disk migration. The second version took it for one, because S27's `--stopped-node` case demanded that. A starting node now refuses every copy while an intact chunk is hidden, and that case requires the refusal and then deletes the original.
+- **Limit.** A current copy that is mounted over a running node's directory still counts as a migration.

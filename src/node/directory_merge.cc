@@ -122,6 +122,18 @@ Status check_copy_is_current(const std::filesystem::path& original_directory,
   return {};
 }
 
+Status check_no_intact_chunk(const std::filesystem::path& original_directory) {
+  Disk disk(DiskOptions{});
+  for (const auto& path : FIDELIS_TRY(list_directory(original_directory))) {
+    const auto name = parse_chunk_file_name(path.filename());
+    if (!name || !verify_chunk_file(disk, path, name->key)) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the mounted directory is a copy, and may be a backup; if it replaces the "
+                      "hidden one, delete that one's files instead");
+  }
+  return {};
+}
+
 Status merge_record_stores(const std::filesystem::path& source, const std::filesystem::path& target,
                            const std::string& cluster_id) {
   RecordStore source_store(source / "records", cluster_id);
@@ -151,7 +163,7 @@ void merge_revocations(const std::filesystem::path& source, const std::filesyste
 }  // namespace
 
 Status merge_hidden_directory(const std::filesystem::path& hidden_directory,
-                              const NodeConfig& config) {
+                              const NodeConfig& config, bool accepts_copy) {
   auto paths = list_directory(hidden_directory);
   if (paths.has_code(ErrorCode::kNotFound) || FIDELIS_TRY(paths).empty()) return {};
   // Any other mount may be temporary.
@@ -171,6 +183,7 @@ Status merge_hidden_directory(const std::filesystem::path& hidden_directory,
       FIDELIS_TRY(DataDirectory::open_directory(target, config.cluster_id, config.node_id));
   if (locked_source.get_disk_id() == locked_target.get_disk_id()) {
     FIDELIS_TRY(check_copy_is_current(hidden_directory, target));
+    if (!accepts_copy) FIDELIS_TRY(check_no_intact_chunk(hidden_directory));
   }
   // The files of a recent copy must be durable before their originals are deleted.
   if (syncfs(FIDELIS_TRY(File::open_path(target, O_RDONLY)).get_descriptor()) != 0) {

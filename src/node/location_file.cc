@@ -56,7 +56,8 @@ Status LocationFile::reconcile_mounts() const {
   if (status) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "the mount at {} hides the files that the node wrote to data_directory={}. "
-                    "Unless it is temporary, move the hidden *.chunk files that it lacks onto it. "
+                    "Unless it is temporary, move the hidden *.chunk files that it lacks onto it, "
+                    "and delete the others. "
                     "Then delete {}: {}",
                     *later_mount, directory, path_.string(), status.get_error().message);
 }
@@ -73,7 +74,7 @@ Status LocationFile::merge_directory_below(const std::filesystem::path& mount_po
   Status status = merge_hidden_directory(
       fmt::format("/proc/self/fd/{}/{}", descriptor,
                   resolve_directory(config_.data_directory).substr(parent.native().size())),
-      config_);
+      config_, /*accepts_copy=*/false);
   close(descriptor);
   return status;
 }

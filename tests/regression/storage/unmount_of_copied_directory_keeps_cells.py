@@ -2,7 +2,8 @@
 
 A node's directory is copied onto a new disk, which is mounted over it. The node moves its chunks
 there, as documented. Later the disk is unmounted and a batch is withdrawn. In the control the
-directory below the mount is empty. With --stopped-node the node does not run during the mount.
+directory below the mount is empty. With --stopped-node the node does not run during the mount,
+and refuses the copy until the operator has deleted the original.
 """
 
 import contextlib
@@ -42,6 +43,13 @@ def main() -> tuple[bool, str]:
         elif "--stopped-node" not in sys.argv:
             cluster.start_cluster()
         run_program("mount", "--bind", disk_directory, mount_point)
+        if "--stopped-node" in sys.argv and not IS_CONTROL:
+            result = cluster.run_command("cluster", "up", cluster.directory, check=False)
+            if result.returncode == 0:
+                return True, "the node started on a copy that hides its chunks"
+            run_program("umount", "--lazy", mount_point)
+            shutil.rmtree(mount_point / "node-0")
+            run_program("mount", "--bind", disk_directory, mount_point)
         time.sleep(3)
         cluster.start_cluster()
         assert wait_for_live_machines(cluster, timeout=30)
