@@ -19,4 +19,4 @@ whole cohort that the store is designed for. Only 100,000 were tested.
 **The remaining limit.** A batch could have more samples than those 650,000. Its withdrawal now writes the hashes in pages of 262,144,
 each as an event of its own. A page is the record of an aborted attempt, because recovery, header redaction and the check of reused
 names already read those. Ingest refuses over 1,500,000 samples in one batch, whose indexes would not fit either
-(`tests/cluster/test_wide_batches.py`). A recovery that merges two histories still writes one record per batch, which was not tried at this size.
+(`tests/cluster/test_wide_batches.py`). For a recovery that merges two histories, see H71.

@@ -246,8 +246,11 @@ class CatalogRecovery {
       if (const auto tombstone = make_name_tombstone(record, history_)) {
         // The event shows the next recovery that a later ingest has reused a name deliberately.
         history_.record_batch(*tombstone);
-        FIDELIS_TRY(
-            put_value(make_batch_key(tombstone->attempt_id()), tombstone->SerializeAsString()));
+        // Its pages of name hashes have its batch_name.
+        for (const proto::BatchRecord& other : list_batch_records(history_.values)) {
+          if (other.has_manifest() || other.batch_name() != tombstone->batch_name()) continue;
+          FIDELIS_TRY(put_value(make_batch_key(other.attempt_id()), other.SerializeAsString()));
+        }
       }
     }
     // A batch that cannot be restored leaves the catalog without a tombstone: its chunks stay.

@@ -207,6 +207,13 @@ class ChangeMerger {
         if (write.key() == key) tombstone.ParseFromString(write.value());
       }
     }
+    for (const BatchRecord& page : list_batch_records(merged_.values)) {
+      if (page.state() == proto::BATCH_STATE_ABORTED &&
+          page.batch_name() == tombstone.batch_name() &&
+          merged_.find_last_write(make_batch_key(page.attempt_id())) < repeated.commit_sequence()) {
+        tombstone.mutable_withdrawn_name_hashes()->MergeFrom(page.withdrawn_name_hashes());
+      }
+    }
     const auto reused_indexes =
         merged_.find_withdrawn_names(tombstone, merged_.load_manifest(record));
     if (reused_indexes.empty()) return record;

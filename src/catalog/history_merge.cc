@@ -10,6 +10,7 @@
 #include "catalog/catalog_keys.h"
 #include "catalog/change_merge.h"
 #include "catalog/event_history.h"
+#include "catalog/name_hash_pages.h"
 #include "catalog/returned_batches.h"
 #include "catalog/withdrawal.h"
 #include "model/manifest_encoding.h"
@@ -144,6 +145,25 @@ proto::CatalogEvent& append_writes(const EventValues& writes, uint32_t epoch_num
   return event;
 }
 
+/// As append_writes(). The name hashes that would exceed one request to etcd precede the event, in
+/// pages, so that a history which has the event has them too.
+proto::CatalogEvent& append_paged_writes(EventValues writes, uint32_t epoch_number,
+                                         MergedHistory& merged) {
+  constexpr size_t kMaxRecordBytes = 8 << 20;
+  for (auto& [key, value] : writes) {
+    if (!key.starts_with(kBatchPrefix) || value.size() <= kMaxRecordBytes) continue;
+    proto::BatchRecord record;
+    record.ParseFromString(value);
+    for (const proto::BatchRecord& page : take_name_hash_pages(record)) {
+      const std::string page_key = make_batch_key(page.attempt_id());
+      if (merged.values.contains(page_key)) continue;
+      append_writes({{page_key, page.SerializeAsString()}}, epoch_number, merged);
+    }
+    value = record.SerializeAsString();
+  }
+  return append_writes(writes, epoch_number, merged);
+}
+
 /// Fills `merged` with the latest history, and returns that.
 History keep_latest_history(const EventIndex& events, CatalogPosition watermark,
                             MergedHistory& merged) {
@@ -239,7 +259,7 @@ void repair_history(const History& history, uint32_t epoch_number, MergedHistory
       const auto current = merged.values.find(write.first);
       return current != merged.values.end() && *current == write;
     });
-    if (!writes.empty()) append_writes(writes, epoch_number, merged);
+    if (!writes.empty()) append_paged_writes(std::move(writes), epoch_number, merged);
   };
   for (const uint64_t sequence : history.ambiguous_sequences) {
     const StoredEvent& stored = *history.events.at(sequence);
@@ -322,7 +342,7 @@ void merge_other_events(const EventIndex& events, const History& kept, uint32_t 
     });
     origin.common_values = replay_history(history);
     proto::CatalogEvent& event =
-        append_writes(merge_changes(stored.event, origin, merged), epoch_number, merged);
+        append_paged_writes(merge_changes(stored.event, origin, merged), epoch_number, merged);
     *event.mutable_merged_record_names() = stored.event.merged_record_names();
     event.add_merged_record_names(stored.record_name);
   }
@@ -418,7 +438,7 @@ void MergedHistory::record_batch(const proto::BatchRecord& record) {
   if (values[key] == value) return;
   const uint32_t epoch_number = events.back().epoch_number();
   events.pop_back();
-  append_writes({{key, value}}, epoch_number, *this);
+  append_paged_writes({{key, value}}, epoch_number, *this);
   append_event(*this, epoch_number);
 }
 

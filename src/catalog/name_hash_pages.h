@@ -11,4 +11,7 @@ namespace fidelis {
 /// records of aborted attempts, which have no chunks. Their IDs follow from their content.
 std::vector<proto::BatchRecord> take_name_hash_pages(Batch& batch);
 
+/// The same for the hashes that a merge of histories has collected in `withdrawn`.
+std::vector<proto::BatchRecord> take_name_hash_pages(proto::BatchRecord& withdrawn);
+
 }  // namespace fidelis

@@ -2,13 +2,14 @@
 
 import argparse
 import os
+import shutil
 import sys
 import tempfile
 import traceback
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
-from harness import REPOSITORY_DIRECTORY, Cluster, get_program_path, run_program
+from harness import REPOSITORY_DIRECTORY, Cluster, get_program_path, run_program, wait_until
 
 GENOTYPE_LINE = '##FORMAT=<ID=GT,Number=1,Type=String,Description="Genotype">'
 # Whether the bug showed, and one line that says what was seen.
@@ -55,6 +56,35 @@ def compile_program(directory: Path, source_text: str) -> Path:
         *("-o", directory / "main"),
     )
     return directory / "main"
+
+
+def restart_without_etcd_data(cluster):
+    cluster.stop_cluster()
+    for path in cluster.directory.glob("machines/*/etcd"):
+        shutil.rmtree(path)
+    cluster.start_cluster("--no-wait")
+
+
+def fork_history(cluster, write_other_history, write_kept_history):
+    """Forks the catalog of 7 machines as test_catalog_epochs.py does, and waits until it stops."""
+    machines = cluster.get_machine_names()
+    old_disk_directory = cluster.directory / "old"
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.kill_machines(machines[3:4])
+    shutil.copytree(cluster.get_machine_directory(machines[3]), old_disk_directory)
+    cluster.start_cluster()
+    cluster.kill_machines(machines[:3])
+    write_other_history()
+    cluster.kill_machines(machines[4:])
+    cluster.wipe_machines(machines[3:4])
+    shutil.move(old_disk_directory, cluster.get_machine_directory(machines[3]))
+    cluster.start_cluster("--only", ",".join(machines[:4]))
+    write_kept_history()
+    # The merge keeps the longer history.
+    for index in range(3):
+        cluster.run_command("freeze", "create", f"freeze{index}")
+    cluster.start_cluster("--no-wait")
+    wait_until(lambda: "recover-catalog" in cluster.run_command("samples", check=False).stderr)
 
 
 def run_reproducer(

@@ -132,6 +132,47 @@ TEST_F(HistoryMergeTest, RevocationCoversARenewalInTheOtherHistory) {
   for (const auto& certificate : user.certificates()) EXPECT_TRUE(certificate.is_revoked());
 }
 
+/// The hashes of 1,400,000 names exceed one request to etcd.
+class WideHistoryMergeTest : public HistoryMergeTest {
+ protected:
+  static constexpr uint64_t kHashCount = 1'400'000;
+
+  static void add_hashes(uint64_t begin, uint64_t end, proto::BatchRecord& record) {
+    for (uint64_t hash = begin; hash < end; ++hash) record.add_withdrawn_name_hashes(hash);
+  }
+
+  void check_pages() const {
+    std::vector<bool> is_stored(kHashCount);
+    for (const proto::BatchRecord& record : list_batch_records(merged_.values)) {
+      EXPECT_LT(record.ByteSizeLong(), 10 << 20);
+      for (const uint64_t hash : record.withdrawn_name_hashes()) is_stored.at(hash) = true;
+    }
+    EXPECT_EQ(std::ranges::count(is_stored, true), kHashCount);
+  }
+};
+
+TEST_F(WideHistoryMergeTest, NameTombstoneIsPaged) {
+  merge_both();
+  proto::BatchRecord tombstone;
+  tombstone.set_attempt_id(2);
+  tombstone.set_state(proto::BATCH_STATE_WITHDRAWN);
+  add_hashes(0, kHashCount, tombstone);
+  merged_.record_batch(tombstone);
+  check_pages();
+  const size_t value_count = merged_.values.size();
+  merged_.record_batch(tombstone);
+  EXPECT_EQ(merged_.values.size(), value_count);
+}
+
+TEST_F(WideHistoryMergeTest, UnionOfWithdrawnNamesIsPaged) {
+  add_hashes(0, kHashCount / 2, kept_.batches[1]);
+  add_hashes(kHashCount / 2, kHashCount, other_.batches[1]);
+  kept_.withdraw_batch(1);
+  other_.withdraw_batch(1);
+  merge_both();
+  check_pages();
+}
+
 TEST_F(HistoryMergeTest, MissingRecordsAreLosses) {
   kept_.create_freeze("v1");
   EXPECT_THAT(merge_histories({kept_.records.back()}, {.sequence = 3}, 1).losses,
