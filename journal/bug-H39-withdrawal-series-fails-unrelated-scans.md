@@ -34,7 +34,7 @@ withdrawals a second and 2 of 10 machines down, a read 50 ms from the coordinato
 `withdraw` and `wait` cost nothing more, and from the sixth on, a loop of them takes 5 s per turn.
 
 `history/wait_stalls_read_during_withdrawals.py` showed the bug only now and then, by a limit of 10 s. It now delays the client by
-200 ms each way, and requires that the read ends before a series of 60 s. The read outlasted the series in 2 of 2 runs before the
+200 ms each way, and requires that the read ends before a series of 30 s, which was 60 s until a review. The read outlasted the series in 2 of 2 runs before the
 fix, and took 11 s in 3 of 3 after it.
 
 **Limit.** Following a rewrite takes 4 coordinator calls. A client that needs over 5 s for those still waits for the series to end, as

@@ -47,9 +47,9 @@ void restore_contig_order(const proto::SiteDensity& density,
 }
 
 /// `density` is that of a freeze, or empty.
-ContigList merge_contigs(std::span<const IndexedBatch* const> batches,
-                         const proto::SiteDensity& density) {
-  ContigList list;
+SharedContigs merge_contigs(std::span<const IndexedBatch* const> batches,
+                            const proto::SiteDensity& density) {
+  SharedContigs list;
   std::unordered_map<std::string_view, size_t> contig_indexes;
   std::set<Digest> merged_contig_digests;
   for (const IndexedBatch* batch : batches) {
@@ -75,7 +75,7 @@ ContigList merge_contigs(std::span<const IndexedBatch* const> batches,
   return list;
 }
 
-BatchSet make_batch_set(std::vector<const IndexedBatch*> batches, const ContigList& list,
+BatchSet make_batch_set(std::vector<const IndexedBatch*> batches, const SharedContigs& list,
                         const std::string& contigs_digest) {
   BatchSet set{std::move(batches), list.contigs, list.names, list.serialized_contigs,
                contigs_digest};
@@ -204,10 +204,11 @@ Result<const BatchSet*> MatrixIndex::get_batch_set(const std::string& freeze_nam
                       suggest_near_match(freeze_name, names));
   }
   const auto batches = list_batches(freeze_name.empty() ? nullptr : &*freeze);
-  ContigList list = merge_contigs(batches, parse_freeze(freeze_name).site_density());
+  SharedContigs list = merge_contigs(batches, parse_freeze(freeze_name).site_density());
   const std::string digest =
       compute_digest(view_as_bytes(list.serialized_contigs)).serialize_bytes();
-  const ContigList& shared_list = contig_lists_.try_emplace(digest, std::move(list)).first->second;
+  const SharedContigs& shared_list =
+      contig_lists_.try_emplace(digest, std::move(list)).first->second;
   return &batch_sets_.emplace(freeze_name, make_batch_set(batches, shared_list, digest))
               .first->second;
 }

@@ -18,7 +18,7 @@ from harness import Cluster
 from harness.client_config import write_client_config
 from harness.delaying_proxy import run_latency_proxy
 
-SERIES_SECONDS = 60
+SERIES_SECONDS = 30
 DELAY_SECONDS = 0.2
 
 
