@@ -70,6 +70,8 @@ DerivedCall derive_from_blocks(const Derivation& derivation, std::span<const Evi
       covered_end = std::max(covered_end, ends[sample_index] - range->position);
       ploidy = std::min(ploidy, block_ploidy);
     }
+    // `range` is set if any sample's LEN reaches the row, which says nothing about this sample.
+    if (covered_end == 0) return {};
   }
   for (size_t index = derivation.record_count; index < cells.size(); ++index) {
     const Evidence& evidence = derivation.evidence[index];
