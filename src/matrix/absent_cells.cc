@@ -93,8 +93,15 @@ Absence AbsenceResolver::resolve_batch(uint32_t batch_index) {
   derivation_.length_range.reset();
   derivation_.record_count = 0;
   if (const std::optional<Absence> absence = resolve_by_other_records(batch_index)) return *absence;
+  // A monomorphic locus acts as a block only for a row that it covers completely.
+  const auto acts_as_block = [&](const Overlap& overlap) {
+    const Evidence& evidence = overlap.evidence;
+    return overlap.is_block ||
+           (evidence.start == 0 && evidence.end == span_.end - span_.start &&
+            plan_.get_record(block_, batch_index, evidence.site_key).is_reference_block());
+  };
   if (plan_.batches[batch_index].has_reference_blocks ||
-      std::ranges::any_of(overlaps_, &Overlap::is_block)) {
+      std::ranges::any_of(overlaps_, acts_as_block)) {
     return resolve_by_blocks(batch_index);
   }
   return resolve_unlisted(batch_index);
@@ -194,7 +201,7 @@ AbsenceResolver::Overlap AbsenceResolver::describe_overlap(uint32_t batch_index,
       record.has_block_length() &&
       (overlap.is_block ||
        std::ranges::count(record_alleles_, AlleleKind::kUnspecified, &NormalizedAllele::kind) > 0);
-  const bool ends_at_end = overlap.is_block && !evidence.uses_length;
+  const bool ends_at_end = record.is_reference_block() && !evidence.uses_length;
   // The bounds are clipped to the row, so that neighboring rows have equal derivations.
   evidence.start = record.get_position() - span_.start;
   if (!evidence.uses_length) evidence.start = std::max<int64_t>(evidence.start, 0);
