@@ -266,10 +266,10 @@ class ChangeMerger {
       const Status status = compare_with_unknown_batches(record);
       if (!status) conflicts.push_back(status.get_error().message);
     }
+    const bool is_accepted =
+        origin_.is_earlier && merged_.former_absent_sequences.contains(record.commit_sequence());
     if (!conflicts.empty()) {
       if (is_commit && final_record.state() != proto::BATCH_STATE_WITHDRAWN) {
-        const bool is_accepted = origin_.is_earlier &&
-                                 merged_.former_absent_sequences.contains(record.commit_sequence());
         std::vector<std::string>& messages = is_accepted ? merged_.warnings : merged_.losses;
         messages.insert(messages.end(), conflicts.begin(), conflicts.end());
       }
@@ -279,6 +279,8 @@ class ChangeMerger {
     if (is_name_taken) rename_batch(merged_.load_manifest(record), record);
     report_withdrawals(record, adopted_count);
     record.set_commit_sequence(sequence_);
+    // An accepted loss stays accepted under the new commit sequence.
+    if (is_accepted) merged_.former_absent_sequences.insert(sequence_);
     write_batch(record);
   }
 
