@@ -251,16 +251,24 @@ Status find_structural_starts(ScanClient& client, const ScanRequest& request,
 Status measure_autosomal_ploidies(ScanClient& client, const ScanRequest& request,
                                   const std::string& batch_name, const std::stop_token& stop_token,
                                   AutosomalZones& zones) {
-  const std::unique_ptr<Scan> scan =
-      FIDELIS_TRY(client.open_scan({.batch_names = {batch_name},
-                                    .freeze_name = request.freeze_name,
-                                    .field_names = std::vector<std::string>(),
-                                    .site_columns = kSiteCore,
-                                    .loads_sample_names = false}));
-  // The scan lacks the batch if all of its samples are withdrawn.
-  for (const ScanBatch& batch : scan->get_snapshot().batches)
-    FIDELIS_TRY(ProfileCorrector(client, request, batch).measure_ploidies(stop_token, zones));
-  return {};
+  Status status;
+  std::optional<uint32_t> withdrawn_sample_count;
+  while (true) {
+    const std::unique_ptr<Scan> scan =
+        FIDELIS_TRY(client.open_scan({.batch_names = {batch_name},
+                                      .freeze_name = request.freeze_name,
+                                      .field_names = std::vector<std::string>(),
+                                      .site_columns = kSiteCore,
+                                      .loads_sample_names = false}));
+    // The scan lacks the batch if all of its samples are withdrawn.
+    if (scan->get_snapshot().batches.empty()) return {};
+    const ScanBatch& batch = scan->get_snapshot().batches[0];
+    // Each retry needs a new withdrawal, which bounds their number.
+    if (withdrawn_sample_count >= batch.withdrawn_sample_count) return status;
+    withdrawn_sample_count = batch.withdrawn_sample_count;
+    status = ProfileCorrector(client, request, batch).measure_ploidies(stop_token, zones);
+    if (!status.has_code(ErrorCode::kConflict)) return status;
+  }
 }
 
 proto::MeasuredPloidies collect_measured_ploidies(const AutosomalZones& zones) {

@@ -1,0 +1,10 @@
+# H72: A withdrawal fails queries of other samples until an earlier batch is measured
+
+- **Found by** the model that tested the part `restarts`. It is a regression of the fix of W13.
+- **How it showed.** A query of a sample of unknown ploidy failed with "a selected sample was withdrawn" while unselected
+  samples were withdrawn: 3 of 4 queries in the script.
+- **Cause.** Such a query measures the ploidies of the whole batch, and returned that scan's conflict.
+- **Fix.** `measure_autosomal_ploidies` resumes at the interrupted contig, once per increase of the withdrawn sample count.
+- **Test.** `answers/unmeasured_batch_fails_unrelated_query.py`, on a store that 727122b wrote. A first fixture of
+  20,000 nearly equal rows did not show the bug.
+- **Cost.** Until the batch is measured, such a query reads the contig again after each withdrawal; not timed.
