@@ -9,7 +9,9 @@ Status: open.
   of a batch with LEN that began before the withdrawal therefore fails.
 - **Tests.** `access/block_span_reveals_withdrawn_length.py`, `test_erasure_shortens_spans_to_the_remaining_lengths`.
 - **Cost.** Each erasure reads LEN of the whole batch.
-- **What remains.** The span is the former one until the erasure (`known/span_keeps_withdrawn_length_until_erasure.py`), so a
-  query that starts in between may get both kinds. Hiding it at once needs all samples' LEN before a region is searched, which
+- **What remains.** The span is the former one until the erasure (`known/span_keeps_withdrawn_length_until_erasure.py`). A
+  query that starts in between returns the site chunks of its start or fails (D33); if the erasure had already rewritten
+  some of them, it gets both kinds of spans.
+  Hiding it at once needs all samples' LEN before a region is searched, which
   was not built. A batch that an earlier version erased keeps its spans until its next withdrawal. INFO/END and the
   manifest's `max_end` stay as stored.

@@ -105,7 +105,10 @@ Extents = tuple[int, dict[str, tuple[int, int, bool]]]
 # Zero-based, half-open ranges by contig.
 Ranges = dict[str, list[tuple[int, int]]]
 
-PinnedSnapshot = tuple[list[str], str, dict[str, list[int]], list[str], dict[str, str]]
+SpanVersions = dict[int, tuple[int, dict[int, str]]]
+PinnedSnapshot = tuple[
+    list[str], str, dict[str, list[int]], list[str], dict[str, str], SpanVersions
+]
 
 class RowIndex:
     # The fields of fidelis.dataset.RowChunk.

@@ -37,6 +37,8 @@ class RangeFetcher {
  public:
   RangeFetcher(ScanResources& resources, std::shared_ptr<EventLoop> loop,
                proto::TrafficClass traffic_class, ScanStats& stats);
+
+  proto::TrafficClass get_traffic_class() const { return traffic_class_; }
   /// Cancels the pending requests.
   ~RangeFetcher();
 

@@ -276,8 +276,6 @@ std::string compute_sample_digest(const ScanSnapshot& snapshot) {
     append_fixed(bytes, batch.manifest->attempt_id());
     append_varint(bytes, batch.sample_indexes.size());
     for (const uint32_t sample_index : batch.sample_indexes) append_fixed(bytes, sample_index);
-    // The erasure of any sample may shorten the spans.
-    if (find_field_id(*batch.manifest, "LEN")) append_fixed(bytes, batch.withdrawn_sample_count);
   }
   return compute_digest(bytes).format_hex();
 }
@@ -327,6 +325,39 @@ PinnedSnapshot pin_snapshot(const View& view) {
   return pinned;
 }
 
+/// Pins each batch that may have FORMAT/LEN in a record of `block`.
+void pin_span_versions(const ScanSnapshot& snapshot, const RowBlock& block,
+                       PinnedSnapshot& pinned) {
+  for (uint32_t index = 0; index < block.batches.size(); ++index) {
+    const ScanBatch& batch = snapshot.batches[index];
+    const auto field_id = find_field_id(*batch.manifest, "LEN");
+    if (!field_id || pinned.span_versions.contains(index)) continue;
+    const SiteBlock& sites = *block.batches[index].sites;
+    const auto has_length = [&](const RecordFormat& format) {
+      return std::ranges::count(format, *field_id, &RecordField::field_id) > 0;
+    };
+    const bool has_formats = sites.format_indexes.size() == sites.get_site_count();
+    if (has_formats && std::ranges::none_of(sites.formats, has_length)) continue;
+    pinned.span_versions[index] = {batch.withdrawn_sample_count, list_unerased_site_digests(batch)};
+  }
+}
+
+Status check_span_versions(const ScanSnapshot& snapshot, const PinnedSnapshot& pinned) {
+  for (const auto& [index, version] : pinned.span_versions) {
+    const ScanBatch& batch = snapshot.batches.at(index);
+    const auto& [withdrawn_sample_count, digests] = version;
+    if (batch.withdrawn_sample_count != withdrawn_sample_count) {
+      return make_error(ErrorCode::kConflict,
+                        "a sample of batch \"{}\" has been withdrawn, which may shorten the spans "
+                        "of FORMAT/LEN",
+                        batch.manifest->batch_name());
+    }
+    for (const proto::LocatedSlot& located : batch.slots)
+      FIDELIS_TRY(check_site_digest(batch, digests, located.slot()));
+  }
+  return {};
+}
+
 /// Runs the scan of `sites`, and sets the chunks and the extents of its keys.
 Result<StoredShapes> measure_sites(const View& sites, RowChunker chunker, RowIndex& index) {
   const ArraySchema schema(sites.plan);
@@ -336,6 +367,7 @@ Result<StoredShapes> measure_sites(const View& sites, RowChunker chunker, RowInd
   FIDELIS_TRY(sites.scan->run_scan<MeasuredBlock>(
       [&](RowBlock& block) { return measure_block(schema, std::move(block)); },
       [&](const MeasuredBlock& measured) {
+        pin_span_versions(sites.scan->get_snapshot(), measured.block, index.snapshot);
         if (measured.extents.row_count == 0) return Status();
         extents.add_extents(measured.extents);
         add_stored_shapes(sites.scan->get_snapshot(), measured.block, shapes);
@@ -431,6 +463,7 @@ Result<View> open_pinned_view(ScanClient& client, ScanRequest request, const Vie
   if (current.sample_digest != snapshot.sample_digest) {
     return Error{ErrorCode::kConflict, "a selected sample or batch has been withdrawn"};
   }
+  FIDELIS_TRY(check_span_versions(view->scan->get_snapshot(), snapshot));
   for (const auto& [name, batch_indexes] : snapshot.info_key_batches) {
     if (options.includes_info_key(name) && current.info_key_batches[name] != batch_indexes) {
       return make_error(ErrorCode::kConflict,

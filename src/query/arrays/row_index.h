@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "executor/span_versions.h"
 #include "query/arrays/array.h"
 #include "query/arrays/measured_block.h"
 #include "query/view/view.h"
@@ -50,6 +51,9 @@ struct PinnedSnapshot {
   std::vector<std::string> stored_ploidy_batch_names;
   /// By contig, identifies where each batch has a sample of known ploidy, selected or not.
   std::map<std::string, std::string> known_ploidy_ranges;
+  /// By index of a batch with FORMAT/LEN, its withdrawn sample count and
+  /// list_unerased_site_digests(). The erasure of any sample may shorten its spans.
+  std::map<uint32_t, std::pair<uint32_t, SiteDigests>> span_versions;
 };
 
 struct RowIndex {
