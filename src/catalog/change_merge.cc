@@ -262,7 +262,8 @@ class ChangeMerger {
         conflicts.push_back(describe_omission(other, "has other content for some of its samples"));
       }
     }
-    if (conflicts.empty()) {
+    const bool is_replaced = !conflicts.empty();
+    if (!is_replaced) {
       const Status status = compare_with_unknown_batches(record);
       if (!status) conflicts.push_back(status.get_error().message);
     }
@@ -270,7 +271,8 @@ class ChangeMerger {
         origin_.is_earlier && merged_.former_absent_sequences.contains(record.commit_sequence());
     if (!conflicts.empty()) {
       if (is_commit && final_record.state() != proto::BATCH_STATE_WITHDRAWN) {
-        std::vector<std::string>& messages = is_accepted ? merged_.warnings : merged_.losses;
+        std::vector<std::string>& messages =
+            is_accepted && is_replaced ? merged_.warnings : merged_.losses;
         messages.insert(messages.end(), conflicts.begin(), conflicts.end());
       }
       if (const auto tombstone = make_name_tombstone(record, merged_)) write_batch(*tombstone);
