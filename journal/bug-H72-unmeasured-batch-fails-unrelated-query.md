@@ -8,3 +8,5 @@
 - **Test.** `answers/unmeasured_batch_fails_unrelated_query.py`, on a store that 727122b wrote. A first fixture of
   20,000 nearly equal rows did not show the bug.
 - **Cost.** Until the batch is measured, such a query reads the contig again after each withdrawal; not timed.
+
+**Limit,** from its review. Until the batch is measured, such a query starts its check again after each withdrawal, and so waits for the end of a rapid series.

@@ -47,6 +47,7 @@ def main() -> tuple[bool, str]:
             result = cluster.run_command("cluster", "up", cluster.directory, check=False)
             if result.returncode == 0:
                 return True, "the node started on a copy that hides its chunks"
+            assert "may be a backup" in result.stderr, result.stderr
             run_program("umount", "--lazy", mount_point)
             shutil.rmtree(mount_point / "node-0")
             run_program("mount", "--bind", disk_directory, mount_point)
