@@ -17,6 +17,7 @@ from harness.affinity import pin_processes
 from harness.client_config import write_client_config
 from harness.deployment import read_server_config
 from harness.small_vcf import write_small_vcf
+from harness.users import add_user, call_server
 
 BATCH_COUNT = 25
 SESSION_COUNT = 720
@@ -78,3 +79,20 @@ def test_slow_coordinators_get_at_most_three_hedges_in_a_second(cluster):
         stack.callback(process.kill)
         assert select.select(listeners[-1:], [], [], 60)[0]
         assert time.monotonic() - start_time >= 1
+
+
+def test_client_of_the_documented_protocol_completes_queued_handshakes(cluster):
+    connection_count = 200
+    credentials = add_user(cluster, "reader", "reader") / "user"
+    with ThreadPoolExecutor(connection_count) as pool:
+        cluster.signal_machines(["machine-00"], signal.SIGSTOP)
+        try:
+            calls = [
+                pool.submit(call_server, cluster, "node-0", credentials)
+                for _ in range(connection_count)
+            ]
+            # The connections accumulate in the listen backlog.
+            time.sleep(2)
+        finally:
+            cluster.signal_machines(["machine-00"], signal.SIGCONT)
+    assert [call.result() for call in calls] == [0] * connection_count

@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import os
 import secrets
 import socket
 import ssl
@@ -18,6 +19,24 @@ FRAME_HEADER = struct.Struct("<2sBBBBHIIQ")
 REQUEST_HEADER = struct.Struct("<qQq")
 REQUEST_KIND, KEEPALIVE_KIND = 1, 5
 WIRE_VERSION = 3
+HANDSHAKE_KEEPALIVE = b"\0"
+
+
+def begin_handshake(context: ssl.SSLContext, transport: socket.socket) -> ssl.SSLSocket:
+    """Sends the ClientHello, and consumes the keepalive bytes of a queued handshake."""
+    # OpenSSL reads at once after it has written, so its first step must not see `transport`.
+    client_end, capture_end = socket.socketpair()
+    with capture_end:
+        client_end.setblocking(False)
+        connection = context.wrap_socket(client_end, do_handshake_on_connect=False)
+        with contextlib.suppress(ssl.SSLWantReadError):
+            connection.do_handshake()
+        transport.sendall(capture_end.recv(1 << 16))
+    while transport.recv(1, socket.MSG_PEEK) == HANDSHAKE_KEEPALIVE:
+        transport.recv(1)
+    os.dup2(transport.fileno(), connection.fileno(), inheritable=False)
+    connection.settimeout(transport.gettimeout())
+    return connection
 
 
 @contextlib.contextmanager
@@ -31,7 +50,10 @@ def open_connection(
     if credentials:
         context.load_cert_chain(f"{credentials}.crt", f"{credentials}.key")
     host, _, port = read_server_config(cluster, machine, server)["listen_address"].partition(":")
-    with context.wrap_socket(socket.create_connection((host, port), timeout=60)) as connection:
+    with socket.create_connection((host, port), timeout=60) as transport:
+        connection = begin_handshake(context, transport)
+    with connection:
+        connection.do_handshake()
         yield connection
 
 
