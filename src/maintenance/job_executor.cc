@@ -35,7 +35,7 @@ class JobExecution {
     const Status status = run_steps();
     if (!status) {
       log_failure("cannot update the stripe record", status.get_error());
-      report_.published_transfers.clear();
+      report_.unconfirmed_write = {stripe_.SerializeAsString(), revision_};
     }
     return std::move(report_);
   }

@@ -16,6 +16,9 @@ struct PublishedTransfer {
 
 struct JobReport {
   JobOutcome outcome;
+  /// After a failed write, which may still take effect: its record, and the revision that it would
+  /// replace. The transfers and deletions count only if that record appears in the catalog.
+  std::optional<StoredStripe> unconfirmed_write;
   std::vector<PublishedTransfer> published_transfers;
   size_t deleted_chunk_count = 0;
 };

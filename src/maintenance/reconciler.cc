@@ -164,6 +164,7 @@ void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {
   const proto::MaintenanceSettings settings = parse_maintenance_settings(*snapshot_);
   apply_node_changes(settings);
   for (const EventQueue::Event& event : events) event();
+  count_confirmed_jobs();
   scheduler_.get_table().assess_changes();
   collector_.update_remainders(poller_.take_changed_node_ids());
 
@@ -261,9 +262,32 @@ void Reconciler::start_job(StripeJob job) {
   });
 }
 
+void Reconciler::count_confirmed_jobs() {
+  std::erase_if(unconfirmed_jobs_, [&](const auto& entry) FIDELIS_REQUIRES(mutex_) {
+    const auto& [job, report] = entry;
+    const StoredStripe& write = *report.unconfirmed_write;
+    // While the etcd member restarts, the snapshot is empty.
+    if (snapshot_->get_revision() <= write.mod_revision) return false;
+    const Batch* batch = snapshot_->find_batch(job.stripe.attempt_id());
+    const StoredStripe* stored = batch ? batch->find_stripe(job.stripe.stripe_index()) : nullptr;
+    if (stored == nullptr) return true;
+    if (stored->mod_revision == write.mod_revision) return false;
+    if (stored->serialized_stripe == write.serialized_stripe) {
+      add_job_report(job, report, repair_totals_);
+    }
+    return true;
+  });
+}
+
 void Reconciler::finish_job(const StripeJob& job, const JobReport& report) {
   scheduler_.finish_job(job, report.outcome, Clock::now());
-  add_job_report(job, report, repair_totals_);
+  repair_totals_.set_failed_transfer_count(repair_totals_.failed_transfer_count() +
+                                           report.outcome.failed_target_node_ids.size());
+  if (!report.unconfirmed_write) {
+    add_job_report(job, report, repair_totals_);
+  } else if (!report.published_transfers.empty() || report.deleted_chunk_count != 0) {
+    unconfirmed_jobs_.emplace_back(job, report);
+  }
   if (!report.outcome.has_failed) return;
   // A failure is often the first sign of a dead node, seconds before its heartbeat is missed.
   for (const Transfer& transfer : job.transfers) {

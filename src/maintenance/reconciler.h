@@ -45,6 +45,7 @@ class Reconciler {
   void start_due_work(bool is_paused) FIDELIS_REQUIRES(mutex_);
   void start_job(StripeJob job);
   void finish_job(const StripeJob& job, const JobReport& report) FIDELIS_REQUIRES(mutex_);
+  void count_confirmed_jobs() FIDELIS_REQUIRES(mutex_);
   bool is_settled() const FIDELIS_REQUIRES(mutex_) {
     return scheduler_.is_settled() && !collector_.has_due_deletion();
   }
@@ -66,6 +67,8 @@ class Reconciler {
   InventoryPoller poller_ FIDELIS_GUARDED_BY(mutex_);
   AttemptCollector collector_ FIDELIS_GUARDED_BY(mutex_);
   proto::RepairStatus repair_totals_ FIDELIS_GUARDED_BY(mutex_);
+  /// Jobs whose last write has failed, until their stripe's record changes.
+  std::vector<std::pair<StripeJob, JobReport>> unconfirmed_jobs_ FIDELIS_GUARDED_BY(mutex_);
   GraceSuspension grace_suspension_ FIDELIS_GUARDED_BY(mutex_);
   /// By attempt ID: until when a client awaits the acknowledgment of that committed batch.
   std::map<uint64_t, TimePoint> expedited_batches_ FIDELIS_GUARDED_BY(mutex_);

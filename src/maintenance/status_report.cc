@@ -135,8 +135,6 @@ void add_job_report(const StripeJob& job, const JobReport& report, proto::Repair
     totals.set_source_count(totals.source_count() + source_count);
     totals.set_max_source_count(std::max(totals.max_source_count(), source_count));
   }
-  status.set_failed_transfer_count(status.failed_transfer_count() +
-                                   report.outcome.failed_target_node_ids.size());
   status.set_deleted_chunk_count(status.deleted_chunk_count() + report.deleted_chunk_count);
 }
 

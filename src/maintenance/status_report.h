@@ -7,7 +7,7 @@
 
 namespace fidelis {
 
-/// Adds a finished job to the totals.
+/// Adds the transfers and deletions of a published job to the totals.
 void add_job_report(const StripeJob& job, const JobReport& report, proto::RepairStatus& status);
 
 /// Fills in the machines, chunks, margin, storage and running transfers.

@@ -12,13 +12,20 @@ from harness import wait_until
 from harness.etcd_gateway import find_etcd_leader
 
 
-def check_promise(directory, exit_stack):
-    faults = exit_stack.enter_context(start_faulty_cluster(directory, 7))
+def count_elections(cluster):
+    paths = cluster.directory.glob("logs/**/*coordinator.log")
+    return sum(path.read_text().count("elected maintenance leader") for path in paths)
+
+
+def count_transposed_chunks(faults, directory):
+    """Returns the total and its expected value, or None after an election, which resets it."""
     cluster = faults.cluster
     cluster.run_command("admin", "pause-maintenance")
     cluster.ingest_batch("a", write_batch(directory, "a"))
     expected_count = cluster.get_status()["lagging_chunk_count"]
     leader = faults.find_maintenance_leader()
+    election_count = count_elections(cluster)
+    assert election_count > 0
     followers = faults.get_other_machines([leader, find_etcd_leader(cluster)])
     hit_path = faults.arm_failpoint("maintenance_before_publish", "pause")
     with cluster.start_command("admin", "resume-maintenance"):
@@ -31,7 +38,19 @@ def check_promise(directory, exit_stack):
         cluster.signal_machines([leader, *followers], signal.SIGCONT)
     cluster.wait_for_chunks()
     chunk_count = cluster.get_status()["repair"]["transposed"]["chunk_count"]
-    return chunk_count != expected_count, f"transposed: {chunk_count=} {expected_count=}"
+    return (chunk_count, expected_count) if count_elections(cluster) == election_count else None
+
+
+def check_promise(directory, _):
+    for attempt_index in range(5):
+        attempt_directory = directory / str(attempt_index)
+        attempt_directory.mkdir()
+        with start_faulty_cluster(attempt_directory, 7) as faults:
+            counts = count_transposed_chunks(faults, attempt_directory)
+        if counts:
+            chunk_count, expected_count = counts
+            return chunk_count != expected_count, f"transposed: {chunk_count=} {expected_count=}"
+    raise AssertionError("the maintenance leader changed in every attempt")
 
 
 run_reproducer(check_promise)
