@@ -2,7 +2,6 @@
 
 import json
 import signal
-import time
 
 import pytest
 
@@ -19,8 +18,6 @@ HEADER = """##fileformat=VCFv4.2
 ##FORMAT=<ID=GT,Number=1,Type=String,Description="Genotype">
 ##FORMAT=<ID=DP,Number=1,Type=Integer,Description="Depth">
 #CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t"""
-
-MIN_INACTIVITY_TIMEOUT_SECONDS = 0.25
 
 
 def read_counts(cluster, *arguments):
@@ -117,20 +114,10 @@ def real_store(start_module_cluster):
 )
 def test_counts_equal_bcftools(store, cohort_path, tmp_path, selection):
     stats_path = tmp_path / "stats.json"
-    expected = read_bcftools_counts(cohort_path, *selection)
-
-    def is_counted_on_nodes():
-        start_time = time.monotonic()
-        rows = read_counts(store, "--batch", "cohort", "--stats", stats_path, *selection)
-        elapsed_seconds = time.monotonic() - start_time
-        assert len(rows) > 500
-        assert convert_to_bcftools_counts(rows) == expected
-        fallback_count = json.loads(stats_path.read_text())["fallback_tile_count"]
-        # A fallback is correct only after both nodes of a tile have been unresponsive.
-        assert fallback_count == 0 or elapsed_seconds > 2 * MIN_INACTIVITY_TIMEOUT_SECONDS
-        return fallback_count == 0
-
-    assert is_counted_on_nodes() or is_counted_on_nodes()
+    rows = read_counts(store, "--batch", "cohort", "--stats", stats_path, *selection)
+    assert len(rows) > 500
+    assert convert_to_bcftools_counts(rows) == read_bcftools_counts(cohort_path, *selection)
+    assert json.loads(stats_path.read_text())["fallback_tile_count"] == 0
 
 
 def test_carriers_equal_bcftools(store, cohort_path):

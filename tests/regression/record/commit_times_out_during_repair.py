@@ -1,5 +1,7 @@
 """AVL2: `ingest --commit` succeeds with one machine down, also if its repair takes minutes."""
 
+import time
+
 from common import IS_CONTROL, run_reproducer, start_faulty_cluster, try_command, write_batch
 
 
@@ -14,7 +16,10 @@ def check_promise(directory, exit_stack):
     cluster.start_cluster()
     if not IS_CONTROL:
         faults.kill_machines(faults.machines[:1])
+    start_time = time.monotonic()
     result = try_command(cluster, "ingest", "--batch=a", "--commit")
+    has_outlasted_timeout = time.monotonic() - start_time > 120
+    assert IS_CONTROL or result.returncode or has_outlasted_timeout, "the repair was too short"
     return result.returncode != 0, f"the commit has exit_code={result.returncode}"
 
 
