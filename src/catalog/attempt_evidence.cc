@@ -8,11 +8,24 @@
 #include "catalog/catalog_guard.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/node_calls.h"
+#include "catalog/pending_events.h"
 
 namespace fidelis {
 namespace {
 
 constexpr Duration kEvidenceTimeout = 10s;
+
+Status check_publication(const CoordinatorContext& context, const proto::BatchRecord& record) {
+  const SnapshotPointer snapshot = FIDELIS_TRY(context.catalog.synchronize_snapshot());
+  const std::string value = record.SerializeAsString();
+  for (const proto::CatalogEvent& event : list_pending_events(*snapshot)) {
+    if (std::ranges::count(event.writes(), value, &proto::CatalogWrite::value) == 0) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "the event of sequence={} in batch_name={} is pending", event.sequence(),
+                      record.batch_name());
+  }
+  return context.quorum.confirm_revision(get_event_revision(*snapshot));
+}
 
 }  // namespace
 
@@ -23,9 +36,14 @@ AttemptEvidence::AttemptEvidence(const CoordinatorContext& context, uint64_t att
             return check_replica_coverage(context,
                                           RecordReplicas(context.session.get_rpc_client(), nodes));
           },
-          attempt_id) {}
+          attempt_id) {
+  context_ = &context;
+}
 
 Status AttemptEvidence::confirm_record(const proto::BatchRecord& record) const {
+  if (context_ != nullptr && record.state() != proto::BATCH_STATE_ABORTED) {
+    FIDELIS_TRY(check_publication(*context_, record));
+  }
   proto::GetAttemptEvidenceRequest request;
   request.set_batch_key(make_batch_key(attempt_id_));
   const Responses responses = collect_responses(request);

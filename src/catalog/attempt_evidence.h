@@ -32,7 +32,8 @@ class AttemptEvidence {
 
   /// Succeeds when 4 machines hold an event that wrote exactly `record`, or when `record` is an
   /// abort and all but 3 machines hold no event of the attempt; they then record the abort.
-  /// Errors: kFailedPrecondition for an abort that an event contradicts; kUnavailable.
+  /// Errors: kFailedPrecondition for an abort that an event contradicts; kUnavailable, also while
+  /// the event is pending in the context's catalog, since readers still get its withdrawn cells.
   Status confirm_record(const proto::BatchRecord& record) const;
 
   /// For a commit, after its records are written and before its acknowledgment.
@@ -61,6 +62,8 @@ class AttemptEvidence {
   const NodeList live_nodes_;
   const CoverageCheck check_coverage_;
   const uint64_t attempt_id_;
+  /// May be null.
+  const CoordinatorContext* context_ = nullptr;
 };
 
 }  // namespace fidelis

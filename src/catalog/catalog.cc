@@ -69,6 +69,15 @@ Result<SnapshotPointer> Catalog::wait_for_revision(int64_t revision, Duration ti
 Result<int64_t> Catalog::commit_transaction(Transaction transaction) {
   const uint64_t load_id = FIDELIS_TRY(get_admitted_load_id());
   FIDELIS_TRY(add_request_guards(*get_snapshot(), transaction));
+  return commit_in_load(load_id, std::move(transaction));
+}
+
+Result<int64_t> Catalog::commit_idempotent_transaction(Transaction transaction) {
+  const uint64_t load_id = FIDELIS_TRY(get_admitted_load_id());
+  return commit_in_load(load_id, std::move(transaction));
+}
+
+Result<int64_t> Catalog::commit_in_load(uint64_t load_id, Transaction transaction) {
   transaction.require_revision(kRecoveryKey, 0);
   const int64_t revision = FIDELIS_TRY(etcd_.commit_transaction(transaction));
   FIDELIS_TRY(watcher_.wait_for_revision(load_id, revision, kWatchTimeout));

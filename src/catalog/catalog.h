@@ -45,6 +45,8 @@ class Catalog {
   /// Returns the new revision once get_snapshot() reflects it. Errors: kConflict when a guard
   /// does not hold; kUnavailable or kTimeout when the outcome is unknown.
   Result<int64_t> commit_transaction(Transaction transaction);
+  /// The same for a transaction that every copy of a request may send, also after its outcome.
+  Result<int64_t> commit_idempotent_transaction(Transaction transaction);
 
   /// Replaces a stripe record whose mod revision is `expected_mod_revision` (0 creates it), and
   /// applies `transaction` with it, typically the leader's fence. Returns the new mod revision.
@@ -97,6 +99,8 @@ class Catalog {
   Result<std::shared_ptr<void>> acquire_retry_lock();
 
  private:
+  Result<int64_t> commit_in_load(uint64_t load_id, Transaction transaction);
+
   EtcdClient& etcd_;
   RevisionReader revision_reader_;
   CatalogWatcher watcher_;

@@ -9,6 +9,7 @@
 #include "catalog/catalog_keys.h"
 #include "catalog/event_history.h"
 #include "catalog/node_list.h"
+#include "catalog/pending_events.h"
 #include "catalog/withdrawal_migration.h"
 
 namespace fidelis {
@@ -114,6 +115,26 @@ Status check_replica_coverage(const CoordinatorContext& context, const RecordRep
   return replicas.check_coverage(expected);
 }
 
+Status publish_recorded_events(Catalog& catalog, EtcdClient& etcd, uint64_t load_id,
+                               const CatalogSnapshot& snapshot, RecordReplicas& replicas) {
+  uint64_t last_sequence = 0;
+  for (const proto::CatalogEvent& event : list_pending_events(snapshot)) {
+    if (replicas.get_listing().event_record_names.contains(make_record_name(event))) {
+      last_sequence = event.sequence();
+    }
+  }
+  if (last_sequence == 0) return {};
+  // Neither full disks nor a full catalog may prevent the admission.
+  replicas.set_top_up_timeout(Duration::zero());
+  std::ignore = EventLog::replicate_events(snapshot, replicas);
+  const Status status = publish_events(
+      snapshot, last_sequence,
+      [&](const Transaction& transaction) { return etcd.commit_transaction(transaction); });
+  if (!status && !status.has_code(ErrorCode::kResourceExhausted)) return status.get_error();
+  FIDELIS_TRY(catalog.synchronize_load(load_id));
+  return {};
+}
+
 CatalogGuard::CatalogGuard(const CoordinatorContext& context, EtcdClient& etcd,
                            EtcdSupervisor& supervisor, VoterCheck& voter_check,
                            const EpochLease& lease, std::function<bool()> is_leader)
@@ -154,11 +175,13 @@ Status CatalogGuard::admit_load() {
   const VerifiedLoad load = FIDELIS_TRY(voter_check_.verify_load());
   if (!load.admitted_cold_start_ids.contains(cold_start_id) ||
       lease_.is_fenced(get_epoch_number(load.snapshot->get_epoch()))) {
-    const RecordReplicas replicas = context_.event_log.list_replicas();
+    RecordReplicas replicas = context_.event_log.list_replicas();
     const SnapshotPointer snapshot = FIDELIS_TRY(compare_with_records(load.load_id, replicas));
     // With kRecoveryKey the catalog refuses requests anyway, and its message is the better one.
     if (snapshot->find_value(kRecoveryKey) == nullptr) {
       FIDELIS_TRY(check_replica_coverage(context_, replicas, snapshot.get()));
+      FIDELIS_TRY(
+          publish_recorded_events(context_.catalog, etcd_, load.load_id, *snapshot, replicas));
     }
   }
   context_.catalog.admit_load(load.load_id, cold_start_id);
@@ -196,6 +219,8 @@ Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced,
     return Error{ErrorCode::kFailedPrecondition, reason->value};
   }
   FIDELIS_TRY(EventLog::replicate_events(*snapshot, replicas));
+  // A full catalog refuses the publication, and still needs its machine list.
+  const Status publication = context_.event_log.publish_events(*snapshot);
   // An ingest does it too, but the nodes with the manifest may be gone by then.
   FIDELIS_TRY(migrate_withdrawn_names(context_, *snapshot));
 
@@ -208,6 +233,7 @@ Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced,
                       "node_count={} of live_node_count={} have listed their records",
                       replicas.get_nodes().size(), live_nodes.size());
   }
+  if (!publication) return publication.get_error();
   FIDELIS_TRY(context_.event_log.add_missing_events());
   audited_fingerprint_ = fingerprint;
   // A drained machine may be switched off next, with the chunks that an older catalog refers to.

@@ -16,6 +16,12 @@ namespace fidelis {
 Status check_replica_coverage(const CoordinatorContext& context, const RecordReplicas& replicas,
                               const CatalogSnapshot* snapshot = nullptr);
 
+/// Call before admitting the load of `snapshot`. It may be a copy of etcd from just before a
+/// publication, so this publishes each pending event that has a record in `replicas`.
+/// Errors: kUnavailable; kTimeout.
+Status publish_recorded_events(Catalog& catalog, EtcdClient& etcd, uint64_t load_id,
+                               const CatalogSnapshot& snapshot, RecordReplicas& replicas);
+
 /// Keeps etcd and the records on the nodes consistent, on a thread of its own.
 ///
 /// After each start of the local member, or of any member without a quorum, it runs the voter

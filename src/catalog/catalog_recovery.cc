@@ -496,6 +496,10 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
       std::ignore = EventLog::replicate_events(**restored, replicas);
     }
   }
+  if (step.kind == Kind::kNone) {
+    FIDELIS_TRY(
+        publish_recorded_events(context.catalog, etcd, load->load_id, *load->snapshot, replicas));
+  }
   if (!coverage) response.add_warnings(coverage.get_error().message);
   context.catalog.admit_load(load->load_id, cold_start_id);
   return response;

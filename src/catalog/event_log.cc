@@ -7,6 +7,7 @@
 #include "catalog/catalog_keys.h"
 #include "catalog/event_history.h"
 #include "catalog/part_set.h"
+#include "catalog/pending_events.h"
 #include "model/format_version.h"
 #include "proto/maintenance.pb.h"
 
@@ -78,7 +79,9 @@ proto::EventRecord make_event_record(const CatalogSnapshot& snapshot,
 
 }  // namespace
 
-Result<uint64_t> EventLog::append_event(const CatalogSnapshot& snapshot, Transaction transaction) {
+Result<uint64_t> EventLog::append_event(
+    const CatalogSnapshot& snapshot, Transaction transaction,
+    const std::vector<Transaction::Deletion>& deferred_deletions) {
   const CatalogPosition position = get_position(snapshot);
   proto::CatalogEvent event =
       make_next_event(snapshot.parse_value<proto::CatalogEvent>(make_event_key(position.sequence)),
@@ -88,6 +91,7 @@ Result<uint64_t> EventLog::append_event(const CatalogSnapshot& snapshot, Transac
     write.set_key(put.key);
     write.set_value(put.value);
   }
+  add_pending_event(snapshot, deferred_deletions, transaction);
   add_last_event(event, transaction);
   transaction.require_revision(kHeadKey, snapshot.get_mod_revision(kHeadKey));
   FIDELIS_TRY(catalog_.commit_transaction(std::move(transaction)));
@@ -117,9 +121,31 @@ Status EventLog::replicate_events() const {
                       "the catalog lacks records that the nodes hold: sequence={}",
                       snapshot->get_last_sequence());
   }
-  FIDELIS_TRY(quorum_.confirm_revision(snapshot->get_mod_revision(kHeadKey)));
+  FIDELIS_TRY(quorum_.confirm_revision(get_event_revision(*snapshot)));
   replicas.set_top_up_timeout(kTopUpTimeout);
-  return replicate_events(*snapshot, replicas);
+  FIDELIS_TRY(replicate_events(*snapshot, replicas));
+  return publish_events(*snapshot);
+}
+
+Status EventLog::publish_events(const CatalogSnapshot& snapshot) const {
+  if (!has_pending_events(snapshot)) return {};
+  const uint64_t sequence = snapshot.get_last_sequence();
+  FIDELIS_TRY(fidelis::publish_events(
+      snapshot, sequence, std::bind_front(&Catalog::commit_idempotent_transaction, &catalog_)));
+  const SnapshotPointer latest = FIDELIS_TRY(catalog_.synchronize_snapshot());
+  // The guards also fail in a catalog with another history.
+  const std::string event_key = make_event_key(sequence);
+  const KeyValue* event = latest->find_value(event_key);
+  if (event == nullptr || event->value != snapshot.find_value(event_key)->value ||
+      get_published_revision(*latest) < event->mod_revision) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the catalog was replaced before the publication of sequence={}", sequence);
+  }
+  return quorum_.confirm_revision(get_event_revision(*latest));
+}
+
+Status EventLog::complete_pending_events(const CatalogSnapshot& snapshot) const {
+  return has_pending_events(snapshot) ? replicate_events() : Status();
 }
 
 Status EventLog::replicate_events(const CatalogSnapshot& snapshot, RecordReplicas& replicas,

@@ -17,22 +17,31 @@ class EventLog {
 
   /// Commits `transaction` as the event after the last one in `snapshot`, and returns its
   /// sequence. Recovery replays its puts (at most 120, and 700 KiB), not its deletions.
+  /// `deferred_deletions` are the keys that readers need while it is pending (pending_events.h).
   /// Errors: those of Catalog::commit_transaction(); kConflict also when `snapshot` is outdated.
-  Result<uint64_t> append_event(const CatalogSnapshot& snapshot, Transaction transaction);
+  Result<uint64_t> append_event(const CatalogSnapshot& snapshot, Transaction transaction,
+                                const std::vector<Transaction::Deletion>& deferred_deletions = {});
 
   /// Appends and replicates an event for each key that needs one and has none, as an interrupted
   /// recovery of an earlier release could leave them. Errors: those of retry_transaction() and
   /// replicate_events().
   Status add_missing_events();
 
-  /// Returns once every event so far is confirmed (RevisionQuorum), and its record is on 4
-  /// machines. A new record is on 7, or on all live ones. Acknowledge only after this, also when a
-  /// request finds its change already made. Records are written in order, so a gap among them is a
-  /// loss. Errors: kUnavailable, also when a node has a later epoch or another history.
+  /// Returns once every event so far is published and confirmed (RevisionQuorum), and its record is
+  /// on 4 machines. A new record is on 7, or on all live ones. Acknowledge only after this, also
+  /// when a request finds its change already made. Records are written in order, so a gap among
+  /// them is a loss. Errors: kUnavailable, also when a node has a later epoch or another history.
   Status replicate_events() const;
-  /// Also sets the drained machines of `replicas`. `epoch_number` defaults to that of `snapshot`.
+  /// Only writes the records. Also sets the drained machines of `replicas`. `epoch_number` defaults
+  /// to that of `snapshot`.
   static Status replicate_events(const CatalogSnapshot& snapshot, RecordReplicas& replicas,
                                  std::optional<uint32_t> epoch_number = {});
+
+  /// Returns once every reader gets the events of `snapshot`, whose records have been replicated.
+  /// Errors: those of Catalog::commit_transaction() and RevisionQuorum::confirm_revision().
+  Status publish_events(const CatalogSnapshot& snapshot) const;
+  /// Calls replicate_events() if `snapshot` has a pending event.
+  Status complete_pending_events(const CatalogSnapshot& snapshot) const;
 
   /// Stores the catalog's position on 7 machines, as far as they accept it, unless this coordinator
   /// has stored one from `revision` on. A copy of etcd from before it is then detected.

@@ -4,7 +4,7 @@
 #include <thread>
 #include <tuple>
 
-#include "catalog/catalog_keys.h"
+#include "catalog/pending_events.h"
 #include "catalog/reply_collector.h"
 #include "proto/quorum.pb.h"
 #include "rpc/retry_policy.h"
@@ -97,9 +97,16 @@ Result<SnapshotPointer> RevisionQuorum::read_confirmed_snapshot() {
     if (!load) return Error{ErrorCode::kUnavailable, load.get_error().message};
     snapshot = FIDELIS_TRY(catalog_.wait_for_revision(load->snapshot->get_revision(), timeout_));
   }
-  FIDELIS_TRY(confirm_revision(snapshot->get_mod_revision(kHeadKey)));
+  FIDELIS_TRY(confirm_revision(get_event_revision(*snapshot)));
   FIDELIS_TRY(check_lease_(get_epoch_number(snapshot->get_epoch())));
-  return snapshot;
+  if (snapshot != reverted_source_.lock()) {
+    reverted_snapshot_.reset();
+    reverted_source_.reset();
+    if (!has_pending_events(*snapshot)) return snapshot;
+    reverted_snapshot_ = FIDELIS_TRY(revert_pending_events(snapshot));
+    reverted_source_ = snapshot;
+  }
+  return reverted_snapshot_;
 }
 
 Status RevisionQuorum::confirm_revision(int64_t revision) {

@@ -30,10 +30,10 @@ class RevisionQuorum {
                  Duration timeout);
 
   /// Returns a snapshot with every revision that was confirmed before the call, and whose events
-  /// are all confirmed. One round of votes serves all callers that were waiting before it began.
-  /// A queued request passes its `arrival_time`, which then takes the place of the call's time.
-  /// Errors: those of Catalog::synchronize_snapshot(); kBusy when the voters or nodes are only
-  /// slow.
+  /// are all confirmed, without the pending ones (revert_pending_events()). One round of votes
+  /// serves all callers that were waiting before it began. A queued request passes its
+  /// `arrival_time`, which then takes the place of the call's time. Errors: those of
+  /// Catalog::synchronize_snapshot(); kBusy when the voters or nodes are only slow.
   Result<SnapshotPointer> read_snapshot(TimePoint arrival_time = TimePoint::max());
 
   /// Returns once `revision`, which the own cache has reached, is confirmed.
@@ -73,6 +73,10 @@ class RevisionQuorum {
   mutable Mutex mutex_;
   State state_ FIDELIS_GUARDED_BY(mutex_);
   SharedRequest<SnapshotPointer> read_{[this] { return read_confirmed_snapshot(); }};
+
+  // The latest call of revert_pending_events(). Only the request of `read_` uses these.
+  std::weak_ptr<const CatalogSnapshot> reverted_source_;
+  SnapshotPointer reverted_snapshot_;
 
   // Only `refresh_task_` uses these.
   /// The cache's revision at the latest refreshes, oldest first.

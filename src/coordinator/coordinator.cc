@@ -100,9 +100,12 @@ Status run_coordinator(const std::filesystem::path& config_path,
                         operations_config.etcd.election_timeout / 2);
   EventLog event_log(catalog, quorum, registry, session->get_rpc_client());
   AccessService* access_pointer = nullptr;
-  RequestLog request_log(catalog, [&] {
+  RequestLog request_log(catalog, [&]() -> Status {
+    // A revocation applies even without its records, and a withdrawal only after them.
     access_pointer->ensure_announcement();
-    return access_pointer->replicate_events();
+    FIDELIS_TRY(access_pointer->replicate_events());
+    access_pointer->ensure_announcement();
+    return {};
   });
   request_log.attach_to_server(*server, *pool);
   AuditLog audit_log(operations_config.audit);

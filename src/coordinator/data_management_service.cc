@@ -276,7 +276,9 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_batch(
   Transaction transaction;
   add_batch_removal(removed, proto::BATCH_STATE_WITHDRAWN, "", transaction);
   transaction.set_response(response.SerializeAsString());
-  FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(transaction)));
+  const auto deferred_deletions = std::exchange(transaction.deletions, {});
+  FIDELIS_TRY(
+      context_.event_log.append_event(snapshot, std::move(transaction), deferred_deletions));
   return response;
 }
 

@@ -62,17 +62,21 @@ Result<proto::Empty> GeneService::import_genes(const proto::ImportGenesRequest& 
 }
 
 Status GeneService::attempt_import(const CatalogSnapshot& snapshot, std::string_view frame) {
+  // The publication of an earlier import may delete the pages of `frame`.
+  FIDELIS_TRY(context_.event_log.complete_pending_events(snapshot));
   // The guard also keeps a concurrent import from deleting pages that this one publishes.
   Transaction transaction;
   transaction.require_revision(kAnnotationKey, snapshot.get_mod_revision(kAnnotationKey));
   const proto::PagedValue added =
       FIDELIS_TRY(context_.catalog.write_paged_value(kAnnotationPagePrefix, frame, transaction));
   const auto replaced = snapshot.parse_value<proto::PagedValue>(kAnnotationKey);
+  Transaction deferred;
   if (!replaced.key_prefix().empty() && replaced.key_prefix() != added.key_prefix()) {
-    transaction.delete_prefix(replaced.key_prefix());
+    deferred.delete_prefix(replaced.key_prefix());
   }
   transaction.set_response().put_value(kAnnotationKey, added.SerializeAsString());
-  FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(transaction)));
+  FIDELIS_TRY(
+      context_.event_log.append_event(snapshot, std::move(transaction), deferred.deletions));
   return {};
 }
 

@@ -326,7 +326,11 @@ Result<proto::Empty> IngestService::commit_batch(const proto::CommitBatchRequest
     return publish_batch(snapshot, batch,
                          FIDELIS_TRY(decompress_manifest(request.manifest_frame())));
   }));
-  FIDELIS_TRY(reference_check);
+  if (!reference_check) {
+    // The client can compare only a published batch.
+    FIDELIS_TRY(context_.event_log.complete_pending_events(*context_.catalog.get_snapshot()));
+    return reference_check.get_error();
+  }
   FIDELIS_TRY(context_.event_log.replicate_events());
   FIDELIS_TRY(AttemptEvidence(context_, request.attempt_id()).check_not_aborted());
   hit_failpoint("commit_after_records");

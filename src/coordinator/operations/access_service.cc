@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/pending_events.h"
 #include "catalog/withdrawal.h"
 #include "coordinator/add_method.h"
 #include "coordinator/operations/announcement.h"
@@ -23,6 +24,12 @@ constexpr Duration kBusyAnnouncementTimeout = 10s;
 /// A coordinator without a catalog, such as a standby, asks the others this often.
 constexpr Duration kRemoteInterval = 10s;
 constexpr Duration kRemoteTimeout = 500ms;
+
+/// Returns the digest that read_list() gives for `snapshot`, or none if that fails.
+std::string compute_published_digest(const SnapshotPointer& snapshot) {
+  const Result<SnapshotPointer> published = revert_pending_events(snapshot);
+  return published ? compute_access_digest(**published).serialize_bytes() : "";
+}
 
 }  // namespace
 
@@ -108,18 +115,17 @@ void AccessService::run_announcement() {
   proto::RefreshAccessRequest request;
   *request.mutable_revocations() = AccessPolicy(std::move(state)).get_state().revocations();
   // Until then, a server may fetch the list from a voter that lacks the change.
-  const Status confirmation =
-      context_.quorum.confirm_revision(snapshot->get_mod_revision(kHeadKey));
+  const Status confirmation = context_.quorum.confirm_revision(get_event_revision(*snapshot));
   send_announcement(context_.session.get_rpc_client(), list_server_addresses(), request,
                     kAnnouncementTimeout, kBusyAnnouncementTimeout);
   if (!confirmation) return;
+  std::string digest = compute_published_digest(snapshot);
   const MutexLock lock(cache_mutex_);
-  announced_digest_ = compute_access_digest(*snapshot).serialize_bytes();
+  announced_digest_ = std::move(digest);
 }
 
 void AccessService::ensure_announcement() {
-  const std::string digest =
-      compute_access_digest(*context_.catalog.get_snapshot()).serialize_bytes();
+  const std::string digest = compute_published_digest(context_.catalog.get_snapshot());
   if (const MutexLock lock(cache_mutex_); digest == announced_digest_) return;
   announce_change();
 }

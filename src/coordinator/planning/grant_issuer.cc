@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "catalog/pending_events.h"
 #include "coordinator/operations/grant_keys.h"
 #include "reed_solomon/reed_solomon.h"
 #include "rpc/grant_signature.h"
@@ -96,7 +97,8 @@ Result<GrantIssuer> GrantIssuer::create_issuer(const CatalogSnapshot& snapshot,
   if (peer.role == Role::kServer) return issuer;
   issuer.key_ = FIDELIS_TRY(read_signing_key(snapshot));
   issuer.user_fingerprint_ = peer.key_fingerprint;
-  issuer.revision_ = snapshot.get_revision();
+  // Nodes must refuse the grant once a pending withdrawal is published.
+  issuer.revision_ = get_published_revision(snapshot);
   return issuer;
 }
 
