@@ -17,8 +17,17 @@ size_t find_value_end(std::string_view text, size_t offset) {
   } else if (text.substr(offset).starts_with('[')) {
     if (const size_t end = text.find(']', offset); end != std::string_view::npos) offset = end;
   }
-  while (offset + 1 < text.size() && text[offset] != ',') ++offset;
-  return offset;
+  // Angle brackets nest anywhere in an unquoted value. One that is never closed encloses nothing.
+  std::optional<size_t> enclosed_comma_offset;
+  for (size_t depth = 0; offset + 1 < text.size(); ++offset) {
+    if (text[offset] == '<') ++depth;
+    if (text[offset] == '>' && depth > 0) --depth;
+    if (depth == 0) enclosed_comma_offset.reset();
+    if (text[offset] != ',') continue;
+    if (depth == 0) break;
+    if (!enclosed_comma_offset) enclosed_comma_offset = offset;
+  }
+  return enclosed_comma_offset.value_or(offset);
 }
 
 HeaderLine parse_header_line(std::string_view text) {
