@@ -256,6 +256,10 @@ std::optional<SampleLocation> MatrixIndex::find_withdrawn_sample(
   return find_match(sample_name, /*is_withdrawn=*/true);
 }
 
+bool MatrixIndex::is_withdrawn_name(std::string_view sample_name) const {
+  return redacted_names_.entries_by_hash.contains(hash_sample_name(sample_name));
+}
+
 Error MatrixIndex::describe_missing_sample(std::string_view sample_name) const {
   if (find_withdrawn_sample(sample_name)) {
     return make_error(ErrorCode::kNotFound, "sample \"{}\" has been withdrawn", sample_name);

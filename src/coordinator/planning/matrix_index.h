@@ -88,6 +88,8 @@ class MatrixIndex {
   /// Does not find a withdrawn sample.
   std::optional<SampleLocation> find_sample(std::string_view sample_name) const;
   std::optional<SampleLocation> find_withdrawn_sample(std::string_view sample_name) const;
+  /// Whether a sample was withdrawn by that name, even if its batch has been withdrawn since.
+  bool is_withdrawn_name(std::string_view sample_name) const;
   /// Returns the kNotFound for a name that find_sample() does not find.
   Error describe_missing_sample(std::string_view sample_name) const;
 

@@ -19,7 +19,7 @@ Result<SamplesByBatch> locate_names(const MatrixIndex& index,
   for (const std::string& name : names) {
     if (const std::optional<SampleLocation> location = index.find_sample(name)) {
       samples[location->batch].push_back(location->sample_index);
-    } else if (!excludes_samples || !index.find_withdrawn_sample(name)) {
+    } else if (!excludes_samples || !index.is_withdrawn_name(name)) {
       // An exclusion list stays valid when one of its samples is withdrawn.
       return index.describe_missing_sample(name);
     }
