@@ -124,8 +124,9 @@ Result<bool> LegacyPartCheck::matches_committed_sites() const {
         {span.first_position(), span.last_position() + 1});
   }
   if (ranges.empty()) return true;
-  const RegionSet regions(std::move(ranges));
-  auto opened = client_.open_scan({.regions = regions,
+  // In a RegionSet, a range from POS 1 also covers POS 0, which another part may have.
+  for (auto& [contig, contig_ranges] : ranges) std::ranges::sort(contig_ranges);
+  auto opened = client_.open_scan({.regions = RegionSet(ranges),
                                    .batch_names = {options_.batch_name},
                                    .field_names = std::vector<std::string>(),
                                    .site_columns = kSiteFilters | kSiteInfo,
@@ -142,7 +143,7 @@ Result<bool> LegacyPartCheck::matches_committed_sites() const {
   NameChecksum stored_names;
   FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
     const SiteBlock& sites = *block.batches[0].sites;
-    const auto contig_ranges = regions.get_ranges(snapshot.contigs[block.contig_index].name());
+    const auto& contig_ranges = ranges[snapshot.contigs[block.contig_index].name()];
     for (uint32_t index = 0; index < block.row_count; ++index) {
       // A record of another part may reach into the regions.
       const PositionRange start{sites.positions[index], sites.positions[index] + 1};
