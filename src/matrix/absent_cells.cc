@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "matrix/symbolic_allele.h"
+
 namespace fidelis {
 namespace {
 
@@ -68,13 +70,18 @@ void AbsenceResolver::add_source(const Record& record, const NormalizedAllele* s
   if (!plan_.has_context) return;
   const bool is_new_position = std::ranges::count(record_positions_, record.get_position()) == 0;
   if (is_new_position) record_positions_.push_back(record.get_position());
+  // An END that locates a partner breakend does not extend the row.
+  const bool is_point = has_partner_end(record);
+  if (split_allele != nullptr && is_point) span_.end = std::min(span_.end, reference_end_);
   // The records of a stored row all have the same alleles.
   if (split_allele != nullptr || (!is_new_position && plan_.row_form == RowForm::kStored)) return;
   is_block_ = record.is_reference_block();
   reference_end_ = std::max(reference_end_, record.get_reference_end());
   span_ = {record.get_position(), std::max(span_.end, reference_end_)};
   record.normalize_alleles(record_alleles_);
+  const int64_t former_end = span_.end;
   for (const NormalizedAllele& allele : record_alleles_) add_allele(allele);
+  if (is_point) span_.end = former_end;
 }
 
 void AbsenceResolver::add_allele(const NormalizedAllele& allele) {
@@ -146,7 +153,9 @@ std::vector<Evidence> AbsenceResolver::list_filtered_alleles(uint32_t batch_inde
 void AbsenceResolver::open_site(uint32_t batch_index, uint32_t site_index) {
   BatchCursor& cursor = cursors_[batch_index];
   const Record record = plan_.get_record(block_, batch_index, site_index);
-  OpenSite& site = cursor.open_sites.emplace_back(site_index, record.get_end(), record.get_end());
+  const int64_t end = has_partner_end(record) ? record.get_reference_end() : record.get_end();
+  if (end <= span_.start) return;
+  OpenSite& site = cursor.open_sites.emplace_back(site_index, end, end);
   if (!record.has_block_length()) return;
   const Overlap overlap = describe_overlap(batch_index, site_index);
   if (!overlap.evidence.uses_length) return;
@@ -174,7 +183,7 @@ void AbsenceResolver::find_overlaps(uint32_t batch_index, bool includes_length_o
     const bool is_length_only = site.allele_end <= span_.start;
     if (is_length_only && !includes_length_only) continue;
     overlaps_.push_back(describe_overlap(batch_index, site.site_index));
-    overlaps_.back().is_length_only = is_length_only;
+    overlaps_.back().evidence.is_length_only = is_length_only;
   }
   const int64_t context_end = get_context_end(span_.start, span_.end);
   for (; index < sites.get_site_count() && sites.positions[index] < context_end; ++index) {
@@ -258,11 +267,13 @@ bool AbsenceResolver::has_unknown_coverage(uint32_t batch_index) const {
 bool AbsenceResolver::add_block_evidence() {
   bool has_coverage = false;
   for (const Overlap& overlap : overlaps_) {
-    if (overlap.is_length_only && derivation_.length_range) continue;
+    if (overlap.evidence.is_length_only && derivation_.length_range) continue;
     Evidence evidence = overlap.evidence;
     if (!overlap.passes_filters) {
       evidence = {.site_key = evidence.site_key,
-                  .overlapping_alleles = evidence.overlapping_alleles};
+                  .start = evidence.is_length_only ? evidence.start : 0,
+                  .overlapping_alleles = evidence.overlapping_alleles,
+                  .is_length_only = evidence.is_length_only};
     }
     has_coverage |= evidence.end > 0 || evidence.uses_length;
     derivation_.evidence.push_back(evidence);

@@ -121,8 +121,6 @@ class AbsenceResolver {
     bool shares_position = false;
     /// Whether one of its alleles and one of the row's may be two estimates of one event.
     bool may_be_same_event = false;
-    /// Whether it reaches the row only by FORMAT/LEN.
-    bool is_length_only = false;
   };
 
   void clear_row(const NormalizedAllele* split_allele);

@@ -39,14 +39,14 @@ StoredCall read_call(const EvidenceCells& cells, size_t sample_index) {
 }
 
 /// The result is not positive for a sample without a LEN.
-int32_t read_block_length(const Evidence& evidence, const EvidenceCells& cells,
-                          size_t sample_index) {
-  if (!evidence.uses_length || !cells.lengths.has_integers()) return 0;
-  return cells.lengths.get_cell(sample_index).get_integer(0);
+int64_t read_block_length(const EvidenceCells& cells, size_t sample_index) {
+  if (cells.lengths.shape.value_count == 0) return 0;
+  const TypedValue cell = cells.lengths.get_cell(sample_index);
+  return cell.is_integer() ? int64_t{cell.get_integer(0)} : find_max_block_length(cell);
 }
 
 int64_t get_sample_end(const Evidence& evidence, const EvidenceCells& cells, size_t sample_index) {
-  const int32_t length = read_block_length(evidence, cells, sample_index);
+  const int64_t length = evidence.uses_length ? read_block_length(cells, sample_index) : 0;
   return length > 0 ? evidence.start + length : evidence.end;
 }
 
@@ -75,6 +75,10 @@ DerivedCall derive_from_blocks(const Derivation& derivation, std::span<const Evi
   }
   for (size_t index = derivation.record_count; index < cells.size(); ++index) {
     const Evidence& evidence = derivation.evidence[index];
+    if (evidence.is_length_only &&
+        evidence.start + std::max<int64_t>(0, read_block_length(cells[index], sample_index)) <= 0) {
+      continue;
+    }
     const StoredCall call = read_call(cells[index], sample_index);
     if ((call.allele_bits & evidence.overlapping_alleles) != 0) return {};
     const int64_t end = get_sample_end(evidence, cells[index], sample_index);
@@ -123,7 +127,8 @@ Bytes flag_reference_samples(std::span<const EvidenceCells> cells, size_t sample
   constexpr uint16_t kTwoReferences = encode_allele(0) * 0x0101;
   Bytes flags(sample_count, 1);
   for (const EvidenceCells& record : cells) {
-    if (record.genotypes.shape != FieldShape{ValueType::kInt8, 2} || record.lengths.has_integers())
+    if (record.genotypes.shape != FieldShape{ValueType::kInt8, 2} ||
+        record.lengths.shape.value_count > 0)
       return Bytes(sample_count, 0);
     const uint8_t* const codes = record.genotypes.data;
     uint8_t* const is_reference = flags.data();
@@ -203,13 +208,14 @@ void LengthCoverage::add_record(const Evidence& record, const EvidenceCells& cel
     ends[sample] = std::max(ends[sample], end);
   };
   for (size_t sample = 0; sample < sample_count; ++sample) {
-    const int32_t length = read_block_length(record, cells, sample);
-    if (length <= 0 && record.overlapping_alleles == 0) continue;
+    const int64_t length = read_block_length(cells, sample);
+    if (length <= 0) continue;
+    const int64_t end = std::min(record.end, record.start + length);
     const StoredCall call = read_call(cells, sample);
     if ((call.allele_bits & record.overlapping_alleles) != 0) {
-      extend_block(0, sample, record.end);
-    } else if (length > 0 && call.is_complete()) {
-      extend_block(call.counts.ploidy, sample, std::min(record.end, record.start + length));
+      extend_block(0, sample, end);
+    } else if (record.uses_length && call.is_complete()) {
+      extend_block(call.counts.ploidy, sample, end);
     }
   }
 }

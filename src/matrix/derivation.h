@@ -52,6 +52,9 @@ struct Evidence {
   bool uses_length = false;
   /// The get_allele_bit() of each allele that overlaps the row.
   uint64_t overlapping_alleles = 0;
+  /// Whether the record reaches the row only by FORMAT/LEN. It then says nothing about a sample
+  /// whose own LEN, counted from `start`, does not.
+  bool is_length_only = false;
 
   auto operator<=>(const Evidence&) const = default;
 };

@@ -75,7 +75,11 @@ bool Record::is_reference_block() const {
 
 bool Record::is_coverage_block(std::span<const int32_t> locus_key_indexes) const {
   if (!is_reference_block()) return false;
-  if (sites.allele_counts[site_index] > 1 || sites.info.pair_counts.empty()) return true;
+  if (sites.allele_counts[site_index] > 1) return true;
+  // A repeat caller spells its locus in REF, whereas the REF of a block is its first base.
+  if (!has_block_length() && get_end() > get_position() + 1 && get_end() == get_reference_end())
+    return false;
+  if (sites.info.pair_counts.empty()) return true;
   bool is_locus = false;
   sites.info.visit_site(site_index, [&](ByteSpan pairs) {
     for (ByteReader reader(pairs); const std::optional<InfoPair> pair = read_info_pair(reader);) {

@@ -106,6 +106,28 @@ size_t find_implicit_repeat_index(const Record& record, size_t alternate_index) 
 
 }  // namespace
 
+bool has_partner_end(const Record& record) {
+  const std::vector<int32_t>& key_indexes = record.schema.partner_key_indexes;
+  if (key_indexes.empty() || record.get_end() == record.get_reference_end()) return false;
+  ByteReader reader(record.sites.alleles.get_value(record.site_index));
+  read_typed_value(reader);
+  while (const std::optional<TypedValue> allele = read_typed_value(reader)) {
+    const std::string_view text = view_as_text(allele->data);
+    const std::string type = convert_to_upper_case(text.substr(0, text.find_first_of(":>")));
+    if (get_allele_kind(text) != AlleleKind::kBreakend && type != "<TRA" && type != "<CTX" &&
+        type != "<BND") {
+      return false;
+    }
+  }
+  return record.sites.allele_counts[record.site_index] > 1 &&
+         std::ranges::all_of(key_indexes, [&](int32_t key_index) {
+           const bool is_expected =
+               key_index == key_indexes[0] || key_index == record.schema.span_keys.end_key_index;
+           const std::vector<std::string> elements = read_info_elements(record, key_index);
+           return is_expected == (!elements.empty() && !elements[0].empty());
+         });
+}
+
 bool is_tandem_repeat(const NormalizedAllele& allele) {
   return is_tandem_repeat_text(allele.alternate);
 }

@@ -11,6 +11,10 @@ namespace fidelis {
 /// that they do not depend on its other alleles.
 void qualify_symbolic_alleles(const Record& record, std::span<NormalizedAllele> alleles);
 
+/// Whether the record's END is the position of its partner on CHR2, and so no end of its alleles:
+/// it has CHR2 without POS2 or END2, and only <TRA>, <CTX>, <BND> or breakends as ALT.
+bool has_partner_end(const Record& record);
+
 /// Whether it is <CNV:TR>.
 bool is_tandem_repeat(const NormalizedAllele& allele);
 

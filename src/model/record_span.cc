@@ -31,10 +31,6 @@ std::string_view find_key_type(const KeyDefinitions& keys, std::string_view name
   return key == keys.end() ? std::string_view() : key->type();
 }
 
-bool has_integer_key(const KeyDefinitions& keys, std::string_view name) {
-  return find_key_type(keys, name) == "Integer";
-}
-
 std::vector<std::string_view> split_elements(const TypedValue& value) {
   const std::string_view text = view_as_text(value.data);
   return split_text(text.substr(0, text.find('\0')), ',');
@@ -60,6 +56,12 @@ void visit_integers(const TypedValue& value, const auto& visit_element) {
     const int32_t integer = value.get_integer(index);
     visit_element(integer > kEndOfVectorInt32 ? std::optional<int64_t>(integer) : std::nullopt);
   }
+}
+
+void visit_cells(const TypedValue& cells, const auto& visit_cell) {
+  const size_t cell_size = cells.shape.get_cell_size();
+  for (size_t offset = 0; offset < cells.data.size(); offset += cell_size)
+    visit_cell(TypedValue{cells.shape, cells.data.subspan(offset, cell_size)});
 }
 
 /// Calls `visit_value` with the value of each END of a record.
@@ -96,9 +98,9 @@ SpanKeys make_span_keys(const proto::Manifest& manifest) {
 Status check_span_value(std::string_view name, const TypedValue& value) {
   const auto make_value_error = [&](const auto& element) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "INFO/{}={} gives no exact span; it must be an integer, and as Type=Float "
+                      "{}/{}={} gives no exact span; it must be an integer, and as Type=Float "
                       "less than 2^24",
-                      name, element);
+                      name == "LEN" ? "FORMAT" : "INFO", name, element);
   };
   if (value.shape.type == ValueType::kChar) {
     for (const std::string_view text : split_elements(value)) {
@@ -123,6 +125,22 @@ std::optional<int64_t> read_greatest_integer(const TypedValue& value) {
   visit_integers(value,
                  [&](std::optional<int64_t> element) { greatest = std::max(greatest, element); });
   return greatest;
+}
+
+Status check_block_lengths(const TypedValue& cells) {
+  Status status;
+  visit_cells(cells, [&](const TypedValue& cell) {
+    if (status) status = check_span_value("LEN", cell);
+  });
+  return status;
+}
+
+uint32_t find_max_block_length(const TypedValue& cells) {
+  int64_t length = 0;
+  visit_cells(cells, [&](const TypedValue& cell) {
+    length = std::max(length, read_greatest_integer(cell).value_or(0));
+  });
+  return length;
 }
 
 std::optional<int64_t> read_end(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys) {
@@ -199,7 +217,9 @@ bool needs_span_correction(const proto::Manifest& manifest) {
 }
 
 bool lacks_block_spans(const proto::Manifest& manifest) {
-  return !manifest.has_complete_spans() && has_integer_key(manifest.format_keys(), "LEN");
+  const std::string_view type = find_key_type(manifest.format_keys(), "LEN");
+  if (type == "Integer") return !manifest.has_complete_spans();
+  return !type.empty() && manifest.profile_version() < kProfileVersion;
 }
 
 }  // namespace fidelis

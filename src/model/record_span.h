@@ -27,10 +27,16 @@ SpanKeys make_span_keys(const proto::Manifest& manifest);
 /// Returns SpanKeys::sv_length_type for the Type of SVLEN in a header.
 ValueType get_sv_length_type(std::string_view declared_type);
 
-/// END and SVLEN may have any Type, and text without a digit, such as "NA", is a missing value.
-/// Errors: kInvalidArgument for any other `value` of the key `name` that is no exact integer.
+/// END, SVLEN and LEN may have any Type, and text without a digit, such as "NA", is a missing
+/// value. Errors: kInvalidArgument for any other `value` of the key `name` that is no exact
+/// integer.
 Status check_span_value(std::string_view name, const TypedValue& value);
 std::optional<int64_t> read_greatest_integer(const TypedValue& value);
+
+/// For these two, `cells` has the shape of one cell of FORMAT/LEN, and the data of any number.
+Status check_block_lengths(const TypedValue& cells);
+/// Returns 0 if no cell has a positive value.
+uint32_t find_max_block_length(const TypedValue& cells);
 
 /// For the following functions, `sites` has its alleles and structural INFO.
 

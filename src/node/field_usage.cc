@@ -73,12 +73,9 @@ void FieldUsage::add_cells(FieldId field_id, uint32_t site_index, const FieldCel
         !is_omissible_field(schema_.fields, field_id) || has_any_value(cells, sample_count);
     usages[site_index] = is_used ? Usage::kUsed : Usage::kUnused;
   }
-  if (field_id != schema_.fields.block_length || !cells.has_integers()) return;
+  if (field_id != schema_.fields.block_length || cells.shape.value_count == 0) return;
   int64_t& max_length = max_block_lengths_[site_index];
-  for (uint32_t sample = 0; sample < sample_count; ++sample) {
-    const int64_t length = read_greatest_integer(cells.get_cell(sample)).value_or(0);
-    max_length = std::max({max_length, length, int64_t{0}});
-  }
+  max_length = std::max<int64_t>(max_length, find_max_block_length(cells.get_cells(sample_count)));
 }
 
 void FieldUsage::redact_page(uint32_t first_site_index, SiteBlock& page) const {

@@ -21,11 +21,16 @@ void encode_evidence(const Evidence& evidence, proto::Evidence& encoded) {
   encoded.set_end(evidence.end);
   encoded.set_uses_length(evidence.uses_length);
   encoded.set_overlapping_alleles(static_cast<int64_t>(evidence.overlapping_alleles));
+  encoded.set_is_length_only(evidence.is_length_only);
 }
 
 Evidence decode_evidence(const proto::Evidence& encoded) {
-  return {encoded.site_index(), std::min(encoded.start(), kMaxOffset), encoded.end(),
-          encoded.uses_length(), static_cast<uint64_t>(encoded.overlapping_alleles())};
+  return {encoded.site_index(),
+          std::min(encoded.start(), kMaxOffset),
+          encoded.end(),
+          encoded.uses_length(),
+          static_cast<uint64_t>(encoded.overlapping_alleles()),
+          encoded.is_length_only()};
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ Status check_sites(const SiteBlock& sites, const proto::Manifest& manifest,
         Record{sites, index, schema}.is_reference_block()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "batch \"{}\" has a reference block with FORMAT/LEN and no END at {}:{}, "
-                        "whose span version 0.1.0 did not store; export the batch alone with "
+                        "whose span an earlier version did not store; export the batch alone with "
                         "`view --batch` and no regions, withdraw it, and ingest it again",
                         manifest.batch_name(), contig, sites.positions[index] + 1);
     }

@@ -214,13 +214,10 @@ class BlockBuilder {
   Status inspect_field(const HeaderKey& key, FieldShape shape, MutableByteSpan row) {
     if (key.name == "GT") return convert_genotypes(key, shape, row);
     const TypedValue values{shape, row};
-    if (key.name == "LEN" && allows_block_length_ && values.is_integer()) {
-      int32_t& length = block_lengths_.emplace_back(block_.cells.site_count - 1, 0).second;
-      for (size_t index = 0; index < size_t{shape.value_count} * source_.sample_count; ++index) {
-        length = std::max(length, values.get_integer(index));
-      }
-    }
-    return check_key_values(NameKind::kFormat, key, values);
+    FIDELIS_TRY(check_key_values(NameKind::kFormat, key, values));
+    if (key.name != "LEN" || !allows_block_length_) return {};
+    block_lengths_.emplace_back(block_.cells.site_count - 1, find_max_block_length(values));
+    return values.is_integer() ? Status() : check_block_lengths(values);
   }
 
   Status convert_genotypes(const HeaderKey& key, FieldShape shape, MutableByteSpan calls) {
@@ -284,7 +281,7 @@ class BlockBuilder {
   /// Whether the current record has the alleles of a reference block.
   bool allows_block_length_ = false;
   /// The site index and the greatest FORMAT/LEN of each such record.
-  std::vector<std::pair<uint32_t, int32_t>> block_lengths_;
+  std::vector<std::pair<uint32_t, uint32_t>> block_lengths_;
   // Reused between records.
   RecordFormat format_;
   std::vector<int32_t> filter_indexes_;
