@@ -1,17 +1,20 @@
 # S15: A withdrawn sample's FORMAT/LEN survives as the record's span
 
-Status: open.
+Status: fixed.
 
 - **Found by** the model that tested the part `access`.
-- **How it shows.** With LEN 4321 withdrawn and LEN 20 remaining, `variant_length` is 4321 after the erasure.
-- **Cause,** from reading the code. The site chunk stores the span of the greatest LEN, and the erasure rewrites only INFO.
-- **Fix.** The erasure reads the remaining samples' LEN and shortens the stored spans (`FieldUsage`). A scan or a dataset
-  of a batch with LEN that began before the withdrawal therefore fails.
-- **Tests.** `access/block_span_reveals_withdrawn_length.py`, `test_erasure_shortens_spans_to_the_remaining_lengths`.
-- **Cost.** Each erasure reads LEN of the whole batch.
-- **What remains.** The span is the former one until the erasure (`known/span_keeps_withdrawn_length_until_erasure.py`). A
-  query that starts in between returns the site chunks of its start or fails (D33); if the erasure had already rewritten
-  some of them, it gets both kinds of spans.
-  Hiding it at once needs all samples' LEN before a region is searched, which
-  was not built. A batch that an earlier version erased keeps its spans until its next withdrawal. INFO/END and the
-  manifest's `max_end` stay as stored.
+- **How it showed.** With LEN 4321 withdrawn and LEN 20 remaining, `variant_length` was 4321: at first for good, and after
+  the first fix until the erasure.
+- **Cause.** The site chunk stores the span of the greatest LEN.
+- **Fix.** The erasure shortens the stored spans (`FieldUsage`). Until then, a scan asks the nodes for the greatest remaining
+  LEN of each record that LEN extends (`FieldRedactor`, with Usage tasks). It shortens the spans before it merges batches,
+  and omits the records that no longer reach its regions. That gives the same result on a rewritten chunk. A stripe that an
+  earlier version erased lacks `has_redacted_fields`, counts as unerased, and is erased again.
+- **Options.** A node cannot mask spans as it masks INFO, because the other tiles are on other nodes. Shortening them before
+  the search of a region would need the site columns of whole site groups in memory; the stored spans already find a superset.
+  Pinning the digests of site chunks, the former approach, failed queries and could mix spans (D33).
+- **Tests.** `access/block_span_reveals_withdrawn_length.py`, `known/span_keeps_withdrawn_length_until_erasure.py`,
+  `clients/cpp_api_keeps_withdrawn_span.py`, `answers/earlier_erasure_left_spans_and_keys.py`, and
+  `test_answers_equal_those_of_a_batch_without_the_sample`, in which 18 queries differed without the fix.
+- **Cost.** Each erasure reads LEN of the whole batch, and until then so does each scan, for its regions.
+- **Limits.** INFO/END and the manifest's `max_end` stay as stored. A modified client can read the stored spans until the erasure.

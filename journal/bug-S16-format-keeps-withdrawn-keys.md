@@ -1,17 +1,21 @@
 # S16: FORMAT keeps keys that only the withdrawn sample had
 
-Status: open.
+Status: fixed.
 
 - **Found by** the model that tested the part `access`.
-- **How it shows.** After the erasure, `GT:PGT:PID` with only missing values marks the withdrawn sample's phased call.
-- **Cause,** from reading the code. `find_narrowest_shape` never narrows below one value, and the erasure keeps each record's
-  format.
-- **Fix.** A scan of all remaining samples omits such keys at once (`omit_unused_fields`). For subsets, the erasure marks them in
-  the site chunk's format table (`FieldUsage`).
+- **How it showed.** `GT:PGT:PID` with only missing values marked the withdrawn sample's phased call: at first for good,
+  and after the first fix in a sample subset until the erasure.
+- **Cause.** The site chunk stores each record's FORMAT keys.
+- **Fix.** A scan of all remaining samples omits such keys by its own cells (`omit_unused_fields`). For subsets, the erasure
+  marks them in the format table (`FieldUsage`). Until then, a scan asks the nodes about each key that its selected samples
+  lack (`FieldRedactor`), in up to 8 tiles at a time, until one has a value. It uses the grants of an ordinary plan, which hide
+  withdrawn samples. Earlier erasures are repeated, as for S15.
+- **A further withdrawal** during such a scan makes it plan the remaining samples again. It finishes if one of them has each
+  key in question. Otherwise its snapshot depends on cells that it may no longer read, and it fails.
 - **Options.** The keys cannot leave the table, because tiles are decoded with its shapes and are replaced at other times.
   Omitting every key that the selected samples lack would need no stored mark, but would change most rows of one sample.
-- **Tests.** `access/format_column_reveals_withdrawn_call.py`, `test_format_has_only_keys_of_remaining_samples`.
+- **Tests.** `access/format_column_reveals_withdrawn_call.py`, `known/subset_keeps_withdrawn_keys_until_erasure.py`,
+  `tests/python/test_pending_erasure.py`.
 - **Cost.** An erasure reads all fields of 2,048 samples, and sparse fields of all samples. It also rewrites the site chunks of
   batches without AC, unless they have only GT.
-- **What remains.** A subset has the keys until the erasure (`known/subset_keeps_withdrawn_keys_until_erasure.py`), or until the
-  next one if an earlier version erased the batch. A modified client can read the marked keys, like the stored widths.
+- **Limit.** A modified client can read the stored keys, like the stored widths.

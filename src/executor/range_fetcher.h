@@ -38,7 +38,6 @@ class RangeFetcher {
   RangeFetcher(ScanResources& resources, std::shared_ptr<EventLoop> loop,
                proto::TrafficClass traffic_class, ScanStats& stats);
 
-  proto::TrafficClass get_traffic_class() const { return traffic_class_; }
   /// Cancels the pending requests.
   ~RangeFetcher();
 

@@ -86,6 +86,16 @@ struct ScanRequest {
     return (site_columns & kSiteInfo) != 0 &&
            (!info_key_names || std::ranges::count(*info_key_names, name) > 0);
   }
+  /// Returns a request for tasks on all tiles of the same regions, in any layout.
+  ScanRequest make_tile_request() const {
+    return {.regions = regions,
+            .field_names = std::vector<std::string>(),
+            .site_columns = kSiteCore,
+            .lists_tile_slots = true,
+            .loads_sample_names = false,
+            .memory_limit_bytes = memory_limit_bytes,
+            .traffic_class = traffic_class};
+  }
   bool names_samples() const { return !sample_names.empty() && !excludes_samples; }
 };
 

@@ -27,7 +27,7 @@ struct ScanBatch {
   bool has_alternate_counts = false;
   /// The site slots that may overlap the regions, and their tiles with selected samples.
   std::vector<proto::LocatedSlot> slots;
-  /// Site chunks may still hold AC, AN and AF that count a withdrawn sample.
+  /// Site chunks may still hold the AC, AN, AF, spans and FORMAT keys of a withdrawn sample.
   bool has_unerased_samples = false;
   /// The name of each of `sample_indexes`, if ScanRequest::loads_sample_names is set.
   SampleNames sample_names = {};
@@ -41,6 +41,9 @@ struct ScanBatch {
   bool reads_stored_counts = true;
   /// The scan returns one of those values, and `has_unerased_samples` holds.
   bool needs_recount = false;
+  /// What the scan's FieldRedactor does for the batch.
+  bool needs_span_redaction = false;
+  bool needs_key_redaction = false;
   /// It is among ScanRequest::stored_ploidy_batch_names.
   bool requires_stored_ploidy = false;
 
@@ -71,6 +74,8 @@ struct ScanSnapshot {
   google::protobuf::RepeatedPtrField<proto::NodeEndpoint> nodes;
   /// The batches with `needs_recount`, with all their remaining samples and tiles. Null for none.
   std::shared_ptr<const ScanSnapshot> recount_snapshot = {};
+  /// The same for `needs_span_redaction` and `needs_key_redaction`.
+  std::shared_ptr<const ScanSnapshot> usage_snapshot = {};
 };
 
 }  // namespace fidelis

@@ -1,7 +1,6 @@
 #include "executor/stripe_directory.h"
 
 #include "executor/snapshot_guard.h"
-#include "executor/span_versions.h"
 #include "executor/tuning.h"
 
 namespace fidelis {
@@ -63,14 +62,6 @@ void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
 Status StripeDirectory::store_response(const ScanBatch& batch, TimePoint request_time,
                                        Result<proto::GetStripesResponse> reply) {
   proto::GetStripesResponse response = FIDELIS_TRY(std::move(reply));
-  // An erasure's own scans overlap the erasure of other stripes, and return no spans.
-  if (fetcher_.get_traffic_class() == proto::TRAFFIC_CLASS_SCAN) {
-    const SiteDigests digests = list_unerased_site_digests(batch);
-    for (const proto::Stripe& stripe : response.stripes()) {
-      for (const proto::Slot& slot : stripe.slots())
-        FIDELIS_TRY(check_site_digest(batch, digests, slot));
-    }
-  }
   fetcher_.update_nodes(response.nodes());
   const auto nodes = std::make_shared<const NodeEndpoints>(std::move(*response.mutable_nodes()));
   for (proto::Stripe& stripe : *response.mutable_stripes()) {

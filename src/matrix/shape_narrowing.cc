@@ -107,21 +107,14 @@ bool is_omissible_field(const CallFields& fields, FieldId field_id) {
          field_id != fields.block_length;
 }
 
-void omit_unused_fields(BatchRows& rows, const CallFields& fields, uint32_t withdrawal_count,
-                        bool has_all_samples) {
+void omit_fields(BatchRows& rows, const CallFields& fields,
+                 const std::function<bool(uint32_t, const RecordField&)>& is_unused) {
   std::shared_ptr<SiteBlock> sites;
   for (uint32_t site_index = 0; site_index < rows.sites->get_site_count(); ++site_index) {
-    const auto is_unused = [&](const RecordField& field) {
-      if (field.omission_withdrawal_count != 0 &&
-          field.omission_withdrawal_count <= withdrawal_count)
-        return true;
-      return has_all_samples && is_omissible_field(fields, field.field_id) &&
-             !has_any_value(find_field_cells(rows.cells, site_index, field.field_id),
-                            rows.cells.sample_count);
-    };
-    if (std::ranges::none_of(rows.sites->get_format(site_index), is_unused)) continue;
+    const auto is_omitted = [&](const RecordField& field) { return is_unused(site_index, field); };
+    if (std::ranges::none_of(rows.sites->get_format(site_index), is_omitted)) continue;
     RecordFormat format = rows.sites->get_format(site_index);
-    std::erase_if(format, is_unused);
+    std::erase_if(format, is_omitted);
     for (FieldColumn& column : rows.cells.columns) {
       if (is_omissible_field(fields, column.field_id)) {
         column.shapes[site_index] = find_field_shape(format, column.field_id);
@@ -133,6 +126,17 @@ void omit_unused_fields(BatchRows& rows, const CallFields& fields, uint32_t with
   if (!sites) return;
   rows.site_slots.clear();
   rows.sites = sites;
+}
+
+void omit_unused_fields(BatchRows& rows, const CallFields& fields, uint32_t withdrawal_count,
+                        bool has_all_samples) {
+  omit_fields(rows, fields, [&](uint32_t site_index, const RecordField& field) {
+    if (field.omission_withdrawal_count != 0 && field.omission_withdrawal_count <= withdrawal_count)
+      return true;
+    return has_all_samples && is_omissible_field(fields, field.field_id) &&
+           !has_any_value(find_field_cells(rows.cells, site_index, field.field_id),
+                          rows.cells.sample_count);
+  });
 }
 
 void narrow_shapes(BatchRows& rows) {

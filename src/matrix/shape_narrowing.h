@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "matrix/field_cells.h"
 #include "matrix/record_schema.h"
 #include "matrix/row_block.h"
@@ -18,6 +20,10 @@ bool has_any_value(const FieldCells& cells, uint32_t sample_count);
 
 /// False for a field whose presence changes the meaning of its record.
 bool is_omissible_field(const CallFields& fields, FieldId field_id);
+
+/// Removes from each record the fields for which `is_unused` holds, given its site index.
+void omit_fields(BatchRows& rows, const CallFields& fields,
+                 const std::function<bool(uint32_t, const RecordField&)>& is_unused);
 
 /// Removes the fields that only withdrawn samples may have had: those with an
 /// `omission_withdrawal_count` of 1 to `withdrawal_count`, and, if `rows` has all remaining

@@ -5,6 +5,7 @@
 #include "operators/cells_operator.h"
 #include "operators/counts_operator.h"
 #include "operators/sites_operator.h"
+#include "operators/usage_operator.h"
 
 namespace fidelis {
 namespace {
@@ -15,7 +16,7 @@ constexpr Duration kOperatorTime = 1ns;
 
 Status check_operator_count(const proto::TileTask& task) {
   const int operator_count = task.has_cells() + task.has_counts() + task.has_calls() +
-                             task.has_sites() + task.has_carriers();
+                             task.has_sites() + task.has_carriers() + task.has_usage();
   if (operator_count == 1) return {};
   return make_error(ErrorCode::kInvalidArgument, "the task has operator_count={}, expected 1",
                     operator_count);
@@ -25,6 +26,7 @@ Result<Bytes> run_operator(const proto::TileTask& task, const SelectedTile& tile
   if (task.has_cells()) return run_cells_operator(task.cells(), tile);
   if (task.has_counts()) return run_counts_operator(task.counts(), tile);
   if (task.has_calls()) return run_calls_operator(task.calls(), tile);
+  if (task.has_usage()) return run_usage_operator(task.usage(), tile);
   return run_carriers_operator(task.carriers(), tile);
 }
 

@@ -338,22 +338,19 @@ void pin_span_versions(const ScanSnapshot& snapshot, const RowBlock& block,
     };
     const bool has_formats = sites.format_indexes.size() == sites.get_site_count();
     if (has_formats && std::ranges::none_of(sites.formats, has_length)) continue;
-    pinned.span_versions[index] = {batch.withdrawn_sample_count, list_unerased_site_digests(batch)};
+    pinned.span_versions[index] = batch.withdrawn_sample_count;
   }
 }
 
 Status check_span_versions(const ScanSnapshot& snapshot, const PinnedSnapshot& pinned) {
-  for (const auto& [index, version] : pinned.span_versions) {
+  for (const auto& [index, withdrawn_sample_count] : pinned.span_versions) {
     const ScanBatch& batch = snapshot.batches.at(index);
-    const auto& [withdrawn_sample_count, digests] = version;
     if (batch.withdrawn_sample_count != withdrawn_sample_count) {
       return make_error(ErrorCode::kConflict,
                         "a sample of batch \"{}\" has been withdrawn, which may shorten the spans "
                         "of FORMAT/LEN",
                         batch.manifest->batch_name());
     }
-    for (const proto::LocatedSlot& located : batch.slots)
-      FIDELIS_TRY(check_site_digest(batch, digests, located.slot()));
   }
   return {};
 }

@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "executor/span_versions.h"
 #include "query/arrays/array.h"
 #include "query/arrays/measured_block.h"
 #include "query/view/view.h"
@@ -51,9 +50,9 @@ struct PinnedSnapshot {
   std::vector<std::string> stored_ploidy_batch_names;
   /// By contig, identifies where each batch has a sample of known ploidy, selected or not.
   std::map<std::string, std::string> known_ploidy_ranges;
-  /// By index of a batch with FORMAT/LEN, its withdrawn sample count and
-  /// list_unerased_site_digests(). The erasure of any sample may shorten its spans.
-  std::map<uint32_t, std::pair<uint32_t, SiteDigests>> span_versions;
+  /// By index of a batch with FORMAT/LEN, its withdrawn sample count. The withdrawal of any sample
+  /// may shorten its spans.
+  std::map<uint32_t, uint32_t> span_versions;
 };
 
 struct RowIndex {

@@ -7,6 +7,7 @@
 #include "executor/catalog_queries.h"
 #include "executor/snapshot_guard.h"
 #include "matrix/record_schema.h"
+#include "matrix/shape_narrowing.h"
 #include "model/info_keys.h"
 #include "model/sample_runs.h"
 #include "query/scan/block_span_check.h"
@@ -82,6 +83,18 @@ void choose_count_source(const ScanRequest& request, size_t batch_count, ScanBat
       });
 }
 
+void choose_redactions(const ScanRequest& request, ScanBatch& batch) {
+  // Ingest and erasure select records by POS alone, and return nothing to a user.
+  if (!batch.has_unerased_samples || request.traffic_class != proto::TRAFFIC_CLASS_SCAN) return;
+  const CallFields fields = make_record_schema(*batch.manifest).fields;
+  batch.needs_span_redaction = fields.block_length.has_value();
+  // The cells of all remaining samples show the unused keys themselves.
+  batch.needs_key_redaction = !batch.selects_remaining_samples() &&
+                              std::ranges::any_of(batch.field_ids, [&](FieldId field_id) {
+                                return is_omissible_field(fields, field_id);
+                              });
+}
+
 Result<std::vector<ScanBatch>> load_batches(
     ScanResources& resources, const ScanRequest& request,
     google::protobuf::RepeatedPtrField<proto::BatchPlan>& plans) {
@@ -111,6 +124,7 @@ Result<std::vector<ScanBatch>> load_batches(
     if (batch.sample_names.empty()) batch.sample_names = std::move(contents[index].sample_names);
     batch.field_ids = FIDELIS_TRY(select_fields(request, *batch.manifest));
     choose_count_source(request, batches.size(), batch);
+    choose_redactions(request, batch);
     batch.requires_stored_ploidy =
         std::ranges::count(request.stored_ploidy_batch_names, batch.manifest->batch_name()) > 0;
   }
@@ -196,29 +210,51 @@ Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest&
   return snapshot;
 }
 
+Error make_plan_conflict() {
+  return {ErrorCode::kConflict, "a withdrawal came between the two plans of a scan"};
+}
+
+/// Plans all remaining samples of the batches for which `is_selected` holds; null for none.
+/// Errors: kConflict when one of them has been withdrawn.
+Result<std::shared_ptr<const ScanSnapshot>> plan_remaining_samples(
+    ScanResources& resources, const ScanRequest& request, const ScanSnapshot& snapshot,
+    const std::function<bool(const ScanBatch&)>& is_selected, bool is_repeated) {
+  ScanRequest tile_request;
+  for (const ScanBatch& batch : snapshot.batches) {
+    if (!is_selected(batch)) continue;
+    if (tile_request.batch_names.empty()) tile_request = request.make_tile_request();
+    tile_request.batch_names.push_back(batch.manifest->batch_name());
+  }
+  if (tile_request.batch_names.empty()) return std::shared_ptr<const ScanSnapshot>();
+  Result<ScanSnapshot> planned = fetch_snapshot(resources, tile_request, is_repeated);
+  if (planned.has_code(ErrorCode::kNotFound)) return make_plan_conflict();
+  return std::make_shared<const ScanSnapshot>(FIDELIS_TRY(std::move(planned)));
+}
+
 /// Sets `recount_snapshot`. Errors: kConflict when a withdrawal has changed one of its batches.
 Status plan_recount(ScanResources& resources, const ScanRequest& request, ScanSnapshot& snapshot) {
-  ScanRequest count_request{.field_names = std::vector<std::string>(),
-                            .site_columns = kSiteCore,
-                            .lists_tile_slots = true,
-                            .loads_sample_names = false};
+  snapshot.recount_snapshot = FIDELIS_TRY(plan_remaining_samples(
+      resources, request, snapshot, &ScanBatch::needs_recount, /*is_repeated=*/false));
+  if (!snapshot.recount_snapshot) return {};
   const auto get_version = [](const ScanBatch& batch) {
     return std::pair(batch.manifest->attempt_id(), batch.withdrawn_sample_count);
   };
   std::vector<std::pair<uint64_t, uint32_t>> versions;
   for (const ScanBatch& batch : snapshot.batches) {
-    if (!batch.needs_recount) continue;
-    count_request.batch_names.push_back(batch.manifest->batch_name());
-    versions.push_back(get_version(batch));
+    if (batch.needs_recount) versions.push_back(get_version(batch));
   }
-  if (versions.empty()) return {};
-  count_request.regions = request.regions;
-  Result<ScanSnapshot> counted = fetch_snapshot(resources, count_request, /*is_repeated=*/false);
-  if (counted.has_code(ErrorCode::kNotFound) ||
-      (counted && !std::ranges::equal(counted->batches, versions, {}, get_version))) {
-    return Error{ErrorCode::kConflict, "a withdrawal came between the two plans of a scan"};
-  }
-  snapshot.recount_snapshot = std::make_shared<ScanSnapshot>(FIDELIS_TRY(std::move(counted)));
+  if (std::ranges::equal(snapshot.recount_snapshot->batches, versions, {}, get_version)) return {};
+  return make_plan_conflict();
+}
+
+/// Sets `usage_snapshot`, which may follow a further withdrawal; UsageReader allows for that.
+Status plan_usage(ScanResources& resources, const ScanRequest& request, bool is_repeated,
+                  ScanSnapshot& snapshot) {
+  const auto needs_redaction = [](const ScanBatch& batch) {
+    return batch.needs_span_redaction || batch.needs_key_redaction;
+  };
+  snapshot.usage_snapshot = FIDELIS_TRY(
+      plan_remaining_samples(resources, request, snapshot, needs_redaction, is_repeated));
   return {};
 }
 
@@ -289,11 +325,12 @@ Session& ScanClient::get_session() const { return *resources_->session; }
 
 Result<std::unique_ptr<Scan>> ScanClient::open_scan(ScanRequest request) {
   const TimePoint start_time = Clock::now();
-  bool is_repeated = false;
+  uint32_t attempt_count = 0;
   ScanSnapshot snapshot = FIDELIS_TRY(repeat_on_conflict([&]() -> Result<ScanSnapshot> {
-    ScanSnapshot planned =
-        FIDELIS_TRY(fetch_snapshot(*resources_, request, std::exchange(is_repeated, true)));
+    const bool is_repeated = attempt_count++ > 0;
+    ScanSnapshot planned = FIDELIS_TRY(fetch_snapshot(*resources_, request, is_repeated));
     FIDELIS_TRY(plan_recount(*resources_, request, planned));
+    FIDELIS_TRY(plan_usage(*resources_, request, is_repeated, planned));
     return planned;
   }));
   FIDELIS_TRY(check_block_spans(*this, request, snapshot));

@@ -8,6 +8,7 @@
 
 #include "base/allocation_failure.h"
 #include "base/large_allocator.h"
+#include "query/scan/field_redactor.h"
 #include "query/scan/info_recounter.h"
 #include "query/scan/pipeline/batch_prefetcher.h"
 #include "query/scan/pipeline/block_builder.h"
@@ -52,6 +53,7 @@ Result<std::unique_ptr<ScanExecution>> ScanExecution::create_execution(ScanResou
   request.site_columns |= kSiteCore;
   for (const ScanBatch& batch : snapshot.batches) {
     const RecordSchema& schema = schemas.emplace_back(make_record_schema(*batch.manifest));
+    if (batch.needs_span_redaction) request.site_columns |= SiteRequest::kSpanColumns;
     if (snapshot.batches.size() == 1) continue;
     request.needs_only_carrier_rows = false;
     // The columns of the row key.
@@ -139,6 +141,11 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
       return std::make_shared<InfoRecounter>(resources_, request_, snapshot_);
     }));
   }
+  if (snapshot_.usage_snapshot) {
+    redactor_ = FIDELIS_TRY(catch_allocation_failure([&]() -> Result<decltype(redactor_)> {
+      return std::make_shared<FieldRedactor>(resources_, request_, snapshot_, schemas_);
+    }));
+  }
   const auto control_promise = std::make_shared<std::promise<double>>();
   std::future<double> control_seconds = control_promise->get_future();
   resources_.control_pool.submit_task([&, control_promise] {
@@ -153,8 +160,10 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
   loop_->wake_thread();
   stats_.serial_seconds += control_seconds.get() + consumer_seconds;
   if (recounter_) recounter_->cancel_counts();
+  if (redactor_) redactor_->cancel_reads();
   blocks_.drain_tasks();
   recounter_.reset();
+  redactor_.reset();
   stats_.has_withdrawn_samples = status.has_code(ErrorCode::kConflict);
   stats_.total_seconds = get_elapsed_seconds(start_time_);
   return status;
@@ -190,8 +199,9 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
       break;
     } else {
       const uint64_t target_bytes = window_.get_target_block_size(thread_count);
-      auto slices = window_.can_add_block() ? cut_block(queues, target_bytes, includes_context_)
-                                            : std::nullopt;
+      auto slices = window_.can_add_block() && !has_undecided_block_
+                        ? cut_block(queues, target_bytes, includes_context_)
+                        : std::nullopt;
       const bool has_block = slices.has_value();
       if (has_block) submit_block(std::move(*slices), process);
       // Also between blocks, because each response makes room for another request.
@@ -222,8 +232,10 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
   size_bytes = std::max(size_bytes, static_cast<uint64_t>(max_merged_bytes * row_expansion));
   std::shared_ptr<void> reservation = window_.add_block(
       size_bytes, std::reduce(slab_sizes_.begin(), slab_sizes_.end()), row_expansion);
-  blocks_.submit_task([this, &process, reservation = std::move(reservation),
-                       sequence_number = blocks_.get_submitted_count(),
+  const bool may_be_empty = redactor_ && redactor_->may_omit_all_sites(slices);
+  if (may_be_empty) has_undecided_block_ = true;
+  blocks_.submit_task([this, &process, may_be_empty, reservation = std::move(reservation),
+                       sequence_number = blocks_.get_submitted_count() - empty_block_count_,
                        slices = std::move(slices)]() mutable {
     auto result = catch_allocation_failure(
         [&] { return run_block(sequence_number, std::move(slices), process); });
@@ -233,7 +245,9 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
       // At once, because the blocks before it may take long.
       stop_scan(result.get_error());
     }
-    if (window_.finish_processing()) loop_->wake_thread();
+    if (result && result->consume_functions.empty()) ++empty_block_count_;
+    if (may_be_empty) has_undecided_block_ = false;
+    if (window_.finish_processing() || may_be_empty) loop_->wake_thread();
     return result;
   });
 }
@@ -259,10 +273,13 @@ Status ScanExecution::process_block(uint64_t sequence_number, BlockSlices slices
                                     const Scan::ProcessFunction& process,
                                     BlockResult& result) const {
   ThreadPool& thread_pool = *resources_.options.thread_pool;
+  if (redactor_) FIDELIS_TRY(redactor_->shorten_spans(slices));
   RowBlock block = FIDELIS_TRY(
       build_row_block(plans_, schemas_, std::exchange(slices, {}), thread_pool,
                       thread_pool.get_max_thread_count() / window_.get_running_count()));
+  if (block.row_count == 0) return {};
   block.sequence_number = sequence_number;
+  if (redactor_) FIDELIS_TRY(redactor_->omit_unused_keys(block));
   if (recounter_) FIDELIS_TRY(recounter_->recount_block(block));
   measure_block(block, includes_context_, result);
   const TimePoint start_time = Clock::now();

@@ -15,6 +15,7 @@
 
 namespace fidelis {
 
+class FieldRedactor;
 class InfoRecounter;
 
 /// A block that has been processed and awaits the consumer.
@@ -63,7 +64,7 @@ class ScanExecution {
   void submit_block(BlockSlices slices, const Scan::ProcessFunction& process);
   Result<BlockResult> run_block(uint64_t sequence_number, BlockSlices slices,
                                 const Scan::ProcessFunction& process) const;
-  /// Adds the block of `slices` to `result`.
+  /// Adds the block of `slices` to `result`, unless it has no row.
   Status process_block(uint64_t sequence_number, BlockSlices slices,
                        const Scan::ProcessFunction& process, BlockResult& result) const;
   void consume_results(const ProgressCallback& progress);
@@ -77,6 +78,12 @@ class ScanExecution {
   std::vector<BatchPlan> plans_;
   /// Null unless the scan runs and has a ScanSnapshot::recount_snapshot.
   std::shared_ptr<InfoRecounter> recounter_;
+  /// The same for a ScanSnapshot::usage_snapshot.
+  std::shared_ptr<FieldRedactor> redactor_;
+  /// A block that it leaves without rows gets no sequence number, so the next block waits for one
+  /// that may be such.
+  std::atomic<bool> has_undecided_block_ = false;
+  std::atomic<uint64_t> empty_block_count_ = 0;
   ScanLimits limits_;
   const std::shared_ptr<EventLoop> loop_ = std::make_shared<EventLoop>();
   /// Its status is the outcome of the scan.

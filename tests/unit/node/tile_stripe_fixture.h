@@ -52,7 +52,7 @@ class TileStripeFixture : public NodeFixture {
     }
     for (const uint32_t sample_index : {1, 2, 9, 23}) selection.add_sample_indexes(sample_index);
     selection.add_field_ids(0);
-    std::vector<proto::TileTask> tasks(4, selection);
+    std::vector<proto::TileTask> tasks(5, selection);
     tasks[0].mutable_cells()->set_frame_site_count(256);
     *tasks[1].mutable_counts()->mutable_call_fields() = encode_call_fields({.genotype = 0});
     tasks[1].mutable_counts()->set_lists_carriers(true);
@@ -61,6 +61,7 @@ class TileStripeFixture : public NodeFixture {
     calls.mutable_allele_counts()->Resize(300, 1);
     calls.mutable_allele_indexes()->Resize(300, 1);
     *tasks[3].mutable_carriers()->mutable_call_fields() = calls.call_fields();
+    tasks[4].mutable_usage()->set_reads_block_lengths(true);
     // Only the Sites operator, which reads no cell, is left out.
     const auto& descriptor = *proto::TileTask::descriptor();
     size_t operator_count = 0;

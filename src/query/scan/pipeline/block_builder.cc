@@ -115,6 +115,35 @@ void add_sites(BatchRows& rows, std::span<const RowSlice> slices) {
   rows.sites = slices.empty() ? kNoSites : concatenate_sites(site_slices);
 }
 
+/// Returns the sites of `slices` whose element of `spans` is not 0.
+std::vector<RowSlice> select_slices(std::span<const RowSlice> slices,
+                                    std::span<const uint32_t> spans) {
+  std::vector<RowSlice> selected;
+  for (const RowSlice& slice : slices) {
+    const auto& [page, range] = slice.sites;
+    for (uint32_t offset = 0; offset < range.count; ++offset) {
+      if (spans[offset] == 0) continue;
+      if (offset == 0 || spans[offset - 1] == 0) {
+        selected.push_back({{page, {range.first + offset, 0}},
+                            slice.slab,
+                            slice.first_slab_site + offset,
+                            slice.is_context});
+      }
+      ++selected.back().sites.range.count;
+    }
+    spans = spans.subspan(range.count);
+  }
+  return selected;
+}
+
+void replace_spans(BatchRows& rows, std::vector<uint32_t> spans) {
+  std::erase(spans, 0);
+  if (spans == rows.sites->reference_lengths) return;
+  const auto sites = std::make_shared<SiteBlock>(*rows.sites);
+  sites->reference_lengths = std::move(spans);
+  rows.sites = sites;
+}
+
 /// By site.
 std::vector<uint64_t> sum_ploidies(const CallFields& fields, const BatchRows& rows) {
   std::vector<uint64_t> sums(rows.sites->get_site_count());
@@ -151,16 +180,24 @@ Result<RowBlock> build_row_block(std::span<const BatchPlan> plans,
     block.end_position = slices.own_positions->end;
   }
   block.batches.resize(slices.batches.size());
-  for (size_t i = 0; i < block.batches.size(); ++i) add_sites(block.batches[i], slices.batches[i]);
+  std::map<size_t, std::vector<RowSlice>> selected_slices;
+  for (const auto& [index, spans] : slices.spans)
+    selected_slices[index] = select_slices(slices.batches[index], spans);
+  const auto get_slices = [&](size_t index) -> std::span<const RowSlice> {
+    return selected_slices.contains(index) ? selected_slices.at(index) : slices.batches[index];
+  };
+  for (size_t i = 0; i < block.batches.size(); ++i) add_sites(block.batches[i], get_slices(i));
+  for (const auto& [index, spans] : slices.spans) replace_spans(block.batches[index], spans);
   merge_rows(block, schemas);
   // Last, so that the cells are still in the cache when the block is processed.
   FIDELIS_TRY(decode_slabs(slices, thread_pool, max_thread_count));
   for (size_t i = 0; i < block.batches.size(); ++i) {
-    if (!slices.batches[i].empty() && slices.batches[i].front().slab->get_packed_rows()) {
-      add_packed_rows(block.batches[i], slices.batches[i]);
+    const std::span<const RowSlice> batch_slices = get_slices(i);
+    if (!batch_slices.empty() && batch_slices.front().slab->get_packed_rows()) {
+      add_packed_rows(block.batches[i], batch_slices);
       continue;
     }
-    add_cells(block.batches[i], plans[i], slices.batches[i], slices.own_positions.has_value());
+    add_cells(block.batches[i], plans[i], batch_slices, slices.own_positions.has_value());
     if (plans[i].narrows_shapes()) {
       narrow_batch_shapes(*plans[i].batch, schemas[i].fields, block.batches[i]);
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -87,6 +88,8 @@ struct BlockSlices {
   std::vector<std::vector<RowSlice>> batches;
   /// Set for a block with context.
   std::optional<PositionRange> own_positions;
+  /// By queue index, what replaces the stored span of each site. 0 omits the site.
+  std::map<size_t, std::vector<uint32_t>> spans = {};
 };
 
 /// Takes the next block from `queues`: whole positions of one contig. Returns nothing when the

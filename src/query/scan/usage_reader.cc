@@ -1,0 +1,165 @@
+#include "query/scan/usage_reader.h"
+
+#include <algorithm>
+
+#include "base/byte_io.h"
+#include "executor/scan_resources.h"
+#include "executor/task_executor.h"
+#include "operators/task_selection.h"
+
+namespace fidelis {
+namespace {
+
+constexpr size_t kThreadCount = 2;
+/// These two bound the input of a task, and the results that one call holds.
+constexpr size_t kMaxQuerySiteCount = 8192;
+constexpr size_t kMaxConcurrentTileCount = 8;
+
+Error make_withdrawal_error(const ScanBatch& batch) {
+  return make_error(ErrorCode::kConflict,
+                    "a sample of batch \"{}\" was withdrawn during the scan, which may change the "
+                    "FORMAT keys or the span of a record; run the query again",
+                    batch.manifest->batch_name());
+}
+
+proto::TileTask make_task(const UsageQuery& query, bool reads_block_lengths) {
+  std::vector<uint32_t> site_indexes(query.sites.size());
+  std::ranges::transform(query.sites, site_indexes.begin(), &SiteUsage::site_index);
+  proto::TileTask task;
+  set_task_sites(site_indexes, task);
+  task.add_field_ids(query.field_id);
+  task.mutable_usage()->set_reads_block_lengths(reads_block_lengths);
+  return task;
+}
+
+Status add_result(ByteSpan result, UsageQuery& query) {
+  ByteReader reader(result);
+  for (SiteUsage& site : query.sites)
+    site.value = std::clamp<uint64_t>(reader.read_varint(), site.value, site.max_value);
+  if (!reader.has_failed() && reader.get_remaining().empty()) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "a Usage result of size_bytes={} does not fit site_count={}", result.size(),
+                    query.sites.size());
+}
+
+uint64_t count_samples(const ScanSnapshot& snapshot) {
+  uint64_t sample_count = 0;
+  for (const ScanBatch& batch : snapshot.batches) sample_count += batch.sample_indexes.size();
+  return sample_count;
+}
+
+auto find_batch(const ScanSnapshot& snapshot, const ScanBatch& batch) {
+  return std::ranges::find(snapshot.batches, batch.manifest->attempt_id(),
+                           [](const ScanBatch& other) { return other.manifest->attempt_id(); });
+}
+
+}  // namespace
+
+struct UsageReader::TaskSource {
+  TaskSource(ScanResources& resources, const ScanRequest& request,
+             std::shared_ptr<const ScanSnapshot> usage_snapshot)
+      : snapshot(std::move(usage_snapshot)), executor(resources, request, *snapshot) {}
+
+  /// The first tile usually decides most sites, so the number of concurrent tiles starts at 1.
+  Status read_tiles(size_t batch_index, bool reads_block_lengths,
+                    std::vector<UsageQuery>& queries) {
+    const auto all_tiles = FIDELIS_TRY(list_tile_samples(snapshot->batches[batch_index]));
+    size_t tile_count = 1;
+    for (std::span remaining = all_tiles; !remaining.empty() && !queries.empty();) {
+      const auto tiles = remaining.first(std::min(tile_count, remaining.size()));
+      remaining = remaining.subspan(tiles.size());
+      tile_count = std::min(2 * tile_count, kMaxConcurrentTileCount);
+      std::vector<std::pair<UsageQuery*, TaskFuture>> calls;
+      for (UsageQuery& query : queries) {
+        const proto::TileTask task = make_task(query, reads_block_lengths);
+        for (const TileSamples& tile : tiles) {
+          calls.emplace_back(&query, executor.submit_task(batch_index, query.site_group_index, tile,
+                                                          task, 2 * query.sites.size()));
+        }
+      }
+      for (auto& [query, future] : calls) {
+        const Buffer result = FIDELIS_TRY(future.get());
+        FIDELIS_TRY(add_result(result.get_span(), *query));
+      }
+      for (UsageQuery& query : queries)
+        std::erase_if(query.sites, [](SiteUsage site) { return site.value == site.max_value; });
+      std::erase_if(queries, [](const UsageQuery& query) { return query.sites.empty(); });
+    }
+    return {};
+  }
+
+  const std::shared_ptr<const ScanSnapshot> snapshot;
+  TaskExecutor executor;
+};
+
+void add_usage_site(FieldId field_id, uint32_t site_group_index, SiteUsage site,
+                    std::vector<UsageQuery>& queries) {
+  if (queries.empty() || queries.back().field_id != field_id ||
+      queries.back().site_group_index != site_group_index ||
+      queries.back().sites.back().site_index >= site.site_index ||
+      queries.back().sites.size() == kMaxQuerySiteCount) {
+    queries.push_back({field_id, site_group_index});
+  }
+  queries.back().sites.push_back(site);
+}
+
+UsageReader::UsageReader(const ScanResources& resources, const ScanRequest& request,
+                         std::shared_ptr<const ScanSnapshot> snapshot)
+    : client_(resources.session, {.thread_pool = std::make_shared<ThreadPool>(kThreadCount),
+                                  .index_cache_bytes = 0,
+                                  .site_cache_bytes = 0,
+                                  .retry_timeout = resources.options.retry_timeout}),
+      request_(request.make_tile_request()),
+      source_(
+          std::make_shared<TaskSource>(client_.get_resources(), request_, std::move(snapshot))) {}
+
+Status UsageReader::read_usage(const ScanBatch& batch, bool reads_block_lengths,
+                               std::vector<UsageQuery>& queries) {
+  while (!queries.empty()) {
+    const std::shared_ptr<TaskSource> source = get_source();
+    const std::vector<ScanBatch>& batches = source->snapshot->batches;
+    const auto found = find_batch(*source->snapshot, batch);
+    if (found == batches.end()) return make_withdrawal_error(batch);
+    const Status status = source->read_tiles(found - batches.begin(), reads_block_lengths, queries);
+    if (status.has_code(ErrorCode::kConflict)) {
+      FIDELIS_TRY(replace_source(source));
+      // Only a further withdrawal justifies another attempt.
+      if (count_samples(*get_source()->snapshot) < count_samples(*source->snapshot)) continue;
+    }
+    FIDELIS_TRY(status);
+    if (queries.empty() || found->withdrawn_sample_count == batch.withdrawn_sample_count) break;
+    return make_withdrawal_error(batch);
+  }
+  return {};
+}
+
+void UsageReader::cancel_reads() {
+  const MutexLock lock(mutex_);
+  is_cancelled_ = true;
+  source_->executor.finish_tasks();
+}
+
+std::shared_ptr<UsageReader::TaskSource> UsageReader::get_source() {
+  const MutexLock lock(mutex_);
+  return source_;
+}
+
+Status UsageReader::replace_source(const std::shared_ptr<TaskSource>& outdated) {
+  const MutexLock plan_lock(plan_mutex_);
+  if (get_source() != outdated) return {};
+  ScanRequest request = request_;
+  for (const ScanBatch& batch : outdated->snapshot->batches)
+    request.batch_names.push_back(batch.manifest->batch_name());
+  Result<std::unique_ptr<Scan>> opened = client_.open_scan(std::move(request));
+  // The conflict of the tasks names the withdrawn batch.
+  if (opened.has_code(ErrorCode::kNotFound)) return {};
+  const std::unique_ptr<Scan> scan = FIDELIS_TRY(std::move(opened));
+  auto source = std::make_shared<TaskSource>(client_.get_resources(), request_,
+                                             std::make_shared<ScanSnapshot>(scan->get_snapshot()));
+  const MutexLock lock(mutex_);
+  if (is_cancelled_) return Error{ErrorCode::kCancelled, "the query has ended"};
+  source_ = std::move(source);
+  return {};
+}
+
+}  // namespace fidelis
