@@ -126,6 +126,7 @@ class JobExecution {
       hit_failpoint("erasure_before_publish");
     }
     stripe_.set_erased_sample_count(request.erased_sample_count());
+    stripe_.set_has_redacted_fields(true);
     stripe_.set_erased_info_key_count(request.stripe().erased_info_key_count());
   }
 

@@ -24,6 +24,7 @@ class StripeErasure {
         stripe_(request.stripe()) {
     stripe_.set_version(stripe_.generation());
     stripe_.set_erased_sample_count(request.erased_sample_count());
+    stripe_.set_has_redacted_fields(true);
   }
 
   Result<proto::EraseStripeResponse> erase_stripe() {

@@ -119,7 +119,8 @@ bool has_unerased_samples(const Batch& batch, const BatchIndex& index,
   return withdrawn_count != 0 && std::ranges::any_of(groups.site_groups, [&](uint32_t site_group) {
            const StoredStripe& stripe =
                *batch.stripes[index.get_site_slot(site_group).stripe_index];
-           return std::cmp_less(stripe.erased_sample_count, withdrawn_count);
+           return std::cmp_less(stripe.erased_sample_count, withdrawn_count) ||
+                  !stripe.has_redacted_fields;
          });
 }
 

@@ -48,6 +48,7 @@ class StripeAssessor {
     result_.totals[Total::kDueTombstoneCount] = std::ssize(result_.tombstones);
     result_.totals[Total::kUnerasedStripeCount] =
         stripe_.erased_sample_count() < batch.withdrawn_sample_count ||
+                (stripe_.erased_sample_count() > 0 && !stripe_.has_redacted_fields()) ||
                 stripe_.erased_info_key_count() < batch.erased_info_key_count
             ? 1
             : 0;
