@@ -1,6 +1,6 @@
 # H40: nodes that are severely short of CPU fail scans
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the part `stress`.
 - **Symptom.** With 0.6% of a core per node, 69 of 80 queries failed on 727122b, and 76 of 80 after the fixes for hung disks (one run each).
@@ -12,5 +12,7 @@ Status: open.
 - **Tests.** `stress/overloaded_nodes_fail_scans.py`: no query failed, and 4 of 80 finished within its 170 s. With `--timeout=800`, all 80 were correct after about 560 s
   (one run each). `test_scan_finishes_although_every_quorum_is_late[node-0-1.1]` requires that the scan finishes, and fails without the fix.
 - **Cost.** In [the decision](slow-servers.md#costs).
-- **What remains.** In one run of the regression suite, at a load average of several hundred, 1 of the 80 queries failed after 167 s
-  with "no readable source". The cause has not been traced, so the script is marked as intermittent.
+- **A second cause.** One run still failed 1 of 80 queries, and `--busy-loops=400 --timeout=300` failed 16. The nodes were too slow to renew their
+  access leases, and answered `kUnavailable` because no coordinator was slow. A node now measures for how long it has not run, and answers `kBusy`.
+  The same run then failed none, and finished none within 300 s on 0.25% of a core per node (one run each). The script now ends its busy loops and
+  requires all 80 answers. `test_starved_node_without_an_access_lease_is_busy` tests the code of the answer.

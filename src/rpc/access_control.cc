@@ -13,6 +13,8 @@ constexpr Duration kReportInterval = 10s;
 constexpr Duration kMaxListAge = 2s;
 /// The wall clock's gain on Clock that counts as a suspend.
 constexpr Duration kMinSuspendDuration = 1s;
+/// A starved process has not run for this long, and for a quarter of the time.
+constexpr Duration kMinStarvationDuration = 10s;
 /// Exceeds the timeout of a handshake, which keeps the roots that it began with.
 constexpr Duration kRemovedRootRetention = 60s;
 
@@ -173,10 +175,16 @@ Status AccessControl::authorize_peer(const PeerIdentity& peer) {
   // The heartbeats do not renew the lease while a coordinator's quorum checks are slow.
   if (now > confirmation.lease_time + (*options_.lease_duration / 2)) request_refresh();
   if (now > confirmation.lease_time + *options_.lease_duration) {
-    return Error{options_.are_coordinators_slow() ? ErrorCode::kBusy : ErrorCode::kUnavailable,
+    const bool is_busy = options_.are_coordinators_slow() || is_starved(confirmation);
+    return Error{is_busy ? ErrorCode::kBusy : ErrorCode::kUnavailable,
                  "no coordinator has confirmed this server's access list"};
   }
   return {};
+}
+
+bool AccessControl::is_starved(const Confirmation& confirmation) const {
+  return get_stall_duration() - confirmation.stall_duration >
+         std::max(kMinStarvationDuration, (Clock::now() - confirmation.renewal_time) / 4);
 }
 
 Status AccessControl::refresh_list(const AccessListSource& fetch_list) {
@@ -199,7 +207,7 @@ Status AccessControl::refresh_list(const AccessListSource& fetch_list) {
   });
   {
     const MutexLock lock(mutex_);
-    confirmation_ = {response.digest(), start_time, start_time};
+    confirmation_ = {response.digest(), start_time, start_time, Clock::now(), get_stall_duration()};
   }
   if (has_changed) enforce_policy();
   return {};
@@ -222,6 +230,8 @@ std::string AccessControl::get_confirmed_digest(Duration max_age) const {
 void AccessControl::compare_digest(const std::string& digest, TimePoint request_time) {
   if (const MutexLock lock(mutex_); digest == confirmation_.digest) {
     confirmation_.lease_time = std::max(confirmation_.lease_time, request_time);
+    confirmation_.renewal_time = Clock::now();
+    confirmation_.stall_duration = get_stall_duration();
     return;
   }
   request_refresh();

@@ -9,6 +9,7 @@
 
 #include "base/mutex.h"
 #include "base/periodic_task.h"
+#include "base/running_clock.h"
 #include "base/shared_request.h"
 #include "rpc/access_reports.h"
 #include "rpc/access_store.h"
@@ -33,7 +34,7 @@ struct AccessControlOptions {
   std::function<void()> handle_change = [] {};
   /// If set, users get kUnavailable unless the list was confirmed within this time.
   std::optional<Duration> lease_duration;
-  /// While this holds, they get kBusy instead. It must not block.
+  /// While this holds or this process is starved, they get kBusy instead. It must not block.
   std::function<bool()> are_coordinators_slow = [] { return false; };
   /// Servers need the lease only for these, because the catalog cannot start without the nodes'
   /// records. For servers, the reports of a majority renew it too.
@@ -83,12 +84,19 @@ class AccessControl {
     TimePoint fetch_time = TimePoint::min();
     /// That, or when a coordinator last reported the same digest.
     TimePoint lease_time = TimePoint::min();
+    /// When the lease was last renewed, and get_stall_duration() at that time.
+    TimePoint renewal_time = Clock::now();
+    Duration stall_duration{};
   };
 
   Confirmation get_confirmation() const;
   /// Returns when the latest suspend was noticed. Clock stands still in one, so it ends every
   /// lease.
   TimePoint detect_resume_time() const;
+  /// Returns for how long in total this process has not run.
+  Duration get_stall_duration() const { return Clock::now() - running_clock_.get_time(); }
+  /// Whether a lack of processor time explains why the lease has not been renewed.
+  bool is_starved(const Confirmation& confirmation) const;
   Status authorize_call(const PeerIdentity& peer, const MethodInfo& method);
   bool has_recent_revocations(Duration max_age) const;
   int64_t get_latest_unix_seconds() const;
@@ -100,6 +108,7 @@ class AccessControl {
   RpcServer& server_;
   const AccessControlOptions options_;
   AccessStore store_;
+  RunningClock running_clock_;
   /// Orders the application of fetched lists.
   Mutex refresh_mutex_;
   mutable Mutex mutex_;

@@ -12,15 +12,17 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Cohort, get_program_path, run_program
+from harness import Cohort, get_program_path, run_program, wait_until
 from harness.affinity import pin_processes
 from harness.client_config import write_client_config
 from harness.deployment import read_server_config
 from harness.small_vcf import write_small_vcf
-from harness.users import add_user, call_server
+from harness.users import UNAVAILABLE, add_user, call_server
 
 BATCH_COUNT = 25
 SESSION_COUNT = 720
+# include/fidelis/result.h.
+BUSY = 15
 
 
 def test_overloaded_coordinators_fail_no_scan(cluster, tmp_path):
@@ -96,3 +98,24 @@ def test_client_of_the_documented_protocol_completes_queued_handshakes(cluster):
         finally:
             cluster.signal_machines(["machine-00"], signal.SIGCONT)
     assert [call.result() for call in calls] == [0] * connection_count
+
+
+def test_starved_node_without_an_access_lease_is_busy(cluster):
+    credentials = add_user(cluster, "reader", "reader") / "user"
+    cluster.stop_cluster()
+
+    def call_node():
+        with contextlib.suppress(ConnectionError):
+            return call_server(cluster, "node-0", credentials)
+
+    config_path = cluster.directory / "config/machine-00/node-0.toml"
+    with cluster.start_command("node", "--config", config_path) as node:
+        try:
+            wait_until(call_node)
+            assert call_node() == UNAVAILABLE
+            node.send_signal(signal.SIGSTOP)
+            time.sleep(12)
+            node.send_signal(signal.SIGCONT)
+            assert call_node() == BUSY
+        finally:
+            node.kill()

@@ -5,12 +5,13 @@ nodes share one CPU with --busy-loops=150 other processes. Coordinators and clie
 CPUs. --users=80 users each run one `view`, `count` or `calls`. The nodes' keepalives then miss the
 clients' inactivity timeout of 4 s, which counts as a failure and not as overload. --control gives
 the nodes the same CPU, and runs 24 of the queries, 3 at a time. With
---servers=coordinator, the coordinators share that CPU instead.
+--servers=coordinator, the coordinators share that CPU instead. The busy loops end after
+--timeout=170 seconds, and every query must then finish.
 """
 
 import os
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from common import IS_CONTROL, get_error, get_option, log_message, run_reproducer, run_timed_command
 
@@ -39,9 +40,9 @@ def check_promise(cluster, directory):
     def run_query(index):
         arguments = [*queries[index % 3], "--config", users[index] / "client.toml"]
         try:
-            result = run_timed_command(cluster, *arguments, timeout=TIMEOUT_SECONDS)
+            result = run_timed_command(cluster, *arguments, timeout=TIMEOUT_SECONDS + 300)
         except subprocess.TimeoutExpired:
-            return "delayed"
+            return "unfinished"
         if result.returncode:
             log_message(f"{arguments[0]} seconds={result.seconds:.0f}: {get_error(result)[:400]}")
             return "failed"
@@ -54,13 +55,18 @@ def check_promise(cluster, directory):
         for _ in range(get_option("busy-loops", 150)):
             busy_processes.append(subprocess.Popen(busy_command, start_new_session=True))
         with ThreadPoolExecutor(3 if IS_CONTROL else user_count) as pool:
-            outcomes = list(pool.map(run_query, range(24 if IS_CONTROL else user_count)))
+            query_count = 24 if IS_CONTROL else user_count
+            futures = [pool.submit(run_query, index) for index in range(query_count)]
+            wait(futures, TIMEOUT_SECONDS)
+            for process in busy_processes:
+                process.kill()
+            outcomes = [future.result() for future in futures]
     finally:
         for process in busy_processes:
             process.kill()
     log_message("the queries have ended")
     counts = {outcome: outcomes.count(outcome) for outcome in sorted(set(outcomes))}
-    return "failed" in counts or "wrong" in counts, f"outcome_counts={counts}"
+    return set(counts) != {"correct"}, f"outcome_counts={counts}"
 
 
 run_reproducer(check_promise, machine_count=10)
