@@ -8,4 +8,4 @@
 - **Test.** `mounted_copy_empties_original.py`, also with `--data-only`. The first fix compared only chunks, and failed the latter when a node had no chunk of the later batch.
 - **Cost.** After mounting an empty disk over a stopped node's chunks, the operator moves them and deletes the location file, as without `CAP_SYS_ADMIN`.
 - **A current copy** (`--data-only --current-copy`) cannot be told from a disk migration. The second version took it for one, because S27's `--stopped-node` case demanded that. A starting node now refuses every copy while an intact chunk is hidden, and that case requires the refusal and then deletes the original.
-- **Limit.** A current copy that is mounted over a running node's directory still counts as a migration.
+- **Running nodes** still took a current copy for a migration, and the original lost 10 of 10 chunks (`backup_over_running_nodes_empties_original.py`). They now follow the same rule: the node counts as down until the copy is unmounted, or the hidden chunks are deleted. So a migration needs that deletion, which S27's script now makes.

@@ -163,7 +163,7 @@ void merge_revocations(const std::filesystem::path& source, const std::filesyste
 }  // namespace
 
 Status merge_hidden_directory(const std::filesystem::path& hidden_directory,
-                              const NodeConfig& config, bool accepts_copy) {
+                              const NodeConfig& config) {
   auto paths = list_directory(hidden_directory);
   if (paths.has_code(ErrorCode::kNotFound) || FIDELIS_TRY(paths).empty()) return {};
   // Any other mount may be temporary.
@@ -183,7 +183,7 @@ Status merge_hidden_directory(const std::filesystem::path& hidden_directory,
       FIDELIS_TRY(DataDirectory::open_directory(target, config.cluster_id, config.node_id));
   if (locked_source.get_disk_id() == locked_target.get_disk_id()) {
     FIDELIS_TRY(check_copy_is_current(hidden_directory, target));
-    if (!accepts_copy) FIDELIS_TRY(check_no_intact_chunk(hidden_directory));
+    FIDELIS_TRY(check_no_intact_chunk(hidden_directory));
   }
   // The files of a recent copy must be durable before their originals are deleted.
   if (syncfs(FIDELIS_TRY(File::open_path(target, O_RDONLY)).get_descriptor()) != 0) {

@@ -74,7 +74,7 @@ Status LocationFile::merge_directory_below(const std::filesystem::path& mount_po
   Status status = merge_hidden_directory(
       fmt::format("/proc/self/fd/{}/{}", descriptor,
                   resolve_directory(config_.data_directory).substr(parent.native().size())),
-      config_, /*accepts_copy=*/false);
+      config_);
   close(descriptor);
   return status;
 }

@@ -1,15 +1,17 @@
 """WDR4: a node counts as down while its disk is unmounted, and keeps an erasure pending.
 
-A node's directory is copied onto a new disk, which is mounted over it. The node moves its chunks
-there, as documented. Later the disk is unmounted and a batch is withdrawn. In the control the
-directory below the mount is empty. With --stopped-node the node does not run during the mount,
-and refuses the copy until the operator has deleted the original.
+A node's directory is copied onto a new disk, which is mounted over it. The node refuses the copy
+until the operator has deleted the original. Later the disk is unmounted and a batch is withdrawn.
+In the control the directory below the mount is empty. With --stopped-node the node does not run
+during the mount.
 """
 
 import contextlib
+import os
 import shutil
 import sys
 import time
+from pathlib import Path
 
 from common import (
     IS_CONTROL,
@@ -21,7 +23,7 @@ from common import (
     wait_for_live_machines,
 )
 
-from harness import Cluster, run_program
+from harness import Cluster, run_program, wait_until
 
 
 def main() -> tuple[bool, str]:
@@ -42,8 +44,16 @@ def main() -> tuple[bool, str]:
             shutil.rmtree(mount_point / "node-0")
         elif "--stopped-node" not in sys.argv:
             cluster.start_cluster()
+        hidden_descriptor = os.open(mount_point, os.O_RDONLY)
+        exit_stack.callback(os.close, hidden_descriptor)
         run_program("mount", "--bind", disk_directory, mount_point)
-        if "--stopped-node" in sys.argv and not IS_CONTROL:
+        if "--stopped-node" not in sys.argv and not IS_CONTROL:
+            log_path = cluster.directory / "logs" / f"{machine}.node-0.log"
+            wait_until(lambda: "may be a backup" in log_path.read_text())
+            # The identity file stays below the mount.
+            for hidden_path in Path(f"/proc/self/fd/{hidden_descriptor}/node-0").glob("*.chunk"):
+                hidden_path.unlink()
+        elif not IS_CONTROL:
             result = cluster.run_command("cluster", "up", cluster.directory, check=False)
             if result.returncode == 0:
                 return True, "the node started on a copy that hides its chunks"
