@@ -261,7 +261,8 @@ class CatalogRecovery {
     return flush_writes();
   }
 
-  /// Errors: kNotFound, before any write, when the manifest or a whole stripe is missing.
+  /// Errors: kNotFound, before any write, when the manifest or a whole stripe is missing, or a
+  /// batch that the previous recovery left out is still unreadable.
   Status restore_content(const proto::BatchRecord& record) {
     const uint64_t attempt_id = record.attempt_id();
     const std::string& frame = history_.paged_contents[record.manifest().digest()];
@@ -279,11 +280,15 @@ class CatalogRecovery {
       if (!stripes.contains(index)) {
         return make_error(ErrorCode::kNotFound, "no live node holds stripe_index={}", index);
       }
+      FIDELIS_TRY(check_unambiguous_stripe(stripes, index));
       RecoveredStripe recovered = stripes.extract(index).mapped().parse_stripe();
       if (!recovered.is_readable) {
-        FIDELIS_TRY(tolerate_loss(make_error(ErrorCode::kNotFound,
-                                             "stripe_index={} of batch \"{}\" has too few chunks",
-                                             index, record.batch_name())));
+        const Error error =
+            make_error(ErrorCode::kNotFound, "stripe_index={} of batch \"{}\" has too few chunks",
+                       index, record.batch_name());
+        // It would fail every scan again, and displace the parts that are to replace it.
+        if (history_.former_absent_sequences.contains(record.commit_sequence())) return error;
+        FIDELIS_TRY(tolerate_loss(error));
       }
       if (history_.reordered_attempt_ids.contains(attempt_id)) {
         recovered.stripe.clear_erased_sample_count();
@@ -331,8 +336,9 @@ class CatalogRecovery {
     for (std::optional<uint32_t> first_index = 0; first_index;) {
       StripeRange range = FIDELIS_TRY(collect_copies(attempt_id, *first_index));
       for (auto& [index, copies] : range.copies) {
+        const bool is_ambiguous = has_conflicting_copies(copies);
         const auto [stripe, is_readable] = recover_stripe(std::move(copies));
-        stripes[index] = {stripe.SerializeAsString(), is_readable};
+        stripes[index] = {stripe.SerializeAsString(), is_readable && !is_ambiguous, is_ambiguous};
       }
       first_index = range.next_stripe_index;
     }

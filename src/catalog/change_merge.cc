@@ -13,8 +13,10 @@
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/part_recovery.h"
 #include "catalog/withdrawal.h"
 #include "model/manifest_encoding.h"
+#include "proto/ingest_part.pb.h"
 #include "proto/user.pb.h"
 
 namespace fidelis {
@@ -122,6 +124,10 @@ class ChangeMerger {
     }
     if (key.starts_with(kFreezePrefix)) return merge_freeze(value);
     const auto current = merged_.values.find(key);
+    if (key.starts_with(kPartPrefix) && current == merged_.values.end() &&
+        omit_conflicting_parts(key, value)) {
+      return;
+    }
     const auto base = origin_.former_values.find(key);
     if (current == merged_.values.end() || current->second == value ||
         (base != origin_.former_values.end() && base->second == current->second)) {
@@ -141,6 +147,43 @@ class ChangeMerger {
  private:
   void write_batch(const BatchRecord& record) {
     writes_[make_batch_key(record.attempt_id())] = record.SerializeAsString();
+  }
+
+  /// Whether another history has written `entry` of the merged values.
+  bool is_unknown_to_origin(const EventValues::value_type& entry) const {
+    const auto known = origin_.former_values.find(entry.first);
+    return known == origin_.former_values.end() || *known != entry;
+  }
+
+  /// Returns whether a new plan or finished part is left out, and reports that. A batch name has
+  /// one ingest, and two catalogs that continue it issue the same indexes and dictionary versions.
+  bool omit_conflicting_parts(const std::string& key, const std::string& value) {
+    const bool is_plan = key.ends_with(kPartPlanSuffix);
+    const auto incoming = is_plan ? parse_message<proto::PartPlan>(value) : proto::PartPlan();
+    for (const proto::PartPlan& plan : list_uncommitted_plans(merged_)) {
+      const std::string& batch_name = plan.reservation().batch_name();
+      const PartKeys keys(plan.reservation().attempt_id());
+      const auto is_concurrent_part = [&](const EventValues::value_type& entry) {
+        return entry.first.starts_with(keys.finished_prefix) && is_unknown_to_origin(entry);
+      };
+      if (is_plan ? batch_name != incoming.reservation().batch_name()
+                  : !key.starts_with(keys.prefix))
+        continue;
+      if (std::ranges::none_of(merged_.values, is_concurrent_part)) return false;
+      const uint64_t attempt_id = (is_plan ? incoming : plan).reservation().attempt_id();
+      // A commit or an abort needs no part.
+      if (origin_.final_values->contains(make_batch_key(attempt_id))) return true;
+      merged_.losses.push_back(
+          is_plan ? fmt::format(R"(the parts of batch "{}" with attempt_id={:016x} are left out, )"
+                                "because another history has parts under that name",
+                                batch_name, attempt_id)
+                  : fmt::format(R"(part {}/{} of batch "{}" has to be ingested again: another )"
+                                "history has continued without it",
+                                parse_message<proto::FinishedPart>(value).writer().part_index() + 1,
+                                plan.part_count(), batch_name));
+      return true;
+    }
+    return false;
   }
 
   void merge_batch(const std::string& key, BatchRecord incoming) {

@@ -38,6 +38,7 @@ Result<proto::PartDescription> restore_part(const MergedHistory& history, uint64
       FIDELIS_TRY(restore_pages(history, keys.page_prefix, part.description(), writes));
   proto::PartDescription description = FIDELIS_TRY(decompress_description(frame));
   for (const uint32_t index : part.writer().stripe_indexes()) {
+    FIDELIS_TRY(check_unambiguous_stripe(stripes, index));
     const auto stripe = stripes.find(index);
     if (stripe == stripes.end() || !stripe->second.is_readable) {
       return make_error(ErrorCode::kNotFound, "stripe_index={} has too few chunks", index);
@@ -47,6 +48,22 @@ Result<proto::PartDescription> restore_part(const MergedHistory& history, uint64
   writes.push_back({keys.make_finished_key(part.writer().part_index()), part.SerializeAsString()});
   std::ranges::move(writes, std::back_inserter(all_writes));
   return description;
+}
+
+/// Also counts the parts without any chunk, since those may return.
+uint32_t find_last_stripe_index(const MergedHistory& history, const PartKeys& keys,
+                                const StripeRecords& stripes) {
+  uint32_t last_index = stripes.empty() ? 0 : stripes.rbegin()->first;
+  for (const proto::CatalogEvent& event : history.events) {
+    for (const proto::CatalogWrite& write : event.writes()) {
+      proto::FinishedPart part;
+      if (!write.key().starts_with(keys.finished_prefix) || !part.ParseFromString(write.value()))
+        continue;
+      for (const uint32_t index : part.writer().stripe_indexes())
+        last_index = std::max(last_index, index);
+    }
+  }
+  return last_index;
 }
 
 }  // namespace
@@ -162,7 +179,7 @@ RecoveredParts recover_parts(const MergedHistory& history, const proto::PartPlan
     }
   }
   if (dictionary_text.empty()) return recovered;
-  allocation.set_stripe_count((stripes.empty() ? 0 : stripes.rbegin()->first) + kStripeIndexGap);
+  allocation.set_stripe_count(find_last_stripe_index(history, keys, stripes) + kStripeIndexGap);
   *allocation.mutable_dictionary() = split_into_pages(keys.page_prefix, dictionary_text, writes);
   writes.push_back({keys.allocation, allocation.SerializeAsString()});
   writes.push_back({keys.plan, plan.SerializeAsString()});

@@ -71,6 +71,13 @@ RecoveredStripe SerializedStripe::parse_stripe() const {
   return recovered;
 }
 
+Status check_unambiguous_stripe(const StripeRecords& stripes, uint32_t stripe_index) {
+  const auto stripe = stripes.find(stripe_index);
+  if (stripe == stripes.end() || !stripe->second.is_ambiguous) return {};
+  return make_error(ErrorCode::kNotFound,
+                    "two histories have written different chunks of stripe_index={}", stripe_index);
+}
+
 RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies) {
   std::ranges::sort(copies, {}, [](const DescribedChunk& copy) {
     return std::tuple(copy.descriptor.chunk_id().is_secondary(), ~copy.descriptor.generation(),
@@ -95,6 +102,20 @@ RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies) {
       count_readable_slots(recovered.stripe) >= get_data_slot_count(recovered.stripe);
   recovered.stripe.set_generation(generation + kGenerationGap);
   return recovered;
+}
+
+bool has_conflicting_copies(const std::vector<DescribedChunk>& copies) {
+  std::map<uint32_t, std::string_view> digests;
+  for (const DescribedChunk& copy : copies) {
+    const proto::Stripe& stripe = copy.descriptor.stripe();
+    for (uint32_t slot_index = 0; slot_index < get_data_slot_count(stripe); ++slot_index) {
+      const proto::Chunk& chunk = get_chunk(stripe, slot_index, false);
+      if (chunk.version() != 0 || !has_digest(chunk)) continue;
+      if (digests.try_emplace(slot_index, chunk.digest()).first->second != chunk.digest())
+        return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace fidelis

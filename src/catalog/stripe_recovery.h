@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "proto/node.pb.h"
 
 namespace fidelis {
@@ -27,10 +28,15 @@ struct SerializedStripe {
 
   std::string content;
   bool is_readable = false;
+  /// By has_conflicting_copies().
+  bool is_ambiguous = false;
 };
 
 /// Of one attempt, by stripe index.
 using StripeRecords = std::map<uint32_t, SerializedStripe>;
+
+/// Errors: kNotFound if `stripes` has an ambiguous one at `stripe_index`.
+Status check_unambiguous_stripe(const StripeRecords& stripes, uint32_t stripe_index);
 
 /// Rebuilds a stripe record from the valid, non-empty `copies` of its chunks.
 ///
@@ -38,5 +44,9 @@ using StripeRecords = std::map<uint32_t, SerializedStripe>;
 /// the newest of those. Each chunk gets its copy of the highest generation that keeps the machines
 /// distinct, or no location. Maintenance deletes the other copies once the stripe is complete.
 RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies);
+
+/// Whether `copies` are of different ingested content, as when two histories have issued one stripe
+/// index. No event says which of them is its own.
+bool has_conflicting_copies(const std::vector<DescribedChunk>& copies);
 
 }  // namespace fidelis
