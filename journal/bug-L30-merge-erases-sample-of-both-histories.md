@@ -26,3 +26,8 @@ Reading found another: the revocation of a machine was dropped if the kept histo
 
 **Cost.** None outside a recovery. If the withdrawal's record is merged while every record of the later ingest is out of reach,
 nothing shows the reuse, and the sample is withdrawn with the warning.
+
+**That remainder is outside the promises, and has no fix.** The later ingest's record was on at least 4 machines, so it takes 4 or more
+simultaneous faults, after those that forked the catalog. The reachable records are then exactly those of a history that ended with the
+withdrawal, for which the merge must withdraw the sample. A model ran the regression case with copies of that record deleted before the
+merge, once each: with 1 copy left the sample stayed, and with none it was withdrawn with the warning. The later ingest's chunks are unlisted, and so kept.

@@ -18,6 +18,10 @@ monotonic one, which a suspend causes at once, and a hypervisor's pause when the
 costs one fetch of the list. While no clock shows the pause, a node that is also cut off cannot tell it from no pause, and serves
 for the rest of its 60 s. Only a coordinator call for each read would close that, and scans would then end with every catalog outage.
 
+That remainder is the stated limit of 60 s for a partitioned node. A model paused a node for 70 s with both of its clocks stopped, and
+killed every coordinator. The node then accepted a user's requests for 60.0 s (one run), as without a pause. It serves nothing while
+paused, so a pause moves those seconds and adds none.
+
 **Test.** The regression case W57.
 
 **Cost.** One more round trip per round of reads, which concurrent requests share. With fewer than 4 machines' nodes, reads now
