@@ -18,6 +18,14 @@ ListVersion get_version(const proto::MachineListRecord& record) {
   return {record.epoch_number(), record.revision(), record.write_count()};
 }
 
+/// Holds for the current list while at most 3 machines are absent, old or empty.
+bool is_held_by_its_machines(const ListHolders& holders) {
+  const auto missing_count = std::ranges::count_if(
+      holders.record->machines(),
+      [&](const std::string& machine) { return !holders.machines.contains(machine); });
+  return std::cmp_less_equal(missing_count, kToleratedLossCount);
+}
+
 }  // namespace
 
 bool has_node(const MachineList& machines, const std::string& machine, uint32_t node_id) {
@@ -86,7 +94,18 @@ proto::MachineListRecord select_machine_list(const std::vector<MachineListCopy>&
                       std::cmp_less_equal(replacement_count, kToleratedLossCount),
                       holders.machines.size());
   };
-  return *std::ranges::max_element(lists, {}, get_rank)->second.record;
+  const ListHolders* selected = &std::ranges::max_element(lists, {}, get_rank)->second;
+  // Drained machines keep their last list, and may outnumber the machines in service.
+  for (const auto& [key, holders] : lists) {
+    const auto writable_count = std::ranges::count_if(
+        holders.machines,
+        [&](const std::string& machine) { return writable_machines.contains(machine); });
+    if (key.first == get_version(*selected->record) && !is_held_by_its_machines(*selected) &&
+        is_held_by_its_machines(holders) && std::cmp_greater(writable_count, kToleratedLossCount)) {
+      selected = &holders;
+    }
+  }
+  return *selected->record;
 }
 
 }  // namespace fidelis

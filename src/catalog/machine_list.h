@@ -36,7 +36,8 @@ proto::MachineListRecord make_machine_list(const proto::MachineListRecord& previ
 
 /// Returns the latest list, or an empty one without `copies`. Among lists of one version, such as
 /// those of earlier releases, it is the one that most machines hold, unless more than 3 of the
-/// machines that it names have replaced it.
+/// machines that it names have replaced it. If more than 3 of them lack it, it yields to a list
+/// that all but 3 of its own machines hold, at least 4 on writable disks.
 proto::MachineListRecord select_machine_list(const std::vector<MachineListCopy>& copies);
 
 }  // namespace fidelis

@@ -55,6 +55,29 @@ TEST_F(MachineListTest, ThreeMachinesWithManyOldDisksDoNotRestoreAFormerList) {
   EXPECT_EQ(count_selected_machines(), 13);
 }
 
+TEST_F(MachineListTest, FormerListThatAwaitsScrappedMachinesIsReplaced) {
+  proto::MachineListRecord former_list = make_former_list(19);
+  former_list.mutable_machines()->DeleteSubrange(3, 4);
+  add_copies(8, 15, former_list);
+  add_copies(4, 7, make_former_list(7));
+  EXPECT_EQ(count_selected_machines(), 7);
+  add_copies(1, 3, make_former_list(7));
+  EXPECT_EQ(count_selected_machines(), 7);
+}
+
+TEST_F(MachineListTest, OldAndFullDisksDoNotRestoreAShortListWhileMachinesAreAbsent) {
+  add_copies(1, 3, make_former_list(6));
+  add_copies(4, 5, make_former_list(6), /*is_writable=*/false);
+  add_copies(7, 12, make_former_list(19));
+  EXPECT_EQ(count_selected_machines(), 19);
+}
+
+TEST_F(MachineListTest, CompleteFormerListDoesNotReplaceALaterVersion) {
+  add_copies(1, 7, make_former_list(7));
+  add_copies(8, 8, make_machine_list({}, {}, list_record_holders(make_former_list(19))));
+  EXPECT_EQ(count_selected_machines(), 19);
+}
+
 TEST_F(MachineListTest, OtherChunkHoldersAreNoRecordHolders) {
   const auto record = make_machine_list({}, {}, {{"1", {1}}}, {{"1", {2}}, {"2", {3}}});
   EXPECT_EQ(list_record_holders(record), (MachineList{{"1", {1}}}));
