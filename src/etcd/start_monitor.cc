@@ -11,7 +11,7 @@ namespace {
 
 using Report = proto::SupervisorReport;
 
-constexpr Duration kOneWayTimeout = 10s;
+constexpr Duration kPartitionTimeout = 10s;
 constexpr Duration kFirstProbeDelay = 5s;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 2s;
@@ -36,9 +36,14 @@ bool StartMonitor::assess_round(const std::vector<Report>& reports) {
                         get_min_quorum_count(own_report.membership())) {
     exclusion_end_time_ = {};
   }
-  is_partitioned_ =
-      one_way_timer_.update_condition(!own_report.is_running() && has_only_incoming_probes(reports),
-                                      now) > kOneWayTimeout;
+  const bool lacks_links = !own_report.is_running() &&
+                           (has_only_incoming_probes(reports) || misses_reachable_quorum(reports));
+  is_partitioned_ = partition_timer_.update_condition(lacks_links, now) > kPartitionTimeout;
+  reachable_log_holders_.clear();
+  for (const Report& report : reports) {
+    if (has_leader || !report.has_data()) continue;
+    reachable_log_holders_.push_back(report.candidate().supervisor_address());
+  }
   blocking_member_ = is_spare(own_report) && !has_leader ? select_blocking_member(reports) : "";
 
   if (leaderless_timer_.update_condition(own_report.is_running() && !own_report.has_leader(), now) <
@@ -70,6 +75,8 @@ void StartMonitor::describe_faults(Report& report) const {
   report.mutable_unreachable_members()->Assign(unreachable_members_.begin(),
                                                unreachable_members_.end());
   report.set_blocking_member(blocking_member_);
+  report.mutable_reachable_log_holders()->Assign(reachable_log_holders_.begin(),
+                                                 reachable_log_holders_.end());
 }
 
 std::set<std::string> StartMonitor::list_unreachable_members(
@@ -92,6 +99,24 @@ bool StartMonitor::has_only_incoming_probes(const std::vector<Report>& reports) 
   });
   const int quorum_count = get_min_quorum_count(membership);
   return std::ssize(reports) < quorum_count && caller_count + 1 >= quorum_count;
+}
+
+/// Whether this member sees too few logs to start, while a peer, which may be waiting for it, sees
+/// enough without it. That never holds for one of 4 healthy members, since they see each other.
+bool StartMonitor::misses_reachable_quorum(const std::vector<Report>& reports) const {
+  const proto::Membership& membership = reports.back().membership();
+  const int quorum_count = get_min_quorum_count(membership);
+  const auto peers = std::span(reports).first(reports.size() - 1);
+  if (std::ranges::count_if(peers, &Report::has_data) + 1 >= quorum_count) return false;
+  // Unlike `reports`, these include the peers that only call.
+  return std::ranges::any_of(directory_.list_peers(), [&](const auto& entry) {
+    const auto& [address, peer] = entry;
+    const auto& holders = peer.report.reachable_log_holders();
+    return find_member(membership, address) != nullptr &&
+           peer.report.membership().epoch() == membership.epoch() &&
+           directory_.get_time() - peer.report_time < PeerDirectory::kOneWayDuration &&
+           holders.size() - std::ranges::count(holders, config_.supervisor_address) >= quorum_count;
+  });
 }
 
 /// Holds only while another running member works.

@@ -34,11 +34,12 @@ class StartMonitor {
 
   /// Whether the others are to start as if this member were absent.
   bool is_excluded() const;
-  /// Sets `is_unresponsive`, `unreachable_members` and `blocking_member`.
+  /// Sets `is_unresponsive`, `unreachable_members`, `blocking_member` and `reachable_log_holders`.
   void describe_faults(proto::SupervisorReport& report) const;
 
  private:
   bool has_only_incoming_probes(const std::vector<proto::SupervisorReport>& reports) const;
+  bool misses_reachable_quorum(const std::vector<proto::SupervisorReport>& reports) const;
   std::set<std::string> list_unreachable_members(
       const std::vector<proto::SupervisorReport>& reports) const;
   bool blocks_election(const std::vector<proto::SupervisorReport>& reports) const;
@@ -46,7 +47,7 @@ class StartMonitor {
 
   const EtcdConfig& config_;
   const PeerDirectory& directory_;
-  ConditionTimer one_way_timer_;
+  ConditionTimer partition_timer_;
   ConditionTimer leaderless_timer_;
   ConditionTimer blocking_timer_;
   TimePoint next_probe_time_;
@@ -57,6 +58,7 @@ class StartMonitor {
   bool is_unresponsive_ = false;
   std::set<std::string> unreachable_members_;
   std::string blocking_member_;
+  std::vector<std::string> reachable_log_holders_;
 };
 
 }  // namespace fidelis

@@ -2,9 +2,10 @@
 
 machine-03 has one of the 4 longest logs, and reaches only machine-06, which has the fifth longest.
 machine-03 sees too few logs to start, and machine-06 waits for it, so only 3 members run.
---control partitions machine-03 from all others.
+--control partitions machine-03 from all others. With --one-way it cannot call machine-06 either.
 """
 
+import sys
 import time
 
 from common import (
@@ -32,6 +33,8 @@ def check_promise(directory, exit_stack):
     peers = machines[:3] + machines[4 : 7 if IS_CONTROL else 6]
     cut_connections(faults, [machines[3]], peers)
     cut_connections(faults, peers, [machines[3]])
+    if "--one-way" in sys.argv:
+        cut_connections(faults, [machines[3]], [machines[6]])
     faults.start_machines(machines)
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while try_command(cluster, "view").returncode != 0:
