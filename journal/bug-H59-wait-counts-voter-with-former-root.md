@@ -1,6 +1,6 @@
 # H59: `wait` counted a voter that had missed a root rotation
 
-Status: open.
+Status: fixed.
 
 **Found by** a model that tested the operator's procedures.
 
@@ -12,13 +12,18 @@ Status: open.
 supervisors answer, it reports itself as isolated. It is then unhealthy as a voter, and no standby. With 4, three faulty voters cannot make
 a healthy one report that. The machine judges itself, so that etcd's leader and the maintenance leader agree. A busy coordinator is no failure.
 
-**What remains.** A voter whose own calls succeed, and which refuses connections only on its coordinator port, still counts as healthy.
-It was a voter after `wait` in 3 of 3 runs. With 3 other voters then killed, an ingest failed after 40 s in one run, and took 5 s in another,
-which had a replacement timeout of 4 s. Scans succeeded within 23 s.
+**Second fix.** A voter whose own calls succeed, and whose coordinator port was closed, still counted as healthy. With 3 other voters then
+killed, an ingest failed after 41 s. Now each member reports the coordinators, of standbys too, that accepted no TCP connection in two
+successive calls while their supervisors were heard. A machine adds those members to its own failed links, with the same threshold of 4.
 
-**Not built.** Each supervisor could report the coordinators that it fails to reach, and 4 such reports would make a voter unhealthy. An
-overloaded coordinator can fail the connections of all peers at once, so this might replace healthy voters under load. It needs a test under overload.
+**Overload.** The kernel accepts TCP connections for a coordinator that gets no CPU, so only a full listen backlog looks like a closed port.
+A machine ignores the reports for 30 s after its backlog was more than half full.
 
-**Tests.** The regression case H59. `record/wait_counts_voter_with_closed_port.py` shows the remainder, and is expected to fail.
+**Rejected.** Reporting every failed call: a coordinator that stalls for 4 s fails those of all peers at once. A call to the own port: a
+firewall usually lets it pass.
 
-**Cost.** One small call per second from each coordinator to each voter, on a connection of its own.
+**Tests.** The regression case H59. `record/wait_counts_voter_with_closed_port.py`, also with `--drop --standby`;
+`RpcTest.ConnectFailsAtAClosedPortButNotAtAStalledServer`; `RpcTest.BacklogIsCongestedUntilTheServerAccepts`.
+
+**Cost.** One small call per second between each coordinator and each voter, in both directions, on a connection of its own.
+Detection takes two failed connections, each of 4 s if the port drops packets.

@@ -87,7 +87,8 @@ Status run_coordinator(const std::filesystem::path& config_path,
   NodeRegistry registry(catalog, config.cluster_id, config.node_timeout,
                         [&clock] { return clock.get_time(); });
   const auto supervisor = FIDELIS_TRY(EtcdSupervisor::start_supervisor(
-      operations_config.etcd, config.session.tls, std::bind_front(&Catalog::set_active, &catalog),
+      operations_config.etcd, *server, config.session.tls,
+      std::bind_front(&Catalog::set_active, &catalog),
       [&catalog] { return static_cast<bool>(catalog.get_admitted_load_id()); }));
   // With a client of its own, votes do not queue behind the replies of a thousand nodes.
   const auto vote_client = FIDELIS_TRY(RpcClient::create_client({.tls = config.session.tls}));

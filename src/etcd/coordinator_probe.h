@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <future>
 #include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "etcd/peer_directory.h"
 #include "proto/membership.pb.h"
 #include "rpc/rpc_client.h"
 
@@ -15,23 +17,35 @@ namespace fidelis {
 /// another root than etcd and the supervisors. Use it on the supervisor's thread.
 class CoordinatorProbe {
  public:
-  /// `client` has the coordinator's server certificate.
-  explicit CoordinatorProbe(std::unique_ptr<RpcClient> client) : client_(std::move(client)) {}
+  /// `client` has the certificate of `server`, which is this machine's coordinator.
+  CoordinatorProbe(PeerDirectory& directory, std::unique_ptr<RpcClient> client,
+                   const RpcServer& server)
+      : directory_(directory), client_(std::move(client)), server_(server) {}
 
-  /// Calls the coordinators of the members in `peer_reports`, without waiting. Returns whether the
-  /// previous connections to 4 of them have failed. A slow coordinator does not count.
-  bool detect_isolation(const proto::Membership& membership,
-                        const std::vector<proto::SupervisorReport>& peer_reports);
+  /// Calls other coordinators without waiting, and sets `unreachable_coordinators` and
+  /// `is_coordinator_isolated` in the own report from the previous calls and from `peer_reports`,
+  /// which answer the latest probe. A slow coordinator does not count.
+  void assess_round(const std::vector<proto::SupervisorReport>& peer_reports);
 
  private:
   struct Link {
     std::future<Result<Reply<proto::GetMembershipResponse>>> call;
+    /// Of the supervisor's report that preceded `call`.
+    TimePoint report_time;
     bool has_failed = false;
+    /// Consecutive calls without a TCP connection.
+    int failed_connect_count = 0;
   };
 
+  void update_link(const PeerState& peer, Link& link);
+
+  PeerDirectory& directory_;
   const std::unique_ptr<RpcClient> client_;
-  /// By coordinator address.
+  const RpcServer& server_;
+  /// By supervisor address.
   std::map<std::string, Link> links_;
+  /// Until then, overload explains why peers cannot connect.
+  TimePoint congestion_end_time_;
 };
 
 }  // namespace fidelis

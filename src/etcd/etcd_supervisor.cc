@@ -53,9 +53,7 @@ struct EtcdSupervisor::State {
     const std::vector<Report> reports = directory->probe_peers(!has_seen_leader);
     directory->notify_former_voters();
     const proto::Membership membership = directory->get_membership();
-    const bool is_isolated = coordinator_probe->detect_isolation(membership, reports);
-    directory->update_own_report(
-        [&](Report& report) { report.set_is_coordinator_isolated(is_isolated); });
+    coordinator_probe->assess_round(reports);
     record_assessment(membership.epoch(), member.try_start(reports));
     const auto has_more_changes = replacer->reconcile_members(admin);
     if (!has_more_changes) {
@@ -108,8 +106,8 @@ struct EtcdSupervisor::State {
 };
 
 Result<std::unique_ptr<EtcdSupervisor>> EtcdSupervisor::start_supervisor(
-    EtcdConfig config, const TlsFiles& coordinator_tls, MemberStateListener report_member_state,
-    std::function<bool()> is_serving) {
+    EtcdConfig config, const RpcServer& coordinator_server, const TlsFiles& coordinator_tls,
+    MemberStateListener report_member_state, std::function<bool()> is_serving) {
   FIDELIS_TRY(fidelis::create_directories(config.data_directory));
   auto state = std::make_unique<State>();
   state->config = std::move(config);
@@ -117,7 +115,8 @@ Result<std::unique_ptr<EtcdSupervisor>> EtcdSupervisor::start_supervisor(
   state->directory = FIDELIS_TRY(PeerDirectory::start_directory(state->config));
   state->replacer = std::make_unique<VoterReplacer>(state->config, *state->directory);
   state->coordinator_probe = std::make_unique<CoordinatorProbe>(
-      FIDELIS_TRY(RpcClient::create_client({.tls = coordinator_tls})));
+      *state->directory, FIDELIS_TRY(RpcClient::create_client({.tls = coordinator_tls})),
+      coordinator_server);
   state->thread = std::jthread(std::bind_front(&State::run_supervisor, state.get()),
                                std::move(report_member_state));
   return std::unique_ptr<EtcdSupervisor>(new EtcdSupervisor(std::move(state)));

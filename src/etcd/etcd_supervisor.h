@@ -14,6 +14,8 @@
 
 namespace fidelis {
 
+class RpcServer;
+
 /// Called on the supervisor's thread after the local member of `epoch` starts or ends.
 using MemberStateListener = std::function<void(bool is_running, uint64_t epoch)>;
 
@@ -23,10 +25,10 @@ using MemberStateListener = std::function<void(bool is_running, uint64_t epoch)>
 class EtcdSupervisor {
  public:
   /// Returns at once: etcd starts in the background. `is_serving` returns, without blocking,
-  /// whether this coordinator serves the catalog.
+  /// whether this coordinator serves the catalog. `coordinator_server` must outlive the supervisor.
   static Result<std::unique_ptr<EtcdSupervisor>> start_supervisor(
-      EtcdConfig config, const TlsFiles& coordinator_tls, MemberStateListener report_member_state,
-      std::function<bool()> is_serving);
+      EtcdConfig config, const RpcServer& coordinator_server, const TlsFiles& coordinator_tls,
+      MemberStateListener report_member_state, std::function<bool()> is_serving);
   /// Ends etcd. It also ends when this process is killed.
   ~EtcdSupervisor();
 

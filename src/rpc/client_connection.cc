@@ -275,6 +275,7 @@ void ClientConnection::connect_to_endpoints(std::vector<tcp::endpoint> endpoints
     self->registration_ =
         register_connection([connection = self.get()] { return connection->close_if_idle(); });
     self->is_connected_ = true;
+    self->has_connect_failed_ = false;
     channel->start_channel(Channel::Side::kClient, self);
   });
 }
@@ -290,7 +291,10 @@ bool ClientConnection::close_if_idle() {
 }
 
 void ClientConnection::fail_connection(const Error& error) {
-  if (channel_ && !registration_) ++failed_connect_count_;
+  if (channel_ && !registration_) {
+    ++failed_connect_count_;
+    has_connect_failed_ = channel_->get_socket().is_open();
+  }
   if (const std::shared_ptr<Channel> channel = channel_) channel->close_channel(error);
   // A channel that is still connecting has no listener to notify.
   handle_close(error);

@@ -44,6 +44,7 @@ class ClientConnection : public Channel::Listener,
   /// Fails the pending calls and all later ones.
   void stop_connection();
   bool is_connected() const { return is_connected_; }
+  bool has_connect_failed() const { return has_connect_failed_; }
   Duration get_inactivity_duration() const;
   Duration get_inactivity_allowance() const { return inactivity_allowance_; }
 
@@ -110,6 +111,7 @@ class ClientConnection : public Channel::Listener,
   /// Selects the first of a host name's addresses to try, since one may drop all packets.
   size_t failed_connect_count_ = 0;
   std::atomic<bool> is_connected_ = false;
+  std::atomic<bool> has_connect_failed_ = false;
   bool is_stopped_ = false;
   /// Of register_connection(), while the socket is connected.
   std::shared_ptr<void> registration_;

@@ -124,6 +124,11 @@ bool RpcClient::is_connected(const std::string& address) const {
   return connection != nullptr && connection->is_connected();
 }
 
+bool RpcClient::has_connect_failed(const std::string& address) const {
+  const ClientConnection* connection = state_->find_connection(address);
+  return connection != nullptr && connection->has_connect_failed();
+}
+
 bool RpcClient::has_called(const std::string& address) const {
   return state_->find_connection(address) != nullptr;
 }

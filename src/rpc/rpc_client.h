@@ -104,6 +104,10 @@ class RpcClient {
   /// Whether the host of `address` has accepted the present TCP connection.
   bool is_connected(const std::string& address) const;
 
+  /// Whether the host of `address` has refused or ignored the latest TCP connection. A failed name
+  /// lookup or a lack of descriptors does not count.
+  bool has_connect_failed(const std::string& address) const;
+
   /// Whether a call or a connection to `address` has ever been started.
   bool has_called(const std::string& address) const;
 

@@ -1,5 +1,7 @@
 #include "rpc/rpc_server.h"
 
+#include <netinet/tcp.h>
+
 #include <boost/asio/post.hpp>
 
 #include "base/byte_budget.h"
@@ -269,11 +271,11 @@ void RpcServer::start_serving() {
 
 void RpcServer::stop_serving() {
   asio::post(*state_->accept_context, [state = state_.get()] {
-    state->acceptor.close();
     {
       const MutexLock lock(state->mutex);
       state->is_stopping = true;
     }
+    state->acceptor.close();
     state->close_connections([](const ServerConnection&) { return true; });
   });
   state_->io_threads.join_threads();
@@ -284,5 +286,15 @@ std::vector<std::string> RpcServer::list_root_fingerprints() const {
 }
 
 uint16_t RpcServer::get_port() const { return state_->port; }
+
+bool RpcServer::is_backlog_congested() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  const MutexLock lock(state_->mutex);
+  // For a listener, these fields hold the length of the backlog and its limit.
+  return !state_->is_stopping &&
+         getsockopt(state_->acceptor.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         info.tcpi_unacked > info.tcpi_sacked / 2;
+}
 
 }  // namespace fidelis

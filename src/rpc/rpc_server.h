@@ -124,6 +124,9 @@ class RpcServer {
   /// Closes all connections and joins the I/O threads. Calls still held may be answered safely.
   void stop_serving();
   uint16_t get_port() const;
+  /// Whether the kernel's listen backlog is more than half full. A full one drops new connections.
+  /// Thread-safe.
+  bool is_backlog_congested() const;
   /// Of the roots that a new connection trusts, the current one first. Thread-safe.
   std::vector<std::string> list_root_fingerprints() const;
 

@@ -100,6 +100,33 @@ class RpcTest : public ::testing::Test {
   std::string address_;
 };
 
+TEST_F(RpcTest, ConnectFailsAtAClosedPortButNotAtAStalledServer) {
+  const auto client = create_client(Role::kReader, 1s);
+  server_.reset();
+  EXPECT_FALSE(client->call_method<EchoRequest>(address_, EchoRequest()));
+  EXPECT_TRUE(client->has_connect_failed(address_));
+  server_ = RpcServer::create_server({address_, issue_files("server", Role::kServer)}).take_value();
+  EXPECT_TRUE(wait_until([&] {
+    return !client->call_method<EchoRequest>(address_, EchoRequest()) &&
+           !client->has_connect_failed(address_);
+  }));
+}
+
+TEST_F(RpcTest, BacklogIsCongestedUntilTheServerAccepts) {
+  server_ =
+      RpcServer::create_server({"127.0.0.1:0", issue_files("server", Role::kServer)}).take_value();
+  EXPECT_FALSE(server_->is_backlog_congested());
+  boost::asio::io_context context;
+  // A closed connection stays in the backlog.
+  for (int count = 0; count < SOMAXCONN && !server_->is_backlog_congested(); ++count) {
+    boost::asio::ip::tcp::socket socket(context);
+    socket.connect({boost::asio::ip::address_v4::loopback(), server_->get_port()});
+  }
+  EXPECT_TRUE(server_->is_backlog_congested());
+  server_->start_serving();
+  EXPECT_TRUE(wait_until([&] { return !server_->is_backlog_congested(); }));
+}
+
 TEST_F(RpcTest, ConcurrentCallsReturnTheirOwnAttachments) {
   const auto client = create_client();
   std::vector<Buffer> buffers;
