@@ -1,5 +1,7 @@
 # L32: retired initial voters with erased disks formed a second cluster
 
+Status: fixed.
+
 **Found by** a model that tested the operator's procedures.
 
 **Symptom.** All 7 initial voters were drained, revoked and erased, and booted with their configuration. Clients saw an empty store,
@@ -16,6 +18,17 @@ at a first start has the same gap, and would refuse a new cluster whose later ho
 
 **Limit.** While no member can reach any of the 7, their files and their view equal those of a first start, so they form a cluster. docs/operations.md
 says to delete the configuration with the disks.
+
+That limit is outside the promised 3 faults:
+
+- A new cluster needs answers from all 7 initial voters, and they exchange the membership. So one notification to one of them stops all.
+- The 7 members have 49 links to the 7 former voters. 3 faulty machines break at most 21, and it takes 7 to break all.
+- No fix can cover it. A host whose configuration predates the present members has the same files and receives the same messages as at its
+  first start, when it must form a cluster.
+
+`procedures/erased_hosts_acknowledge_before_notification.py` boots the 7 with 3 members down, and an ingest already waiting: the real
+cluster gets the batch. With `--unreachable`, all 7 members are down, as when the retired hosts boot first after a power cut, and the second
+cluster acknowledges it.
 
 **Tests.** The regression case L32, also with `--added-later`.
 
