@@ -12,6 +12,7 @@
 #include "base/files.h"
 #include "base/thread_pool.h"
 #include "etcd/revocation_file.h"
+#include "etcd/revoked_hosts.h"
 #include "rpc/host_port.h"
 
 namespace fidelis {
@@ -34,7 +35,8 @@ std::string format_initial_cluster(const std::vector<proto::Candidate>& members)
 }
 
 std::vector<std::string> build_arguments(const EtcdConfig& config, uint64_t epoch,
-                                         const std::vector<proto::Candidate>& initial_members) {
+                                         const std::vector<proto::Candidate>& initial_members,
+                                         const std::filesystem::path& root_file) {
   const auto election_milliseconds = config.election_timeout / 1ms;
   std::vector<std::string> arguments = {
       config.program.string(),
@@ -67,7 +69,7 @@ std::vector<std::string> build_arguments(const EtcdConfig& config, uint64_t epoc
   };
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth");
-    arguments.push_back(prefix + "trusted-ca-file=" + config.tls.ca_file.string());
+    arguments.push_back(prefix + "trusted-ca-file=" + root_file.string());
     arguments.push_back(prefix + "cert-file=" + config.tls.certificate_file.string());
     arguments.push_back(prefix + "key-file=" + config.tls.key_file.string());
   }
@@ -98,11 +100,12 @@ std::filesystem::path get_etcd_directory(const EtcdConfig& config, uint64_t epoc
 }
 
 Result<std::unique_ptr<EtcdProcess>> EtcdProcess::start_process(
-    const EtcdConfig& config, uint64_t epoch,
-    const std::vector<proto::Candidate>& initial_members) {
+    const EtcdConfig& config, uint64_t epoch, const std::vector<proto::Candidate>& initial_members,
+    const std::set<std::string>& refused_hosts) {
   if (access(config.program.c_str(), X_OK) != 0) return make_errno_error("run", config.program);
   FIDELIS_TRY(update_revocation_file(config));
-  std::vector<std::string> arguments = build_arguments(config, epoch, initial_members);
+  const std::filesystem::path root_file = FIDELIS_TRY(prepare_root_file(config, refused_hosts));
+  std::vector<std::string> arguments = build_arguments(config, epoch, initial_members, root_file);
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(), [](auto& text) { return text.data(); });
   const std::string thread_limit =

@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "etcd/revoked_hosts.h"
 
 namespace fidelis {
 namespace {
@@ -116,8 +117,10 @@ void LocalMember::refresh_report() {
   // A member that cannot run must not keep the next one out of a start without a quorum.
   const bool is_failing = !process_ && failed_start_count_ >= kMaxFailedStartCount &&
                           Clock::now() - change_time_ < get_restart_delay(failed_start_count_);
+  const bool has_outdated_roots = process_ && refused_hosts_ != list_refused_hosts(directory_);
   directory_.update_own_report([&](Report& report) {
     if (report.membership().epoch() != epoch_) return;
+    report.set_has_outdated_roots(has_outdated_roots);
     report.set_is_running(process_ != nullptr);
     report.set_has_leader(status.leader_id != 0);
     report.set_is_leader(status.leader_id != 0 && status.leader_id == status.member_id);
@@ -327,10 +330,13 @@ Status LocalMember::start_process(const std::vector<proto::Candidate>& initial_m
   change_time_ = Clock::now();
   barrier_term_.reset();
   const uint32_t revocation_count = directory_.get_own_report().revocation_count();
-  process_ = FIDELIS_TRY(EtcdProcess::start_process(config_, epoch_, initial_members));
+  refused_hosts_ = list_refused_hosts(directory_);
+  process_ =
+      FIDELIS_TRY(EtcdProcess::start_process(config_, epoch_, initial_members, refused_hosts_));
   directory_.update_own_report([&](Report& report) {
     report.set_is_running(true);
     report.set_initial_revocation_count(revocation_count);
+    report.set_has_outdated_roots(false);
   });
   report_state_(true, epoch_);
   return {};

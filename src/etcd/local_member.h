@@ -72,6 +72,8 @@ class LocalMember {
   uint64_t reported_version_ = 0;
   bool is_database_damaged_ = false;
   std::unique_ptr<EtcdProcess> process_;
+  /// Of the latest start.
+  std::set<std::string> refused_hosts_;
   /// Of the latest start or stop.
   TimePoint change_time_ = Clock::now();
   /// The term of the first barrier since the member stopped.

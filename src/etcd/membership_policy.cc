@@ -122,7 +122,8 @@ bool is_same_member(const proto::EtcdMember& member, uint64_t member_id) {
 }
 
 bool needs_restart(const Report& report) {
-  return report.is_running() && report.initial_revocation_count() < report.revocation_count();
+  return report.is_running() && (report.initial_revocation_count() < report.revocation_count() ||
+                                 report.has_outdated_roots());
 }
 
 std::optional<MembershipChange> plan_membership_change(

@@ -53,8 +53,8 @@ bool is_newer_membership(const proto::Membership& offered, const proto::Membersh
 /// again is another member.
 bool is_same_member(const proto::EtcdMember& member, uint64_t member_id);
 
-/// Whether the member may have a connection of a key that was revoked after its start. etcd checks
-/// revocations only in a handshake.
+/// Whether the member may have a connection of a key that was revoked after its start, or has
+/// outdated roots. etcd checks revocations only in a handshake.
 bool needs_restart(const proto::SupervisorReport& report);
 
 struct MemberHealth {

@@ -40,6 +40,8 @@ Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
   if (!change) return std::ssize(assessment.members) > kVoterCount;
   // Only the majorities of two consecutive memberships are sure to intersect (RevisionQuorum).
   if (!directory_.is_membership_adopted()) return true;
+  // A standby at the address of a revoked host is refused until the members have restarted.
+  if (change->kind == MembershipChange::Kind::kAddLearner && has_outdated_roots()) return true;
   FIDELIS_TRY(apply_change(admin, *change));
   FIDELIS_TRY(publish_members(admin));
   return true;
@@ -76,6 +78,8 @@ Status VoterReplacer::check_voters() {
   directory_.probe_peers(false);
   const Assessment assessment = assess_candidates();
   Status status = check_assessment(assessment);
+  if (has_outdated_roots())
+    status = Error{ErrorCode::kUnavailable, "the etcd members are restarting"};
   auto peers = directory_.list_peers();
   const MutexLock lock(mutex_);
   check_time_ = directory_.get_time();
@@ -162,6 +166,12 @@ bool VoterReplacer::is_recent(TimePoint time) const {
 
 bool VoterReplacer::is_peer_reachable(const PeerState& peer) const {
   return is_recent(peer.report_time) && !directory_.is_inactive(peer);
+}
+
+bool VoterReplacer::has_outdated_roots() const {
+  return std::ranges::any_of(directory_.list_peers(), [this](const auto& peer) {
+    return is_peer_reachable(peer.second) && peer.second.report.has_outdated_roots();
+  });
 }
 
 VoterReplacer::Assessment VoterReplacer::assess_candidates() const {

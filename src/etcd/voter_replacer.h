@@ -33,6 +33,8 @@ class VoterReplacer {
 
   bool is_recent(TimePoint time) const;
   bool is_peer_reachable(const PeerState& peer) const;
+  /// Whether a reachable member has yet to restart for its roots.
+  bool has_outdated_roots() const;
   Assessment assess_candidates() const;
   static Status check_assessment(const Assessment& assessment);
   void publish_exclusions();

@@ -51,6 +51,7 @@ ServerTrust AccessPolicy::make_server_trust() const {
   for (const auto& [fingerprint, key] : revoked_keys_) {
     if (parse_role(key.role()) != Role::kServer) continue;
     trust.revoked_fingerprints.insert(fingerprint);
+    if (!key.host().empty()) trust.revoked_hosts.insert(key.host());
     if (key.revokes_machine()) trust.revoked_machines.insert(key.name());
     trust.revoked_serial_numbers.insert(key.serial_numbers().begin(), key.serial_numbers().end());
   }

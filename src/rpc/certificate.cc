@@ -1,10 +1,11 @@
 #include "rpc/certificate.h"
 
+#include <arpa/inet.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/sha.h>
-#include <openssl/x509.h>
+#include <openssl/x509v3.h>
 
 #include <array>
 
@@ -25,6 +26,24 @@ std::string get_subject_entry(const X509& certificate, int identifier) {
       view_as_text(get_bytes(X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)))));
 }
 
+std::string get_host(const X509& certificate) {
+  const std::unique_ptr<GENERAL_NAMES, decltype(&GENERAL_NAMES_free)> names(
+      static_cast<GENERAL_NAMES*>(
+          X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)),
+      GENERAL_NAMES_free);
+  if (!names || sk_GENERAL_NAME_num(names.get()) == 0) return "";
+  int type = 0;
+  const void* value = GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), 0), &type);
+  if (type != GEN_DNS && type != GEN_IPADD) return "";
+  const ByteSpan bytes = get_bytes(static_cast<const ASN1_STRING*>(value));
+  if (type == GEN_DNS) return std::string(view_as_text(bytes));
+  if (bytes.size() != sizeof(in_addr) && bytes.size() != sizeof(in6_addr)) return "";
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  inet_ntop(bytes.size() == sizeof(in_addr) ? AF_INET : AF_INET6, bytes.data(), text.data(),
+            text.size());
+  return text.data();
+}
+
 }  // namespace
 
 CertificateSummary summarize_certificate(const X509& certificate) {
@@ -37,7 +56,8 @@ CertificateSummary summarize_certificate(const X509& certificate) {
           .role_name = get_subject_entry(certificate, NID_organizationalUnitName),
           .serial_number = fmt::format("{:02X}", fmt::join(serial_number, "")),
           .key_fingerprint = fmt::format("{:02x}", fmt::join(digest, "")),
-          .expiry_unix_seconds = timegm(&expiry)};
+          .expiry_unix_seconds = timegm(&expiry),
+          .host = get_host(certificate)};
 }
 
 Result<CertificateSummary> parse_certificate(std::string_view text) {

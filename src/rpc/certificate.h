@@ -18,6 +18,8 @@ struct CertificateSummary {
   /// Hexadecimal SHA-256 of the public key.
   std::string key_fingerprint;
   int64_t expiry_unix_seconds = 0;
+  /// The first alternative name, a DNS name or an IP address. Only etcd's certificates have one.
+  std::string host;
 };
 
 CertificateSummary summarize_certificate(const X509& certificate);

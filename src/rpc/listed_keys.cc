@@ -13,6 +13,7 @@ proto::ListedKey make_listed_key(const CertificateSummary& certificate) {
   key.set_role(certificate.role_name);
   key.add_serial_numbers(certificate.serial_number);
   key.set_expiry_unix_seconds(certificate.expiry_unix_seconds);
+  key.set_host(certificate.host);
   return key;
 }
 

@@ -39,8 +39,8 @@ void add_server_trust(ServerTrust trust) {
   const MutexLock lock(shared.mutex);
   for (const auto member :
        {&ServerTrust::revoked_fingerprints, &ServerTrust::revoked_serial_numbers,
-        &ServerTrust::listed_fingerprints, &ServerTrust::revoked_machines,
-        &ServerTrust::replacement_fingerprints}) {
+        &ServerTrust::revoked_hosts, &ServerTrust::listed_fingerprints,
+        &ServerTrust::revoked_machines, &ServerTrust::replacement_fingerprints}) {
     const std::set<std::string>& known = (*shared.trust).*member;
     (trust.*member).insert(known.begin(), known.end());
   }

@@ -15,6 +15,8 @@ namespace fidelis {
 struct ServerTrust {
   std::set<std::string> revoked_fingerprints;
   std::set<std::string> revoked_serial_numbers;
+  /// The addresses in the certificates of revoked etcd keys.
+  std::set<std::string> revoked_hosts;
   /// Unless it is empty, only these keys are accepted under a former root.
   std::set<std::string> listed_fingerprints;
   /// A server with one of these names needs one of `replacement_fingerprints`.

@@ -111,6 +111,7 @@ void add_revocation(const CatalogSnapshot& snapshot, proto::ListedKey key,
   proto::ListedKey merged = former;
   merge_key(key, merged);
   if (!former.is_revoked() || merged.revokes_machine() != former.revokes_machine() ||
+      merged.host() != former.host() ||
       merged.serial_numbers_size() != former.serial_numbers_size()) {
     transaction.put_value(catalog_key, merged.SerializeAsString());
   }

@@ -4,6 +4,7 @@ s008 is retired with an unlisted certificate for its key, as after a `cluster re
 kept no list. With --control it has the listed one.
 With --restore the set-up directory is restored from a backup that
 precedes a renewal, and one voter's state disk is replaced. --control then leaves out the restore.
+With --reused-address s008 then gets new keys, and runs again.
 """
 
 import shutil
@@ -52,6 +53,16 @@ def restore_after_renewal(deployment, hosts):
     deployment.start_hosts(hosts[:1])
 
 
+def replace_keys(deployment, hosts):
+    for path in (deployment.site_directory / "config" / hosts[7]).glob("*.key"):
+        path.unlink()
+    deployment.run_command("cluster", "renew", deployment.site_directory)
+    deployment.install_files(hosts)
+    deployment.start_hosts(hosts[7:])
+    time.sleep(10)
+    deployment.run_command("wait", "--timeout=90")
+
+
 def check_promise(directory, exit_stack):
     deployment = exit_stack.enter_context(Deployment(directory))
     hosts = deployment.make_host_names(1, 8)
@@ -74,7 +85,10 @@ def check_promise(directory, exit_stack):
     deployment.run_command("user", "revoke", "--machine", hosts[7], config_path=config_path)
     time.sleep(3)
     site = Cluster(deployment.site_directory)
-    credentials = deployment.get_config_directory(hosts[7]) / "etcd"
+    shutil.copytree(deployment.get_config_directory(hosts[7]), directory / "revoked")
+    credentials = directory / "revoked/etcd"
+    if "--reused-address" in sys.argv:
+        replace_keys(deployment, hosts)
     accepting_hosts = [
         host
         for host in hosts[:7]
