@@ -107,6 +107,27 @@ bool can_vote(const Report& report) {
   return report.has_leader() && !report.is_coordinator_isolated();
 }
 
+bool is_better_leader(const Report& own_report, const std::vector<Report>& reports) {
+  const proto::Membership& membership = own_report.membership();
+  const auto is_usable_voter = [&](const Report& report) {
+    const auto* member = find_member(membership, report.candidate().supervisor_address());
+    return member != nullptr && !member->is_learner() && !report.is_coordinator_isolated();
+  };
+  if (!is_usable_voter(own_report) || !own_report.has_leader() || own_report.is_leader())
+    return false;
+  const auto usable_count = std::ranges::count_if(reports, is_usable_voter);
+  const auto voting_count = std::ranges::count_if(
+      reports, [&](const Report& report) { return is_usable_voter(report) && can_vote(report); });
+  const int quorum_count = (count_voters(membership) / 2) + 1;
+  // A follower with few links must not replace a leader that has more.
+  return voting_count < quorum_count && usable_count >= quorum_count &&
+         std::ranges::any_of(
+             reports,
+             [&](const Report& report) {
+               return report.is_leader() && report.healthy_voter_count() < usable_count;
+             });
+}
+
 bool is_newer_membership(const proto::Membership& offered, const proto::Membership& current) {
   if (offered.members().empty()) return false;
   const auto order = std::pair(offered.epoch(), offered.version()) <=>

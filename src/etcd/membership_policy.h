@@ -46,6 +46,12 @@ std::string select_blocking_member(const std::vector<proto::SupervisorReport>& r
 /// Whether the sender follows a leader, and its coordinator reaches the others.
 bool can_vote(const proto::SupervisorReport& report);
 
+/// Whether the sender of `own_report` follows a leader under which it finds no majority of voting
+/// coordinators, and would find one as the leader. Raft keeps a leader for as long as any majority
+/// of members follows it. `reports` are those of the reachable supervisors, with `own_report`.
+bool is_better_leader(const proto::SupervisorReport& own_report,
+                      const std::vector<proto::SupervisorReport>& reports);
+
 /// Whether `offered` replaces `current`.
 bool is_newer_membership(const proto::Membership& offered, const proto::Membership& current);
 

@@ -19,6 +19,8 @@ constexpr Duration kLearnerStartTimeout = 20s;
 constexpr Duration kExclusionDelay = 8s;
 /// Exceeds the interval between the requests of a `wait`.
 constexpr Duration kExclusionLifetime = 10s;
+/// Exceeds the time in which the reports show an election's result.
+constexpr Duration kTakeoverDelay = 5s;
 
 }  // namespace
 
@@ -28,6 +30,16 @@ Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
   if (!own_report.has_leader()) {
     const MutexLock lock(mutex_);
     observation_start_ = directory_.get_time();
+  }
+  const int healthy_voter_count = count_healthy_voters();
+  directory_.update_own_report([&](proto::SupervisorReport& report) {
+    report.set_healthy_voter_count(healthy_voter_count);
+  });
+  if (takeover_timer_.update_condition(is_takeover_needed(), directory_.get_time()) >
+      kTakeoverDelay) {
+    takeover_timer_ = {};
+    FIDELIS_TRY(take_leadership(admin));
+    return false;
   }
   if (!own_report.is_leader()) {
     FIDELIS_TRY(adopt_unsupervised_leadership(admin));
@@ -64,8 +76,20 @@ Status VoterReplacer::adopt_unsupervised_leadership(EtcdAdmin& admin) {
     supervised_time_ = directory_.get_time();
   }
   if (is_recent(supervised_time_)) return {};
+  return take_leadership(admin);
+}
+
+bool VoterReplacer::is_takeover_needed() const {
+  std::vector<proto::SupervisorReport> reports;
+  for (auto& [address, peer] : directory_.list_peers()) {
+    if (is_peer_reachable(peer)) reports.push_back(std::move(peer.report));
+  }
+  return is_better_leader(directory_.get_own_report(), reports);
+}
+
+Status VoterReplacer::take_leadership(EtcdAdmin& admin) const {
   const MemberStatus status = FIDELIS_TRY(admin.get_status(config_.client_address));
-  for (const MemberHealth& health : members) {
+  for (const MemberHealth& health : assess_candidates().members) {
     if (status.leader_id == 0 || health.member.member_id() != status.leader_id) continue;
     log_info("taking the etcd leadership from machine={}", health.member.candidate().machine());
     return admin.move_leader(health.member.candidate().client_address(), status.member_id);

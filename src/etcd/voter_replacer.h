@@ -7,6 +7,7 @@
 #include "etcd/etcd_admin.h"
 #include "etcd/membership_policy.h"
 #include "etcd/peer_directory.h"
+#include "etcd/start_monitor.h"
 
 namespace fidelis {
 
@@ -39,6 +40,8 @@ class VoterReplacer {
   static Status check_assessment(const Assessment& assessment);
   void publish_exclusions();
   Status adopt_unsupervised_leadership(EtcdAdmin& admin);
+  bool is_takeover_needed() const;
+  Status take_leadership(EtcdAdmin& admin) const;
   Status resign_unreachable_leadership(EtcdAdmin& admin, const Assessment& assessment);
   Status publish_members(EtcdAdmin& admin);
   Result<proto::Membership> read_membership(EtcdAdmin& admin) const;
@@ -48,6 +51,7 @@ class VoterReplacer {
   PeerDirectory& directory_;
   /// When this supervisor last had no reason to take the leadership.
   TimePoint supervised_time_ = directory_.get_time();
+  ConditionTimer takeover_timer_;
   mutable Mutex mutex_;
   std::set<std::string> drained_machines_ FIDELIS_GUARDED_BY(mutex_);
   /// Since when check_voters() has found a member unreachable, by supervisor address. A replaced

@@ -225,5 +225,26 @@ TEST(Replacement, DeadVoterIsRemovedBeforeADrainedOne) {
   EXPECT_EQ(plan_membership_change(members, {}).value().member.member_id(), 5);
 }
 
+TEST(Takeover, FollowerReplacesOnlyALeaderWithTooFewVotingCoordinators) {
+  std::vector<Report> reports = make_reports(std::vector<uint64_t>(kVoterCount, kCommittedIndex));
+  Report& follower = reports[1];
+  for (int index = 0; index < kVoterCount; ++index) {
+    *follower.mutable_membership()->mutable_members(index)->mutable_candidate() =
+        reports[index].candidate();
+    reports[index].set_has_leader(index < kQuorumCount);
+  }
+  reports[0].set_is_leader(true);
+  reports[0].set_healthy_voter_count(kQuorumCount);
+  EXPECT_FALSE(is_better_leader(follower, reports));
+  reports[2].set_is_coordinator_isolated(true);
+  EXPECT_TRUE(is_better_leader(follower, reports));
+  reports.resize(5);
+  EXPECT_FALSE(is_better_leader(reports[1], reports));
+  reports[0].set_healthy_voter_count(2);
+  EXPECT_TRUE(is_better_leader(reports[1], reports));
+  reports.pop_back();
+  EXPECT_FALSE(is_better_leader(reports[1], reports));
+}
+
 }  // namespace
 }  // namespace fidelis
