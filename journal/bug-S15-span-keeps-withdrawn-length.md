@@ -16,5 +16,7 @@ Status: fixed.
 - **Tests.** `access/block_span_reveals_withdrawn_length.py`, `known/span_keeps_withdrawn_length_until_erasure.py`,
   `clients/cpp_api_keeps_withdrawn_span.py`, `answers/earlier_erasure_left_spans_and_keys.py`, and
   `test_answers_equal_those_of_a_batch_without_the_sample`, in which 18 queries differed without the fix.
-- **Cost.** Each erasure reads LEN of the whole batch, and until then so does each scan, for its regions.
+- **Cost.** Each erasure reads LEN of the whole batch, and until then so does each scan, for its regions. For one of 2,000
+  samples and 20,000 blocks, in 3 alternating runs on a loaded machine, `view` took 0.05 to 0.06 s before the fix and 0.28 to
+  0.31 s after it; 1,000 bases took 0.03 and 0.05 s. After the erasure, both took 0.03 to 0.04 s.
 - **Limits.** INFO/END and the manifest's `max_end` stay as stored. A modified client can read the stored spans until the erasure.

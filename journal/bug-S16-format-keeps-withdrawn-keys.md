@@ -17,5 +17,8 @@ Status: fixed.
 - **Tests.** `access/format_column_reveals_withdrawn_call.py`, `known/subset_keeps_withdrawn_keys_until_erasure.py`,
   `tests/python/test_pending_erasure.py`.
 - **Cost.** An erasure reads all fields of 2,048 samples, and sparse fields of all samples. It also rewrites the site chunks of
-  batches without AC, unless they have only GT.
+  batches without AC, unless they have only GT. Until the erasure, in 3 alternating runs on a loaded machine, one of 2,000
+  samples at 20,000 sites took 0.05 to 0.06 s before the fix and 0.12 to 0.17 s after it. Nearly all samples of that batch and
+  of S15's, with a limit of 64 MiB, took 9.4 to 13.1 s and 48 MiB before, and 12.5 to 13.9 s and 46 MiB after; with 3 of 7 machines
+  down, 23.7 s and 71 MiB. Each output after the fix equaled that after the erasure.
 - **Limit.** A modified client can read the stored keys, like the stored widths.

@@ -105,9 +105,10 @@ Extents = tuple[int, dict[str, tuple[int, int, bool]]]
 # Zero-based, half-open ranges by contig.
 Ranges = dict[str, list[tuple[int, int]]]
 
-SpanVersions = dict[int, tuple[int, dict[int, str]]]
+SpanVersions = dict[int, int]
+KeyVersions = dict[str, tuple[int, bool]]
 PinnedSnapshot = tuple[
-    list[str], str, dict[str, list[int]], list[str], dict[str, str], SpanVersions
+    list[str], str, dict[str, list[int]], list[str], dict[str, str], SpanVersions, KeyVersions
 ]
 
 class RowIndex:

@@ -24,7 +24,7 @@ using PlainExtents =
 using PlainSnapshot =
     std::tuple<std::vector<std::string>, std::string, std::map<std::string, std::vector<uint32_t>>,
                std::vector<std::string>, std::map<std::string, std::string>,
-               decltype(PinnedSnapshot::span_versions)>;
+               decltype(PinnedSnapshot::span_versions), KeyVersions>;
 
 struct DatasetIndex : RowIndex {
   /// The listed samples that `batch_names` have, after reading their file.
@@ -130,9 +130,9 @@ void bind_dataset(nb::module_& module) {
       .def_prop_ro("snapshot",
                    [](const DatasetIndex& index) {
                      const auto& [contig_order, sample_digest, info_key_batches, batch_names,
-                                  ploidy_ranges, span_versions] = index.snapshot;
+                                  ploidy_ranges, span_versions, key_versions] = index.snapshot;
                      return PlainSnapshot(contig_order, sample_digest, info_key_batches,
-                                          batch_names, ploidy_ranges, span_versions);
+                                          batch_names, ploidy_ranges, span_versions, key_versions);
                    })
       .def_ro("sample_names", &DatasetIndex::sample_names);
   module.def("index_rows", run_index);

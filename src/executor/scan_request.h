@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -26,6 +27,9 @@ enum class StoredCounts : uint8_t {
   kNever,
 };
 
+/// By batch name, ScanBatch::withdrawn_sample_count and `has_unerased_samples`.
+using KeyVersions = std::map<std::string, std::pair<uint32_t, bool>>;
+
 /// What a scan selects, and how it runs. The default selects the whole matrix.
 struct ScanRequest {
   /// Absent for the whole genome. A record that overlaps any region is returned, once.
@@ -46,6 +50,8 @@ struct ScanRequest {
   /// The scan fails with kConflict at a record of these batches whose ploidy a withdrawal has
   /// lowered, which changes the absent cells of other batches.
   std::vector<std::string> stored_ploidy_batch_names;
+  /// For the chunk of a dataset: the earlier snapshot whose FORMAT keys it must have.
+  KeyVersions key_versions;
 
   /// FORMAT keys. Absent for all of them; empty for a site-only scan, which reads no tile.
   std::optional<std::vector<std::string>> field_names;

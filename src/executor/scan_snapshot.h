@@ -41,6 +41,8 @@ struct ScanBatch {
   bool reads_stored_counts = true;
   /// The scan returns one of those values, and `has_unerased_samples` holds.
   bool needs_recount = false;
+  /// The scan returns the FORMAT keys as of this `withdrawn_sample_count`.
+  uint32_t key_withdrawal_count = 0;
   /// What the scan's FieldRedactor does for the batch.
   bool needs_span_redaction = false;
   bool needs_key_redaction = false;
@@ -57,6 +59,10 @@ struct ScanBatch {
   }
   bool selects_remaining_samples() const {
     return sample_indexes.size() + withdrawn_sample_count == get_stored_sample_count();
+  }
+  /// Whether the selected cells alone show which FORMAT keys a record loses.
+  bool decides_unused_keys() const {
+    return sample_indexes.size() + key_withdrawal_count == get_stored_sample_count();
   }
   bool selects_all_samples() const { return sample_indexes.size() == get_stored_sample_count(); }
 };

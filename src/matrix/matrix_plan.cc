@@ -33,7 +33,7 @@ BatchRules::BatchRules(const std::shared_ptr<const proto::Manifest>& manifest,
       has_one_sample(std::ranges::equal(manifest->sample_group_starts(), std::array{0U, 1U})),
       has_reference_blocks(manifest->has_reference_blocks()),
       may_have_reference_blocks(has_reference_blocks || schema.fields.block_length ||
-                                (!has_batch_profile(*manifest) && has_info_key(*manifest, "END"))),
+                                has_info_key(*manifest, "END")),
       manifest_(manifest) {
   if (unlisted == Unlisted::kReference) {
     assumption = std::make_shared<ReferenceAssumption>(manifest, sample_indexes);

@@ -56,7 +56,8 @@ class BatchRules {
   /// Whether the batch was ingested with one sample, whose FORMAT/LEN is then the record's span.
   bool has_one_sample = false;
   bool has_reference_blocks = false;
-  /// Also true where only the header tells: for FORMAT/LEN, and for a manifest without a profile.
+  /// Also true where only the header tells: for FORMAT/LEN, for a monomorphic locus, and for a
+  /// manifest without a profile.
   bool may_have_reference_blocks = false;
   /// By contig, structural starts that the manifest may lack, from find_structural_starts().
   std::map<std::string, std::set<int64_t>, std::less<>> scanned_structural_starts;

@@ -178,6 +178,8 @@ void qualify_symbolic_alleles(const Record& record, std::span<NormalizedAllele> 
     // A length that the span implies is the same as none.
     if (length && *length != allele.end - allele.position - 1)
       allele.qualifier = std::to_string(*length);
+    allele.qualifier +=
+        read_inexact_sv_length(record.sites, record.site_index, record.schema.span_keys);
     if (!has_reference_span && !is_insertion(allele)) allele.qualifier += format_partner(record);
     if (is_tandem_repeat(allele)) allele.qualifier += format_repeats(record, index);
   }

@@ -58,6 +58,12 @@ void visit_integers(const TypedValue& value, const auto& visit_element) {
   }
 }
 
+TypedValue get_sv_lengths(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys) {
+  const ByteSpan bytes = sites.sv_lengths.get_value(site_index);
+  const auto count = static_cast<uint32_t>(bytes.size() / get_value_size(keys.sv_length_type));
+  return {{keys.sv_length_type, count}, bytes};
+}
+
 void visit_cells(const TypedValue& cells, const auto& visit_cell) {
   const size_t cell_size = cells.shape.get_cell_size();
   for (size_t offset = 0; offset < cells.data.size(); offset += cell_size)
@@ -166,16 +172,35 @@ std::optional<int64_t> read_allele_end(const SiteBlock& sites, uint32_t site_ind
 
 std::optional<int64_t> read_sv_length(const SiteBlock& sites, uint32_t site_index,
                                       const SpanKeys& keys, size_t alternate_index) {
-  const ByteSpan bytes = sites.sv_lengths.get_value(site_index);
-  if (bytes.empty()) return std::nullopt;
-  const auto count = static_cast<uint32_t>(bytes.size() / get_value_size(keys.sv_length_type));
+  const TypedValue value = get_sv_lengths(sites, site_index, keys);
+  if (value.data.empty()) return std::nullopt;
   std::optional<int64_t> length;
   size_t index = 0;
-  visit_integers({{keys.sv_length_type, count}, bytes}, [&](std::optional<int64_t> element) {
+  visit_integers(value, [&](std::optional<int64_t> element) {
     if (index++ <= alternate_index) length = element;
   });
   if (!length || (index > 1 && index <= alternate_index)) return std::nullopt;
   return std::abs(*length);
+}
+
+std::string_view read_inexact_sv_length(const SiteBlock& sites, uint32_t site_index,
+                                        const SpanKeys& keys) {
+  const TypedValue value = get_sv_lengths(sites, site_index, keys);
+  return check_span_value("SVLEN", value) ? "" : view_as_text(value.data);
+}
+
+Status check_sv_length(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys) {
+  Status status = check_span_value("SVLEN", get_sv_lengths(sites, site_index, keys));
+  if (status || (sites.allele_counts[site_index] == 2 && read_end(sites, site_index, keys)))
+    return {};
+  ByteReader alleles(sites.alleles.get_value(site_index));
+  while (const std::optional<TypedValue> allele = read_typed_value(alleles)) {
+    const std::string_view text = view_as_text(allele->data);
+    // Among several alleles, SVLEN also shortens the symbolic ones of other types.
+    if (sites.allele_counts[site_index] > 2 ? text.starts_with('<') : spans_reference(text))
+      return status;
+  }
+  return {};
 }
 
 uint32_t measure_span(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys) {

@@ -50,6 +50,12 @@ std::optional<int64_t> read_allele_end(const SiteBlock& sites, uint32_t site_ind
 std::optional<int64_t> read_sv_length(const SiteBlock& sites, uint32_t site_index,
                                       const SpanKeys& keys, size_t alternate_index);
 
+/// Returns the stored bytes of an SVLEN that check_span_value() refuses, such as ">1200", else "".
+std::string_view read_inexact_sv_length(const SiteBlock& sites, uint32_t site_index,
+                                        const SpanKeys& keys);
+/// Errors: those of check_span_value() for an SVLEN that may decide the end of an allele.
+Status check_sv_length(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys);
+
 /// Returns the number of bases that REF, END and SVLEN give a record; docs/input.md has the rule.
 /// The stored span is the greater of this and FORMAT/LEN.
 uint32_t measure_span(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys);

@@ -82,6 +82,17 @@ def test_inexact_end_is_refused(batches, value_type, value):
         batches.add_batch([f"100 A <DEL> . END={value} GT 1"], keys=[f"INFO END 1 {value_type}"])
 
 
+def test_inexact_length_is_refused_only_where_it_decides_an_end(batches):
+    keys = ["INFO END 1 Integer", "INFO SVLEN . String", "FORMAT GT 1 String"]
+    for site in ("<DEL> . SVLEN=>400", "<DEL>,<DUP> . END=900;SVLEN=>400,800"):
+        with pytest.raises(RuntimeError, match=r"INFO/SVLEN=>400 gives no exact span"):
+            batches.add_batch([f"100 A {site} GT 1"], keys=keys)
+    for length in (">1200", ">5000", ">1200"):
+        batches.add_batch([f"100 A <INS> . SVLEN={length} GT 1"], keys=keys)
+    assert [row[4] for row in batches.run_query("count")[0]] == ["2", "1"]
+    assert batches.view_cells() == ["100 <INS> 1 . 1", "100 <INS> . 1 ."]
+
+
 def test_end_inside_the_reference_hides_no_carrier(batches):
     batches.add_batch(["100 ACGT A . END=100 GT 1/1"], DECLARATION)
     batches.add_batch(["102 G T . . GT 0/1"], DECLARATION)

@@ -33,7 +33,8 @@ Status check_selected_samples(const IndexedBatch& batch,
 Status check_info_keys(const IndexedBatch& batch, const proto::BatchDependencies& dependencies) {
   const bool has_other_counts = std::cmp_not_equal(batch.record.withdrawn_sample_indexes_size(),
                                                    dependencies.withdrawn_sample_count());
-  if (has_other_counts && make_span_keys(*batch.manifest).block_length) {
+  if (has_other_counts && !dependencies.ignores_spans() &&
+      make_span_keys(*batch.manifest).block_length) {
     return make_withdrawal_error(
         fmt::format("a sample of batch \"{}\" was withdrawn during the scan, which may shorten the "
                     "spans of FORMAT/LEN",

@@ -310,6 +310,8 @@ PinnedSnapshot pin_snapshot(const View& view) {
   PinnedSnapshot pinned{view.plan.header.contig_names, compute_sample_digest(snapshot)};
   for (uint32_t index = 0; index < snapshot.batches.size(); ++index) {
     const ScanBatch& batch = snapshot.batches[index];
+    pinned.key_versions[batch.manifest->batch_name()] = {batch.withdrawn_sample_count,
+                                                         batch.has_unerased_samples};
     if (snapshot.batches.size() > 1 && batch.withdrawn_sample_count == 0) {
       pinned.stored_ploidy_batch_names.push_back(batch.manifest->batch_name());
     }
@@ -449,6 +451,7 @@ Result<View> open_pinned_view(ScanClient& client, ScanRequest request, const Vie
                               const PinnedSnapshot& snapshot) {
   request.contig_order = snapshot.contig_order;
   request.stored_ploidy_batch_names = snapshot.stored_ploidy_batch_names;
+  request.key_versions = snapshot.key_versions;
   Result<View> view = open_view(client, request, options);
   // Every name and key of the request was valid for the snapshot.
   if (view.has_code(ErrorCode::kNotFound) || view.has_code(ErrorCode::kInvalidArgument)) {

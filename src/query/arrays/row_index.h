@@ -53,6 +53,8 @@ struct PinnedSnapshot {
   /// By index of a batch with FORMAT/LEN, its withdrawn sample count. The withdrawal of any sample
   /// may shorten its spans.
   std::map<uint32_t, uint32_t> span_versions;
+  /// For ScanRequest.
+  KeyVersions key_versions;
 };
 
 struct RowIndex {

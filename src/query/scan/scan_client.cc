@@ -84,15 +84,28 @@ void choose_count_source(const ScanRequest& request, size_t batch_count, ScanBat
 }
 
 void choose_redactions(const ScanRequest& request, ScanBatch& batch) {
+  batch.key_withdrawal_count = batch.withdrawn_sample_count;
   // Ingest and erasure select records by POS alone, and return nothing to a user.
-  if (!batch.has_unerased_samples || request.traffic_class != proto::TRAFFIC_CLASS_SCAN) return;
+  if (batch.withdrawn_sample_count == 0 || request.traffic_class != proto::TRAFFIC_CLASS_SCAN)
+    return;
   const CallFields fields = make_record_schema(*batch.manifest).fields;
-  batch.needs_span_redaction = fields.block_length.has_value();
-  // The cells of all remaining samples show the unused keys themselves.
-  batch.needs_key_redaction = !batch.selects_remaining_samples() &&
-                              std::ranges::any_of(batch.field_ids, [&](FieldId field_id) {
-                                return is_omissible_field(fields, field_id);
-                              });
+  batch.needs_span_redaction = batch.has_unerased_samples && fields.block_length;
+  bool has_omissible_field = false;
+  bool has_omissible_vector = false;
+  for (const FieldId field_id : batch.field_ids) {
+    if (!is_omissible_field(fields, field_id)) continue;
+    has_omissible_field = true;
+    has_omissible_vector |= batch.manifest->format_keys(field_id).number() != "1";
+  }
+  bool has_unmarked_keys = batch.has_unerased_samples;
+  // In an array, only the padding of a vector tells an omitted key from missing values.
+  if (const auto version = request.key_versions.find(batch.manifest->batch_name());
+      version != request.key_versions.end() && has_omissible_vector &&
+      version->second.first != batch.withdrawn_sample_count) {
+    std::tie(batch.key_withdrawal_count, has_unmarked_keys) = version->second;
+  }
+  batch.needs_key_redaction =
+      has_unmarked_keys && has_omissible_field && !batch.decides_unused_keys();
 }
 
 Result<std::vector<ScanBatch>> load_batches(
@@ -139,6 +152,7 @@ proto::BatchDependencies list_dependencies(const ScanRequest& request, const Sca
   *dependencies.mutable_sample_runs() = plan.sample_runs();
   dependencies.set_withdrawn_sample_count(plan.withdrawn_sample_count());
   dependencies.set_reads_cells(!batch.grants->get_request()->omits_tiles());
+  dependencies.set_ignores_spans(request.traffic_class != proto::TRAFFIC_CLASS_SCAN);
   for (const proto::KeyDefinition& key : batch.manifest->info_keys()) {
     if (request.reads_info_key(key.name()) &&
         (batch.reads_stored_counts || !is_recomputed_info_key(key.name()))) {

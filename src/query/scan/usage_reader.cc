@@ -127,7 +127,9 @@ Status UsageReader::read_usage(const ScanBatch& batch, bool reads_block_lengths,
       if (count_samples(*get_source()->snapshot) < count_samples(*source->snapshot)) continue;
     }
     FIDELIS_TRY(status);
-    if (queries.empty() || found->withdrawn_sample_count == batch.withdrawn_sample_count) break;
+    const uint32_t expected_count =
+        reads_block_lengths ? batch.withdrawn_sample_count : batch.key_withdrawal_count;
+    if (queries.empty() || found->withdrawn_sample_count == expected_count) break;
     return make_withdrawal_error(batch);
   }
   return {};

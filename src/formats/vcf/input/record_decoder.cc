@@ -157,7 +157,7 @@ class BlockBuilder {
           std::ranges::count(block_.locus_key_indexes, key) == 0) {
         block_.locus_key_indexes.push_back(key);
       }
-      if (key == dictionary.sv_length_index || key == dictionary.end_index)
+      if (key == dictionary.end_index)
         FIDELIS_TRY(check_span_value(dictionary.info_keys[key].name, pair->value));
       if (key == dictionary.sv_length_index) {
         block_.span_keys.sv_length_type = get_sv_length_type(dictionary.info_keys[key].type);
@@ -171,7 +171,8 @@ class BlockBuilder {
     sites.info.pairs.finish_value();
     sites.structural_info.pairs.finish_value();
     sites.sv_lengths.finish_value();
-    return {};
+    if (sites.structural_info.pair_counts.back() == 0) return {};
+    return check_sv_length(sites, sites.get_site_count() - 1, block_.span_keys);
   }
 
   static void append_pair(InfoColumn& column, int32_t key, const TypedValue& value) {

@@ -156,10 +156,7 @@ std::vector<uint64_t> sum_ploidies(const CallFields& fields, const BatchRows& ro
 }
 
 void narrow_batch_shapes(const ScanBatch& batch, const CallFields& fields, BatchRows& rows) {
-  // An erasure in progress has marked the fields of only some site chunks.
-  omit_unused_fields(rows, fields,
-                     batch.withdrawn_sample_count - (batch.has_unerased_samples ? 1 : 0),
-                     batch.selects_remaining_samples());
+  omit_unused_fields(rows, fields, batch.key_withdrawal_count, batch.decides_unused_keys());
   if (!batch.requires_stored_ploidy) return narrow_shapes(rows);
   const std::vector<uint64_t> stored_sums = sum_ploidies(fields, rows);
   narrow_shapes(rows);
