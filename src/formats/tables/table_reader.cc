@@ -206,7 +206,13 @@ class TableReader {
   /// Removes the row's name, and refuses a row whose cells may not be those of the header's
   /// columns.
   Status align_cells(std::string_view line, TableRow& row) {
-    const size_t column_count = row.header.get_names().size();
+    const auto& names = row.header.get_names();
+    if (!has_rows_) {
+      // Separators at the end of the header alone begin no column.
+      column_count_ = names.size();
+      while (column_count_ > row.cells.size() && names[column_count_ - 1].empty()) --column_count_;
+    }
+    const size_t column_count = column_count_;
     const bool has_row_name =
         row.cells.size() == column_count + 1 &&
         (!row.cells.back().empty() || line.ends_with('"') || has_row_names_) &&
@@ -244,6 +250,7 @@ class TableReader {
   /// Whether a row has followed `header_`.
   bool has_rows_ = false;
   bool has_row_names_ = false;
+  size_t column_count_ = 0;
 };
 
 }  // namespace

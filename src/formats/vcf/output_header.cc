@@ -9,10 +9,11 @@ namespace {
 
 std::string format_header_text(const OutputHeader& header, bool is_bcf) {
   std::string text;
+  std::vector<std::string> used_names = header.key_names;
   for (const HeaderLine& line : header.lines) {
     // A reader that cannot parse the line loses its IDX, and gives records the names of other keys.
-    const auto encoded =
-        is_bcf ? encode_filter_brackets(line.text, header.key_names) : std::nullopt;
+    const auto encoded = is_bcf ? encode_filter_brackets(line.text, used_names) : std::nullopt;
+    if (encoded) used_names.emplace_back(HeaderLine{encoded->text}.find_attribute("ID"));
     text += encoded ? encoded->text : line.text;
     if (is_bcf && line.dictionary_index != kNoKey) {
       text.insert(text.size() - 1, ",IDX=" + std::to_string(line.dictionary_index));
