@@ -116,7 +116,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
   };
   const auto audit_request = [&](const PeerIdentity& peer,
                                  const google::protobuf::Message& request) -> Status {
-    FIDELIS_TRY(audit_log.record_request(peer, request));
+    FIDELIS_TRY(audit_log.record_request(peer, request, access_pointer->find_voter_unix_seconds()));
     const bool needs_catalog =
         request.GetDescriptor() != proto::RecoverCatalogRequest::descriptor();
     return needs_catalog ? access_pointer->confirm_access(peer)
@@ -124,7 +124,8 @@ Status run_coordinator(const std::filesystem::path& config_path,
   };
   const auto audit_read = [&](const ServerCall& call,
                               const google::protobuf::Message& request) -> Status {
-    FIDELIS_TRY(audit_log.record_request(call.get_peer(), request));
+    FIDELIS_TRY(audit_log.record_request(call.get_peer(), request,
+                                         access_pointer->find_voter_unix_seconds()));
     return confirm_read_access(call);
   };
   const auto check_disk = std::bind_front(&DiskWatchdog::check_disk, &disk_watchdog);

@@ -132,9 +132,14 @@ Status AccessControl::refresh_reports() {
   return {};
 }
 
-int64_t AccessControl::get_voter_unix_seconds() const {
+std::optional<int64_t> AccessControl::find_voter_unix_seconds() const {
   const MutexLock lock(mutex_);
-  return voter_epoch_ ? (Clock::now() - *voter_epoch_) / 1s : std::time(nullptr);
+  if (!voter_epoch_) return std::nullopt;
+  return (Clock::now() - *voter_epoch_) / 1s;
+}
+
+int64_t AccessControl::get_voter_unix_seconds() const {
+  return find_voter_unix_seconds().value_or(std::time(nullptr));
 }
 
 /// Access ends by the later of the two, so that one slow clock admits nobody.
@@ -265,10 +270,12 @@ void AccessControl::run_background_work() {
   close_connections_of_removed_roots();
   // After a failure, the next heartbeat or refused call requests it again.
   if (is_refresh_requested_.exchange(false)) static_cast<void>(refresh_list());
-  const bool is_report_due =
-      options_.lease_duration
-          ? !has_recent_revocations(kReportInterval)
-          : !has_reported_replacements_ || Clock::now() >= report_time_.load() + kReportInterval;
+  // Their time then ends users' access, and their clocks may have been corrected since.
+  const bool are_voters_ahead = get_voter_unix_seconds() > std::time(nullptr) + 1;
+  const bool is_report_old = Clock::now() >= report_time_.load() + kReportInterval;
+  const bool is_report_due = options_.lease_duration ? !has_recent_revocations(kReportInterval) ||
+                                                           (are_voters_ahead && is_report_old)
+                                                     : !has_reported_replacements_ || is_report_old;
   if (is_report_due) static_cast<void>(refresh_reports());
 }
 

@@ -26,7 +26,8 @@ struct AccessControlOptions {
   TlsFiles tls;
   /// Returns a list with every change that was acknowledged before the call. It may block.
   AccessListSource fetch_list;
-  /// Asks the voters. A server with a lease calls it only while `fetch_list` fails. It may block.
+  /// Asks the voters. A server with a lease calls it only while `fetch_list` fails or their
+  /// time is ahead of its own. It may block.
   std::function<AccessReports()> fetch_reports = [] { return AccessReports(); };
   /// Called with each new list, before it counts as confirmed.
   std::function<void(const proto::GetAccessListResponse&)> handle_list = [](const auto&) {};
@@ -68,7 +69,9 @@ class AccessControl {
   Status refresh_reports();
   /// The same in the background, if the lease for servers has ended.
   void request_missing_reports();
-  /// Returns the time by the voters' clocks, or by the own one until a majority has reported.
+  /// Returns the time by the voters' clocks, once a majority has reported.
+  std::optional<int64_t> find_voter_unix_seconds() const;
+  /// The same, and until then the time by the own clock.
   int64_t get_voter_unix_seconds() const;
 
   /// Returns the digest of the list if it was confirmed within `max_age`, else "".

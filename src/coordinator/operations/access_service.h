@@ -20,6 +20,7 @@ class AccessService {
   AccessService(const CoordinatorContext& context, EtcdConfig etcd);
 
   std::shared_ptr<const AccessPolicy> get_policy() const { return control_.get_policy(); }
+  auto find_voter_unix_seconds() const { return control_.find_voter_unix_seconds(); }
   int64_t get_voter_unix_seconds() const { return control_.get_voter_unix_seconds(); }
   /// Returns the digest of the list if a quorum has just confirmed it, else "". Does not block.
   std::string get_confirmed_digest() const;

@@ -54,8 +54,8 @@ AuditLog::AuditLog(AuditConfig config)
       failure_count_(get_counter("fidelis_audit_failures_total",
                                  "Requests that the audit log could not record.")) {}
 
-Status AuditLog::record_request(const PeerIdentity& peer,
-                                const google::protobuf::Message& request) {
+Status AuditLog::record_request(const PeerIdentity& peer, const google::protobuf::Message& request,
+                                std::optional<std::time_t> voter_time) {
   // A byte may become an escape of 6 characters, in a string that doubles its capacity.
   const uint64_t json_bytes = (4 * request.SpaceUsedLong()) + (12 * request.ByteSizeLong());
   constexpr uint64_t kMinChargedBytes = 2 << 20;
@@ -68,6 +68,10 @@ Status AuditLog::record_request(const PeerIdentity& peer,
     }
   }
   const std::time_t time = std::time(nullptr);
+  if (voter_time) {
+    retention_start_time_ = std::min(time, *voter_time) -
+                            (static_cast<std::time_t>(config_.retention_days) * kSecondsPerDay);
+  }
   return record_entry(time, format_request_entry(time, peer, request),
                       Clock::now() + kAppendQueueTimeout);
 }
@@ -116,11 +120,12 @@ Status AuditLog::write_entry(std::time_t time, const AuditEntry& entry, TimePoin
                       config_.directory.string());
   }
   is_appending_ = true;
-  const bool is_new_date = std::exchange(retention_date_, date) != date;
+  const std::string first_date = format_audit_date(retention_start_time_);
+  const bool is_new_date = std::exchange(retention_date_, first_date) != first_date;
   Status status;
   {
     const MutexUnlock unlock(file_mutex_);
-    if (is_new_date || adds_file) delete_old_files(time);
+    if (is_new_date || adds_file) delete_old_files(first_date);
     status = append_line(config_.directory / (date + ".jsonl"), entry.line);
   }
   is_appending_ = false;
@@ -128,10 +133,8 @@ Status AuditLog::write_entry(std::time_t time, const AuditEntry& entry, TimePoin
   return status;
 }
 
-void AuditLog::delete_old_files(std::time_t time) const {
+void AuditLog::delete_old_files(const std::string& first_date) const {
   static const std::regex kNamePattern(R"(\d{4}-\d\d-\d\d\.(jsonl|\w+\.json\.zst))");
-  const std::string first_date =
-      format_audit_date(time - static_cast<std::time_t>(config_.retention_days) * kSecondsPerDay);
   std::multimap<std::filesystem::file_time_type, std::filesystem::path, std::greater<>>
       request_files;
   std::error_code error;

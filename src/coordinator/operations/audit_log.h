@@ -1,6 +1,9 @@
 #pragma once
 
+#include <atomic>
+#include <ctime>
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -29,8 +32,10 @@ class AuditLog {
   explicit AuditLog(AuditConfig config);
 
   /// The line is written but not synced on return. Errors: kUnavailable, or kBusy behind slow
-  /// writes, so that the client turns to a coordinator that can record the request.
-  Status record_request(const PeerIdentity& peer, const google::protobuf::Message& request);
+  /// writes, so that the client turns to a coordinator that can record the request. A file
+  /// expires only if it is old by `voter_time` too, so that one fast clock deletes none.
+  Status record_request(const PeerIdentity& peer, const google::protobuf::Message& request,
+                        std::optional<std::time_t> voter_time = std::time(nullptr));
 
   /// Does not block. It records each key and method once a minute, so that a refused peer cannot
   /// fill the disk.
@@ -39,12 +44,14 @@ class AuditLog {
  private:
   Status record_entry(std::time_t time, const AuditEntry& entry, TimePoint queue_deadline);
   Status write_entry(std::time_t time, const AuditEntry& entry, TimePoint queue_deadline);
-  void delete_old_files(std::time_t time) const;
+  void delete_old_files(const std::string& first_date) const;
 
   const AuditConfig config_;
   /// For the JSON of large requests.
   ByteBudget json_budget_{uint64_t{512} << 20};
   Metric& failure_count_;
+  /// The files of earlier dates have expired.
+  std::atomic<std::time_t> retention_start_time_ = 0;
   Mutex file_mutex_;
   ConditionVariable file_condition_;
   bool is_appending_ FIDELIS_GUARDED_BY(file_mutex_) = false;
