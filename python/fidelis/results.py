@@ -42,7 +42,15 @@ class Arrays(DeferredArrayDict):
         if "call_genotype" in dataset:
             genotypes = dataset["call_genotype"]
             genotypes.attrs["mixed_ploidy"] = bool(genotypes.values.min(initial=0) == -2)
-        return dataset
+        return preserve_nan_bits(dataset)
+
+
+def preserve_nan_bits(dataset: "xarray.Dataset") -> "xarray.Dataset":
+    """Zarr would omit a chunk of missing values and padding, which are NaNs like its fill value."""
+    for variable in dataset.variables.values():
+        if variable.dtype.kind == "f":
+            variable.encoding["write_empty_chunks"] = True
+    return dataset
 
 
 def make_count_table(

@@ -1,0 +1,9 @@
+# D42: Zarr turns a chunk of missing Floats into plain NaN
+
+Status: fixed.
+
+- **Found by** the model that tested the part `consumers`.
+- **How it shows.** QUAL `.` in all rows of a chunk is read back from `to_zarr` as 0x7FC00000, not 0x7F800001.
+- **Cause.** Zarr omits a chunk that equals its fill value, and takes all NaNs as equal.
+- **Fix.** Each Float variable has the encoding `write_empty_chunks`.
+- **Test.** `interfaces/zarr_loses_missing_float_bits.py`, which fails on 4bd8e9a.
