@@ -3,6 +3,7 @@
 #include "catalog/coordinator_context.h"
 #include "catalog/voter_check.h"
 #include "etcd/etcd_supervisor.h"
+#include "proto/membership.pb.h"
 
 namespace fidelis {
 
@@ -16,5 +17,9 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
                                                       EtcdClient& etcd, EtcdSupervisor& supervisor,
                                                       VoterCheck& voter_check,
                                                       const proto::RecoverCatalogRequest& request);
+
+/// Answers the question that recover_catalog() asks other coordinators before it reports a loss.
+proto::CountReachableNodesResponse count_reachable_nodes(
+    const CoordinatorContext& context, const proto::CountReachableNodesRequest& request);
 
 }  // namespace fidelis

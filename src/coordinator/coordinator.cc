@@ -50,10 +50,8 @@ void add_recovery_method(const CoordinatorContext& context, EtcdClient& etcd,
       });
   context.server.add_method<proto::CountReachableNodesRequest>(
       Access::kServerOnly, context.pool,
-      [&](const auto&, ServerCall&) -> Result<proto::CountReachableNodesResponse> {
-        proto::CountReachableNodesResponse response;
-        response.set_node_count(context.event_log.list_replicas().get_nodes().size());
-        return response;
+      [&](const auto& request, ServerCall&) -> Result<proto::CountReachableNodesResponse> {
+        return count_reachable_nodes(context, request);
       });
 }
 
