@@ -27,6 +27,15 @@ Status: fixed.
 - **Tests.** `record/recovery_drops_visible_batch.py`, and `tests/fault/test_pending_events.py`, which fills every node's disk. Three of
   its four tests fail without the fix; the one with a copy of etcd guards against a fault of the fix itself.
 - **Cost.** One more etcd transaction and one more round of votes for each such event. A change whose command was interrupted becomes visible
-  with the maintenance leader's next audit, and not while fewer than 4 machines are writable.
+  with the maintenance leader's next audit, and not while fewer than 4 machines are writable. These are the medians of 15 small commands
+  in ms, in 3 alternating runs on 7 local machines at a load average of about 60, with every row checked. The data was in RAM, so they
+  exclude the added `fsync` of etcd. The later build also has other fixes.
+
+  | | Before | After |
+  |---|---|---|
+  | `ingest` | 137, 119, 183 | 136, 161, 172 |
+  | `view` | 26, 25, 28 | 24, 28, 27 |
+  | `withdraw` | 56, 48, 69 | 55, 70, 72 |
+
 - **Not pending.** A revocation applies at once, which is the safe side, and a user gets no certificate before the records exist.
   A restarted or recovered catalog tries to complete the records of an event that has any, but shows it even if they stay fewer than 4.
