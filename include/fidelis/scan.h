@@ -55,7 +55,9 @@ class Scan {
 
   /// Calls `process` for each block on a worker thread, concurrently; it may move from the block.
   /// Calls `consume` with each result on the calling thread, in row order unless the request is
-  /// unordered. A slow `consume` pauses the reads. Neither function may throw.
+  /// unordered. A slow `consume` pauses the reads. Neither function may throw. While `process`
+  /// calls of other scans have occupied every worker for 100 ms, the calling thread is this scan's
+  /// worker.
   ///
   /// No callback runs after the return. Errors: the first of `process` or `consume`; kCancelled;
   /// kOutOfMemory; kUnavailable or kCorruption when no source is left; kFailedPrecondition when a

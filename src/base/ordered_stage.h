@@ -86,6 +86,22 @@ class OrderedStage {
     return state_->is_ready();
   }
 
+  /// Waits until is_ready(), at most until `deadline`, and returns it.
+  bool wait_for_result(TimePoint deadline) {
+    State& state = *state_;
+    const MutexLock lock(state.mutex);
+    return state.condition.wait_until(
+        state.mutex, deadline, [&]() FIDELIS_REQUIRES(state.mutex) { return state.is_ready(); });
+  }
+
+  /// Waits until every task has finished, at most until `deadline`, and returns whether they have.
+  bool wait_for_tasks(TimePoint deadline) {
+    State& state = *state_;
+    const MutexLock lock(state.mutex);
+    return state.condition.wait_until(
+        state.mutex, deadline, [&]() FIDELIS_REQUIRES(state.mutex) { return state.is_idle(); });
+  }
+
   /// Waits for the next result. Returns nothing after the last one of a closed stage.
   std::optional<Result<T>> take_result() {
     State& state = *state_;
@@ -103,7 +119,7 @@ class OrderedStage {
     State& state = *state_;
     const MutexLock lock(state.mutex);
     state.condition.wait(state.mutex, [&]() FIDELIS_REQUIRES(state.mutex) {
-      return state.finished_count == state.submitted_count;
+      return state.is_idle();
     });
     state.results.clear();
     state.taken_count = state.finished_count;
@@ -141,6 +157,8 @@ class OrderedStage {
     bool is_ready() const FIDELIS_REQUIRES(mutex) {
       return !status || has_next_result() || (is_closed && taken_count == submitted_count);
     }
+
+    bool is_idle() const FIDELIS_REQUIRES(mutex) { return finished_count == submitted_count; }
 
     const ResultOrder order;
     /// These two are atomic, so that the submitter never waits for the lock.

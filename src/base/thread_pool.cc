@@ -17,6 +17,9 @@ namespace {
 
 constexpr Duration kWakeTimeout = 10ms;
 
+/// The pool that has started this thread, or null.
+thread_local ThreadPool* worker_pool = nullptr;
+
 /// Appends up to `count` threads to `threads`. Errors: kOutOfMemory.
 Status start_threads(size_t count, const auto& function, std::list<std::thread>& threads) {
   return catch_allocation_failure([&] {
@@ -38,6 +41,16 @@ unsigned get_cpu_count() {
                             cgroup_limit);
 }
 
+ThreadPool::BlockingScope::BlockingScope() {
+  if (worker_pool == nullptr) return;
+  worker_pool->blocking_time_ = Clock::now();
+  ++worker_pool->blocking_thread_count_;
+}
+
+ThreadPool::BlockingScope::~BlockingScope() {
+  if (worker_pool != nullptr) --worker_pool->blocking_thread_count_;
+}
+
 ThreadPool::ThreadPool(unsigned max_thread_count)
     : max_thread_count_(std::max(1U, max_thread_count)) {}
 
@@ -57,11 +70,11 @@ ThreadPool::~ThreadPool() {
   }
 }
 
-void ThreadPool::submit_task(std::function<void()> task, Duration deferral) {
+void ThreadPool::submit_task(std::function<void()> task, Duration deferral, const void* owner) {
   const TimePoint now = Clock::now();
   // Allocated and freed outside the lock, for which a scan's control thread would wait.
   TaskQueue new_tasks;
-  auto node = new_tasks.extract(new_tasks.emplace(now + deferral, std::move(task)));
+  auto node = new_tasks.extract(new_tasks.emplace(now + deferral, Task{std::move(task), owner}));
   const MutexLock lock(mutex_);
   const bool is_unlimited = max_thread_count_ == std::numeric_limits<unsigned>::max();
   if (is_unlimited && tasks_.size() >= idle_thread_count_ + waking_thread_count_) {
@@ -70,7 +83,7 @@ void ThreadPool::submit_task(std::function<void()> task, Duration deferral) {
     ++thread_count_;
     ++waking_thread_count_;
   }
-  const std::function<void()>* const queued_task = &node.mapped();
+  const Task* const queued_task = &node.mapped();
   tasks_.insert(tasks_.end(), std::move(node));
   // Waking a thread takes as long as preparing a task, so the workers wake each other.
   if (waking_thread_count_ == 0) {
@@ -87,8 +100,22 @@ void ThreadPool::submit_task(std::function<void()> task, Duration deferral) {
   }
 }
 
+bool ThreadPool::is_stalled() const {
+  return blocking_thread_count_ == max_thread_count_ &&
+         Clock::now() >= blocking_time_.load() + kStallTimeout;
+}
+
+bool ThreadPool::run_queued_task(const void* owner) {
+  const MutexLock lock(mutex_);
+  const auto entry =
+      std::ranges::find(tasks_, owner, [](const auto& pair) { return pair.second.owner; });
+  if (entry == tasks_.end()) return false;
+  run_task(tasks_.extract(entry));
+  return true;
+}
+
 ThreadPool::TaskQueue::node_type ThreadPool::reject_task(TimePoint time,
-                                                         const std::function<void()>* task) {
+                                                         const Task* task) {
   const auto [first, end] = tasks_.equal_range(time);
   const auto entry =
       std::find_if(first, end, [&](const auto& pair) { return &pair.second == task; });
@@ -101,7 +128,7 @@ ThreadPool::TaskQueue::node_type ThreadPool::reject_task(TimePoint time,
 
 void ThreadPool::run_task(TaskQueue::node_type task) {
   const MutexUnlock unlock(mutex_);
-  task.mapped()();
+  task.mapped().function();
   task = {};
 }
 
@@ -156,6 +183,7 @@ void ThreadPool::run_worker() {
   // In the Python module this allocates the thread's exception state. The first throw would do so
   // otherwise, and abort if memory has run out by then.
   [[maybe_unused]] const volatile int exception_count = std::uncaught_exceptions();
+  worker_pool = this;
   const MutexLock lock(mutex_);
   while (true) {
     --waking_thread_count_;

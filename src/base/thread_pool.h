@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <list>
 #include <map>
@@ -20,12 +21,28 @@ unsigned get_cpu_count();
 /// Thread-safe. The submitter bounds the queue. The destructor runs the queued tasks and joins.
 class ThreadPool {
  public:
+  /// Marks code of a task that may wait for another task of the calling thread's pool.
+  class BlockingScope {
+   public:
+    BlockingScope();
+    BlockingScope(const BlockingScope&) = delete;
+    BlockingScope& operator=(const BlockingScope&) = delete;
+    ~BlockingScope();
+  };
+
+  static constexpr Duration kStallTimeout = 100ms;
+
   explicit ThreadPool(unsigned max_thread_count);
   ~ThreadPool();
 
   /// Queues `task` as if it were submitted `deferral` later. No thread stays idle because of it.
   /// Throws std::bad_alloc, and queues nothing, when it cannot start the thread that `task` needs.
-  void submit_task(std::function<void()> task, Duration deferral = {});
+  void submit_task(std::function<void()> task, Duration deferral = {}, const void* owner = nullptr);
+
+  /// Returns whether every thread has been in one BlockingScope for kStallTimeout.
+  bool is_stalled() const;
+  /// Runs the first queued task of `owner` on the calling thread. Returns false if it has none.
+  bool run_queued_task(const void* owner);
 
   /// Calls `function` for each index below `count` on the pool and on the calling thread, so
   /// calls may nest. Starts no further index after an error, and returns the first one.
@@ -38,18 +55,25 @@ class ThreadPool {
   ThreadPool& get_nested_pool();
 
  private:
-  using TaskQueue = std::multimap<TimePoint, std::function<void()>>;
+  struct Task {
+    std::function<void()> function;
+    const void* owner;
+  };
+  using TaskQueue = std::multimap<TimePoint, Task>;
 
   /// Wakes or starts up to `count` workers, one per task that no waking worker will take. It
   /// releases `mutex_` for the system calls. Returns false if a thread could not start.
   bool wake_workers(size_t count) FIDELIS_REQUIRES(mutex_);
   /// Removes and returns `task`, which was queued for `time`, unless a worker has taken it.
-  TaskQueue::node_type reject_task(TimePoint time, const std::function<void()>* task)
+  TaskQueue::node_type reject_task(TimePoint time, const Task* task)
       FIDELIS_REQUIRES(mutex_);
   void run_task(TaskQueue::node_type task) FIDELIS_REQUIRES(mutex_);
   void run_worker();
 
   const unsigned max_thread_count_;
+  std::atomic<unsigned> blocking_thread_count_ = 0;
+  /// When the latest BlockingScope began.
+  std::atomic<TimePoint> blocking_time_;
   Mutex mutex_;
   std::unique_ptr<ThreadPool> nested_pool_ FIDELIS_GUARDED_BY(mutex_);
   ConditionVariable condition_;

@@ -69,20 +69,30 @@ void EventLoop::submit_task(ThreadPool& thread_pool, std::function<void()> task)
       convert_to_seconds(Duration(task_ticks_)) * (fraction > 0 ? (1 - fraction) / fraction : 1);
   const double deferral_seconds = std::min(convert_to_seconds(tuning::kMaxDeferral),
                                            tuning::kDeferralFraction * remaining_seconds);
-  ThreadPool* const pool = nested_pool_ != nullptr ? nested_pool_ : &thread_pool;
+  ThreadPool* const pool = &select_pool(thread_pool);
   pool->submit_task(
       [loop = shared_from_this(), pool, task = std::move(task)] {
         const TimePoint start_time = Clock::now();
         ThreadPool* const previous_pool = std::exchange(current_task_pool, pool);
+        ++loop->running_task_count_;
         try {
           task();
         } catch (const std::bad_alloc&) {
           loop->record_failed_allocation();
         }
+        --loop->running_task_count_;
         current_task_pool = previous_pool;
         loop->task_ticks_ += (Clock::now() - start_time).count();
       },
-      convert_from_seconds(deferral_seconds));
+      convert_from_seconds(deferral_seconds), this);
+}
+
+TimePoint EventLoop::run_stalled_task(ThreadPool& thread_pool) {
+  constexpr Duration kStalledPollInterval = 1ms;
+  ThreadPool& pool = select_pool(thread_pool);
+  const TimePoint now = Clock::now();
+  if (!pool.is_stalled() || running_task_count_ > 0) return now + (ThreadPool::kStallTimeout / 2);
+  return pool.run_queued_task(this) ? now : now + kStalledPollInterval;
 }
 
 void EventLoop::close_queue() {

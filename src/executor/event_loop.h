@@ -44,6 +44,10 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
   /// wait for an export. The loop lives until the task has run.
   virtual void submit_task(ThreadPool& thread_pool, std::function<void()> task);
 
+  /// Runs one queued task on the calling thread if tasks of other loops, which may be waiting for
+  /// this one, have stalled `thread_pool`. Returns when to call it again.
+  TimePoint run_stalled_task(ThreadPool& thread_pool);
+
   /// Runs `task` as submit_task() does, then `callback` with its result as an event. `task` may
   /// outlive the scan, so it must own what it uses.
   template <typename Task, typename Callback>
@@ -58,6 +62,9 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
 
  private:
   void record_failed_allocation();
+  ThreadPool& select_pool(ThreadPool& thread_pool) const {
+    return nested_pool_ != nullptr ? *nested_pool_ : thread_pool;
+  }
 
   ThreadPool* nested_pool_ = nullptr;
   Mutex mutex_;
@@ -66,6 +73,7 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
   bool is_closed_ FIDELIS_GUARDED_BY(mutex_) = false;
   bool is_woken_ FIDELIS_GUARDED_BY(mutex_) = false;
   std::atomic<bool> has_failed_allocation_ = false;
+  std::atomic<size_t> running_task_count_ = 0;
   std::atomic<double> progress_fraction_ = 0;
   std::atomic<Duration::rep> task_ticks_ = 0;
 };

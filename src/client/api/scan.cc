@@ -88,6 +88,7 @@ Status Scan::run_pipeline(const std::function<Result<ConsumeFunction>(RowBlock&)
       [&](fidelis::RowBlock& block) {
         for (const PhasedBatch& batch : phased_batches) batch.convert_genotypes(block);
         RowBlock converted = convert_block(std::move(block));
+        const fidelis::ThreadPool::BlockingScope scope;
         return process(converted);
       },
       [](const ConsumeFunction& consume) { return consume(); });

@@ -161,7 +161,7 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
   stats_.serial_seconds += control_seconds.get() + consumer_seconds;
   if (recounter_) recounter_->cancel_counts();
   if (redactor_) redactor_->cancel_reads();
-  blocks_.drain_tasks();
+  drain_tasks();
   recounter_.reset();
   redactor_.reset();
   stats_.has_withdrawn_samples = status.has_code(ErrorCode::kConflict);
@@ -288,9 +288,21 @@ Status ScanExecution::process_block(uint64_t sequence_number, BlockSlices slices
   return {};
 }
 
+std::optional<Result<BlockResult>> ScanExecution::take_result() {
+  ThreadPool& thread_pool = *resources_.options.thread_pool;
+  while (!blocks_.is_ready()) blocks_.wait_for_result(loop_->run_stalled_task(thread_pool));
+  return blocks_.take_result();
+}
+
+void ScanExecution::drain_tasks() {
+  ThreadPool& thread_pool = *resources_.options.thread_pool;
+  while (!blocks_.wait_for_tasks(loop_->run_stalled_task(thread_pool))) continue;
+  blocks_.drain_tasks();
+}
+
 void ScanExecution::consume_results(const ProgressCallback& progress) {
   uint64_t site_count = 0;
-  while (std::optional<Result<BlockResult>> next = blocks_.take_result()) {
+  while (std::optional<Result<BlockResult>> next = take_result()) {
     Result<BlockResult>& result = *next;
     if (!result) return stop_scan(result.get_error());
     for (Scan::ConsumeFunction& consume : result->consume_functions) {

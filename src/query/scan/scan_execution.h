@@ -67,6 +67,9 @@ class ScanExecution {
   /// Adds the block of `slices` to `result`, unless it has no row.
   Status process_block(uint64_t sequence_number, BlockSlices slices,
                        const Scan::ProcessFunction& process, BlockResult& result) const;
+  /// These two also run the scan's tasks, while other scans' callbacks stall the pool.
+  std::optional<Result<BlockResult>> take_result();
+  void drain_tasks();
   void consume_results(const ProgressCallback& progress);
 
   ScanResources& resources_;
