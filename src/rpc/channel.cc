@@ -223,6 +223,7 @@ Status Channel::write_frames(bool has_write_turn) {
       ciphertext_offset_ += count;
       turn_bytes += count;
     } else if (errno == EAGAIN) {
+      write_stall_time_ = Clock::now();
       wait_for_socket(asio::socket_base::wait_write, &Channel::is_waiting_to_write_);
     } else if (errno != EINTR) {
       return Error{ErrorCode::kUnavailable, std::generic_category().message(errno)};

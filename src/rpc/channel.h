@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/time.h"
 #include "rpc/frame.h"
 #include "rpc/tls_context.h"
 
@@ -50,6 +51,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
   boost::asio::ip::tcp::socket& get_socket() { return socket_; }
   bool has_tls_input() const { return has_tls_input_; }
   size_t get_unsent_bytes() const { return unsent_bytes_; }
+  /// Returns for how long the socket has accepted no more bytes.
+  Duration get_write_stall_duration() const {
+    return is_waiting_to_write_ ? Clock::now() - write_stall_time_ : Duration::zero();
+  }
   bool has_partial_frame() const { return parser_.has_partial_frame(); }
 
  private:
@@ -79,6 +84,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::deque<Buffer> plaintext_queue_;
   size_t unsent_bytes_ = 0;
   size_t bytes_since_key_update_ = 0;
+  TimePoint write_stall_time_;
   bool has_tls_input_ = false;
   bool is_established_ = false;
   bool is_transfer_scheduled_ = false;

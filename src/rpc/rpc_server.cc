@@ -85,7 +85,10 @@ struct RpcServer::State {
   uint64_t next_connection_id FIDELIS_GUARDED_BY(mutex) = 1;
 
   State(std::shared_ptr<TlsContext> tls_context, unsigned io_thread_count)
-      : tls(std::move(tls_context)), io_threads(io_thread_count) {}
+      : tls(std::move(tls_context)), io_threads(io_thread_count) {
+    handler_table.response_budget = std::make_shared<ResponseBudget>(
+        [this] { close_connections(&ServerConnection::is_stalled); });
+  }
 
   Status bind_address(const std::string& address) {
     const HostPort target = FIDELIS_TRY(parse_host_port(address));

@@ -20,6 +20,7 @@ constexpr Duration kLaterQueuedKeepaliveDelay = 4s;
 constexpr size_t kMaxOpenCallCount = 1024;
 constexpr size_t kMaxOpenCallBytes = 128 << 20;
 constexpr size_t kMaxUnsentBytes = 32 << 20;
+constexpr Duration kWriteStallTimeout = 5s;
 
 }  // namespace
 
@@ -53,7 +54,10 @@ class ServerConnection::Call : public ServerCall {
         request_id_(request.get_request_header().request_id),
         deadline_(open_call.deadline),
         flags_(open_call.flags),
-        stop_token_(flags_->stop_source.get_token()) {}
+        stop_token_(flags_->stop_source.get_token()) {
+    if (peer_->role != Role::kServer && open_call.method->kind == MethodKind::kRead)
+      response_budget_ = connection.handler_table_.response_budget;
+  }
   ~Call() override {
     if (is_answered_) return;
     send_reply(encode_error_frame(call_id_, {ErrorCode::kUnavailable, "the request was dropped"}));
@@ -79,9 +83,13 @@ class ServerConnection::Call : public ServerCall {
   void send_reply(EncodedFrame reply) {
     const auto context = context_.lock();
     if (is_answered_.exchange(true) || !context) return;
-    asio::post(*context, [weak_connection = connection_, call_id = call_id_,
+    const Status status =
+        response_budget_ ? response_budget_->reserve_frame(peer_->name, reply) : Status();
+    if (!status) reply = encode_error_frame(call_id_, status.get_error());
+    asio::post(*context, [weak_connection = connection_, call_id = call_id_, is_refused = !status,
                           reply = std::move(reply)]() mutable {
       if (const auto connection = weak_connection.lock()) {
+        if (is_refused) connection->handler_table_.response_budget->request_memory();
         connection->finish_call(call_id, std::move(reply));
       }
     });
@@ -98,6 +106,8 @@ class ServerConnection::Call : public ServerCall {
   const TimePoint deadline_;
   const std::shared_ptr<CallFlags> flags_;
   const std::stop_token stop_token_;
+  /// Null unless the call is a user's read, which its client can repeat.
+  std::shared_ptr<ResponseBudget> response_budget_;
   std::atomic<bool> is_answered_ = false;
 };
 
@@ -182,6 +192,11 @@ void ServerConnection::handle_close(const Error&) {
 bool ServerConnection::is_accepting_frames() const {
   return open_calls_.size() < kMaxOpenCallCount && open_call_bytes_ < kMaxOpenCallBytes &&
          channel_->get_unsent_bytes() < kMaxUnsentBytes;
+}
+
+bool ServerConnection::is_stalled() const {
+  return peer_ && peer_->role != Role::kServer &&
+         channel_->get_write_stall_duration() >= kWriteStallTimeout;
 }
 
 void ServerConnection::fail_inadmissible_calls() {

@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "rpc/channel.h"
 #include "rpc/handshake_queue.h"
+#include "rpc/response_budget.h"
 #include "rpc/rpc_server.h"
 
 namespace fidelis {
@@ -29,6 +30,7 @@ struct HandlerTable {
     return Status();
   };
   RpcServer::RefusalObserver refusal_observer;
+  std::shared_ptr<ResponseBudget> response_budget;
 };
 
 /// Dispatches the requests of one accepted connection. Use it only on its event loop.
@@ -46,6 +48,8 @@ class ServerConnection : public Channel::Listener,
   void report_inadmissible_calls();
   /// Null until the handshake is complete.
   const PeerIdentity* get_peer() const { return peer_.get(); }
+  /// Whether this is a user who has stopped receiving its responses.
+  bool is_stalled() const;
 
   Status handle_handshake(const PeerIdentity& peer) override;
   void schedule_handshake_step(const std::function<void()>& step) override {
