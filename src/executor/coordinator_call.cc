@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <list>
 #include <map>
 #include <optional>
 #include <set>
@@ -14,6 +15,7 @@
 #include "executor/tuning.h"
 #include "proto/access.pb.h"
 #include "reed_solomon/reed_solomon.h"
+#include "rpc/descriptor_limit.h"
 
 namespace fidelis {
 namespace {
@@ -27,6 +29,7 @@ constexpr Duration kMinSlowCallDuration = 1s;
 constexpr Duration kMinQueueDuration = 2500ms;
 constexpr Duration kMaxExtendedTimeout = 10min;
 constexpr Duration kHostProbeInterval = 10ms;
+constexpr Duration kMinHostProbeWait = 250ms;
 constexpr Duration kMaxHostProbeWait = 4s;
 
 thread_local std::stop_token scope_stop_token;
@@ -179,7 +182,7 @@ class CoordinatorCall {
   CoordinatorCall(RpcClient& rpc_client, RetryBudget& budget, const CoordinatorRequest& request)
       : rpc_client_(rpc_client), budget_(budget), request_(request) {}
   ~CoordinatorCall() {
-    probe_stop_source_.request_stop();
+    for (const Probe& probe : probes_) probe.stop_source.request_stop();
     const MutexLock lock(attempts_->mutex);
     attempts_->cancel_calls();
   }
@@ -212,6 +215,11 @@ class CoordinatorCall {
   }
 
  private:
+  struct Probe {
+    std::stop_source stop_source;
+    TimePoint start_time = Clock::now();
+  };
+
   /// The timeout of a scan restarts whenever a coordinator reports that it is only busy, and grows
   /// while one is slow. That of any read restarts after a pause of this process. That of any
   /// request restarts when a coordinator's queue gives it back.
@@ -262,16 +270,26 @@ class CoordinatorCall {
     return refusal;
   }
 
+  /// Returns whether another probe may take a descriptor, for which it may cancel the oldest.
+  bool free_probe_descriptor() {
+    if (probes_.size() < get_max_probe_count()) return true;
+    if (Clock::now() - probes_.front().start_time < kMinHostProbeWait) return false;
+    probes_.front().stop_source.request_stop();
+    probes_.pop_front();
+    return true;
+  }
+
   /// Connects to `addresses` in quick succession, and moves the first whose host accepts to the
   /// front. Returns false if none does. Any number of them may be retired and switched off.
   bool select_reachable_host(std::span<std::string> addresses) FIDELIS_REQUIRES(attempts_->mutex) {
     TimePoint deadline = TimePoint::max();
     for (size_t probe_count = 0; !has_ended() && Clock::now() < deadline;) {
-      if (probe_count < addresses.size()) {
+      if (probe_count < addresses.size() && free_probe_descriptor()) {
         // Unlike open_connection(), a call ends a connection attempt that gets no answer.
         const std::string& address = addresses[probe_count++];
+        probes_.push_back({});
         rpc_client_.start_raw_call(address, proto::ListRevokedServersRequest(),
-                                   {.stop_token = probe_stop_source_.get_token()},
+                                   {.stop_token = probes_.back().stop_source.get_token()},
                                    std::bind_front(&Attempts::record_probe, attempts_, address));
         deadline = Clock::now() + std::min(inactivity_timeout_, kMaxHostProbeWait);
       }
@@ -421,7 +439,7 @@ class CoordinatorCall {
   Duration inactivity_timeout_ = std::max(request_.inactivity_timeout, recent_latency_);
   size_t call_count_ = 0;
   bool has_unreachable_host_ = false;
-  std::stop_source probe_stop_source_;
+  std::list<Probe> probes_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <list>
 
 #include "base/files.h"
@@ -68,6 +69,10 @@ void keep_descriptors_free(int new_descriptor) {
 bool is_reserved_descriptor(int descriptor) {
   return descriptor >= 0 &&
          static_cast<rlim_t>(descriptor) >= get_descriptor_limit().rlim_cur / 16 * 15;
+}
+
+size_t get_max_probe_count() {
+  return std::clamp<rlim_t>(get_descriptor_limit().rlim_max / 8, 8, 512);
 }
 
 Error make_descriptor_limit_error() {

@@ -22,6 +22,9 @@ void keep_descriptors_free(int new_descriptor);
 /// files. Idle connections close on their own threads, so a new socket may have to wait for them.
 bool is_reserved_descriptor(int descriptor);
 
+/// Returns how many connection attempts that may get no answer one request may have open.
+size_t get_max_probe_count();
+
 /// Returns the kResourceExhausted error that names the limit.
 Error make_descriptor_limit_error();
 
