@@ -116,7 +116,7 @@ Status read_chunk_range(RpcClient& rpc_client, const std::string& address, const
     payload.resize(range.size);
     const Status status =
         extract_payload(chunk, part.first_page, reply.attachment.get_span(), payload);
-    if (!status) report_corruption(rpc_client, address, chunk);
+    if (!status) report_corruption(rpc_client, address, chunk, options.access);
     FIDELIS_TRY(status);
     const uint64_t start = std::max(range.offset, payload_range.offset);
     const uint64_t end = std::min(range.get_end(), payload_range.get_end());
@@ -143,16 +143,18 @@ Result<ByteSource> read_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
                             });
   }));
   if (digest.get_digest() != Digest::parse_bytes(record.digest())) {
-    report_corruption(rpc_client, address, chunk);
+    report_corruption(rpc_client, address, chunk, options.access);
     return make_error(ErrorCode::kCorruption, "digest mismatch: {} node_id={}",
                       format_chunk_key(chunk), record.node_id());
   }
   return payload;
 }
 
-void report_corruption(RpcClient& rpc_client, const std::string& address, const ChunkKey& chunk) {
+void report_corruption(RpcClient& rpc_client, const std::string& address, const ChunkKey& chunk,
+                       const ChunkAccess& access) {
   proto::ReportCorruptionRequest request;
   *request.mutable_chunk_id() = make_chunk_id(chunk);
+  if (access.grant) request.set_grant(*access.grant);
   // A lost report only delays the repair until the next read or scrub.
   rpc_client.start_call<proto::Empty>(address, request, {}, [](const auto&) {});
 }

@@ -57,6 +57,7 @@ Result<ByteSource> read_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
                               const TransferOptions& options);
 
 /// Asks the node to verify `chunk`, and does not wait. May be called on an I/O thread.
-void report_corruption(RpcClient& rpc_client, const std::string& address, const ChunkKey& chunk);
+void report_corruption(RpcClient& rpc_client, const std::string& address, const ChunkKey& chunk,
+                       const ChunkAccess& access);
 
 }  // namespace fidelis

@@ -320,7 +320,7 @@ void RangeFetcher::deliver_pages(const Call& call, const PageRequest& request,
     if (result) {
       record_bytes(*call.node, part.kind, part.get_wire_size());
     } else {
-      result = record_error(*call.node, part.chunk, result.get_error());
+      result = record_error(*call.node, part.chunk, part.access, result.get_error());
     }
     if (const auto read = call.reads[i].lock()) static_cast<RangeRead&>(*read).finish_part(result);
   }
@@ -336,7 +336,7 @@ void RangeFetcher::deliver_tasks(const Call& call, std::span<const TaskPart> par
       stats_.task_result_bytes += (*replies)[i].size_bytes;
       ++(outcome->has_value() ? stats_.node_task_count : stats_.declined_task_count);
     } else {
-      outcome = record_error(*call.node, location.chunk, outcome.get_error());
+      outcome = record_error(*call.node, location.chunk, location.access, outcome.get_error());
     }
     if (const auto read = call.reads[i].lock()) {
       static_cast<TaskRead&>(*read).callback(std::move(outcome));
@@ -349,12 +349,13 @@ void RangeFetcher::record_bytes(const Node& node, ChunkKind kind, uint64_t size_
   get_kind_bytes(stats_.bytes_read, kind) += size_bytes;
 }
 
-Error RangeFetcher::record_error(const Node& node, const ChunkKey& chunk, Error error) {
+Error RangeFetcher::record_error(const Node& node, const ChunkKey& chunk, const ChunkAccess& access,
+                                 Error error) {
   // This scan did not cancel the call, so the node is shutting down.
   if (error.code == ErrorCode::kCancelled) error.code = ErrorCode::kUnavailable;
   if (error.code == ErrorCode::kCorruption) {
     ++stats_.corrupt_read_count;
-    transport_.report_corruption(node.endpoint.address(), chunk);
+    transport_.report_corruption(node.endpoint.address(), chunk, access);
   }
   return error.add_context(
       fmt::format("node_id={} machine={}", node.endpoint.node_id(), node.endpoint.machine()));

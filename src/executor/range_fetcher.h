@@ -157,7 +157,8 @@ class RangeFetcher {
                      Result<std::vector<TaskReply>> replies);
   void record_bytes(const Node& node, ChunkKind kind, uint64_t size_bytes);
   /// Reports a corrupt chunk to its node. Returns `error` with the node's name.
-  Error record_error(const Node& node, const ChunkKey& chunk, Error error);
+  Error record_error(const Node& node, const ChunkKey& chunk, const ChunkAccess& access,
+                     Error error);
   void detect_unresponsive_nodes(Duration inactivity_timeout);
 
   ScanResources& resources_;

@@ -25,8 +25,9 @@ class SessionTransport final : public Transport {
   Duration get_inactivity_duration(const std::string& address) override {
     return session_->get_rpc_client().get_inactivity_duration(address);
   }
-  void report_corruption(const std::string& address, const ChunkKey& chunk) override {
-    fidelis::report_corruption(session_->get_rpc_client(), address, chunk);
+  void report_corruption(const std::string& address, const ChunkKey& chunk,
+                         const ChunkAccess& access) override {
+    fidelis::report_corruption(session_->get_rpc_client(), address, chunk, access);
   }
   Result<proto::GetStripesResponse> get_stripes(const proto::GetStripesRequest& request) override {
     return session_->call_coordinator<proto::GetStripesResponse>(request,

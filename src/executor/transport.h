@@ -12,6 +12,8 @@
 
 namespace fidelis {
 
+struct ChunkAccess;
+
 /// Returns the current time. Thread-safe.
 using TimeSource = std::function<TimePoint()>;
 
@@ -29,7 +31,8 @@ class Transport {
   virtual void start_call(const std::string& address, const google::protobuf::MessageLite& request,
                           CallOptions options, ReplyCallback callback) = 0;
   virtual Duration get_inactivity_duration(const std::string& address) = 0;
-  virtual void report_corruption(const std::string& address, const ChunkKey& chunk) = 0;
+  virtual void report_corruption(const std::string& address, const ChunkKey& chunk,
+                                 const ChunkAccess& access) = 0;
 
   /// Takes the node list of a coordinator's response, and the number of slots that are about to be
   /// read, or zero if that is unknown.

@@ -3,10 +3,16 @@
 #include <algorithm>
 #include <bit>
 
+#include "proto/relay.pb.h"
+#include "proto/tile_task.pb.h"
 #include "rpc/grant_signature.h"
+#include "rpc/method_table.h"
 
 namespace fidelis {
 namespace {
+
+/// Bounds its parsed size. The client sends a larger request directly.
+constexpr size_t kMaxRelayedRequestBytes = 256 << 10;
 
 const proto::RedactedSiteSlot* find_redacted_site_slot(const proto::Grant& grant,
                                                        const ChunkKey& key) {
@@ -97,6 +103,12 @@ bool may_read_withdrawn_cells(const proto::BatchWithdrawals& withdrawals, const 
   return false;
 }
 
+template <typename Request>
+bool parse_relayed_request(const proto::RelayCallRequest& call, Request& request) {
+  return call.method() == get_method_info<Request>().name &&
+         request.ParseFromString(call.request());
+}
+
 }  // namespace
 
 void GrantVerifier::update_keys(const proto::GetAccessListResponse& response) {
@@ -144,6 +156,37 @@ Status GrantVerifier::authorize_write(const PeerIdentity& peer, uint32_t node_id
   }
   return make_error(ErrorCode::kPermissionDenied, "the grant does not cover this write of {}",
                     format_chunk_key(key));
+}
+
+Status GrantVerifier::check_granted_chunk(const PeerIdentity& peer, const proto::ChunkId& chunk_id,
+                                          std::string_view signed_grant) const {
+  if (peer.role == Role::kServer) return {};
+  const proto::Grant grant = FIDELIS_TRY(verify_grant(*get_keys(), peer, signed_grant));
+  FIDELIS_TRY(apply_grant(grant, make_chunk_key(chunk_id)));
+  return {};
+}
+
+Status GrantVerifier::authorize_report(const PeerIdentity& peer,
+                                       const proto::ReportCorruptionRequest& request) const {
+  return check_granted_chunk(peer, request.chunk_id(), request.grant());
+}
+
+Status GrantVerifier::authorize_relay(const PeerIdentity& peer,
+                                      const proto::RelayCallRequest& request) const {
+  if (request.request().size() > kMaxRelayedRequestBytes) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "too large to relay: size_bytes={} limit_bytes={}", request.request().size(),
+                      kMaxRelayedRequestBytes);
+  }
+  const auto check_read = [&](const auto& read) {
+    return check_granted_chunk(peer, read.chunk_id(), read.access().grant());
+  };
+  if (proto::ReadChunksRequest pages;
+      parse_relayed_request(request, pages) && pages.reads_size() > 0)
+    return check_read(pages.reads(0));
+  if (proto::RunTasksRequest tasks; parse_relayed_request(request, tasks) && tasks.tasks_size() > 0)
+    return check_read(tasks.tasks(0));
+  return make_error(ErrorCode::kPermissionDenied, "the relayed call reads no chunk");
 }
 
 Result<ChunkRedaction> GrantVerifier::authorize_task(

@@ -15,6 +15,10 @@
 
 namespace fidelis {
 
+namespace proto {
+class RelayCallRequest;
+}
+
 /// What a user must not get of one chunk.
 struct ChunkRedaction {
   /// Of a tile.
@@ -55,6 +59,15 @@ class GrantVerifier {
   Status authorize_write(const PeerIdentity& peer, uint32_t node_id,
                          const proto::WriteChunkRequest& request) const;
 
+  /// A user may make the node verify only a chunk that it was granted. Errors: as
+  /// authorize_write().
+  Status authorize_report(const PeerIdentity& peer,
+                          const proto::ReportCorruptionRequest& request) const;
+
+  /// A user's relayed call must begin with a granted read; the node that has the data checks all of
+  /// it. Errors: as authorize_write(); kResourceExhausted.
+  Status authorize_relay(const PeerIdentity& peer, const proto::RelayCallRequest& request) const;
+
  private:
   struct Keys {
     proto::GrantKeys grant_keys;
@@ -65,6 +78,9 @@ class GrantVerifier {
   std::shared_ptr<const Keys> get_keys() const;
   Result<proto::Grant> verify_grant(const Keys& state, const PeerIdentity& peer,
                                     std::string_view signed_grant) const;
+  /// Ignores withdrawals, so it must not admit a read.
+  Status check_granted_chunk(const PeerIdentity& peer, const proto::ChunkId& chunk_id,
+                             std::string_view signed_grant) const;
 
   const std::function<void()> request_refresh_;
   const std::function<Status()> check_server_lease_;

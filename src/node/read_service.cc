@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/log.h"
 #include "model/trimmed_run.h"
 #include "node/connection_quota.h"
 #include "node/reconstruction_service.h"
@@ -217,6 +218,16 @@ void verify_suspect_chunk(const NodeContext& context, const ChunkKey& key) {
   }
 }
 
+Status handle_corruption_report(const NodeContext& context, const PeerIdentity& peer,
+                                const proto::ReportCorruptionRequest& request) {
+  FIDELIS_TRY(context.grants.authorize_report(peer, request));
+  const ChunkKey key = make_chunk_key(request.chunk_id());
+  log_info("user={} serial_number={} requests the verification of {}", peer.name,
+           peer.serial_number, format_chunk_key(key));
+  verify_suspect_chunk(context, key);
+  return {};
+}
+
 }  // namespace
 
 void add_read_methods(const NodeContext& context, DegradedReadLog& degraded_reads) {
@@ -230,8 +241,8 @@ void add_read_methods(const NodeContext& context, DegradedReadLog& degraded_read
       });
   context.server.add_async_method<proto::ReportCorruptionRequest>(
       Access::kAnyRole, [context](const auto& request, const auto& call) {
-        verify_suspect_chunk(context, make_chunk_key(request.chunk_id()));
-        call->send_response(proto::Empty());
+        const Status status = handle_corruption_report(context, call->get_peer(), request);
+        status ? call->send_response(proto::Empty()) : call->send_error(status.get_error());
       });
 }
 

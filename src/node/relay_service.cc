@@ -93,10 +93,11 @@ void return_reply(ServerCall& call, const Result<Reply<Buffer>>& reply) {
 
 Result<std::unique_ptr<RelayService>> RelayService::create_service(RpcServer& server,
                                                                    std::shared_ptr<Session> session,
+                                                                   Authorizer authorizer,
                                                                    Duration inactivity_timeout) {
   auto rpc_client = FIDELIS_TRY(RpcClient::create_client({.tls = session->get_config().tls}));
-  std::unique_ptr<RelayService> service(
-      new RelayService(std::move(session), std::move(rpc_client), inactivity_timeout));
+  std::unique_ptr<RelayService> service(new RelayService(
+      std::move(session), std::move(rpc_client), std::move(authorizer), inactivity_timeout));
   server.add_async_method<proto::RelayCallRequest>(
       Access::kAnyRole, std::bind_front(&RelayService::handle_request, service.get()));
   server.add_async_method<proto::DelegatedCallRequest>(
@@ -109,6 +110,11 @@ Result<std::unique_ptr<RelayService>> RelayService::create_service(RpcServer& se
 
 void RelayService::handle_request(proto::RelayCallRequest request,
                                   std::shared_ptr<ServerCall> call) {
+  if (const Status status = authorizer_(call->get_peer(), request); !status) {
+    // An expired grant, for example, is no reason for the client to stop using this relay.
+    return status.has_code(ErrorCode::kPermissionDenied) ? call->send_error(status.get_error())
+                                                         : return_reply(*call, status.get_error());
+  }
   if (is_node_address(request.address())) return forward_call(std::move(request), std::move(call));
   refresh_pool_.submit_task([this, request = std::move(request), call = std::move(call)] {
     if (call->is_cancelled()) return;

@@ -22,17 +22,22 @@ class RelayService {
   /// Bounds what a relay holds for a client that does not receive its responses.
   static constexpr size_t kMaxResponseBytes = 256 << 10;
 
+  /// Runs on an I/O thread before any other server is called.
+  using Authorizer = std::function<Status(const PeerIdentity&, const proto::RelayCallRequest&)>;
+
   /// `server` must stop serving before the service is destroyed. A call to a node that sends
   /// nothing for `inactivity_timeout` fails, so that the client's own failure detection starts.
   static Result<std::unique_ptr<RelayService>> create_service(RpcServer& server,
                                                               std::shared_ptr<Session> session,
+                                                              Authorizer authorizer,
                                                               Duration inactivity_timeout = 150ms);
 
  private:
   RelayService(std::shared_ptr<Session> session, std::unique_ptr<RpcClient> rpc_client,
-               Duration inactivity_timeout)
+               Authorizer authorizer, Duration inactivity_timeout)
       : session_(std::move(session)),
         rpc_client_(std::move(rpc_client)),
+        authorizer_(std::move(authorizer)),
         inactivity_timeout_(inactivity_timeout) {}
 
   void handle_request(proto::RelayCallRequest request, std::shared_ptr<ServerCall> call);
@@ -43,6 +48,7 @@ class RelayService {
   const std::shared_ptr<Session> session_;
   /// Its connections are apart from the session's, on which chunk transfers would delay the calls.
   const std::unique_ptr<RpcClient> rpc_client_;
+  const Authorizer authorizer_;
   const Duration inactivity_timeout_;
   mutable Mutex mutex_;
   std::set<std::string> node_addresses_ FIDELIS_GUARDED_BY(mutex_);

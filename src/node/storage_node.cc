@@ -141,7 +141,8 @@ Status StorageNode::start_components() {
   add_erasure_methods(context, session_);
   add_inventory_methods(context);
   add_deletion_methods(context);
-  relay_service_ = FIDELIS_TRY(RelayService::create_service(*server_, session_));
+  relay_service_ = FIDELIS_TRY(RelayService::create_service(
+      *server_, session_, std::bind_front(&GrantVerifier::authorize_relay, &grants_)));
 
   server_->start_serving();
   log_info("node started: node_id={} address={} chunk_count={}", config_.node_id,

@@ -10,8 +10,9 @@ import pytest
 
 from harness import Cluster, wait_until
 from harness.certificates import sign_new_key
+from harness.deployment import read_server_config
 from harness.literal_batches import write_literal_batch
-from harness.raw_reader import RawReader
+from harness.raw_reader import PERMISSION_DENIED, RawReader
 from harness.rpc import call_method, encode_fields, fetch_response, open_connection, parse_fields
 from harness.users import UNAVAILABLE, add_user, call_servers
 
@@ -60,6 +61,22 @@ def test_repeated_elements_do_not_multiply_a_response(cluster, tmp_path):
         for index_count, expected_code in [(1, 0), (1000, INVALID_ARGUMENT)]:
             request = chunk_id[:9] + encode_fields({2: bytes(index_count)})
             assert call_method(connection, "GetStripesRequest", request) == expected_code
+
+
+def test_corruption_report_and_relayed_call_need_a_grant(cluster, tmp_path):
+    cluster.ingest_batch("b", write_literal_batch(tmp_path / "b.vcf", ["B"], ["5 A C . . GT 0/1"]))
+    owner, other = RawReader(cluster, "owner"), RawReader(cluster, "other")
+    (machine, chunk_id), grant = owner.plan_tile("B")
+    read = encode_fields({1: chunk_id, 2: 0, 3: 1, 10: encode_fields({2: grant})})
+    address = read_server_config(cluster, machine, "node-0")["listen_address"].encode()
+    relayed_call = {1: address, 2: b"fidelis.proto.ReadChunksRequest", 3: encode_fields({1: read})}
+    requests = {"ReportCorruptionRequest": {1: chunk_id, 2: grant}, "RelayCallRequest": relayed_call}
+    for reader, expected_code in [(owner, 0), (other, PERMISSION_DENIED)]:
+        with open_connection(cluster, "node-0", reader.credentials, machine) as connection:
+            codes = [call_method(connection, method, encode_fields(fields)) for method, fields in requests.items()]
+        assert codes == [expected_code] * 2
+    log = (cluster.directory / "logs" / f"{machine}.node-0.log").read_text()
+    assert re.findall(r"user=(\w+) .* requests the verification", log) == ["owner"]
 
 
 def test_audit_of_concurrent_large_requests_takes_bounded_memory(cluster):

@@ -37,7 +37,7 @@ class SimulatedNodes final : public Transport {
   void start_call(const std::string& address, const google::protobuf::MessageLite& request,
                   CallOptions options, ReplyCallback callback) override;
   Duration get_inactivity_duration(const std::string& address) override;
-  void report_corruption(const std::string&, const ChunkKey&) override {}
+  void report_corruption(const std::string&, const ChunkKey&, const ChunkAccess&) override {}
   Result<proto::GetStripesResponse> get_stripes(const proto::GetStripesRequest& request) override;
   Result<proto::GetGrantsResponse> get_grants(const proto::GetGrantsRequest&) override;
   Result<proto::Empty> check_snapshot(const proto::CheckSnapshotRequest&) override;

@@ -62,7 +62,9 @@ class RelayTest : public testing::Test {
 
   std::string create_node(RelayTestNode& node) {
     node.server = RpcServer::create_server({"127.0.0.1:0", server_files_}).take_value();
-    node.service = RelayService::create_service(*node.server, session_, 60s).take_value();
+    const auto accept_call = [](const auto&, const auto&) { return Status(); };
+    node.service =
+        RelayService::create_service(*node.server, session_, accept_call, 60s).take_value();
     node.server->set_authorizer([&node](const PeerIdentity& peer, const MethodInfo&) -> Status {
       if (peer.role == Role::kServer || !node.refuses_users) return {};
       return Error{ErrorCode::kPermissionDenied, "revoked: " + peer.name};
