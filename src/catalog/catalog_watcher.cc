@@ -1,6 +1,7 @@
 #include "catalog/catalog_watcher.h"
 
 #include "base/log.h"
+#include "catalog/catalog_keys.h"
 #include "catalog/event_consistency.h"
 #include "catalog/snapshot_builder.h"
 
@@ -10,8 +11,23 @@ namespace {
 constexpr Duration kReconnectInterval = 200ms;
 constexpr Duration kPageTimeout = 60s;
 constexpr Duration kRevisionTimeout = 2s;
-constexpr int64_t kPageKeyCount = 10000;
+/// A value has at most the 10 MiB of a transaction, and a response at most 2 GiB.
+constexpr int64_t kPageKeyCount = 200;
+/// Stripes are small and numerous, and etcd counts all remaining keys of a range for each page.
+constexpr int64_t kStripePageKeyCount = 10000;
 constexpr size_t kMaxDigestCount = 1 << 16;
+
+RangeRequest make_page_request(const std::string& first_key, int64_t revision) {
+  RangeRequest request{.key = first_key, .range_end = kAllKeys, .limit = kPageKeyCount};
+  request.revision = revision;
+  if (first_key < kStripePrefix) {
+    request.range_end = kStripePrefix;
+  } else if (first_key.starts_with(kStripePrefix)) {
+    request.range_end = get_prefix_end(kStripePrefix);
+    request.limit = kStripePageKeyCount;
+  }
+  return request;
+}
 
 Error make_unavailable_error(std::string_view reason) {
   return make_error(ErrorCode::kUnavailable, "the catalog is unavailable: {}", reason);
@@ -140,22 +156,23 @@ Status CatalogWatcher::follow_changes() {
 }
 
 Result<SnapshotPointer> CatalogWatcher::load_snapshot(uint64_t epoch) {
-  RangeRequest request{.key = kAllKeys, .range_end = kAllKeys, .limit = kPageKeyCount};
-  request.revision = FIDELIS_TRY(etcd_.read_range({.key = kAllKeys}, kRevisionTimeout)).revision;
+  const int64_t revision =
+      FIDELIS_TRY(etcd_.read_range({.key = kAllKeys}, kRevisionTimeout)).revision;
   SnapshotBuilder builder;
   content_digest_ = {};
-  while (is_active_) {
+  for (std::string first_key = kAllKeys; is_active_;) {
+    const RangeRequest request = make_page_request(first_key, revision);
     RangeResponse page = FIDELIS_TRY(etcd_.read_range(request, kPageTimeout));
-    if (page.has_more) request.key = page.entries.back().key + '\0';
+    first_key = page.has_more ? page.entries.back().key + '\0' : request.range_end;
     for (KeyValue& entry : page.entries) {
       WatchEvent change{std::move(entry)};
       content_digest_.apply_change(change);
       FIDELIS_TRY(builder.apply_change(std::move(change)));
     }
-    if (page.has_more) continue;
+    if (first_key != kAllKeys) continue;
     if (epoch != epoch_) break;
     SnapshotPointer snapshot =
-        FIDELIS_TRY(builder.build_snapshot(request.revision, content_digest_.get_value(), epoch));
+        FIDELIS_TRY(builder.build_snapshot(revision, content_digest_.get_value(), epoch));
     FIDELIS_TRY(check_event_consistency(*snapshot));
     return snapshot;
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "model/page_format.h"
+
 namespace fidelis {
 namespace {
 
@@ -62,8 +64,9 @@ Status BatchEncoder::add_block(AssembledBlock records) {
     site_bytes_ += sites.get_memory_size() * run.site_count / sites.get_site_count();
   }
   // Only the last segment of a tile may be short.
-  if (!ends_group && (records.is_short || task_bytes_ > max_task_bytes_ ||
-                      site_bytes_ > max_segment_memory_bytes_ / 2)) {
+  if (!ends_group &&
+      (records.is_short || task_bytes_ > max_task_bytes_ ||
+       site_bytes_ > std::min<uint64_t>(max_segment_memory_bytes_, kMaxChunkBytes) / 2)) {
     cutter_.end_group();
     ends_group = true;
   }
