@@ -33,6 +33,7 @@ void FetchContext::run_events(bool waits_for_event) {
     loop->wait_for_event(timed_reads_.empty() ? std::nullopt : std::optional(next_check_time_));
   }
   loop->run_events();
+  remove_ended_reads();
   const TimePoint now = resources.get_time();
   if (now < next_check_time_) return;
   const Duration p90_latency = resources.hedge_policy.get_p90_latency();
@@ -51,6 +52,14 @@ void FetchContext::run_events(bool waits_for_event) {
   }
   read_check_time_ = now;
   check_timed_reads(now);
+}
+
+void FetchContext::remove_ended_reads() {
+  constexpr size_t kMinAddedReadCount = 4096;
+  if (timed_reads_.size() < live_read_count_ + std::max(kMinAddedReadCount, live_read_count_ / 2))
+    return;
+  timed_reads_.remove_if([](const std::weak_ptr<TimedRead>& read) { return read.expired(); });
+  live_read_count_ = timed_reads_.size();
 }
 
 void FetchContext::check_timed_reads(TimePoint now) {

@@ -68,9 +68,13 @@ class FetchContext {
  private:
   /// Returns whether reads may leave `node_id` without tokens, which holds for the first machines.
   bool exempt_node(uint32_t node_id);
+  /// A weak pointer keeps the memory of its read.
+  void remove_ended_reads();
   void check_timed_reads(TimePoint now);
 
   std::list<std::weak_ptr<TimedRead>> timed_reads_;
+  /// The size of `timed_reads_` after remove_ended_reads().
+  size_t live_read_count_ = 0;
   std::deque<std::function<void()>> task_memory_waiters_;
   TimePoint next_check_time_;
   TimePoint read_check_time_;
