@@ -118,9 +118,8 @@ class OrderedStage {
   void drain_tasks() {
     State& state = *state_;
     const MutexLock lock(state.mutex);
-    state.condition.wait(state.mutex, [&]() FIDELIS_REQUIRES(state.mutex) {
-      return state.is_idle();
-    });
+    state.condition.wait(state.mutex,
+                         [&]() FIDELIS_REQUIRES(state.mutex) { return state.is_idle(); });
     state.results.clear();
     state.taken_count = state.finished_count;
   }

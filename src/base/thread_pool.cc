@@ -114,8 +114,7 @@ bool ThreadPool::run_queued_task(const void* owner) {
   return true;
 }
 
-ThreadPool::TaskQueue::node_type ThreadPool::reject_task(TimePoint time,
-                                                         const Task* task) {
+ThreadPool::TaskQueue::node_type ThreadPool::reject_task(TimePoint time, const Task* task) {
   const auto [first, end] = tasks_.equal_range(time);
   const auto entry =
       std::find_if(first, end, [&](const auto& pair) { return &pair.second == task; });

@@ -65,8 +65,7 @@ class ThreadPool {
   /// releases `mutex_` for the system calls. Returns false if a thread could not start.
   bool wake_workers(size_t count) FIDELIS_REQUIRES(mutex_);
   /// Removes and returns `task`, which was queued for `time`, unless a worker has taken it.
-  TaskQueue::node_type reject_task(TimePoint time, const Task* task)
-      FIDELIS_REQUIRES(mutex_);
+  TaskQueue::node_type reject_task(TimePoint time, const Task* task) FIDELIS_REQUIRES(mutex_);
   void run_task(TaskQueue::node_type task) FIDELIS_REQUIRES(mutex_);
   void run_worker();
 

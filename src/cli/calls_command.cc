@@ -21,13 +21,14 @@ struct CallsArguments : TableArguments {
 Status run_calls(const CommandLine& command_line, const CallsArguments& arguments,
                  StatsFile& stats_file) {
   FIDELIS_TRY(check_output_path(arguments.output_path, arguments.stats_path, arguments.selection));
-  configure_query_memory(arguments.memory_limit_bytes, get_cpu_count() + kWaitingThreadCount);
+  const unsigned thread_count = limit_thread_count(get_cpu_count(), arguments.memory_limit_bytes);
+  configure_query_memory(arguments.memory_limit_bytes, thread_count + kWaitingThreadCount);
   TextOutput output = FIDELIS_TRY(TextOutput::create_output(arguments.output_path));
   stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
-  const auto session = FIDELIS_TRY(command_line.open_session(get_cpu_count()));
+  const auto session = FIDELIS_TRY(command_line.open_session(thread_count));
   ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
   FIDELIS_TRY(arguments.configure_request(request));
-  ScanClient client(session, {.site_cache_bytes = 0});
+  ScanClient client(session, make_query_client_options(arguments.memory_limit_bytes, thread_count));
   const std::string shard_header = format_shard_header(request.shard);
   CallScan scan = FIDELIS_TRY(CallScan::open_scan(client, std::move(request), arguments.options));
   // The header waits for the first calls, so that a refused --max-af leaves the file as it was.

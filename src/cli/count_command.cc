@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cli/output_paths.h"
+#include "cli/query_process.h"
 #include "cli/table_arguments.h"
 #include "formats/text_output.h"
 #include "query/count/count.h"
@@ -30,7 +31,8 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
   ScanRequest request =
       FIDELIS_TRY(resolve_grouped_selection(*session, arguments.selection, options.groups));
   FIDELIS_TRY(arguments.configure_request(request));
-  ScanClient client(session, {.site_cache_bytes = 0});
+  const unsigned thread_count = limit_thread_count(get_cpu_count(), arguments.memory_limit_bytes);
+  ScanClient client(session, make_query_client_options(arguments.memory_limit_bytes, thread_count));
   const bool lists_carriers = arguments.options.lists_carriers;
   std::string text = arguments.omits_header
                          ? ""

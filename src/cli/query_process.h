@@ -2,8 +2,16 @@
 
 #include <cstddef>
 
+#include "executor/scan_client_options.h"
+
 /// Savings for a process that ends with its one query.
 namespace fidelis {
+
+/// Returns how many of `thread_count` threads `memory_limit_bytes` has room for.
+unsigned limit_thread_count(unsigned thread_count, size_t memory_limit_bytes);
+
+/// Returns options whose caches fit in `memory_limit_bytes` beside the query.
+ScanClientOptions make_query_client_options(size_t memory_limit_bytes, unsigned thread_count);
 
 /// Keeps freed memory for reuse, unless that would be much of the peak under `memory_limit_bytes`.
 /// A lookup gets no huge pages: each thread would wait for longer to clear one than it then saves.

@@ -36,6 +36,7 @@ Status complete_arguments(ViewArguments& arguments) {
   if (arguments.drops_genotypes) arguments.view.field_names.emplace();
   arguments.view.reads_records = arguments.output.includes_records;
   if (arguments.thread_count == 0) arguments.thread_count = get_cpu_count();
+  arguments.thread_count = limit_thread_count(arguments.thread_count, arguments.memory_limit_bytes);
   arguments.output.format =
       FIDELIS_TRY(choose_output_format(arguments.output_type, arguments.output.path));
   arguments.view.field_names =
@@ -68,8 +69,8 @@ Status run_view(const CommandLine& command_line, ViewArguments& arguments, Stats
   request.layout = FIDELIS_TRY(parse_layout(arguments.layout));
   request.memory_limit_bytes = arguments.memory_limit_bytes;
   request.loads_sample_names = arguments.output.includes_header;
-  ScanClient client(session, {.thread_pool = std::make_shared<ThreadPool>(arguments.thread_count),
-                              .site_cache_bytes = 0});
+  ScanClient client(
+      session, make_query_client_options(arguments.memory_limit_bytes, arguments.thread_count));
   const View view = FIDELIS_TRY(open_view(client, std::move(request), arguments.view));
   const bool writes_to_terminal = arguments.output.path == "-" && isatty(STDOUT_FILENO) != 0;
   const Status status =

@@ -8,6 +8,7 @@
 #include "matrix/frequency_filter.h"
 #include "query/count/allele_group.h"
 #include "query/scan/matrix_scan.h"
+#include "query/scan/memory_limit_check.h"
 
 namespace fidelis {
 namespace {
@@ -216,6 +217,9 @@ Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
     FIDELIS_TRY(check_field_layout(request, *scan.get_snapshot().batches[index].manifest,
                                    scan.get_plan().batches[index].schema.fields.list_field_ids()));
   }
+  const SampleMemory& memory = options.lists_carriers ? kCarrierSampleMemory : kCountSampleMemory;
+  FIDELIS_TRY(check_memory_limit(*scan.matrix_.scan, request.memory_limit_bytes,
+                                 options.locates_calls ? kCallSampleMemory : memory));
   scan.groups_ = FIDELIS_TRY(locate_groups(scan.get_snapshot(), options.groups));
   scan.request_ = std::move(request);
   scan.options_ = std::move(options);

@@ -10,6 +10,10 @@ Scan::~Scan() = default;
 
 const ScanSnapshot& Scan::get_snapshot() const { return execution_->get_snapshot(); }
 
+uint64_t Scan::estimate_site_count(size_t batch_index) const {
+  return execution_->estimate_site_count(batch_index);
+}
+
 const ScanStats& Scan::get_stats() const { return execution_->get_stats(); }
 
 void Scan::include_context() { execution_->include_context(); }

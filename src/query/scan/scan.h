@@ -27,6 +27,8 @@ class Scan {
   ~Scan();
 
   const ScanSnapshot& get_snapshot() const;
+  /// Assumes evenly spaced sites.
+  uint64_t estimate_site_count(size_t batch_index) const;
 
   /// Makes each block include its context (see RowBlock). Call it before run_scan().
   void include_context();

@@ -92,6 +92,13 @@ ScanExecution::ScanExecution(ScanResources& resources, ScanRequest request, Scan
           request_.is_ordered ? ResultOrder::kSubmission : ResultOrder::kCompletion),
       slab_sizes_(snapshot_.batches.size()) {}
 
+uint64_t ScanExecution::estimate_site_count(size_t batch_index) const {
+  uint64_t site_count = 0;
+  for (const GroupPlan& group : plans_[batch_index].groups)
+    site_count += group.estimated_site_count;
+  return site_count;
+}
+
 void ScanExecution::pack_genotypes() {
   for (BatchPlan& plan : plans_) {
     FIDELIS_CHECK(plan.batch->selects_only_genotypes());

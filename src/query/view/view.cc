@@ -5,6 +5,7 @@
 #include "formats/vcf/bgzf_compressor.h"
 #include "formats/vcf/record_writer.h"
 #include "query/scan/matrix_scan.h"
+#include "query/scan/memory_limit_check.h"
 #include "query/view/bcf_block.h"
 #include "query/view/pgen_output.h"
 #include "query/view/vcf_block.h"
@@ -57,6 +58,11 @@ Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOption
   auto [scan, matrix] = FIDELIS_TRY(open_matrix_scan(client, std::move(request), options.matrix,
                                                      options.row_form, use, converts_genotypes));
   FIDELIS_TRY(check_view_info_keys(scan->get_snapshot(), options));
+  if (use == MatrixUse::kCalls) {
+    FIDELIS_TRY(
+        check_memory_limit(*scan, memory_limit_bytes,
+                           options.returns_arrays ? kArraySampleMemory : kRecordSampleMemory));
+  }
   ViewPlan plan = make_view_plan(scan->get_snapshot(), std::move(matrix), options, sample_order);
   // make_column_batch() needs columns only to convert LGT, and to find the no-calls beside LEN.
   if (plan.site_mode != SiteMode::kMerged && !plan.batches.empty() &&

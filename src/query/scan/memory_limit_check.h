@@ -1,0 +1,31 @@
+#pragma once
+
+#include "query/scan/scan.h"
+
+namespace fidelis {
+
+/// The part of a memory limit that each selected sample needs, which no stage can reduce.
+struct SampleMemory {
+  /// Its name, its ploidy and its cell in one row.
+  double base_bytes;
+  /// The open tiles of a scan of many sites.
+  double long_scan_bytes;
+  /// The compressed units of each field after the first.
+  double field_bytes = 0;
+  /// The consumer reads the tiles although the scan has no fields.
+  bool runs_tasks = false;
+};
+
+// Fitted to the peaks in journal/bug-M14-low-limit-is-exceeded.md.
+inline constexpr SampleMemory kBlockSampleMemory = {70, 240, 170};
+inline constexpr SampleMemory kRecordSampleMemory = {190, 380, 190};
+inline constexpr SampleMemory kArraySampleMemory = {320, 300, 200};
+inline constexpr SampleMemory kCountSampleMemory = {0, 240, 0, true};
+inline constexpr SampleMemory kCarrierSampleMemory = {210, 70, 0, true};
+inline constexpr SampleMemory kCallSampleMemory = {180, 420, 0, true};
+
+/// Checks a user's limit before `scan` runs. The default limit passes, because the process has 4
+/// times as much. Errors: kInvalidArgument, which names the least limit.
+Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMemory& memory);
+
+}  // namespace fidelis
