@@ -63,7 +63,8 @@ class CallPipeline {
   Status add_alleles(std::span<const AlleleCount> alleles) {
     for (const AlleleCount& allele : alleles) {
       open_rows_.push_back(allele);
-      open_record_bytes_ += allele.records.size() * record_overhead_bytes_;
+      open_record_bytes_ += (allele.records.size() * record_overhead_bytes_) +
+                            allele.allele.reference.size() + allele.allele.alternate.size();
       for (const CarrierRecord& record : allele.records)
         open_cell_bytes_ += record.carrier_count * (sizeof(uint32_t) + record.cell_size_bytes);
       if (open_cell_bytes_ >= fetch_cell_bytes_ ||

@@ -15,14 +15,16 @@ struct FoundPages {
   std::vector<uint32_t> span_indexes;
 };
 
+/// Leaves out the sites past `max_size_bytes`. SitePageQueue reads them again, in parts.
 Result<FoundPages> parse_found_pages(ByteSpan bytes, std::span<const uint32_t> contig_indexes,
-                                     const SiteProjection& projection) {
+                                     const SiteProjection& projection, uint64_t max_size_bytes) {
   proto::SiteSearchResult result;
   if (!result.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return make_error(ErrorCode::kCorruption, "invalid result of a site search");
   }
   FoundPages found;
   uint64_t end_index = 0;
+  uint64_t size_bytes = 0;
   for (const proto::FoundSitePage& entry : result.pages()) {
     if (entry.span_index() >= contig_indexes.size() || entry.first_site_index() < end_index ||
         entry.site_count() > kMaxPageSiteCount) {
@@ -36,8 +38,13 @@ Result<FoundPages> parse_found_pages(ByteSpan bytes, std::span<const uint32_t> c
                       .size_bytes = entry.size_bytes(),
                       .ranges = FIDELIS_TRY(parse_page_rows(entry.rows(), entry.site_count()))};
     if (!entry.sites().empty()) {
-      load.sites = std::make_shared<const SiteBlock>(FIDELIS_TRY(decode_site_rows(
-          view_as_bytes(entry.sites()), load.page, load.count_selected_sites(), projection)));
+      const StoredPage stored = FIDELIS_TRY(StoredPage::view_rows(
+          view_as_bytes(entry.sites()), load.page, load.count_selected_sites()));
+      size_bytes += FIDELIS_TRY(stored.measure_page(projection));
+      if (size_bytes <= max_size_bytes) {
+        load.sites =
+            std::make_shared<const SiteBlock>(FIDELIS_TRY(stored.decode_rows(projection, {})));
+      }
     }
     found.pages.push_back(std::move(load));
     found.span_indexes.push_back(entry.span_index());
@@ -151,8 +158,9 @@ void SiteLocator::parse_node_search() {
   std::vector<uint32_t> contig_indexes;
   for (const SelectedSpan& span : group_.spans) contig_indexes.push_back(span.span->contig_index());
   auto parse = [bytes = result.bytes, contig_indexes = std::move(contig_indexes),
-                request = context_.site_request] {
-    return parse_found_pages(bytes.get_span(), contig_indexes, request->projection);
+                request = context_.site_request,
+                max_size_bytes = context_.limits.max_page_size_bytes] {
+    return parse_found_pages(bytes.get_span(), contig_indexes, request->projection, max_size_bytes);
   };
   const auto store = [](SiteLocator& locator, Result<FoundPages> found) {
     if (!found) return locator.fail_scan(found.get_error());
