@@ -11,7 +11,7 @@
 - **What handlers derive,** fixed later. A repeated gene name or stripe index multiplied the response; the first now counts
   once and the second is refused. The audit's JSON of large requests shares 512 MiB, and one above that runs alone
   (`test_repeated_elements_do_not_multiply_a_response`, `test_audit_of_concurrent_large_requests_takes_bounded_memory`).
-- **Limit.** A response is bounded by the catalog's content, but concurrent responses share no budget.
+- **Limit.** A response is bounded by the catalog's content, and [M13](bug-M13-unsent-responses.md) bounds their sum.
   Received bytes are bounded for each connection, not for each user.
 - **Cost.** One more pass over a user's request of 8 KiB or more, on an I/O thread.
 - **Options.** A smaller frame limit would refuse large manifests, and a count limit for each field would miss the next

@@ -70,10 +70,16 @@ def test_corruption_report_and_relayed_call_need_a_grant(cluster, tmp_path):
     read = encode_fields({1: chunk_id, 2: 0, 3: 1, 10: encode_fields({2: grant})})
     address = read_server_config(cluster, machine, "node-0")["listen_address"].encode()
     relayed_call = {1: address, 2: b"fidelis.proto.ReadChunksRequest", 3: encode_fields({1: read})}
-    requests = {"ReportCorruptionRequest": {1: chunk_id, 2: grant}, "RelayCallRequest": relayed_call}
+    requests = {
+        "ReportCorruptionRequest": {1: chunk_id, 2: grant},
+        "RelayCallRequest": relayed_call,
+    }
     for reader, expected_code in [(owner, 0), (other, PERMISSION_DENIED)]:
         with open_connection(cluster, "node-0", reader.credentials, machine) as connection:
-            codes = [call_method(connection, method, encode_fields(fields)) for method, fields in requests.items()]
+            codes = [
+                call_method(connection, method, encode_fields(fields))
+                for method, fields in requests.items()
+            ]
         assert codes == [expected_code] * 2
     log = (cluster.directory / "logs" / f"{machine}.node-0.log").read_text()
     assert re.findall(r"user=(\w+) .* requests the verification", log) == ["owner"]

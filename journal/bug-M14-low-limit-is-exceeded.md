@@ -1,0 +1,23 @@
+# M14: A low memory limit is exceeded instead of refused
+
+Status: fixed.
+
+- **Found by** a model that measured each consumer at low limits.
+- **Symptom.** Peaks in MiB, one run each, with 32 threads:
+
+  | Query | 32M | 128M | 256M |
+  |---|---|---|---|
+  | `view -Ou`, 500,000 samples, 100 sites | over 301 | 362 | 383 |
+  | … as PGEN | 176 | 184 | 179 |
+  | … `calls` | 159 | 187 | 212 |
+  | `view -Ou --layout sample`, 2,000 samples | 107 | 211 | 300 |
+
+  Ingest refuses less than 256M, and at that limit took 106, 92 and 210 MiB for 20,000, 100,000 and 500,000 samples.
+- **Causes.** The memory per sample and per thread did not follow the limit, nor did a command's index cache of 256 MiB.
+- **Fix.** `check_memory_limit` estimates the first from the plan, below all interfaces, and names the least limit. A command runs one
+  thread per 32M, and its index cache gets 1/32.
+- **Test.** `known/low_memory_limit_is_exceeded.py`.
+- **Tried.** A constant per sample, fitted at 100 sites: 200 sites took 1.7 times the limit that it named, and 3 sites half of it.
+- **Cost.** Fewer threads below 32M for each. The estimate is a fit, so it refuses some limits that would just have held.
+- **Limits.** A query whose estimate is at most 64M accepts any limit, although a process takes 30 to 80 MiB: earlier releases accept
+  limits such as 128K, and fault tests use them to keep a scan running. A library's thread pool and caches have their own settings.
