@@ -132,6 +132,10 @@ Result<std::vector<StoredChunkPointer>> ChunkStore::scan_directory() {
   if (refuses_deletions_ && !probe_deletion().has_code(ErrorCode::kIoError)) {
     set_inventory_flag(refuses_deletions_, false);
   }
+  if (has_unsynced_tombstones_) {
+    const MutexLock lock(mutation_mutex_);
+    has_unsynced_tombstones_ = !tombstones_.sync_entries();
+  }
   std::map<std::string, StoredChunkPointer> absent_chunks;
   for (const StoredChunkPointer& chunk : list_chunks()) absent_chunks[chunk->path] = chunk;
   std::set<ChunkKey> partial_chunks;
@@ -444,7 +448,11 @@ Status ChunkStore::remove_chunks(std::span<const StoredChunkPointer> chunks) {
     set_inventory_entry(chunk->key, nullptr);
   }
   hit_failpoint("delete_before_sync");
-  FIDELIS_TRY(tombstones_.sync_entries());
+  // If the disk stays full, the tombstones hold in memory until scan_directory() can store them.
+  const Status status = tombstones_.sync_entries();
+  has_unsynced_tombstones_ = !status;
+  if (!status.has_code(ErrorCode::kResourceExhausted)) FIDELIS_TRY(status);
+  static_cast<void>(record_write_status(status));
   return sync_directory(directory_);
 }
 

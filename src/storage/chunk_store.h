@@ -149,6 +149,7 @@ class ChunkStore {
   /// Set once a chunk has been damaged. Maintenance then reads back all that it writes.
   std::atomic<bool> has_found_damage_ = false;
   std::atomic<bool> refuses_deletions_ = false;
+  std::atomic<bool> has_unsynced_tombstones_ = false;
   std::atomic<bool> is_drained_ = false;
 
   /// Held while the directory or the tombstones change, fsync included. Taken before `mutex_`.
