@@ -87,8 +87,10 @@ Result<VerifiedLoad> VoterCheck::run_check() {
   }
 
   const bool is_unanswered = load_id && !last;
-  unanswered_count_ =
-      is_unanswered && verdict == MemberVerdict::kDamaged ? unanswered_count_ + 1 : 0;
+  // An intact member without a link to the leader cannot answer either.
+  const bool is_suspect =
+      is_unanswered && verdict == MemberVerdict::kDamaged && !voters.is_member_leaderless;
+  unanswered_count_ = is_suspect ? unanswered_count_ + 1 : 0;
   if (is_unanswered && unanswered_count_ < kMaxUnansweredCount) return last.get_error();
   if (verdict == MemberVerdict::kVerified) {
     catalog_.mark_verified(*load_id);

@@ -50,6 +50,7 @@ struct EtcdSupervisor::State {
       is_database_damaged = false;
     }
     member.refresh_report();
+    is_member_leaderless = member.is_leaderless();
     const std::vector<Report> reports = directory->probe_peers(!has_seen_leader);
     directory->notify_former_voters();
     const proto::Membership membership = directory->get_membership();
@@ -101,6 +102,7 @@ struct EtcdSupervisor::State {
   std::atomic<uint64_t> assessed_epoch = 0;
   std::atomic<TimePoint> urgency_deadline;
   std::atomic<bool> is_database_damaged = false;
+  std::atomic<bool> is_member_leaderless = false;
 
   std::jthread thread;
 };
@@ -145,7 +147,11 @@ std::vector<std::string> EtcdSupervisor::get_voter_machines() const {
   return machines;
 }
 
-VoterSet EtcdSupervisor::get_voter_set() const { return state_->directory->get_voter_set(); }
+VoterSet EtcdSupervisor::get_voter_set() const {
+  VoterSet voters = state_->directory->get_voter_set();
+  voters.is_member_leaderless = state_->is_member_leaderless;
+  return voters;
+}
 
 uint64_t EtcdSupervisor::get_cold_start_id() const {
   return state_->directory->get_own_report().cold_start_id();

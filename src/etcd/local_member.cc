@@ -101,6 +101,7 @@ void LocalMember::refresh_report() {
       })) {
     status.leader_id = 0;
   }
+  is_leaderless_ = status.member_id != 0 && status.leader_id == 0;
   if (status.leader_id != 0) {
     wal_.last_term = std::max(wal_.last_term, kBootstrapTerm + 1);
     if (member != nullptr && member->member_id() == status.member_id) {

@@ -22,6 +22,8 @@ class LocalMember {
 
   /// Publishes the member's state in the own report. Stops a member that has left the membership.
   void refresh_report();
+  /// Whether the member answered the latest refresh_report() that it has no leader.
+  bool is_leaderless() const { return is_leaderless_; }
 
   /// Starts a stopped member if that is safe. `peer_reports` answer the latest probe. Returns
   /// false when the members with a log may be too few to form a quorum.
@@ -71,6 +73,7 @@ class LocalMember {
   /// The membership's version at the latest refresh_report().
   uint64_t reported_version_ = 0;
   bool is_database_damaged_ = false;
+  bool is_leaderless_ = false;
   std::unique_ptr<EtcdProcess> process_;
   /// Of the latest start.
   std::set<std::string> refused_hosts_;

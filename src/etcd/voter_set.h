@@ -18,6 +18,8 @@ struct VoterSet {
   /// One per voter, the own one included; empty while it is unknown.
   std::vector<std::string> coordinator_addresses;
   uint64_t epoch = 0;
+  /// The own member has answered that it has no leader.
+  bool is_member_leaderless = false;
 
   size_t get_quorum_count() const { return (coordinator_addresses.size() / 2) + 1; }
 };
