@@ -147,6 +147,11 @@ bool needs_restart(const Report& report) {
                                  report.has_outdated_roots());
 }
 
+bool needs_voter(const std::vector<MemberHealth>& members) {
+  return std::ssize(members) < kVoterCount ||
+         std::ranges::any_of(members, &MemberHealth::needs_replacement);
+}
+
 std::optional<MembershipChange> plan_membership_change(
     const std::vector<MemberHealth>& members, const std::vector<proto::Candidate>& standbys) {
   using Kind = MembershipChange::Kind;
@@ -172,9 +177,7 @@ std::optional<MembershipChange> plan_membership_change(
     return MembershipChange{Kind::kMoveLeader,
                             std::ranges::max_element(members, {}, get_usefulness)->member};
   }
-  const bool needs_voter = std::ssize(members) < kVoterCount ||
-                           std::ranges::any_of(members, &MemberHealth::needs_replacement);
-  if (!needs_voter || standbys.empty()) return std::nullopt;
+  if (!needs_voter(members) || standbys.empty()) return std::nullopt;
   MembershipChange change{Kind::kAddLearner};
   *change.member.mutable_candidate() = standbys.front();
   return change;

@@ -73,6 +73,9 @@ struct MemberHealth {
   bool is_revoked = false;
 };
 
+/// Whether a voter is missing, or is to be replaced.
+bool needs_voter(const std::vector<MemberHealth>& members);
+
 struct MembershipChange {
   enum class Kind : uint8_t { kAddLearner, kPromoteLearner, kRemoveMember, kMoveLeader };
   Kind kind;

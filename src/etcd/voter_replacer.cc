@@ -32,8 +32,10 @@ Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
     observation_start_ = directory_.get_time();
   }
   const int healthy_voter_count = count_healthy_voters();
+  const std::vector<proto::Candidate> standbys = assess_candidates().standbys;
   directory_.update_own_report([&](proto::SupervisorReport& report) {
     report.set_healthy_voter_count(healthy_voter_count);
+    report.set_next_standby(standbys.empty() ? "" : standbys.front().supervisor_address());
   });
   if (takeover_timer_.update_condition(is_takeover_needed(), directory_.get_time()) >
       kTakeoverDelay) {
@@ -42,12 +44,14 @@ Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
     return false;
   }
   if (!own_report.is_leader()) {
+    handover_timer_ = {};
     FIDELIS_TRY(adopt_unsupervised_leadership(admin));
     return false;
   }
   FIDELIS_TRY(publish_members(admin));
   const Assessment assessment = assess_candidates();
   FIDELIS_TRY(resign_unreachable_leadership(admin, assessment));
+  FIDELIS_TRY(resign_without_standby(admin, assessment));
   const auto change = plan_membership_change(assessment.members, assessment.standbys);
   if (!change) return std::ssize(assessment.members) > kVoterCount;
   // Only the majorities of two consecutive memberships are sure to intersect (RevisionQuorum).
@@ -154,7 +158,8 @@ Status VoterReplacer::check_assessment(const Assessment& assessment) {
   const std::string description =
       fmt::format("the catalog has {} of {} voters that are healthy and not drained",
                   assessment.members.size() - machines.size(), kVoterCount);
-  if (!assessment.standbys.empty()) return Error{ErrorCode::kUnavailable, description};
+  if (!assessment.standbys.empty() || assessment.voter_with_standby)
+    return Error{ErrorCode::kUnavailable, description};
   return make_error(ErrorCode::kFailedPrecondition,
                     "{}, and no standby to replace [{}]; start or add a coordinator", description,
                     fmt::join(machines, ", "));
@@ -176,6 +181,16 @@ Status VoterReplacer::resign_unreachable_leadership(EtcdAdmin& admin,
     return make_error(ErrorCode::kUnavailable, "no supervisor's probe reaches this machine");
   }
   return {};
+}
+
+Status VoterReplacer::resign_without_standby(EtcdAdmin& admin, const Assessment& assessment) {
+  const bool is_blocked = assessment.voter_with_standby && needs_voter(assessment.members);
+  if (handover_timer_.update_condition(is_blocked, directory_.get_time()) <= kTakeoverDelay)
+    return {};
+  handover_timer_ = {};
+  FIDELIS_TRY(
+      apply_change(admin, {MembershipChange::Kind::kMoveLeader, *assessment.voter_with_standby}));
+  return make_error(ErrorCode::kUnavailable, "no standby reaches this machine");
 }
 
 int VoterReplacer::count_healthy_voters() const {
@@ -249,6 +264,11 @@ VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
              excluded_addresses.contains(member.candidate().supervisor_address()) ||
              drained_machines_.contains(member.candidate().machine()),
          .is_revoked = directory_.is_revoked(member.candidate())});
+    const std::string& standby = peer.report.next_standby();
+    if (assessment.standbys.empty() && is_healthy && !member.is_learner() && !standby.empty() &&
+        !is_recent(peers[standby].report_time)) {
+      assessment.voter_with_standby = member;
+    }
   }
   return assessment;
 }

@@ -30,6 +30,8 @@ class VoterReplacer {
   struct Assessment {
     std::vector<MemberHealth> members;
     std::vector<proto::Candidate> standbys;
+    /// Without `standbys`: a healthy voter that has a standby which this machine does not hear.
+    std::optional<proto::EtcdMember> voter_with_standby;
   };
 
   bool is_recent(TimePoint time) const;
@@ -43,6 +45,7 @@ class VoterReplacer {
   bool is_takeover_needed() const;
   Status take_leadership(EtcdAdmin& admin) const;
   Status resign_unreachable_leadership(EtcdAdmin& admin, const Assessment& assessment);
+  Status resign_without_standby(EtcdAdmin& admin, const Assessment& assessment);
   Status publish_members(EtcdAdmin& admin);
   Result<proto::Membership> read_membership(EtcdAdmin& admin) const;
   Status apply_change(EtcdAdmin& admin, const MembershipChange& change) const;
@@ -52,6 +55,7 @@ class VoterReplacer {
   /// When this supervisor last had no reason to take the leadership.
   TimePoint supervised_time_ = directory_.get_time();
   ConditionTimer takeover_timer_;
+  ConditionTimer handover_timer_;
   mutable Mutex mutex_;
   std::set<std::string> drained_machines_ FIDELIS_GUARDED_BY(mutex_);
   /// Since when check_voters() has found a member unreachable, by supervisor address. A replaced
