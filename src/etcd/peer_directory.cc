@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "etcd/membership_file.h"
 #include "etcd/membership_policy.h"
+#include "etcd/revoked_hosts.h"
 #include "rpc/host_port.h"
 #include "rpc/server_trust.h"
 
@@ -83,6 +84,7 @@ std::set<std::string> PeerDirectory::list_addresses(bool includes_standbys) cons
 std::vector<Report> PeerDirectory::probe_peers(bool includes_standbys) {
   // Until the first probe the own report has no log position, and would pass for an empty disk.
   std::call_once(serving_flag_, [this] { server_->start_serving(); });
+  can_refuse_revoked_hosts_ = can_refuse_revoked_hosts(*this);
   const Report own_report = get_own_report();
   std::map<std::string, std::future<Result<Reply<Report>>>> calls;
   for (const std::string& address : list_addresses(includes_standbys)) {
@@ -115,7 +117,13 @@ void PeerDirectory::notify_former_voters() {
 Report PeerDirectory::get_own_report() const {
   const MutexLock lock(mutex_);
   Report report = own_report_;
-  report.set_revocation_count(get_server_trust()->revoked_serial_numbers.size());
+  const auto trust = get_server_trust();
+  report.set_revocation_count(trust->revoked_serial_numbers.size());
+  // No revoked host has connected with a renewed certificate, so the member needs no restart.
+  if (can_refuse_revoked_hosts_ &&
+      report.initial_revocation_count() >= trust->serial_count_at_last_revocation) {
+    report.set_initial_revocation_count(report.revocation_count());
+  }
   return report;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -98,6 +99,8 @@ class PeerDirectory {
   uint64_t membership_hash_ FIDELIS_GUARDED_BY(mutex_) = 0;
   std::map<std::string, PeerState> peers_ FIDELIS_GUARDED_BY(mutex_);
   std::once_flag serving_flag_;
+  /// As of the last probe_peers().
+  std::atomic<bool> can_refuse_revoked_hosts_ = false;
   Mutex file_mutex_;
   std::string saved_membership_ FIDELIS_GUARDED_BY(file_mutex_);
   std::unique_ptr<RpcClient> client_;

@@ -75,6 +75,14 @@ std::set<std::string> list_refused_hosts(const PeerDirectory& directory) {
   return refused_hosts;
 }
 
+bool can_refuse_revoked_hosts(const PeerDirectory& directory) {
+  const auto trust = get_server_trust();
+  if (trust->revoked_hosts.empty()) return true;
+  std::set<std::string> hosts = list_refused_hosts(directory);
+  hosts.merge(list_accepted_hosts(directory, *trust));
+  return std::ranges::includes(hosts, trust->revoked_hosts);
+}
+
 Result<std::filesystem::path> prepare_root_file(const EtcdConfig& config,
                                                 const std::set<std::string>& refused_hosts) {
   if (refused_hosts.empty()) return config.tls.ca_file;

@@ -17,6 +17,9 @@ class PeerDirectory;
 /// uses.
 std::set<std::string> list_refused_hosts(const PeerDirectory& directory);
 
+/// Whether each revoked etcd key's address is one of those, or that of an accepted coordinator.
+bool can_refuse_revoked_hosts(const PeerDirectory& directory);
+
 /// Returns the file of roots for an etcd member that is to refuse every certificate of
 /// `refused_hosts`. etcd reads it only at its start.
 Result<std::filesystem::path> prepare_root_file(const EtcdConfig& config,

@@ -13,12 +13,10 @@ constexpr Duration kStartupInterval = 250ms;
 
 }  // namespace
 
-HeartbeatSender::HeartbeatSender(Session& session, AccessControl& access,
-                                 std::vector<std::string> standby_addresses, Duration interval,
+HeartbeatSender::HeartbeatSender(Session& session, AccessControl& access, Duration interval,
                                  std::function<Result<proto::HeartbeatRequest>()> make_request)
     : session_(session),
       access_(access),
-      standby_addresses_(std::move(standby_addresses)),
       interval_(interval),
       make_request_(std::move(make_request)),
       thread_([this](const std::stop_token& stop_token) { run_loop(stop_token); }) {}
@@ -58,7 +56,13 @@ void HeartbeatSender::send_heartbeats() {
   if (!request) return;
   std::vector<std::string> addresses = session_.get_coordinator_addresses();
   if (Clock::now() > last_response_time_ + kStandbyDelay + interval_) {
-    addresses.insert(addresses.end(), standby_addresses_.begin(), standby_addresses_.end());
+    // The initial voters may have become standbys too.
+    const SessionConfig& config = session_.get_config();
+    for (const auto* fallback : {&config.coordinator_addresses, &config.standby_addresses}) {
+      for (const std::string& address : *fallback) {
+        if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+      }
+    }
   }
   relay_address_ = select_relay(addresses);
   for (const std::string& address : addresses) send_heartbeat(address, *request);

@@ -17,10 +17,9 @@ namespace fidelis {
 /// that relay heartbeats to each other take turns in receiving them. Thread-safe.
 class HeartbeatSender {
  public:
-  /// `standby_addresses` are tried as well while no voter answers. The first heartbeat is sent at
+  /// All configured coordinators are tried while no voter answers. The first heartbeat is sent at
   /// once, and none while `make_request` fails. `session` and `access` must outlive the sender.
-  HeartbeatSender(Session& session, AccessControl& access,
-                  std::vector<std::string> standby_addresses, Duration interval,
+  HeartbeatSender(Session& session, AccessControl& access, Duration interval,
                   std::function<Result<proto::HeartbeatRequest>()> make_request);
 
   /// Sends the next heartbeat without waiting for the interval.
@@ -47,7 +46,6 @@ class HeartbeatSender {
 
   Session& session_;
   AccessControl& access_;
-  const std::vector<std::string> standby_addresses_;
   const Duration interval_;
   const std::function<Result<proto::HeartbeatRequest>()> make_request_;
   const std::shared_ptr<State> state_ = std::make_shared<State>();

@@ -119,10 +119,10 @@ Status StorageNode::start_components() {
                                      .leased_server_methods = list_chunk_methods()});
   // Without a majority, the background task repeats it.
   static_cast<void>(access_->refresh_reports());
-  metrics_endpoint_ = FIDELIS_TRY(start_metrics_endpoint(config_.metrics_address, tls));
+  metrics_endpoint_ =
+      FIDELIS_TRY(start_metrics_endpoint(config_.metrics_address, {tls.certificate_file}));
   heartbeat_sender_ = std::make_unique<HeartbeatSender>(
-      *session_, *access_, config_.session.standby_addresses, config_.heartbeat_interval,
-      [this] { return make_heartbeat(); });
+      *session_, *access_, config_.heartbeat_interval, [this] { return make_heartbeat(); });
   scrubber_ = std::make_unique<ChunkScrubber>(*store_, config_.file_check_interval,
                                               [this] { heartbeat_sender_->trigger_heartbeat(); });
 

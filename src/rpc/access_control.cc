@@ -116,12 +116,7 @@ Status AccessControl::refresh_reports() {
     add_server_trust({.replacement_fingerprints = reports.replacement_fingerprints});
     if (reports.has_majority) has_reported_replacements_ = true;
   }
-  const bool has_changed = reports.revocations.ByteSizeLong() != 0 &&
-                           get_confirmed_digest(kMaxListAge).empty() &&
-                           store_.update_state([&](proto::AccessState& state) {
-                             state.mutable_reported_revocations()->MergeFrom(reports.revocations);
-                           });
-  if (has_changed) enforce_policy();
+  apply_reported_revocations(reports.revocations);
   if (!reports.has_majority) {
     return Error{ErrorCode::kUnavailable,
                  "no majority of the coordinators has reported its revocations"};
@@ -130,6 +125,15 @@ Status AccessControl::refresh_reports() {
   const MutexLock lock(mutex_);
   voter_epoch_ = Clock::now() - std::chrono::seconds(reports.unix_seconds);
   return {};
+}
+
+void AccessControl::apply_reported_revocations(const proto::AccessList& revocations) {
+  const bool has_changed = revocations.ByteSizeLong() != 0 &&
+                           get_confirmed_digest(kMaxListAge).empty() &&
+                           store_.update_state([&](proto::AccessState& state) {
+                             state.mutable_reported_revocations()->MergeFrom(revocations);
+                           });
+  if (has_changed) enforce_policy();
 }
 
 std::optional<int64_t> AccessControl::find_voter_unix_seconds() const {

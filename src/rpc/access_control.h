@@ -69,6 +69,8 @@ class AccessControl {
   Status refresh_reports();
   /// The same in the background, if the lease for servers has ended.
   void request_missing_reports();
+  /// Applies the `revocations` of other servers, unless the list has just been confirmed.
+  void apply_reported_revocations(const proto::AccessList& revocations);
   /// Returns the time by the voters' clocks, once a majority has reported.
   std::optional<int64_t> find_voter_unix_seconds() const;
   /// The same, and until then the time by the own clock.

@@ -18,10 +18,14 @@ AccessReports fetch_access_reports(RpcClient& rpc_client, std::span<const std::s
   }
   AccessReports reports;
   std::vector<int64_t> times;
-  for (auto& call : calls) {
-    const auto reply = call.get();
+  std::set<std::string> merged_lists;
+  for (size_t index = 0; index < calls.size(); ++index) {
+    const auto reply = calls[index].get();
     if (!reply) continue;
-    reports.revocations.MergeFrom(reply->message.revocations());
+    reports.reporter_addresses.insert(addresses[index]);
+    if (merged_lists.insert(reply->message.revocations().SerializeAsString()).second) {
+      reports.revocations.MergeFrom(reply->message.revocations());
+    }
     reports.root_fingerprints.insert(reply->message.root_fingerprint());
     const auto& replacements = reply->message.replacement_fingerprints();
     reports.replacement_fingerprints.insert(replacements.begin(), replacements.end());

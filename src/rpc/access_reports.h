@@ -10,8 +10,9 @@
 namespace fidelis {
 
 struct AccessReports {
-  /// The concatenation of the responses.
+  /// The concatenation of the distinct responses.
   proto::AccessList revocations;
+  std::set<std::string> reporter_addresses;
   bool has_majority = false;
   /// The lower median of the servers' clocks.
   int64_t unix_seconds = 0;

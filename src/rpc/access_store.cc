@@ -30,6 +30,16 @@ void replace_setup_list(const proto::AccessList& list, proto::AccessState& state
   *state.mutable_setup_list() = list;
 }
 
+/// Whether `state` has another listed_keys than `former`, and no more revoked keys. A list without
+/// the addresses of etcd keys does not count, because etcd then refuses only serial numbers.
+bool is_setup_renewal(const proto::AccessState& former, const proto::AccessState& state) {
+  return state.revocations().keys_size() == former.revocations().keys_size() &&
+         state.reported_revocations().keys_size() == former.reported_revocations().keys_size() &&
+         state.setup_list().SerializeAsString() != former.setup_list().SerializeAsString() &&
+         std::ranges::any_of(former.setup_list().keys(),
+                             [](const auto& key) { return !key.host().empty(); });
+}
+
 }  // namespace
 
 AccessStore::AccessStore(std::string cluster_id, const std::filesystem::path& data_directory,
@@ -99,7 +109,9 @@ bool AccessStore::reload_setup_list() {
 }
 
 void AccessStore::publish_policy(std::shared_ptr<const AccessPolicy> policy) {
-  add_server_trust(policy->make_server_trust());
+  const auto former = get_policy();
+  add_server_trust(policy->make_server_trust(),
+                   former && is_setup_renewal(former->get_state(), policy->get_state()));
   const MutexLock lock(mutex_);
   policy_ = std::move(policy);
 }

@@ -2,17 +2,25 @@
 
 #include <sys/resource.h>
 
+#include <algorithm>
+#include <limits>
+
 #include "base/metrics.h"
 #include "rpc/certificate.h"
 
 namespace fidelis {
 namespace {
 
-void update_process_metrics(const std::filesystem::path& certificate_file) {
-  const auto certificate = read_certificate(certificate_file);
+void update_process_metrics(const std::vector<std::filesystem::path>& certificate_files) {
+  int64_t expiry_unix_seconds = std::numeric_limits<int64_t>::max();
+  for (const std::filesystem::path& path : certificate_files) {
+    const auto certificate = read_certificate(path);
+    expiry_unix_seconds =
+        std::min(expiry_unix_seconds, certificate ? certificate->expiry_unix_seconds : 0);
+  }
   get_gauge("fidelis_certificate_expiry_timestamp_seconds",
-            "When this process's certificate expires; 0 when it is unreadable.")
-      .set_value(certificate ? static_cast<double>(certificate->expiry_unix_seconds) : 0);
+            "The earliest expiry of this process's certificates; 0 when one is unreadable.")
+      .set_value(static_cast<double>(expiry_unix_seconds));
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   get_counter("process_cpu_seconds_total", "User and system CPU time.")
@@ -25,16 +33,16 @@ void update_process_metrics(const std::filesystem::path& certificate_file) {
 }  // namespace
 
 Result<std::unique_ptr<HttpServer>> start_metrics_endpoint(
-    const std::string& address, const TlsFiles& tls, std::function<void()> update_metrics,
-    std::map<std::string, HttpResource> other_resources) {
+    const std::string& address, std::vector<std::filesystem::path> certificate_files,
+    std::function<void()> update_metrics, std::map<std::string, HttpResource> other_resources) {
   if (address.empty()) return nullptr;
-  other_resources["/metrics"] = {
-      "text/plain; version=0.0.4",
-      [certificate_file = tls.certificate_file, update_metrics = std::move(update_metrics)] {
-        if (update_metrics) update_metrics();
-        update_process_metrics(certificate_file);
-        return format_metrics();
-      }};
+  other_resources["/metrics"] = {"text/plain; version=0.0.4",
+                                 [certificate_files = std::move(certificate_files),
+                                  update_metrics = std::move(update_metrics)] {
+                                   if (update_metrics) update_metrics();
+                                   update_process_metrics(certificate_files);
+                                   return format_metrics();
+                                 }};
   return HttpServer::start_server(address, std::move(other_resources));
 }
 

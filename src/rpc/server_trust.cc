@@ -34,7 +34,7 @@ std::string_view find_refusal_reason(const PeerIdentity& peer) {
 
 }  // namespace
 
-void add_server_trust(ServerTrust trust) {
+void add_server_trust(ServerTrust trust, bool is_renewal) {
   SharedTrust& shared = get_shared_trust();
   const MutexLock lock(shared.mutex);
   for (const auto member :
@@ -48,6 +48,11 @@ void add_server_trust(ServerTrust trust) {
   trust.replacement_keys.insert(known_keys.begin(), known_keys.end());
   const auto& known_machines = shared.trust->revoked_machines_by_root;
   trust.revoked_machines_by_root.insert(known_machines.begin(), known_machines.end());
+  const size_t serial_count = trust.revoked_serial_numbers.size();
+  const bool is_revocation =
+      !is_renewal && serial_count > shared.trust->revoked_serial_numbers.size();
+  trust.serial_count_at_last_revocation =
+      is_revocation ? serial_count : shared.trust->serial_count_at_last_revocation;
   shared.trust = std::make_shared<ServerTrust>(std::move(trust));
 }
 

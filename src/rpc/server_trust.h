@@ -27,10 +27,14 @@ struct ServerTrust {
   /// The same as `revoked_machines` for a client, which may use several clusters: pairs of a root's
   /// fingerprint and a name.
   std::set<std::pair<std::string, std::string>> revoked_machines_by_root;
+  /// The size of `revoked_serial_numbers` after its last growth other than by a renewal.
+  /// add_server_trust() sets it.
+  size_t serial_count_at_last_revocation = 0;
 };
 
-/// These are thread-safe. The sets only grow.
-void add_server_trust(ServerTrust trust);
+/// These are thread-safe. The sets only grow. `is_renewal` says that the added serial numbers are
+/// those that set-up has issued for keys that were revoked already.
+void add_server_trust(ServerTrust trust, bool is_renewal = false);
 std::shared_ptr<const ServerTrust> get_server_trust();
 
 bool is_server_revoked(const ServerTrust& trust, const PeerIdentity& server);

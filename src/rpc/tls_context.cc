@@ -87,13 +87,12 @@ Signer find_signer(const SSL& connection) {
   return X509_cmp(root, current_root) == 0 ? Signer::kCurrentRoot : Signer::kFormerRoot;
 }
 
-Metric& get_reload_failure_counter() {
-  return get_counter(
-      "fidelis_certificate_reload_failures_total",
-      "Connections that used the previous certificate because its files are invalid.");
-}
-
 }  // namespace
+
+Metric& get_reload_failure_counter() {
+  return get_counter("fidelis_certificate_reload_failures_total",
+                     "Reloads that kept the previous certificate because its files are invalid.");
+}
 
 Result<std::shared_ptr<TlsContext>> TlsContext::create_context(TlsFiles files) {
   initialize_openssl();

@@ -5,6 +5,7 @@
 #include <array>
 #include <memory>
 
+#include "base/metrics.h"
 #include "base/mutex.h"
 #include "base/result.h"
 #include "rpc/identity.h"
@@ -39,6 +40,8 @@ class TlsContext {
   std::string logged_error_ FIDELIS_GUARDED_BY(mutex_);
   ContextPointer context_ FIDELIS_GUARDED_BY(mutex_){nullptr, SSL_CTX_free};
 };
+
+Metric& get_reload_failure_counter();
 
 /// Returns the identity in the certificate of a completed handshake.
 Result<PeerIdentity> get_peer_identity(const SSL& connection);

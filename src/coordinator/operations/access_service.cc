@@ -1,9 +1,12 @@
 #include "coordinator/operations/access_service.h"
 
+#include <algorithm>
+#include <set>
 #include <vector>
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "catalog/catalog_guard.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/pending_events.h"
 #include "catalog/withdrawal.h"
@@ -24,6 +27,7 @@ constexpr Duration kBusyAnnouncementTimeout = 10s;
 /// A coordinator without a catalog, such as a standby, asks the others this often.
 constexpr Duration kRemoteInterval = 10s;
 constexpr Duration kRemoteTimeout = 500ms;
+constexpr Duration kNodeReportInterval = 10s;
 
 /// Returns the digest that read_list() gives for `snapshot`, or none if that fails.
 std::string compute_published_digest(const SnapshotPointer& snapshot) {
@@ -85,7 +89,42 @@ Status AccessService::confirm_access(const PeerIdentity& peer, TimePoint arrival
 Status AccessService::confirm_recovery_access(const PeerIdentity& peer) {
   const Status majority_status = control_.refresh_reports();
   FIDELIS_TRY(control_.authorize_peer(peer));
-  return peer.signer == Signer::kIssuer ? majority_status : Status();
+  if (peer.signer == Signer::kIssuer) FIDELIS_TRY(majority_status);
+  if (!get_confirmed_digest().empty()) return {};
+  FIDELIS_TRY(context_.registry.check_first_contact());
+  Status node_status = apply_node_reports();
+  FIDELIS_TRY(control_.authorize_peer(peer));
+  // This error names the missing machines.
+  if (!node_status)
+    FIDELIS_TRY(check_replica_coverage(context_, context_.event_log.list_replicas()));
+  return node_status;
+}
+
+Status AccessService::apply_node_reports() {
+  const std::vector<proto::HeartbeatRequest> nodes = context_.registry.list_live_nodes();
+  std::vector<std::string> addresses(nodes.size());
+  std::ranges::transform(nodes, addresses.begin(), &proto::HeartbeatRequest::address);
+  const AccessReports reports = fetch_access_reports(context_.session.get_rpc_client(), addresses);
+  control_.apply_reported_revocations(reports.revocations);
+  std::set<std::string> machines;
+  for (const proto::HeartbeatRequest& node : nodes) {
+    if (reports.reporter_addresses.contains(node.address())) machines.insert(node.machine());
+  }
+  if (has_coverage(machines.size(), 0)) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "too few machines have reported their revocations: machine_count={}",
+                    machines.size());
+}
+
+void AccessService::poll_node_reports() {
+  if (Clock::now() < next_node_report_time_ ||
+      !control_.get_confirmed_digest(kNodeReportInterval).empty() ||
+      !context_.registry.check_first_contact() || context_.registry.list_live_nodes().empty()) {
+    return;
+  }
+  next_node_report_time_ = Clock::now() + kNodeReportInterval;
+  // In this order, no node is asked that the voters know to be revoked.
+  if (control_.refresh_reports()) static_cast<void>(apply_node_reports());
 }
 
 void AccessService::announce_change(TimePoint change_time) {

@@ -32,8 +32,8 @@ class AccessService {
   /// latest refresh if that began later, however long it took.
   Status confirm_access(const PeerIdentity& peer, TimePoint arrival_time = TimePoint::max());
 
-  /// The same without a catalog, by the revocations that the voters have saved. Only the keys of
-  /// set-up are accepted unless a majority answers.
+  /// The same without a catalog, by the revocations that the voters and the nodes have saved. Only
+  /// the keys of set-up are accepted unless a majority of the voters answers.
   Status confirm_recovery_access(const PeerIdentity& peer);
 
   /// Returns once each registered server has applied the present list or has timed out. A server
@@ -53,6 +53,11 @@ class AccessService {
   Result<proto::GetAccessListResponse> read_list(const proto::GetAccessListRequest& request);
   void refresh_list();
   void rotate_due_keys();
+  /// Applies the live nodes' revocations, which every voter may have lost with its data directory.
+  /// Errors: kUnavailable unless 4 machines have answered.
+  Status apply_node_reports();
+  /// Calls it while the list is unconfirmed, so that the etcd member refuses revoked hosts too.
+  void poll_node_reports();
 
   const CoordinatorContext& context_;
   const EtcdConfig etcd_;
@@ -70,6 +75,9 @@ class AccessService {
   TimePoint key_time_;
   TimePoint next_remote_time_ = Clock::now() + 2s;
   PeriodicTask task_;
+  /// Only `node_report_task_` uses it.
+  TimePoint next_node_report_time_ = Clock::now();
+  PeriodicTask node_report_task_{1s, [this] { poll_node_reports(); }};
 };
 
 }  // namespace fidelis

@@ -12,11 +12,9 @@ Result<IssuerConfig> IssuerConfig::parse_config(const ConfigFile& file) {
   return config;
 }
 
-Result<CertificateAuthority> IssuerConfig::load_authority() const {
+bool IssuerConfig::signs_with_root_key() const {
   std::error_code error;
-  return !exists(files.key_file, error) && has_root_key()
-             ? CertificateAuthority::load_files(files.ca_file, root_key_file)
-             : CertificateAuthority::load_files(files.certificate_file, files.key_file);
+  return !exists(files.key_file, error) && has_root_key();
 }
 
 bool IssuerConfig::has_root_key() const {

@@ -16,8 +16,7 @@ struct IssuerConfig {
 
   static Result<IssuerConfig> parse_config(const ConfigFile& file);
 
-  /// Reads the files on each call, so replacing them needs no restart.
-  Result<CertificateAuthority> load_authority() const;
+  bool signs_with_root_key() const;
   bool has_root_key() const;
 };
 

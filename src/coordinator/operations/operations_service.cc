@@ -90,7 +90,8 @@ Result<std::unique_ptr<OperationsService>> OperationsService::start_service(
   state->users =
       std::make_unique<UserService>(context, access, config.issuer, config.etcd.tls.ca_file);
   state->http_server = FIDELIS_TRY(start_metrics_endpoint(
-      context.config.metrics_address, context.config.session.tls,
+      context.config.metrics_address,
+      {context.config.session.tls.certificate_file, config.etcd.tls.certificate_file},
       [self = state.get()] { self->update_metrics(); },
       {{"/", {"text/html; charset=utf-8", [self = state.get()] { return self->render_page(); }}}}));
   context.server.add_async_method<proto::GetMembershipRequest>(

@@ -295,7 +295,7 @@ Status UserService::sign_certificate(const AccessPolicy& policy, proto::UserReco
                       context_.config.machine, offset_seconds);
   }
   // Another coordinator has another issuer.
-  const auto authority = issuer_.load_authority();
+  const auto authority = issuer_cache_.load_authority();
   if (!authority || policy.is_revoked(authority->get_summary().key_fingerprint)) {
     return make_error(ErrorCode::kUnavailable, "the issuer of user certificates is unusable: {}",
                       authority ? "its key is revoked" : authority.get_error().message);

@@ -6,7 +6,7 @@
 
 #include "catalog/coordinator_context.h"
 #include "coordinator/operations/access_service.h"
-#include "coordinator/operations/issuer_config.h"
+#include "coordinator/operations/issuer_cache.h"
 #include "proto/stripe.pb.h"
 #include "proto/user.pb.h"
 
@@ -55,6 +55,7 @@ class UserService {
   const CoordinatorContext& context_;
   AccessService& access_;
   const IssuerConfig issuer_;
+  mutable IssuerCache issuer_cache_{issuer_};
   const std::filesystem::path etcd_ca_file_;
   mutable Mutex mutex_;
   /// The fingerprints of the former roots that no server has reported as its current one.

@@ -1,0 +1,10 @@
+# H81: Nodes sent no heartbeats to initial voters that had become standbys
+
+Status: fixed.
+
+- **Found by** a model that tested the operator's procedures.
+- **Symptom.** After the loss of their 7 successors, `recover-catalog` waited for the nodes' first heartbeats until its timeout.
+- **Cause.** While no voter answered, a node added only `standby_coordinators` to the last known voters.
+- **Fix.** It adds `coordinators` too, as clients and supervisors already did.
+- **Test.** `procedures/nodes_omit_initial_voters_from_heartbeats.py`.
+- **Cost.** Up to 7 more heartbeats for each interval while no voter answers.
