@@ -12,6 +12,8 @@ Status: fixed.
   withdrawn samples. Earlier erasures are repeated, as for S15.
 - **A further withdrawal** during such a scan makes it plan the remaining samples again. It finishes if one of them has each
   key in question. Otherwise its snapshot depends on cells that it may no longer read, and it fails.
+- **A dataset** got the width of PL from the stored keys. Until the erasure, opening one therefore reads the cells of its
+  Number=G keys; that was not timed.
 - **Options.** The keys cannot leave the table, because tiles are decoded with its shapes and are replaced at other times.
   Omitting every key that the selected samples lack would need no stored mark, but would change most rows of one sample.
 - **Tests.** `access/format_column_reveals_withdrawn_call.py`, `known/subset_keeps_withdrawn_keys_until_erasure.py`,

@@ -111,6 +111,18 @@ def test_answers_equal_those_of_a_batch_without_the_sample(cluster, tmp_path):
     wait_until(check_answers, timeout=600)
 
 
+def test_dataset_shape_reveals_no_withdrawn_key(cluster, tmp_path):
+    records = ["5 A G . . GT:PL 0/1:9,0,9 0/0:. 0/0:."]
+    ingest_records(
+        cluster, tmp_path / "a.vcf", SAMPLES[:3], records, [*KEYS, "FORMAT PL G Integer"]
+    )
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("withdraw", "--yes", SAMPLES[0])
+    with fidelis.connect(cluster.config_path) as client:
+        for samples in (None, ["S1"]):
+            assert client.open_dataset(samples=samples)["call_PL"].values[0, 0].tolist() == [-1]
+
+
 def test_further_withdrawal_fails_only_a_subset_that_may_depend_on_it(cluster, tmp_path):
     positions = range(1, 60_000)
     for name, last_cell in (("shared", "0/1:x"), ("private", "0/1:.")):

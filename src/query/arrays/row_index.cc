@@ -220,8 +220,11 @@ std::vector<std::string> list_revealing_fields(const View& view, const StoredSha
       const std::string& name = batch.manifest->format_keys(field_id).name();
       const FieldMapping& field = view.plan.batches[batch_index].fields[field_id];
       const bool is_genotype = name == "GT" || name == "LGT";
-      const uint64_t min_value_count =
+      uint64_t min_value_count =
           is_genotype ? 2 : count_remapped_values(field.dependence, allele_count, 2);
+      // Until the erasure, only the cells tell whether any record keeps the key.
+      if (batch.has_unerased_samples && field.dependence == AlleleDependence::kPerGenotype)
+        min_value_count = 1;
       if ((is_genotype || field.column_index != kNoColumn) &&
           shapes[batch_index][field_id].type != ValueType::kChar &&
           shapes[batch_index][field_id].value_count > std::max<uint64_t>(min_value_count, 1)) {
