@@ -12,7 +12,6 @@ namespace fidelis {
 struct AccessReports {
   /// The concatenation of the distinct responses.
   proto::AccessList revocations;
-  std::set<std::string> reporter_addresses;
   bool has_majority = false;
   /// The lower median of the servers' clocks.
   int64_t unix_seconds = 0;
@@ -20,6 +19,7 @@ struct AccessReports {
   std::set<std::string> replacement_fingerprints;
   /// Of the `machine` of the request.
   proto::AccessList machine_keys;
+  std::set<std::string> reporter_addresses;
 };
 
 /// Asks each server for its report, which needs no catalog. Blocks for at most a second.
