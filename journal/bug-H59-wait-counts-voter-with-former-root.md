@@ -17,7 +17,8 @@ killed, an ingest failed after 41 s. Now each member reports the coordinators, o
 successive calls while their supervisors were heard. A machine adds those members to its own failed links, with the same threshold of 4.
 
 **Overload.** The kernel accepts TCP connections for a coordinator that gets no CPU, so only a full listen backlog looks like a closed port.
-A machine ignores the reports for 30 s after its backlog was more than half full.
+A machine ignores the reports for 30 s after its backlog was more than half full. In one run with 8 coordinators on one core, 720 sessions for 30 s
+and a replacement timeout of 4 s, no machine reported itself as isolated. A full backlog was tested only in the unit test below.
 
 **Rejected.** Reporting every failed call: a coordinator that stalls for 4 s fails those of all peers at once. A call to the own port: a
 firewall usually lets it pass.
