@@ -1,11 +1,14 @@
 """Transposition, repair, scrub, drain and rebalancing, as `status` and the disks show them."""
 
+import contextlib
+import functools
 import json
 import signal
 
 import pytest
 
 from harness import Cohort, read_bcftools_records, wait_until
+from harness.server_logs import count_maintenance_elections
 
 SMALL_TILES = ("--samples-per-tile", 16, "--extent-size", 1)
 LONG_GRACE_PERIOD = {"maintenance.secondary_grace_period_seconds": 300}
@@ -44,6 +47,32 @@ def assert_complete(cluster, batch_path):
         assert cluster.view_records("--layout", layout) == expected
 
 
+class TotalsResetError(Exception):
+    """A new maintenance leader, whose totals start at zero, was elected during a test."""
+
+
+def fetch_totals(cluster, expected_election_count):
+    """Returns the leader's totals. After a further election it stops the cluster, and raises."""
+    totals = cluster.get_status()["repair"]
+    if (election_count := count_maintenance_elections(cluster)) != expected_election_count:
+        cluster.stop_cluster()
+        raise TotalsResetError(f"{election_count=} {expected_election_count=}")
+    return totals
+
+
+def repeat_after_election(test):
+    """Runs `test` once more after a TotalsResetError. Any other failure is final."""
+
+    @functools.wraps(test)
+    def run_test(**fixtures):
+        with contextlib.suppress(TotalsResetError):
+            return test(**fixtures)
+        return test(**fixtures)
+
+    return run_test
+
+
+@repeat_after_election
 def test_pause_is_durable_and_resume_builds_the_second_layout(start_cluster, batch_path):
     cluster = start_cluster(machine_count=9)
     cluster.run_command("admin", "pause-maintenance")
@@ -57,18 +86,21 @@ def test_pause_is_durable_and_resume_builds_the_second_layout(start_cluster, bat
     assert (status["margin"], status["storage"]["position_major_bytes"]) == (3, 0)
     assert list_chunk_files(cluster, pattern="*-secondary-*") == []
 
+    election_count = count_maintenance_elections(cluster)
     cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks()
     assert_complete(cluster, batch_path)
-    transposed = cluster.get_status()["repair"]["transposed"]
+    transposed = fetch_totals(cluster, election_count)["transposed"]
     assert transposed["chunk_count"] == status["lagging_chunk_count"]
     assert transposed["max_source_count"] == 1
 
 
+@repeat_after_election
 def test_lost_machine_is_rebuilt_from_one_source_per_chunk(start_store, batch_path):
     cluster = start_store(nodes_per_machine=2, coordinator_options=LONG_GRACE_PERIOD)
     machine = cluster.get_machine_names()[-1]
     lost_count = len(list_chunk_files(cluster, machine))
+    election_count = count_maintenance_elections(cluster)
     cluster.kill_machines([machine])
     status = cluster.get_status()
     assert (status["missing_chunk_count"], status["margin"]) == (lost_count, 3)
@@ -77,7 +109,7 @@ def test_lost_machine_is_rebuilt_from_one_source_per_chunk(start_store, batch_pa
 
     cluster.wait_for_chunks()
     assert_complete(cluster, batch_path)
-    repair = cluster.get_status()["repair"]
+    repair = fetch_totals(cluster, election_count)
     data, parity = repair["repaired_data"], repair["repaired_parity"]
     assert data["chunk_count"] + parity["chunk_count"] == lost_count
     assert data["max_source_count"] == 1
@@ -85,7 +117,7 @@ def test_lost_machine_is_rebuilt_from_one_source_per_chunk(start_store, batch_pa
     # Its old copies are now surplus.
     cluster.start_cluster()
     cluster.wait_for_chunks()
-    assert cluster.get_status()["repair"]["deleted_chunk_count"] >= lost_count
+    assert fetch_totals(cluster, election_count)["deleted_chunk_count"] >= lost_count
     assert_complete(cluster, batch_path)
 
 
@@ -171,13 +203,15 @@ def test_scrub_finds_damage_that_no_scan_has_read(start_store, batch_path):
     assert_complete(cluster, batch_path)
 
 
+@repeat_after_election
 def test_periodic_scrub_repairs_without_a_command(start_store):
     cluster = start_store(coordinator_options={"maintenance.scrub_interval_seconds": 2})
+    election_count = count_maintenance_elections(cluster)
     with list_chunk_files(cluster)[0].open("r+b") as file:
         file.write(b"damage")
 
     def count_repairs():
-        repair = cluster.get_status()["repair"]
+        repair = fetch_totals(cluster, election_count)
         return repair["repaired_data"]["chunk_count"] + repair["repaired_parity"]["chunk_count"]
 
     assert wait_until(count_repairs) == 1

@@ -9,5 +9,11 @@ def has_log_text(cluster: Cluster, text: str) -> bool:
     return any(text in path.read_text(errors="replace") for path in paths)
 
 
+def count_maintenance_elections(cluster: Cluster) -> int:
+    paths = cluster.directory.glob("logs/*.coordinator.log")
+    texts = (path.read_text(errors="replace") for path in paths)
+    return sum(text.count("elected maintenance leader") for text in texts)
+
+
 def wait_for_log_text(cluster: Cluster, text: str) -> None:
     wait_until(lambda: has_log_text(cluster, text), description=f"a log line with text={text!r}")

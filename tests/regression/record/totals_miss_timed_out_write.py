@@ -10,11 +10,7 @@ from common import IS_CONTROL, run_reproducer, start_faulty_cluster, write_batch
 
 from harness import wait_until
 from harness.etcd_gateway import find_etcd_leader
-
-
-def count_elections(cluster):
-    paths = cluster.directory.glob("logs/**/*coordinator.log")
-    return sum(path.read_text().count("elected maintenance leader") for path in paths)
+from harness.server_logs import count_maintenance_elections
 
 
 def count_transposed_chunks(faults, directory):
@@ -24,7 +20,7 @@ def count_transposed_chunks(faults, directory):
     cluster.ingest_batch("a", write_batch(directory, "a"))
     expected_count = cluster.get_status()["lagging_chunk_count"]
     leader = faults.find_maintenance_leader()
-    election_count = count_elections(cluster)
+    election_count = count_maintenance_elections(cluster)
     assert election_count > 0
     followers = faults.get_other_machines([leader, find_etcd_leader(cluster)])
     hit_path = faults.arm_failpoint("maintenance_before_publish", "pause")
@@ -38,7 +34,11 @@ def count_transposed_chunks(faults, directory):
         cluster.signal_machines([leader, *followers], signal.SIGCONT)
     cluster.wait_for_chunks()
     chunk_count = cluster.get_status()["repair"]["transposed"]["chunk_count"]
-    return (chunk_count, expected_count) if count_elections(cluster) == election_count else None
+    return (
+        (chunk_count, expected_count)
+        if count_maintenance_elections(cluster) == election_count
+        else None
+    )
 
 
 def check_promise(directory, _):
