@@ -10,7 +10,7 @@ import pytest
 
 from harness import REPOSITORY_DIRECTORY, Cohort, get_program_path, run_program, wait_until
 from harness.deployment import fetch_metrics, read_server_config, run_etcdctl
-from harness.rpc import call_method, open_connection
+from harness.rpc import fetch_final_response, open_connection
 from harness.users import (
     PERMISSION_DENIED,
     SERVERS,
@@ -68,7 +68,10 @@ def test_each_method_outside_a_role_is_refused(cluster, role, permitted_methods)
     refused_methods = set()
     for server in SERVERS:
         with open_connection(cluster, server, credentials) as connection:
-            codes = {method: call_method(connection, f"{method}Request") for method in methods}
+            codes = {
+                method: fetch_final_response(connection, f"{method}Request")[0]
+                for method in methods
+            }
         assert {
             method for method, code in codes.items() if code not in (PERMISSION_DENIED, UNSUPPORTED)
         } == set()

@@ -2,7 +2,7 @@
 
 import re
 
-from harness.rpc import call_method, encode_message, open_connection
+from harness.rpc import encode_message, fetch_final_response, open_connection
 
 UNSUPPORTED_CODE = 13
 
@@ -25,7 +25,7 @@ def test_manifest_of_a_later_version_is_refused(cluster):
         )
         message = encode_message("coordinator", "BeginIngestRequest", text)
         with open_connection(cluster, "coordinator", cluster.directory / "admin") as connection:
-            return call_method(connection, "BeginIngestRequest", message)
+            return fetch_final_response(connection, "BeginIngestRequest", message)[0]
 
     assert begin_ingest(99) == UNSUPPORTED_CODE
     assert begin_ingest(1) == 0

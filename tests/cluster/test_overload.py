@@ -16,13 +16,13 @@ from harness import Cohort, get_program_path, run_program, wait_until
 from harness.affinity import pin_processes
 from harness.client_config import write_client_config
 from harness.deployment import read_server_config
+from harness.raw_reader import SERVED, RawReader
+from harness.rpc import BUSY, call_method, open_connection
 from harness.small_vcf import write_small_vcf
 from harness.users import UNAVAILABLE, add_user, call_server
 
 BATCH_COUNT = 25
 SESSION_COUNT = 720
-# include/fidelis/result.h.
-BUSY = 15
 
 
 def test_overloaded_coordinators_fail_no_scan(cluster, tmp_path):
@@ -98,6 +98,26 @@ def test_client_of_the_documented_protocol_completes_queued_handshakes(cluster):
         finally:
             cluster.signal_machines(["machine-00"], signal.SIGCONT)
     assert [call.result() for call in calls] == [0] * connection_count
+
+
+def test_client_of_the_documented_protocol_retries_while_votes_are_late(cluster, tmp_path):
+    cluster.ingest_batch("batch", write_small_vcf(tmp_path / "batch.vcf", ["A"]), wait=True)
+    reader = RawReader(cluster, "reader")
+    paused_machines = cluster.get_machine_names()[3:]
+
+    def is_plan_refused():
+        with open_connection(cluster, "coordinator", reader.credentials) as connection:
+            return call_method(connection, "PlanScanRequest") in (UNAVAILABLE, BUSY)
+
+    with ThreadPoolExecutor(1) as pool:
+        cluster.signal_machines(paused_machines, signal.SIGSTOP)
+        try:
+            plan = pool.submit(reader.plan_tile, "A")
+            for _ in range(3):
+                wait_until(is_plan_refused)
+        finally:
+            cluster.signal_machines(paused_machines, signal.SIGCONT)
+    assert reader.read_page(*plan.result()) == SERVED
 
 
 def test_starved_node_without_an_access_lease_is_busy(cluster):

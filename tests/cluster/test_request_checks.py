@@ -13,7 +13,14 @@ from harness.certificates import sign_new_key
 from harness.deployment import read_server_config
 from harness.literal_batches import write_literal_batch
 from harness.raw_reader import PERMISSION_DENIED, RawReader
-from harness.rpc import call_method, encode_fields, fetch_response, open_connection, parse_fields
+from harness.rpc import (
+    call_method,
+    encode_fields,
+    fetch_final_response,
+    fetch_response,
+    open_connection,
+    parse_fields,
+)
 from harness.users import UNAVAILABLE, add_user, call_servers
 
 INVALID_ARGUMENT = 1
@@ -40,9 +47,9 @@ def test_request_is_refused_by_its_parsed_size(cluster):
         ),
     ]:
         with open_connection(cluster, server, credentials) as connection:
-            code, message = fetch_response(connection, method, request)
+            code, message = fetch_final_response(connection, method, request)
             assert (code, b"parsed_size_bytes" in message) == (INVALID_ARGUMENT, True), method
-            assert call_method(connection, "ListRevokedServersRequest") == 0
+            assert fetch_final_response(connection, "ListRevokedServersRequest")[0] == 0
 
 
 def test_repeated_elements_do_not_multiply_a_response(cluster, tmp_path):
@@ -53,14 +60,16 @@ def test_repeated_elements_do_not_multiply_a_response(cluster, tmp_path):
     (_, chunk_id), _ = reader.plan_tile("A")
     with open_connection(cluster, "coordinator", reader.credentials) as connection:
         request = encode_fields({1: b"U6"})
-        code, response = fetch_response(connection, "FindGenesRequest", request)
+        code, response = fetch_final_response(connection, "FindGenesRequest", request)
         assert code == 0
-        _, repeated = fetch_response(connection, "FindGenesRequest", 1000 * request)
+        _, repeated = fetch_final_response(connection, "FindGenesRequest", 1000 * request)
         assert len(repeated) == len(response)
         # A ChunkId starts with the attempt_id field.
         for index_count, expected_code in [(1, 0), (1000, INVALID_ARGUMENT)]:
             request = chunk_id[:9] + encode_fields({2: bytes(index_count)})
-            assert call_method(connection, "GetStripesRequest", request) == expected_code
+            assert (
+                fetch_final_response(connection, "GetStripesRequest", request)[0] == expected_code
+            )
 
 
 def test_corruption_report_and_relayed_call_need_a_grant(cluster, tmp_path):

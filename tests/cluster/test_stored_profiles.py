@@ -9,7 +9,7 @@ import pytest
 from harness import REPOSITORY_DIRECTORY, Cluster, wait_until
 from harness.deployment import run_etcdctl
 from harness.literal_batches import write_literal_batch
-from harness.rpc import encode_fields, fetch_response, open_connection, parse_fields
+from harness.rpc import encode_fields, fetch_final_response, open_connection, parse_fields
 from harness.stored_deployment import lock_fixed_ports, restore_deployment
 
 
@@ -151,7 +151,9 @@ def fetch_measured_ploidies(cluster, batch_name):
     with open_connection(cluster, "coordinator", cluster.directory / "admin") as connection:
 
         def fetch_first_field(method, value):
-            return parse_fields(fetch_response(connection, method, encode_fields({1: value}))[1])[1]
+            return parse_fields(
+                fetch_final_response(connection, method, encode_fields({1: value}))[1]
+            )[1]
 
         (summary,) = map(parse_fields, fetch_first_field("ListBatchesRequest", batch_name))
         # ManifestPartId.attempt_id is a fixed64.

@@ -1,6 +1,6 @@
 """Reads from the nodes as a modified client could."""
 
-from harness.rpc import encode_fields, fetch_response, open_connection, parse_fields
+from harness.rpc import encode_fields, fetch_final_response, open_connection, parse_fields
 from harness.users import add_user
 
 SERVED, NOT_FOUND, CONFLICT, PERMISSION_DENIED = 0, 2, 5, 6
@@ -16,7 +16,7 @@ class RawReader:
 
     def call_server(self, server, machine, method, fields):
         with open_connection(self.cluster, server, self.credentials, machine) as connection:
-            code, response = fetch_response(connection, method, encode_fields(fields))
+            code, response = fetch_final_response(connection, method, encode_fields(fields))
         assert code == 0, response
         return parse_fields(response)
 

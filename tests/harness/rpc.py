@@ -7,6 +7,7 @@ import secrets
 import socket
 import ssl
 import struct
+import time
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -17,7 +18,10 @@ from harness.deployment import read_server_config
 
 FRAME_HEADER = struct.Struct("<2sBBBBHIIQ")
 REQUEST_HEADER = struct.Struct("<qQq")
-REQUEST_KIND, KEEPALIVE_KIND = 1, 5
+REQUEST_KIND, KEEPALIVE_KIND, DELAY_KIND = 1, 5, 6
+# The retryable codes of include/fidelis/result.h.
+UNAVAILABLE, TIMEOUT, BUSY = 10, 11, 15
+TIMEOUT_SECONDS = 60
 WIRE_VERSION = 3
 HANDSHAKE_KEEPALIVE = b"\0"
 
@@ -50,7 +54,7 @@ def open_connection(
     if credentials:
         context.load_cert_chain(f"{credentials}.crt", f"{credentials}.key")
     host, _, port = read_server_config(cluster, machine, server)["listen_address"].partition(":")
-    with socket.create_connection((host, port), timeout=60) as transport:
+    with socket.create_connection((host, port), timeout=TIMEOUT_SECONDS) as transport:
         connection = begin_handshake(context, transport)
     with connection:
         connection.do_handshake()
@@ -81,23 +85,44 @@ def send_request(
     connection.sendall(header + name + message + request_header)
 
 
+def receive_bytes(connection: ssl.SSLSocket, size_bytes: int) -> bytes:
+    data = bytearray()
+    while len(data) < size_bytes:
+        if not (part := connection.recv(size_bytes - len(data))):
+            raise ConnectionError(f"closed after {len(data)} of {size_bytes=}")
+        data += part
+    return bytes(data)
+
+
 def fetch_response(
     connection: ssl.SSLSocket, method: str, message: bytes = b"", request_id: int = 0
 ) -> tuple[int | None, bytes]:
     """Returns the result of call_method(), and the response's message."""
-    with contextlib.suppress(ssl.SSLError, ConnectionError), connection.makefile("rb", 0) as stream:
+    with contextlib.suppress(ssl.SSLError, ConnectionError):
         send_request(connection, method, message, request_id)
-        while header := stream.read(FRAME_HEADER.size):
+        while True:
             _, _, kind, error_code, _, _, message_size, attachment_size, _ = FRAME_HEADER.unpack(
-                header
+                receive_bytes(connection, FRAME_HEADER.size)
             )
-            body = b""
-            size = message_size + attachment_size
-            while len(body) < size and (part := stream.read(size - len(body))):
-                body += part
-            if kind != KEEPALIVE_KIND:
+            body = receive_bytes(connection, message_size + attachment_size)
+            if kind not in (KEEPALIVE_KIND, DELAY_KIND):
                 return int(error_code), body[:message_size]
     return None, b""
+
+
+def fetch_final_response(
+    connection: ssl.SSLSocket, method: str, message: bytes = b""
+) -> tuple[int | None, bytes]:
+    """As fetch_response(), but repeats the request after a retryable error.
+
+    A coordinator returns one whenever the other voters have been silent for 250 ms.
+    """
+    request_id, deadline = secrets.randbits(64), time.monotonic() + TIMEOUT_SECONDS
+    while True:
+        code, response = fetch_response(connection, method, message, request_id)
+        if code not in (UNAVAILABLE, TIMEOUT, BUSY) or time.monotonic() > deadline:
+            return code, response
+        time.sleep(0.05)
 
 
 def call_method(

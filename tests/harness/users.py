@@ -7,11 +7,12 @@ from pathlib import Path
 from typing import Any
 
 from harness.cluster import Cluster
-from harness.rpc import call_method, open_connection
+from harness.rpc import UNAVAILABLE as UNAVAILABLE
+from harness.rpc import fetch_final_response, fetch_response, open_connection
 
 SERVERS = ["node-0", "coordinator"]
 # include/fidelis/result.h.
-PERMISSION_DENIED, UNAVAILABLE, UNSUPPORTED = 6, 10, 13
+PERMISSION_DENIED, UNSUPPORTED = 6, 13
 # Answered with success for any role.
 HARMLESS_METHODS = {"node-0": "ReadChunksRequest", "coordinator": "GetMembershipRequest"}
 
@@ -45,9 +46,11 @@ def call_server(
     A change of the access list closes a refused peer's connection, possibly before its request is
     answered. So None means that three connections in a row were closed.
     """
+    # A node's retryable errors show the state of its access lease.
+    send_call = fetch_final_response if server == "coordinator" else fetch_response
     for closed_count in range(3):
         with open_connection(cluster, server, credentials, machine) as connection:
-            if (code := call_method(connection, HARMLESS_METHODS[server])) is not None:
+            if (code := send_call(connection, HARMLESS_METHODS[server])[0]) is not None:
                 assert code != 0 or closed_count == 0, f"{server=} disconnected a permitted peer"
                 return code
     return None
@@ -66,7 +69,7 @@ def open_served_connections(
     connections = []
     for server in SERVERS:
         connections.append(stack.enter_context(open_connection(cluster, server, credentials)))
-        assert call_method(connections[-1], HARMLESS_METHODS[server]) == 0
+        assert fetch_final_response(connections[-1], HARMLESS_METHODS[server])[0] == 0
     return connections
 
 

@@ -12,12 +12,15 @@ from common import GENOTYPE_DEFINITION, require_condition, run_reproducer, start
 
 from harness import wait_until
 from harness.rpc import (
+    BUSY,
     FRAME_HEADER,
     REQUEST_HEADER,
     REQUEST_KIND,
+    UNAVAILABLE,
     WIRE_VERSION,
     call_method,
     encode_fields,
+    fetch_final_response,
     fetch_response,
     open_connection,
 )
@@ -27,6 +30,7 @@ CONTIG = "c" * 200
 METHOD = "FindGenesRequest"
 REQUEST = encode_fields({1: b"U6"})
 MAX_GROWTH_MIB = 1500
+QUORUM_ERROR = re.compile(rb"has no quorum|too few coordinators have voted")
 
 
 def encode_call(call_id):
@@ -55,7 +59,7 @@ def check_promise(directory, is_control):
         cluster.run_command("genes", "import", "-", input="".join(rows))
         paused_user, other_user = (add_user(cluster, name, "reader") for name in ("ada", "bob"))
         connection = connect_user(paused_user)
-        _, response = fetch_response(connection, METHOD, REQUEST)
+        _, response = fetch_final_response(connection, METHOD, REQUEST)
         require_condition(len(response) > 2e6, f"size_bytes={len(response)}")
         start_mib = read_peak_mib(cluster)
         for _ in range(2):
@@ -66,8 +70,16 @@ def check_promise(directory, is_control):
             call_method(connection, "ListFreezesRequest")
 
         violations = []
-        if (code := call_method(connect_user(other_user), METHOD, REQUEST)) != 0:
-            violations.append(f"another user got {code=}")
+        other_connection = connect_user(other_user)
+
+        def is_other_user_served():
+            code, message = fetch_response(other_connection, METHOD, REQUEST)
+            # Late votes cause retryable errors too.
+            if code != 0 and (code not in (UNAVAILABLE, BUSY) or not QUORUM_ERROR.search(message)):
+                violations.append(f"another user got {code=} {message=}")
+            return code == 0
+
+        wait_until(lambda: is_other_user_served() or violations)
         wait_until(lambda: call_method(connection, METHOD, REQUEST) == 0)
         growth_mib = read_peak_mib(cluster) - start_mib
         print(f"{growth_mib=}")

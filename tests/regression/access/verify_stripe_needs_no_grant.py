@@ -18,7 +18,13 @@ import struct
 from common import GENOTYPE_DEFINITION, require_condition, run_reproducer, start_cluster, write_vcf
 
 from harness.deployment import read_server_config
-from harness.rpc import call_method, encode_fields, fetch_response, open_connection, parse_fields
+from harness.rpc import (
+    call_method,
+    encode_fields,
+    fetch_final_response,
+    open_connection,
+    parse_fields,
+)
 from harness.users import add_user
 
 TILE_KIND, PARITY_KIND = 1, 3
@@ -38,7 +44,9 @@ def compute_digest(content):
 def find_tile(cluster):
     """Returns the attempt ID, stripe index and payload of the only tile, and its machine."""
     with open_connection(cluster, "coordinator", cluster.directory / "admin") as connection:
-        batch = parse_fields(parse_fields(fetch_response(connection, "PlanScanRequest")[1])[2][0])
+        batch = parse_fields(
+            parse_fields(fetch_final_response(connection, "PlanScanRequest")[1])[2][0]
+        )
     for located in map(parse_fields, batch[6]):
         slot = parse_fields(located[3][0])
         chunk = parse_fields(slot[5][0])

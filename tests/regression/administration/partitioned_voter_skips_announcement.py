@@ -18,7 +18,14 @@ from shim_control import MachineShim
 from harness import Cluster, get_program_path
 from harness.client_config import write_client_config
 from harness.deployment import read_server_config
-from harness.rpc import call_method, encode_fields, fetch_response, open_connection, parse_fields
+from harness.rpc import (
+    call_method,
+    encode_fields,
+    fetch_final_response,
+    fetch_response,
+    open_connection,
+    parse_fields,
+)
 from harness.small_vcf import write_small_vcf
 from harness.users import add_user
 
@@ -34,7 +41,9 @@ STRIPES_PER_GRANT = 32
 def plan_reads(cluster, credentials):
     """Returns one ReadChunksRequest for a tile's first page, by node ID."""
     with open_connection(cluster, "coordinator", credentials, MACHINES[1]) as connection:
-        batch = parse_fields(parse_fields(fetch_response(connection, "PlanScanRequest")[1])[2][0])
+        batch = parse_fields(
+            parse_fields(fetch_final_response(connection, "PlanScanRequest")[1])[2][0]
+        )
     requests = {}
     for located in map(parse_fields, batch[6]):
         slot = parse_fields(located[3][0])

@@ -13,7 +13,13 @@ import re
 from common import IS_CONTROL, require_condition, run_reproducer
 
 from harness import Cluster
-from harness.rpc import call_method, encode_fields, fetch_response, open_connection, parse_fields
+from harness.rpc import (
+    call_method,
+    encode_fields,
+    fetch_final_response,
+    open_connection,
+    parse_fields,
+)
 from harness.small_vcf import write_small_vcf
 from harness.users import add_user, run_as
 
@@ -31,14 +37,14 @@ def collect_suggested_names(cluster, user_directory):
     with open_connection(cluster, "coordinator", user_directory / "user") as connection:
         for digit in range(10):
             request = encode_fields({1: f"HG{digit}??".encode()})
-            response = fetch_response(connection, "FindSamplesRequest", request)[1]
+            response = fetch_final_response(connection, "FindSamplesRequest", request)[1]
             names.update(re.findall(r'did you mean "(\w+)"', response.decode(errors="replace")))
     return sorted(names)
 
 
 def count_readable_records(cluster, user_directory):
     with open_connection(cluster, "node-0", user_directory / "user") as connection:
-        code, response = fetch_response(connection, "ListRecordsRequest")
+        code, response = fetch_final_response(connection, "ListRecordsRequest")
         names = parse_fields(response)[1] if code == 0 else []
         requests = [encode_fields({1: name}) for name in names if name.startswith(b"event.")]
         return sum(call_method(connection, "GetRecordRequest", item) == 0 for item in requests)

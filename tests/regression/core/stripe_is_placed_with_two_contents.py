@@ -26,7 +26,7 @@ def check_promise(directory, exit_stack):
         if isinstance(message, str):
             message = rpc.encode_message("coordinator", method, message)
         with rpc.open_connection(cluster, "coordinator", credentials, machine) as connection:
-            return rpc.fetch_response(connection, method, message)
+            return rpc.fetch_final_response(connection, method, message)
 
     manifest = f'manifest {{ format_version: 1 {ATTEMPT} batch_name: "open" sample_names: "A" }}'
     code, response = call_coordinator("machine-00", "BeginIngestRequest", manifest)
