@@ -16,6 +16,10 @@
   `bench/full_gene.py --sites 10000` (500,000 samples, 20 GB) was read with `view -Ou --memory-limit 1G`, once each, without the
   benchmark's checks of the answers: 0.88 times the limit healthy (1.32 before), and with 3 machines down 1.08, or 1.15 with 32
   threads. The script takes 104 and 112 MiB at 128M.
+- **The benchmark itself,** with all of its checks of the answers: `full_gene.py --sites 6500 --readers view-1g` on 8 cores of a loaded
+  machine (500,000 samples, 24 machines, 13 GB, which was the disk space available). No check failed. The peaks at 1G were 810, 821 and
+  833 MiB healthy, and 1,069, 1,080 and 1,076 with 3 machines down. After the fixes of M14 and M17, one run took 776 and 1,016.
+  The full 42,000 sites (86 GB) have not been run since the fix.
 - **Cost,** in CPU seconds before and after. The nodes' added CPU time was not measured.
 
   | Scan | Before | After |

@@ -22,7 +22,7 @@ inline constexpr SampleMemory kRecordSampleMemory = {190, 380, 190};
 inline constexpr SampleMemory kArraySampleMemory = {320, 300, 200};
 inline constexpr SampleMemory kCountSampleMemory = {0, 240, 0, true};
 inline constexpr SampleMemory kCarrierSampleMemory = {210, 70, 0, true};
-inline constexpr SampleMemory kCallSampleMemory = {180, 420, 0, true};
+inline constexpr SampleMemory kCallSampleMemory = {200, 400, 0, true};
 
 /// Checks a user's limit before `scan` runs. The default limit passes, because the process has 4
 /// times as much. Errors: kInvalidArgument, which names the least limit.
