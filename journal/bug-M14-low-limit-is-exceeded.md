@@ -19,7 +19,7 @@ Status: fixed.
 - **Test.** `known/low_memory_limit_is_exceeded.py`.
 - **Measured** at the named limits, with 500,000 samples, 3 to 6,500 sites, and 6 forms of `view`, `calls` and `count`: 29 of 30 runs took at
   most 1.23 times the limit; one of those was stopped after 150 s. One `calls` took 1.26, and its constant was raised. With 3 machines down,
-  `count` took 1.18, `view` 1.27, `calls` 1.28 and PGEN 2.7. Python's arrays are [M18](bug-M18-wide-python-scan-exceeds-limit.md).
+  `count` took 1.18, `view` 1.27, `calls` 1.28 and PGEN 1.33, after the fix of [M19](bug-M19-degraded-genotype-scan-exceeds-limit.md). Python's arrays are [M18](bug-M18-wide-python-scan-exceeds-limit.md).
 - **Tried.** A constant per sample, fitted at 100 sites: 200 sites took 1.7 times the limit that it named, and 3 sites half of it.
 - **Cost.** Fewer threads below 32M for each. The estimate is a fit, so it refuses some limits that would just have held.
 - **Limits.** A query whose estimate is at most 64M accepts any limit, although a process takes 30 to 80 MiB: earlier releases accept

@@ -1,4 +1,4 @@
-"""API3, MEM1: Python's `scan` of many samples takes more than 1.25 times a low limit that it accepts.
+"""API3, MEM1: Python's `scan` of many samples takes over 1.25 times a low limit that it accepts.
 
 With --control the limit is 4 GiB.
 """

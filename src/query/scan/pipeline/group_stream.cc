@@ -118,6 +118,7 @@ void GroupStream::finish_opening() {
 
 void GroupStream::limit_long_units() {
   uint64_t size_bytes = 0;
+  for (TileStream& tile : tiles_) tile.measure_long_unit();
   for (const TileStream& tile : tiles_) size_bytes += tile.estimate_long_unit_size();
   limits_long_units_ =
       size_bytes > std::max(context_.limits.max_prefetch_size_bytes, tuning::kMinLimitedUnitBytes);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "executor/tuning.h"
+#include "model/page_format.h"
 
 namespace fidelis {
 
@@ -36,9 +37,26 @@ uint64_t TileStream::estimate_long_unit_size() const {
       estimate_unit_site_count(Source::kPrimary, samples_.tile_sample_count);
   const bool has_one_unit =
       selection_.find_unit_end(0, unit_site_count) == selection_.get_site_count();
+  const double unit_bytes = std::max<double>(
+      measured_unit_bytes_, unit_site_count * result_site_bytes_ / tuning::kResultExpansion);
   return std::min<uint64_t>(sources_->state->slot.primary().size_bytes(),
-                            std::llround((has_one_unit ? 1 : 2) * unit_site_count *
-                                         result_site_bytes_ / tuning::kResultExpansion));
+                            std::llround((has_one_unit ? 1 : 2) * unit_bytes));
+}
+
+void TileStream::measure_long_unit() {
+  if (!reader_ || reader_->get_layout() != Layout::kSampleMajor) return;
+  const auto ranges =
+      plan_ranges(*reader_, {0, selection_.find_unit_end(0, get_unit_site_count())});
+  if (!ranges) return;
+  // Nodes send whole pages, which may be 50 times one sample's GT.
+  uint64_t end_page = 0;
+  for (const ByteRange range : *ranges) {
+    const PageRange pages = get_page_range(range);
+    if (pages.get_end_page() <= end_page) continue;
+    measured_unit_bytes_ +=
+        (pages.get_end_page() - std::max(end_page, pages.first_page)) * kPageBytes;
+    end_page = pages.get_end_page();
+  }
 }
 
 void TileStream::limit_long_units() {

@@ -55,6 +55,8 @@ class TileStream final : public SiteStream<SlabTile> {
   /// From now on, the tile holds sample-major units only if they fit
   /// BatchContext::long_unit_budget. Otherwise it reads them in **parts**, with the Cells operator.
   void limit_long_units();
+  /// Corrects estimate_long_unit_size() with the index of a sample-major source.
+  void measure_long_unit();
   /// Returns the compressed bytes per site of the next part, or 0 if the tile needs no parts.
   double reserve_next_read();
   void set_part_site_count(uint32_t site_count) { part_site_count_ = site_count; }
@@ -88,6 +90,7 @@ class TileStream final : public SiteStream<SlabTile> {
   std::shared_ptr<SlotRead> index_read_;
   const double result_site_bytes_;
   uint32_t frame_site_count_ = 1;
+  uint64_t measured_unit_bytes_ = 0;
   bool limits_long_units_ = false;
   ByteBudget::Reservation long_unit_reservation_;
   uint32_t part_site_count_ = 1;
