@@ -10,7 +10,7 @@ Status: fixed.
   marks them in the format table (`FieldUsage`). Until then, a scan asks the nodes about each key that its selected samples
   lack (`FieldRedactor`), in up to 8 tiles at a time, until one has a value. It uses the grants of an ordinary plan, which hide
   withdrawn samples. Earlier erasures are repeated, as for S15.
-- **A further withdrawal** during such a scan makes it plan the remaining samples again. It finishes if one of them has each
+- **A further withdrawal** during such a scan leaves it the remaining samples (H85). It finishes if one of them has each
   key in question. Otherwise its snapshot depends on cells that it may no longer read, and it fails.
 - **A dataset** got the width of PL from the stored keys. Until the erasure, opening one therefore reads the cells of its
   Number=G keys; that was not timed.

@@ -21,6 +21,23 @@ Result<std::vector<TileSamples>> list_tile_samples(const ScanBatch& batch) {
   return tiles;
 }
 
+std::vector<TileSamples> split_tile_samples(std::span<const TileSamples> tiles,
+                                            size_t max_sample_count) {
+  std::vector<TileSamples> parts;
+  for (const TileSamples& tile : tiles) {
+    for (size_t first = 0; first < tile.sample_indexes.size(); first += max_sample_count) {
+      const auto samples =
+          std::span(tile.sample_indexes)
+              .subspan(first, std::min(max_sample_count, tile.sample_indexes.size() - first));
+      parts.push_back({tile.sample_group_index,
+                       tile.tile_sample_count,
+                       {samples.begin(), samples.end()},
+                       static_cast<uint32_t>(tile.first_output_sample + first)});
+    }
+  }
+  return parts;
+}
+
 TileReadShape make_read_shape(const proto::Manifest& manifest, uint32_t site_group_index,
                               const TileSamples& samples, std::span<const FieldId> field_ids) {
   // Headers often define keys that no record has, so only this many are taken to have bytes.

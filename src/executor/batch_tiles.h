@@ -22,6 +22,10 @@ struct TileSamples {
 /// Errors: kCorruption for a sample that the manifest lacks.
 Result<std::vector<TileSamples>> list_tile_samples(const ScanBatch& batch);
 
+/// Returns parts of `tiles` with at most `max_sample_count` samples each.
+std::vector<TileSamples> split_tile_samples(std::span<const TileSamples> tiles,
+                                            size_t max_sample_count);
+
 /// Returns the shape of a read of `field_ids` of `samples`. The caller sets the selected sites.
 TileReadShape make_read_shape(const proto::Manifest& manifest, uint32_t site_group_index,
                               const TileSamples& samples, std::span<const FieldId> field_ids);

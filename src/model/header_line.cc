@@ -17,9 +17,11 @@ size_t find_value_end(std::string_view text, size_t offset) {
   } else if (text.substr(offset).starts_with('[')) {
     if (const size_t end = text.find(']', offset); end != std::string_view::npos) offset = end;
   }
-  // Angle brackets nest anywhere in an unquoted value. One that is never closed encloses nothing.
+  // Angle brackets nest anywhere in an unquoted value. One that is not closed before the next
+  // quoted value, as in ID=DP<10, encloses nothing.
   std::optional<size_t> enclosed_comma_offset;
   for (size_t depth = 0; offset + 1 < text.size(); ++offset) {
+    if (enclosed_comma_offset && text.substr(offset).starts_with("=\"")) break;
     if (text[offset] == '<') ++depth;
     if (text[offset] == '>' && depth > 0) --depth;
     if (depth == 0) enclosed_comma_offset.reset();

@@ -18,18 +18,7 @@ std::vector<TileSamples> split_for_evidence(std::span<const TileSamples> tiles,
                                             uint64_t evidence_site_count) {
   const size_t step =
       std::max<size_t>(1, kMaxEvidenceCellCount / std::max<uint64_t>(1, evidence_site_count));
-  std::vector<TileSamples> parts;
-  for (const TileSamples& tile : tiles) {
-    for (size_t first = 0; first < tile.sample_indexes.size(); first += step) {
-      const auto samples = std::span(tile.sample_indexes)
-                               .subspan(first, std::min(step, tile.sample_indexes.size() - first));
-      parts.push_back({tile.sample_group_index,
-                       tile.tile_sample_count,
-                       {samples.begin(), samples.end()},
-                       static_cast<uint32_t>(tile.first_output_sample + first)});
-    }
-  }
-  return parts;
+  return split_tile_samples(tiles, step);
 }
 
 Status add_task_counts(const CountTask& task, const proto::TileCounts& encoded,

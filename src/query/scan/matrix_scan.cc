@@ -8,6 +8,7 @@
 #include "query/scan/local_genotype_layout.h"
 #include "query/scan/profile_correction.h"
 #include "query/scan/region_context.h"
+#include "query/scan/site_probe.h"
 #include "query/selection/shard_selection.h"
 #include "query/view/allele_dependence.h"
 
@@ -130,6 +131,7 @@ class MatrixScanOpener {
       is_covered = FIDELIS_TRY(cover_context());
     }
     FIDELIS_TRY(omit_unused_local_fields(use == MatrixUse::kCalls || request_.lists_tile_slots));
+    FIDELIS_TRY(omit_unused_locus_fields());
     FIDELIS_TRY(extend_scan());
     if (use == MatrixUse::kCalls && derives_cells()) FIDELIS_TRY(correct_profiles());
     if (plan_->has_context) scan_->include_context();
@@ -156,6 +158,9 @@ class MatrixScanOpener {
         (request_.site_columns & kColumns) != kColumns || request_.needs_only_carrier_rows;
     request_.site_columns |= kColumns;
     request_.needs_only_carrier_rows = false;
+    if (!plan_->batches[0].schema.has_allele_keys()) return;
+    request_.add_info_keys(kAlleleKeyNames);
+    has_changed_request_ = true;
   }
 
   ScanRequest make_extended_request() const {
@@ -185,6 +190,33 @@ class MatrixScanOpener {
           !FIDELIS_TRY(has_local_calls(client_, make_extended_request(), snapshot, index))) {
         plan_->batches[index].schema.fields = fields;
       }
+    }
+    return {};
+  }
+
+  /// Most batches that define END have no monomorphic locus. So the sites are read first where one
+  /// would add a field without a position-major copy.
+  Status omit_unused_locus_fields() {
+    if (!derives_cells() || request_.layout == Layout::kSampleMajor) return {};
+    const ScanSnapshot& snapshot = scan_->get_snapshot();
+    for (size_t index = 0; index < snapshot.batches.size(); ++index) {
+      const ScanBatch& batch = snapshot.batches[index];
+      BatchRules& rules = plan_->batches[index];
+      if (rules.has_reference_blocks || rules.schema.fields.block_length ||
+          !has_batch_profile(*batch.manifest)) {
+        continue;
+      }
+      const auto count_sample_major_fields = [&](bool includes_evidence) {
+        return std::ranges::count_if(
+            list_needed_fields(batch, rules, request_, includes_evidence, {}),
+            [&](FieldId field_id) {
+              return !batch.manifest->format_keys(field_id).is_position_major();
+            });
+      };
+      if (count_sample_major_fields(true) == count_sample_major_fields(false)) continue;
+      rules.may_have_reference_blocks = FIDELIS_TRY(
+          has_matching_record(client_, make_extended_request(), snapshot, index,
+                              kSiteAlleles | kSiteStructuralInfo, &Record::is_reference_block));
     }
     return {};
   }

@@ -4,7 +4,9 @@
 
 #include "base/byte_io.h"
 #include "executor/scan_resources.h"
+#include "executor/snapshot_guard.h"
 #include "executor/task_executor.h"
+#include "model/sample_runs.h"
 #include "operators/task_selection.h"
 
 namespace fidelis {
@@ -14,6 +16,9 @@ constexpr size_t kThreadCount = 2;
 /// These two bound the input of a task, and the results that one call holds.
 constexpr size_t kMaxQuerySiteCount = 8192;
 constexpr size_t kMaxConcurrentTileCount = 8;
+/// A node refuses a task that selects a sample withdrawn since its grant. So this bounds how often
+/// a series of withdrawals can make it do so.
+constexpr size_t kMaxTolerantSampleCount = 32;
 
 Error make_withdrawal_error(const ScanBatch& batch) {
   return make_error(ErrorCode::kConflict,
@@ -42,10 +47,16 @@ Status add_result(ByteSpan result, UsageQuery& query) {
                     query.sites.size());
 }
 
-uint64_t count_samples(const ScanSnapshot& snapshot) {
-  uint64_t sample_count = 0;
-  for (const ScanBatch& batch : snapshot.batches) sample_count += batch.sample_indexes.size();
-  return sample_count;
+/// Without `reads_cells`, a check passes as long as `batch` has a sample.
+proto::CheckSnapshotRequest make_check_request(const ScanBatch& batch, bool reads_cells) {
+  proto::CheckSnapshotRequest request;
+  proto::BatchDependencies& dependencies = *request.add_batches();
+  dependencies.set_attempt_id(batch.manifest->attempt_id());
+  dependencies.set_batch_name(batch.manifest->batch_name());
+  *dependencies.mutable_sample_runs() = encode_sample_runs(batch.sample_indexes);
+  dependencies.set_reads_cells(reads_cells);
+  dependencies.set_ignores_spans(true);
+  return request;
 }
 
 auto find_batch(const ScanSnapshot& snapshot, const ScanBatch& batch) {
@@ -57,13 +68,16 @@ auto find_batch(const ScanSnapshot& snapshot, const ScanBatch& batch) {
 
 struct UsageReader::TaskSource {
   TaskSource(ScanResources& resources, const ScanRequest& request,
-             std::shared_ptr<const ScanSnapshot> usage_snapshot)
-      : snapshot(std::move(usage_snapshot)), executor(resources, request, *snapshot) {}
+             std::shared_ptr<const ScanSnapshot> usage_snapshot, bool tolerates_withdrawals)
+      : is_tolerant(tolerates_withdrawals),
+        snapshot(std::move(usage_snapshot)),
+        executor(resources, request, *snapshot) {}
 
   /// The first tile usually decides most sites, so the number of concurrent tiles starts at 1.
   Status read_tiles(size_t batch_index, bool reads_block_lengths,
                     std::vector<UsageQuery>& queries) {
-    const auto all_tiles = FIDELIS_TRY(list_tile_samples(snapshot->batches[batch_index]));
+    auto all_tiles = FIDELIS_TRY(list_tile_samples(snapshot->batches[batch_index]));
+    if (is_tolerant) all_tiles = split_tile_samples(all_tiles, kMaxTolerantSampleCount);
     size_t tile_count = 1;
     for (std::span remaining = all_tiles; !remaining.empty() && !queries.empty();) {
       const auto tiles = remaining.first(std::min(tile_count, remaining.size()));
@@ -88,6 +102,9 @@ struct UsageReader::TaskSource {
     return {};
   }
 
+  /// Whether a sample that is withdrawn after `snapshot` reads as missing, instead of failing all
+  /// tasks.
+  const bool is_tolerant;
   const std::shared_ptr<const ScanSnapshot> snapshot;
   TaskExecutor executor;
 };
@@ -110,29 +127,33 @@ UsageReader::UsageReader(const ScanResources& resources, const ScanRequest& requ
                                   .site_cache_bytes = 0,
                                   .retry_timeout = resources.options.retry_timeout}),
       request_(request.make_tile_request()),
-      source_(
-          std::make_shared<TaskSource>(client_.get_resources(), request_, std::move(snapshot))) {}
+      source_(std::make_shared<TaskSource>(client_.get_resources(), request_, std::move(snapshot),
+                                           /*tolerates_withdrawals=*/false)) {}
 
 Status UsageReader::read_usage(const ScanBatch& batch, bool reads_block_lengths,
                                std::vector<UsageQuery>& queries) {
-  while (!queries.empty()) {
-    const std::shared_ptr<TaskSource> source = get_source();
-    const std::vector<ScanBatch>& batches = source->snapshot->batches;
-    const auto found = find_batch(*source->snapshot, batch);
-    if (found == batches.end()) return make_withdrawal_error(batch);
-    const Status status = source->read_tiles(found - batches.begin(), reads_block_lengths, queries);
-    if (status.has_code(ErrorCode::kConflict)) {
-      FIDELIS_TRY(replace_source(source));
-      // Only a further withdrawal justifies another attempt.
-      if (count_samples(*get_source()->snapshot) < count_samples(*source->snapshot)) continue;
-    }
-    FIDELIS_TRY(status);
-    const uint32_t expected_count =
-        reads_block_lengths ? batch.withdrawn_sample_count : batch.key_withdrawal_count;
-    if (queries.empty() || found->withdrawn_sample_count == expected_count) break;
+  if (queries.empty()) return {};
+  std::shared_ptr<TaskSource> source = get_source();
+  const size_t batch_index =
+      find_batch(*source->snapshot, batch) - source->snapshot->batches.begin();
+  if (batch_index == source->snapshot->batches.size()) return make_withdrawal_error(batch);
+  Status status = source->read_tiles(batch_index, reads_block_lengths, queries);
+  if (status.has_code(ErrorCode::kConflict) && !source->is_tolerant) {
+    source = FIDELIS_TRY(switch_source());
+    status = source->read_tiles(batch_index, reads_block_lengths, queries);
+  }
+  if (!status || queries.empty()) return status;
+  // The remaining values are exact only if every sample of the scan's snapshot was read.
+  const ScanBatch& planned = source->snapshot->batches[batch_index];
+  if (planned.withdrawn_sample_count !=
+      (reads_block_lengths ? batch.withdrawn_sample_count : batch.key_withdrawal_count)) {
     return make_withdrawal_error(batch);
   }
-  return {};
+  if (!source->is_tolerant) return {};
+  const auto reply = client_.get_resources().transport->check_snapshot(
+      make_check_request(planned, /*reads_cells=*/true));
+  if (reply) return {};
+  return reply.has_code(ErrorCode::kConflict) ? make_withdrawal_error(batch) : reply.get_error();
 }
 
 void UsageReader::cancel_reads() {
@@ -146,22 +167,16 @@ std::shared_ptr<UsageReader::TaskSource> UsageReader::get_source() {
   return source_;
 }
 
-Status UsageReader::replace_source(const std::shared_ptr<TaskSource>& outdated) {
-  const MutexLock plan_lock(plan_mutex_);
-  if (get_source() != outdated) return {};
-  ScanRequest request = request_;
-  for (const ScanBatch& batch : outdated->snapshot->batches)
-    request.batch_names.push_back(batch.manifest->batch_name());
-  Result<std::unique_ptr<Scan>> opened = client_.open_scan(std::move(request));
-  // The conflict of the tasks names the withdrawn batch.
-  if (opened.has_code(ErrorCode::kNotFound)) return {};
-  const std::unique_ptr<Scan> scan = FIDELIS_TRY(std::move(opened));
-  auto source = std::make_shared<TaskSource>(client_.get_resources(), request_,
-                                             std::make_shared<ScanSnapshot>(scan->get_snapshot()));
+Result<std::shared_ptr<UsageReader::TaskSource>> UsageReader::switch_source() {
   const MutexLock lock(mutex_);
   if (is_cancelled_) return Error{ErrorCode::kCancelled, "the query has ended"};
-  source_ = std::move(source);
-  return {};
+  if (source_->is_tolerant) return source_;
+  const auto snapshot = std::make_shared<ScanSnapshot>(*source_->snapshot);
+  for (ScanBatch& batch : snapshot->batches)
+    batch.guard = std::make_shared<SnapshotGuard>(make_check_request(batch, /*reads_cells=*/false));
+  source_ = std::make_shared<TaskSource>(client_.get_resources(), request_, snapshot,
+                                         /*tolerates_withdrawals=*/true);
+  return source_;
 }
 
 }  // namespace fidelis

@@ -50,14 +50,13 @@ class UsageReader {
   struct TaskSource;
 
   std::shared_ptr<TaskSource> get_source();
-  /// Plans the samples that remain after a further withdrawal, unless another thread has.
-  Status replace_source(const std::shared_ptr<TaskSource>& outdated);
+  /// Returns the source that tolerates further withdrawals, and uses it from then on.
+  Result<std::shared_ptr<TaskSource>> switch_source();
 
   /// It has its own threads, because all of the scan's may be waiting for tasks.
   ScanClient client_;
   /// Without the scan's forced layout, which other tiles may lack.
   const ScanRequest request_;
-  Mutex plan_mutex_;
   Mutex mutex_;
   std::shared_ptr<TaskSource> source_ FIDELIS_GUARDED_BY(mutex_);
   bool is_cancelled_ FIDELIS_GUARDED_BY(mutex_) = false;
