@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <set>
 
+#include "cli/standard_streams.h"
 #include "etcd/etcd_config.h"
 #include "proto/coordinator.pb.h"
 #include "proto/maintenance.pb.h"
 #include "proto/membership.pb.h"
 #include "proto/node.pb.h"
+#include "rpc/listed_keys.h"
 
 namespace fidelis {
 namespace {
@@ -67,6 +69,25 @@ Status check_maintenance(Session& session, const std::vector<ServerProcess>& ser
   return check_live_nodes(nodes, servers);
 }
 
+std::set<std::string> read_revoked_fingerprints(const std::filesystem::path& root,
+                                                const std::string& cluster_id) {
+  std::set<std::string> fingerprints;
+  const auto add_fingerprints = [&](const std::filesystem::path& data_directory) {
+    proto::AccessState state;
+    if (!read_message_file(data_directory / "access_state", cluster_id, state)) return;
+    for (const auto& key : state.revocations().keys()) fingerprints.insert(key.fingerprint());
+  };
+  std::error_code error;
+  for (const auto& machine : std::filesystem::directory_iterator(root / "machines", error)) {
+    // The coordinator's data directory contains those of the nodes.
+    add_fingerprints(machine);
+    for (const auto& node : std::filesystem::directory_iterator(machine.path() / "chunks", error)) {
+      add_fingerprints(node);
+    }
+  }
+  return fingerprints;
+}
+
 }  // namespace
 
 Status check_cluster_readiness(Session& session, const std::vector<ServerProcess>& servers) {
@@ -85,6 +106,26 @@ Status check_cluster_readiness(Session& session, const std::vector<ServerProcess
         call_server<proto::GetNodeStatsResponse, proto::GetNodeStatsRequest>(session, server));
   }
   return check_maintenance(session, servers);
+}
+
+std::vector<ServerProcess> exclude_revoked_servers(const std::filesystem::path& root,
+                                                   const std::string& cluster_id,
+                                                   std::vector<ServerProcess> servers) {
+  const std::set<std::string> fingerprints = read_revoked_fingerprints(root, cluster_id);
+  if (fingerprints.empty()) return servers;
+  std::erase_if(servers, [&](const ServerProcess& server) {
+    const auto is_revoked = [&](const char* file_name) {
+      const auto certificate = read_certificate(server.config_file.parent_path() / file_name);
+      return certificate && fingerprints.contains(certificate->key_fingerprint);
+    };
+    if (!is_revoked("server.crt") && (server.command == "node" || !is_revoked("etcd.crt"))) {
+      return false;
+    }
+    print_diagnostic("warning: the {} of {} has a revoked key, and cannot join the cluster\n",
+                     server.command, server.machine);
+    return true;
+  });
+  return servers;
 }
 
 }  // namespace fidelis

@@ -13,4 +13,10 @@ namespace fidelis {
 /// says what is not ready yet.
 Status check_cluster_readiness(Session& session, const std::vector<ServerProcess>& servers);
 
+/// Returns `servers` without those whose key any server of the local cluster in `root` has saved as
+/// revoked, and prints a warning for each. They never become ready.
+std::vector<ServerProcess> exclude_revoked_servers(const std::filesystem::path& root,
+                                                   const std::string& cluster_id,
+                                                   std::vector<ServerProcess> servers);
+
 }  // namespace fidelis

@@ -132,13 +132,14 @@ class ServerLauncher {
     return {};
   }
 
-  Status wait_until_ready(double timeout_seconds) {
+  Status wait_until_ready(const std::string& cluster_id, double timeout_seconds) {
     const auto session = FIDELIS_TRY(
         Session::create_session(FIDELIS_TRY(SessionConfig::load_file(root_ / "client.toml"))));
     const RunningClock clock;
     const TimePoint start_time = clock.get_time();
     TimePoint spawn_time = Clock::now();
-    const std::vector<ServerProcess> awaited_servers = list_unpaused_servers();
+    const std::vector<ServerProcess> awaited_servers =
+        exclude_revoked_servers(root_, cluster_id, list_unpaused_servers());
     while (true) {
       const Duration elapsed_time = clock.get_time() - start_time;
       const Status status = check_cluster_readiness(*session, awaited_servers);
@@ -220,7 +221,8 @@ Status start_local_cluster(const std::filesystem::path& path, const LocalCluster
   FIDELIS_TRY(check_port_ownership(directory.get_path(), FIDELIS_TRY(list_servers(directory, {}))));
   Status status = launcher.start_absent_servers();
   if (status && options.waits_until_ready) {
-    status = launcher.wait_until_ready(options.timeout_seconds);
+    status =
+        launcher.wait_until_ready(directory.get_deployment().cluster_id(), options.timeout_seconds);
   }
   if (!status && is_new) FIDELIS_TRY(stop_cluster_processes(directory.get_path()));
   return status;

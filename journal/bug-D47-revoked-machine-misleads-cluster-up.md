@@ -1,0 +1,11 @@
+# D47: After a machine's revocation, `cluster up` reported a lost catalog
+
+Status: fixed.
+
+- **Found by** a model that tested the operator's procedures.
+- **Symptom.** It advised `recover-catalog` although the catalog served, and returned without waiting for readiness.
+- **Cause.** It awaited every server. The revoked coordinator reaches no peer, so it reported too few etcd members.
+- **Fix.** It reads the revocations in the servers' `access_state` files, names the servers with a revoked key, and awaits the others.
+- **Rejected.** Asking the coordinators races with their start: the revoked one may be the only one that answers yet.
+- **Test.** `procedures/revoked_machine_misleads_cluster_up.py`.
+- **Cost.** One small file is read for each server.
