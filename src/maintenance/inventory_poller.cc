@@ -10,6 +10,8 @@ constexpr Duration kInventoryTimeout = 20s;
 constexpr Duration kShortInactivityTimeout = 1s;
 /// Limits the polls that heartbeats and degraded reads cause.
 constexpr Duration kMinPollInterval = 250ms;
+/// Heartbeats do not show that a node still accepts calls.
+constexpr Duration kMaxPollInterval = 20s;
 constexpr Duration kHeartbeatTimeout = 15s;
 constexpr Duration kMaxCommonStallDuration = 120s;
 /// Nodes whose disks return together send their first heartbeats within this time.
@@ -78,7 +80,7 @@ bool InventoryPoller::is_poll_due(const NodeStatus& node, const NodeState& state
   const bool is_current = node.is_live && inventory.is_reachable() &&
                           node.heartbeat.incarnation_id() == state.incarnation_id &&
                           node.heartbeat.inventory_version() <= state.inventory_version;
-  return !is_current && Clock::now() - state.poll_time >= kMinPollInterval;
+  return Clock::now() - state.poll_time >= (is_current ? kMaxPollInterval : kMinPollInterval);
 }
 
 void InventoryPoller::start_poll(const NodeStatus& node, NodeState& state, int64_t revision,

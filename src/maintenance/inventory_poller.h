@@ -13,8 +13,8 @@
 namespace fidelis {
 
 /// Keeps a StripeTable's inventories current. It asks a node when its heartbeat shows a change or
-/// stops, and on request; a node that does not answer, or whose heartbeats stay absent, is
-/// unreachable. Use it on the thread that runs `events`.
+/// stops, on request, and every 20 s; a node that does not answer, or whose heartbeats stay absent,
+/// is unreachable. Use it on the thread that runs `events`.
 class InventoryPoller {
  public:
   InventoryPoller(RpcClient& rpc_client, EventQueue& events, StripeTable& table,
