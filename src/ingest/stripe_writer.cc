@@ -150,6 +150,8 @@ Status StripeWriter::place_stripe(PreparedStripe& stripe) {
 }
 
 Status StripeWriter::write_stripe(PreparedStripe& stripe) {
+  // After a drain, the stripe is written again, and its first error must set the deadline again.
+  stripe.failed_machines.clear();
   TimePoint deadline;
   while (true) {
     FIDELIS_TRY(place_stripe(stripe));
