@@ -100,8 +100,12 @@ void LeaderElection::compare_reachability() {
   };
   const bool is_leader = term_revision_ != 0;
   unreachable_machine_count_ = is_leader ? count_own_unreachable_machines() : 0;
+  const size_t tolerated_count = count_tolerated_unreachable_machines(
+      context_.registry, parse_maintenance_settings(*context_.catalog.get_snapshot()));
+  const size_t leader_count = leader_unreachable_machine_count_;
   // Machines that are really down are unreachable for a successor too.
-  const auto is_better = [leader_count = leader_unreachable_machine_count_.load()](size_t count) {
+  const auto is_better = [&](size_t count) {
+    if (leader_count > tolerated_count && count <= tolerated_count) return true;
     return leader_count > kParitySlotCount &&
            (count <= kParitySlotCount || count + kParitySlotCount < leader_count);
   };

@@ -1,10 +1,12 @@
 #include "maintenance/node_reachability.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "catalog/node_calls.h"
 #include "proto/node.pb.h"
+#include "reed_solomon/reed_solomon.h"
 
 namespace fidelis {
 namespace {
@@ -35,6 +37,30 @@ MachineLiveness assess_machines(const NodeRegistry& registry) {
 
 size_t count_machines_without_heartbeat(const NodeRegistry& registry) {
   return assess_machines(registry).down_machine_count;
+}
+
+size_t count_tolerated_unreachable_machines(const NodeRegistry& registry,
+                                            const proto::MaintenanceSettings& settings) {
+  struct MachineState {
+    bool is_live = false;
+    bool is_writable = false;
+  };
+  std::map<std::string, MachineState> machines;
+  for (const NodeStatus& node : registry.list_nodes()) {
+    MachineState& machine = machines[node.record.machine()];
+    machine.is_live |= node.is_live;
+    machine.is_writable |= node.is_live && node.heartbeat.is_writable();
+  }
+  size_t tolerated_count = kParitySlotCount;
+  size_t unwritable_count = 0;
+  for (const auto& [name, machine] : machines) {
+    if (is_machine_drained(settings, name)) {
+      tolerated_count += !machine.is_live;
+    } else {
+      unwritable_count += machine.is_live && !machine.is_writable;
+    }
+  }
+  return tolerated_count - std::min(tolerated_count, unwritable_count);
 }
 
 size_t count_unreachable_machines(const NodeRegistry& registry, RpcClient& rpc_client) {
