@@ -13,6 +13,8 @@ constexpr Duration kMinPollInterval = 250ms;
 /// Heartbeats do not show that a node still accepts calls.
 constexpr Duration kMaxPollInterval = 20s;
 constexpr Duration kHeartbeatTimeout = 15s;
+/// A stopped node's last heartbeat may arrive this late through a relay.
+constexpr Duration kMaxHeartbeatDelay = 5s;
 constexpr Duration kMaxCommonStallDuration = 120s;
 /// Nodes whose disks return together send their first heartbeats within this time.
 constexpr Duration kStallRecoveryDuration = 5s;
@@ -22,6 +24,7 @@ constexpr Duration kStallRecoveryDuration = 5s;
 void InventoryPoller::poll_nodes(std::span<const NodeStatus> nodes, int64_t revision,
                                  int64_t erasure_revision) {
   uint64_t completed_refresh = requested_refresh_;
+  has_undecided_retirement_ = false;
   for (const NodeStatus& node : nodes) {
     NodeState& state = states_[node.record.node_id()];
     // An older connection may still reach the node, but no client and no commit does.
@@ -38,6 +41,12 @@ void InventoryPoller::poll_nodes(std::span<const NodeStatus> nodes, int64_t revi
                       revision);
     }
     const NodeInventory* inventory = table_.get_inventories().find_node(node.record.node_id());
+    table_.set_sends_heartbeats(node.record.node_id(),
+                                node.is_live && node.inactivity_duration < kHeartbeatTimeout);
+    has_undecided_retirement_ |= inventory->is_drained && inventory->unreachable_since &&
+                                 !inventory->is_retired() &&
+                                 Clock::now() - node.inactivity_duration <
+                                     *inventory->unreachable_since + kMaxHeartbeatDelay;
     // Each poll of a node that only sends heartbeats would outlast the wait for a refresh.
     if (inventory->unreachable_since && (!node.is_live || is_poll_unanswered)) {
       state.completed_refresh = requested_refresh_;

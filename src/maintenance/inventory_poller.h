@@ -52,6 +52,10 @@ class InventoryPoller {
   /// and the nodes that return last need no repair.
   bool has_common_disk_stall() const { return Clock::now() < common_stall_end_time_; }
 
+  /// Whether a drained node has just become unreachable, and its heartbeats have yet to show
+  /// whether it is still running.
+  bool has_undecided_retirement() const { return has_undecided_retirement_; }
+
   /// Returns the nodes whose chunks have changed since the last call.
   std::vector<uint32_t> take_changed_node_ids() { return std::exchange(changed_node_ids_, {}); }
 
@@ -87,6 +91,7 @@ class InventoryPoller {
   uint64_t requested_refresh_ = 1;
   uint64_t completed_refresh_ = 0;
   TimePoint common_stall_end_time_;
+  bool has_undecided_retirement_ = false;
   CallGroup calls_;
 };
 

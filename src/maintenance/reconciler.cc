@@ -120,6 +120,11 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
   return status;
 }
 
+bool Reconciler::is_settled() const {
+  return scheduler_.is_settled() && !collector_.has_due_deletion() &&
+         (withdrawal_revision_ == 0 || !poller_.has_undecided_retirement());
+}
+
 bool Reconciler::wait_for_rounds(Duration timeout, const std::function<bool()>& condition) {
   // In steps, so that a stall of this process uses up one step and not the whole timeout.
   for (Duration remainder = timeout; remainder > Duration::zero();

@@ -46,9 +46,7 @@ class Reconciler {
   void start_job(StripeJob job);
   void finish_job(const StripeJob& job, const JobReport& report) FIDELIS_REQUIRES(mutex_);
   void count_confirmed_jobs() FIDELIS_REQUIRES(mutex_);
-  bool is_settled() const FIDELIS_REQUIRES(mutex_) {
-    return scheduler_.is_settled() && !collector_.has_due_deletion();
-  }
+  bool is_settled() const FIDELIS_REQUIRES(mutex_);
 
   const CoordinatorContext& context_;
   const LeaderTerm term_;

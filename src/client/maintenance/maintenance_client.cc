@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/log.h"
 #include "base/random.h"
 #include "client/maintenance/status_format.h"
 #include "proto/stripe.pb.h"
@@ -94,6 +95,12 @@ Status check_machine_is_empty(const proto::MachineStatus& machine) {
                       "disk that refuses deletions. {}",
                       machine.name(), node.node_id(), node.undeletable_chunk_count(),
                       kRefusedDeletionRemedy);
+  }
+  if (!machine.is_live()) {
+    log_warning(
+        "machine \"{}\" counts as down, so its disks may still hold chunks. Destroy them if it "
+        "does not return",
+        machine.name());
   }
   return {};
 }

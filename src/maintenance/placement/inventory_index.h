@@ -37,13 +37,18 @@ struct NodeInventory {
   /// Set while the latest request has failed.
   std::optional<TimePoint> unreachable_since;
   bool is_drained = false;
+  /// The node is running, even if it is unreachable.
+  bool sends_heartbeats = false;
   /// As on a read-only disk. Its chunks count, but no deletion is due.
   bool refuses_deletions = false;
 
   bool is_reachable() const { return revision >= 0 && !unreachable_since; }
   bool accepts_deletions() const { return is_reachable() && !refuses_deletions; }
-  /// Drained and down, so not expected to return.
-  bool is_retired() const { return is_drained && unreachable_since; }
+  /// Drained and down, so not expected to return. One that is running must have shown no chunks.
+  bool is_retired() const {
+    return is_drained && unreachable_since &&
+           (!sends_heartbeats || (revision >= 0 && chunks.empty()));
+  }
   size_t count_attempt_chunks(uint64_t attempt_id) const;
 };
 

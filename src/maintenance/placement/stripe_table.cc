@@ -87,6 +87,13 @@ void StripeTable::mark_unreachable(uint32_t node_id, TimePoint now) {
     changed_stripe_ids_.merge(waiting.mapped());
 }
 
+void StripeTable::set_sends_heartbeats(uint32_t node_id, bool sends_heartbeats) {
+  NodeInventory& node = inventories_.get_mutable_node(node_id);
+  const bool was_retired = node.is_retired();
+  node.sends_heartbeats = sends_heartbeats;
+  if (node.is_retired() != was_retired) changed_node_ids_.insert(node_id);
+}
+
 void StripeTable::set_refuses_deletions(uint32_t node_id, bool refuses_deletions) {
   NodeInventory& node = inventories_.get_mutable_node(node_id);
   if (std::exchange(node.refuses_deletions, refuses_deletions) != refuses_deletions) {

@@ -42,6 +42,7 @@ class StripeTable {
   void update_inventory(uint32_t node_id, std::optional<std::vector<InventoryChunk>> chunks,
                         int64_t revision);
   void mark_unreachable(uint32_t node_id, TimePoint now);
+  void set_sends_heartbeats(uint32_t node_id, bool sends_heartbeats);
   void set_refuses_deletions(uint32_t node_id, bool refuses_deletions);
   /// As InventoryIndex::mark_corrupt().
   bool mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation);
