@@ -1,7 +1,17 @@
 #include "client/data_management.h"
 
+#include <algorithm>
+
 namespace fidelis {
 namespace {
+
+/// Each batch is an event, and the nodes store the events' records one after another.
+Duration compute_withdrawal_timeout(int batch_count) {
+  constexpr Duration kMinTimeout = 30s;
+  constexpr Duration kTimeoutPerBatch = 5s;
+  constexpr Duration kMaxTimeout = 1h;
+  return std::clamp(kMinTimeout + (batch_count - 1) * kTimeoutPerBatch, kMinTimeout, kMaxTimeout);
+}
 
 Result<proto::WithdrawRequest> make_withdraw_request(const Withdrawal& withdrawal) {
   proto::WithdrawRequest request;
@@ -48,9 +58,11 @@ Result<proto::WithdrawResponse> withdraw_data(Session& session, const Withdrawal
   request.set_is_dry_run(false);
   request.set_max_commit_sequence(scope.sequence());
   *request.mutable_decision_scope() = scope.decision_scope();
+  const Duration timeout = compute_withdrawal_timeout(scope.batch_names_size());
   // The response of a request that ran twice may be the second, which withdrew nothing.
   *scope.mutable_undecided_info_keys() =
-      FIDELIS_TRY(session.call_coordinator<proto::WithdrawResponse>(request)).undecided_info_keys();
+      FIDELIS_TRY(session.call_coordinator<proto::WithdrawResponse>(request, timeout))
+          .undecided_info_keys();
   return scope;
 }
 

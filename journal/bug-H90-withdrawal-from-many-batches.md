@@ -1,0 +1,12 @@
+# H90: one slow disk fails a withdrawal from many batches
+
+Status: fixed.
+
+- **Found by** a model, from a lead of the model that tested the part `ledger`.
+- **Symptom.** With a delay of 500 ms on one machine's disk, a withdrawal from 60 batches timed out after 30 s.
+- **Cause.** Each batch is an event, and the records of events are stored in order, but the timeout was that of one event.
+- **Fix.** The timeout grows by 5 s for each further batch of the dry run, up to 1 hour. The script's withdrawal took 60 s.
+- **Test.** `core/slow_disk_fails_withdrawal_of_many_batches.py`.
+- **Cost.** If the catalog stops after the dry run, such a withdrawal fails later.
+- **Options.** Concurrent writes would end the rule that a gap among the records is a loss. Continuing after 4 of 7 copies would
+  leave new records with fewer. Neither was built.
