@@ -21,6 +21,8 @@ install_program(fidelis runtime)
 install(SCRIPT install_etcd.cmake COMPONENT runtime)
 install(DIRECTORY systemd prometheus ${PROJECT_SOURCE_DIR}/docs DESTINATION share COMPONENT runtime
         PATTERN "*_test.yml" EXCLUDE)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md ${PROJECT_SOURCE_DIR}/README.md DESTINATION share
+        COMPONENT runtime)
 
 # `cmake --install build/release --prefix DIR --component api` installs the C++ API. The library's
 # dependencies have a directory of their own, so that a program does not load them for itself.
