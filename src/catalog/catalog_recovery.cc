@@ -211,7 +211,10 @@ class CatalogRecovery {
     Status read_status;
     const auto compare_batches = [&](const auto& manifest, const auto& earlier) -> Status {
       Status status = compare_stored_batches(
-          manifest, earlier, std::bind_front(&CatalogRecovery::load_site_chunk, this));
+          manifest, earlier, [&](uint64_t attempt_id, uint32_t site_group_index) {
+            return load_site_chunk(attempt_id == manifest.attempt_id() ? manifest : earlier,
+                                   site_group_index);
+          });
       if (status || status.has_code(ErrorCode::kFailedPrecondition)) return status;
       // restore_content() reports a stripe with too few chunks.
       if (!status.has_code(ErrorCode::kNotFound) && read_status) {
@@ -247,7 +250,9 @@ class CatalogRecovery {
       response_.add_warnings(reservation.get_error().message);
       return {};
     }
-    RecoveredParts parts = recover_parts(history_, plan, FIDELIS_TRY(recover_stripes(attempt_id)));
+    const StripeRecords stripes =
+        FIDELIS_TRY(recover_stripes(attempt_id, list_finished_writers(history_, attempt_id)));
+    RecoveredParts parts = recover_parts(history_, plan, stripes);
     for (const std::string& loss : parts.losses) {
       FIDELIS_TRY(tolerate_loss({ErrorCode::kNotFound, loss}));
     }
@@ -310,7 +315,7 @@ class CatalogRecovery {
       return make_error(ErrorCode::kNotFound, "no live node holds its manifest");
     }
     const proto::Manifest manifest = FIDELIS_TRY(decompress_manifest(frame));
-    StripeRecords stripes = FIDELIS_TRY(recover_stripes(attempt_id));
+    StripeRecords stripes = FIDELIS_TRY(recover_stripes(manifest));
     size_t stripe_count = 0;
     for (uint32_t index = 0; index < manifest.stripe_count(); ++index) {
       if (is_stripe_abandoned(record, index)) continue;
@@ -341,9 +346,10 @@ class CatalogRecovery {
   }
 
   /// Errors: kNotFound when its stripe has too few chunks; those of recover_chunk().
-  Result<Buffer> load_site_chunk(uint64_t attempt_id, uint32_t site_group_index) {
+  Result<Buffer> load_site_chunk(const proto::Manifest& manifest, uint32_t site_group_index) {
+    const uint64_t attempt_id = manifest.attempt_id();
     if (!compared_stripes_.contains(attempt_id)) {
-      compared_stripes_[attempt_id] = FIDELIS_TRY(recover_stripes(attempt_id));
+      compared_stripes_[attempt_id] = FIDELIS_TRY(recover_stripes(manifest));
     }
     NodeEndpoints nodes;
     for (const proto::HeartbeatRequest& node : replicas_.get_nodes()) {
@@ -368,15 +374,19 @@ class CatalogRecovery {
                       site_group_index);
   }
 
+  Result<StripeRecords> recover_stripes(const proto::Manifest& manifest) const {
+    const auto& writer_ids = manifest.part_writer_ids();
+    return recover_stripes(manifest.attempt_id(), {writer_ids.begin(), writer_ids.end()});
+  }
+
   /// Reads the descriptors in ranges of stripes, because each repeats its whole stripe.
-  Result<StripeRecords> recover_stripes(uint64_t attempt_id) const {
+  Result<StripeRecords> recover_stripes(uint64_t attempt_id,
+                                        const std::set<uint64_t>& writer_ids) const {
     StripeRecords stripes;
     for (std::optional<uint32_t> first_index = 0; first_index;) {
       StripeRange range = FIDELIS_TRY(collect_copies(attempt_id, *first_index));
       for (auto& [index, copies] : range.copies) {
-        const bool is_ambiguous = has_conflicting_copies(copies);
-        const auto [stripe, is_readable] = recover_stripe(std::move(copies));
-        stripes[index] = {stripe.SerializeAsString(), is_readable && !is_ambiguous, is_ambiguous};
+        stripes[index] = recover_writer_stripe(std::move(copies), writer_ids);
       }
       first_index = range.next_stripe_index;
     }

@@ -133,6 +133,18 @@ Status check_reservation(const MergedHistory& history, const proto::PartPlan& pl
   return {};
 }
 
+std::set<uint64_t> list_finished_writers(const MergedHistory& history, uint64_t attempt_id) {
+  const PartKeys keys(attempt_id);
+  std::set<uint64_t> writer_ids;
+  for (const auto& [key, value] : history.values) {
+    if (proto::FinishedPart part;
+        key.starts_with(keys.finished_prefix) && part.ParseFromString(value)) {
+      writer_ids.insert(part.writer().writer_id());
+    }
+  }
+  return writer_ids;
+}
+
 RecoveredParts recover_parts(const MergedHistory& history, const proto::PartPlan& plan,
                              const StripeRecords& stripes) {
   const proto::BatchRecord& record = plan.reservation();

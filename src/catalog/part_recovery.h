@@ -22,6 +22,9 @@ std::vector<proto::PartPlan> list_uncommitted_plans(const MergedHistory& history
 /// Errors: kConflict if a batch has taken the name or a sample of `plan` since.
 Status check_reservation(const MergedHistory& history, const proto::PartPlan& plan);
 
+/// Returns the writer IDs of the attempt's finished parts.
+std::set<uint64_t> list_finished_writers(const MergedHistory& history, uint64_t attempt_id);
+
 struct RecoveredParts {
   /// Empty when no part is complete.
   std::vector<Transaction::Put> writes;

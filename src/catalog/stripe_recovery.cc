@@ -63,6 +63,20 @@ uint32_t count_readable_slots(const proto::Stripe& stripe) {
   }));
 }
 
+bool has_conflicting_copies(const std::vector<DescribedChunk>& copies) {
+  std::map<uint32_t, std::string_view> digests;
+  for (const DescribedChunk& copy : copies) {
+    const proto::Stripe& stripe = copy.descriptor.stripe();
+    for (uint32_t slot_index = 0; slot_index < get_data_slot_count(stripe); ++slot_index) {
+      const proto::Chunk& chunk = get_chunk(stripe, slot_index, false);
+      if (chunk.version() != 0 || !has_digest(chunk)) continue;
+      if (digests.try_emplace(slot_index, chunk.digest()).first->second != chunk.digest())
+        return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 RecoveredStripe SerializedStripe::parse_stripe() const {
@@ -104,18 +118,20 @@ RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies) {
   return recovered;
 }
 
-bool has_conflicting_copies(const std::vector<DescribedChunk>& copies) {
-  std::map<uint32_t, std::string_view> digests;
-  for (const DescribedChunk& copy : copies) {
-    const proto::Stripe& stripe = copy.descriptor.stripe();
-    for (uint32_t slot_index = 0; slot_index < get_data_slot_count(stripe); ++slot_index) {
-      const proto::Chunk& chunk = get_chunk(stripe, slot_index, false);
-      if (chunk.version() != 0 || !has_digest(chunk)) continue;
-      if (digests.try_emplace(slot_index, chunk.digest()).first->second != chunk.digest())
-        return true;
-    }
+SerializedStripe recover_writer_stripe(std::vector<DescribedChunk> copies,
+                                       const std::set<uint64_t>& writer_ids) {
+  if (!writer_ids.empty()) {
+    const auto is_expected = [&](const DescribedChunk& copy) {
+      return writer_ids.contains(copy.descriptor.stripe().writer_id());
+    };
+    const bool has_expected_copy = std::ranges::any_of(copies, is_expected);
+    std::erase_if(copies, [&](const DescribedChunk& copy) {
+      return has_expected_copy ? !is_expected(copy) : copy.descriptor.stripe().writer_id() != 0;
+    });
   }
-  return false;
+  if (copies.empty() || has_conflicting_copies(copies)) return {.is_ambiguous = true};
+  const auto [stripe, is_readable] = recover_stripe(std::move(copies));
+  return {stripe.SerializeAsString(), is_readable};
 }
 
 }  // namespace fidelis

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,7 +29,7 @@ struct SerializedStripe {
 
   std::string content;
   bool is_readable = false;
-  /// By has_conflicting_copies().
+  /// Its index was issued twice, and no chunk is known to have the expected content.
   bool is_ambiguous = false;
 };
 
@@ -45,8 +46,10 @@ Status check_unambiguous_stripe(const StripeRecords& stripes, uint32_t stripe_in
 /// distinct, or no location. Maintenance deletes the other copies once the stripe is complete.
 RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies);
 
-/// Whether `copies` are of different ingested content, as when two histories have issued one stripe
-/// index. No event says which of them is its own.
-bool has_conflicting_copies(const std::vector<DescribedChunk>& copies);
+/// As recover_stripe(), without the copies of other part writers than `writer_ids`, to which a lost
+/// catalog has issued the same index. Formats 1 and 2 have no writer IDs in chunks and manifests,
+/// so their copies of different content are ambiguous.
+SerializedStripe recover_writer_stripe(std::vector<DescribedChunk> copies,
+                                       const std::set<uint64_t>& writer_ids);
 
 }  // namespace fidelis

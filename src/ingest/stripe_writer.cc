@@ -77,6 +77,7 @@ Result<proto::Stripe> StripeWriter::store_stripe(const PendingStripe& chunks) {
   FIDELIS_TRY(attempt_.check_active());
   auto [record, parity_chunks] = FIDELIS_TRY(add_verified_parity(chunks, store_, parity_pool_));
   record.set_attempt_id(attempt_.get_attempt_id());
+  record.set_writer_id(attempt_.get_writer_id());
   record.set_stripe_index(FIDELIS_TRY(allocator_.allocate_stripe()));
   PreparedStripe stripe{.chunks = chunks,
                         .parity_chunks = std::move(parity_chunks),

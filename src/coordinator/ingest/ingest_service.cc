@@ -338,13 +338,17 @@ Result<proto::Empty> IngestService::commit_batch(const proto::CommitBatchRequest
 }
 
 Status IngestService::publish_batch(const CatalogSnapshot& snapshot, Batch batch,
-                                    const proto::Manifest& manifest) {
+                                    proto::Manifest manifest) {
+  manifest.clear_part_writer_ids();
   if (const auto parts = PartSet::load_parts(snapshot, batch.record.attempt_id())) {
     FIDELIS_TRY(check_all_parts_finished(*parts));
     if (FIDELIS_TRY(delete_abandoned_stripes(context_.catalog, batch, *parts)) != 0) {
       return make_error(ErrorCode::kConflict, "the snapshot has abandoned stripes");
     }
     set_abandoned_stripes(*parts, batch.record);
+    for (const auto& [part_index, part] : parts->finished_parts) {
+      manifest.add_part_writer_ids(part.writer().writer_id());
+    }
   }
   proto::BatchRecord record = batch.record;
   if (!record.has_manifest() || manifest.attempt_id() != record.attempt_id() ||

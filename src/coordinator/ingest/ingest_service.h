@@ -36,8 +36,7 @@ class IngestService {
                       proto::BeginIngestResponse& response);
   Status reserve_names(const CatalogSnapshot& snapshot, const proto::BeginIngestRequest& request,
                        const ServerCall& call);
-  Status publish_batch(const CatalogSnapshot& snapshot, Batch batch,
-                       const proto::Manifest& manifest);
+  Status publish_batch(const CatalogSnapshot& snapshot, Batch batch, proto::Manifest manifest);
   Result<proto::PagedValue> write_manifest(const proto::Manifest& manifest);
 
   const CoordinatorContext& context_;

@@ -37,9 +37,7 @@ def check_promise(directory):
                 return [f"no recovery: {get_last_line(result.stderr)}"]
             result = cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
         print(result.stderr, end="")
-        # Both histories have then written one stripe index.
-        is_part_reported = is_same_ingest and "part 3/3" in result.stderr
-        for number in (1, 2, 3) if is_part_reported else (1, 2):
+        for number in (1, 2):
             ingest_part(number, check=False)
         commit = cluster.run_command("ingest", "--batch=draft", "--commit", check=False)
         rows = cluster.run_command("view", "-H", check=False).stdout.splitlines()

@@ -100,5 +100,28 @@ TEST_F(StripeRecoveryTest, UnreadableStripeDeletesNothing) {
   EXPECT_TRUE(recover_stripe(copies_).is_readable);
 }
 
+TEST_F(StripeRecoveryTest, WriterIdSelectsTheContentOfAReissuedIndex) {
+  const auto add_writer_chunks = [&](uint64_t writer_id, uint32_t slot_count) {
+    proto::Stripe stripe = stripe_;
+    stripe.set_writer_id(writer_id);
+    get_mutable_chunk(stripe, 0, false).set_digest(std::to_string(copies_.size()));
+    add_primaries(stripe, slot_count, 101 + copies_.size());
+  };
+  add_writer_chunks(1, 7);
+  EXPECT_TRUE(recover_writer_stripe(copies_, {}).is_readable);
+  EXPECT_TRUE(recover_writer_stripe(copies_, {2}).is_ambiguous);
+  // The chunks of formats 1 and 2 have no writer ID.
+  add_writer_chunks(0, 7);
+  EXPECT_TRUE(recover_writer_stripe(copies_, {2}).is_readable);
+  add_writer_chunks(0, 1);
+  EXPECT_TRUE(recover_writer_stripe(copies_, {2}).is_ambiguous);
+  add_writer_chunks(2, 4);
+  EXPECT_TRUE(recover_writer_stripe(copies_, {}).is_ambiguous);
+  const RecoveredStripe recovered = recover_writer_stripe(copies_, {2, 3}).parse_stripe();
+  EXPECT_TRUE(recovered.is_readable);
+  EXPECT_EQ(recovered.stripe.writer_id(), 2U);
+  EXPECT_EQ(recovered.stripe.slots(4).primary().node_id(), 0U);
+}
+
 }  // namespace
 }  // namespace fidelis
