@@ -15,11 +15,17 @@ const std::string kPendingEventPrefix = "pending_events/";
 const std::string kPublicationKey = "publication";
 
 /// Returns what readers get instead of `put`, or nothing if no query depends on it.
-std::optional<KeyValue> find_former_value(const CatalogSnapshot& snapshot,
-                                          const Transaction::Put& put) {
+std::optional<proto::FormerValue> find_former_value(const CatalogSnapshot& snapshot,
+                                                    const Transaction::Put& put) {
+  proto::FormerValue former;
+  former.set_key(put.key);
   if (put.key.starts_with(kFreezePrefix) || put.key == kAnnotationKey) {
     const KeyValue* entry = snapshot.find_value(put.key);
-    return entry != nullptr ? *entry : KeyValue{.key = put.key};
+    if (entry == nullptr) return former;
+    if (entry->value == put.value) return std::nullopt;
+    former.set_value(entry->value);
+    former.set_mod_revision(entry->mod_revision);
+    return former;
   }
   proto::BatchRecord record;
   if (!put.key.starts_with(kBatchPrefix) || !record.ParseFromString(put.value) ||
@@ -27,11 +33,38 @@ std::optional<KeyValue> find_former_value(const CatalogSnapshot& snapshot,
     return std::nullopt;
   }
   const Batch* batch = snapshot.find_batch(record.attempt_id());
-  if (batch == nullptr) return KeyValue{.key = put.key};
-  proto::BatchRecord former = batch->record;
+  if (batch == nullptr) return former;
+  proto::BatchRecord former_record = batch->record;
   // A commit deletes the pages of the reservation's manifest.
-  if (batch->is_ingesting()) former.clear_manifest();
-  return KeyValue{put.key, former.SerializeAsString(), batch->mod_revision};
+  if (batch->is_ingesting()) former_record.clear_manifest();
+  if (former_record.SerializeAsString() == put.value) return std::nullopt;
+  auto& sample_indexes = *former_record.mutable_withdrawn_sample_indexes();
+  if (std::ranges::mismatch(sample_indexes, record.withdrawn_sample_indexes()).in1 ==
+      sample_indexes.end()) {
+    former.set_omitted_sample_count(sample_indexes.size());
+    sample_indexes.Clear();
+  }
+  former.set_value(former_record.SerializeAsString());
+  former.set_mod_revision(batch->mod_revision);
+  return former;
+}
+
+/// Returns the value of `former` with the sample indexes that it shares with the event `sequence`.
+std::string expand_former_value(const CatalogSnapshot& snapshot, uint64_t sequence,
+                                const proto::FormerValue& former) {
+  if (former.omitted_sample_count() == 0) return former.value();
+  proto::BatchRecord record;
+  record.ParseFromString(former.value());
+  const auto event = snapshot.parse_value<proto::CatalogEvent>(make_event_key(sequence));
+  for (const proto::CatalogWrite& write : event.writes()) {
+    proto::BatchRecord written;
+    if (write.key() != former.key() || !written.ParseFromString(write.value())) continue;
+    for (const uint32_t index :
+         written.withdrawn_sample_indexes() | std::views::take(former.omitted_sample_count())) {
+      record.add_withdrawn_sample_indexes(index);
+    }
+  }
+  return record.SerializeAsString();
 }
 
 proto::PendingEvent parse_pending_event(const KeyValue& entry) {
@@ -48,12 +81,9 @@ void add_pending_event(const CatalogSnapshot& snapshot,
   proto::PendingEvent pending;
   pending.set_sequence(snapshot.get_last_sequence() + 1);
   for (const Transaction::Put& put : transaction.puts) {
-    std::optional<KeyValue> entry = find_former_value(snapshot, put);
-    if (!entry || entry->value == put.value) continue;
-    proto::FormerValue& former = *pending.add_former_values();
-    former.set_key(put.key);
-    former.set_value(std::move(entry->value));
-    former.set_mod_revision(entry->mod_revision);
+    if (auto former = find_former_value(snapshot, put)) {
+      *pending.add_former_values() = std::move(*former);
+    }
   }
   if (pending.former_values().empty()) {
     FIDELIS_CHECK(deferred_deletions.empty());
@@ -109,8 +139,9 @@ Result<SnapshotPointer> revert_pending_events(SnapshotPointer snapshot) {
     const proto::PendingEvent pending = parse_pending_event(*entry);
     head.set_last_sequence(pending.sequence() - 1);
     for (const proto::FormerValue& former : pending.former_values()) {
+      std::string value = expand_former_value(*snapshot, pending.sequence(), former);
       FIDELIS_TRY(
-          builder.apply_change({.entry = {former.key(), former.value(), former.mod_revision()},
+          builder.apply_change({.entry = {former.key(), std::move(value), former.mod_revision()},
                                 .is_deletion = former.mod_revision() == 0}));
     }
   }

@@ -138,6 +138,15 @@ def test_changes_become_visible_once_their_records_exist(cluster, shims, tmp_pat
     assert cluster.get_status()["erasure"]["is_complete"]
 
 
+def test_pending_withdrawals_keep_the_published_ones(cluster, shims, tmp_path):
+    cluster.ingest_batch("c", write_small_vcf(tmp_path / "c.vcf", ["c1", "c2", "c3", "c4"]))
+    cluster.run_command("withdraw", "--yes", "c3")
+    set_full_disks(shims, True)
+    for argument in ("c1", "c2", "--batch=c"):
+        run_until_event(cluster, "withdraw", "--yes", argument)
+        assert list_samples(cluster) == ["a1", "a2", "b1", "b2", "c1", "c2", "c4"]
+
+
 def test_copy_of_etcd_from_before_a_publication_hides_no_acknowledged_change(
     cluster, shims, tmp_path
 ):
