@@ -7,7 +7,8 @@
 - **Fix.** `FindSamplesRequest`, `FindUnknownSamplesRequest` and `FinishPartRequest` are audited. A node's records,
   inventory, descriptors and scrub are for servers only; no command sent them as an admin.
 - **Test.** `administration/requests_without_audit_line.py`.
-- **Indirect requests,** fixed later. `PlaceStripeRequest`, `RecordStripeRequest` and `ExtendDictionaryRequest` are audited.
+- **Indirect requests,** fixed later. `PlaceStripeRequest`, `RecordStripeRequest` and `ExtendDictionaryRequest` belong to an ingest whose start is audited;
+  lines of their own [failed ingests](bug-H93-slow-audit-log-fails-ingest.md).
   `ReportCorruptionRequest`, which makes a node read a chunk, and `RelayCallRequest`, which makes it connect to another, needed no
   grant. Now they do, so the line of their plan covers them, as it does a direct read
   (`test_corruption_report_and_relayed_call_need_a_grant`, `test_placed_and_recorded_stripes_are_logged`). That costs a relay one

@@ -39,14 +39,6 @@ def test_audit_log_names_user_samples_regions_and_administration(cluster):
         assert find_entry(cluster, "admin", method)
 
 
-def test_placed_and_recorded_stripes_are_logged(cluster):
-    attempt_id = find_entry(cluster, "admin", "CommitBatchRequest")["request"]["attempt_id"]
-    for method in ("PlaceStripeRequest", "RecordStripeRequest"):
-        stripe = find_entry(cluster, "admin", method)["request"]["stripe"]
-        assert stripe["attempt_id"] == attempt_id
-        assert "slots" not in stripe
-
-
 def test_fields_are_logged(cluster):
     user = add_user(cluster, "selective", "reader")
     assert run_as(cluster, user, "view", "--fields=GT,DP").returncode == 0

@@ -78,8 +78,8 @@ IngestService::IngestService(const CoordinatorContext& context, MatrixIndexCache
         return begin_ingest(request, call);
       });
   add_method(context, kAccess, Audit::kOmitted, *this, &IngestService::renew_ingest);
-  add_method(context, kAccess, Audit::kRecorded, *this, &IngestService::place_stripe);
-  add_method(context, kAccess, Audit::kRecorded, *this, &IngestService::record_stripe);
+  add_method(context, kAccess, Audit::kOmitted, *this, &IngestService::place_stripe);
+  add_method(context, kAccess, Audit::kOmitted, *this, &IngestService::record_stripe);
   add_method(context, kAccess, Audit::kRecorded, *this, &IngestService::commit_batch);
   add_method(context, kAccess, Audit::kRecorded, *this, &IngestService::abort_ingest);
 }

@@ -118,7 +118,7 @@ Status confirm_finished_part(const CoordinatorContext& context, const CatalogSna
 
 PartService::PartService(const CoordinatorContext& context) : context_(context) {
   constexpr Access kAccess = Access::kIngesterOrAbove;
-  add_method(context, kAccess, Audit::kRecorded, *this, &PartService::extend_dictionary);
+  add_method(context, kAccess, Audit::kOmitted, *this, &PartService::extend_dictionary);
   add_method(context, kAccess, Audit::kOmitted, *this, &PartService::allocate_indexes);
   add_method(context, kAccess, Audit::kRecorded, *this, &PartService::finish_part);
   add_method(context, kAccess, Audit::kRecorded, *this, &PartService::get_parts);

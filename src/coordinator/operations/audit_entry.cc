@@ -29,11 +29,10 @@ bool is_audited(const Message& message, const Field& field) {
                                           : reflection.HasField(message, &field);
   if (!is_set) return false;
   const std::string_view name = field.name();
-  const std::string_view type_name = field.containing_type()->name();
-  if (type_name == "Manifest") return name == "batch_name" || name == "sample_names";
-  if (type_name == "Stripe") return name == "attempt_id" || name == "stripe_index";
-  if (type_name == "FinishPartRequest" || type_name == "ExtendDictionaryRequest")
-    return name.ends_with("_id");
+  if (field.containing_type()->name() == "Manifest") {
+    return name == "batch_name" || name == "sample_names";
+  }
+  if (field.containing_type()->name() == "FinishPartRequest") return name.ends_with("_id");
   return !name.ends_with("digest") && !name.ends_with("digests") && name != "public_key" &&
          name != "genes" && name != "manifest_frame" && name != "max_description_bytes";
 }
