@@ -195,10 +195,17 @@ std::optional<uint32_t> EtcdSupervisor::probe_epoch_number() {
   return get_epoch_number(directory.get_membership().epoch());
 }
 
-std::optional<int> EtcdSupervisor::confirm_revocations(uint32_t revocation_count) {
+std::optional<int> EtcdSupervisor::confirm_revocations(uint32_t revocation_count,
+                                                       const std::set<std::string>& fingerprints) {
   const std::vector<Report> reports = state_->probe_all_candidates();
   const auto is_current = [&](const Report& report) {
-    return report.revocation_count() >= revocation_count && !needs_restart(report);
+    // The count alone is no proof, since a renewal adds serial numbers that the catalog lacks.
+    const auto is_known = [&](const std::string& fingerprint) {
+      const uint64_t hash = std::hash<std::string>()(fingerprint);
+      return std::ranges::count(report.revoked_key_hashes(), hash) != 0;
+    };
+    return report.revocation_count() >= revocation_count && !needs_restart(report) &&
+           std::ranges::all_of(fingerprints, is_known);
   };
   const proto::Membership& membership = reports.back().membership();
   int current_count = 0;

@@ -58,9 +58,10 @@ class EtcdSupervisor {
   std::optional<uint32_t> probe_epoch_number();
 
   /// Returns how many members do not answer, if no member is revoked, and each that answers has
-  /// started after all revocations that it knows, which are at least `revocation_count`. Blocks for
-  /// up to a second.
-  std::optional<int> confirm_revocations(uint32_t revocation_count);
+  /// started after all revocations that it knows, which are at least `revocation_count` and include
+  /// the server keys with `fingerprints`. Blocks for up to a second.
+  std::optional<int> confirm_revocations(uint32_t revocation_count,
+                                         const std::set<std::string>& fingerprints);
 
   /// Has the local member stopped, and its data deleted and copied from the others.
   void discard_database();

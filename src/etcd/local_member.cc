@@ -91,16 +91,16 @@ void LocalMember::refresh_report() {
   const auto peers = directory_.list_peers();
   const auto running_count = std::ranges::count_if(
       peers, [](const auto& peer) { return peer.second.report.is_running(); });
-  if (process_ && running_count >= get_min_quorum_count(membership)) {
+  const bool has_peer_with_leader = std::ranges::any_of(peers, [&](const auto& peer) {
+    return peer.second.report.has_leader() && peer.first != config_.supervisor_address &&
+           find_member(membership, peer.first) != nullptr;
+  });
+  // A follower with broken links may hear of fewer running members than its leader does.
+  if (process_ && (has_peer_with_leader || running_count >= get_min_quorum_count(membership))) {
     if (const auto answer = admin_.get_status(config_.client_address)) status = *answer;
   }
   // A learner has no election timeout, so it never notices by itself that its leader is gone.
-  if (status.is_learner && std::ranges::none_of(peers, [&](const auto& peer) {
-        return peer.second.report.has_leader() && peer.first != config_.supervisor_address &&
-               find_member(membership, peer.first) != nullptr;
-      })) {
-    status.leader_id = 0;
-  }
+  if (status.is_learner && !has_peer_with_leader) status.leader_id = 0;
   is_leaderless_ = status.member_id != 0 && status.leader_id == 0;
   if (status.leader_id != 0) {
     wal_.last_term = std::max(wal_.last_term, kBootstrapTerm + 1);
@@ -128,6 +128,7 @@ void LocalMember::refresh_report() {
     report.set_has_data(has_log && !is_database_damaged_ && !is_failing &&
                         !start_monitor_.is_excluded());
     start_monitor_.describe_faults(report);
+    report.set_blocking_term(blocking_term_);
     report.set_last_term(has_log ? get_reported_wal().last_term : 0);
     report.set_last_index(has_log ? get_reported_wal().last_index : 0);
   });
@@ -296,6 +297,8 @@ Result<Barrier> LocalMember::fence_former_state(const Report& leader,
   Barrier barrier = FIDELIS_TRY(admin_.commit_barrier(address));
   if (!barrier_term_) barrier_term_ = barrier.term;
   if (barrier.term > *barrier_term_) return barrier;
+  // If this attempt fails, the next report asks the leader's supervisor for the transfer.
+  blocking_term_ = *barrier_term_;
   FIDELIS_TRY(admin_.move_leader(leader.candidate().client_address(), successor.member_id()));
   barrier = FIDELIS_TRY(admin_.commit_barrier(address));
   if (barrier.term > *barrier_term_) return barrier;
@@ -330,6 +333,7 @@ Status LocalMember::start_process(const std::vector<proto::Candidate>& initial_m
   ++failed_start_count_;
   change_time_ = Clock::now();
   barrier_term_.reset();
+  blocking_term_ = 0;
   const uint32_t revocation_count = directory_.get_own_report().revocation_count();
   refused_hosts_ = list_refused_hosts(directory_);
   process_ =
@@ -353,6 +357,7 @@ void LocalMember::stop_process() {
   read_logs();
   change_time_ = Clock::now();
   barrier_term_.reset();
+  blocking_term_ = 0;
   rejoin_count_ = 0;
   leader_time_.reset();
 }

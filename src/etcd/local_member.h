@@ -81,6 +81,8 @@ class LocalMember {
   TimePoint change_time_ = Clock::now();
   /// The term of the first barrier since the member stopped.
   std::optional<uint64_t> barrier_term_;
+  /// `barrier_term_` once a transfer of the leadership has been attempted, and 0 before.
+  uint64_t blocking_term_ = 0;
   size_t rejoin_count_ = 0;
   /// Exits of etcd by itself since its data was last deleted.
   int exit_count_ = 0;

@@ -119,6 +119,9 @@ Report PeerDirectory::get_own_report() const {
   Report report = own_report_;
   const auto trust = get_server_trust();
   report.set_revocation_count(trust->revoked_serial_numbers.size());
+  for (const std::string& fingerprint : trust->revoked_fingerprints) {
+    report.add_revoked_key_hashes(std::hash<std::string>()(fingerprint));
+  }
   // No revoked host has connected with a renewed certificate, so the member needs no restart.
   if (can_refuse_revoked_hosts_ &&
       report.initial_revocation_count() >= trust->serial_count_at_last_revocation) {

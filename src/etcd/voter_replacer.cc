@@ -45,6 +45,7 @@ Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
   }
   if (!own_report.is_leader()) {
     handover_timer_ = {};
+    join_timer_ = {};
     FIDELIS_TRY(adopt_unsupervised_leadership(admin));
     return false;
   }
@@ -52,6 +53,7 @@ Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
   const Assessment assessment = assess_candidates();
   FIDELIS_TRY(resign_unreachable_leadership(admin, assessment));
   FIDELIS_TRY(resign_without_standby(admin, assessment));
+  FIDELIS_TRY(resign_for_joining_member(admin, assessment));
   const auto change = plan_membership_change(assessment.members, assessment.standbys);
   if (!change) return std::ssize(assessment.members) > kVoterCount;
   // Only the majorities of two consecutive memberships are sure to intersect (RevisionQuorum).
@@ -175,10 +177,32 @@ Status VoterReplacer::resign_unreachable_leadership(EtcdAdmin& admin,
     request_time = std::max(request_time, peer.request_time);
   }
   if (directory_.get_time() - request_time < PeerDirectory::kOneWayDuration) return {};
+  return resign_leadership(admin, assessment, "no supervisor's probe reaches this machine");
+}
+
+/// A member that cannot call this member's client port cannot end the term by itself. Its
+/// `blocking_term` is constant until it starts, so it causes one transfer for each start.
+Status VoterReplacer::resign_for_joining_member(EtcdAdmin& admin, const Assessment& assessment) {
+  auto peers = directory_.list_peers();
+  uint64_t blocking_term = 0;
+  for (const MemberHealth& health : assessment.members) {
+    const PeerState& peer = peers[health.member.candidate().supervisor_address()];
+    if (is_peer_reachable(peer))
+      blocking_term = std::max(blocking_term, peer.report.blocking_term());
+  }
+  if (join_timer_.update_condition(blocking_term != 0, directory_.get_time()) <= kTakeoverDelay)
+    return {};
+  join_timer_ = {};
+  if (FIDELIS_TRY(admin.commit_barrier(config_.client_address)).term > blocking_term) return {};
+  return resign_leadership(admin, assessment, "a joining member cannot move the leader");
+}
+
+Status VoterReplacer::resign_leadership(EtcdAdmin& admin, const Assessment& assessment,
+                                        std::string_view reason) const {
   for (const MemberHealth& health : assessment.members) {
     if (!health.is_healthy || health.is_leader || health.member.is_learner()) continue;
     FIDELIS_TRY(apply_change(admin, {MembershipChange::Kind::kMoveLeader, health.member}));
-    return make_error(ErrorCode::kUnavailable, "no supervisor's probe reaches this machine");
+    return Error{ErrorCode::kUnavailable, std::string(reason)};
   }
   return {};
 }

@@ -46,6 +46,10 @@ class VoterReplacer {
   Status take_leadership(EtcdAdmin& admin) const;
   Status resign_unreachable_leadership(EtcdAdmin& admin, const Assessment& assessment);
   Status resign_without_standby(EtcdAdmin& admin, const Assessment& assessment);
+  Status resign_for_joining_member(EtcdAdmin& admin, const Assessment& assessment);
+  /// Moves the leadership to the first healthy follower, if any, and then fails with `reason`.
+  Status resign_leadership(EtcdAdmin& admin, const Assessment& assessment,
+                           std::string_view reason) const;
   Status publish_members(EtcdAdmin& admin);
   Result<proto::Membership> read_membership(EtcdAdmin& admin) const;
   Status apply_change(EtcdAdmin& admin, const MembershipChange& change) const;
@@ -56,6 +60,7 @@ class VoterReplacer {
   TimePoint supervised_time_ = directory_.get_time();
   ConditionTimer takeover_timer_;
   ConditionTimer handover_timer_;
+  ConditionTimer join_timer_;
   mutable Mutex mutex_;
   std::set<std::string> drained_machines_ FIDELIS_GUARDED_BY(mutex_);
   /// Since when check_voters() has found a member unreachable, by supervisor address. A replaced

@@ -38,7 +38,11 @@ Status RevocationService::replace_exposed_keys() {
     return {};
   }
   const uint32_t revocation_count = count_revoked_server_certificates(*snapshot);
-  const std::optional<int> silent_count = supervisor_.confirm_revocations(revocation_count);
+  std::set<std::string> fingerprints;
+  for (const auto& key : list_revoked_server_keys(*snapshot))
+    fingerprints.insert(key.fingerprint());
+  const std::optional<int> silent_count =
+      supervisor_.confirm_revocations(revocation_count, fingerprints);
   if (!silent_count || (!is_exposed && *silent_count != 0)) return {};
   FIDELIS_TRY(
       commit_key_replacement(context_.catalog, *snapshot, revocation_count, *silent_count != 0));

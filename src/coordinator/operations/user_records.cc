@@ -80,11 +80,18 @@ proto::AccessList build_access_list(const CatalogSnapshot& snapshot) {
   return list;
 }
 
+std::vector<proto::ListedKey> list_revoked_server_keys(const CatalogSnapshot& snapshot) {
+  std::vector<proto::ListedKey> keys;
+  for (const KeyValue* entry : snapshot.list_values(kRevokedKeyPrefix)) {
+    auto key = snapshot.parse_value<proto::ListedKey>(entry->key);
+    if (parse_role(key.role()) == Role::kServer) keys.push_back(std::move(key));
+  }
+  return keys;
+}
+
 uint32_t count_revoked_server_certificates(const CatalogSnapshot& snapshot) {
   std::set<std::string> serial_numbers;
-  for (const KeyValue* entry : snapshot.list_values(kRevokedKeyPrefix)) {
-    const auto key = snapshot.parse_value<proto::ListedKey>(entry->key);
-    if (parse_role(key.role()) != Role::kServer) continue;
+  for (const proto::ListedKey& key : list_revoked_server_keys(snapshot)) {
     serial_numbers.insert(key.serial_numbers().begin(), key.serial_numbers().end());
   }
   return serial_numbers.size();

@@ -27,6 +27,7 @@ Digest compute_access_digest(const CatalogSnapshot& snapshot);
 void add_revocation(const CatalogSnapshot& snapshot, proto::ListedKey key,
                     Transaction& transaction);
 
+std::vector<proto::ListedKey> list_revoked_server_keys(const CatalogSnapshot& snapshot);
 uint32_t count_revoked_server_certificates(const CatalogSnapshot& snapshot);
 
 }  // namespace fidelis
