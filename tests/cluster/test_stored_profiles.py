@@ -84,8 +84,18 @@ def test_ploidies_that_no_calls_made_diploid(tmp_path):
         assert view_absent_cells() == ["0/0 0 0/0", "0 0/0 0/0"]
 
 
+def retry_etcdctl(cluster, *arguments):
+    """Returns the output of the first run that succeeds. Each has a timeout of 2 s."""
+
+    def run_once():
+        result = run_etcdctl(cluster, "machine-00", *arguments)
+        return result.returncode == 0 and result
+
+    return wait_until(run_once, description=f"etcdctl {arguments=}").stdout
+
+
 def list_ploidy_keys(cluster):
-    keys = run_etcdctl(cluster, "machine-00", "get", "--prefix", "--keys-only", "manifests/").stdout
+    keys = retry_etcdctl(cluster, "get", "--prefix", "--keys-only", "manifests/")
     return [key for key in keys.split() if key.endswith("/ploidies")]
 
 
@@ -93,8 +103,8 @@ def discard_measured_ploidies(cluster):
     """Leaves maintenance paused."""
     cluster.run_command("admin", "pause-maintenance")
     for key in list_ploidy_keys(cluster):
-        run_etcdctl(cluster, "machine-00", "del", "--prefix", key).check_returncode()
-    run_etcdctl(cluster, "machine-00", "put", "ploidy_revision", "0").check_returncode()
+        retry_etcdctl(cluster, "del", "--prefix", key)
+    retry_etcdctl(cluster, "put", "ploidy_revision", "0")
 
 
 @pytest.mark.parametrize(
