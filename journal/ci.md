@@ -90,7 +90,7 @@ Both failures of CI recurred within four minutes.
 | `test_growth_drains_and_a_rolling_restart_fail_no_scan`, without a stall | A server seemed not to exit within 60 s. Not proven: its pid was reused, since `pid_max` is 32,768 and 9,000 threads ran. 92 rounds of stopping 3 machines under load took at most 2.2 s each | The harness compares start times. So does `cluster down`, which could have killed an unrelated process |
 | `test_sample_names_beyond_one_etcd_request_are_reserved`, under TSan | The request took over 30 s, 9 s of them stalls. By reading: each retry wrote the 2 MB manifest again, which every coordinator then had to parse | Existing pages are skipped |
 | `test_chunk_that_scans_are_missing_is_rebuilt_within_the_grace_period`, 2 of 24 runs without a stall | A write to etcd timed out just after the kill, probably of etcd's leader. The stripe's expired backoff then blocked every demand | The backoff's end is compared; 184 of 184 runs then passed. The test also kills one machine and not two, which could hold both layouts of the tile |
-| `test_pause_is_durable_and_resume_builds_the_second_layout`, patched build | A write with an unknown outcome is missing from the leader's totals | None, see below |
+| `test_pause_is_durable_and_resume_builds_the_second_layout`, patched build | A write with an unknown outcome is missing from the leader's totals | It is counted once it takes effect (D36) |
 | `test_paused_machines` twice, and a wait for 25 batches once | Artifacts: the injected stalls took two thirds or more of the timeout | None |
 | `test_node_that_fails_after_placement_is_replaced` | Artifact: it took the injected SIGSTOP for its failpoint | None |
 
@@ -116,10 +116,12 @@ The six property tests of the codec draw a new seed on each run, except in `.ci/
 
 What remains:
 
-- Three tests in `test_maintenance.py` compare the leader's totals exactly. They fail if the leader
-  changes, or if etcd alone stalls for 5 s during their last writes.
-- `test_counts_equal_bcftools` fails if both nodes of a tile are silent for a second and the client is not.
-- The timeouts of client calls, 30 s for most, include stalls.
+- `test_counts_equal_bcftools` fails if both nodes of a tile are silent for seconds and the client is not.
+- Three tests in `test_maintenance.py` fail if the leader changes in both of their two runs.
+- The timeout of a client's write, 30 s for most, includes its own stalls.
+- Some regression scripts show their bug by a duration, so a stall that long fails them. H69's limit is 10 s per scan; on one core
+  its slowest scan took 0.6 s. `repeated_part_keeps_earlier_expiry.py` has 8 s of slack, and `cancelled_arrow_reader_blocks_interpreter.py` a limit of 5 s.
+- The failures of the end date test and the growth test have not recurred ([T7](bug-T7-intermittent-tests.md)).
 - `test_expired_attempt_frees_its_samples_and_cannot_commit` failed once outside these runs, at a load
   of 450, and its message was lost. 160 repetitions of its steps did not fail.
 
