@@ -26,6 +26,20 @@ from common import (
 from harness import Cluster, run_program, wait_until
 
 
+def delete_refused_chunks(hidden_directory: Path, log_path: Path) -> None:
+    """Deletes the hidden chunk files only at the node's request; otherwise it must move them."""
+
+    def has_refused() -> bool:
+        return "may be a backup" in log_path.read_text()
+
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: has_refused() or not any(hidden_directory.glob("*.chunk")))
+    if has_refused():
+        # The identity file stays below the mount.
+        for path in hidden_directory.glob("*.chunk"):
+            path.unlink()
+
+
 def main() -> tuple[bool, str]:
     enter_mount_namespace()
     with create_work_directory() as directory, contextlib.ExitStack() as exit_stack:
@@ -49,10 +63,7 @@ def main() -> tuple[bool, str]:
         run_program("mount", "--bind", disk_directory, mount_point)
         if "--stopped-node" not in sys.argv and not IS_CONTROL:
             log_path = cluster.directory / "logs" / f"{machine}.node-0.log"
-            wait_until(lambda: "may be a backup" in log_path.read_text())
-            # The identity file stays below the mount.
-            for hidden_path in Path(f"/proc/self/fd/{hidden_descriptor}/node-0").glob("*.chunk"):
-                hidden_path.unlink()
+            delete_refused_chunks(Path(f"/proc/self/fd/{hidden_descriptor}/node-0"), log_path)
         elif not IS_CONTROL:
             result = cluster.run_command("cluster", "up", cluster.directory, check=False)
             if result.returncode == 0:
