@@ -13,9 +13,9 @@
 - **A stale node that reaches no voter** still stored any server key's records. With one invented event from a revoked host, the
   restarted catalog refused every command (`access/isolated_node_stores_revoked_hosts_record.py`). `PutRecordRequest` now needs the
   same lease, which every running catalog can give. A heartbeat's answer makes a node without the lease ask at once.
-- **Limit.** That node still lists and returns its records and inventory, and accepts a fence. A recovery needs those while no majority
+- **Limit.** That node still lists and returns its records and inventory. A recovery needs those while no majority
   of voters exists, and to a node that missed the revocation, the two callers look alike. What it returns precedes the revocation, so
-  that host could already read it. A false fence stops the catalog until a recovery ([S32](bug-S32-isolated-node-accepts-revoked-hosts-fence.md)).
+  that host could already read it. A fence needs the endorsements of 4 machines ([S32](bug-S32-isolated-node-accepts-revoked-hosts-fence.md)).
 - **A fence with the highest epoch number** made every recovery fail, because the next number was 0
   (`access/revoked_hosts_fence_prevents_recovery.py`). A node without the lease now grants no number above its Unix time in seconds,
   which leaves higher ones until 2106. A node with the lease has no limit, so only a recovery without a majority of voters may

@@ -1,17 +1,29 @@
-# S32: an isolated node accepts a revoked host's fence
+# S32: an isolated node accepted a revoked host's fence
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the fix of [S3](bug-S3-returning-machine-accepts-revoked-keys.md).
-- **Symptom.** A node missed a host's revocation, and reaches no majority of the voters. It accepts `ClaimEpochRequest` with that host's key. When
-  the node rejoins, the catalog stops until `admin recover-catalog`, which loses nothing.
-- **Cause.** A recovery must fence the nodes while no majority of voters exists, so that request needs no lease. To this node, the two callers look alike.
-- **Test.** `access/revoked_hosts_fence_stops_catalog.py` showed it in 2 of 2 runs, and its control passed.
-- **Options.** None was built, because each changes how a recovery behaves under ordinary faults:
+- **Symptom.** A node missed a host's revocation, and reached no majority of the voters. It accepted `ClaimEpochRequest` with that host's key. When
+  the node rejoined, the catalog stopped until `admin recover-catalog`, which lost nothing.
+- **Cause.** A recovery must fence the nodes while no majority of voters exists, so that request needed no lease. To this node, the two callers looked alike.
+- **Fix** (`node/claim_endorsement.h`). Every recovery already needs the nodes of 4 machines. Each now signs the caller's key and the incarnation IDs
+  of the nodes to be fenced, and the claim carries the signatures. A node without the lease requires those of 4 machines. It needs no further link
+  and no clock, and accepts the linked root of a rotation that it has missed.
+- **Limits.**
+  - If 3 other machines all miss the revocation and reach no voter, they and the revoked host are 4. That is exactly the smallest legitimate
+    recovery, so refusing it would cost availability. A recovery overcomes that fence.
+  - Endorsements that a host collected before its revocation hold until the addressed node restarts. It could then have claimed the fence directly.
+  - Nodes that were configured by hand to share 2 or 3 certificates need a majority of the voters' coordinators running for a recovery.
+- **Options,** rejected without being built:
 
   | Option | Why not |
   |---|---|
   | Require the lease | No recovery after the loss of 4 voters |
-  | The node first asks 3 other machines for their revocations | A claim needs every node that has answered, so one node that reaches only the recovering coordinator would block the recovery. It would first have to be left out of the listing. This is the most promising one |
+  | The node itself asks 3 other machines | A node that reaches only the recovering coordinator would block the recovery |
   | Ignore a fence that fewer than 4 machines have | A replaced catalog would serve again once 3 of 4 fenced machines have old disks |
   | The node undoes the fence when it learns of the revocation | Fences must only increase, and the catalog can see this one first |
+
+- **Tests.** `access/revoked_hosts_fence_stops_catalog.py`, `ServerSignatureTest`, and for availability
+  `test_four_machines_recover_whose_nodes_have_reached_no_majority`. `access/revoked_hosts_fence_prevents_recovery.py` needs an accepted false fence,
+  so it now uses the first limit. It also tries the endorsements of 3 machines, of another caller and for another node.
+- **Cost.** One more call to each node per claim.

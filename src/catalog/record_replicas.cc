@@ -16,6 +16,8 @@ namespace {
 
 constexpr size_t kRecordMachineCount = 2 * kToleratedLossCount + 1;
 constexpr Duration kRecordTimeout = 10s;
+/// A node needs 4, and may distrust some keys.
+constexpr size_t kMaxEndorserCount = 16;
 constexpr int kMaxReadAttemptCount = 3;
 const std::string kHistoryPrefix = "history.";
 const std::string kMachineListName = "machines";
@@ -35,6 +37,24 @@ Buffer serialize_record(const google::protobuf::MessageLite& record) {
 /// Rendezvous hashing: a record goes to the nodes of least rank. Every release has used this one.
 uint64_t compute_node_rank(uint64_t seed, uint32_t node_id) {
   return mix_bits(mix_bits(seed) ^ node_id);
+}
+
+/// Returns a claim with the endorsements of `nodes` (node/claim_endorsement.h).
+proto::ClaimEpochRequest collect_endorsements(RpcClient& rpc_client,
+                                              std::span<const proto::HeartbeatRequest> nodes) {
+  proto::ClaimEpochRequest claim;
+  for (const proto::HeartbeatRequest& node : nodes) {
+    claim.mutable_endorsed_request()->add_incarnation_ids(node.incarnation_id());
+  }
+  const auto replies = call_nodes<proto::ServerSignature>(
+      rpc_client, nodes, claim.endorsed_request(), {.timeout = kRecordTimeout});
+  std::set<std::string_view> machines;
+  for (size_t index = 0; index < replies.size() && machines.size() < kMaxEndorserCount; ++index) {
+    if (replies[index] && machines.insert(nodes[index].machine()).second) {
+      *claim.add_endorsements() = replies[index]->message;
+    }
+  }
+  return claim;
 }
 
 }  // namespace
@@ -162,7 +182,7 @@ RecordSummary RecordReplicas::read_summary() const {
 }
 
 Status RecordReplicas::claim_epoch(uint32_t epoch_number) const {
-  proto::ClaimEpochRequest request;
+  proto::ClaimEpochRequest request = collect_endorsements(rpc_client_, nodes_);
   request.set_epoch_number(epoch_number);
   const auto replies =
       call_nodes<proto::Empty>(rpc_client_, nodes_, request, {.timeout = kRecordTimeout});

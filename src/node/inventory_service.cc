@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "node/claim_endorsement.h"
 #include "node/node_identity.h"
 #include "node/reconstruction_service.h"
 #include "storage/disk_probe.h"
@@ -131,12 +132,11 @@ Result<proto::Empty> put_record(const NodeContext& context, const proto::PutReco
   return proto::Empty();
 }
 
-/// Without the lease, the caller may be a revoked host. The limit grows with the time, so that no
+/// All endorsers may have missed the caller's revocation. The limit grows with the time, so that no
 /// series of claims can use up the numbers that a recovery needs.
-Status check_epoch_limit(const NodeContext& context, uint32_t epoch_number) {
+Status check_epoch_limit(uint32_t epoch_number) {
   const std::time_t unix_seconds = std::time(nullptr);
-  if (std::cmp_less_equal(epoch_number, unix_seconds) || context.grants.has_server_lease())
-    return {};
+  if (std::cmp_less_equal(epoch_number, unix_seconds)) return {};
   return make_error(ErrorCode::kUnavailable,
                     "epoch_number={} exceeds unix_seconds={}, the limit while the node reaches no "
                     "majority of the voters",
@@ -144,9 +144,12 @@ Status check_epoch_limit(const NodeContext& context, uint32_t epoch_number) {
 }
 
 Result<proto::Empty> claim_epoch(const NodeContext& context,
-                                 const proto::ClaimEpochRequest& request, const ServerCall&) {
+                                 const proto::ClaimEpochRequest& request, const ServerCall& call) {
   FIDELIS_TRY(check_node_identity(context, request.node_id()));
-  FIDELIS_TRY(check_epoch_limit(context, request.epoch_number()));
+  if (!context.grants.has_server_lease()) {
+    FIDELIS_TRY(check_endorsements(context, request, call.get_peer()));
+    FIDELIS_TRY(check_epoch_limit(request.epoch_number()));
+  }
   FIDELIS_TRY(context.records.claim_epoch(request.epoch_number()));
   return proto::Empty();
 }
@@ -232,6 +235,8 @@ void add_inventory_methods(const NodeContext& context) {
                                              std::bind_front(scrub_node, context));
   server.add_method<proto::PutRecordRequest>(Access::kServerOnly, pool,
                                              std::bind_front(put_record, context));
+  server.add_method<proto::EndorseClaimRequest>(Access::kServerOnly, pool,
+                                                std::bind_front(endorse_claim, context));
   server.add_method<proto::ClaimEpochRequest>(Access::kServerOnly, pool,
                                               std::bind_front(claim_epoch, context));
   server.add_async_method<proto::GetFenceRequest>(

@@ -69,20 +69,27 @@ Result<CertificateSummary> read_certificate(const std::filesystem::path& path) {
 }
 
 bool is_signed_under(std::string_view text, std::span<const CertificatePointer> roots) {
-  const auto certificates = parse_certificates(text);
-  if (!certificates) return false;
   const std::shared_ptr<X509_STORE> store(X509_STORE_new(), X509_STORE_free);
   for (const CertificatePointer& root : roots) X509_STORE_add_cert(store.get(), root.get());
-  X509_STORE_set_flags(store.get(), X509_V_FLAG_NO_CHECK_TIME);
+  return verify_certificate_chain(text, *store) != nullptr;
+}
+
+std::shared_ptr<STACK_OF(X509)> verify_certificate_chain(std::string_view text, X509_STORE& store) {
+  const auto certificates = parse_certificates(text);
+  if (!certificates) return nullptr;
   const std::shared_ptr<STACK_OF(X509)> chain(sk_X509_new_null(),
                                               [](STACK_OF(X509) * stack) { sk_X509_free(stack); });
   for (const CertificatePointer& link : *certificates) sk_X509_push(chain.get(), link.get());
   const std::shared_ptr<X509_STORE_CTX> context(X509_STORE_CTX_new(), X509_STORE_CTX_free);
-  const bool is_signed = X509_STORE_CTX_init(context.get(), store.get(),
-                                             certificates->front().get(), chain.get()) == 1 &&
-                         X509_verify_cert(context.get()) == 1;
+  bool is_signed = false;
+  if (X509_STORE_CTX_init(context.get(), &store, certificates->front().get(), chain.get()) == 1) {
+    X509_STORE_CTX_set_flags(context.get(), X509_V_FLAG_NO_CHECK_TIME);
+    is_signed = X509_verify_cert(context.get()) == 1;
+  }
   ERR_clear_error();
-  return is_signed;
+  if (!is_signed) return nullptr;
+  return {X509_STORE_CTX_get1_chain(context.get()),
+          [](STACK_OF(X509) * stack) { sk_X509_pop_free(stack, X509_free); }};
 }
 
 std::string format_unix_time(int64_t unix_seconds) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <openssl/x509.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <span>
@@ -30,6 +32,8 @@ Result<CertificateSummary> read_certificate(const std::filesystem::path& path);
 
 /// Whether the PEM certificate and chain in `text` lead to one of `roots`, whatever their dates.
 bool is_signed_under(std::string_view text, std::span<const CertificatePointer> roots);
+/// The same check against `store`. Returns the chain up to its root, or null.
+std::shared_ptr<STACK_OF(X509)> verify_certificate_chain(std::string_view text, X509_STORE& store);
 
 /// Returns an RFC 3339 time in UTC.
 std::string format_unix_time(int64_t unix_seconds);

@@ -119,6 +119,7 @@ FIDELIS_METHOD(DelegatedCallRequest, kRead, kNormal);
 
 // Nodes: catalog records.
 FIDELIS_METHOD(PutRecordRequest, kIdempotentWrite, kControl);
+FIDELIS_METHOD(EndorseClaimRequest, kRead, kControl);
 FIDELIS_METHOD(ClaimEpochRequest, kIdempotentWrite, kControl);
 FIDELIS_METHOD(GetFenceRequest, kRead, kControl);
 FIDELIS_METHOD(ListRecordsRequest, kRead, kControl);

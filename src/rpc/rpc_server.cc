@@ -288,6 +288,8 @@ std::vector<std::string> RpcServer::list_root_fingerprints() const {
   return state_->tls->list_root_fingerprints();
 }
 
+TlsContext& RpcServer::get_tls_context() const { return *state_->tls; }
+
 uint16_t RpcServer::get_port() const { return state_->port; }
 
 bool RpcServer::is_backlog_congested() const {

@@ -13,6 +13,8 @@
 
 namespace fidelis {
 
+class TlsContext;
+
 /// One call in progress. Thread-safe. Answer it once, from any thread; releasing the last
 /// reference without an answer sends kUnavailable.
 class ServerCall {
@@ -129,6 +131,7 @@ class RpcServer {
   bool is_backlog_congested() const;
   /// Of the roots that a new connection trusts, the current one first. Thread-safe.
   std::vector<std::string> list_root_fingerprints() const;
+  TlsContext& get_tls_context() const;
 
  private:
   struct State;

@@ -76,14 +76,12 @@ Status check_loaded(int result, const std::filesystem::path& path) {
 }
 
 /// All roots of a cluster, and the certificates that link them, have one name.
-Signer find_signer(const SSL& connection) {
-  const STACK_OF(X509)* chain = SSL_get0_verified_chain(&connection);
+Signer find_signer(const STACK_OF(X509) * chain, const SSL_CTX& context) {
   const X509* root = sk_X509_value(chain, sk_X509_num(chain) - 1);
   for (int index = 1; index < sk_X509_num(chain); ++index) {
     if (X509_subject_name_cmp(sk_X509_value(chain, index), root) != 0) return Signer::kIssuer;
   }
-  const auto* current_root =
-      static_cast<const X509*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(&connection)));
+  const auto* current_root = static_cast<const X509*>(SSL_CTX_get_app_data(&context));
   return X509_cmp(root, current_root) == 0 ? Signer::kCurrentRoot : Signer::kFormerRoot;
 }
 
@@ -156,7 +154,11 @@ Status TlsContext::reload_if_changed() {
 }
 
 Result<PeerIdentity> get_peer_identity(const SSL& connection) {
-  const X509* certificate = SSL_get0_peer_certificate(&connection);
+  return get_chain_identity(SSL_get0_verified_chain(&connection), *SSL_get_SSL_CTX(&connection));
+}
+
+Result<PeerIdentity> get_chain_identity(const STACK_OF(X509) * chain, const SSL_CTX& context) {
+  const X509* certificate = sk_X509_value(chain, 0);
   FIDELIS_CHECK(certificate != nullptr);
   CertificateSummary summary = summarize_certificate(*certificate);
   const std::optional<Role> role = parse_role(summary.role_name);
@@ -164,14 +166,13 @@ Result<PeerIdentity> get_peer_identity(const SSL& connection) {
     return make_error(ErrorCode::kPermissionDenied, "the certificate has the unknown role \"{}\"",
                       summary.role_name);
   }
-  const STACK_OF(X509)* chain = SSL_get0_verified_chain(&connection);
   const X509* root = sk_X509_value(chain, sk_X509_num(chain) - 1);
   return PeerIdentity{.name = std::move(summary.name),
                       .role = *role,
                       .serial_number = std::move(summary.serial_number),
                       .key_fingerprint = std::move(summary.key_fingerprint),
                       .expiry_unix_seconds = summary.expiry_unix_seconds,
-                      .signer = find_signer(connection),
+                      .signer = find_signer(chain, context),
                       .handshake_time = Clock::now(),
                       .root_fingerprint = summarize_certificate(*root).key_fingerprint};
 }

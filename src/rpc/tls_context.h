@@ -43,6 +43,8 @@ class TlsContext {
 
 Metric& get_reload_failure_counter();
 
+/// Returns the identity in a `chain` that has been verified against the roots of `context`.
+Result<PeerIdentity> get_chain_identity(const STACK_OF(X509) * chain, const SSL_CTX& context);
 /// Returns the identity in the certificate of a completed handshake.
 Result<PeerIdentity> get_peer_identity(const SSL& connection);
 

@@ -187,6 +187,15 @@ def test_recovery_survives_lost_quorum_and_a_crash(start_cluster, add_batch, tmp
     assert read_visible_state(cluster) == expected
 
 
+def test_four_machines_recover_whose_nodes_have_reached_no_majority(start_cluster):
+    cluster = start_cluster(machine_count=8)
+    cluster.run_command("freeze", "create", "earlier")
+    cluster.stop_cluster()
+    cluster.start_cluster("--no-wait", "--only", ",".join(cluster.get_machine_names()[4:]))
+    cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
+    assert "earlier" in cluster.run_command("freeze", "list").stdout
+
+
 def test_delayed_copy_of_a_recovery_changes_nothing(start_cluster, add_batch, tmp_path):
     cluster = start_cluster(environment={"FIDELIS_FAILPOINT_DIRECTORY": str(tmp_path)})
     add_batch(cluster, "early")

@@ -1,38 +1,44 @@
-"""A node that runs alone after the revocation of another host."""
+"""Nodes that run without any coordinator after the revocation of a host."""
 
 import contextlib
 import functools
 
 from harness import wait_until
-from harness.rpc import call_method, open_connection
+from harness.rpc import fetch_response, open_connection
 
 MACHINE, LOST_MACHINE = "machine-00", "machine-06"
 
 
-def call_node(cluster, host, method, message=b""):
+def fetch_node_response(cluster, host, method, message=b"", machine=MACHINE):
     credentials = cluster.directory / "config" / host / "server"
     with (
         contextlib.suppress(OSError),
-        open_connection(cluster, "node-0", credentials) as connection,
+        open_connection(cluster, "node-0", credentials, machine) as connection,
     ):
-        return call_method(connection, method, message)
-    return None
+        return fetch_response(connection, method, message)
+    return None, b""
+
+
+def call_node(cluster, host, method, message=b"", machine=MACHINE):
+    return fetch_node_response(cluster, host, method, message, machine)[0]
 
 
 @contextlib.contextmanager
-def isolate_node(cluster, is_control):
+def isolate_node(cluster, is_control, machines=(MACHINE,)):
     """Yields a function that calls the node as the revoked host, and then restarts the cluster.
 
-    The node misses the revocation unless `is_control`.
+    The nodes of `machines` run meanwhile. They miss the revocation unless `is_control`.
     """
-    cluster.kill_machines([LOST_MACHINE] if is_control else [LOST_MACHINE, MACHINE])
+    cluster.kill_machines([LOST_MACHINE] if is_control else sorted({LOST_MACHINE, *machines}))
     cluster.run_command("user", "revoke", "--machine", LOST_MACHINE)
     cluster.stop_cluster()
-    config_path = cluster.directory / "config" / MACHINE / "node-0.toml"
-    with cluster.start_command("node", "--config", config_path) as node:
-        try:
-            wait_until(lambda: call_node(cluster, "machine-01", "ListRecordsRequest") == 0)
-            yield functools.partial(call_node, cluster, LOST_MACHINE)
-        finally:
-            node.kill()
-    cluster.start_cluster("--no-wait", "--only", ",".join(cluster.get_machine_names()[:6]))
+    with contextlib.ExitStack() as exit_stack:
+        for machine in machines:
+            config_path = cluster.directory / "config" / machine / "node-0.toml"
+            node = exit_stack.enter_context(cluster.start_command("node", "--config", config_path))
+            exit_stack.callback(node.kill)
+        list_records = functools.partial(call_node, cluster, "machine-01", "ListRecordsRequest")
+        wait_until(lambda: all(list_records(machine=machine) == 0 for machine in machines))
+        yield functools.partial(call_node, cluster, LOST_MACHINE)
+    remaining_machines = [name for name in cluster.get_machine_names() if name != LOST_MACHINE]
+    cluster.start_cluster("--no-wait", "--only", ",".join(remaining_machines))

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "node/node_context.h"
+#include "proto/node.pb.h"
+
+/// A recovery must fence nodes that reach no majority of the voters, and so may have missed the
+/// caller's revocation. It needs 4 machines anyway, so it relays their signed statements that they
+/// accept its key, and no node needs a link to another one.
+namespace fidelis {
+
+/// The server has already refused a caller that it knows to be revoked.
+Result<proto::ServerSignature> endorse_claim(const NodeContext& context,
+                                             const proto::EndorseClaimRequest& request,
+                                             const ServerCall& call);
+
+/// Errors: kUnavailable unless 4 machines have endorsed `caller` to this process.
+Status check_endorsements(const NodeContext& context, const proto::ClaimEpochRequest& request,
+                          const PeerIdentity& caller);
+
+}  // namespace fidelis
