@@ -11,7 +11,7 @@
   lines of their own [failed ingests](bug-H93-slow-audit-log-fails-ingest.md).
   `ReportCorruptionRequest`, which makes a node read a chunk, and `RelayCallRequest`, which makes it connect to another, needed no
   grant. Now they do, so the line of their plan covers them, as it does a direct read
-  (`test_corruption_report_and_relayed_call_need_a_grant`, `test_placed_and_recorded_stripes_are_logged`). That costs a relay one
-  parse and one HMAC per call, and an ingest up to 3 lines per stripe. An audit log on each node was not built: it would add a write to each lookup.
+  (`test_corruption_report_and_relayed_call_need_a_grant`). That costs a relay one
+  parse and one HMAC per call. An audit log on each node was not built: it would add a write to each lookup.
 - **Limit.** `GetNodeStatsRequest`, which `cluster up` sends, returns only counters and has no line.
 - **Cost.** Up to two more lines for a query that looks its samples up.

@@ -93,8 +93,10 @@ bool has_matching_substring(const HeaderLine& line, std::string_view text, const
 bool has_matching_name(const HeaderLine& line, const NameSizes& sizes, const auto& is_match) {
   if (!is_definition(line)) return has_matching_substring(line, line.text, sizes, is_match);
   return std::ranges::any_of(line.list_attributes(), [&](const HeaderAttribute& attribute) {
-    // The preceding "=" delimits an unquoted value.
-    const std::string_view text(attribute.value.data() - 1, attribute.value.size() + 1);
+    // The preceding "=" delimits an unquoted value. A name with a comma is the rest of a value.
+    const bool is_name_text = attribute.name.find(',') != std::string_view::npos;
+    const std::string_view text((is_name_text ? attribute.name : attribute.value).data() - 1,
+                                attribute.value.data() + attribute.value.size());
     return !is_required_attribute(attribute) && has_matching_substring(line, text, sizes, is_match);
   });
 }

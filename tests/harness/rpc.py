@@ -23,6 +23,7 @@ REQUEST_KIND, KEEPALIVE_KIND, DELAY_KIND = 1, 5, 6
 UNAVAILABLE, TIMEOUT, BUSY = 10, 11, 15
 TIMEOUT_SECONDS = 60
 WIRE_VERSION = 3
+RETRY_TIMEOUT_SECONDS = 10
 HANDSHAKE_KEEPALIVE = b"\0"
 
 
@@ -117,7 +118,7 @@ def fetch_final_response(
 
     A coordinator returns one whenever the other voters have been silent for 250 ms.
     """
-    request_id, deadline = secrets.randbits(64), time.monotonic() + TIMEOUT_SECONDS
+    request_id, deadline = secrets.randbits(64), time.monotonic() + RETRY_TIMEOUT_SECONDS
     while True:
         code, response = fetch_response(connection, method, message, request_id)
         if code not in (UNAVAILABLE, TIMEOUT, BUSY) or time.monotonic() > deadline:
