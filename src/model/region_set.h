@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <limits>
 #include <map>
-#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -17,7 +16,7 @@ namespace fidelis {
 std::span<const PositionRange> find_overlapping_ranges(std::span<const PositionRange> ranges,
                                                        PositionRange query);
 
-/// Genomic regions, sorted and merged per contig. Immutable, so copies share the ranges.
+/// Genomic regions, sorted and merged per contig. Immutable.
 class RegionSet {
  public:
   using RangesByContig = std::map<std::string, std::vector<PositionRange>, std::less<>>;
@@ -34,15 +33,14 @@ class RegionSet {
   std::span<const PositionRange> get_ranges(std::string_view contig) const;
 
   /// Keeps the contigs whose ranges are all empty.
-  const RangesByContig& get_contigs() const;
+  const RangesByContig& get_contigs() const { return ranges_; }
 
   /// Returns a cover of the regions that names every contig. It closes the smallest gaps until at
   /// most `max_gap_count` remain.
   std::vector<proto::Interval> make_coarse_intervals(size_t max_gap_count) const;
 
  private:
-  /// Null for no contig.
-  std::shared_ptr<const RangesByContig> ranges_;
+  RangesByContig ranges_;
 };
 
 }  // namespace fidelis
