@@ -1,7 +1,7 @@
 """WDR4: a node counts as down while its disk is unmounted, and keeps an erasure pending.
 
-A node's directory is copied onto a new disk, which is mounted over it. The node must move its hidden
-chunks, or refuse the copy until they are deleted.
+A node's directory is copied onto a new disk, which is mounted over it. The node must move its
+hidden chunks, or refuse the copy until they are deleted.
 Later the disk is unmounted and a batch is withdrawn.
 In the control the directory below the mount is empty. With --stopped-node the node does not run
 during the mount.
