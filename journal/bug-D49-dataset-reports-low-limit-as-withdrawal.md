@@ -1,10 +1,9 @@
 # D49: A dataset reports a low memory limit as a withdrawal
 
-Status: open.
+Status: fixed.
 
 - **Found by** the model that tested the part `budgets`.
 - **Symptom.** Each chunk raised `ConflictError` without a withdrawal, since M14's fix.
 - **Cause.** `open_pinned_view` takes every `kInvalidArgument` for a withdrawn name.
 - **Fix.** It checks the limit after that conversion. The chunk raises the error, not `open_dataset`, because the estimate is for its sites.
 - **Test.** `interfaces/dataset_reports_low_limit_as_withdrawal.py`.
-- **What remains.** dfb6900 has a fix. It was reverted, because it had had no review and no run of the whole suite.

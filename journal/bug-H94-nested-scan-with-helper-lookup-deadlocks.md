@@ -1,10 +1,9 @@
 # H94: A nested scan's callback deadlocks on a lookup in another thread
 
-Status: open.
+Status: fixed.
 
 - **Found by** the model that tested the part `budgets`.
 - **Symptom.** H67 again, at depth 2.
 - **Cause.** A worker that ran a nested callback counted as blocked twice, so `is_stalled` was never true.
 - **Fix.** Only a thread's outermost `BlockingScope` counts.
 - **Test.** `values/nested_scan_with_helper_lookup_deadlocks.py`.
-- **What remains.** dfb6900 has a fix. It was reverted, because it had had no review and no run of the whole suite.

@@ -24,3 +24,6 @@ Status: fixed.
 - **Cost.** Fewer threads below 32M for each. The estimate is a fit, so it refuses some limits that would just have held.
 - **Limits.** A query whose estimate is at most 64M accepts any limit, although a process takes 30 to 80 MiB: earlier releases accept
   limits such as 128K, and fault tests use them to keep a scan running. A library's thread pool and caches have their own settings.
+- **Failed machines.** The estimate per sample has since grown by a fifth. With 150,000 samples and 3 of 9 machines down, PGEN then took 117 MiB at 130M
+  and `calls` 144 at 135M, but `view` of 5 fields 258 to 302 at 196M. So its fields count more: it took 282 (`-Ou`) and 318 (`-Oz`, stopped after 22 s) at 260M,
+  and now needs 271M. These are single runs by hand; no script shows this case.

@@ -196,9 +196,11 @@ std::shared_ptr<void> limit_retained_memory(size_t size_bytes) {
   return {nullptr, [size_bytes](void*) { get_pool().remove_retention_limit(size_bytes); }};
 }
 
+bool is_mimalloc_linked() { return mi_option_set != nullptr; }
+
 void retain_freed_memory() {
   get_pool().keep_peak();
-  if (mi_option_set == nullptr) return;
+  if (!is_mimalloc_linked()) return;
   mi_option_set(mi_option_allow_decommit, 0);
   // Otherwise a new thread calls mprotect(2) each time that its heap grows.
   mi_option_set(mi_option_eager_commit_delay, 0);
@@ -206,12 +208,12 @@ void retain_freed_memory() {
 
 void delay_memory_return() {
   constexpr long kDelayMilliseconds = 5000;  // NOLINT(google-runtime-int)
-  if (mi_option_set != nullptr) mi_option_set(mi_option_decommit_delay, kDelayMilliseconds);
+  if (is_mimalloc_linked()) mi_option_set(mi_option_decommit_delay, kDelayMilliseconds);
 }
 
 void configure_heap_for_throughput() {
   retain_freed_memory();
-  if (mi_option_set != nullptr) mi_option_set(mi_option_large_os_pages, 1);
+  if (is_mimalloc_linked()) mi_option_set(mi_option_large_os_pages, 1);
 }
 
 }  // namespace fidelis

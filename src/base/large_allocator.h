@@ -25,6 +25,9 @@ std::shared_ptr<void> start_buffer_cache();
 /// if that is less than 64 MiB.
 std::shared_ptr<void> limit_retained_memory(size_t size_bytes);
 
+/// False in the libraries, which use their host program's allocator, and in sanitized builds.
+bool is_mimalloc_linked();
+
 /// Keeps released large memory up to the most that was in use, and makes mimalloc, if it is linked,
 /// keep freed memory. That saves the page faults of taking it again: 15% of a long scan's CPU time.
 /// It is off by default because the memory is then never returned, so call it in a process that

@@ -19,6 +19,8 @@ constexpr Duration kWakeTimeout = 10ms;
 
 /// The pool that has started this thread, or null.
 thread_local ThreadPool* worker_pool = nullptr;
+/// The BlockingScopes of this thread. They nest when it runs a task while it waits.
+thread_local unsigned blocking_depth = 0;
 
 /// Appends up to `count` threads to `threads`. Errors: kOutOfMemory.
 Status start_threads(size_t count, const auto& function, std::list<std::thread>& threads) {
@@ -41,14 +43,21 @@ unsigned get_cpu_count() {
                             cgroup_limit);
 }
 
+unsigned limit_thread_count(unsigned thread_count, size_t memory_limit_bytes) {
+  // A thread's scratch memory and heap take about a quarter of this.
+  constexpr size_t kLimitBytesPerThread = 32 << 20;
+  return std::min<size_t>(thread_count,
+                          std::max<size_t>(2, memory_limit_bytes / kLimitBytesPerThread));
+}
+
 ThreadPool::BlockingScope::BlockingScope() {
   if (worker_pool == nullptr) return;
   worker_pool->blocking_time_ = Clock::now();
-  ++worker_pool->blocking_thread_count_;
+  if (blocking_depth++ == 0) ++worker_pool->blocking_thread_count_;
 }
 
 ThreadPool::BlockingScope::~BlockingScope() {
-  if (worker_pool != nullptr) --worker_pool->blocking_thread_count_;
+  if (worker_pool != nullptr && --blocking_depth == 0) --worker_pool->blocking_thread_count_;
 }
 
 ThreadPool::ThreadPool(unsigned max_thread_count)

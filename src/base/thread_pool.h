@@ -17,6 +17,9 @@ namespace fidelis {
 /// Returns the number of CPUs that this process may run on, at most the CPU quota of its cgroup.
 unsigned get_cpu_count();
 
+/// Returns how many of `thread_count` threads `memory_limit_bytes` has room for.
+unsigned limit_thread_count(unsigned thread_count, size_t memory_limit_bytes);
+
 /// Runs tasks in submission order. Threads start on demand, so an unused pool costs nothing.
 /// Thread-safe. The submitter bounds the queue. The destructor runs the queued tasks and joins.
 class ThreadPool {

@@ -7,13 +7,6 @@
 
 namespace fidelis {
 
-unsigned limit_thread_count(unsigned thread_count, size_t memory_limit_bytes) {
-  // A thread's scratch memory and heap take about a quarter of this.
-  constexpr size_t kLimitBytesPerThread = 32 << 20;
-  return std::min<size_t>(thread_count,
-                          std::max<size_t>(2, memory_limit_bytes / kLimitBytesPerThread));
-}
-
 ScanClientOptions make_query_client_options(size_t memory_limit_bytes, unsigned thread_count) {
   constexpr size_t kMinIndexCacheBytes = 4 << 20;
   ScanClientOptions options{.thread_pool = std::make_shared<ThreadPool>(thread_count),

@@ -7,9 +7,6 @@
 /// Savings for a process that ends with its one query.
 namespace fidelis {
 
-/// Returns how many of `thread_count` threads `memory_limit_bytes` has room for.
-unsigned limit_thread_count(unsigned thread_count, size_t memory_limit_bytes);
-
 /// Returns options whose caches fit in `memory_limit_bytes` beside the query.
 ScanClientOptions make_query_client_options(size_t memory_limit_bytes, unsigned thread_count);
 

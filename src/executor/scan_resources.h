@@ -3,6 +3,7 @@
 #include <atomic>
 #include <tuple>
 
+#include "base/byte_budget.h"
 #include "base/large_allocator.h"
 #include "base/lru_cache.h"
 #include "executor/hedge_policy.h"
@@ -56,6 +57,8 @@ struct ScanResources {
   HedgePolicy hedge_policy;
   ReadSizer read_sizer;
   std::atomic<uint32_t> next_scan_id = 0;
+  /// Counts the threads of the scans that have a pool of their own.
+  ByteBudget private_thread_budget{options.thread_pool->get_max_thread_count()};
   /// One thread per running scan. They are kept, because a new thread's heap starts cold.
   ThreadPool control_pool{std::numeric_limits<unsigned>::max()};
   /// For blocking calls, which must not occupy a decode thread or a scan's control thread.

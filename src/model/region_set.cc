@@ -5,18 +5,20 @@
 namespace fidelis {
 namespace {
 
-std::vector<PositionRange> merge_ranges(std::vector<PositionRange> ranges) {
+void merge_ranges(std::vector<PositionRange>& ranges) {
   std::ranges::sort(ranges);
-  std::vector<PositionRange> merged;
-  for (const PositionRange& range : ranges) {
+  size_t merged_count = 0;
+  for (const PositionRange range : ranges) {
     if (range.end <= range.start) continue;
-    if (!merged.empty() && range.start <= merged.back().end) {
-      merged.back().end = std::max(merged.back().end, range.end);
+    if (merged_count > 0 && range.start <= ranges[merged_count - 1].end) {
+      ranges[merged_count - 1].end = std::max(ranges[merged_count - 1].end, range.end);
     } else {
-      merged.push_back({range.start <= 0 ? -1 : range.start, range.end});
+      ranges[merged_count++] = {range.start <= 0 ? -1 : range.start, range.end};
     }
   }
-  return merged;
+  const bool is_mostly_unused = merged_count < ranges.size() / 2;
+  ranges.resize(merged_count);
+  if (is_mostly_unused) ranges.shrink_to_fit();
 }
 
 /// Returns the smallest length such that at most `max_gap_count` gaps are longer.
@@ -39,22 +41,26 @@ std::span<const PositionRange> find_overlapping_ranges(std::span<const PositionR
           std::ranges::lower_bound(first, ranges.end(), query.end, {}, &PositionRange::start)};
 }
 
-RegionSet::RegionSet(RangesByContig ranges) : ranges_(std::move(ranges)) {
-  for (auto& [contig, contig_ranges] : ranges_) {
-    contig_ranges = merge_ranges(std::move(contig_ranges));
-  }
+RegionSet::RegionSet(RangesByContig ranges) {
+  for (auto& [contig, contig_ranges] : ranges) merge_ranges(contig_ranges);
+  ranges_ = std::make_shared<const RangesByContig>(std::move(ranges));
+}
+
+const RegionSet::RangesByContig& RegionSet::get_contigs() const {
+  static const RangesByContig kNoContigs;
+  return ranges_ ? *ranges_ : kNoContigs;
 }
 
 std::span<const PositionRange> RegionSet::get_ranges(std::string_view contig) const {
-  const auto found = ranges_.find(contig);
-  if (found == ranges_.end()) return {};
+  const auto found = get_contigs().find(contig);
+  if (found == get_contigs().end()) return {};
   return found->second;
 }
 
 std::vector<proto::Interval> RegionSet::make_coarse_intervals(size_t max_gap_count) const {
-  const int64_t max_closed_gap = find_max_closed_gap(ranges_, max_gap_count);
+  const int64_t max_closed_gap = find_max_closed_gap(get_contigs(), max_gap_count);
   std::vector<proto::Interval> intervals;
-  for (const auto& [contig, ranges] : ranges_) {
+  for (const auto& [contig, ranges] : get_contigs()) {
     for (size_t i = 0; i < std::max<size_t>(ranges.size(), 1); ++i) {
       // A contig without ranges is still named, so that a misspelled one is refused.
       const PositionRange range = ranges.empty() ? PositionRange{0, 1} : ranges[i];

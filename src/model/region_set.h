@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <limits>
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -16,7 +17,7 @@ namespace fidelis {
 std::span<const PositionRange> find_overlapping_ranges(std::span<const PositionRange> ranges,
                                                        PositionRange query);
 
-/// Genomic regions, sorted and merged per contig. Immutable.
+/// Genomic regions, sorted and merged per contig. Immutable, so copies share the ranges.
 class RegionSet {
  public:
   using RangesByContig = std::map<std::string, std::vector<PositionRange>, std::less<>>;
@@ -33,14 +34,15 @@ class RegionSet {
   std::span<const PositionRange> get_ranges(std::string_view contig) const;
 
   /// Keeps the contigs whose ranges are all empty.
-  const RangesByContig& get_contigs() const { return ranges_; }
+  const RangesByContig& get_contigs() const;
 
   /// Returns a cover of the regions that names every contig. It closes the smallest gaps until at
   /// most `max_gap_count` remain.
   std::vector<proto::Interval> make_coarse_intervals(size_t max_gap_count) const;
 
  private:
-  RangesByContig ranges_;
+  /// Null for no contig.
+  std::shared_ptr<const RangesByContig> ranges_;
 };
 
 }  // namespace fidelis

@@ -106,8 +106,11 @@ Result<proto::Interval> parse_region_column(const TableRow& row) {
 
 class RegionParser final : public IntervalParser {
  public:
-  RegionParser(std::string_view suffix, bool expects_bed)
-      : IntervalParser(suffix, expects_bed), is_vcf_(suffix == ".vcf") {}
+  RegionParser(std::string_view suffix, bool expects_bed,
+               std::function<void(proto::Interval)> visit_interval)
+      : IntervalParser(suffix, expects_bed),
+        is_vcf_(suffix == ".vcf"),
+        visit_interval_(std::move(visit_interval)) {}
 
   // A sample of a VCF file may have the name of a column.
   bool is_header(const TableHeader& header) const override {
@@ -122,11 +125,9 @@ class RegionParser final : public IntervalParser {
   Status parse_row(const TableRow& row) override {
     proto::Interval interval = FIDELIS_TRY(is_vcf_ ? parse_record(row) : parse_interval(row));
     if (interval.start() < interval.end() || !is_bed(row.header))
-      intervals_.push_back(std::move(interval));
+      visit_interval_(std::move(interval));
     return {};
   }
-
-  std::vector<proto::Interval> take_intervals() { return std::move(intervals_); }
 
  private:
   static Result<proto::Interval> parse_record(const TableRow& row) {
@@ -135,7 +136,7 @@ class RegionParser final : public IntervalParser {
   }
 
   bool is_vcf_;
-  std::vector<proto::Interval> intervals_;
+  const std::function<void(proto::Interval)> visit_interval_;
 };
 
 }  // namespace
@@ -271,10 +272,22 @@ Result<bool> IntervalParser::has_unnamed_end(const TableRow& row) {
 
 Result<std::vector<proto::Interval>> read_regions_file(const std::filesystem::path& path,
                                                        bool expects_bed) {
-  RegionParser parser(get_format_suffix(path), expects_bed);
+  std::vector<proto::Interval> intervals;
+  FIDELIS_TRY(visit_regions_file(path, expects_bed, [&](proto::Interval interval) {
+    intervals.push_back(std::move(interval));
+  }));
+  return intervals;
+}
+
+Status visit_regions_file(const std::filesystem::path& path, bool expects_bed,
+                          const std::function<void(proto::Interval)>& visit_interval) {
+  bool has_interval = false;
+  RegionParser parser(get_format_suffix(path), expects_bed, [&](proto::Interval interval) {
+    has_interval = true;
+    visit_interval(std::move(interval));
+  });
   FIDELIS_TRY(read_table(path, parser));
-  std::vector<proto::Interval> intervals = parser.take_intervals();
-  if (!intervals.empty()) return intervals;
+  if (has_interval) return {};
   return make_error(ErrorCode::kInvalidArgument, "regions file {} has no non-empty region",
                     path.string());
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "formats/tables/region_text.h"
 #include "formats/tables/table_reader.h"
 
@@ -9,6 +11,10 @@ namespace fidelis {
 /// IntervalParser. A file without a non-empty region is an error.
 Result<std::vector<proto::Interval>> read_regions_file(const std::filesystem::path& path,
                                                        bool expects_bed = false);
+
+/// As read_regions_file(), without keeping the intervals.
+Status visit_regions_file(const std::filesystem::path& path, bool expects_bed,
+                          const std::function<void(proto::Interval)>& visit_interval);
 
 /// The base of the tables in which each row has an interval.
 class IntervalParser : public TableParser {

@@ -29,10 +29,25 @@ std::vector<size_t> list_record_offsets(std::span<const ByteSpan> spans, size_t 
   return offsets;
 }
 
+std::vector<size_t> list_line_offsets(std::span<const ByteSpan> spans) {
+  std::vector<size_t> offsets;
+  size_t line_offset = 0;
+  size_t span_offset = 0;
+  for (const ByteSpan span : spans) {
+    const std::string_view text = view_as_text(span);
+    for (size_t end = text.find('\n'); end != std::string_view::npos;
+         end = text.find('\n', end + 1))
+      offsets.push_back(std::exchange(line_offset, span_offset + end + 1));
+    span_offset += span.size();
+  }
+  return offsets;
+}
+
 }  // namespace
 
 RecordWriter::RecordWriter(OutputFile file, const OutputFormat& format)
     : file_(std::move(file)),
+      is_bcf_(format.is_bcf),
       is_compressed_(format.compression_level.has_value()),
       is_uncompressed_bcf_(format.is_bcf && !is_compressed_) {
   if (const auto offset = file_.find_overwritable_offset(); offset && is_uncompressed_bcf_)
@@ -54,6 +69,10 @@ RecordWriter::Records RecordWriter::prepare_records(OutputBuffer buffer) const {
   // The write starts with the pending byte.
   if (is_uncompressed_bcf_ && file_.is_pipe())
     records.start_offsets = list_record_offsets(records.buffer.list_spans(), 1);
+  if (is_compressed_) {
+    const std::vector<ByteSpan> spans = records.buffer.list_spans();
+    records.start_offsets = is_bcf_ ? list_record_offsets(spans, 0) : list_line_offsets(spans);
+  }
   return records;
 }
 

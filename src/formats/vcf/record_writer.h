@@ -15,7 +15,7 @@ class RecordWriter {
  public:
   struct Records {
     OutputBuffer buffer;
-    /// Of each record, if the output is uncompressed BCF in a pipe.
+    /// Of each record, if the output is compressed, or uncompressed BCF in a pipe.
     std::vector<size_t> start_offsets;
   };
 
@@ -34,6 +34,7 @@ class RecordWriter {
   Status write_spans(std::vector<ByteSpan> spans, std::span<const size_t> start_offsets);
 
   const OutputFile file_;
+  const bool is_bcf_;
   const bool is_compressed_;
   const bool is_uncompressed_bcf_;
   /// Of the major version of uncompressed BCF, in a file that can be overwritten.

@@ -455,13 +455,14 @@ Result<View> open_pinned_view(ScanClient& client, ScanRequest request, const Vie
   request.contig_order = snapshot.contig_order;
   request.stored_ploidy_batch_names = snapshot.stored_ploidy_batch_names;
   request.key_versions = snapshot.key_versions;
-  Result<View> view = open_view(client, request, options);
+  Result<View> view = plan_view(client, request, options);
   // Every name and key of the request was valid for the snapshot.
   if (view.has_code(ErrorCode::kNotFound) || view.has_code(ErrorCode::kInvalidArgument)) {
     return make_error(ErrorCode::kConflict, "selected data has been withdrawn: {}",
                       view.get_error().message);
   }
   if (!view) return view;
+  FIDELIS_TRY(check_view_memory(*view, options));
   PinnedSnapshot current = pin_snapshot(*view);
   if (current.sample_digest != snapshot.sample_digest) {
     return Error{ErrorCode::kConflict, "a selected sample or batch has been withdrawn"};

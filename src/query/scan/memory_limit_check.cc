@@ -10,8 +10,10 @@ namespace {
 constexpr uint64_t kProcessBytes = 32 << 20;
 /// A header may define many more fields than a record has.
 constexpr uint64_t kMaxFieldCount = 5;
-/// Any process takes about this much, so a lower limit only asks for the smallest buffers.
-constexpr uint64_t kMinProcessLimitBytes = 64 << 20;
+/// A region, its two edges, and its copy with context.
+constexpr uint64_t kRegionBytes = 80;
+/// Reads from other sources take more per sample, and a machine may fail at any time.
+constexpr double kDegradedFactor = 1.2;
 
 /// The sites from which a scan takes all of SampleMemory::long_scan_bytes and field_bytes.
 constexpr double kLongScanSiteCount = 2560;
@@ -25,28 +27,51 @@ double estimate_sample_size(const SampleMemory& memory, uint64_t field_count, do
              further_count * memory.field_bytes * std::min(1.0, site_count / kFullUnitSiteCount));
 }
 
+uint64_t estimate_long_name_bytes(const ScanBatch& batch, const SampleMemory& memory) {
+  constexpr size_t kShortNameBytes = 8;
+  uint64_t size_bytes = 0;
+  for (const std::string_view name : batch.sample_names)
+    size_bytes += name.size() - std::min(name.size(), kShortNameBytes);
+  return static_cast<uint64_t>(size_bytes * memory.name_copy_count);
+}
+
 }  // namespace
 
 Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMemory& memory) {
   uint64_t sample_count = 0;
-  uint64_t size_bytes = kProcessBytes;
+  uint64_t sample_bytes = 0;
+  uint64_t degraded_bytes = 0;
+  SampleMemory degraded_memory = memory;
+  degraded_memory.field_bytes += memory.degraded_field_bytes;
   for (size_t index = 0; const ScanBatch& batch : scan.get_snapshot().batches) {
     const uint64_t site_count = scan.estimate_site_count(index++);
     if (site_count == 0 || (batch.field_ids.empty() && !memory.runs_tasks)) continue;
     sample_count += batch.sample_indexes.size();
-    size_bytes +=
-        static_cast<uint64_t>(batch.sample_indexes.size() *
-                              estimate_sample_size(memory, batch.field_ids.size(), site_count));
+    const uint64_t name_bytes = estimate_long_name_bytes(batch, memory);
+    const auto estimate_batch_size = [&](const SampleMemory& model) {
+      return name_bytes +
+             static_cast<uint64_t>(batch.sample_indexes.size() *
+                                   estimate_sample_size(model, batch.field_ids.size(), site_count));
+    };
+    sample_bytes += estimate_batch_size(memory);
+    degraded_bytes += estimate_batch_size(degraded_memory);
   }
-  if (size_bytes <= std::max(limit_bytes, kMinProcessLimitBytes) ||
+  const uint64_t region_bytes = scan.count_regions() * kRegionBytes;
+  const uint64_t size_bytes =
+      kProcessBytes + region_bytes + static_cast<uint64_t>(degraded_bytes * kDegradedFactor);
+  if (size_bytes <= limit_bytes ||
+      kProcessBytes + region_bytes + sample_bytes <= kMinProcessLimitBytes ||
       limit_bytes == ScanRequest().memory_limit_bytes) {
     return {};
   }
   const uint64_t min_limit_mebibytes = (size_bytes >> 20) + 1;
+  const bool names_regions = region_bytes > sample_bytes;
+  const std::string_view noun = names_regions ? "region" : "sample";
   return make_error(ErrorCode::kInvalidArgument,
-                    "the memory limit of {} bytes is too low for sample_count={}; use at least "
-                    "--memory-limit {}M (memory_limit_bytes={}), or select fewer samples",
-                    limit_bytes, sample_count, min_limit_mebibytes, min_limit_mebibytes << 20);
+                    "the memory limit of {} bytes is too low for {}_count={}; use at least "
+                    "--memory-limit {}M (memory_limit_bytes={}), or select fewer {}s",
+                    limit_bytes, noun, names_regions ? scan.count_regions() : sample_count,
+                    min_limit_mebibytes, min_limit_mebibytes << 20, noun);
 }
 
 }  // namespace fidelis

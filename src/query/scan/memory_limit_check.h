@@ -4,6 +4,9 @@
 
 namespace fidelis {
 
+/// Any process takes about this much, so a lower limit only asks for the smallest buffers.
+inline constexpr uint64_t kMinProcessLimitBytes = 64 << 20;
+
 /// The part of a memory limit that each selected sample needs, which no stage can reduce.
 struct SampleMemory {
   /// Its name, its ploidy and its cell in one row.
@@ -14,12 +17,16 @@ struct SampleMemory {
   double field_bytes = 0;
   /// The consumer reads the tiles although the scan has no fields.
   bool runs_tasks = false;
+  /// The copies of each byte of its name past the eighth.
+  double name_copy_count = 3;
+  /// What failed machines add to `field_bytes`, beyond their usual factor.
+  double degraded_field_bytes = 0;
 };
 
 // Fitted to the peaks in journal/bug-M14-low-limit-is-exceeded.md.
 inline constexpr SampleMemory kBlockSampleMemory = {70, 240, 170};
-inline constexpr SampleMemory kRecordSampleMemory = {190, 380, 190};
-inline constexpr SampleMemory kArraySampleMemory = {320, 300, 200};
+inline constexpr SampleMemory kRecordSampleMemory = {190, 380, 190, false, 5.5, 110};
+inline constexpr SampleMemory kArraySampleMemory = {320, 300, 200, false, 5.5};
 inline constexpr SampleMemory kCountSampleMemory = {0, 240, 0, true};
 inline constexpr SampleMemory kCarrierSampleMemory = {210, 70, 0, true};
 inline constexpr SampleMemory kCallSampleMemory = {200, 400, 0, true};

@@ -10,6 +10,7 @@ namespace {
 RegionSet::RangesByContig list_edges(const RegionSet& regions) {
   RegionSet::RangesByContig edges;
   for (const auto& [contig, ranges] : regions.get_contigs()) {
+    if (ranges.size() > 1) edges[contig].reserve(2 * ranges.size());
     for (const auto [start, end] : ranges) {
       if (start > 0) edges[contig].push_back({start, start + 1});
       if (end != PositionRange().end) edges[contig].push_back({end - 1, end});

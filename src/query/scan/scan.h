@@ -29,6 +29,8 @@ class Scan {
   const ScanSnapshot& get_snapshot() const;
   /// Assumes evenly spaced sites.
   uint64_t estimate_site_count(size_t batch_index) const;
+  /// Returns the number of disjoint ranges that the scan selects; 0 without regions.
+  uint64_t count_regions() const;
 
   /// Makes each block include its context (see RowBlock). Call it before run_scan().
   void include_context();

@@ -10,6 +10,7 @@
 #include "base/large_allocator.h"
 #include "query/scan/field_redactor.h"
 #include "query/scan/info_recounter.h"
+#include "query/scan/memory_limit_check.h"
 #include "query/scan/pipeline/batch_prefetcher.h"
 #include "query/scan/pipeline/block_builder.h"
 #include "query/scan/pipeline/block_splitter.h"
@@ -87,7 +88,7 @@ ScanExecution::ScanExecution(ScanResources& resources, ScanRequest request, Scan
       start_time_(start_time),
       blocks_(
           [this](std::function<void()> task) {
-            loop_->submit_task(*resources_.options.thread_pool, std::move(task));
+            loop_->submit_task(get_block_pool(), std::move(task));
           },
           request_.is_ordered ? ResultOrder::kSubmission : ResultOrder::kCompletion),
       slab_sizes_(snapshot_.batches.size()) {}
@@ -97,6 +98,14 @@ uint64_t ScanExecution::estimate_site_count(size_t batch_index) const {
   for (const GroupPlan& group : plans_[batch_index].groups)
     site_count += group.estimated_site_count;
   return site_count;
+}
+
+uint64_t ScanExecution::count_regions() const {
+  if (!request_.regions) return 0;
+  uint64_t region_count = 0;
+  for (const auto& [contig, ranges] : request_.regions->get_contigs())
+    region_count += ranges.size();
+  return region_count;
 }
 
 void ScanExecution::pack_genotypes() {
@@ -136,12 +145,27 @@ double ScanExecution::run_stage(const Function& function) {
   return read_thread_cpu_seconds() - start_seconds;
 }
 
+std::shared_ptr<void> ScanExecution::create_private_pool() {
+  // glibc keeps freed memory in a heap per thread, so limiting only the concurrent blocks of a
+  // shared pool would not help.
+  const unsigned max_thread_count = resources_.options.thread_pool->get_max_thread_count();
+  const unsigned thread_count = limit_thread_count(
+      max_thread_count, request_.memory_limit_bytes / (is_mimalloc_linked() ? 1 : 2));
+  if (thread_count == max_thread_count || request_.memory_limit_bytes < kMinProcessLimitBytes)
+    return nullptr;
+  std::shared_ptr<void> reservation =
+      resources_.private_thread_budget.try_reserve_bytes(thread_count);
+  if (reservation) private_pool_ = std::make_unique<ThreadPool>(thread_count);
+  return reservation;
+}
+
 Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
                                    const ProgressCallback& progress) {
   FIDELIS_CHECK(!std::exchange(has_run_, true));
   loop_->register_waiting_thread();
+  const std::shared_ptr<void> thread_reservation = create_private_pool();
   limits_ = choose_scan_limits(plans_, request_.memory_limit_bytes, snapshot_.nodes.size(),
-                               resources_.options.thread_pool->get_max_thread_count());
+                               get_block_pool().get_max_thread_count());
   limits_.row_model.splits_alleles = expects_split_rows_;
   if (snapshot_.recount_snapshot) {
     recounter_ = FIDELIS_TRY(catch_allocation_failure([&]() -> Result<decltype(recounter_)> {
@@ -169,6 +193,7 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
   if (recounter_) recounter_->cancel_counts();
   if (redactor_) redactor_->cancel_reads();
   drain_tasks();
+  private_pool_.reset();
   recounter_.reset();
   redactor_.reset();
   stats_.has_withdrawn_samples = status.has_code(ErrorCode::kConflict);
@@ -192,7 +217,7 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
     queues.push_back(&streams.back().get_rows());
   }
 
-  const size_t thread_count = resources_.options.thread_pool->get_max_thread_count();
+  const size_t thread_count = get_block_pool().get_max_thread_count();
   while (blocks_.get_status()) {
     uint64_t site_count = 0;
     for (size_t i = 0; i < streams.size(); ++i) {
@@ -279,7 +304,7 @@ Result<BlockResult> ScanExecution::run_block(uint64_t sequence_number, BlockSlic
 Status ScanExecution::process_block(uint64_t sequence_number, BlockSlices slices,
                                     const Scan::ProcessFunction& process,
                                     BlockResult& result) const {
-  ThreadPool& thread_pool = *resources_.options.thread_pool;
+  ThreadPool& thread_pool = get_block_pool();
   if (redactor_) FIDELIS_TRY(redactor_->shorten_spans(slices));
   RowBlock block = FIDELIS_TRY(
       build_row_block(plans_, schemas_, std::exchange(slices, {}), thread_pool,

@@ -45,6 +45,7 @@ class ScanExecution {
   const ScanSnapshot& get_snapshot() const { return snapshot_; }
   const ScanStats& get_stats() const { return stats_; }
   uint64_t estimate_site_count(size_t batch_index) const;
+  uint64_t count_regions() const;
   void include_context() { includes_context_ = true; }
   void expect_split_rows() { expects_split_rows_ = includes_context_; }
   void pack_genotypes();
@@ -61,6 +62,12 @@ class ScanExecution {
   /// Stops the scan if `function` fails to allocate memory. Returns its CPU seconds.
   template <typename Function>
   double run_stage(const Function& function);
+  /// Sets `private_pool_` if the memory limit has no room for all of the client's threads. Returns
+  /// the reservation of its threads.
+  std::shared_ptr<void> create_private_pool();
+  ThreadPool& get_block_pool() const {
+    return private_pool_ ? *private_pool_ : *resources_.options.thread_pool;
+  }
   void run_control_thread(const Scan::ProcessFunction& process);
   void submit_block(BlockSlices slices, const Scan::ProcessFunction& process);
   Result<BlockResult> run_block(uint64_t sequence_number, BlockSlices slices,
@@ -89,6 +96,7 @@ class ScanExecution {
   std::atomic<bool> has_undecided_block_ = false;
   std::atomic<uint64_t> empty_block_count_ = 0;
   ScanLimits limits_;
+  std::unique_ptr<ThreadPool> private_pool_;
   const std::shared_ptr<EventLoop> loop_ = std::make_shared<EventLoop>();
   /// Its status is the outcome of the scan.
   OrderedStage<BlockResult> blocks_;

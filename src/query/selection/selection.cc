@@ -47,14 +47,18 @@ Result<std::optional<RegionSet>> resolve_rows(Session& session, const Selection&
                       "regions, a regions file and genes exclude each other");
   }
   const std::string freeze_name = selection.freeze_name.value_or("");
-  const Intervals intervals = FIDELIS_TRY(
-      selection.regions        ? resolve_regions(session, *selection.regions, freeze_name)
-      : selection.regions_file ? read_regions_file(*selection.regions_file)
-                               : find_gene_intervals(session, *selection.gene_names, freeze_name));
   RegionSet::RangesByContig ranges;
-  for (const proto::Interval& interval : intervals) {
+  const auto add_interval = [&](const proto::Interval& interval) {
     const int64_t start = interval.end() == 0 ? -1 : static_cast<int64_t>(interval.start());
     ranges[interval.contig()].push_back({start, static_cast<int64_t>(interval.end())});
+  };
+  if (selection.regions_file) {
+    FIDELIS_TRY(visit_regions_file(*selection.regions_file, /*expects_bed=*/false, add_interval));
+  } else {
+    const Intervals intervals = FIDELIS_TRY(
+        selection.regions ? resolve_regions(session, *selection.regions, freeze_name)
+                          : find_gene_intervals(session, *selection.gene_names, freeze_name));
+    std::ranges::for_each(intervals, add_interval);
   }
   return RegionSet(std::move(ranges));
 }

@@ -2,8 +2,10 @@
 
 #include <atomic>
 
+#include "executor/scan_resources.h"
 #include "formats/vcf/bgzf_compressor.h"
 #include "formats/vcf/record_writer.h"
+#include "formats/vcf/segment_compressor.h"
 #include "query/scan/matrix_scan.h"
 #include "query/scan/memory_limit_check.h"
 #include "query/view/bcf_block.h"
@@ -15,15 +17,11 @@ namespace {
 
 constexpr size_t kMaxInitialBytes = 64 << 20;
 
-OutputBuffer compress_output(OutputBuffer buffer, const OutputFormat& format) {
-  if (!format.compression_level) return buffer;
-  return compress_bgzf(buffer, *format.compression_level);
-}
-
 OutputBuffer format_header(const OutputHeader& header, const OutputFormat& format) {
   OutputBuffer buffer;
   format.is_bcf ? append_bcf_header(header, buffer) : append_vcf_header(header, buffer);
-  return compress_output(std::move(buffer), format);
+  if (!format.compression_level) return buffer;
+  return compress_bgzf(buffer, *format.compression_level);
 }
 
 /// `row_size_estimate` passes from block to block, and saves the copies of a growing buffer.
@@ -34,14 +32,54 @@ Result<OutputBuffer> format_block(const ViewPlan& plan, const RowBlock& block,
   buffer.reserve_bytes(std::min(kMaxInitialBytes, row_size_estimate * block.row_count * 5 / 4));
   FIDELIS_TRY((format.is_bcf ? append_bcf_block : append_vcf_block)(plan, block, buffer));
   row_size_estimate = buffer.get_copied_size() / block.row_count;
-  if (format.is_bcf && format.compression_level && !format.has_explicit_level)
-    return compress_bcf_records(buffer);
-  return compress_output(std::move(buffer), format);
+  return buffer;
+}
+
+Status write_records(const View& view, const OutputFormat& format, RecordWriter& writer,
+                     const ProgressCallback& progress) {
+  std::optional<SegmentCompressor> compressor;
+  if (format.compression_level) {
+    // Two segments, or a record.
+    const size_t thread_bytes =
+        std::max<size_t>(2 << 20, 32 * view.plan.header.sample_names.size());
+    compressor.emplace(
+        format, *view.thread_pool,
+        std::min(view.memory_limit_bytes / 20,
+                 thread_bytes * view.thread_pool->get_max_thread_count()),
+        [&](OutputBuffer buffer) { return writer.write_records({std::move(buffer)}); });
+  }
+  std::atomic<size_t> row_size_estimate = 0;
+  const Status status = view.scan->run_scan<RecordWriter::Records>(
+      [&](RowBlock& block) -> Result<RecordWriter::Records> {
+        return writer.prepare_records(
+            FIDELIS_TRY(format_block(view.plan, block, format, row_size_estimate)));
+      },
+      [&](RecordWriter::Records records) {
+        return compressor ? compressor->add_records(std::move(records))
+                          : writer.write_records(records);
+      },
+      progress);
+  const Status flush_status = compressor ? compressor->flush_records() : Status();
+  return status ? flush_status : status;
 }
 
 }  // namespace
 
 Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOptions& options) {
+  View view = FIDELIS_TRY(plan_view(client, std::move(request), options));
+  FIDELIS_TRY(check_view_memory(view, options));
+  return view;
+}
+
+Status check_view_memory(const View& view, const ViewOptions& options) {
+  if (!options.reads_records) return {};
+  if (!options.reads_cells())
+    return check_memory_limit(*view.scan, view.memory_limit_bytes, {0, 0});
+  return check_memory_limit(*view.scan, view.memory_limit_bytes,
+                            options.returns_arrays ? kArraySampleMemory : kRecordSampleMemory);
+}
+
+Result<View> plan_view(ScanClient& client, ScanRequest request, const ViewOptions& options) {
   if (options.matrix.mask.has_minimum() && !options.reads_genotypes()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--min-gq and --min-dp change only GT, which is not among the fields");
@@ -58,11 +96,6 @@ Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOption
   auto [scan, matrix] = FIDELIS_TRY(open_matrix_scan(client, std::move(request), options.matrix,
                                                      options.row_form, use, converts_genotypes));
   FIDELIS_TRY(check_view_info_keys(scan->get_snapshot(), options));
-  if (use == MatrixUse::kCalls) {
-    FIDELIS_TRY(
-        check_memory_limit(*scan, memory_limit_bytes,
-                           options.returns_arrays ? kArraySampleMemory : kRecordSampleMemory));
-  }
   ViewPlan plan = make_view_plan(scan->get_snapshot(), std::move(matrix), options, sample_order);
   // make_column_batch() needs columns only to convert LGT, and to find the no-calls beside LEN.
   if (plan.site_mode != SiteMode::kMerged && !plan.batches.empty() &&
@@ -70,7 +103,8 @@ Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOption
       !plan.matrix->batches[0].schema.fields.block_length) {
     scan->omit_cell_columns();
   }
-  return View{std::move(scan), std::move(plan), memory_limit_bytes};
+  return View{std::move(scan), std::move(plan), memory_limit_bytes,
+              client.get_resources().options.thread_pool.get()};
 }
 
 Status write_view(const View& view, const OutputOptions& options,
@@ -83,18 +117,8 @@ Status write_view(const View& view, const OutputOptions& options,
   if (options.includes_header) {
     FIDELIS_TRY(writer.write_header(format_header(view.plan.header, options.format)));
   }
-  Status status;
-  std::atomic<size_t> row_size_estimate = 0;
-  if (options.includes_records) {
-    status = view.scan->run_scan<RecordWriter::Records>(
-        [&](RowBlock& block) -> Result<RecordWriter::Records> {
-          return writer.prepare_records(
-              FIDELIS_TRY(format_block(view.plan, block, options.format, row_size_estimate)));
-        },
-        [&](const RecordWriter::Records& records) { return writer.write_records(records); },
-        progress);
-  }
-  return writer.finish_output(status);
+  return writer.finish_output(
+      options.includes_records ? write_records(view, options.format, writer, progress) : Status());
 }
 
 }  // namespace fidelis

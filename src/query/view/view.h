@@ -16,11 +16,17 @@ struct View {
   ViewPlan plan;
   /// That of the scan's request.
   uint64_t memory_limit_bytes = 0;
+  /// That of the scan's client.
+  ThreadPool* thread_pool = nullptr;
 };
 
 /// `request` has the selection and the layout; its `sample_names` give the output order.
-/// Errors: those of open_matrix_scan().
+/// Errors: those of open_matrix_scan() and check_memory_limit().
 Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOptions& options);
+
+/// The two steps of open_view(), for a caller that must distinguish their errors.
+Result<View> plan_view(ScanClient& client, ScanRequest request, const ViewOptions& options);
+Status check_view_memory(const View& view, const ViewOptions& options);
 
 struct OutputOptions {
   /// "-" is stdout.
