@@ -20,8 +20,6 @@ from harness.stored_deployment import (
     run_as_stored_user,
 )
 
-FORMAT_2_DIRECTORY = REPOSITORY_DIRECTORY / "tests" / "fixtures" / "format-2"
-
 
 @pytest.fixture(params=["format-1"])
 def fixture_directory(request):
@@ -92,17 +90,20 @@ def test_catalog_is_recovered_from_the_stored_records(stored_cluster, fixture_di
 
 
 @pytest.fixture
-def format_2_directory(tmp_path_factory):
+def deployment_directory(tmp_path_factory, fixture_directory):
     """The stopped cluster of tests/fixtures/write_format_2_cluster.py."""
     directory = tmp_path_factory.mktemp("cluster")
-    restore_deployment(FORMAT_2_DIRECTORY / "cluster.tar.xz", directory)
+    restore_deployment(fixture_directory / "cluster.tar.xz", directory)
     with lock_fixed_ports():
         yield directory
 
 
-def test_format_2_is_read_repaired_and_recovered(format_2_directory, start_cluster):
-    expected = read_json(FORMAT_2_DIRECTORY / "expected.json.gz")
-    cluster = start_cluster(format_2_directory, machine_count=8)
+@pytest.mark.parametrize("fixture_directory", ["format-2", "format-3"], indirect=True)
+def test_stored_deployment_is_read_repaired_and_recovered(
+    deployment_directory, fixture_directory, start_cluster
+):
+    expected = read_json(fixture_directory / "expected.json.gz")
+    cluster = start_cluster(deployment_directory, machine_count=8)
     run_as_user = functools.partial(run_as_stored_user, cluster)
 
     def assert_store_is_whole(position_layout="position"):

@@ -47,6 +47,8 @@ def archive_deployment(directory: Path, archive_path: Path) -> None:
         run_program("cp", "--sparse=always", path, directory / "sparse")
         (directory / "sparse").replace(path)
     options = ["--sparse", "--sort=name", "--owner=0", "--group=0", "--exclude=./logs"]
+    # A node's location file describes the mounts of the machine that wrote the archive.
+    options.append("--exclude=*.location")
     run_program("tar", "-cJf", archive_path, *options, "-C", directory, ".")
 
 
