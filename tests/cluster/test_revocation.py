@@ -204,6 +204,21 @@ def test_revoked_etcd_key_cannot_write_and_a_lost_host_is_replaced(cluster):
     wait_until(write_key)
 
 
+def test_cluster_up_waits_until_running_servers_accept_a_new_key(start_cluster):
+    cluster = start_cluster(machine_count=10)
+    for machine in cluster.get_machine_names()[-3:]:
+        directory = cluster.directory / "config" / machine
+        cluster.run_command("user", "revoke", f"--machine={machine}")
+        wait_until(lambda path=directory / "server": call_servers(cluster, path) == [None, None])
+        cluster.wipe_machines([machine])
+        # The voters restart for a revocation. After that, `cluster up` has only the keys to await.
+        cluster.start_cluster("--only=machine-00")
+        for path in directory.glob("*.key"):
+            path.unlink()
+        cluster.start_cluster("--only=machine-00")
+        assert call_servers(cluster, directory / "server") == [0, 0]
+
+
 def test_last_four_running_voters_restart_for_a_revocation(start_cluster, tmp_path):
     cluster = start_cluster()
     cluster.ingest_batch("first", COHORT.write_batch(tmp_path), wait=True)

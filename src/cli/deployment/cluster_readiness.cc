@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
+#include "base/running_clock.h"
 #include "cli/standard_streams.h"
 #include "etcd/etcd_config.h"
 #include "proto/coordinator.pb.h"
@@ -15,6 +17,9 @@ namespace fidelis {
 namespace {
 
 constexpr Duration kCallTimeout = 5s;
+/// A server whose disk is full or read-only loads its keys, but cannot record that it has.
+constexpr Duration kKeyReloadTimeout = 5s;
+constexpr Duration kKeyPollInterval = 50ms;
 
 template <typename Response, typename Request>
 Result<Response> call_server(Session& session, const ServerProcess& server) {
@@ -69,23 +74,50 @@ Status check_maintenance(Session& session, const std::vector<ServerProcess>& ser
   return check_live_nodes(nodes, servers);
 }
 
+/// Returns the readable states of the machine's servers.
+std::vector<proto::AccessState> read_access_states(const std::filesystem::path& machine_directory,
+                                                   const std::string& cluster_id) {
+  std::vector<proto::AccessState> states;
+  const auto add_state = [&](const std::filesystem::path& data_directory) {
+    proto::AccessState state;
+    if (!read_message_file(data_directory / "access_state", cluster_id, state)) return;
+    states.push_back(std::move(state));
+  };
+  // The coordinator's data directory contains those of the nodes.
+  add_state(machine_directory);
+  std::error_code error;
+  for (const auto& node :
+       std::filesystem::directory_iterator(machine_directory / "chunks", error)) {
+    add_state(node);
+  }
+  return states;
+}
+
 std::set<std::string> read_revoked_fingerprints(const std::filesystem::path& root,
                                                 const std::string& cluster_id) {
   std::set<std::string> fingerprints;
-  const auto add_fingerprints = [&](const std::filesystem::path& data_directory) {
-    proto::AccessState state;
-    if (!read_message_file(data_directory / "access_state", cluster_id, state)) return;
-    for (const auto& key : state.revocations().keys()) fingerprints.insert(key.fingerprint());
-  };
   std::error_code error;
   for (const auto& machine : std::filesystem::directory_iterator(root / "machines", error)) {
-    // The coordinator's data directory contains those of the nodes.
-    add_fingerprints(machine);
-    for (const auto& node : std::filesystem::directory_iterator(machine.path() / "chunks", error)) {
-      add_fingerprints(node);
+    for (const proto::AccessState& state : read_access_states(machine, cluster_id)) {
+      for (const auto& key : state.revocations().keys()) fingerprints.insert(key.fingerprint());
     }
   }
   return fingerprints;
+}
+
+/// Whether the servers of the machine of `server` have every key of its `listed_keys`.
+bool has_loaded_listed_keys(const ServerProcess& server, const std::string& cluster_id) {
+  proto::AccessList list;
+  if (!read_message_file(server.config_file.parent_path() / "listed_keys", cluster_id, list)) {
+    return true;
+  }
+  for (const auto& state : read_access_states(server.pid_file.parent_path(), cluster_id)) {
+    std::set<std::string> absent_fingerprints;
+    for (const auto& key : list.keys()) absent_fingerprints.insert(key.fingerprint());
+    for (const auto& key : state.setup_list().keys()) absent_fingerprints.erase(key.fingerprint());
+    if (!absent_fingerprints.empty()) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -106,6 +138,19 @@ Status check_cluster_readiness(Session& session, const std::vector<ServerProcess
         call_server<proto::GetNodeStatsResponse, proto::GetNodeStatsRequest>(session, server));
   }
   return check_maintenance(session, servers);
+}
+
+void wait_for_listed_keys(const std::string& cluster_id,
+                          const std::vector<ServerProcess>& servers) {
+  const RunningClock clock;
+  const TimePoint deadline = clock.get_time() + kKeyReloadTimeout;
+  std::set<std::string> machines;
+  for (const ServerProcess& server : servers) {
+    if (!machines.insert(server.machine).second) continue;
+    while (clock.get_time() < deadline && !has_loaded_listed_keys(server, cluster_id)) {
+      std::this_thread::sleep_for(kKeyPollInterval);
+    }
+  }
 }
 
 std::vector<ServerProcess> exclude_revoked_servers(const std::filesystem::path& root,

@@ -19,4 +19,7 @@ std::vector<ServerProcess> exclude_revoked_servers(const std::filesystem::path& 
                                                    const std::string& cluster_id,
                                                    std::vector<ServerProcess> servers);
 
+/// Waits, for at most 5 s, until the running `servers` have reloaded a changed `listed_keys`.
+void wait_for_listed_keys(const std::string& cluster_id, const std::vector<ServerProcess>& servers);
+
 }  // namespace fidelis

@@ -143,8 +143,11 @@ class ServerLauncher {
     while (true) {
       const Duration elapsed_time = clock.get_time() - start_time;
       const Status status = check_cluster_readiness(*session, awaited_servers);
-      // A copy that was started at the same time may be the one that has answered.
-      if (status) return check_port_ownership(root_, servers_);
+      if (status) {
+        wait_for_listed_keys(cluster_id, awaited_servers);
+        // A copy that was started at the same time may be the one that has answered.
+        return check_port_ownership(root_, servers_);
+      }
       if (status.has_code(ErrorCode::kFailedPrecondition) && elapsed_time > kRecoveryWarningDelay) {
         print_diagnostic("warning: the processes run, but the catalog does not serve: {}\n",
                          status.get_error().message);
