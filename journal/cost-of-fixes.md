@@ -13,3 +13,17 @@ records had the same digest in all 8 runs.
 
 All ranges overlap. The queries are short, have one user, and read new batches without withdrawals. So this says nothing of
 uneven traffic, real disks, or the correction of earlier batches, whose costs are in the files of W13, W26 and W29.
+
+## All fixes
+
+The same benchmark, three times for each commit, alternately:
+
+| Each run | 727122b | ab40ec9 | Ratio of the medians |
+|---|---|---|---|
+| Ingest, s | 8.77, 6.64, 6.34 | 7.16, 6.74, 7.00 | 1.05 |
+| Gene, ms | 56.8, 50.8, 50.5 | 52.2, 52.1, 51.1 | 1.03 |
+| Genome, ms | 42.7, 39.2, 39.4 | 45.4, 44.8, 44.7 | 1.14 |
+| Lookup, ms | 32.5, 32.2, 31.9 | 34.3, 34.7, 30.8 | 1.07 |
+
+Only the genome's ranges do not overlap. Each commit's digests were the same in its three runs, but those of the gene and the genome
+differ between the commits. The cause is not confirmed.
