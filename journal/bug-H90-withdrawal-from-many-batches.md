@@ -10,3 +10,4 @@ Status: fixed.
 - **Cost.** If the catalog stops after the dry run, such a withdrawal fails later.
 - **Options.** Concurrent writes would end the rule that a gap among the records is a loss. Continuing after 4 of 7 copies would
   leave new records with fewer. Neither was built.
+- **What remains.** The repeat of an interrupted withdrawal gets only the least timeout, 30 s. This comes from reading the code.
