@@ -22,7 +22,7 @@ The attempts ran at a load average of 70 to 500 on 32 cores. A pytest plugin sto
 ## The count
 
 A count rightly decodes a tile itself when its nodes do not answer for seconds, and the test then fails. A version that repeated the count
-after a fallback was less strict, and was withdrawn.
+after a fallback was less strict, and was withdrawn. `interfaces/count_test_fails_while_nodes_stall.py` shows the failure, and is expected to fail.
 
 ## The totals
 
