@@ -18,38 +18,75 @@ constexpr size_t kMaxSubstringSearchCount = 16;
 /// A name of up to this many digits cannot be distinguished from a year or a threshold.
 constexpr size_t kMaxAmbiguousDigitCount = 6;
 
-bool is_definition(const HeaderLine& line) {
+/// Both arguments are views of one string.
+bool is_subrange(std::string_view inner, std::string_view outer) {
+  return !outer.empty() && outer.data() <= inner.data() &&
+         inner.data() + inner.size() <= outer.data() + outer.size();
+}
+
+std::string_view take_prefix(std::string_view text, std::string_view characters) {
+  return text.substr(0, text.find_first_not_of(characters));
+}
+
+/// Returns the value of `attribute` in a redacted definition, or nothing if records can be read
+/// without it. Only an ID keeps arbitrary text.
+std::optional<std::string_view> redact_attribute(const HeaderAttribute& attribute) {
+  constexpr auto kNumbers =
+      std::to_array<std::string_view>({"A", "R", "G", "LA", "LR", "LG", "P", "M"});
+  constexpr auto kTypes =
+      std::to_array<std::string_view>({"Integer", "Float", "Flag", "Character", "String"});
+  const auto& [name, value] = attribute;
+  const std::string_view digits = take_prefix(value, "0123456789");
+  if (name == "ID") return value;
+  if (name == "Description") return kRedactedDescription;
+  if (name == "length" && !digits.empty()) return digits;
+  // htslib reads an unknown Number as "." and an unknown Type as String.
+  if (name == "Number") {
+    return digits == value || std::ranges::count(kNumbers, value) > 0 ? value : ".";
+  }
+  if (name == "Type") return std::ranges::count(kTypes, value) > 0 ? value : "String";
+  return std::nullopt;
+}
+
+/// Returns the strings whose concatenation replaces a hidden `line`: none, unless it is a
+/// definition. Each is a constant or a view of `line.text`.
+std::vector<std::string_view> list_retained_parts(const HeaderLine& line) {
   constexpr auto kKinds =
-      std::to_array<std::string_view>({"contig", "INFO", "FORMAT", "FILTER", "ALT", "fileformat"});
-  return std::ranges::count(kKinds, line.get_kind()) > 0;
-}
-
-/// Whether records cannot be read without this attribute of a definition.
-bool is_required_attribute(const HeaderAttribute& attribute) {
-  constexpr auto kNames =
-      std::to_array<std::string_view>({"ID", "Number", "Type", "length", "IDX"});
-  return std::ranges::count(kNames, attribute.name) > 0;
-}
-
-std::string redact_definition(const HeaderLine& line) {
-  std::string text = fmt::format("##{}=<", line.get_kind());
+      std::to_array<std::string_view>({"contig", "INFO", "FORMAT", "FILTER", "ALT"});
+  constexpr std::string_view kFormatPrefix = "##fileformat=VCF";
+  const std::string_view text = line.text;
+  if (text.starts_with(kFormatPrefix)) {
+    const std::string_view version = take_prefix(text.substr(kFormatPrefix.size()), "v0123456789.");
+    return {text.substr(0, kFormatPrefix.size() + version.size())};
+  }
+  if (std::ranges::count(kKinds, line.get_kind()) == 0 || line.find_attribute("ID").empty())
+    return {};
+  std::vector<std::string_view> parts = {text.substr(0, text.find('<') + 1)};
+  std::unordered_set<std::string_view> names;
   for (const HeaderAttribute& attribute : line.list_attributes()) {
-    if (is_required_attribute(attribute)) {
-      text += fmt::format("{}={},", attribute.name, attribute.value);
-    } else if (attribute.name == "Description") {
-      text += fmt::format("Description={},", kRedactedDescription);
+    const std::optional<std::string_view> value = redact_attribute(attribute);
+    if (value && names.insert(attribute.name).second) {
+      parts.insert(parts.end(), {attribute.name, "=", *value, ","});
     }
   }
-  if (text.ends_with(',')) text.pop_back();
-  return text + '>';
+  parts.pop_back();
+  if (parse_header_lines(text).front().dictionary_index != kNoKey) {
+    const std::string_view suffix = text.substr(text.rfind(",IDX="));
+    parts.push_back(take_prefix(suffix, ",IDX=0123456789"));
+  }
+  parts.emplace_back(">");
+  return parts;
 }
 
-/// Returns the offsets in `text`, a part of `line.text`, of the characters that may delimit a name,
-/// and its size. The ID of a SAMPLE line and the unquoted values of a PEDIGREE line are whole
-/// names, so "child_2" is not "child" there. Elsewhere a name may be part of a file name.
-std::vector<size_t> list_delimiters(const HeaderLine& line, std::string_view text) {
+/// Returns the offsets in `line.text` of the characters that may delimit a name, and its size. The
+/// ID of a SAMPLE line and the unquoted values of a PEDIGREE line are whole names, so "child_2" is
+/// not "child" there. Elsewhere a name may be part of a file name.
+std::vector<size_t> list_delimiters(const HeaderLine& line) {
+  const std::string_view text = line.text;
   const bool is_pedigree = line.get_kind() == "PEDIGREE";
-  const std::string_view id = line.get_kind() == "SAMPLE" ? line.find_attribute("ID") : "";
+  std::string_view id = line.get_kind() == "SAMPLE" ? line.find_attribute("ID") : "";
+  // Brackets can extend an ID over later attributes.
+  id = id.substr(0, id.find(','));
   const size_t id_offset = id.empty() ? 0 : id.data() - text.data();
   std::vector<size_t> offsets;
   bool is_quoted = false;
@@ -71,9 +108,9 @@ bool is_attribute_separator(char character) {
 }
 
 /// A name of unknown size is assumed to contain no attribute separator.
-bool has_matching_substring(const HeaderLine& line, std::string_view text, const NameSizes& sizes,
-                            const auto& is_match) {
-  const std::vector<size_t> offsets = list_delimiters(line, text);
+bool has_matching_name(const HeaderLine& line, const NameSizes& sizes, const auto& is_match) {
+  const std::string_view text = line.text;
+  const std::vector<size_t> offsets = list_delimiters(line);
   for (auto left = offsets.begin(); left != offsets.end(); ++left) {
     const size_t start = *left + 1;
     bool accepts_any_size = sizes.contains_size(0);
@@ -88,23 +125,6 @@ bool has_matching_substring(const HeaderLine& line, std::string_view text, const
     }
   }
   return false;
-}
-
-bool has_matching_name(const HeaderLine& line, const NameSizes& sizes, const auto& is_match) {
-  if (!is_definition(line)) return has_matching_substring(line, line.text, sizes, is_match);
-  return std::ranges::any_of(line.list_attributes(), [&](const HeaderAttribute& attribute) {
-    // The preceding "=" delimits an unquoted value. A name with a comma is the rest of a value.
-    const bool is_name_text = attribute.name.find(',') != std::string_view::npos;
-    const std::string_view text((is_name_text ? attribute.name : attribute.value).data() - 1,
-                                attribute.value.data() + attribute.value.size());
-    return !is_required_attribute(attribute) && has_matching_substring(line, text, sizes, is_match);
-  });
-}
-
-/// Both arguments are views of one string.
-bool is_subrange(std::string_view inner, std::string_view outer) {
-  return !outer.empty() && outer.data() <= inner.data() &&
-         inner.data() + inner.size() <= outer.data() + outer.size();
 }
 
 /// Whether `name`, a view of `text`, is the stem of one sample's file or in the value of an option
@@ -237,6 +257,9 @@ std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames&
         found->second.reuse_sequence <= batch.record.commit_sequence()) {
       return false;
     }
+    // The whole line is searched, so a name can remain only in a part that the redaction copies.
+    const auto contains_name = [&](std::string_view part) { return is_subrange(name, part); };
+    if (std::ranges::any_of(list_retained_parts(line), contains_name)) return false;
     if (!batch_names) batch_names = collect_batch_names(batch);
     const BatchNames& own_names = *batch_names;
     if (own_names.withdrawn.contains(name)) {
@@ -268,12 +291,14 @@ std::string redact_header_lines(std::string_view header_text,
   std::string redacted;
   uint32_t line_index = 0;
   for (const std::string_view text : split_text(header_text, '\n')) {
-    HeaderLine line{std::string(text)};
+    const size_t start = redacted.size();
     if (std::ranges::binary_search(line_indexes, line_index++)) {
-      if (!is_definition(line)) continue;
-      line.text = redact_definition(line);
+      const HeaderLine line{std::string(text)};
+      for (const std::string_view part : list_retained_parts(line)) redacted += part;
+    } else {
+      redacted += text;
     }
-    if (!text.empty()) redacted.append(line.text).push_back('\n');
+    if (redacted.size() > start) redacted.push_back('\n');
   }
   return redacted;
 }

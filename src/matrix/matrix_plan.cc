@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/header_line.h"
+
 namespace fidelis {
 namespace {
 
@@ -41,9 +43,10 @@ BatchRules::BatchRules(const std::shared_ptr<const proto::Manifest>& manifest,
   if (!options.filter_names) return;
   filter_indexes_.emplace();
   for (const std::string& name : *options.filter_names) {
-    const std::optional<int32_t> index =
-        name == "." ? kEmptyFilterIndex : find_dictionary_index(*manifest, "FILTER", name);
-    if (index) filter_indexes_->push_back(*index);
+    const std::vector<int32_t> indexes =
+        name == "." ? std::vector<int32_t>{kEmptyFilterIndex}
+                    : list_dictionary_indexes(manifest->header_text(), "FILTER", name);
+    filter_indexes_->insert(filter_indexes_->end(), indexes.begin(), indexes.end());
   }
 }
 

@@ -36,4 +36,9 @@ std::vector<HeaderLine> parse_header_lines(std::string_view header_text);
 std::optional<int32_t> find_dictionary_index(std::string_view header_text, std::string_view kind,
                                              std::string_view name);
 
+/// Returns the first `max_count` such indexes. A FILTER such as DP<10 has two if the ingest misread
+/// its line, and declared it again.
+std::vector<int32_t> list_dictionary_indexes(std::string_view header_text, std::string_view kind,
+                                             std::string_view name, size_t max_count = SIZE_MAX);
+
 }  // namespace fidelis

@@ -17,5 +17,12 @@ TEST(DictionaryIndex, IgnoresTheOrderAndTheValuesOfOtherAttributes) {
   EXPECT_EQ(find_dictionary_index(kHeader, "FILTER", "END"), std::nullopt);
 }
 
+TEST(DictionaryIndex, ListsBothDeclarationsOfAMisreadFilter) {
+  constexpr std::string_view kHeader =
+      "##FILTER=<ID=DP<10,Description= \"DP >= 10\",IDX=1>\n"
+      "##FILTER=<ID=DP<10,Description=\"Not declared in the input\",IDX=2>\n";
+  EXPECT_EQ(list_dictionary_indexes(kHeader, "FILTER", "DP<10"), std::vector<int32_t>({1, 2}));
+}
+
 }  // namespace
 }  // namespace fidelis
