@@ -1,7 +1,6 @@
 #include "formats/vcf/bgzf_compressor.h"
 
 #include <isa-l/crc.h>
-#include <isa-l/igzip_lib.h>
 #include <libdeflate.h>
 
 #include <algorithm>
@@ -74,23 +73,6 @@ void append_libdeflate_block(ByteSpan input, int level, OutputBuffer& output) {
   });
 }
 
-void append_igzip_block(ByteSpan input, OutputBuffer& output) {
-  thread_local Bytes tables(ISAL_DEF_LVL2_DEFAULT);
-  thread_local const auto stream = std::make_unique<isal_zstream>();
-  append_block(input, output, [&](MutableByteSpan payload) -> size_t {
-    isal_deflate_stateless_init(stream.get());
-    stream->level = 2;
-    stream->level_buf = tables.data();
-    stream->level_buf_size = tables.size();
-    stream->end_of_stream = 1;
-    stream->next_in = const_cast<uint8_t*>(input.data());
-    stream->avail_in = input.size();
-    stream->next_out = payload.data();
-    stream->avail_out = payload.size();
-    return isal_deflate_stateless(stream.get()) == COMP_OK ? stream->total_out : 0;
-  });
-}
-
 void append_deflated_block(ByteSpan input, ByteSpan deflated, OutputBuffer& output) {
   append_block(input, output, [&](MutableByteSpan payload) {
     std::ranges::copy(deflated, payload.data());
@@ -147,9 +129,8 @@ bool has_small_records(std::span<const Section> sections) {
 
 OutputBuffer compress_bgzf(const OutputBuffer& input, int level) {
   OutputBuffer output;
-  visit_block_inputs(input.list_spans(), [&](ByteSpan bytes) {
-    level == 1 ? append_igzip_block(bytes, output) : append_libdeflate_block(bytes, level, output);
-  });
+  visit_block_inputs(input.list_spans(),
+                     [&](ByteSpan bytes) { append_libdeflate_block(bytes, level, output); });
   return output;
 }
 

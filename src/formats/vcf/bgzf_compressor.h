@@ -8,7 +8,7 @@ namespace fidelis {
 inline constexpr int kDefaultCompressionLevel = 4;
 
 /// Returns `input` as whole BGZF blocks, so results can be concatenated. `level` is from 0 to 9.
-/// Level 1 is ISA-L's igzip, which has twice the speed of libdeflate's. Thread-safe.
+/// Equal arguments give equal bytes, which ISA-L's faster igzip does not. Thread-safe.
 OutputBuffer compress_bgzf(const OutputBuffer& input, int level);
 
 /// As compress_bgzf() for whole, valid BCF records, with the encoder that suits their samples and

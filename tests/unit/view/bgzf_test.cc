@@ -2,7 +2,9 @@
 #include <zlib.h>
 
 #include <algorithm>
+#include <latch>
 #include <random>
+#include <thread>
 #include <vector>
 
 #include "formats/deflate/cell_deflater.h"
@@ -178,6 +180,35 @@ TEST(BcfCompression, SmallRecordsThatRepeatKeepTheirMatches) {
   input.append_reference(records);
   EXPECT_EQ(compress_bcf_records(input).get_copied_size(),
             compress_bgzf(input, kDefaultCompressionLevel).get_copied_size());
+}
+
+/// ISA-L's igzip hashes the address of its state in place of the bytes at offset 2 of a block. That
+/// changes the output if those bytes recur, and the address selects their entry of the hash table.
+TEST(Bgzf, CompressesEqualInputToEqualBytesInEveryThread) {
+  constexpr int kThreadCount = 8;
+  constexpr int kInputCount = 2000;
+  for (const int level : {1, kDefaultCompressionLevel}) {
+    std::vector<Bytes> outputs(kThreadCount);
+    // While all threads exist, their compressors have different addresses.
+    std::latch completion(kThreadCount);
+    std::vector<std::jthread> threads;
+    threads.reserve(kThreadCount);
+    for (Bytes& output : outputs) {
+      threads.emplace_back([&] {
+        for (int index = 0; index < kInputCount; ++index) {
+          OutputBuffer input;
+          for (int count = 0; count < 5; ++count) {
+            input.append_text(
+                fmt::format("{}{}\t{}\tA\tC\t.\tPASS\t0/1\n", count + 10, index, index));
+          }
+          append_bytes(output, join_spans(compress_bgzf(input, level)));
+        }
+        completion.arrive_and_wait();
+      });
+    }
+    threads.clear();
+    EXPECT_EQ(std::ranges::count(outputs, outputs[0]), kThreadCount) << "level=" << level;
+  }
 }
 
 }  // namespace
