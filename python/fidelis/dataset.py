@@ -13,7 +13,7 @@ from fidelis import _native
 from fidelis.chunk_reader import ArrayGroup, ChunkReader, ClusterAddress, RowChunk
 from fidelis.errors import InvalidArgumentError
 from fidelis.query import Names, QueryOptions, convert_names, make_query
-from fidelis.results import preserve_nan_bits
+from fidelis.results import set_zarr_encodings
 
 try:
     import dask.array
@@ -55,7 +55,7 @@ def open_dataset(
     lazy_arrays = dict(make_lazy_arrays(reader, group_arrays(index, fields, options), chunks))
     for name, dimensions, _ in index.empty_arrays:
         variables[name] = (dimensions, lazy_arrays[name])
-    return preserve_nan_bits(
+    return set_zarr_encodings(
         xarray.Dataset({name: make_variable(name, *parts) for name, parts in variables.items()})
     )
 

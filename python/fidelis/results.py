@@ -38,18 +38,27 @@ class Arrays(DeferredArrayDict):
         """Returns a dataset for xarray and sgkit that shares these arrays."""
         import xarray
 
-        dataset = xarray.Dataset({name: (self.dimensions[name], self[name]) for name in self})
+        from fidelis.carrier_dataset import CarrierDataset
+
+        dataset_type = CarrierDataset if "CARRIERS" in self else xarray.Dataset
+        dataset = dataset_type({name: (self.dimensions[name], self[name]) for name in self})
         if "call_genotype" in dataset:
             genotypes = dataset["call_genotype"]
             genotypes.attrs["mixed_ploidy"] = bool(genotypes.values.min(initial=0) == -2)
-        return preserve_nan_bits(dataset)
+        return set_zarr_encodings(dataset)
 
 
-def preserve_nan_bits(dataset: "xarray.Dataset") -> "xarray.Dataset":
-    """Zarr would omit a chunk of missing values and padding, which are NaNs like its fill value."""
+def set_zarr_encodings(dataset: "xarray.Dataset") -> "xarray.Dataset":
+    """Overrides the defaults of to_zarr() that would change values or types."""
     for variable in dataset.variables.values():
+        # Zarr would omit a chunk of missing values and padding, which are NaNs like its fill value.
         if variable.dtype.kind == "f":
             variable.encoding["write_empty_chunks"] = True
+        # xarray would infer float64 for an object array without elements.
+        if variable.dtype == object and variable.size == 0:
+            variable.data = np.empty(
+                variable.shape, np.dtype(object, metadata={"element_type": str})
+            )
     return dataset
 
 

@@ -1,0 +1,10 @@
+# D55: Zarr saves empty string arrays as floats
+
+Status: fixed.
+
+- **Found by** the model that fixed D52.
+- **Symptom.** `variant_id` or `ALT` of a result without rows, and `sample_id` with `fields=[]`, were saved as float64.
+- **Cause.** xarray infers an object array's type from its elements.
+- **Fix.** An empty object array of a dataset has the metadata with which xarray marks strings.
+- **Test.** `interfaces/zarr_saves_empty_strings_as_floats.py`, seen to fail without the fix.
+- **Cost.** None.
