@@ -17,7 +17,22 @@ proto::TransferTotals& select_totals(const Transfer& transfer, const proto::Slot
                                                 : *status.mutable_repaired_data();
 }
 
-proto::NodeStatus describe_node(const NodeStatus& node, const StripeTable& table) {
+/// Returns the attempts, in hexadecimal, whose chunks `node` holds and which `snapshot` lacks.
+std::set<std::string> find_unlisted_attempts(const CatalogSnapshot& snapshot,
+                                             const NodeInventory& node) {
+  std::set<std::string> attempt_ids;
+  for (size_t index = 0; index < node.chunks.size();) {
+    const uint64_t attempt_id = node.chunks[index].key.attempt_id;
+    if (snapshot.find_batch(attempt_id) == nullptr) {
+      attempt_ids.insert(fmt::format("{:016x}", attempt_id));
+    }
+    index += node.count_attempt_chunks(attempt_id);
+  }
+  return attempt_ids;
+}
+
+proto::NodeStatus describe_node(const CatalogSnapshot& snapshot, const NodeStatus& node,
+                                const StripeTable& table) {
   const uint32_t node_id = node.record.node_id();
   const NodeInventory& inventory = *table.get_inventories().find_node(node_id);
   proto::NodeStatus status;
@@ -36,15 +51,19 @@ proto::NodeStatus describe_node(const NodeStatus& node, const StripeTable& table
   if (inventory.is_reachable() && inventory.refuses_deletions) {
     status.set_undeletable_chunk_count(inventory.chunks.size());
   }
+  if (inventory.is_reachable() && inventory.is_drained) {
+    const std::set<std::string> attempt_ids = find_unlisted_attempts(snapshot, inventory);
+    status.mutable_unlisted_attempt_ids()->Assign(attempt_ids.begin(), attempt_ids.end());
+  }
   return status;
 }
 
-void describe_machines(const proto::MaintenanceSettings& settings,
+void describe_machines(const CatalogSnapshot& snapshot, const proto::MaintenanceSettings& settings,
                        std::span<const NodeStatus> nodes, const StripeTable& table,
                        proto::ClusterStatus& status) {
   std::map<std::string, proto::MachineStatus> machines;
   for (const NodeStatus& node : nodes) {
-    *machines[node.record.machine()].add_nodes() = describe_node(node, table);
+    *machines[node.record.machine()].add_nodes() = describe_node(snapshot, node, table);
   }
   for (auto& [name, machine] : machines) {
     machine.set_name(name);
@@ -108,19 +127,6 @@ proto::PartProgress describe_parts(const PartSet& parts) {
   return progress;
 }
 
-std::set<uint64_t> find_unlisted_attempts(const CatalogSnapshot& snapshot,
-                                          const InventoryIndex& inventories) {
-  std::set<uint64_t> attempt_ids;
-  for (const auto& [node_id, node] : inventories.get_nodes()) {
-    for (size_t index = 0; !node.is_retired() && index < node.chunks.size();) {
-      const uint64_t attempt_id = node.chunks[index].key.attempt_id;
-      if (snapshot.find_batch(attempt_id) == nullptr) attempt_ids.insert(attempt_id);
-      index += node.count_attempt_chunks(attempt_id);
-    }
-  }
-  return attempt_ids;
-}
-
 }  // namespace
 
 void add_job_report(const StripeJob& job, const JobReport& report, proto::RepairStatus& status) {
@@ -152,7 +158,7 @@ void describe_cluster(const CatalogSnapshot& snapshot, std::span<const NodeStatu
       *status.add_uncommitted_batches() = describe_parts(*parts);
     }
   }
-  describe_machines(settings, nodes, scheduler.get_table(), status);
+  describe_machines(snapshot, settings, nodes, scheduler.get_table(), status);
   describe_chunks(scheduler.get_table(), status);
   *status.mutable_storage() = describe_storage(snapshot, scheduler.get_table().get_totals());
 
@@ -200,9 +206,11 @@ proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const Str
                                       const AttemptCollector& collector,
                                       std::span<const proto::NodeRecord> displaced_nodes) {
   proto::ErasureStatus status;
-  for (const uint64_t attempt_id : find_unlisted_attempts(snapshot, table.get_inventories())) {
-    status.add_unlisted_attempt_ids(fmt::format("{:016x}", attempt_id));
+  std::set<std::string> attempt_ids;
+  for (const auto& [node_id, node] : table.get_inventories().get_nodes()) {
+    if (!node.is_retired()) attempt_ids.merge(find_unlisted_attempts(snapshot, node));
   }
+  status.mutable_unlisted_attempt_ids()->Assign(attempt_ids.begin(), attempt_ids.end());
   const int64_t revision = find_erasure_revision(snapshot, table);
   if (revision == 0) {
     status.set_is_complete(true);

@@ -65,3 +65,37 @@ def test_recovered_erasure_waits_for_a_machine_that_is_down(start_cluster, tmp_p
     cluster.start_cluster()
     wait_until(lambda: cluster.get_status()["erasure"]["is_complete"])
     assert not old_chunk_path.exists()
+
+
+def test_drain_fails_while_the_machine_keeps_unlisted_chunks(start_cluster, tmp_path):
+    cluster = start_cluster(
+        machine_count=8,
+        nodes_per_machine=2,
+        coordinator_options={"ingest_timeout_seconds": 3600},
+        environment={"FIDELIS_FAILPOINT_DIRECTORY": str(tmp_path)},
+    )
+    input_path = write_small_vcf(tmp_path / "input.vcf", ["A", "B"])
+    (tmp_path / "ingest.before_commit").write_text("kill")
+    assert cluster.run_command("ingest", "--batch=lost", input_path, check=False).returncode < 0
+    cluster.ingest_batch("kept", write_small_vcf(tmp_path / "kept.vcf", ["C"]))
+    lose_catalog(cluster)
+    cluster.start_cluster()
+    cluster.run_command("admin", "recover-catalog")
+    cluster.wait_for_chunks()
+    [attempt_id] = cluster.get_status()["erasure"]["unlisted_attempt_ids"]
+    pattern = f"{attempt_id}-*.chunk"
+    machine = next(cluster.directory.glob(f"machines/*/chunks/*/{pattern}")).parts[-4]
+    directory = cluster.get_machine_directory(machine)
+    unlisted_paths = set(directory.rglob(pattern))
+
+    result = cluster.run_command("admin", "drain", machine, check=False)
+    assert set(directory.rglob("*.chunk")) == unlisted_paths
+    assert result.returncode == 1
+    assert pattern in result.stderr
+
+    # The unlisted chunks of the other machines do not concern this drain.
+    for path in unlisted_paths:
+        path.unlink()
+    cluster.run_command("admin", "scrub")
+    cluster.run_command("admin", "drain", machine)
+    assert cluster.get_status()["erasure"]["unlisted_attempt_ids"] == [attempt_id]

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
 #include "base/log.h"
@@ -86,8 +87,27 @@ class SettlingProgress {
   uint64_t remainder_ = 0;
 };
 
+/// Maintenance neither moves nor deletes such chunks, and a later recovery may need them.
+Status check_no_unlisted_chunks(const proto::MachineStatus& machine) {
+  std::set<std::string> file_patterns;
+  for (const proto::NodeStatus& node : machine.nodes()) {
+    for (const std::string& attempt_id : node.unlisted_attempt_ids()) {
+      file_patterns.insert(attempt_id + "-*.chunk");
+    }
+  }
+  if (file_patterns.empty()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "machine \"{}\" is marked as drained, but keeps unlisted chunks, which no "
+                    "erasure reaches: files=[{}]. They may belong to a batch whose records are on "
+                    "machines that are down. Once those are back and `fidelis batches` lists all "
+                    "that you expect, delete the files, run `fidelis admin scrub`, and repeat the "
+                    "drain",
+                    machine.name(), fmt::join(file_patterns, ", "));
+}
+
 /// An erasure does not wait for a drained machine that has been switched off.
 Status check_machine_is_empty(const proto::MachineStatus& machine) {
+  FIDELIS_TRY(check_no_unlisted_chunks(machine));
   for (const proto::NodeStatus& node : machine.nodes()) {
     if (node.undeletable_chunk_count() == 0) continue;
     return make_error(ErrorCode::kFailedPrecondition,
