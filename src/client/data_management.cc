@@ -5,12 +5,14 @@
 namespace fidelis {
 namespace {
 
-/// Each batch is an event, and the nodes store the events' records one after another.
-Duration compute_withdrawal_timeout(int batch_count) {
+/// Each batch is an event, and the nodes store the events' records one after another. The events of
+/// an interrupted withdrawal are pending, and `scope` no longer lists their batches.
+Duration compute_withdrawal_timeout(const proto::WithdrawResponse& scope) {
   constexpr Duration kMinTimeout = 30s;
-  constexpr Duration kTimeoutPerBatch = 5s;
+  constexpr Duration kTimeoutPerEvent = 5s;
   constexpr Duration kMaxTimeout = 1h;
-  return std::clamp(kMinTimeout + (batch_count - 1) * kTimeoutPerBatch, kMinTimeout, kMaxTimeout);
+  const int64_t event_count = int64_t{scope.pending_event_count()} + scope.batch_names_size();
+  return std::clamp(kMinTimeout + (event_count - 1) * kTimeoutPerEvent, kMinTimeout, kMaxTimeout);
 }
 
 Result<proto::WithdrawRequest> make_withdraw_request(const Withdrawal& withdrawal) {
@@ -58,7 +60,7 @@ Result<proto::WithdrawResponse> withdraw_data(Session& session, const Withdrawal
   request.set_is_dry_run(false);
   request.set_max_commit_sequence(scope.sequence());
   *request.mutable_decision_scope() = scope.decision_scope();
-  const Duration timeout = compute_withdrawal_timeout(scope.batch_names_size());
+  const Duration timeout = compute_withdrawal_timeout(scope);
   // The response of a request that ran twice may be the second, which withdrew nothing.
   *scope.mutable_undecided_info_keys() =
       FIDELIS_TRY(session.call_coordinator<proto::WithdrawResponse>(request, timeout))

@@ -7,6 +7,7 @@
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/name_hash_pages.h"
+#include "catalog/pending_events.h"
 #include "catalog/request_log.h"
 #include "catalog/withdrawal.h"
 #include "coordinator/add_method.h"
@@ -241,7 +242,9 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_data(
                       : retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
                           return withdraw_batch(snapshot, request);
                         }));
-  if (!request.is_dry_run()) {
+  if (request.is_dry_run()) {
+    response.set_pending_event_count(list_pending_events(*context_.catalog.get_snapshot()).size());
+  } else {
     hit_failpoint("withdrawal_after_transaction");
     FIDELIS_TRY(context_.event_log.replicate_events());
     // The nodes then refuse the grants of running scans.

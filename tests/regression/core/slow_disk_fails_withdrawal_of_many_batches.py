@@ -1,4 +1,9 @@
-"""AVL2: one slow disk fails a withdrawal from many batches. --control delays no disk."""
+"""AVL2: one slow disk fails a withdrawal from many batches. --control delays no disk.
+
+With --interrupt, the command is killed once its events are in etcd, and then repeated.
+"""
+
+import sys
 
 from common import (
     IS_CONTROL,
@@ -9,7 +14,19 @@ from common import (
     write_batch,
 )
 
+from harness import wait_until
+
 BATCH_COUNT = 60
+
+
+def interrupt_withdrawal(cluster, directory, samples):
+    failpoint_path = directory / "failpoints/withdrawal_after_transaction"
+    failpoint_path.write_text("kill")
+    with cluster.start_command("withdraw", "--yes", *samples) as command:
+        try:
+            wait_until(lambda: not failpoint_path.exists())
+        finally:
+            command.kill()
 
 
 def check_promise(directory, exit_stack):
@@ -22,6 +39,8 @@ def check_promise(directory, exit_stack):
     victim = faults.get_other_machines([faults.find_maintenance_leader()])[-1]
     faults.shims[victim].control.disk_delay_milliseconds.value = 0 if IS_CONTROL else 500
     samples = [f"{name}_0" for name in names]
+    if "--interrupt" in sys.argv:
+        interrupt_withdrawal(cluster, directory, samples)
     result = try_command(cluster, "withdraw", "--yes", *samples)
     return result.returncode != 0, f"exit_code={result.returncode} {get_last_line(result.stderr)}"
 
