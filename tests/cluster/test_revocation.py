@@ -4,6 +4,8 @@ import contextlib
 import datetime
 import json
 import shutil
+import signal
+import time
 
 import pytest
 
@@ -217,6 +219,41 @@ def test_cluster_up_waits_until_running_servers_accept_a_new_key(start_cluster):
             path.unlink()
         cluster.start_cluster("--only=machine-00")
         assert call_servers(cluster, directory / "server") == [0, 0]
+
+
+def test_cluster_up_waits_until_unselected_servers_accept_a_new_key(start_cluster):
+    cluster = start_cluster(machine_count=11)
+    voters = cluster.get_machine_names()[:7]
+    for machine in cluster.get_machine_names()[7:10]:
+        directory = cluster.directory / "config" / machine
+        cluster.run_command("user", "revoke", f"--machine={machine}")
+        cluster.wipe_machines([machine, "machine-10"])
+        cluster.start_cluster("--only=machine-00")
+        for path in directory.glob("*.key"):
+            path.unlink()
+        # A server that is started has the new keys at once, and is ready before the others reload.
+        cluster.start_cluster("--only=machine-10")
+        codes = [call_server(cluster, "node-0", directory / "server", voter) for voter in voters]
+        assert codes == [0] * len(voters)
+
+
+def test_cluster_up_accepts_a_replaced_host_while_the_voters_reload_their_keys(start_cluster):
+    cluster = start_cluster(machine_count=10)
+    voters = cluster.get_machine_names()[:7]
+    for machine in cluster.get_machine_names()[7:] * 2:
+        cluster.run_command("user", "revoke", f"--machine={machine}")
+        cluster.wipe_machines([machine])
+        cluster.start_cluster("--only=machine-00")
+        for path in (cluster.directory / "config" / machine).glob("*.key"):
+            path.unlink()
+        # A server reloads its keys when it resumes, and each second from then on. So one voter
+        # has the new keys 0.7 s before the others.
+        cluster.signal_machines(voters, signal.SIGSTOP)
+        time.sleep(1.05)
+        cluster.signal_machines(voters[:1], signal.SIGCONT)
+        time.sleep(0.7)
+        cluster.signal_machines(voters[1:], signal.SIGCONT)
+        cluster.start_cluster(f"--only={machine}", "--timeout=60")
 
 
 def test_last_four_running_voters_restart_for_a_revocation(start_cluster, tmp_path):

@@ -105,19 +105,20 @@ std::set<std::string> read_revoked_fingerprints(const std::filesystem::path& roo
   return fingerprints;
 }
 
-/// Whether the servers of the machine of `server` have every key of its `listed_keys`.
+/// Whether `server` has every key of its `listed_keys`.
 bool has_loaded_listed_keys(const ServerProcess& server, const std::string& cluster_id) {
+  std::filesystem::path data_directory = server.pid_file.parent_path();
+  if (server.command == "node") data_directory /= "chunks" / server.pid_file.stem();
   proto::AccessList list;
-  if (!read_message_file(server.config_file.parent_path() / "listed_keys", cluster_id, list)) {
+  proto::AccessState state;
+  if (!read_message_file(server.config_file.parent_path() / "listed_keys", cluster_id, list) ||
+      !read_message_file(data_directory / "access_state", cluster_id, state)) {
     return true;
   }
-  for (const auto& state : read_access_states(server.pid_file.parent_path(), cluster_id)) {
-    std::set<std::string> absent_fingerprints;
-    for (const auto& key : list.keys()) absent_fingerprints.insert(key.fingerprint());
-    for (const auto& key : state.setup_list().keys()) absent_fingerprints.erase(key.fingerprint());
-    if (!absent_fingerprints.empty()) return false;
-  }
-  return true;
+  std::set<std::string> absent_fingerprints;
+  for (const auto& key : list.keys()) absent_fingerprints.insert(key.fingerprint());
+  for (const auto& key : state.setup_list().keys()) absent_fingerprints.erase(key.fingerprint());
+  return absent_fingerprints.empty();
 }
 
 }  // namespace
@@ -144,9 +145,7 @@ void wait_for_listed_keys(const std::string& cluster_id,
                           const std::vector<ServerProcess>& servers) {
   const RunningClock clock;
   const TimePoint deadline = clock.get_time() + kKeyReloadTimeout;
-  std::set<std::string> machines;
   for (const ServerProcess& server : servers) {
-    if (!machines.insert(server.machine).second) continue;
     while (clock.get_time() < deadline && !has_loaded_listed_keys(server, cluster_id)) {
       std::this_thread::sleep_for(kKeyPollInterval);
     }

@@ -132,7 +132,11 @@ class ServerLauncher {
     return {};
   }
 
-  Status wait_until_ready(const std::string& cluster_id, double timeout_seconds) {
+  /// `all_servers` includes those that are not selected, which must also accept a new key.
+  Status wait_until_ready(const std::string& cluster_id,
+                          const std::vector<ServerProcess>& all_servers, double timeout_seconds) {
+    // A coordinator with the former list would tell this process that a new key is revoked.
+    wait_for_listed_keys(cluster_id, select_running_servers(all_servers));
     const auto session = FIDELIS_TRY(
         Session::create_session(FIDELIS_TRY(SessionConfig::load_file(root_ / "client.toml"))));
     const RunningClock clock;
@@ -144,7 +148,6 @@ class ServerLauncher {
       const Duration elapsed_time = clock.get_time() - start_time;
       const Status status = check_cluster_readiness(*session, awaited_servers);
       if (status) {
-        wait_for_listed_keys(cluster_id, awaited_servers);
         // A copy that was started at the same time may be the one that has answered.
         return check_port_ownership(root_, servers_);
       }
@@ -173,6 +176,15 @@ class ServerLauncher {
     std::erase_if(servers, [&](const ServerProcess& server) {
       const auto process = processes.find(server.config_file);
       return process != processes.end() && is_process_paused(process->second);
+    });
+    return servers;
+  }
+
+  std::vector<ServerProcess> select_running_servers(std::vector<ServerProcess> servers) const {
+    const auto processes = find_cluster_processes(root_);
+    std::erase_if(servers, [&](const ServerProcess& server) {
+      const auto process = processes.find(server.config_file);
+      return process == processes.end() || is_process_paused(process->second);
     });
     return servers;
   }
@@ -221,11 +233,12 @@ Status start_local_cluster(const std::filesystem::path& path, const LocalCluster
 
   ServerLauncher launcher(directory.get_path(), servers);
   FIDELIS_TRY(launcher.stop_servers_without_directory());
-  FIDELIS_TRY(check_port_ownership(directory.get_path(), FIDELIS_TRY(list_servers(directory, {}))));
+  const auto all_servers = FIDELIS_TRY(list_servers(directory, {}));
+  FIDELIS_TRY(check_port_ownership(directory.get_path(), all_servers));
   Status status = launcher.start_absent_servers();
   if (status && options.waits_until_ready) {
-    status =
-        launcher.wait_until_ready(directory.get_deployment().cluster_id(), options.timeout_seconds);
+    status = launcher.wait_until_ready(directory.get_deployment().cluster_id(), all_servers,
+                                       options.timeout_seconds);
   }
   if (!status && is_new) FIDELIS_TRY(stop_cluster_processes(directory.get_path()));
   return status;
