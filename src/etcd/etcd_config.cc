@@ -29,7 +29,8 @@ Result<std::filesystem::path> find_etcd_program() {
     if (!directory.empty()) directories.emplace_back(directory);
   }
   for (const auto& directory : directories) {
-    if (access((directory / "etcd").c_str(), X_OK) == 0) return directory / "etcd";
+    std::filesystem::path program = directory / "etcd";
+    if (is_regular_file(program, error) && access(program.c_str(), X_OK) == 0) return program;
   }
   return make_error(ErrorCode::kNotFound,
                     "etcd is neither in {} nor on $PATH; install the package etcd-server",

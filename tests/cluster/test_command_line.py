@@ -1,5 +1,6 @@
 """Mistakes on the command line get a clear error and destroy nothing."""
 
+import os
 import re
 import shlex
 import shutil
@@ -110,6 +111,12 @@ def test_bad_command_is_named(store, tmp_path, command, expected_message):
         ("--coordinator-option=etcd.quota_bytes=16", "must be at least"),
         ("--coordinator-option=etcd.program=/none", "is not executable"),
         ("--coordinator-option=etcd.program=absent", "is not executable"),
+        ("--coordinator-option=etcd.program=.", "etcd.program=. is a directory"),
+        ("--node-option=tls.ca_file=.", "tls.ca_file=. is a directory"),
+        ("--node-option=coordinators=[]", "must have an address"),
+        ("--coordinator-option=coordinators=[]", "must have an address"),
+        ('--node-option=coordinators=["127.0.0.1:0"]', "expected a port from 1"),
+        ('--coordinator-option=etcd.standbys=["127.0.0.1:0"]', "expected a port from 1"),
         ("--node-option=tls.certificate_file=absent.crt", "is not readable"),
         ("--coordinator-option=maintenance.max_transfer=1", "maintenance.max_transfer is unknown"),
     ],
@@ -122,6 +129,12 @@ def test_bad_option_does_not_reach_a_running_cluster(store, option, expected_mes
     former_configuration = read_configuration()
     assert expected_message in run_refused_command(store, "cluster", "up", store.directory, option)
     assert read_configuration() == former_configuration
+
+
+def test_directory_on_the_search_path_is_not_taken_for_etcd(start_cluster, tmp_path):
+    (tmp_path / "etcd").mkdir()
+    cluster = start_cluster(environment={"PATH": f"{tmp_path}:{os.environ['PATH']}"})
+    assert cluster.get_status()["healthy_voter_count"] == 7
 
 
 def test_user_directory_is_kept_and_a_wrong_key_is_named(store, tmp_path):

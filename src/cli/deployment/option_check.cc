@@ -43,10 +43,16 @@ Status check_shared_values(const Options& options, bool shares_host) {
 /// A server only fails to connect to an invalid address of these lists.
 Status check_address_lists(const std::filesystem::path& path) {
   const ConfigFile file = FIDELIS_TRY(ConfigFile::load_file(path));
+  if (FIDELIS_TRY(file.get_strings("coordinators")).empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "coordinators=[] must have an address");
+  }
   for (const char* key : {"coordinators", "standby_coordinators", "etcd.standbys"}) {
     for (const std::string& address : FIDELIS_TRY(file.get_strings(key))) {
-      if (const auto parts = parse_host_port(address); !parts)
-        return parts.get_error().add_context(key);
+      const auto parts = parse_host_port(address);
+      if (!parts) return parts.get_error().add_context(key);
+      if (parts->port != 0) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{}: expected a port from 1 to 65535: address=\"{}\"", key, address);
     }
   }
   return {};
@@ -66,6 +72,11 @@ Status check_local_files(const DeploymentDirectory& directory, const Options& op
     if (!options.contains(key)) continue;
     const std::string name = FIDELIS_TRY(file.get_string(key));
     const bool is_program = key == "etcd.program";
+    // An empty etcd.program selects the default.
+    if (is_program && name.empty()) continue;
+    if (std::error_code error; is_directory(config_directory / name, error)) {
+      return make_error(ErrorCode::kInvalidArgument, "{}={} is a directory", key, name);
+    }
     if (access((config_directory / name).c_str(), is_program ? X_OK : R_OK) == 0) continue;
     return make_error(ErrorCode::kInvalidArgument, "{}={} is not {}", key, name,
                       is_program ? "executable" : "readable");
