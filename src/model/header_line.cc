@@ -57,6 +57,19 @@ size_t find_value_end(std::string_view text, size_t offset, bool is_id) {
   return enclosed_comma_offset.value_or(offset);
 }
 
+/// htslib reads the ID and the length of a contig in any letter case.
+std::string_view normalize_contig_attribute(std::string_view name) {
+  // Unlike std::tolower(), this does not depend on the locale.
+  constexpr uint8_t kLowerCaseBit = 0x20;
+  for (const std::string_view known_name : {"ID", "length"}) {
+    const auto is_equal = [](uint8_t left, uint8_t right) {
+      return (left | kLowerCaseBit) == (right | kLowerCaseBit);
+    };
+    if (name != known_name && std::ranges::equal(name, known_name, is_equal)) return known_name;
+  }
+  return name;
+}
+
 HeaderLine parse_header_line(std::string_view text) {
   constexpr std::string_view kIndexPrefix = ",IDX=";
   HeaderLine line{std::string(text)};
@@ -84,7 +97,8 @@ std::vector<HeaderAttribute> HeaderLine::list_attributes() const {
   for (size_t start = 4 + get_kind().size(); start < line.size();) {
     const size_t equals = line.find('=', start);
     if (equals == std::string_view::npos) break;
-    const std::string_view name = trim_spaces(line.substr(start, equals - start));
+    std::string_view name = trim_spaces(line.substr(start, equals - start));
+    if (get_kind() == "contig") name = normalize_contig_attribute(name);
     const size_t end = find_value_end(line, equals + 1, name == "ID");
     attributes.push_back({name, trim_spaces(line.substr(equals + 1, end - equals - 1))});
     start = end + 1;

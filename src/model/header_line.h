@@ -10,7 +10,8 @@ namespace fidelis {
 
 inline constexpr int32_t kNoKey = -1;
 
-/// Views of a HeaderLine's text. `value` has its quotes.
+/// Views of a HeaderLine's text, except that a contig's "ID" and "length" are always spelled so.
+/// `value` has its quotes.
 struct HeaderAttribute {
   std::string_view name;
   std::string_view value;
