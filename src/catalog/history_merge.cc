@@ -1,6 +1,7 @@
 #include "catalog/history_merge.h"
 
 #include <algorithm>
+#include <iterator>
 #include <memory>
 #include <ranges>
 #include <tuple>
@@ -11,6 +12,7 @@
 #include "catalog/change_merge.h"
 #include "catalog/event_history.h"
 #include "catalog/name_hash_pages.h"
+#include "catalog/part_recovery.h"
 #include "catalog/returned_batches.h"
 #include "catalog/withdrawal.h"
 #include "model/manifest_encoding.h"
@@ -311,12 +313,14 @@ void merge_other_events(const EventIndex& events, const History& kept, uint32_t 
   for (const auto& [sequence, stored] : kept.events) own_names.insert(stored->record_name);
   // Of the longest history that has the event.
   std::map<const StoredEvent*, std::shared_ptr<const EventValues>> final_values;
+  std::vector<const EventValues*> history_values = {&merged.kept_values};
   for (const auto& [last_sequence, last] : events | std::views::reverse) {
     if (kept_names.contains(last.record_name) || final_values.contains(&last)) continue;
     const History history = trace_history(events, last, own_names);
     const auto values = std::make_shared<EventValues>(replay_history(history));
     for (const auto& [sequence, stored] : history.events) final_values.emplace(stored, values);
     final_values.emplace(&last, values);
+    history_values.push_back(values.get());
   }
   merged.kept_values = merged.values;
   std::vector<const proto::CatalogEvent*> kept_events;
@@ -346,6 +350,8 @@ void merge_other_events(const EventIndex& events, const History& kept, uint32_t 
     *event.mutable_merged_record_names() = stored.event.merged_record_names();
     event.add_merged_record_names(stored.record_name);
   }
+  std::ranges::copy(list_displaced_parts(merged, history_values),
+                    std::back_inserter(merged.losses));
 }
 
 }  // namespace

@@ -66,33 +66,74 @@ uint32_t find_last_stripe_index(const MergedHistory& history, const PartKeys& ke
   return last_index;
 }
 
-}  // namespace
-
-std::vector<proto::PartPlan> list_uncommitted_plans(const MergedHistory& history) {
-  std::map<std::string, proto::PartPlan> latest_plans;
-  std::set<std::string> committed_names;
-  for (const auto& [key, value] : history.values) {
-    if (proto::BatchRecord record;
-        key.starts_with(kBatchPrefix) && record.ParseFromString(value) &&
-        record.state() == proto::BATCH_STATE_COMMITTED &&
+/// Returns the attempt IDs, by batch name, of the committed batches that are not left out.
+std::map<std::string, uint64_t> list_committed_attempts(const MergedHistory& history,
+                                                        const EventValues& values) {
+  std::map<std::string, uint64_t> attempt_ids;
+  for (const proto::BatchRecord& record : list_batch_records(values)) {
+    if (record.state() == proto::BATCH_STATE_COMMITTED &&
         !history.absent_sequences.contains(record.commit_sequence()) &&
         !history.former_absent_sequences.contains(record.commit_sequence())) {
-      committed_names.insert(record.batch_name());
+      attempt_ids[record.batch_name()] = record.attempt_id();
     }
+  }
+  return attempt_ids;
+}
+
+std::vector<proto::PartPlan> list_uncommitted_plans(const MergedHistory& history,
+                                                    const EventValues& values) {
+  std::map<std::string, proto::PartPlan> latest_plans;
+  for (const auto& [key, value] : values) {
     if (proto::PartPlan plan; key.starts_with(kPartPrefix) && key.ends_with(kPartPlanSuffix) &&
                               plan.ParseFromString(value)) {
       proto::PartPlan& latest = latest_plans[plan.reservation().batch_name()];
       if (plan.sequence() > latest.sequence()) latest = plan;
     }
   }
+  const auto committed_attempts = list_committed_attempts(history, values);
   std::vector<proto::PartPlan> plans;
   for (const auto& [name, plan] : latest_plans) {
-    if (!committed_names.contains(name) &&
-        !history.values.contains(make_batch_key(plan.reservation().attempt_id()))) {
+    if (!committed_attempts.contains(name) &&
+        !values.contains(make_batch_key(plan.reservation().attempt_id()))) {
       plans.push_back(plan);
     }
   }
   return plans;
+}
+
+}  // namespace
+
+std::vector<proto::PartPlan> list_uncommitted_plans(const MergedHistory& history) {
+  return list_uncommitted_plans(history, history.values);
+}
+
+std::set<std::string> list_displaced_parts(const MergedHistory& merged,
+                                           const std::vector<const EventValues*>& final_values) {
+  const auto committed_attempts = list_committed_attempts(merged, merged.values);
+  std::set<std::string> descriptions;
+  for (const EventValues* values : final_values) {
+    for (const proto::PartPlan& plan : list_uncommitted_plans(merged, *values)) {
+      const proto::BatchRecord& reservation = plan.reservation();
+      const auto committed = committed_attempts.find(reservation.batch_name());
+      if (committed == committed_attempts.end() ||
+          merged.values.contains(make_batch_key(reservation.attempt_id())))
+        continue;
+      const PartKeys keys(reservation.attempt_id());
+      for (uint32_t part_index = 0; part_index < plan.part_count(); ++part_index) {
+        const std::string key = keys.make_finished_key(part_index);
+        // A history with both the part and the batch had released the name itself.
+        const auto has_only_batch = [&](const EventValues* other) {
+          return other->contains(make_batch_key(committed->second)) && !other->contains(key);
+        };
+        if (!values->contains(key) || std::ranges::none_of(final_values, has_only_batch)) continue;
+        descriptions.insert(
+            fmt::format(R"(the parts of batch "{}" with attempt_id={:016x} are left out, because )"
+                        "another history has committed a batch of that name",
+                        reservation.batch_name(), reservation.attempt_id()));
+      }
+    }
+  }
+  return descriptions;
 }
 
 Status check_reservation(const MergedHistory& history, const proto::PartPlan& plan) {

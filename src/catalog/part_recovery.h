@@ -18,6 +18,11 @@ namespace fidelis {
 /// no event for an abort, so the caller also asks the nodes for it.
 std::vector<proto::PartPlan> list_uncommitted_plans(const MergedHistory& history);
 
+/// Describes the finished parts that `merged` drops because a history without them has committed
+/// their batch name. `final_values` has the last state of each history before the merge.
+std::set<std::string> list_displaced_parts(const MergedHistory& merged,
+                                           const std::vector<const EventValues*>& final_values);
+
 /// A commit relies on its reservation, so none is restored that a catalog has been without.
 /// Errors: kConflict if a batch has taken the name or a sample of `plan` since.
 Status check_reservation(const MergedHistory& history, const proto::PartPlan& plan);
