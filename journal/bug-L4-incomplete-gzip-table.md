@@ -11,5 +11,5 @@ after a gzip member needed no EOF block. It does now.
 **Tests.** `tests/regression/review/incomplete_gzip_table_is_accepted.py`; `IncompleteCompressedTableIsRefused` cuts
 a list at every byte.
 
-**Limit.** Uncompressed text has no end marker, and lists often lack the last newline, so a cut there is not
-detected.
+**Limit.** Uncompressed text has no end marker, and lists often lack the last newline, so a cut there is
+detected only [in the first of several columns](bug-L44-truncated-table-erases-unlisted-sample.md).

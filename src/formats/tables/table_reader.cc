@@ -88,7 +88,7 @@ class TableReader {
     }
     if (!is_before_data_) {
       if (replace_title(line)) return {};
-      return add_line_context(parse_row(line), path_, line_number);
+      return add_line_context(parse_row(line, line_number), path_, line_number);
     }
     if (std::optional<HeaderRow> header = match_header(line, /*is_comment=*/false)) {
       adopt_header(std::move(*header));
@@ -103,9 +103,19 @@ class TableReader {
   Status parse_leading_lines() {
     is_before_data_ = false;
     for (const auto& [line, line_number] : std::exchange(leading_lines_, {})) {
-      FIDELIS_TRY(add_line_context(parse_row(line), path_, line_number));
+      FIDELIS_TRY(add_line_context(parse_row(line, line_number), path_, line_number));
     }
     return {};
+  }
+
+  /// A truncated name can be that of another sample or contig.
+  Status check_unterminated_line(size_t line_number) const {
+    if (line_number != short_line_number_) return {};
+    return add_line_context(
+        make_error(ErrorCode::kInvalidArgument,
+                   "the file may be truncated: its last row has only the first of the table's "
+                   "columns, and no line terminator; add one if the row is complete"),
+        path_, line_number);
   }
 
  private:
@@ -188,12 +198,18 @@ class TableReader {
     }
   }
 
-  Status parse_row(std::string_view line) {
+  Status parse_row(std::string_view line, size_t line_number) {
     // Concatenated files repeat the header.
     if (line == header_.line) return {};
     const char separator = choose_separator(line);
     TableCells cells = FIDELIS_TRY(split_cells(line, separator));
     resolve_possible_header(separator, cells.size());
+    if (cells.size() > 1) {
+      has_several_columns_ |=
+          !std::all_of(cells.begin() + 1, cells.end(), std::mem_fn(&std::string::empty));
+    } else if (has_several_columns_ || header_.header.count_named_columns() > 1) {
+      short_line_number_ = line_number;
+    }
     TableRow row{.header = header_.header,
                  .cells = std::move(cells),
                  .separator = separator,
@@ -251,6 +267,10 @@ class TableReader {
   bool has_rows_ = false;
   bool has_row_names_ = false;
   size_t column_count_ = 0;
+  /// Whether a row has had text after its first cell.
+  bool has_several_columns_ = false;
+  /// Of the last row with one cell in a table of several columns, or 0.
+  size_t short_line_number_ = 0;
 };
 
 }  // namespace
@@ -302,10 +322,12 @@ bool TableParser::is_comment(std::string_view line) const {
 
 Status read_table(const std::filesystem::path& path, TableParser& parser) {
   TableReader reader(path, parser);
-  FIDELIS_TRY(visit_text_lines(path, [&](std::string_view line, size_t line_number) {
-    return reader.read_line(line, line_number);
-  }));
-  return reader.parse_leading_lines();
+  const size_t last_line_number =
+      FIDELIS_TRY(visit_text_lines(path, [&](std::string_view line, size_t line_number) {
+        return reader.read_line(line, line_number);
+      }));
+  FIDELIS_TRY(reader.parse_leading_lines());
+  return reader.check_unterminated_line(last_line_number);
 }
 
 }  // namespace fidelis

@@ -30,18 +30,20 @@ Status add_line_context(const Status& status, const std::filesystem::path& path,
   return status.get_error().add_context(fmt::format("{}:{}", path.string(), line_number));
 }
 
-Status visit_text_lines(const std::filesystem::path& path, const LineVisitor& visit_line) {
+Result<size_t> visit_text_lines(const std::filesystem::path& path, const LineVisitor& visit_line) {
   ThreadPool thread_pool(1);
   const auto stream = InputStream::open_input(path, thread_pool);
   if (!stream) return stream.get_error();
   std::string text;
   size_t line_number = 1;
+  size_t last_line_number = 1;
   char previous_terminator = '\n';
   for (bool has_more = true; has_more;) {
     const size_t searched_size = text.size();
     const Result<Buffer> bytes = (*stream)->read_after({}, kReadBytes);
     if (!bytes) return bytes.get_error().add_context(path.string());
     has_more = !bytes->empty();
+    last_line_number = line_number;
     text += has_more ? view_as_text(*bytes) : "\n";
     size_t start = 0;
     for (size_t end = searched_size; end < text.size(); ++end) {
@@ -58,7 +60,7 @@ Status visit_text_lines(const std::filesystem::path& path, const LineVisitor& vi
     }
     text.erase(0, start);
   }
-  return {};
+  return last_line_number;
 }
 
 std::string get_format_suffix(const std::filesystem::path& path) {

@@ -150,6 +150,17 @@ TEST_F(SelectionFile, IncompleteCompressedTableIsRefused) {
   }
 }
 
+TEST_F(SelectionFile, TableTruncatedInItsFirstColumnIsRefused) {
+  EXPECT_THAT(read_samples("a.csv", "sample,date\nS1"),
+              HasSubstr("a.csv:2: the file may be trunc"));
+  EXPECT_THAT(read_samples("a.tsv", "S23\tx\r\n\r\nS1"),
+              HasSubstr("a.tsv:3: the file may be trunc"));
+  EXPECT_THAT(read_regions("a.tsv", "chr2\t1\t5\nchr1"), HasSubstr("may be truncated"));
+  EXPECT_EQ(read_samples("a.csv", "sample,date\nS1\r"), "S1//sample|date");
+  EXPECT_EQ(read_samples("a.csv", "sample,date\nS1\nS2,x"), "S1|S2//sample|date");
+  EXPECT_EQ(read_samples("a.txt", "S23\t\nS1"), "S23|S1//");
+}
+
 TEST_F(SelectionFile, Gff3GenesHaveTheirSymbolsAndIdentifiers) {
   EXPECT_EQ(read_genes("##gff-version 3\n"
                        "17\te\tgene\t11\t90\t.\t-\t.\tID=gene:ENSG1;Name=A;gene_id=ENSG1.5\n"
