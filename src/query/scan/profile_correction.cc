@@ -283,9 +283,8 @@ Status correct_batch_profile(ScanClient& client, const ScanRequest& request, con
                              BatchRules& rules) {
   if (batch.manifest->profile_version() >= kProfileVersion) return {};
   const ProfileCorrector corrector(client, request, batch);
-  // The gaps between a batch's reference blocks must not become reference.
-  const bool lacks_flag =
-      !has_batch_profile(*batch.manifest) && rules.may_have_reference_blocks && rules.assumption;
+  // The flag decides what a batch's variant records and the gaps between its blocks cover.
+  const bool lacks_flag = !has_batch_profile(*batch.manifest) && rules.may_have_reference_blocks;
   if (lacks_flag || rules.has_reference_blocks)
     rules.has_reference_blocks = FIDELIS_TRY(corrector.has_reference_blocks());
   if (!rules.assumption || rules.has_reference_blocks) return {};
