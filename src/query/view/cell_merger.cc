@@ -227,16 +227,19 @@ void CellMerger::keep_dosages_diploid(const MatrixRow& row, OutputRecord& record
       record.fields[0].shape.value_count != 1) {
     return;
   }
-  // The stored FORMAT decides, so that GT does not depend on the other returned fields.
+  // The stored FORMAT decides, so that GT does not depend on the other returned fields. For DS the
+  // batch's keys do, because a withdrawal can remove it from a record.
   for (const SiteSource& source : row.sources) {
-    const auto has_field = [&](std::string_view name) {
-      return std::ranges::any_of(
-          get_sites(block_, source).get_format(source.site_index), [&](const RecordField& field) {
-            const int32_t key = plan_.batches[source.batch_index].fields[field.field_id].key_index;
-            return key != kNoKey && plan_.header.key_names[key] == name;
-          });
+    const auto& fields = plan_.batches[source.batch_index].fields;
+    const auto has_name = [&](const auto& field, std::string_view name) {
+      return field.key_index != kNoKey && plan_.header.key_names[field.key_index] == name;
     };
-    if (!has_field("GT") && !has_field("LGT") && has_field("DS"))
+    const auto is_genotype = [&](const RecordField& field) {
+      return has_name(fields[field.field_id], "GT") || has_name(fields[field.field_id], "LGT");
+    };
+    if (std::ranges::none_of(get_sites(block_, source).get_format(source.site_index),
+                             is_genotype) &&
+        std::ranges::any_of(fields, [&](const auto& field) { return has_name(field, "DS"); }))
       record.fields[0].shape.value_count = 2;
   }
 }
