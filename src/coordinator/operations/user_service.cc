@@ -159,6 +159,17 @@ Result<UserService::Certificate> UserService::add_user(const CatalogSnapshot& sn
                       "directory",
                       request.name());
   }
+  // A revocation applies to a key, so two holders must not share one.
+  const proto::AccessState& state = policy.get_state();
+  for (const proto::AccessList* list : {&state.catalog_list(), &state.setup_list()}) {
+    const auto listed =
+        std::ranges::find(list->keys(), user.key_fingerprint(), &proto::ListedKey::fingerprint);
+    if (listed == list->keys().end()) continue;
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the key belongs to \"{}\", so user \"{}\" needs a new key; use an empty "
+                      "output directory",
+                      listed->name(), request.name());
+  }
   return save_certificate(snapshot, user, std::move(transaction));
 }
 
