@@ -42,6 +42,7 @@ struct SearchPlan {
   std::vector<Page> pages;
   /// Zero if the sites are not returned, however few they are.
   uint64_t max_returned_site_count = 0;
+  uint64_t max_returned_bytes = UINT64_MAX;
 };
 
 Result<SearchPlan> make_search_plan(const proto::SitesOperator& message,
@@ -49,7 +50,9 @@ Result<SearchPlan> make_search_plan(const proto::SitesOperator& message,
   SearchPlan plan;
   plan.request = FIDELIS_TRY(SiteRequest::parse_request(message));
   uint64_t end_index = 0;
+  if (message.has_max_returned_bytes()) plan.max_returned_bytes = message.max_returned_bytes();
   uint64_t inner_site_count = 0;
+  uint64_t inner_size_bytes = 0;
   for (const proto::SiteSpanRegions& span : message.spans()) {
     if (span.first_site_index() < end_index) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -63,14 +66,17 @@ Result<SearchPlan> make_search_plan(const proto::SitesOperator& message,
                                            plan.regions.back(), message.extends_spans()));
     for (const OverlappingPage& page : pages) {
       plan.pages.push_back({page, static_cast<uint32_t>(plan.regions.size() - 1)});
-      if (page.edge_regions.empty())
-        inner_site_count += reader.get_pages()[page.page_index].site_count;
+      if (!page.edge_regions.empty()) continue;
+      inner_site_count += reader.get_pages()[page.page_index].site_count;
+      inner_size_bytes += reader.measure_page(page.page_index, plan.request.projection);
     }
   }
   const uint64_t limit =
       reader.get_format_version() == 1 ? kMaxReturnedSiteCountV1 : kMaxReturnedSiteCount;
-  if (plan.pages.size() <= kMaxReturnedPageCount && inner_site_count <= limit)
+  if (plan.pages.size() <= kMaxReturnedPageCount && inner_site_count <= limit &&
+      inner_size_bytes <= plan.max_returned_bytes) {
     plan.max_returned_site_count = limit;
+  }
   return plan;
 }
 
@@ -145,10 +151,14 @@ Result<TaskResult> run_site_search(const proto::SitesOperator& message,
   }
   uint64_t useful_bytes = 0;
   if (site_count <= plan.max_returned_site_count) {
+    uint64_t returned_bytes = 0;
     for (proto::FoundSitePage& found : *result.mutable_pages()) {
       Bytes sites;
-      useful_bytes +=
+      const uint64_t stored_bytes =
           FIDELIS_TRY(append_page_rows(sites, plan.request, reader, found.rows(), fragments));
+      returned_bytes += sites.size();
+      if (returned_bytes > plan.max_returned_bytes) break;
+      useful_bytes += stored_bytes;
       found.set_sites(sites.data(), sites.size());
     }
   }

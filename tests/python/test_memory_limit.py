@@ -120,6 +120,41 @@ def test_view_of_several_batches_whose_later_sites_are_annotated(batches):
         check_command(batches.cluster, 128, "view", "-H", "--threads=4", *options)
 
 
+def test_view_of_batches_whose_annotations_do_not_compress(batches):
+    generator = random.Random(1)
+    # Every 97th record is a deletion that overlaps the next 30, and so the edges of pages.
+    records = [
+        f"{position} {'A' * (300 if position % 97 == 1 else 1)} C ."
+        f" CSQ={generator.randbytes(1500).hex()} GT 0/{position % 3 // 2}"
+        for position in range(1, 90_000, 10)
+    ]
+    for _ in range(12):
+        batches.add_batch(records, keys=[*COMMON_KEYS, "INFO CSQ . String"])
+    short_regions = ",".join(f"chr1:{start}-{start + 40}" for start in range(1000, 90_000, 3880))
+    for regions in ["chr1:1000-70000", short_regions, "chr1"]:
+        check_command(batches.cluster, 128, "view", "-H", "--threads=2", "-r", regions)
+
+
+def test_count_of_many_tiles(cluster, tmp_path):
+    cohort = Cohort(samples_per_batch=12_000, site_count=24_000, profile="gt")
+    path = cohort.write_batch(tmp_path, index=False)
+    cluster.ingest_batch("a", "--samples-per-tile=8", "--threads=4", path, wait=True)
+    check_command(cluster, 64, "count")
+
+
+def test_count_by_group_holds_the_least_limit_that_it_names(batches, tmp_path):
+    sample_count = 300_000
+    batches.add_batch([f"{index + 1} A C . . GT" + " 0/1" * sample_count for index in range(3)])
+    path = tmp_path / "groups.tsv"
+    path.write_text(
+        "".join(f"{batches.names[0]}-{index}\tG{index % 5}\n" for index in range(sample_count))
+    )
+    arguments = ["count", "--groups", path]
+    message = batches.cluster.run_command(*arguments, "--memory-limit=64M", check=False).stderr
+    match = re.search(r"at least --memory-limit (\d+)M", message)
+    check_command(batches.cluster, int(match[1]) if match else 64, *arguments)
+
+
 def test_wide_view_of_sample_major_chunks_and_parity(cluster, tmp_path):
     path = Cohort(samples_per_batch=12_000, site_count=5000, gene_count=1).write_batch(
         tmp_path, index=False

@@ -53,6 +53,12 @@ bool needs_exact_counts(const CountOptions& options) {
   return !options.locates_calls || options.matrix.max_frequency;
 }
 
+SampleMemory get_sample_memory(const CountOptions& options) {
+  if (options.locates_calls) return kCallSampleMemory;
+  if (options.groups) return kGroupedSampleMemory;
+  return options.lists_carriers ? kCarrierSampleMemory : kCountSampleMemory;
+}
+
 uint64_t choose_group_row_count(const ScanSnapshot& snapshot, const CountedGroups& groups,
                                 bool lists_carriers, uint64_t memory_limit_bytes) {
   uint64_t sample_count = 1;
@@ -217,9 +223,8 @@ Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
     FIDELIS_TRY(check_field_layout(request, *scan.get_snapshot().batches[index].manifest,
                                    scan.get_plan().batches[index].schema.fields.list_field_ids()));
   }
-  const SampleMemory& memory = options.lists_carriers ? kCarrierSampleMemory : kCountSampleMemory;
   FIDELIS_TRY(check_memory_limit(*scan.matrix_.scan, request.memory_limit_bytes,
-                                 options.locates_calls ? kCallSampleMemory : memory));
+                                 get_sample_memory(options)));
   scan.groups_ = FIDELIS_TRY(locate_groups(scan.get_snapshot(), options.groups));
   scan.request_ = std::move(request);
   scan.options_ = std::move(options);

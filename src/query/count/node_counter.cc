@@ -13,6 +13,15 @@
 namespace fidelis {
 namespace {
 
+/// A count runs up to 8 count_batches() at once, whose tasks so take an eighth of the memory limit.
+constexpr uint64_t kPendingLimitDivisor = 64;
+constexpr uint64_t kMinPendingBytes = 1 << 20;
+/// The state of a task in flight, and a site's share of its request and of its tallies.
+constexpr uint64_t kTaskBytes = 4 << 10;
+constexpr uint64_t kTaskSiteBytes = 8;
+/// A compressed cell of a Cells result.
+constexpr uint64_t kResultCellBytes = 2;
+
 /// Splits `tiles` so that the cells of `evidence_site_count` sites fit in a DerivationCounter.
 std::vector<TileSamples> split_for_evidence(std::span<const TileSamples> tiles,
                                             uint64_t evidence_site_count) {
@@ -55,10 +64,18 @@ struct NodeCounter::TileCall {
   }
 };
 
+struct NodeCounter::PendingCalls {
+  /// By batch, in sample order for each task, which is the order of the carriers.
+  std::vector<std::vector<TileCall>> calls;
+  uint64_t size_bytes = 0;
+};
+
 NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
                          const ScanSnapshot& snapshot, bool lists_carriers, const CallMask& mask,
                          const CountedGroups& groups)
     : lists_carriers_(lists_carriers),
+      max_pending_bytes_(
+          std::max(kMinPendingBytes, request.memory_limit_bytes / kPendingLimitDivisor)),
       thread_pool_(*scan_client.get_resources().options.thread_pool),
       executor_(scan_client.get_resources(), request, snapshot) {
   for (const ScanBatch& batch : snapshot.batches) {
@@ -85,7 +102,7 @@ void NodeCounter::skip_unreadable_calls() {
 Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const BatchQuery> queries) {
   std::vector<BatchCounts> counts;
   std::vector<CountTasks> tasks(queries.size());
-  std::vector<std::vector<TileCall>> calls(queries.size());
+  PendingCalls pending{std::vector<std::vector<TileCall>>(queries.size())};
   for (size_t batch_index = 0; batch_index < queries.size(); ++batch_index) {
     const BatchQuery& query = queries[batch_index];
     std::vector<uint16_t> allele_counts(query.sites.size());
@@ -98,13 +115,19 @@ Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const Batc
     if (!tiles.fields.has_genotypes()) continue;
     tasks[batch_index] = divide_query(query, tally_limit_);
     for (const CountTask& task : tasks[batch_index].tile_tasks) {
-      add_tile_calls(batch_index, task, calls[batch_index]);
+      FIDELIS_TRY(add_tile_calls(batch_index, task, pending, counts));
     }
   }
   for (size_t batch_index = 0; batch_index < queries.size(); ++batch_index) {
     FIDELIS_TRY(
         count_spanning_task(batch_index, tasks[batch_index].spanning_task, counts[batch_index]));
   }
+  FIDELIS_TRY(finish_calls(pending, counts));
+  return counts;
+}
+
+Status NodeCounter::finish_calls(PendingCalls& pending, std::span<BatchCounts> counts) {
+  std::vector<std::vector<TileCall>>& calls = pending.calls;
   for (std::vector<TileCall>& batch_calls : calls) {
     for (TileCall& call : batch_calls) call.result = FIDELIS_TRY(call.future.get());
   }
@@ -113,7 +136,9 @@ Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const Batc
       FIDELIS_TRY(call.add_result(counts[batch_index]));
     return {};
   }));
-  return counts;
+  for (std::vector<TileCall>& batch_calls : calls) batch_calls = std::vector<TileCall>();
+  pending.size_bytes = 0;
+  return {};
 }
 
 CountStats NodeCounter::finish_counting() {
@@ -135,8 +160,9 @@ proto::TileTask NodeCounter::make_task(size_t batch_index, const GroupSites& gro
   return task;
 }
 
-void NodeCounter::add_tile_calls(size_t batch_index, const CountTask& task,
-                                 std::vector<TileCall>& calls) {
+Status NodeCounter::add_tile_calls(size_t batch_index, const CountTask& task, PendingCalls& pending,
+                                   std::span<BatchCounts> counts) {
+  std::vector<TileCall>& calls = pending.calls[batch_index];
   const BatchTiles& tiles = batches_[batch_index];
   const GroupSites& group_sites = task.site_groups[0];
   const auto site_count = static_cast<uint32_t>(group_sites.site_indexes.size());
@@ -145,8 +171,7 @@ void NodeCounter::add_tile_calls(size_t batch_index, const CountTask& task,
   *request.mutable_call_fields() = encode_call_fields(tiles.fields);
   const auto reference_calls = encode_derivations(task.derivations, task.length_records, request);
   request.set_lists_carriers(lists_carriers_);
-  for (const TileSamples& samples :
-       split_for_evidence(*tiles.samples, task.derivations.empty() ? 0 : site_count)) {
+  const auto add_call = [&](const TileSamples& samples) {
     const auto sample_count = static_cast<uint32_t>(samples.sample_indexes.size());
     proto::TileTask tile_task = common_task;
     encode_ploidies(reference_calls, samples.first_output_sample, sample_count,
@@ -164,7 +189,17 @@ void NodeCounter::add_tile_calls(size_t batch_index, const CountTask& task,
       rectangle.sample_count = groups.samples[index].size();
       calls.back().groups.emplace_back(groups.group_indexes[index], rectangle);
     }
+  };
+  const uint64_t evidence_site_count = task.derivations.empty() ? 0 : site_count;
+  // One tile at a time, because a split copies the sample indexes.
+  for (const TileSamples& tile : *tiles.samples) {
+    for (const TileSamples& samples : split_for_evidence({&tile, 1}, evidence_site_count)) {
+      add_call(samples);
+      pending.size_bytes += kTaskBytes + (site_count * kTaskSiteBytes);
+      if (pending.size_bytes >= max_pending_bytes_) FIDELIS_TRY(finish_calls(pending, counts));
+    }
   }
+  return {};
 }
 
 Status NodeCounter::count_spanning_task(size_t batch_index, const CountTask& task,
@@ -175,20 +210,28 @@ Status NodeCounter::count_spanning_task(size_t batch_index, const CountTask& tas
   if (site_count == 0) return {};
   const BatchTiles& tiles = batches_[batch_index];
   const std::vector<TileSamples> parts = split_for_evidence(*tiles.samples, site_count);
+  const auto estimate_size = [&](const TileSamples& samples) {
+    return (task.site_groups.size() * kTaskBytes) +
+           (site_count * samples.sample_indexes.size() * kResultCellBytes);
+  };
   std::vector<TaskFuture> results;
+  size_t result_index = 0;
+  auto next_part = parts.begin();
+  uint64_t pending_bytes = 0;
   for (const TileSamples& samples : parts) {
-    for (const GroupSites& group_sites : task.site_groups) {
-      proto::TileTask tile_task = make_task(batch_index, group_sites);
-      tile_task.mutable_cells()->set_frame_site_count(kMaxFrameSiteCount);
-      results.push_back(executor_.submit_task(batch_index, group_sites.site_group_index, samples,
-                                              std::move(tile_task)));
+    for (; next_part != parts.end() && pending_bytes < max_pending_bytes_; ++next_part) {
+      pending_bytes += estimate_size(*next_part);
+      for (const GroupSites& group_sites : task.site_groups) {
+        proto::TileTask tile_task = make_task(batch_index, group_sites);
+        tile_task.mutable_cells()->set_frame_site_count(kMaxFrameSiteCount);
+        results.push_back(executor_.submit_task(batch_index, group_sites.site_group_index,
+                                                *next_part, std::move(tile_task)));
+      }
     }
-  }
-  auto next_result = results.begin();
-  for (const TileSamples& samples : parts) {
+    pending_bytes -= estimate_size(samples);
     DerivationCounter counter(task.derivations, task.length_records, tiles.fields);
     for (const auto& [site_group_index, site_indexes, first_output_index] : task.site_groups) {
-      const Buffer bytes = FIDELIS_TRY((next_result++)->get());
+      const Buffer bytes = FIDELIS_TRY(results[result_index++].get());
       boundary_bytes_ += bytes.size();
       const auto result =
           FIDELIS_TRY(CellsResult::open_result(site_indexes, kMaxFrameSiteCount, bytes));

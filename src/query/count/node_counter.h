@@ -39,13 +39,20 @@ class NodeCounter {
     SampleSubsets groups;
   };
   struct TileCall;
+  struct PendingCalls;
 
   proto::TileTask make_task(size_t batch_index, const GroupSites& group_sites) const;
-  void add_tile_calls(size_t batch_index, const CountTask& task, std::vector<TileCall>& calls);
+  /// Calls finish_calls() whenever `pending` reaches `max_pending_bytes_`.
+  Status add_tile_calls(size_t batch_index, const CountTask& task, PendingCalls& pending,
+                        std::span<BatchCounts> counts);
+  /// Waits for the calls, adds their results to `counts`, and empties `pending`.
+  Status finish_calls(PendingCalls& pending, std::span<BatchCounts> counts);
   /// Fetches the evidence of `task`, which no single tile has, and counts its derivations here.
   Status count_spanning_task(size_t batch_index, const CountTask& task, BatchCounts& counts);
 
   const bool lists_carriers_;
+  /// Bounds the tasks of one count_batches() that are in flight, and their results.
+  const uint64_t max_pending_bytes_;
   ThreadPool& thread_pool_;
   std::vector<BatchTiles> batches_;
   /// Holds for every tile.

@@ -23,11 +23,12 @@ struct SampleMemory {
   double degraded_field_bytes = 0;
 };
 
-// Fitted to the peaks in journal/bug-M14-low-limit-is-exceeded.md.
+// Fitted to the peaks in journal/bug-M14-low-limit-is-exceeded.md, and those of D50 and M23.
 inline constexpr SampleMemory kBlockSampleMemory = {70, 240, 170};
 inline constexpr SampleMemory kRecordSampleMemory = {190, 380, 190, false, 5.5, 110};
 inline constexpr SampleMemory kArraySampleMemory = {320, 300, 200, false, 5.5};
-inline constexpr SampleMemory kCountSampleMemory = {0, 240, 0, true};
+inline constexpr SampleMemory kCountSampleMemory = {20, 30, 0, true};
+inline constexpr SampleMemory kGroupedSampleMemory = {350, 30, 0, true, 5.5};
 inline constexpr SampleMemory kCarrierSampleMemory = {210, 70, 0, true};
 inline constexpr SampleMemory kCallSampleMemory = {200, 400, 0, true};
 

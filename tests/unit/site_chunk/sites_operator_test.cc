@@ -84,6 +84,23 @@ TEST_P(SitesOperator, ReturnsOnlyTheRangesOfManySites) {
   EXPECT_TRUE(found.sites().empty());
 }
 
+TEST_P(SitesOperator, ReturnsOnlyTheRangesOfSitesPastTheByteLimit) {
+  message_.set_columns(kAllSiteColumns);
+  // The page is on the edge of the first region, and inside the second.
+  for (const PositionRange region : {PositionRange{pages_[4].positions[100]}, PositionRange()}) {
+    message_.clear_max_returned_bytes();
+    proto::FoundSitePage expected = search_page(4, {&region, 1}).pages(0);
+    const size_t size_bytes = expected.sites().size();
+    ASSERT_GT(size_bytes, 0);
+    message_.set_max_returned_bytes(size_bytes + expected.size_bytes());
+    EXPECT_EQ(search_page(4, {&region, 1}).pages(0).sites(), expected.sites());
+    message_.set_max_returned_bytes(size_bytes - 1);
+    expected.clear_sites();
+    EXPECT_EQ(search_page(4, {&region, 1}).pages(0).SerializeAsString(),
+              expected.SerializeAsString());
+  }
+}
+
 TEST_P(SitesOperator, ReturnsTheListedRowsOfSeveralPages) {
   const std::vector<SiteRange> ranges = {{0, 1}, {7, 20}, {49, 1}};
   const std::vector<uint32_t> page_indexes = {0, 3, 5};

@@ -194,14 +194,12 @@ void GroupStream::request_window(RankRange ranks, double output_fraction) {
 }
 
 void GroupStream::request_pages(uint32_t end_rank, double output_fraction) {
-  std::vector<SitePageLoad*> loads;
   while (requested_page_rank_ < end_rank) {
-    loads.push_back(&page_loads_[requested_page_count_++]);
-    requested_page_rank_ += loads.back()->count_selected_sites();
+    SitePageLoad& load = page_loads_[requested_page_count_++];
+    requested_page_rank_ += load.count_selected_sites();
+    pages_.push_page(std::move(load), locator_->get_sources(), output_fraction);
   }
-  start_page_loads(context_.fetch, locator_->get_sources(), context_.site_request, loads,
-                   output_fraction);
-  for (SitePageLoad* load : loads) pages_.push_page(std::move(*load), description_);
+  pages_.start_loads();
 }
 
 bool GroupStream::check_arrival() {

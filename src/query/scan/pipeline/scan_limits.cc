@@ -79,6 +79,10 @@ uint64_t BatchLimits::get_window_size(uint64_t min_read_bytes) const {
   return std::min(get_prefetch_size(min_read_bytes) / 2, source_count * min_read_bytes);
 }
 
+uint64_t BatchLimits::get_max_site_read_size() const {
+  return std::max(max_prefetch_size_bytes, tuning::kMinSiteReadBytes);
+}
+
 ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_limit_bytes,
                               size_t node_count, size_t thread_count) {
   ScanLimits limits;

@@ -42,6 +42,8 @@ struct BatchLimits {
   uint64_t get_prefetch_size(uint64_t min_read_bytes) const;
   /// The same throughout a scan, so that each window reuses the buffers of an earlier one.
   uint64_t get_window_size(uint64_t min_read_bytes) const;
+  /// Caps the compressed site pages that are requested or buffered, unless there is only one.
+  uint64_t get_max_site_read_size() const;
 };
 
 struct ScanLimits {

@@ -103,6 +103,8 @@ bool SiteLocator::record_repetition() const {
 void SiteLocator::start_node_search() {
   const auto task = std::make_shared<proto::TileTask>();
   context_.site_request->set_request(*task->mutable_sites());
+  // parse_found_pages() would discard more.
+  task->mutable_sites()->set_max_returned_bytes(context_.limits.max_page_size_bytes);
   for (const SelectedSpan& span : group_.spans) {
     proto::SiteSpanRegions& message = *task->mutable_sites()->add_spans();
     message.set_first_site_index(span.span->first_site_index());
@@ -198,10 +200,16 @@ Status SiteLocator::list_pages() {
 }
 
 void SiteLocator::load_edge_pages() {
-  keeps_edge_pages_ = edge_pages_.size() <= (has_short_regions() ? tuning::kMaxKeptShortPageCount
-                                                                 : tuning::kMaxKeptPageCount);
   std::vector<SitePageLoad*> loads;
-  for (const EdgePage& edge : edge_pages_) loads.push_back(edge.load);
+  uint64_t size_bytes = 0;
+  for (const EdgePage& edge : edge_pages_) {
+    loads.push_back(edge.load);
+    size_bytes += edge.load->size_bytes;
+  }
+  const size_t max_page_count =
+      has_short_regions() ? tuning::kMaxKeptShortPageCount : tuning::kMaxKeptPageCount;
+  keeps_edge_pages_ =
+      loads.size() <= max_page_count && size_bytes <= context_.limits.get_max_site_read_size();
   start_page_loads(context_.fetch, sources_,
                    keeps_edge_pages_ ? context_.site_request
                                      : std::make_shared<const SiteRequest>(

@@ -97,7 +97,8 @@ struct SitePageQueue::PageDecode {
     return DecodedPage{page, std::make_shared<const SelectedSites>(select_page_sites(page))};
   }
 
-  void store_page(BatchContext& context, Result<DecodedPage> decoded) const {
+  void store_page(SitePageQueue& queue, Result<DecodedPage> decoded) const {
+    BatchContext& context = queue.context_;
     if (!decoded) return context.fetch.fail_scan(decoded.get_error().add_context(*description));
     entry->reservation.reset();
     if (!decoded->selected) {
@@ -109,19 +110,46 @@ struct SitePageQueue::PageDecode {
     if (context.caches_site_pages && !entry->is_large)
       task.cache_page(context.fetch.resources, std::move(decoded->whole_page));
     entry->sites.page = std::move(decoded->selected);
+    if (!entry->next_part) queue.loaded_bytes_ -= std::exchange(entry->loaded_bytes, 0);
   }
 };
 
-void SitePageQueue::push_page(SitePageLoad load, std::shared_ptr<const std::string> description) {
+void SitePageQueue::push_page(SitePageLoad load, std::shared_ptr<const SlotSources> sources,
+                              double output_fraction) {
   const SiteRange range{0, load.count_selected_sites()};
-  entries_.push_back({std::move(load), std::move(description), {nullptr, range}});
+  entries_.push_back({std::move(load), std::move(sources), output_fraction, {nullptr, range}});
+}
+
+void SitePageQueue::start_loads() {
+  const uint64_t max_size_bytes = context_.limits.get_max_site_read_size();
+  while (requested_count_ < entries_.size()) {
+    // One read serves the consecutive pages of a site chunk.
+    const Entry& first = entries_[requested_count_];
+    std::vector<SitePageLoad*> loads;
+    for (; requested_count_ < entries_.size(); ++requested_count_) {
+      Entry& entry = entries_[requested_count_];
+      const uint64_t size_bytes = entry.load.sites ? 0 : entry.load.size_bytes;
+      if (entry.sources != first.sources ||
+          (loaded_bytes_ > 0 && loaded_bytes_ + size_bytes > max_size_bytes)) {
+        break;
+      }
+      entry.loaded_bytes = size_bytes;
+      loaded_bytes_ += size_bytes;
+      loads.push_back(&entry.load);
+    }
+    if (loads.empty()) return;
+    start_page_loads(context_.fetch, first.sources, context_.site_request, loads,
+                     first.output_fraction);
+  }
 }
 
 void SitePageQueue::start_decodes(uint32_t min_site_count) {
   std::vector<PageDecode> decodes;
   uint32_t cost = 0;
-  while (started_count_ < entries_.size() && (started_count_ < context_.limits.decoded_page_count ||
-                                              started_site_count_ < min_site_count || cost > 0)) {
+  start_loads();
+  while (started_count_ < requested_count_ &&
+         (started_count_ < context_.limits.decoded_page_count ||
+          started_site_count_ < min_site_count || cost > 0)) {
     Entry& entry = entries_[started_count_];
     if (!entry.load.has_arrived()) {
       if (cost == 0) entry.load.read->mark_blocking_output();
@@ -133,7 +161,9 @@ void SitePageQueue::start_decodes(uint32_t min_site_count) {
     PageDecode decode = take_input(entry);
     if (decode.task.sites &&
         (site_count <= tuning::kMaxInlineSiteCount || site_count == decode.task.page.site_count)) {
-      decode.store_page(context_, decode.decode_page());
+      decode.store_page(*this, decode.decode_page());
+      // No event follows, which would request the pages for which this has made room.
+      start_loads();
       continue;
     }
     cost += decode.estimate_cost();
@@ -183,7 +213,7 @@ SitePageQueue::PageDecode SitePageQueue::take_input(Entry& entry) {
   return {&entry,
           std::move(task),
           std::move(load.ranges),
-          entry.description,
+          entry.sources->description,
           field_ids_,
           batch.has_alternate_counts,
           load.span->contig_index,
@@ -201,9 +231,9 @@ void SitePageQueue::start_task(std::vector<PageDecode> decodes) {
         for (const PageDecode& decode : *inputs) pages.push_back(decode.decode_page());
         return pages;
       },
-      [inputs, &context = context_](std::vector<Result<DecodedPage>> pages) {
+      [this, inputs](std::vector<Result<DecodedPage>> pages) {
         for (size_t index = 0; index < pages.size(); ++index)
-          (*inputs)[index].store_page(context, std::move(pages[index]));
+          (*inputs)[index].store_page(*this, std::move(pages[index]));
       });
 }
 
@@ -249,6 +279,7 @@ std::vector<SiteSlice> SitePageQueue::take_sites(uint32_t site_count) {
       break;
     }
     entries_.pop_front();
+    --requested_count_;
     --started_count_;
   }
   return slices;

@@ -17,7 +17,12 @@ class SitePageQueue {
  public:
   explicit SitePageQueue(BatchContext& context) : context_(context) {}
 
-  void push_page(SitePageLoad load, std::shared_ptr<const std::string> description);
+  void push_page(SitePageLoad load, std::shared_ptr<const SlotSources> sources,
+                 double output_fraction);
+
+  /// Requests the next pages, up to BatchLimits::get_max_site_read_size(). A window is at least one
+  /// codec unit, whose pages may take far more. start_decodes() requests those.
+  void start_loads();
 
   /// Decodes the limit's number of pages, and more until they have `min_site_count` sites.
   void start_decodes(uint32_t min_site_count);
@@ -39,7 +44,8 @@ class SitePageQueue {
 
   struct Entry {
     SitePageLoad load;
-    std::shared_ptr<const std::string> description;
+    std::shared_ptr<const SlotSources> sources;
+    double output_fraction = 0;
     /// The sites that have not been taken. `page` is null until they are decoded.
     SiteSlice sites;
     /// The next part of a large page; `sites` is then the current part.
@@ -47,6 +53,8 @@ class SitePageQueue {
     bool is_large = false;
     /// Held while a part is decoded, which may take scratch memory of the whole page's size.
     ByteBudget::Reservation reservation;
+    /// Its share of `loaded_bytes_`, from its request until its last part is decoded.
+    uint64_t loaded_bytes = 0;
   };
 
   void start_part_decodes();
@@ -58,6 +66,9 @@ class SitePageQueue {
   const std::shared_ptr<const std::vector<FieldId>> field_ids_ =
       std::make_shared<const std::vector<FieldId>>(context_.plan.batch->field_ids);
   std::deque<Entry> entries_;
+  /// The entries from the start that have been requested, and the compressed bytes that they hold.
+  size_t requested_count_ = 0;
+  uint64_t loaded_bytes_ = 0;
   /// The entries from the start whose decoding has begun, and their sites.
   size_t started_count_ = 0;
   uint64_t started_site_count_ = 0;

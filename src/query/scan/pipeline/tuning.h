@@ -54,6 +54,8 @@ inline constexpr uint64_t kMaxDeferredCellBytes = 256;
 inline constexpr uint64_t kDecodedSiteBytes = 160;
 /// A page of this decoded size is never decoded in parts.
 inline constexpr uint64_t kMinPagePartBytes = 1 << 20;
+/// Compressed pages of a batch that total this size are never requested separately.
+inline constexpr uint64_t kMinSiteReadBytes = 512 << 10;
 /// The leading pages of a batch that may have a part decoded.
 inline constexpr size_t kMaxLargePageCount = 8;
 /// A node selects the sites if at most 1 in this many is selected.
