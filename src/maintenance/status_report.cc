@@ -226,6 +226,7 @@ proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const Str
   }
   status.mutable_undecided_info_keys()->Assign(undecided_keys.begin(), undecided_keys.end());
   status.set_pending_stripe_count(table.get_totals()[Total::kUnerasedStripeCount]);
+  status.set_required_machine_count(table.find_blocked_erasure_slot_count());
   status.set_pending_deletion_count(table.get_totals()[Total::kReplacedCopyCount] +
                                     collector.count_remaining_chunks());
   status.set_unconfirmed_node_count(

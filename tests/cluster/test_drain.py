@@ -121,3 +121,23 @@ def test_wait_needs_the_voters_of_rebooting_machines(cluster):
     cluster.wait_for_chunks()
     cluster.kill_machines(cluster.get_machine_names()[3:6])
     cluster.run_command("samples")
+
+
+def test_status_names_the_machines_that_an_erasure_lacks(start_cluster, tmp_path):
+    cluster = start_cluster(machine_count=10)
+    samples = [f"S{index}" for index in range(100)]
+    path = write_small_vcf(tmp_path / "batch.vcf", samples)
+    cluster.ingest_batch("batch", path, "--samples-per-tile=10", wait=True)
+    drain_machines(cluster, cluster.get_machine_names()[7:])
+    cluster.kill_machines(["machine-06"])
+    cluster.run_command("withdraw", "--yes", *samples[::10])
+    wait_until(lambda: cluster.get_status()["missing_chunk_count"] > 0)
+
+    expected_text = "the erasure needs 7 live, writable machines"
+    assert expected_text in cluster.run_command("status").stdout
+    assert expected_text in cluster.run_command("wait", "--timeout=1", check=False).stderr
+    cluster.run_command("admin", "drain", "--cancel", "machine-07")
+    wait_until(lambda: cluster.get_status()["erasure"]["required_machine_count"] == 0)
+    cluster.start_cluster()
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["erasure"]["is_complete"]

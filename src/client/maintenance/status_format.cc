@@ -66,6 +66,12 @@ std::string format_erasure(const proto::ErasureStatus& erasure) {
                      fmt::join(erasure.pending_machines(), " "));
 }
 
+std::string format_machine_shortage(const proto::ErasureStatus& erasure) {
+  return fmt::format(
+      "the erasure needs {} live, writable machines that are not drained; start or add machines",
+      erasure.required_machine_count());
+}
+
 std::string format_activity(const proto::ClusterStatus& status) {
   if (status.is_paused()) return "paused";
   if (status.is_settled()) return "settled";
@@ -116,6 +122,9 @@ std::string format_status_text(const proto::ClusterStatus& status) {
   append_line("  parity repaired", format_transfers(status.repair().repaired_parity()));
   append_line("  moved", format_transfers(status.repair().moved()));
   append_line("erasure", format_erasure(status.erasure()));
+  if (status.erasure().required_machine_count() != 0) {
+    append_line("  blocked", format_machine_shortage(status.erasure()));
+  }
   if (!status.erasure().undecided_batch_names().empty()) {
     append_line(
         "  INFO decision",
@@ -140,7 +149,7 @@ std::string format_status_json(const proto::ClusterStatus& status) {
 }
 
 std::string format_remaining_work(const proto::ClusterStatus& status) {
-  return fmt::format(
+  std::string text = fmt::format(
       "{}lagging_chunk_count={} missing_chunk_count={} misplaced_chunk_count={} "
       "unerased_stripe_count={} pending_deletion_count={} unreadable_stripe_count={} "
       "is_rebalancing={} "
@@ -151,6 +160,10 @@ std::string format_remaining_work(const proto::ClusterStatus& status) {
       status.unreadable_stripe_count(), status.is_rebalancing(), status.healthy_voter_count(),
       format_machines(status), status.pending_catalog_work().empty() ? "" : "; ",
       status.pending_catalog_work());
+  if (status.erasure().required_machine_count() != 0) {
+    text += "; " + format_machine_shortage(status.erasure());
+  }
+  return text;
 }
 
 std::string format_scrub_status(const proto::ScrubStatus& status) {

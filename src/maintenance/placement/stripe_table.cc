@@ -138,6 +138,28 @@ std::set<uint32_t> StripeTable::list_replaced_copy_holders() const {
   return node_ids;
 }
 
+uint32_t StripeTable::find_blocked_erasure_slot_count() const {
+  if (totals_[Total::kUnerasedStripeCount] == 0) return 0;
+  std::set<uint32_t> machine_indexes;
+  for (const uint32_t node_id : accepting_node_ids_) {
+    machine_indexes.insert(load_.get_node(node_id).machine_index);
+  }
+  if (machine_indexes.size() >= kMaxDataSlotCount + kParitySlotCount) return 0;
+  uint32_t max_slot_count = 0;
+  for (const auto& [stripe_id, entry] : entries_) {
+    if (entry.totals[Total::kUnerasedStripeCount] == 0 ||
+        entry.totals[Total::kMissingChunkCount] == 0) {
+      continue;
+    }
+    const proto::Stripe stripe = entry.record.parse_stripe();
+    if (get_slot_count(stripe) > std::max<size_t>(max_slot_count, machine_indexes.size()) &&
+        assess_record(stripe, entry.record.revision).lacks_primary()) {
+      max_slot_count = get_slot_count(stripe);
+    }
+  }
+  return max_slot_count;
+}
+
 const StripeRecord* StripeTable::find_record(StripeId stripe_id) const {
   const auto found = entries_.find(stripe_id);
   return found == entries_.end() ? nullptr : &found->second.record;

@@ -59,6 +59,9 @@ class StripeTable {
   std::vector<uint32_t> list_unconfirmed_nodes() const;
   /// The nodes with a copy that counts in Total::kReplacedCopyCount, and perhaps retired ones.
   std::set<uint32_t> list_replaced_copy_holders() const;
+  /// The most slots of a stripe whose erasure waits for a primary's repair, among those with more
+  /// slots than there are machines that accept chunks. Zero without such a stripe.
+  uint32_t find_blocked_erasure_slot_count() const;
   const Totals& get_totals() const { return totals_; }
   /// The number of stripes by margin; it holds no zeros.
   const std::map<int, uint64_t>& get_margin_counts() const { return margin_counts_; }

@@ -1,0 +1,23 @@
+# S39: after drains, a machine that is down holds back an erasure on all others
+
+Status: open.
+
+- **Found by** a model that tested the operator's procedures.
+- **Symptom.** The stripes of 10 machines have 7 slots. With 1 machine retired and 3 down, or 3 retired and 1 down, all 6 live machines
+  keep the withdrawn cells until a machine returns or is added. No query returns them, and `status` reports the erasure as pending.
+- **Cause.** A stripe is rewritten only once it has all its primaries, and a missing one has no machine to go to. An ingest leaves 3
+  machines to spare, but `admin drain` may use them up.
+- **Done.** `status` and a timeout of `wait` say how many machines the erasure needs (`erasure.required_machine_count`). They gave no cause.
+- **Options.** Each was examined in the code, and none was built.
+  - Rewriting only the live machines' slots, or putting two primaries on one machine. The old chunks on the absent machines then no
+    longer count when those return. With 3 absent, the stripe has no redundancy until their slots are rebuilt, and one failed disk
+    loses the other samples' cells.
+  - Keeping the old chunks until then. Those are the cells that the erasure must delete.
+  - Refusing a drain that leaves fewer than 3 spare machines. A cluster of up to 23 machines then could not retire any, not even a
+    dead or stolen one, and every later erasure would wait for that machine forever.
+  - Dividing the stripe into narrower ones keeps the redundancy. But the manifest fixes the number of a batch's stripes, and recovery
+    restores only those, so this needs a new stored format.
+- **Avoid it** by adding a machine for each one that you retire.
+- **Tests.** `finals/erasure_without_spare_machine.py`, also with `--one-down`, is expected to fail.
+  `test_status_names_the_machines_that_an_erasure_lacks` covers the report.
+- **Cost.** While an erasure is pending on fewer than 20 usable machines, `status` parses the records of its stripes that lack a chunk.
