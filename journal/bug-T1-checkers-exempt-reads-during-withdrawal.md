@@ -16,4 +16,7 @@ programs of 727122b, both report P4. `test_checker.py` now expects a violation f
 A promise check of the fixed programs (seed 1, 10 machines, 120 s) had no violation: 2,415 reads were exact, 109 refused,
 and 15 ended by a withdrawal. No `view` among those had written a row, which is why the stalled reads are a separate test.
 
+**Audit.** A model that wrote neither checker found that a `view` in the fault checker could have one change without an earlier one,
+if both overlapped it. That is now a violation (`test_scan_during_two_changes_has_one_state`).
+
 **Cost.** None for the product.

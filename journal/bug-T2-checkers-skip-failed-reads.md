@@ -12,4 +12,7 @@ succeed. `--layout position` may fail only before the final `wait`, and only for
 **Tests.** Two alterations of a failed view in `tests/fault/test_stalled_reads.py`, and the layout cases of
 `test_checker.py`. The promise check of [T1](bug-T1-checkers-exempt-reads-during-withdrawal.md) had 7 reads with mismatched or failed shards.
 
+**Audit.** A model that wrote neither checker found two gaps in `tests/promises`, now closed. A failed read could lack any row of its
+last position, which is now allowed only where the order is undefined. Rows that a revoked user got before a failure were ignored.
+
 **Cost.** None for the product.

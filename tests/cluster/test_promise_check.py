@@ -2,11 +2,13 @@
 
 from promises.alterations import check_alterations
 from promises.client import RecordingClient
+from promises.comparison import FIRST_BOUNDARY, match_consecutive_rows
 from promises.ingester import Ingester
 from promises.inputs import Genome
 from promises.operations import RecordDirectory
 from promises.queries import Query, draw_query
 from promises.record_check import check_record
+from promises.tables import Table
 
 
 def test_correct_record_passes_and_altered_ones_fail(cluster, tmp_path):
@@ -26,3 +28,17 @@ def test_correct_record_passes_and_altered_ones_fail(cluster, tmp_path):
     outcomes = check_alterations(record, operations)
     assert outcomes["undetected"] == []
     assert {"wrong call (text)", "stale read", "uncommitted batch"} <= set(outcomes["reported"])
+
+
+def test_failed_read_has_the_first_rows_of_its_last_position():
+    rows = [(f"chrY 100 A {allele}", ["1"]) for allele in "CGT"]
+
+    def is_prefix(actual_rows):
+        actual, expected = Table(["AC"], actual_rows), Table(["AC"], rows)
+        end = match_consecutive_rows(
+            actual, expected, FIRST_BOUNDARY, is_truncated=True, is_ordered=True
+        )
+        return not isinstance(end, str)
+
+    assert is_prefix(rows[:2])
+    assert not is_prefix(rows[1:])

@@ -10,7 +10,7 @@ from history.operations import History, Operation
 from remove_guards import GUARDS, REPOSITORY_DIRECTORY
 
 MATRIX = Matrix(seed=1, samples_per_batch=3, site_count=20)
-FIRST, SECOND = MATRIX.get_sample_names(0), MATRIX.get_sample_names(1)
+FIRST, SECOND, THIRD = map(MATRIX.get_sample_names, range(3))
 
 
 def make_change(kind, names, start_time, succeeded=True):
@@ -37,6 +37,8 @@ def find_broken_promises(*operations):
 ACKNOWLEDGED = make_change("ingest", SECOND, 2)
 UNACKNOWLEDGED = make_change("ingest", SECOND, 2, succeeded=False)
 WITHDRAWAL = make_change("withdraw", FIRST[:1], 2)
+LATER_INGEST = make_change("ingest", THIRD, 4)
+LATER_WITHDRAWAL = make_change("withdraw", FIRST[1:2], 4)
 CONFLICT = {
     "succeeded": False,
     "error": "exit_code=1 a sample was withdrawn during the scan; run the query again",
@@ -119,6 +121,23 @@ def test_allowed_history_passes(operations):
 )
 def test_violation_is_reported(promise, operations):
     assert find_broken_promises(*operations) == {promise}
+
+
+@pytest.mark.parametrize(
+    ("promises", "changes", "names"),
+    [
+        (set(), [ACKNOWLEDGED, LATER_INGEST], FIRST + SECOND),
+        (set(), [WITHDRAWAL, LATER_WITHDRAWAL], FIRST[1:]),
+        ({"P2"}, [ACKNOWLEDGED, LATER_INGEST], FIRST + THIRD),
+        ({"P2"}, [ACKNOWLEDGED, LATER_WITHDRAWAL], FIRST[::2]),
+        ({"withdrawal"}, [WITHDRAWAL, LATER_INGEST], FIRST + THIRD),
+        ({"withdrawal"}, [WITHDRAWAL, LATER_WITHDRAWAL], FIRST[::2]),
+    ],
+)
+def test_scan_during_two_changes_has_one_state(promises, changes, names):
+    scan = make_scan(names, 1.5, end_time=6)
+    history = History(MATRIX, [make_change("ingest", FIRST, 0), *changes, scan])
+    assert {item.promise for item in find_violations(history, is_finished=False)} == promises
 
 
 def make_count(names, start_time, erased_names=(), **changes):

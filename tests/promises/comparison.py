@@ -49,10 +49,11 @@ def get_coordinate(row: tuple[str, list[str]]) -> int:
 
 
 def match_consecutive_rows(
-    actual: Table, expected: Table, start: Boundary, is_truncated: bool
+    actual: Table, expected: Table, start: Boundary, is_truncated: bool, is_ordered: bool
 ) -> Boundary | str:
     """Returns where `actual` ends if it has the rows of `expected` from `start` on, or else the
-    difference. With `is_truncated` it may lack some rows of its last position.
+    difference. With `is_truncated` it may lack the last rows of its last position, or without
+    `is_ordered` any of them.
     """
     coordinates = [-1, *map(get_coordinate, expected.rows), math.inf]
     if not actual.rows:
@@ -63,7 +64,9 @@ def match_consecutive_rows(
     if max(start.low, preceding) >= min(start.high, first):
         return f"rows are absent or repeated before row={actual.rows[0][0]!r}"
     rows = [row for row in expected.rows if first <= get_coordinate(row) <= last]
-    if is_truncated:
+    if is_truncated and is_ordered:
+        rows = rows[: len(actual.rows)]
+    elif is_truncated:
         rows = [row for row in rows if get_coordinate(row) < last or row in actual.rows]
     end = Boundary(last, min(value for value in coordinates if value > last))
     return find_difference(actual, Table(expected.columns, rows)) or end

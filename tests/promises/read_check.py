@@ -54,6 +54,8 @@ class ReadCheck:
         assert operation.query
         self.record, self.timeline, self.operation = record, timeline, operation
         self.query: Query = operation.query
+        # Whether the documents define the order of the rows at one position.
+        self.is_ordered = self.query.form != "merge" and not self.query.apply_filters
         interval = operation.start, operation.end
         self.withdrawal_counts = find_prefix_lengths(timeline.withdrawals, *interval)
         if freeze := timeline.freezes.get(self.query.freeze):
@@ -88,7 +90,7 @@ class ReadCheck:
     def compute_expected_answer(self, actual: Table, selection: Selection) -> Table:
         """Also sorts `actual` where the order is open. Raises UndefinedFrequencyError."""
         expected = compute_answer(self.query, selection, self.operation.exit_code != 0)
-        if self.query.form == "merge" or self.query.apply_filters:
+        if not self.is_ordered:
             for table in (actual, expected):
                 sort_within_positions(table)
         return expected
@@ -108,7 +110,9 @@ class ReadCheck:
                 except UndefinedFrequencyError:
                     continue
                 for start, earlier_count in starts:
-                    end = match_consecutive_rows(actual, expected, start, is_truncated)
+                    end = match_consecutive_rows(
+                        actual, expected, start, is_truncated, self.is_ordered
+                    )
                     if isinstance(end, str):
                         differences.append(f"state={states[0]}: {end}")
                     else:

@@ -96,7 +96,7 @@ def check_record(
     for operation in (operation for operation in operations if operation.query):
         if revocations.get(operation.user, operation.start) >= operation.start:
             queries.append(operation)
-        elif operation.exit_code == 0:
+        elif operation.exit_code == 0 or operation.output_names:
             report.add_violation("revocation", operation, f"user={operation.user} was served")
         else:
             report.counts["reads of revoked users"] += 1

@@ -1,5 +1,6 @@
 """Checks the samples and cells of `fidelis view`."""
 
+import math
 from collections.abc import Iterator
 
 from history.model import compute_rows_digest
@@ -43,6 +44,25 @@ def check_visible_samples(timeline: Timeline, scan: Operation) -> Iterator[Viola
             yield Violation("P2", f"lacks batch_index={batch_index}, which was visible earlier")
 
 
+def check_change_order(timeline: Timeline, scan: Operation) -> Iterator[Violation]:
+    """A snapshot with one change also has each that was acknowledged before its submission."""
+    ingests, withdrawals = timeline.ingests, timeline.withdrawals
+    returned = set(scan.returned_samples)
+    batch_indexes = {timeline.matrix.parse_sample_name(name)[0] for name in returned}
+    ingested = set().union(*map(timeline.matrix.get_sample_names, batch_indexes))
+    ingest_time = max((ingests.submitted[name] for name in returned), default=-math.inf)
+    withdrawal_times = (withdrawals.submitted[name] for name in ingested - returned)
+    latest_time = max([ingest_time, *(time for time in withdrawal_times if time <= scan.end_time)])
+    for name, time in ingests.acknowledged.items():
+        is_absent = name not in ingested and withdrawals.submitted[name] > scan.end_time
+        if is_absent and not scan.freeze_name and scan.start_time <= time < latest_time:
+            yield Violation("P2", f"lacks sample={name}, but has a later change")
+            return
+    for name in returned:
+        if scan.start_time <= withdrawals.acknowledged[name] < latest_time:
+            yield Violation("withdrawal", f"returned sample={name}, but has a later change")
+
+
 def check_scan(timeline: Timeline, scan: Operation) -> Iterator[Violation]:
     if not scan.succeeded and scan.row_count == 0:
         return
@@ -54,6 +74,7 @@ def check_scan(timeline: Timeline, scan: Operation) -> Iterator[Violation]:
             yield Violation("withdrawal", f"returned the withdrawn sample={name}")
     if not scan.sample_names:
         yield from check_visible_samples(timeline, scan)
+        yield from check_change_order(timeline, scan)
     elif scan.returned_samples != scan.sample_names:
         yield Violation("P2", f"returned_samples={scan.returned_samples}")
     yield from check_cells(timeline, scan)
