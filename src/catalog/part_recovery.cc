@@ -84,8 +84,10 @@ std::vector<proto::PartPlan> list_uncommitted_plans(const MergedHistory& history
                                                     const EventValues& values) {
   std::map<std::string, proto::PartPlan> latest_plans;
   for (const auto& [key, value] : values) {
+    // After a merge, an aborted plan can have a higher sequence than another history's open one.
     if (proto::PartPlan plan; key.starts_with(kPartPrefix) && key.ends_with(kPartPlanSuffix) &&
-                              plan.ParseFromString(value)) {
+                              plan.ParseFromString(value) &&
+                              !values.contains(make_batch_key(plan.reservation().attempt_id()))) {
       proto::PartPlan& latest = latest_plans[plan.reservation().batch_name()];
       if (plan.sequence() > latest.sequence()) latest = plan;
     }
@@ -93,10 +95,7 @@ std::vector<proto::PartPlan> list_uncommitted_plans(const MergedHistory& history
   const auto committed_attempts = list_committed_attempts(history, values);
   std::vector<proto::PartPlan> plans;
   for (const auto& [name, plan] : latest_plans) {
-    if (!committed_attempts.contains(name) &&
-        !values.contains(make_batch_key(plan.reservation().attempt_id()))) {
-      plans.push_back(plan);
-    }
+    if (!committed_attempts.contains(name)) plans.push_back(plan);
   }
   return plans;
 }

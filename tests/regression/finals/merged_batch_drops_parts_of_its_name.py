@@ -3,6 +3,7 @@
 One history commits a batch "draft" with sample A. The other finishes both parts of a batch "draft"
 with sample B. The recovery needs no --allow-incomplete and prints no warning, and `--commit` then
 acknowledges B's batch, which is absent. With --swap the kept history has the committed batch. With
+--aborted the kept history has instead aborted later parts of that name, and the commit fails. With
 --control the committed batch has another name.
 """
 
@@ -17,7 +18,13 @@ from harness.literal_batches import write_literal_batch
 def check_promise(directory):
     def commit_batch():
         path = write_literal_batch(directory / "whole.vcf", ["A"], ["100 A G . . GT 0/1"])
-        cluster.ingest_batch("other" if IS_CONTROL else "draft", path)
+        name = "other" if IS_CONTROL else "draft"
+        if "--aborted" not in sys.argv:
+            return cluster.ingest_batch(name, path)
+        # The plan gets the higher sequence.
+        cluster.run_command("freeze", "create", "kept")
+        cluster.ingest_batch(name, "--part=1/2", path)
+        return cluster.ingest_batch(name, "--abort")
 
     def finish_parts():
         for number in (1, 2):
@@ -29,7 +36,7 @@ def check_promise(directory):
     with Cluster(directory / "cluster") as cluster:
         cluster.run_command("freeze", "create", "common")
         cluster.wait_for_chunks()
-        if "--swap" in sys.argv:
+        if "--swap" in sys.argv or "--aborted" in sys.argv:
             fork_history(cluster, finish_parts, commit_batch)
         else:
             fork_history(cluster, commit_batch, finish_parts)
