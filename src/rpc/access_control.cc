@@ -83,6 +83,12 @@ void AccessControl::add_methods() {
                                                             trust->replacement_fingerprints.end());
         *response.mutable_revocations() = get_policy()->get_state().revocations();
         response.set_unix_seconds(std::time(nullptr));
+        const auto policy = get_policy();
+        response.set_has_user_ended(std::ranges::any_of(
+            policy->get_state().catalog_list().keys(), [&](const proto::ListedKey& key) {
+              return key.fingerprint() == request.user_key() && key.end_unix_seconds() != 0 &&
+                     key.end_unix_seconds() <= response.unix_seconds();
+            }));
         response.set_root_fingerprint(server_.list_root_fingerprints().front());
         call->send_response(response);
       });

@@ -6,12 +6,13 @@
 namespace fidelis {
 
 AccessReports fetch_access_reports(RpcClient& rpc_client, std::span<const std::string> addresses,
-                                   const std::string& machine) {
+                                   const std::string& machine, const std::string& user_key) {
   constexpr Duration kReportTimeout = 1s;
   std::vector<std::future<Result<Reply<proto::GetAccessReportResponse>>>> calls;
   calls.reserve(addresses.size());
   proto::GetAccessReportRequest request;
   request.set_machine(machine);
+  request.set_user_key(user_key);
   for (const std::string& address : addresses) {
     calls.push_back(rpc_client.submit_call<proto::GetAccessReportResponse>(
         address, request, {.timeout = kReportTimeout}));
@@ -30,6 +31,7 @@ AccessReports fetch_access_reports(RpcClient& rpc_client, std::span<const std::s
     const auto& replacements = reply->message.replacement_fingerprints();
     reports.replacement_fingerprints.insert(replacements.begin(), replacements.end());
     reports.machine_keys.MergeFrom(reply->message.machine_keys());
+    reports.ended_user_count += reply->message.has_user_ended();
     times.push_back(reply->message.unix_seconds());
   }
   reports.has_majority = 2 * times.size() > addresses.size();

@@ -20,10 +20,13 @@ struct AccessReports {
   /// Of the `machine` of the request.
   proto::AccessList machine_keys;
   std::set<std::string> reporter_addresses;
+  /// The reports in which the end date of `user_key` has passed.
+  size_t ended_user_count = 0;
 };
 
 /// Asks each server for its report, which needs no catalog. Blocks for at most a second.
 AccessReports fetch_access_reports(RpcClient& rpc_client, std::span<const std::string> addresses,
-                                   const std::string& machine = "");
+                                   const std::string& machine = "",
+                                   const std::string& user_key = "");
 
 }  // namespace fidelis

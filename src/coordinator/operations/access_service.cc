@@ -92,20 +92,28 @@ Status AccessService::confirm_recovery_access(const PeerIdentity& peer) {
   if (peer.signer == Signer::kIssuer) FIDELIS_TRY(majority_status);
   if (!get_confirmed_digest().empty()) return {};
   FIDELIS_TRY(context_.registry.check_first_contact());
-  Status node_status = apply_node_reports();
+  Status node_status = apply_node_reports(peer.key_fingerprint);
   FIDELIS_TRY(control_.authorize_peer(peer));
+  if (node_status.has_code(ErrorCode::kPermissionDenied)) return node_status;
   // This error names the missing machines.
   if (!node_status)
     FIDELIS_TRY(check_replica_coverage(context_, context_.event_log.list_replicas()));
   return node_status;
 }
 
-Status AccessService::apply_node_reports() {
+Status AccessService::apply_node_reports(const std::string& user_key) {
   const std::vector<proto::HeartbeatRequest> nodes = context_.registry.list_live_nodes();
   std::vector<std::string> addresses(nodes.size());
   std::ranges::transform(nodes, addresses.begin(), &proto::HeartbeatRequest::address);
-  const AccessReports reports = fetch_access_reports(context_.session.get_rpc_client(), addresses);
+  const AccessReports reports =
+      fetch_access_reports(context_.session.get_rpc_client(), addresses, "", user_key);
   control_.apply_reported_revocations(reports.revocations);
+  // An end date can be moved, so a few nodes with old lists or wrong clocks do not decide.
+  if (2 * reports.ended_user_count > reports.reporter_addresses.size()) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the access has ended, as node_count={} report; ask another admin",
+                      reports.ended_user_count);
+  }
   std::set<std::string> machines;
   for (const proto::HeartbeatRequest& node : nodes) {
     if (reports.reporter_addresses.contains(node.address())) machines.insert(node.machine());

@@ -55,7 +55,8 @@ class AccessService {
   void rotate_due_keys();
   /// Applies the live nodes' revocations, which every voter may have lost with its data directory.
   /// Errors: kUnavailable unless 4 machines have answered.
-  Status apply_node_reports();
+  /// Fails with kPermissionDenied if most of them have a passed end date for `user_key`.
+  Status apply_node_reports(const std::string& user_key = "");
   /// Calls it while the list is unconfirmed, so that the etcd member refuses revoked hosts too.
   void poll_node_reports();
 
