@@ -23,9 +23,10 @@ ID stays, since records refer to it. The names of a batch that was withdrawn who
 
 **Remainders, fixed later.** Only a definition's Description was searched, so `Source="NA1.bam"` stayed
 (`known/definition_source_names_withdrawn_sample.py`). All attributes but ID, Number, Type and length are now searched and removed.
-A short number in another batch now counts as the name in `17.bam` and after `-s`.
+A short number in another batch now counts as the name in `17.bam`, after `-s`, and in the contexts of [S42](bug-S42-numeric-name-in-other-header.md).
 
 **Limits,** where a search cannot tell a name from other text. Elsewhere in another batch, a number of up to 6 digits stays.
+`FAM1_2` names the remaining sample `FAM1_2`, not a withdrawn `FAM1`; 727122b kept such `##SAMPLE` and `##PEDIGREE` lines too.
 A part of the name of another batch's remaining sample, as in a file name, still hides its line. Once a sample's
 batch is withdrawn whole, its name is found only if it has at most 128 bytes and no `=`, `,` or `"`.
 

@@ -127,8 +127,25 @@ bool has_matching_name(const HeaderLine& line, const NameSizes& sizes, const aut
   return false;
 }
 
-/// Whether `name`, a view of `text`, is the stem of one sample's file or in the value of an option
-/// that lists samples.
+/// Whether the last word of `key`, an option or an attribute such as "--tumor-sample" or "Father",
+/// denotes one individual.
+bool is_individual_key(std::string_view key) {
+  constexpr auto kWords = std::to_array<std::string_view>(
+      {"sample", "samplename", "sampleid", "sm", "individual", "subject", "participant", "patient",
+       "donor", "proband", "child", "father", "mother", "parent", "sibling", "tumor", "normal"});
+  std::string words;
+  for (const char character : key.substr(key.find_last_of(" #<,;[\"") + 1)) {
+    const auto byte = static_cast<uint8_t>(character);
+    words.push_back(std::isalnum(byte) != 0 ? static_cast<char>(std::tolower(byte)) : '_');
+  }
+  if (words.ends_with("_name") || words.ends_with("_id")) words.resize(words.rfind('_'));
+  // A key such as "--max-reads-per-sample" has a count.
+  return words.find("_per_") == std::string::npos &&
+         std::ranges::count(kWords, words.substr(words.rfind('_') + 1)) > 0;
+}
+
+/// Whether `name`, a view of `text`, begins the name of one sample's file, or is in the value of an
+/// option or attribute that names samples.
 bool is_sample_argument(std::string_view text, std::string_view name) {
   constexpr auto kExtensions =
       std::to_array<std::string_view>({".bam", ".cram", ".g.vcf", ".gvcf", ".fastq", ".fq"});
@@ -138,10 +155,15 @@ bool is_sample_argument(std::string_view text, std::string_view name) {
   const std::string_view suffix = text.substr(prefix.size() + name.size());
   const std::string_view command = prefix.substr(0, prefix.find_last_of(" ="));
   const bool starts_file_name = prefix.find_last_of(" =/,[\"") + 1 == prefix.size();
-  return std::ranges::any_of(kOptions, [&](auto option) { return command.ends_with(option); }) ||
-         (starts_file_name && std::ranges::any_of(kExtensions, [&](auto extension) {
-            return suffix.starts_with(extension);
-          }));
+  const std::string_view value_rest = suffix.substr(0, suffix.find_first_of(" /,;\">]"));
+  if (std::ranges::any_of(kOptions, [&](auto option) { return command.ends_with(option); }))
+    return true;
+  if (!starts_file_name) return false;
+  const bool ends_value = value_rest.empty() || value_rest == ".";
+  return (ends_value && is_individual_key(command)) ||
+         std::ranges::any_of(kExtensions, [&](auto extension) {
+           return value_rest.find(extension) != value_rest.npos;
+         });
 }
 
 /// `name` is a view of `line.text`.

@@ -81,3 +81,33 @@ def test_incremental_search_follows_withdrawals_and_reused_names(cluster, tmp_pa
     check_hidden_names("later", "17")
     cluster.run_command("withdraw", "--yes", "--allow-reused-names", "1234567")
     check_hidden_names("later", "17", "1234567")
+
+
+def test_number_is_hidden_where_its_context_denotes_a_sample(cluster, tmp_path):
+    naming_lines = [
+        "##tumor_sample=4711",
+        "##SAMPLE=<ID=kid,Father=4711>",
+        '##SAMPLE=<ID=twin,MOTHER_ID="4711",Sex=Male>',
+        '##GATKCommandLine=<ID=Mutect2,CommandLine="Mutect2 --normal-sample 4711 -L chr1">',
+        "##command=select --exclude-sample-name 4711",
+        "##command=call /data/4711.sorted.bam",
+        "##command=align 4711_L001_R1.fastq.gz",
+        '##FILTER=<ID=Swap,Description="Contaminated by sample 4711.">',
+    ]
+    unrelated_lines = [
+        "##command=call --max-reads-per-sample 4711",
+        "##command=call --downsample 4711 kid.bam",
+        "##command=call --num-samples 4711",
+        "##command=call /data/4711/kid.bam",
+        "##command=call --tumor 4711.5",
+        "##SAMPLE=<ID=cousin,Father=F_4711>",
+    ]
+    path = write_literal_batch(tmp_path / "a.vcf", ["4711", "kept"], ["5 A C . . GT 0/1 0/1"])
+    cluster.ingest_batch("numbered", path)
+    path = write_literal_batch(tmp_path / "b.vcf", ["kid"], ["5 A C . . GT 0/1"])
+    all_lines = naming_lines + unrelated_lines
+    path.write_text(path.read_text().replace("#CHROM", "\n".join([*all_lines, "#CHROM"])))
+    cluster.ingest_batch("relatives", path)
+    cluster.run_command("withdraw", "--yes", "4711")
+    lines = cluster.run_command("view", "-h", "--batch", "relatives").stdout.splitlines()
+    assert [line for line in all_lines if line in lines] == unrelated_lines
