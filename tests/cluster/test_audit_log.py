@@ -39,6 +39,19 @@ def test_audit_log_names_user_samples_regions_and_administration(cluster):
         assert find_entry(cluster, "admin", method)
 
 
+def test_writing_of_stripes_is_logged(cluster):
+    attempt_id = find_entry(cluster, "admin", "CommitBatchRequest")["request"]["attempt_id"]
+    stripe = find_entry(cluster, "admin", "RecordStripeRequest")["request"]["stripe"]
+    assert stripe["attempt_id"] == attempt_id
+    assert "slots" not in stripe
+
+
+def test_confirmation_of_a_revocation_is_logged(cluster):
+    user = add_user(cluster, "certified", "reader")
+    cluster.run_command("user", "revoke", "--certificate", user / "user.crt")
+    assert find_entry(cluster, "admin", "ConfirmRevocationsRequest")
+
+
 def test_fields_are_logged(cluster):
     user = add_user(cluster, "selective", "reader")
     assert run_as(cluster, user, "view", "--fields=GT,DP").returncode == 0

@@ -275,7 +275,21 @@ Result<proto::PlaceStripeResponse> IngestService::choose_placement(
   return response;
 }
 
-Result<proto::Empty> IngestService::record_stripe(const proto::RecordStripeRequest& request) {
+Status IngestService::audit_first_stripe(const proto::RecordStripeRequest& request,
+                                         const PeerIdentity& peer) {
+  constexpr size_t kMaxAuditedWriterCount = 4096;
+  const std::pair writer(request.stripe().attempt_id(), peer.key_fingerprint);
+  if (const MutexLock lock(audit_mutex_); audited_writers_.contains(writer)) return {};
+  FIDELIS_TRY(context_.audit_request(peer, request));
+  const MutexLock lock(audit_mutex_);
+  if (audited_writers_.size() >= kMaxAuditedWriterCount) audited_writers_.clear();
+  audited_writers_.insert(writer);
+  return {};
+}
+
+Result<proto::Empty> IngestService::record_stripe(const proto::RecordStripeRequest& request,
+                                                  const ServerCall& call) {
+  FIDELIS_TRY(audit_first_stripe(request, call.get_peer()));
   const proto::Stripe& stripe = request.stripe();
   FIDELIS_TRY(check_new_stripe(stripe));
   std::vector<uint32_t> drained_node_ids;

@@ -1,5 +1,10 @@
 #pragma once
 
+#include <set>
+#include <string>
+#include <utility>
+
+#include "base/mutex.h"
 #include "catalog/coordinator_context.h"
 #include "coordinator/ingest/attempt_expiry.h"
 #include "coordinator/ingest/part_service.h"
@@ -23,13 +28,17 @@ class IngestService {
   Result<proto::PlaceStripeResponse> place_stripe(const proto::PlaceStripeRequest& request,
                                                   const ServerCall& call);
   Result<proto::PlaceStripeResponse> choose_placement(const proto::PlaceStripeRequest& request);
-  Result<proto::Empty> record_stripe(const proto::RecordStripeRequest& request);
+  Result<proto::Empty> record_stripe(const proto::RecordStripeRequest& request,
+                                     const ServerCall& call);
   Result<proto::Empty> commit_batch(const proto::CommitBatchRequest& request);
   Result<proto::Empty> abort_ingest(const proto::AbortIngestRequest& request);
 
   Result<proto::BeginIngestResponse> attempt_begin(const CatalogSnapshot& snapshot,
                                                    const proto::BeginIngestRequest& request,
                                                    const ServerCall& call);
+  /// Audits only a key's first stripe of an attempt, because a line for each would make a slow
+  /// audit disk delay every stripe.
+  Status audit_first_stripe(const proto::RecordStripeRequest& request, const PeerIdentity& peer);
   Status check_capacity() const;
   Status join_attempt(const CatalogSnapshot& snapshot, PartSet parts,
                       const proto::BeginIngestRequest& request, const ServerCall& call,
@@ -44,6 +53,9 @@ class IngestService {
   ClusterPlacer& placer_;
   PartService part_service_;
   RenewalLimiter renewal_limiter_;
+  Mutex audit_mutex_;
+  /// Pairs of an attempt ID and a key's fingerprint.
+  std::set<std::pair<uint64_t, std::string>> audited_writers_ FIDELIS_GUARDED_BY(audit_mutex_);
   AttemptExpiry expiry_;
 };
 

@@ -32,6 +32,8 @@ bool is_audited(const Message& message, const Field& field) {
   if (field.containing_type()->name() == "Manifest") {
     return name == "batch_name" || name == "sample_names";
   }
+  if (field.containing_type()->name() == "Stripe")
+    return name == "attempt_id" || name == "stripe_index";
   if (field.containing_type()->name() == "FinishPartRequest") return name.ends_with("_id");
   return !name.ends_with("digest") && !name.ends_with("digests") && name != "public_key" &&
          name != "genes" && name != "manifest_frame" && name != "max_description_bytes";

@@ -27,7 +27,7 @@ RevocationService::RevocationService(const CoordinatorContext& context, EtcdSupe
       access_(access),
       // After a failure, this or another coordinator tries again.
       task_(kCheckInterval, [this] { std::ignore = replace_exposed_keys(); }) {
-  add_method(context, Access::kAdminOrServer, Audit::kOmitted, *this,
+  add_method(context, Access::kAdminOrServer, Audit::kRecorded, *this,
              &RevocationService::confirm_revocations);
 }
 
