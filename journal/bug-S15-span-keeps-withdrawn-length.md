@@ -19,4 +19,4 @@ Status: fixed.
 - **Cost.** Each erasure reads LEN of the whole batch, and until then so does each scan, for its regions. For one of 2,000
   samples and 20,000 blocks, in 3 alternating runs on a loaded machine, `view` took 0.05 to 0.06 s before the fix and 0.28 to
   0.31 s after it; 1,000 bases took 0.03 and 0.05 s. After the erasure, both took 0.03 to 0.04 s.
-- **Limits.** INFO/END and the manifest's `max_end` stay as stored. A modified client can read the stored spans until the erasure.
+- **Limits.** INFO/END stays as stored. The manifest's `max_end`, and the stored spans until the erasure, are [S44](bug-S44-manifest-keeps-withdrawn-length.md).

@@ -23,4 +23,5 @@ Status: fixed.
   samples at 20,000 sites took 0.05 to 0.06 s before the fix and 0.12 to 0.17 s after it. Nearly all samples of that batch and
   of S15's, with a limit of 64 MiB, took 9.4 to 13.1 s and 48 MiB before, and 12.5 to 13.9 s and 46 MiB after; with 3 of 7 machines
   down, 23.7 s and 71 MiB. Each output after the fix equaled that after the erasure.
-- **Limit.** A modified client can read the stored keys, like the stored widths.
+- **Limit.** A modified client can read the stored keys. They are the table of each record's field widths, which 727122b already listed
+  as remaining, and without which the remaining samples' tiles cannot be decoded.
