@@ -5,4 +5,5 @@
 - **Cause.** The correction of the stored flag needs INFO keys such as RU, which a withdrawal hid.
 - **Fix.** They describe the locus and depend on no sample, so they stay, as RUS does. A batch from which an earlier
   `--keep-info` has erased them must be ingested again.
+- **Privacy.** RU, REPID, TRID, MOTIF, MOTIFS, PERIOD, REFLEN and CNVLEN say no more than the site list, which remains after a withdrawal.
 - **Test.** The script of W72 in `tests/regression`, on a store of 727122b.
