@@ -1,6 +1,6 @@
 # L42: one stale chunk made a recovery drop an intact batch
 
-Status: fixed.
+Status: open.
 
 - **Found by** a model that reviewed the fix of [W82](bug-W82-recoveries-reissue-stripe-index.md), which caused it.
 - **Symptom.** A part's writer was killed at its first chunk. A recovery without that chunk's machine issued the stripe index again, and the batch
@@ -18,6 +18,18 @@ Status: fixed.
 
 - **Tests.** `record/stale_chunk_makes_batch_unrecoverable.py`, `WriterIdSelectsTheContentOfAReissuedIndex`, and
   `followups/merge_drops_finished_part.py --same-ingest`, which no longer accepts the loss of the kept history's part.
-- **Limit.** Chunks and manifests of formats 1 and 2 have no writer IDs. Two contents under one of their indexes stay a reported loss, and the chunks
-  are kept. A recovery without the stale chunk's machine restores such a batch.
+- **Second fix,** for chunks and manifests of format 2, which have no writer IDs. A cluster that 727122b wrote showed the same loss after the upgrade.
+  1. Each slot's intervals are copies of its site group's spans, so the manifest excludes a content of other sites.
+  2. A content that was written completely, and so has chunks on 4 machines, a secondary or an erasure, wins over those that are neither that nor readable.
+     With at most 3 machines absent, a recovery issues only the index of an incomplete stripe again. This choice is wrong only if both
+     an earlier recovery and this one lack more than 3 machines.
+
+  Two records now also differ by their slots' kinds and group indexes, since equal cells can have another site group. `record/stale_chunk_without_writer_id.py`
+  tests rule 1, and with `--same-sites --one-chunk` rule 2. `WriterIdSelectsTheContentOfAReissuedIndex` now needs a readable second content for an ambiguity.
+- **What remains.** A stale stripe of format 2 with at most 3 data slots can be readable from the 3 absent machines. If it also has the batch's sites, or the part is not committed,
+  the recovery still reports a loss. It keeps the chunks, and names the machines of each content. Stop those that missed the earlier recovery, and repeat it.
+  `record/stale_chunk_without_writer_id.py --same-sites` is expected to fail.
+  - The count cannot decide it. A complete stale stripe that `--allow-incomplete` has missed, as in W82, beside the right one after 3 losses
+    leaves the same chunks with the roles exchanged, and the recovery would return the former calls without a message.
+  - The manifest's `part_digests` cover whole input files. Checking one means decoding the part, and fails after any erasure. That was not built.
 - **Cost.** 9 bytes in each stripe record of a part, and 8 bytes per part in the manifest.

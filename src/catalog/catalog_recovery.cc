@@ -376,17 +376,18 @@ class CatalogRecovery {
 
   Result<StripeRecords> recover_stripes(const proto::Manifest& manifest) const {
     const auto& writer_ids = manifest.part_writer_ids();
-    return recover_stripes(manifest.attempt_id(), {writer_ids.begin(), writer_ids.end()});
+    return recover_stripes(manifest.attempt_id(), {writer_ids.begin(), writer_ids.end()},
+                           &manifest);
   }
 
   /// Reads the descriptors in ranges of stripes, because each repeats its whole stripe.
-  Result<StripeRecords> recover_stripes(uint64_t attempt_id,
-                                        const std::set<uint64_t>& writer_ids) const {
+  Result<StripeRecords> recover_stripes(uint64_t attempt_id, const std::set<uint64_t>& writer_ids,
+                                        const proto::Manifest* manifest = nullptr) const {
     StripeRecords stripes;
     for (std::optional<uint32_t> first_index = 0; first_index;) {
       StripeRange range = FIDELIS_TRY(collect_copies(attempt_id, *first_index));
       for (auto& [index, copies] : range.copies) {
-        stripes[index] = recover_writer_stripe(std::move(copies), writer_ids);
+        stripes[index] = recover_writer_stripe(std::move(copies), writer_ids, manifest);
       }
       first_index = range.next_stripe_index;
     }

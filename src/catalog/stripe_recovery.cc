@@ -1,9 +1,12 @@
 #include "catalog/stripe_recovery.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "model/stripe_record.h"
 
@@ -63,18 +66,96 @@ uint32_t count_readable_slots(const proto::Stripe& stripe) {
   }));
 }
 
-bool has_conflicting_copies(const std::vector<DescribedChunk>& copies) {
-  std::map<uint32_t, std::string_view> digests;
-  for (const DescribedChunk& copy : copies) {
-    const proto::Stripe& stripe = copy.descriptor.stripe();
-    for (uint32_t slot_index = 0; slot_index < get_data_slot_count(stripe); ++slot_index) {
-      const proto::Chunk& chunk = get_chunk(stripe, slot_index, false);
-      if (chunk.version() != 0 || !has_digest(chunk)) continue;
-      if (digests.try_emplace(slot_index, chunk.digest()).first->second != chunk.digest())
-        return true;
-    }
+/// Whether the records can be versions of one ingested stripe.
+bool has_same_origin(const proto::Stripe& left, const proto::Stripe& right) {
+  return std::ranges::equal(left.slots(), right.slots(),
+                            [](const proto::Slot& first, const proto::Slot& second) {
+                              const auto has_ingested_digest = [](const proto::Slot& slot) {
+                                return slot.kind() != proto::SLOT_KIND_PARITY &&
+                                       slot.primary().version() == 0 && has_digest(slot.primary());
+                              };
+                              return first.kind() == second.kind() &&
+                                     first.site_group_index() == second.site_group_index() &&
+                                     first.sample_group_index() == second.sample_group_index() &&
+                                     (!has_ingested_digest(first) || !has_ingested_digest(second) ||
+                                      first.primary().digest() == second.primary().digest());
+                            });
+}
+
+/// Groups `copies` by the ingested stripe that they derive from, with the oldest version first.
+/// Returns no group if an erased version can derive from several.
+std::vector<std::vector<DescribedChunk>> group_by_origin(std::vector<DescribedChunk> copies) {
+  std::ranges::sort(copies, {},
+                    [](const DescribedChunk& copy) { return copy.descriptor.stripe().version(); });
+  std::vector<std::vector<DescribedChunk>> groups;
+  for (DescribedChunk& copy : copies) {
+    const auto is_origin = [&](const std::vector<DescribedChunk>& group) {
+      return has_same_origin(group.front().descriptor.stripe(), copy.descriptor.stripe());
+    };
+    if (std::ranges::count_if(groups, is_origin) > 1) return {};
+    const auto group = std::ranges::find_if(groups, is_origin);
+    (group == groups.end() ? groups.emplace_back() : *group).push_back(std::move(copy));
   }
-  return false;
+  return groups;
+}
+
+/// Ingest copies a slot's intervals from the spans of its site group (model/slot_intervals.h).
+bool matches_site_group(const proto::Slot& slot, const proto::Manifest& manifest) {
+  if (slot.kind() == proto::SLOT_KIND_PARITY) return true;
+  if (std::cmp_greater_equal(slot.site_group_index(), manifest.site_groups_size())) return false;
+  const auto& spans = manifest.site_groups(static_cast<int>(slot.site_group_index())).spans();
+  return std::ranges::all_of(slot.intervals(), [&](const proto::Interval& interval) {
+    return std::ranges::any_of(spans, [&](const proto::SiteSpan& span) {
+      return std::cmp_less(span.contig_index(), manifest.contigs_size()) &&
+             manifest.contigs(static_cast<int>(span.contig_index())).name() == interval.contig() &&
+             std::cmp_equal(interval.start(), std::max<int64_t>(span.first_position(), 0)) &&
+             std::cmp_equal(interval.end(), std::max<int64_t>(span.last_position(), 0) + 1);
+    });
+  });
+}
+
+/// A recovery that lacks at most 3 machines never issues the index of such a stripe again. Only a
+/// recorded stripe gets secondaries and erasures.
+bool was_written_completely(const std::vector<DescribedChunk>& copies) {
+  std::set<std::string_view> machines;
+  for (const DescribedChunk& copy : copies) {
+    const proto::ChunkId& chunk_id = copy.descriptor.chunk_id();
+    if (chunk_id.is_secondary() || chunk_id.version() != 0) return true;
+    machines.insert(copy.machine);
+  }
+  return machines.size() > kParitySlotCount;
+}
+
+/// Returns the copies of each content that can be the acknowledged one.
+std::vector<std::vector<DescribedChunk>> list_candidate_contents(std::vector<DescribedChunk> copies,
+                                                                 const proto::Manifest* manifest) {
+  std::vector<std::vector<DescribedChunk>> groups = group_by_origin(std::move(copies));
+  if (groups.size() > 1 && manifest != nullptr) {
+    std::erase_if(groups, [&](const std::vector<DescribedChunk>& group) {
+      return !std::ranges::all_of(
+          group.front().descriptor.stripe().slots(),
+          [&](const proto::Slot& slot) { return matches_site_group(slot, *manifest); });
+    });
+  }
+  if (groups.size() > 1 && std::ranges::any_of(groups, was_written_completely)) {
+    // A readable content may be the acknowledged one after 3 losses, beside a complete stale one
+    // that a recovery with --allow-incomplete has missed.
+    std::erase_if(groups, [](const std::vector<DescribedChunk>& group) {
+      return !was_written_completely(group) && !recover_stripe(group).is_readable;
+    });
+  }
+  return groups;
+}
+
+std::string describe_conflict(const std::vector<std::vector<DescribedChunk>>& groups) {
+  std::string description;
+  for (const std::vector<DescribedChunk>& group : groups) {
+    std::set<std::string_view> machines;
+    for (const DescribedChunk& copy : group) machines.insert(copy.machine);
+    description += fmt::format("{} machines=[{}]", description.empty() ? ", on" : " and on",
+                               fmt::join(machines, ", "));
+  }
+  return description;
 }
 
 }  // namespace
@@ -89,7 +170,8 @@ Status check_unambiguous_stripe(const StripeRecords& stripes, uint32_t stripe_in
   const auto stripe = stripes.find(stripe_index);
   if (stripe == stripes.end() || !stripe->second.is_ambiguous) return {};
   return make_error(ErrorCode::kNotFound,
-                    "two histories have written different chunks of stripe_index={}", stripe_index);
+                    "two histories have written different chunks of stripe_index={}{}",
+                    stripe_index, stripe->second.conflict_description);
 }
 
 RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies) {
@@ -119,7 +201,8 @@ RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies) {
 }
 
 SerializedStripe recover_writer_stripe(std::vector<DescribedChunk> copies,
-                                       const std::set<uint64_t>& writer_ids) {
+                                       const std::set<uint64_t>& writer_ids,
+                                       const proto::Manifest* manifest) {
   if (!writer_ids.empty()) {
     const auto is_expected = [&](const DescribedChunk& copy) {
       return writer_ids.contains(copy.descriptor.stripe().writer_id());
@@ -129,8 +212,10 @@ SerializedStripe recover_writer_stripe(std::vector<DescribedChunk> copies,
       return has_expected_copy ? !is_expected(copy) : copy.descriptor.stripe().writer_id() != 0;
     });
   }
-  if (copies.empty() || has_conflicting_copies(copies)) return {.is_ambiguous = true};
-  const auto [stripe, is_readable] = recover_stripe(std::move(copies));
+  auto contents = list_candidate_contents(std::move(copies), manifest);
+  if (contents.size() != 1)
+    return {.is_ambiguous = true, .conflict_description = describe_conflict(contents)};
+  const auto [stripe, is_readable] = recover_stripe(std::move(contents.front()));
   return {stripe.SerializeAsString(), is_readable};
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "proto/manifest.pb.h"
 #include "proto/node.pb.h"
 
 namespace fidelis {
@@ -31,6 +32,8 @@ struct SerializedStripe {
   bool is_readable = false;
   /// Its index was issued twice, and no chunk is known to have the expected content.
   bool is_ambiguous = false;
+  /// Of an ambiguous stripe: the machines of each content, for the error message.
+  std::string conflict_description;
 };
 
 /// Of one attempt, by stripe index.
@@ -48,8 +51,11 @@ RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies);
 
 /// As recover_stripe(), without the copies of other part writers than `writer_ids`, to which a lost
 /// catalog has issued the same index. Formats 1 and 2 have no writer IDs in chunks and manifests,
-/// so their copies of different content are ambiguous.
+/// so among their different contents it takes the only one that matches the site groups of
+/// `manifest`, if given, or the only one that has been written completely while no other is
+/// readable. Otherwise the stripe is ambiguous.
 SerializedStripe recover_writer_stripe(std::vector<DescribedChunk> copies,
-                                       const std::set<uint64_t>& writer_ids);
+                                       const std::set<uint64_t>& writer_ids,
+                                       const proto::Manifest* manifest = nullptr);
 
 }  // namespace fidelis

@@ -113,7 +113,7 @@ TEST_F(StripeRecoveryTest, WriterIdSelectsTheContentOfAReissuedIndex) {
   // The chunks of formats 1 and 2 have no writer ID.
   add_writer_chunks(0, 7);
   EXPECT_TRUE(recover_writer_stripe(copies_, {2}).is_readable);
-  add_writer_chunks(0, 1);
+  add_writer_chunks(0, 4);
   EXPECT_TRUE(recover_writer_stripe(copies_, {2}).is_ambiguous);
   add_writer_chunks(2, 4);
   EXPECT_TRUE(recover_writer_stripe(copies_, {}).is_ambiguous);
@@ -121,6 +121,43 @@ TEST_F(StripeRecoveryTest, WriterIdSelectsTheContentOfAReissuedIndex) {
   EXPECT_TRUE(recovered.is_readable);
   EXPECT_EQ(recovered.stripe.writer_id(), 2U);
   EXPECT_EQ(recovered.stripe.slots(4).primary().node_id(), 0U);
+}
+
+TEST_F(StripeRecoveryTest, ManifestSelectsTheContentWithoutWriterIds) {
+  const proto::Manifest manifest = SyntheticBatch().make_manifest();
+  proto::Stripe stale_stripe = stripe_;
+  get_mutable_chunk(stale_stripe, 0, false).set_digest("stale");
+  add_primaries(stripe_, 4, 101);
+  add_primaries(stale_stripe, 7, 201);
+  EXPECT_TRUE(recover_writer_stripe(copies_, {}, &manifest).is_ambiguous);
+
+  copies_.resize(4);
+  stale_stripe.mutable_slots(0)->mutable_intervals(0)->set_end(1);
+  add_primaries(stale_stripe, 7, 201);
+  const RecoveredStripe recovered = recover_writer_stripe(copies_, {}, &manifest).parse_stripe();
+  ASSERT_TRUE(recovered.is_readable);
+  EXPECT_EQ(recovered.stripe.slots(0).primary().node_id(), 101U);
+  EXPECT_EQ(recovered.stripe.slots(4).primary().node_id(), 0U);
+}
+
+TEST_F(StripeRecoveryTest, IncompleteUnreadableContentIsIgnored) {
+  proto::Stripe stale_stripe = stripe_;
+  get_mutable_chunk(stale_stripe, 0, false).set_digest("stale");
+  add_primaries(stale_stripe, 3, 1);
+  add_primaries(stripe_, 3, 101);
+  EXPECT_TRUE(recover_writer_stripe(copies_, {}).is_ambiguous);
+  add_copy(stripe_, 3, false, 104);
+  const RecoveredStripe recovered = recover_writer_stripe(copies_, {}).parse_stripe();
+  ASSERT_TRUE(recovered.is_readable);
+  EXPECT_EQ(recovered.stripe.slots(0).primary().node_id(), 101U);
+
+  // A secondary shows that a catalog has recorded the other content too.
+  add_copy(stale_stripe, 0, true, 2);
+  EXPECT_TRUE(recover_writer_stripe(copies_, {}).is_ambiguous);
+  // An erased version can derive from either content.
+  copies_.pop_back();
+  add_copy(make_erased_version(), 0, false, 301);
+  EXPECT_TRUE(recover_writer_stripe(copies_, {}).is_ambiguous);
 }
 
 }  // namespace
