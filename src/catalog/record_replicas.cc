@@ -43,8 +43,9 @@ uint64_t compute_node_rank(uint64_t seed, uint32_t node_id) {
 proto::ClaimEpochRequest collect_endorsements(RpcClient& rpc_client,
                                               std::span<const proto::HeartbeatRequest> nodes) {
   proto::ClaimEpochRequest claim;
-  for (const proto::HeartbeatRequest& node : nodes) {
-    claim.mutable_endorsed_request()->add_incarnation_ids(node.incarnation_id());
+  for (const auto& reply : call_nodes<proto::GetFenceResponse>(
+           rpc_client, nodes, proto::GetFenceRequest(), {.timeout = kRecordTimeout})) {
+    if (reply) claim.mutable_endorsed_request()->add_nonces(reply->message.claim_nonce());
   }
   const auto replies = call_nodes<proto::ServerSignature>(
       rpc_client, nodes, claim.endorsed_request(), {.timeout = kRecordTimeout});

@@ -159,6 +159,7 @@ proto::GetFenceResponse describe_fence(const NodeContext& context) {
   proto::GetFenceResponse response;
   response.set_epoch_number(fence.epoch_number);
   response.set_is_open(fence.is_open);
+  response.set_claim_nonce(get_claim_nonce());
   response.set_node_id(context.node_id);
   return response;
 }

@@ -4,7 +4,7 @@ import contextlib
 import functools
 
 from harness import wait_until
-from harness.rpc import fetch_response, open_connection
+from harness.rpc import encode_fields, fetch_response, open_connection, parse_fields
 
 MACHINE, LOST_MACHINE = "machine-00", "machine-06"
 
@@ -21,6 +21,28 @@ def fetch_node_response(cluster, host, method, message=b"", machine=MACHINE):
 
 def call_node(cluster, host, method, message=b"", machine=MACHINE):
     return fetch_node_response(cluster, host, method, message, machine)[0]
+
+
+def fetch_claim_nonce(cluster, machine=MACHINE):
+    """Programs without nonces endorse the node's incarnation ID."""
+
+    def fetch_field(method, number):
+        response = fetch_node_response(cluster, "machine-01", method, machine=machine)[1]
+        return parse_fields(response)[number]
+
+    return (fetch_field("GetFenceRequest", 4) or fetch_field("GetInventoryRequest", 1))[0]
+
+
+def endorse_nonce(cluster, nonce, machines, host=LOST_MACHINE):
+    """Returns the fields of a ClaimEpochRequest of `host`, with the signatures of `machines`."""
+    request = encode_fields({1: nonce})
+    fields = encode_fields({2: request})
+    for machine in machines:
+        code, signature = fetch_node_response(
+            cluster, host, "EndorseClaimRequest", request, machine
+        )
+        fields += encode_fields({3: signature}) if code == 0 else b""
+    return fields
 
 
 @contextlib.contextmanager

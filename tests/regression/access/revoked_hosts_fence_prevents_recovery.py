@@ -7,25 +7,17 @@ With --control, those are running during the revocation.
 import time
 
 from common import require_condition, run_reproducer, start_cluster
-from isolated_node import LOST_MACHINE, MACHINE, fetch_node_response, isolate_node
+from isolated_node import LOST_MACHINE, MACHINE, endorse_nonce, fetch_claim_nonce, isolate_node
 
 from harness import wait_until
-from harness.rpc import encode_fields, parse_fields
+from harness.rpc import encode_fields
 
 ENDORSERS = (MACHINE, LOST_MACHINE, "machine-07", "machine-08")
 
 
 def collect_endorsements(cluster, machines=ENDORSERS, host=LOST_MACHINE, target=MACHINE):
     """Returns the fields of a ClaimEpochRequest of `host` for the node of `target`."""
-    inventory = fetch_node_response(cluster, "machine-01", "GetInventoryRequest", machine=target)[1]
-    request = encode_fields({1: parse_fields(inventory)[1][0]})
-    fields = encode_fields({2: request})
-    for machine in machines:
-        code, signature = fetch_node_response(
-            cluster, host, "EndorseClaimRequest", request, machine
-        )
-        fields += encode_fields({3: signature}) if code == 0 else b""
-    return fields
+    return endorse_nonce(cluster, fetch_claim_nonce(cluster, target), machines, host)
 
 
 def check_promise(directory, is_control):
