@@ -9,6 +9,9 @@ Status: fixed.
 - **Fix.** After a failed request, its report names the term that must end. After 5 s, the leader's supervisor moves the leadership
   through its own member, unless that term has ended. The term is constant until the member starts, so a member that cannot start does
   not move the leadership forever.
-- **Test.** `record/etcd_leader_with_closed_client_port.py`, also with `--reboot`.
-- **Not covered.** By the code, a client port that refuses its own machine too permits no transfer. That was not run.
-- **Cost.** One field in a report.
+- **Second fix.** A port that also refused its own machine permitted no transfer at all, and a killed member never started again. If the port dropped
+  packets instead, the check of the voters' content ended that in 7 of 8 runs, by deleting the leader's intact database.
+  Reports now name the leader's member ID, and a supervisor
+  stops its member once others have followed it for 10 s in which it gave no status.
+- **Test.** `record/etcd_leader_with_closed_client_port.py`, also with `--reboot`, and `record/etcd_leader_refuses_own_machine.py`.
+- **Cost.** Two fields in a report. A leader that answers no status request for 10 s is restarted.

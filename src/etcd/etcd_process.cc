@@ -101,10 +101,10 @@ std::filesystem::path get_etcd_directory(const EtcdConfig& config, uint64_t epoc
 
 Result<std::unique_ptr<EtcdProcess>> EtcdProcess::start_process(
     const EtcdConfig& config, uint64_t epoch, const std::vector<proto::Candidate>& initial_members,
-    const std::set<std::string>& refused_hosts) {
+    const RootConstraints& root_constraints) {
   if (access(config.program.c_str(), X_OK) != 0) return make_errno_error("run", config.program);
   FIDELIS_TRY(update_revocation_file(config));
-  const std::filesystem::path root_file = FIDELIS_TRY(prepare_root_file(config, refused_hosts));
+  const std::filesystem::path root_file = FIDELIS_TRY(prepare_root_file(config, root_constraints));
   std::vector<std::string> arguments = build_arguments(config, epoch, initial_members, root_file);
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(), [](auto& text) { return text.data(); });

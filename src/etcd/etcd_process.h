@@ -3,9 +3,9 @@
 #include <sys/types.h>
 
 #include <memory>
-#include <set>
 
 #include "etcd/etcd_config.h"
+#include "etcd/revoked_hosts.h"
 #include "proto/membership.pb.h"
 
 namespace fidelis {
@@ -19,11 +19,10 @@ std::filesystem::path get_etcd_directory(const EtcdConfig& config, uint64_t epoc
 class EtcdProcess {
  public:
   /// With `initial_members` the member may form a new cluster; without, it must have a log.
-  /// It accepts no certificate of `refused_hosts`.
   static Result<std::unique_ptr<EtcdProcess>> start_process(
       const EtcdConfig& config, uint64_t epoch,
       const std::vector<proto::Candidate>& initial_members,
-      const std::set<std::string>& refused_hosts);
+      const RootConstraints& root_constraints);
   /// Gives a leader a moment to hand over, then kills the process.
   ~EtcdProcess();
 

@@ -23,6 +23,8 @@ constexpr Duration kRestartTurnTimeout = 5s;
 constexpr Duration kCatalogLoadTimeout = 60s;
 /// Apart from that it waits this long in all, because a revoked leader may refuse its removal.
 constexpr Duration kRestartTimeout = 45s;
+/// A leader is stopped after it has not answered its own supervisor for this long.
+constexpr Duration kUnresponsiveLeaderTimeout = 10s;
 /// After this many, the data directory is taken to be damaged.
 constexpr int kMaxFailedStartCount = 3;
 
@@ -118,12 +120,17 @@ void LocalMember::refresh_report() {
   // A member that cannot run must not keep the next one out of a start without a quorum.
   const bool is_failing = !process_ && failed_start_count_ >= kMaxFailedStartCount &&
                           Clock::now() - change_time_ < get_restart_delay(failed_start_count_);
-  const bool has_outdated_roots = process_ && refused_hosts_ != list_refused_hosts(directory_);
+  if (const Result<std::string> certificate = read_pinnable_certificate(config_)) {
+    directory_.update_own_report([&](Report& report) { report.set_certificate(*certificate); });
+  }
+  const bool has_outdated_roots =
+      process_ && root_constraints_ != compute_root_constraints(directory_);
   directory_.update_own_report([&](Report& report) {
     if (report.membership().epoch() != epoch_) return;
     report.set_has_outdated_roots(has_outdated_roots);
     report.set_is_running(process_ != nullptr);
     report.set_has_leader(status.leader_id != 0);
+    report.set_leader_id(status.leader_id);
     report.set_is_leader(status.leader_id != 0 && status.leader_id == status.member_id);
     report.set_has_data(has_log && !is_database_damaged_ && !is_failing &&
                         !start_monitor_.is_excluded());
@@ -175,6 +182,13 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
     stop_process();
     return true;
   }
+  if (unresponsive_leader_timer_.update_condition(
+          is_unresponsive_leader(reports), directory_.get_time()) > kUnresponsiveLeaderTimeout) {
+    log_warning("the etcd member leads, but does not answer at client_address={}",
+                config_.client_address);
+    stop_process();
+    return true;
+  }
   if (is_restart_due(reports)) {
     log_info("restarting the etcd member to close the connections of revoked keys");
     stop_process();
@@ -206,6 +220,13 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
   if (!status) log_info("the etcd member cannot start yet: {}", status.get_error().message);
   if (!has_leader && has_had_leader) return has_certain_quorum(membership, reports);
   return decision != StartDecision::kTooFewLogs;
+}
+
+bool LocalMember::is_unresponsive_leader(const std::vector<Report>& reports) const {
+  const Report own_report = directory_.get_own_report();
+  const auto* member = find_member(own_report.membership(), config_.supervisor_address);
+  return process_ && !own_report.has_leader() && member != nullptr && member->member_id() != 0 &&
+         std::ranges::count(reports, member->member_id(), &Report::leader_id) != 0;
 }
 
 bool LocalMember::is_restart_due(const std::vector<Report>& reports) {
@@ -335,9 +356,9 @@ Status LocalMember::start_process(const std::vector<proto::Candidate>& initial_m
   barrier_term_.reset();
   blocking_term_ = 0;
   const uint32_t revocation_count = directory_.get_own_report().revocation_count();
-  refused_hosts_ = list_refused_hosts(directory_);
+  root_constraints_ = compute_root_constraints(directory_);
   process_ =
-      FIDELIS_TRY(EtcdProcess::start_process(config_, epoch_, initial_members, refused_hosts_));
+      FIDELIS_TRY(EtcdProcess::start_process(config_, epoch_, initial_members, root_constraints_));
   directory_.update_own_report([&](Report& report) {
     report.set_is_running(true);
     report.set_initial_revocation_count(revocation_count);

@@ -37,6 +37,9 @@ class LocalMember {
   /// Has the data from before a restart that the member missed, until it has been copied again.
   std::filesystem::path get_former_directory() const;
   void read_logs();
+  /// Whether others follow this member, while its client port gives no status. Every transfer of
+  /// the leadership needs that port, so no member can join until the process stops.
+  bool is_unresponsive_leader(const std::vector<proto::SupervisorReport>& reports) const;
   /// Members restart for a revocation one at a time, after the removal of any revoked member.
   /// If the quorum needs all of them, they restart together.
   bool is_restart_due(const std::vector<proto::SupervisorReport>& reports);
@@ -65,6 +68,7 @@ class LocalMember {
   StartMonitor start_monitor_{config_, directory_};
   /// Runs while all members answer and none has seen an election.
   ConditionTimer bootstrap_timer_;
+  ConditionTimer unresponsive_leader_timer_;
   ConditionTimer restart_timer_;
   ConditionTimer restart_turn_timer_;
   uint64_t epoch_ = 0;
@@ -76,7 +80,7 @@ class LocalMember {
   bool is_leaderless_ = false;
   std::unique_ptr<EtcdProcess> process_;
   /// Of the latest start.
-  std::set<std::string> refused_hosts_;
+  RootConstraints root_constraints_;
   /// Of the latest start or stop.
   TimePoint change_time_ = Clock::now();
   /// The term of the first barrier since the member stopped.

@@ -4,7 +4,8 @@ s008 is retired with an unlisted certificate for its key, as after a `cluster re
 kept no list. With --control it has the listed one.
 With --restore the set-up directory is restored from a backup that
 precedes a renewal, and one voter's state disk is replaced. --control then leaves out the restore.
-With --reused-address s008 then gets new keys, and runs again.
+With --reused-address s008 then gets new keys, and runs again. Its etcd root is like that of 0.1.0,
+under which alone a certificate can be unlisted. The new key must be accepted, also after a renewal.
 """
 
 import shutil
@@ -13,7 +14,7 @@ import time
 
 from common import IS_CONTROL, Deployment, run_reproducer
 
-from harness import Cluster
+from harness import Cluster, run_program, wait_until
 from harness.deployment import run_etcdctl
 from harness.stored_deployment import reissue_certificate
 
@@ -22,6 +23,19 @@ def retire_host(deployment, host):
     deployment.run_command("admin", "drain", host)
     deployment.stop_hosts([host])
     deployment.wait_for_hosts(7)
+
+
+def create_release_root(deployment):
+    directory = deployment.site_directory / "ca/etcd"
+    directory.mkdir(parents=True)
+    run_program(
+        *("openssl", "req", "-x509", "-config", "/dev/null", "-subj", "/CN=Fidelis CA 1"),
+        *("-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc"),
+        *("-addext", "basicConstraints=critical,CA:TRUE,pathlen:0"),
+        *("-addext", "keyUsage=critical,keyCertSign,cRLSign"),
+        *("-addext", "subjectKeyIdentifier=hash"),
+        *("-keyout", directory / "ca.key", "-out", directory / "ca.crt"),
+    )
 
 
 def retire_with_unlisted_certificate(deployment, hosts):
@@ -63,9 +77,29 @@ def replace_keys(deployment, hosts):
     deployment.run_command("wait", "--timeout=90")
 
 
+def list_accepting_hosts(site, hosts, credentials):
+    return [
+        host
+        for host in hosts
+        if run_etcdctl(site, host, "get", "head", credentials=credentials).returncode == 0
+    ]
+
+
+def wait_for_successor(deployment, site, hosts):
+    credentials = deployment.get_config_directory(hosts[7]) / "etcd"
+    wait_until(
+        lambda: list_accepting_hosts(site, hosts[:7], credentials) == hosts[:7],
+        timeout=90,
+        description="all members accept the new certificate",
+    )
+    deployment.run_command("wait", "--timeout=90")
+
+
 def check_promise(directory, exit_stack):
     deployment = exit_stack.enter_context(Deployment(directory))
     hosts = deployment.make_host_names(1, 8)
+    if "--reused-address" in sys.argv:
+        create_release_root(deployment)
     if "--restore" in sys.argv:
         restore_after_renewal(deployment, hosts)
     else:
@@ -89,11 +123,11 @@ def check_promise(directory, exit_stack):
     credentials = directory / "revoked/etcd"
     if "--reused-address" in sys.argv:
         replace_keys(deployment, hosts)
-    accepting_hosts = [
-        host
-        for host in hosts[:7]
-        if run_etcdctl(site, host, "get", "head", credentials=credentials).returncode == 0
-    ]
+        wait_for_successor(deployment, site, hosts)
+        deployment.run_command("cluster", "renew", deployment.site_directory)
+        deployment.install_files(hosts)
+        wait_for_successor(deployment, site, hosts)
+    accepting_hosts = list_accepting_hosts(site, hosts[:7], credentials)
     return bool(accepting_hosts), f"etcd accepts the revoked key on hosts={accepting_hosts}"
 
 
