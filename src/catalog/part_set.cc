@@ -86,6 +86,13 @@ bool is_stripe_abandoned(const proto::BatchRecord& record, uint32_t stripe_index
   return (std::ranges::upper_bound(bounds, stripe_index) - bounds.begin()) % 2 == 1;
 }
 
+bool is_stripe_abandoned(const Batch& batch, uint32_t stripe_index) {
+  if (batch.find_stripe(stripe_index) != nullptr) return false;
+  const uint32_t stripe_count = batch.manifest->stripe_count();
+  return (stripe_count != 0 && stripe_index >= stripe_count) ||
+         is_stripe_abandoned(batch.record, stripe_index);
+}
+
 proto::PagedValue find_part_reference(const proto::CatalogWrite& write) {
   if (write.key().ends_with(kPartPlanSuffix)) {
     proto::PartPlan plan;

@@ -45,6 +45,8 @@ const Batch* find_reserved_batch(const CatalogSnapshot& snapshot, std::string_vi
 
 /// `record` is committed.
 bool is_stripe_abandoned(const proto::BatchRecord& record, uint32_t stripe_index);
+/// Also true past the manifest's last stripe, where a former catalog may have issued indexes.
+bool is_stripe_abandoned(const Batch& batch, uint32_t stripe_index);
 
 /// Returns the paged value that an event's write under kPartPrefix publishes.
 proto::PagedValue find_part_reference(const proto::CatalogWrite& write);

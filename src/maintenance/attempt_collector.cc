@@ -17,16 +17,14 @@ constexpr Duration kRetryInterval = 1s;
 
 void AttemptCollector::update_attempts(const CatalogSnapshot& snapshot) {
   const std::vector<uint64_t> previous_ids = std::exchange(removed_attempt_ids_, {});
-  const auto previous_records = std::exchange(abandoning_records_, {});
+  const auto previous_commits = std::exchange(committed_batches_, {});
   const auto previous_batches = std::exchange(ingesting_batches_, {});
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     if (batch->is_ingesting()) ingesting_batches_[attempt_id] = batch;
     if (batch->is_removed()) removed_attempt_ids_.push_back(attempt_id);
-    if (!batch->is_committed() || batch->record.abandoned_stripe_bounds().empty()) continue;
-    proto::BatchRecord& record = abandoning_records_[attempt_id];
-    record.set_attempt_id(attempt_id);
-    *record.mutable_abandoned_stripe_bounds() = batch->record.abandoned_stripe_bounds();
-    has_changed_attempts_ |= !previous_records.contains(attempt_id);
+    if (!batch->is_committed()) continue;
+    committed_batches_[attempt_id] = batch;
+    has_changed_attempts_ |= !previous_commits.contains(attempt_id);
   }
   has_changed_attempts_ |= removed_attempt_ids_ != previous_ids;
   has_changed_ingests_ |= ingesting_batches_ != previous_batches;
@@ -56,33 +54,37 @@ void AttemptCollector::check_node(uint32_t node_id) {
     if (chunk_count != 0) remainder.attempt_ids.push_back(attempt_id);
     remainder.chunk_count += chunk_count;
   }
-  const auto add_abandoned_chunks = [&](const proto::BatchRecord& record) {
-    const size_t chunk_count = list_abandoned_chunks(record, {node_id}).size();
-    if (chunk_count != 0) remainder.attempt_ids.push_back(record.attempt_id());
-    remainder.chunk_count += chunk_count;
-  };
-  for (const auto& [attempt_id, record] : abandoning_records_) add_abandoned_chunks(record);
-  for (const auto& [attempt_id, batch] : ingesting_batches_) add_abandoned_chunks(batch->record);
+  for (const CatalogSnapshot::BatchMap* batches : {&committed_batches_, &ingesting_batches_}) {
+    for (const auto& [attempt_id, batch] : *batches) {
+      const size_t chunk_count = list_abandoned_chunks(*batch, {node_id}).size();
+      if (chunk_count != 0) remainder.attempt_ids.push_back(attempt_id);
+      remainder.chunk_count += chunk_count;
+    }
+  }
   remainders_.erase(node_id);
   if (remainder.chunk_count != 0) remainders_.emplace(node_id, std::move(remainder));
 }
 
-bool AttemptCollector::is_abandoned_on_node(const proto::BatchRecord& record, uint32_t stripe_index,
-                                            const NodeInventory& node) const {
-  const auto batch = ingesting_batches_.find(record.attempt_id());
-  if (batch == ingesting_batches_.end()) return is_stripe_abandoned(record, stripe_index);
-  return node.is_drained && batch->second->find_stripe(stripe_index) == nullptr;
+bool AttemptCollector::is_abandoned_on_node(const Batch& batch, uint32_t stripe_index,
+                                            const NodeInventory& node) {
+  if (!batch.is_ingesting())
+    return batch.is_committed() && is_stripe_abandoned(batch, stripe_index);
+  return node.is_drained && batch.find_stripe(stripe_index) == nullptr;
 }
 
 std::vector<proto::Tombstone> AttemptCollector::list_abandoned_chunks(
-    const proto::BatchRecord& record, const std::set<uint32_t>& node_ids) const {
+    const Batch& batch, const std::set<uint32_t>& node_ids) const {
+  // Most batches have no gap, so only the chunks past their last stripe are visited.
+  const bool is_contiguous = batch.is_committed() && batch.record.abandoned_stripe_bounds().empty();
+  const ChunkKey first_key{.attempt_id = batch.record.attempt_id(),
+                           .stripe_index = is_contiguous ? batch.manifest->stripe_count() : 0};
   std::vector<proto::Tombstone> tombstones;
   for (const uint32_t node_id : node_ids) {
     const NodeInventory& node = *inventories_.find_node(node_id);
-    for (const InventoryChunk& chunk : std::ranges::equal_range(
-             node.chunks, record.attempt_id(), {},
-             [](const InventoryChunk& entry) { return entry.key.attempt_id; })) {
-      if (!is_abandoned_on_node(record, chunk.key.stripe_index, node)) continue;
+    const auto first = std::ranges::lower_bound(node.chunks, first_key, {}, &InventoryChunk::key);
+    for (const InventoryChunk& chunk : std::ranges::subrange(first, node.chunks.end())) {
+      if (chunk.key.attempt_id != first_key.attempt_id) break;
+      if (!is_abandoned_on_node(batch, chunk.key.stripe_index, node)) continue;
       proto::Tombstone& tombstone = tombstones.emplace_back();
       *tombstone.mutable_chunk_id() = make_chunk_id(chunk.key);
       tombstone.set_node_id(node_id);
@@ -103,9 +105,9 @@ void AttemptCollector::start_deletions(const CatalogSnapshot& snapshot) {
   for (auto& [attempt_id, node_ids] : node_ids_by_attempt) {
     if (Clock::now() < start_times_[attempt_id]) continue;
     start_times_[attempt_id] = TimePoint::max();
-    const proto::BatchRecord& record = snapshot.find_batch(attempt_id)->record;
-    pool_.submit_task(std::bind_front(&AttemptCollector::delete_attempt, this, record, node_ids,
-                                      list_abandoned_chunks(record, node_ids)));
+    const std::shared_ptr<const Batch>& batch = snapshot.get_batches().at(attempt_id);
+    pool_.submit_task(std::bind_front(&AttemptCollector::delete_attempt, this, batch, node_ids,
+                                      list_abandoned_chunks(*batch, node_ids)));
   }
 }
 
@@ -124,16 +126,17 @@ Status AttemptCollector::check_stripes_are_unrecorded(
   return AttemptEvidence(context_, attempt_id).check_not_committed();
 }
 
-void AttemptCollector::delete_attempt(const proto::BatchRecord& record,
+void AttemptCollector::delete_attempt(const std::shared_ptr<const Batch>& batch,
                                       const std::set<uint32_t>& node_ids,
                                       const std::vector<proto::Tombstone>& abandoned_chunks) {
+  const proto::BatchRecord& record = batch->record;
   Status status;
   if (record.state() == proto::BATCH_STATE_INGESTING) {
     status = deleter_.delete_copies(abandoned_chunks, [&] {
       return check_stripes_are_unrecorded(record.attempt_id(), abandoned_chunks);
     });
   } else if (record.state() == proto::BATCH_STATE_COMMITTED) {
-    status = deleter_.delete_abandoned_chunks(record, abandoned_chunks);
+    status = deleter_.delete_abandoned_chunks(*batch, abandoned_chunks);
   } else {
     status = deleter_.delete_attempt(record, node_ids);
   }

@@ -44,12 +44,12 @@ class AttemptCollector {
 
   void check_node(uint32_t node_id);
   /// No record of such a stripe will name the node.
-  bool is_abandoned_on_node(const proto::BatchRecord& record, uint32_t stripe_index,
-                            const NodeInventory& node) const;
-  std::vector<proto::Tombstone> list_abandoned_chunks(const proto::BatchRecord& record,
+  static bool is_abandoned_on_node(const Batch& batch, uint32_t stripe_index,
+                                   const NodeInventory& node);
+  std::vector<proto::Tombstone> list_abandoned_chunks(const Batch& batch,
                                                       const std::set<uint32_t>& node_ids) const;
   /// Runs on `pool_`. Of a committed or running attempt it deletes only `abandoned_chunks`.
-  void delete_attempt(const proto::BatchRecord& record, const std::set<uint32_t>& node_ids,
+  void delete_attempt(const std::shared_ptr<const Batch>& batch, const std::set<uint32_t>& node_ids,
                       const std::vector<proto::Tombstone>& abandoned_chunks);
   Status check_stripes_are_unrecorded(uint64_t attempt_id,
                                       std::span<const proto::Tombstone> tombstones) const;
@@ -60,9 +60,8 @@ class AttemptCollector {
   const InventoryIndex& inventories_;
   InventoryPoller& poller_;
   std::vector<uint64_t> removed_attempt_ids_;
-  /// The committed batches with abandoned stripes, by attempt ID.
-  std::map<uint64_t, proto::BatchRecord> abandoning_records_;
-  /// By attempt ID.
+  /// Both by attempt ID.
+  CatalogSnapshot::BatchMap committed_batches_;
   CatalogSnapshot::BatchMap ingesting_batches_;
   /// The drained nodes at the last update_remainders().
   std::set<uint32_t> drained_node_ids_;

@@ -94,13 +94,13 @@ Status ChunkDeleter::delete_surplus_chunks(const proto::Stripe& stripe,
   });
 }
 
-Status ChunkDeleter::delete_abandoned_chunks(const proto::BatchRecord& record,
+Status ChunkDeleter::delete_abandoned_chunks(const Batch& batch,
                                              std::span<const proto::Tombstone> tombstones) {
   for (const proto::Tombstone& tombstone : tombstones) {
-    FIDELIS_CHECK(tombstone.chunk_id().attempt_id() == record.attempt_id() &&
-                  is_stripe_abandoned(record, tombstone.chunk_id().stripe_index()));
+    FIDELIS_CHECK(tombstone.chunk_id().attempt_id() == batch.record.attempt_id() &&
+                  is_stripe_abandoned(batch, tombstone.chunk_id().stripe_index()));
   }
-  return delete_copies(tombstones, [&] { return confirm_record(record); });
+  return delete_copies(tombstones, [&] { return confirm_record(batch.record); });
 }
 
 Status ChunkDeleter::delete_copies(std::span<const proto::Tombstone> tombstones,

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/mutex.h"
+#include "catalog/catalog_snapshot.h"
 #include "maintenance/call_group.h"
 #include "proto/catalog.pb.h"
 #include "proto/stripe.pb.h"
@@ -43,10 +44,9 @@ class ChunkDeleter {
   Status delete_surplus_chunks(const proto::Stripe& stripe,
                                std::span<const proto::Tombstone> tombstones);
 
-  /// Deletes copies of the stripes that the committed `record` lists as abandoned, after
+  /// Deletes copies of the stripes that the committed `batch` has abandoned, after
   /// confirm_record().
-  Status delete_abandoned_chunks(const proto::BatchRecord& record,
-                                 std::span<const proto::Tombstone> tombstones);
+  Status delete_abandoned_chunks(const Batch& batch, std::span<const proto::Tombstone> tombstones);
 
   /// Marks the copies, and deletes them if `check_deletion`, which must consult the nodes, then
   /// succeeds.
