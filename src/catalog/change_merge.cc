@@ -210,8 +210,8 @@ class ChangeMerger {
   }
 
   /// A batch that vanished has often been ingested again. Returns that ingest of the content of
-  /// `record`, in any state. If both histories withdrew the content and ingested it again, their
-  /// ingests correspond in order.
+  /// `record`, also if withdrawn. If both histories withdrew the content and ingested it again,
+  /// their ingests correspond in order.
   std::optional<BatchRecord> find_repeated_ingest(const BatchRecord& record) const {
     const std::string content = identify_content(record);
     auto earlier_count = std::ranges::count_if(
@@ -222,6 +222,8 @@ class ChangeMerger {
                  !merged_.has_commit(other);
         });
     for (const BatchRecord& other : list_batch_records(merged_.values)) {
+      // An abort withdraws nothing, so another history's commit of that attempt replaces it.
+      if (other.state() == proto::BATCH_STATE_ABORTED) continue;
       if (is_in_origin(other) || identify_content(other) != content) continue;
       if (earlier_count-- == 0) return other;
     }
