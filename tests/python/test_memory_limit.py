@@ -60,6 +60,13 @@ def check_command(cluster, limit_mib, *arguments, expected_digest=None):
     assert digest == (expected_digest or measure_command(cluster, HIGH_LIMIT_MIB, *arguments)[0])
 
 
+def check_least_limit(cluster, *arguments):
+    """Checks the command at 64M, or at the limit that its refusal names."""
+    message = cluster.run_command(*arguments, "--memory-limit=64M", check=False).stderr
+    match = re.search(r"at least --memory-limit (\d+)M", message)
+    check_command(cluster, int(match[1]) if match else 64, *arguments)
+
+
 def draw_rows(cells, sample_count, row_count=97):
     generator = random.Random(1)
     return [" ".join(generator.choices(cells, k=sample_count)) for _ in range(row_count)]
@@ -149,10 +156,23 @@ def test_count_by_group_holds_the_least_limit_that_it_names(batches, tmp_path):
     path.write_text(
         "".join(f"{batches.names[0]}-{index}\tG{index % 5}\n" for index in range(sample_count))
     )
-    arguments = ["count", "--groups", path]
-    message = batches.cluster.run_command(*arguments, "--memory-limit=64M", check=False).stderr
-    match = re.search(r"at least --memory-limit (\d+)M", message)
-    check_command(batches.cluster, int(match[1]) if match else 64, *arguments)
+    check_least_limit(batches.cluster, "count", "--groups", path)
+
+
+def test_view_of_many_annotated_batches(batches):
+    records = [f"{index + 1} A C . CSQ={f'C|ENST{index:09},' * 250} GT 0/1" for index in range(900)]
+    for _ in range(40):
+        batches.add_batch(records, keys=[*COMMON_KEYS, "INFO CSQ . String"])
+    check_command(batches.cluster, 64, "view", "-H")
+
+
+def test_view_of_many_batches_holds_the_least_limit_that_it_names(cluster, tmp_path):
+    cohort = Cohort(samples_per_batch=4, site_count=10_000)
+    for index in range(60):
+        path = cohort.write_batch(tmp_path, index, index=False)
+        cluster.ingest_batch(f"b{index}", "--threads=2", path)
+    cluster.wait_for_chunks()
+    check_least_limit(cluster, "view", "-H", "--threads=2")
 
 
 def test_wide_view_of_sample_major_chunks_and_parity(cluster, tmp_path):

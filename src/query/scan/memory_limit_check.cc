@@ -19,6 +19,14 @@ constexpr double kDegradedFactor = 1.2;
 constexpr double kLongScanSiteCount = 2560;
 constexpr double kFullUnitSiteCount = 160;
 
+/// One term of the estimate, as a refusal names it.
+struct SelectionSize {
+  uint64_t size_bytes;
+  uint64_t count;
+  std::string_view count_name;
+  std::string_view plural_name;
+};
+
 double estimate_sample_size(const SampleMemory& memory, uint64_t field_count, double site_count) {
   const uint64_t further_count = std::clamp<uint64_t>(field_count, 1, kMaxFieldCount) - 1;
   return memory.base_bytes +
@@ -35,17 +43,38 @@ uint64_t estimate_long_name_bytes(const ScanBatch& batch, const SampleMemory& me
   return static_cast<uint64_t>(size_bytes * memory.name_copy_count);
 }
 
+/// Returns what a batch's sites take at any limit: a compressed page, and the decoded rows with
+/// their overhead. `stored_site_bytes` is Scan::estimate_stored_site_size(). The constants are
+/// fitted to the peaks in journal/bug-M24-many-batches-exceed-limit.md.
+uint64_t estimate_site_column_size(double site_count, double stored_site_bytes) {
+  constexpr double kPageSiteCount = 4096;
+  constexpr double kMaxStoredPageBytes = 2 << 20;
+  constexpr double kDecodedSiteBytes = 280;
+  constexpr double kCompressionRatio = 8;
+  constexpr double kMaxDecodedBytes = 1152 << 10;
+  return static_cast<uint64_t>(
+      std::min(std::min(site_count, kPageSiteCount) * stored_site_bytes, kMaxStoredPageBytes) +
+      std::min(site_count * (kDecodedSiteBytes + (stored_site_bytes * kCompressionRatio)),
+               kMaxDecodedBytes));
+}
+
 }  // namespace
 
 Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMemory& memory) {
   uint64_t sample_count = 0;
   uint64_t sample_bytes = 0;
   uint64_t degraded_bytes = 0;
+  uint64_t batch_count = 0;
+  uint64_t site_column_bytes = 0;
   SampleMemory degraded_memory = memory;
   degraded_memory.field_bytes += memory.degraded_field_bytes;
   for (size_t index = 0; const ScanBatch& batch : scan.get_snapshot().batches) {
+    const double stored_site_bytes = scan.estimate_stored_site_size(index);
     const uint64_t site_count = scan.estimate_site_count(index++);
-    if (site_count == 0 || (batch.field_ids.empty() && !memory.runs_tasks)) continue;
+    if (site_count == 0) continue;
+    ++batch_count;
+    site_column_bytes += estimate_site_column_size(site_count, stored_site_bytes);
+    if (batch.field_ids.empty() && !memory.runs_tasks) continue;
     sample_count += batch.sample_indexes.size();
     const uint64_t name_bytes = estimate_long_name_bytes(batch, memory);
     const auto estimate_batch_size = [&](const SampleMemory& model) {
@@ -57,21 +86,23 @@ Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMe
     degraded_bytes += estimate_batch_size(degraded_memory);
   }
   const uint64_t region_bytes = scan.count_regions() * kRegionBytes;
-  const uint64_t size_bytes =
-      kProcessBytes + region_bytes + static_cast<uint64_t>(degraded_bytes * kDegradedFactor);
-  if (size_bytes <= limit_bytes ||
-      kProcessBytes + region_bytes + sample_bytes <= kMinProcessLimitBytes ||
+  const uint64_t fixed_bytes = kProcessBytes + region_bytes + site_column_bytes;
+  const uint64_t size_bytes = fixed_bytes + static_cast<uint64_t>(degraded_bytes * kDegradedFactor);
+  if (size_bytes <= limit_bytes || fixed_bytes + sample_bytes <= kMinProcessLimitBytes ||
       limit_bytes == ScanRequest().memory_limit_bytes) {
     return {};
   }
   const uint64_t min_limit_mebibytes = (size_bytes >> 20) + 1;
-  const bool names_regions = region_bytes > sample_bytes;
-  const std::string_view noun = names_regions ? "region" : "sample";
+  const SelectionSize largest = std::ranges::max(
+      {SelectionSize{sample_bytes, sample_count, "sample_count", "samples"},
+       SelectionSize{region_bytes, scan.count_regions(), "region_count", "regions"},
+       SelectionSize{site_column_bytes, batch_count, "batch_count", "batches"}},
+      {}, &SelectionSize::size_bytes);
   return make_error(ErrorCode::kInvalidArgument,
-                    "the memory limit of {} bytes is too low for {}_count={}; use at least "
-                    "--memory-limit {}M (memory_limit_bytes={}), or select fewer {}s",
-                    limit_bytes, noun, names_regions ? scan.count_regions() : sample_count,
-                    min_limit_mebibytes, min_limit_mebibytes << 20, noun);
+                    "the memory limit of {} bytes is too low for {}={}; use at least "
+                    "--memory-limit {}M (memory_limit_bytes={}), or select fewer {}",
+                    limit_bytes, largest.count_name, largest.count, min_limit_mebibytes,
+                    min_limit_mebibytes << 20, largest.plural_name);
 }
 
 }  // namespace fidelis

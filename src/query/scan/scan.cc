@@ -10,6 +10,10 @@ Scan::~Scan() = default;
 
 const ScanSnapshot& Scan::get_snapshot() const { return execution_->get_snapshot(); }
 
+double Scan::estimate_stored_site_size(size_t batch_index) const {
+  return execution_->estimate_stored_site_size(batch_index);
+}
+
 uint64_t Scan::count_regions() const { return execution_->count_regions(); }
 
 uint64_t Scan::estimate_site_count(size_t batch_index) const {

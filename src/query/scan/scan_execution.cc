@@ -100,6 +100,19 @@ uint64_t ScanExecution::estimate_site_count(size_t batch_index) const {
   return site_count;
 }
 
+double ScanExecution::estimate_stored_site_size(size_t batch_index) const {
+  if ((request_.site_columns & kSiteInfo) == 0 || request_.info_key_names) return 0;
+  const BatchPlan& plan = plans_[batch_index];
+  uint64_t size_bytes = 0;
+  uint64_t site_count = 0;
+  for (const GroupPlan& group : plan.groups) {
+    const auto group_index = static_cast<int>(group.spans.front().site_group_index);
+    size_bytes += group.site_slot->slot().primary().size_bytes();
+    site_count += plan.batch->manifest->site_groups(group_index).site_count();
+  }
+  return 1.0 * size_bytes / std::max<uint64_t>(site_count, 1);
+}
+
 uint64_t ScanExecution::count_regions() const {
   if (!request_.regions) return 0;
   uint64_t region_count = 0;

@@ -45,6 +45,7 @@ class ScanExecution {
   const ScanSnapshot& get_snapshot() const { return snapshot_; }
   const ScanStats& get_stats() const { return stats_; }
   uint64_t estimate_site_count(size_t batch_index) const;
+  double estimate_stored_site_size(size_t batch_index) const;
   uint64_t count_regions() const;
   void include_context() { includes_context_ = true; }
   void expect_split_rows() { expects_split_rows_ = includes_context_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "codec/site_cells.h"
+#include "query/scan/memory_limit_check.h"
 #include "query/scan/pipeline/tuning.h"
 
 namespace fidelis {
@@ -120,6 +121,9 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
   limits.min_output_size_bytes =
       std::min(stage_bytes, (3 * thread_count + 5) * limits.target_block_size_bytes);
   limits.parity_size_bytes = stage_bytes / 2;
+  const uint64_t min_page_bytes = std::clamp(
+      std::max(memory_limit_bytes, kMinProcessLimitBytes) / 12 / std::max<size_t>(batch_count, 1),
+      tuning::kSmallestPagePartBytes, tuning::kMinPagePartBytes);
 
   for (const BatchPlan& plan : plans) {
     const uint64_t sources = count_sources(plan);
@@ -134,8 +138,7 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
         .open_group_count =
             std::clamp<size_t>(take_share(2 * node_count) / sources, 2, tuning::kMaxOpenGroupCount),
         .decoded_page_count = page_count,
-        .max_page_size_bytes =
-            std::max(tuning::kMinPagePartBytes, take_share(stage_bytes) / page_count),
+        .max_page_size_bytes = std::max(min_page_bytes, take_share(stage_bytes) / page_count),
         .target_slab_size_bytes = take_share(limits.target_block_size_bytes),
         .max_slab_size_bytes = take_share(stage_bytes),
         .max_stage_size_bytes =

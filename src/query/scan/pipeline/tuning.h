@@ -52,8 +52,10 @@ inline constexpr uint32_t kCoreSitesPerSite = 16;
 inline constexpr uint64_t kMaxDeferredCellBytes = 256;
 /// A decoded site with about 10 INFO keys.
 inline constexpr uint64_t kDecodedSiteBytes = 160;
-/// A page of this decoded size is never decoded in parts.
+/// A page of this decoded size is not decoded in parts, unless that size times the batch count
+/// exceeds a twelfth of the memory limit. No part is limited to less than the second size.
 inline constexpr uint64_t kMinPagePartBytes = 1 << 20;
+inline constexpr uint64_t kSmallestPagePartBytes = 64 << 10;
 /// Compressed pages of a batch that total this size are never requested separately.
 inline constexpr uint64_t kMinSiteReadBytes = 512 << 10;
 /// The leading pages of a batch that may have a part decoded.

@@ -1,0 +1,24 @@
+# M24: A query of many batches exceeds a limit that it accepts
+
+Status: fixed.
+
+- **Found by** the model that fixed M20, from the exemption of "2 MiB of site columns per batch" in `docs/memory.md`.
+- **Symptom.** At 64M, `view` took 104 MiB for 100 plain batches of 10 samples, and 224 for 60 batches with 10 KB of INFO per site.
+- **Causes.** A batch's share for a decoded site page was never under 1 MiB, and the least limit had no term for batches.
+- **Fix.** That minimum falls, as far as 64 KiB, so that all batches together take a twelfth of the limit. The estimate counts the rest,
+  from the selected sites and the site chunks' sizes. Limits and peaks in MiB, one run each:
+
+  | Batches | Sites each | Query | Least limit | Peak |
+  |---|---|---|---|---|
+  | 100 plain | 13,000 | `view`; `-Oz`; `count` | 149; 149; 145 | 171; 170; 129 |
+  | 100 plain | 3,300 | `view`; `calls` | 144; 122 | 135; 117 |
+  | 100 plain | 1,000 | `view` | 67 | 57 |
+  | 60, INFO that compresses to almost nothing | 800 | `view` | 64 | 58 |
+
+- **Tried.** A minimum of 256 KiB: the 60 batches took 93 MiB at 64M.
+- **Tests.** `test_view_of_many_annotated_batches` and `test_view_of_many_batches_holds_the_least_limit_that_it_names` in
+  `tests/python/test_memory_limit.py`.
+- **Cost.** Below 12M per batch, annotated pages are decoded in more parts: the 60 batches take 13 s at 64M instead of 3. A long query of
+  about 28 batches or more refuses the lowest limits.
+- **Limit.** The plan has no decoded sizes. Hundreds of batches whose INFO compresses far more than 8 times can still exceed the estimate
+  for a region of under 4,000 sites; that has not been measured.
