@@ -21,6 +21,7 @@ from fidelis.query import (
     check_option_names,
     convert_names,
     convert_path,
+    get_path_text,
     make_execution_options,
     make_group_table,
     make_matrix_options,
@@ -40,7 +41,7 @@ class Client:
     def __init__(self, config: FilePath | None = None, *, thread_count: int = 0) -> None:
         """`config` is a client.toml, by default $FIDELIS_CONFIG. 0 threads means one per CPU."""
         self._connection: _native.Connection | None = _native.open_connection(
-            os.fspath(config or ""), thread_count
+            get_path_text(config or ""), thread_count
         )
         self._process_id = os.getpid()
         self._config_path = os.path.abspath(config or os.environ["FIDELIS_CONFIG"])
@@ -122,12 +123,14 @@ class Client:
             samples_file=options.get("samples_file"), regions_file=options.get("regions_file")
         )
         _native.check_export_path(
-            os.fspath(path), output_type, make_selection(None, None, input_files)
+            get_path_text(path), output_type, make_selection(None, None, input_files)
         )
-        fields = _native.choose_output_fields(os.fspath(path), output_type, convert_names(fields))
+        fields = _native.choose_output_fields(
+            get_path_text(path), output_type, convert_names(fields)
+        )
         query = make_query(regions, samples, fields, options, returns_arrays=False)
         cursor = _native.open_cursor(self._get_connection(), query)
-        cursor.write_file(os.fspath(path), output_type)
+        cursor.write_file(get_path_text(path), output_type)
         _finish_scan(cursor)
 
     def count(
@@ -218,7 +221,7 @@ class Client:
         1, which is invisible until `commit_ingest`.
         """
         files = [paths] if isinstance(paths, str | os.PathLike) else paths
-        file_names = [os.fspath(path) for path in files]
+        file_names = [get_path_text(path) for path in files]
         fields = convert_names(position_fields)
         return IngestResult(
             *_native.ingest_batch(
@@ -250,7 +253,7 @@ class Client:
 
     def import_genes(self, path: FilePath) -> int:
         """Replaces the gene annotation with a GFF3, GTF or BED file, and returns the gene count."""
-        return _native.import_genes(self._get_connection(), os.fspath(path))
+        return _native.import_genes(self._get_connection(), get_path_text(path))
 
     def withdraw(
         self,

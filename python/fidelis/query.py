@@ -53,8 +53,16 @@ def convert_names(names: Names | None) -> list[str] | None:
     return _native.split_name_list(names) if isinstance(names, str) else list(names)
 
 
+def get_path_text(path: FilePath) -> str:
+    """Refuses a NUL, at which the system calls would end the path."""
+    text = os.fspath(path)
+    if "\0" in os.fsdecode(text):
+        raise InvalidArgumentError(f"path={text!r} contains a NUL character")
+    return text
+
+
 def convert_path(path: FilePath | None) -> str | None:
-    return None if path is None else os.fspath(path)
+    return None if path is None else get_path_text(path)
 
 
 def check_option_names(options: Iterable[str], known_names: Iterable[str]) -> None:
@@ -109,7 +117,7 @@ def make_group_table(
     connection: _native.Connection, groups: Groups, freeze: str | None
 ) -> _native.GroupTable:
     if isinstance(groups, str | os.PathLike):
-        return _native.load_group_table(connection, os.fspath(groups), freeze or "")
+        return _native.load_group_table(connection, get_path_text(groups), freeze or "")
     sample_names: list[str] = []
     group_names: list[str] = []
     for group, samples in groups.items():

@@ -85,3 +85,11 @@ def test_interrupted_writes_are_not_sent_when_the_servers_return(cluster, client
     assert client.list_samples() == ["a1", "a2"]
     assert client.list_freezes() == []
     assert client.commit_ingest("kept").sample_count == 1
+
+
+def test_export_refuses_a_path_with_nul(client, tmp_path):
+    path = tmp_path / "kept.vcf"
+    path.write_text("earlier")
+    with pytest.raises(fidelis.InvalidArgumentError, match="NUL"):
+        client.export(f"{path}\0.vcf")
+    assert path.read_text() == "earlier"
