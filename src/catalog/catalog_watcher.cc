@@ -17,6 +17,14 @@ constexpr int64_t kPageKeyCount = 200;
 constexpr int64_t kStripePageKeyCount = 10000;
 constexpr size_t kMaxDigestCount = 1 << 16;
 
+Error make_unavailable_error(std::string_view reason) {
+  return make_error(ErrorCode::kUnavailable, "the catalog is unavailable: {}", reason);
+}
+
+const std::string kStandbyReason = "this coordinator runs no etcd member";
+
+}  // namespace
+
 RangeRequest make_page_request(const std::string& first_key, int64_t revision) {
   RangeRequest request{.key = first_key, .range_end = kAllKeys, .limit = kPageKeyCount};
   request.revision = revision;
@@ -28,14 +36,6 @@ RangeRequest make_page_request(const std::string& first_key, int64_t revision) {
   }
   return request;
 }
-
-Error make_unavailable_error(std::string_view reason) {
-  return make_error(ErrorCode::kUnavailable, "the catalog is unavailable: {}", reason);
-}
-
-const std::string kStandbyReason = "this coordinator runs no etcd member";
-
-}  // namespace
 
 CatalogWatcher::CatalogWatcher(EtcdClient& etcd)
     : etcd_(etcd),

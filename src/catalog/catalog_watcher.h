@@ -12,6 +12,9 @@
 
 namespace fidelis {
 
+/// Returns the read of a load's next keys, from `first_key` on. Its response fits etcd's limit.
+RangeRequest make_page_request(const std::string& first_key, int64_t revision);
+
 /// Loads all keys from one etcd member and follows their changes. Thread-safe.
 ///
 /// A broken watch is never resumed; the keys are loaded again. The member is local, so its watch

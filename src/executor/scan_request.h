@@ -34,6 +34,9 @@ using KeyVersions = std::map<std::string, std::pair<uint32_t, bool>>;
 struct ScanRequest {
   /// Absent for the whole genome. A record that overlaps any region is returned, once.
   std::optional<RegionSet> regions;
+  /// The regions that were listed, before they were merged and cut to a shard. The least memory
+  /// limit covers them.
+  uint64_t listed_region_count = 0;
   /// Empty for all samples. Blocks hold samples in batch order, not in this order.
   std::vector<std::string> sample_names;
   /// Selects every sample but `sample_names`.

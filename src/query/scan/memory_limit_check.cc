@@ -12,6 +12,9 @@ constexpr uint64_t kProcessBytes = 32 << 20;
 constexpr uint64_t kMaxFieldCount = 5;
 /// A region, its two edges, and its copy with context.
 constexpr uint64_t kRegionBytes = 80;
+/// A listed region in a vector that doubles; and with a shard, also its weight in another.
+constexpr uint64_t kListedRegionBytes = 36;
+constexpr uint64_t kShardedRegionBytes = 100;
 /// Reads from other sources take more per sample, and a machine may fail at any time.
 constexpr double kDegradedFactor = 1.2;
 
@@ -85,7 +88,11 @@ Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMe
     sample_bytes += estimate_batch_size(memory);
     degraded_bytes += estimate_batch_size(degraded_memory);
   }
-  const uint64_t region_bytes = scan.count_regions() * kRegionBytes;
+  const ScanRequest& request = scan.get_request();
+  const uint64_t region_bytes = std::max(
+      scan.count_regions() * kRegionBytes,
+      request.listed_region_count * (request.shard ? kShardedRegionBytes : kListedRegionBytes));
+  const uint64_t region_count = std::max(scan.count_regions(), request.listed_region_count);
   const uint64_t fixed_bytes = kProcessBytes + region_bytes + site_column_bytes;
   const uint64_t size_bytes = fixed_bytes + static_cast<uint64_t>(degraded_bytes * kDegradedFactor);
   if (size_bytes <= limit_bytes || fixed_bytes + sample_bytes <= kMinProcessLimitBytes ||
@@ -93,11 +100,11 @@ Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMe
     return {};
   }
   const uint64_t min_limit_mebibytes = (size_bytes >> 20) + 1;
-  const SelectionSize largest = std::ranges::max(
-      {SelectionSize{sample_bytes, sample_count, "sample_count", "samples"},
-       SelectionSize{region_bytes, scan.count_regions(), "region_count", "regions"},
-       SelectionSize{site_column_bytes, batch_count, "batch_count", "batches"}},
-      {}, &SelectionSize::size_bytes);
+  const SelectionSize largest =
+      std::ranges::max({SelectionSize{sample_bytes, sample_count, "sample_count", "samples"},
+                        SelectionSize{region_bytes, region_count, "region_count", "regions"},
+                        SelectionSize{site_column_bytes, batch_count, "batch_count", "batches"}},
+                       {}, &SelectionSize::size_bytes);
   return make_error(ErrorCode::kInvalidArgument,
                     "the memory limit of {} bytes is too low for {}={}; use at least "
                     "--memory-limit {}M (memory_limit_bytes={}), or select fewer {}",

@@ -16,6 +16,8 @@ double Scan::estimate_stored_site_size(size_t batch_index) const {
 
 uint64_t Scan::count_regions() const { return execution_->count_regions(); }
 
+const ScanRequest& Scan::get_request() const { return execution_->get_request(); }
+
 uint64_t Scan::estimate_site_count(size_t batch_index) const {
   return execution_->estimate_site_count(batch_index);
 }

@@ -8,6 +8,7 @@
 #include "base/progress.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "executor/scan_request.h"
 #include "executor/scan_snapshot.h"
 #include "fidelis/scan_stats.h"
 #include "matrix/row_block.h"
@@ -27,6 +28,7 @@ class Scan {
   ~Scan();
 
   const ScanSnapshot& get_snapshot() const;
+  const ScanRequest& get_request() const;
   /// Assumes evenly spaced sites.
   uint64_t estimate_site_count(size_t batch_index) const;
   /// Returns the mean compressed bytes of a site in the selected site groups; 0 unless the scan

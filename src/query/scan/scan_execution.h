@@ -43,6 +43,7 @@ class ScanExecution {
                                                                  TimePoint start_time);
 
   const ScanSnapshot& get_snapshot() const { return snapshot_; }
+  const ScanRequest& get_request() const { return request_; }
   const ScanStats& get_stats() const { return stats_; }
   uint64_t estimate_site_count(size_t batch_index) const;
   double estimate_stored_site_size(size_t batch_index) const;

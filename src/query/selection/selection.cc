@@ -38,7 +38,8 @@ Result<Intervals> find_gene_intervals(Session& session, const std::vector<std::s
   return Intervals(response.intervals().begin(), response.intervals().end());
 }
 
-Result<std::optional<RegionSet>> resolve_rows(Session& session, const Selection& selection) {
+Result<std::optional<RegionSet>> resolve_rows(Session& session, const Selection& selection,
+                                              uint64_t& listed_region_count) {
   const int source_count = selection.regions.has_value() + selection.regions_file.has_value() +
                            selection.gene_names.has_value();
   if (source_count == 0) return std::nullopt;
@@ -50,6 +51,7 @@ Result<std::optional<RegionSet>> resolve_rows(Session& session, const Selection&
   RegionSet::RangesByContig ranges;
   const auto add_interval = [&](const proto::Interval& interval) {
     const int64_t start = interval.end() == 0 ? -1 : static_cast<int64_t>(interval.start());
+    ++listed_region_count;
     ranges[interval.contig()].push_back({start, static_cast<int64_t>(interval.end())});
   };
   if (selection.regions_file) {
@@ -151,7 +153,7 @@ Result<ScanRequest> resolve_selection(Session& session, const Selection& selecti
   ScanRequest request;
   request.sample_names = FIDELIS_TRY(resolve_sample_names(session, selection));
   request.excludes_samples = selection.excludes_samples && !request.sample_names.empty();
-  request.regions = FIDELIS_TRY(resolve_rows(session, selection));
+  request.regions = FIDELIS_TRY(resolve_rows(session, selection, request.listed_region_count));
   if (selection.batch_names) request.batch_names = *selection.batch_names;
   request.freeze_name = selection.freeze_name.value_or("");
   if (selection.ignores_unknown_samples && !request.sample_names.empty()) {

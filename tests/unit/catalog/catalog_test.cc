@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/thread_pool.h"
+#include "catalog/catalog_keys.h"
 #include "catalog/request_log.h"
 #include "model/format_version.h"
 #include "proto/request_log.pb.h"
@@ -143,6 +144,14 @@ TEST_F(CatalogTest, MemberWithAnotherHistoryIsLoadedAgain) {
   const SnapshotPointer snapshot = catalog_.synchronize_snapshot().take_value();
   EXPECT_EQ(snapshot->find_value("lost"), nullptr);
   EXPECT_NE(snapshot->find_value("new"), nullptr);
+}
+
+TEST(CatalogLoad, PageOfTheLargestValuesFitsAResponse) {
+  constexpr int64_t kMaxValueBytes = 10 << 20;
+  for (const std::string& key : {std::string(kAllKeys), kBatchPrefix, kUserPrefix})
+    EXPECT_LE(make_page_request(key, 1).limit * kMaxValueBytes, INT32_MAX) << key;
+  // A longer page has only stripes.
+  EXPECT_EQ(make_page_request(kStripePrefix + "1", 1).range_end, get_prefix_end(kStripePrefix));
 }
 
 TEST_F(CatalogTest, PausedMemberGivesNoStaleSnapshot) {
