@@ -11,14 +11,12 @@ Status: fixed.
   | Batches | Sites each | Query | Least limit | Peak |
   |---|---|---|---|---|
   | 100 plain | 13,000 | `view`; `-Oz`; `count` | 149; 149; 145 | 171; 170; 129 |
-  | 100 plain | 3,300 | `view`; `calls` | 144; 122 | 135; 117 |
-  | 100 plain | 1,000 | `view` | 67 | 57 |
-  | 60, INFO that compresses to almost nothing | 800 | `view` | 64 | 58 |
+      | 60, INFO that compresses to almost nothing | 800 | `view` | 64 | 58 |
+  | 300 of the same | 100; 20 | `view` | 80; 72 | 87; 78 |
 
-- **Tried.** A minimum of 256 KiB: the 60 batches took 93 MiB at 64M.
+- **Tried.** A minimum of 256 KiB: the 60 batches took 93 MiB at 64M. No fixed term per batch: the 300 took 92 MiB at 64M.
 - **Tests.** `test_view_of_many_annotated_batches` and `test_view_of_many_batches_holds_the_least_limit_that_it_names` in
   `tests/python/test_memory_limit.py`.
 - **Cost.** Below 12M per batch, annotated pages are decoded in more parts: the 60 batches take 13 s at 64M instead of 3. A long query of
   about 28 batches or more refuses the lowest limits.
-- **Limit.** The plan has no decoded sizes. Hundreds of batches whose INFO compresses far more than 8 times can still exceed the estimate
-  for a region of under 4,000 sites; that has not been measured.
+- **Limit.** The estimate is a fit, since the plan has no decoded sizes. It has been measured up to 300 batches.

@@ -50,6 +50,7 @@ uint64_t estimate_long_name_bytes(const ScanBatch& batch, const SampleMemory& me
 /// their overhead. `stored_site_bytes` is Scan::estimate_stored_site_size(). The constants are
 /// fitted to the peaks in journal/bug-M24-many-batches-exceed-limit.md.
 uint64_t estimate_site_column_size(double site_count, double stored_site_bytes) {
+  constexpr double kBatchBytes = 128 << 10;
   constexpr double kPageSiteCount = 4096;
   constexpr double kMaxStoredPageBytes = 2 << 20;
   constexpr double kDecodedSiteBytes = 280;
@@ -57,7 +58,8 @@ uint64_t estimate_site_column_size(double site_count, double stored_site_bytes) 
   constexpr double kMaxDecodedBytes = 1152 << 10;
   return static_cast<uint64_t>(
       std::min(std::min(site_count, kPageSiteCount) * stored_site_bytes, kMaxStoredPageBytes) +
-      std::min(site_count * (kDecodedSiteBytes + (stored_site_bytes * kCompressionRatio)),
+      std::min(kBatchBytes +
+                   (site_count * (kDecodedSiteBytes + (stored_site_bytes * kCompressionRatio))),
                kMaxDecodedBytes));
 }
 
