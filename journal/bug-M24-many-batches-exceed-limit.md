@@ -11,7 +11,7 @@ Status: fixed.
   | Batches | Sites each | Query | Least limit | Peak |
   |---|---|---|---|---|
   | 100 plain | 13,000 | `view`; `-Oz`; `count` | 149; 149; 145 | 171; 170; 129 |
-      | 60, INFO that compresses to almost nothing | 800 | `view` | 64 | 58 |
+  | 60, INFO that compresses to almost nothing | 800 | `view` | 64 | 58 |
   | 300 of the same | 100; 20 | `view` | 80; 72 | 87; 78 |
 
 - **Tried.** A minimum of 256 KiB: the 60 batches took 93 MiB at 64M. No fixed term per batch: the 300 took 92 MiB at 64M.
