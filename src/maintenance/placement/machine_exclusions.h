@@ -14,10 +14,9 @@ class MachineExclusions {
   /// `is_unwritable` means that another node could not write to the machine.
   void record_failure(uint32_t machine_index, bool is_unwritable, TimePoint now) {
     Exclusion& exclusion = exclusions_[machine_index];
-    exclusion.is_unwritable =
-        is_unwritable || (exclusion.is_unwritable && now < exclusion.end_time);
     exclusion.end_time =
         now + kFirstDuration * (1U << std::min(exclusion.failure_count++, kMaxDoublingCount));
+    if (is_unwritable) exclusion.unwritable_end_time = exclusion.end_time;
   }
   /// The machine's own transfers do not show that others can write to it.
   void record_success(uint32_t machine_index) {
@@ -31,7 +30,7 @@ class MachineExclusions {
     return get_exclusion(machine_index).failure_count;
   }
   bool is_unwritable(uint32_t machine_index) const {
-    return get_exclusion(machine_index).is_unwritable;
+    return now_ < get_exclusion(machine_index).unwritable_end_time;
   }
 
  private:
@@ -40,8 +39,9 @@ class MachineExclusions {
 
   struct Exclusion {
     unsigned failure_count = 0;
-    bool is_unwritable = false;
     TimePoint end_time;
+    /// The machine's failures as a worker do not extend it, since another disk may cause them.
+    TimePoint unwritable_end_time = TimePoint::min();
   };
 
   Exclusion get_exclusion(uint32_t machine_index) const {

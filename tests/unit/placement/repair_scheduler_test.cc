@@ -185,6 +185,18 @@ TEST(RepairScheduler, ErasureChangesItsWorkerAndMovesAChunkThatItCannotRewrite) 
   EXPECT_NE(retry.target_node_id, worker_node_id);
 }
 
+TEST(MachineExclusions, WorkerFailureDoesNotExtendTheUnwritableState) {
+  const TimePoint start_time = Clock::now();
+  MachineExclusions exclusions;
+  exclusions.record_failure(1, /*is_unwritable=*/true, start_time);
+  exclusions.record_failure(1, /*is_unwritable=*/false, start_time + 5s);
+  exclusions.set_time(start_time + 9s);
+  EXPECT_TRUE(exclusions.is_unwritable(1));
+  exclusions.set_time(start_time + 10s);
+  EXPECT_FALSE(exclusions.is_unwritable(1));
+  EXPECT_EQ(exclusions.get_failure_count(1), 2);
+}
+
 class ChunkDemandTest : public testing::Test {
  protected:
   void fail_chunk_machine(uint32_t slot_index, bool is_secondary) {
