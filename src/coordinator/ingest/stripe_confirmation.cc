@@ -81,6 +81,13 @@ void add_suspect_chunks(const CatalogSnapshot& snapshot, const Batch& batch, Nod
   }
 }
 
+template <typename Predicate>
+bool is_batch_readable(const Batch& batch, Predicate is_lost) {
+  return std::ranges::all_of(batch.stripes, [&](const auto& stored) {
+    return !stored || count_lost_slots(stored->parse_stripe(), is_lost) <= kParitySlotCount;
+  });
+}
+
 }  // namespace
 
 Status check_replaced_disks(const CoordinatorContext& context) {
@@ -96,17 +103,22 @@ Status check_replaced_disks(const CoordinatorContext& context) {
   }
   if (chunks.empty()) return {};
   const std::set<uint32_t> node_ids = erase_intact_chunks(context, /*attempt_id=*/0, chunks);
-  const auto is_absent = [&](uint32_t node_id, const ChunkKey& key) {
-    return node_ids.contains(node_id) && chunks[node_id].contains(key);
+  const auto is_unconfirmed = [&](uint32_t node_id, const ChunkKey& key) {
+    const auto found = chunks.find(node_id);
+    return found != chunks.end() && found->second.contains(key);
   };
+  const auto is_absent = [&](uint32_t node_id, const ChunkKey& key) {
+    return node_ids.contains(node_id) && is_unconfirmed(node_id, key);
+  };
+  // The result is cached unless the answer of a silent node could change it. The callers run
+  // between a snapshot and its compare-and-swap, so their retries must not wait for that node.
+  bool is_conclusive = true;
   // A move or an erasure may have deleted chunks since `snapshot`.
   const SnapshotPointer latest_snapshot = FIDELIS_TRY(context.catalog.synchronize_snapshot());
   for (const Batch* batch : latest_snapshot->list_committed_batches()) {
-    if (std::ranges::all_of(batch->stripes, [&](const auto& stored) {
-          return !stored || count_lost_slots(stored->parse_stripe(), is_absent) <= kParitySlotCount;
-        })) {
-      continue;
-    }
+    if (is_batch_readable(*batch, is_unconfirmed)) continue;
+    is_conclusive = false;
+    if (is_batch_readable(*batch, is_absent)) continue;
     std::set<std::string> machines;
     for (const uint32_t node_id : node_ids) {
       if (std::ranges::count(chunks[node_id], batch->record.attempt_id(), &ChunkKey::attempt_id) !=
@@ -121,7 +133,7 @@ Status check_replaced_disks(const CoordinatorContext& context) {
         "Mount their disks; if those are lost, withdraw that batch before the next ingest",
         batch->record.batch_name(), fmt::join(machines, ", "));
   }
-  if (node_ids.size() == chunks.size()) context.registry.set_checked_revision(revision);
+  if (is_conclusive) context.registry.set_checked_revision(revision);
   return {};
 }
 
