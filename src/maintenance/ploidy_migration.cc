@@ -82,7 +82,8 @@ class PloidyMigration {
                        .site_cache_bytes = 0});
     const ScanRequest request{.memory_limit_bytes = kScanMemoryBytes,
                               .traffic_class = proto::TRAFFIC_CLASS_MAINTENANCE};
-    FIDELIS_TRY(measure_autosomal_ploidies(client, request, name, stop_source_.get_token(), zones));
+    FIDELIS_TRY(measure_autosomal_ploidies(client, request, attempt_id, name,
+                                           stop_source_.get_token(), zones));
     return retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
       return needs_migration(snapshot, attempt_id)
                  ? store_ploidies(*snapshot.find_batch(attempt_id), zones)

@@ -7,6 +7,7 @@
 
 #include "matrix/record.h"
 #include "model/record_span.h"
+#include "query/scan/dependent_scan.h"
 
 namespace fidelis {
 namespace {
@@ -52,13 +53,14 @@ Status check_block_spans(ScanClient& client, const ScanRequest& request,
     const auto regions = list_checked_regions(request.regions, snapshot.batches.size() > 1);
     if (regions && regions->get_contigs().empty()) continue;
     const std::unique_ptr<Scan> scan =
-        FIDELIS_TRY(client.open_scan({.regions = regions,
-                                      .batch_names = {manifest.batch_name()},
-                                      .freeze_name = request.freeze_name,
-                                      .field_names = std::vector<std::string>(),
-                                      .site_columns = kSiteAlleles | kSiteStructuralInfo,
-                                      .loads_sample_names = false,
-                                      .memory_limit_bytes = request.memory_limit_bytes}));
+        FIDELIS_TRY(open_dependent_scan(client, {manifest.attempt_id()},
+                                        {.regions = regions,
+                                         .batch_names = {manifest.batch_name()},
+                                         .freeze_name = request.freeze_name,
+                                         .field_names = std::vector<std::string>(),
+                                         .site_columns = kSiteAlleles | kSiteStructuralInfo,
+                                         .loads_sample_names = false,
+                                         .memory_limit_bytes = request.memory_limit_bytes}));
     const RecordSchema schema = make_record_schema(manifest);
     FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
       return check_sites(*block.batches[0].sites, manifest, schema,

@@ -5,6 +5,7 @@
 #include "matrix/ploidy_tracker.h"
 #include "model/locus_keys.h"
 #include "model/profile_version.h"
+#include "query/scan/dependent_scan.h"
 #include "query/scan/region_context.h"
 
 namespace fidelis {
@@ -104,7 +105,7 @@ class ProfileCorrector {
     request.freeze_name = request_.freeze_name;
     request.memory_limit_bytes = request_.memory_limit_bytes;
     request.traffic_class = request_.traffic_class;
-    return client_.open_scan(std::move(request));
+    return open_dependent_scan(client_, {manifest_.attempt_id()}, std::move(request));
   }
 
   Result<bool> find_block(std::optional<RegionSet> regions, uint64_t max_site_count) const {
@@ -163,8 +164,7 @@ class ProfileCorrector {
       request.field_names->push_back(manifest_.format_keys(field_id).name());
     std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan(std::move(request)));
     const std::vector<ScanBatch>& batches = scan->get_snapshot().batches;
-    if (batches.empty() || batches[0].manifest->attempt_id() != manifest_.attempt_id() ||
-        batches[0].sample_indexes != batch_.sample_indexes) {
+    if (batches.empty() || batches[0].sample_indexes != batch_.sample_indexes) {
       return make_error(ErrorCode::kConflict,
                         "a selected sample of batch \"{}\" has been withdrawn; repeat the query",
                         manifest_.batch_name());
@@ -226,10 +226,12 @@ Status find_structural_starts(ScanClient& client, const ScanRequest& request,
                            .loads_sample_names = false,
                            .memory_limit_bytes = request.memory_limit_bytes};
   std::map<std::string, BatchRules*> rules_by_name;
+  std::vector<uint64_t> attempt_ids;
   for (size_t index = 0; index < snapshot.batches.size(); ++index) {
     const proto::Manifest& manifest = *snapshot.batches[index].manifest;
     if (manifest.profile_version() >= kProfileVersion) continue;
     site_request.batch_names.push_back(manifest.batch_name());
+    attempt_ids.push_back(manifest.attempt_id());
     rules_by_name[manifest.batch_name()] = &plan.batches[index];
   }
   if (rules_by_name.empty()) return {};
@@ -237,7 +239,8 @@ Status find_structural_starts(ScanClient& client, const ScanRequest& request,
     site_request.regions = select_long_ranges(unite_regions(*request.regions, long_spans));
     if (site_request.regions->get_contigs().empty()) return {};
   }
-  const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(std::move(site_request)));
+  const std::unique_ptr<Scan> scan =
+      FIDELIS_TRY(open_dependent_scan(client, attempt_ids, std::move(site_request)));
   const ScanSnapshot& scanned = scan->get_snapshot();
   return scan->consume_blocks([&](const RowBlock& block) {
     for (size_t index = 0; index < scanned.batches.size(); ++index) {
@@ -249,17 +252,18 @@ Status find_structural_starts(ScanClient& client, const ScanRequest& request,
 }
 
 Status measure_autosomal_ploidies(ScanClient& client, const ScanRequest& request,
-                                  const std::string& batch_name, const std::stop_token& stop_token,
-                                  AutosomalZones& zones) {
+                                  uint64_t attempt_id, const std::string& batch_name,
+                                  const std::stop_token& stop_token, AutosomalZones& zones) {
   Status status;
   std::optional<uint32_t> withdrawn_sample_count;
   while (true) {
     const std::unique_ptr<Scan> scan =
-        FIDELIS_TRY(client.open_scan({.batch_names = {batch_name},
-                                      .freeze_name = request.freeze_name,
-                                      .field_names = std::vector<std::string>(),
-                                      .site_columns = kSiteCore,
-                                      .loads_sample_names = false}));
+        FIDELIS_TRY(open_dependent_scan(client, {attempt_id},
+                                        {.batch_names = {batch_name},
+                                         .freeze_name = request.freeze_name,
+                                         .field_names = std::vector<std::string>(),
+                                         .site_columns = kSiteCore,
+                                         .loads_sample_names = false}));
     // The scan lacks the batch if all of its samples are withdrawn.
     if (scan->get_snapshot().batches.empty()) return {};
     const ScanBatch& batch = scan->get_snapshot().batches[0];
@@ -299,8 +303,8 @@ Status correct_batch_profile(ScanClient& client, const ScanRequest& request, con
       return entry.second && entry.second->ploidies() == std::string(1, kUnknownPloidy);
     };
     if (!batch.selects_remaining_samples() && std::erase_if(zones, is_unknown) > 0) {
-      FIDELIS_TRY(
-          measure_autosomal_ploidies(client, request, batch.manifest->batch_name(), {}, zones));
+      FIDELIS_TRY(measure_autosomal_ploidies(client, request, batch.manifest->attempt_id(),
+                                             batch.manifest->batch_name(), {}, zones));
     }
     manifest = replace_autosomal_zones(*batch.manifest, collect_measured_ploidies(zones));
   }
