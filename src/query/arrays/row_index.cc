@@ -430,7 +430,11 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
   };
   StoredShapes shapes = FIDELIS_TRY(scan_sites());
   std::vector<std::string> names = list_revealing_fields(view, shapes, index.extents.allele_count);
-  if (may_have_polyploid_text(view, shapes)) names.emplace_back(kGenotypeFieldName);
+  // Remapping a Number=G vector needs the ploidy of its call.
+  const bool needs_ploidies = !names.empty() && view.plan.matrix->row_form != RowForm::kStored &&
+                              view.plan.genotype_key_index != kNoKey;
+  if (needs_ploidies || may_have_polyploid_text(view, shapes))
+    names.emplace_back(kGenotypeFieldName);
   if (!names.empty()) {
     std::ranges::copy(names, std::back_inserter(*site_options.field_names));
     shapes = FIDELIS_TRY(scan_sites());
