@@ -279,6 +279,7 @@ class CatalogRecovery {
     proto::BatchRecord record;
     record.ParseFromString(value);
     if (record.state() == proto::BATCH_STATE_COMMITTED) {
+      FIDELIS_TRY(select_readable_commit(record));
       const Status status = restore_content(record);
       if (status) return {};
       if (!status.has_code(ErrorCode::kNotFound)) return status;
@@ -302,6 +303,41 @@ class CatalogRecovery {
     record.state() == proto::BATCH_STATE_COMMITTED ? pending_.delete_key(key)
                                                    : pending_.put_value(key, value);
     return flush_writes();
+  }
+
+  /// Two histories can commit one ingest in parts with different stripes. A catalog deletes the
+  /// other's stripes on returning machines until it learns of the fork.
+  Status select_readable_commit(proto::BatchRecord& record) {
+    const auto others = history_.other_commits.find(record.attempt_id());
+    if (others == history_.other_commits.end() || FIDELIS_TRY(is_commit_readable(record)))
+      return {};
+    for (const proto::BatchRecord& other : others->second) {
+      if (!FIDELIS_TRY(is_commit_readable(other))) continue;
+      if (history_.summarize_manifest(other).content_digest !=
+          history_.summarize_manifest(record).content_digest) {
+        FIDELIS_TRY(tolerate_loss(make_error(
+            ErrorCode::kNotFound, "batch \"{}\" is readable only with another history's content",
+            record.batch_name())));
+      }
+      *record.mutable_manifest() = other.manifest();
+      *record.mutable_abandoned_stripe_bounds() = other.abandoned_stripe_bounds();
+      history_.record_batch(record);
+      break;
+    }
+    return {};
+  }
+
+  Result<bool> is_commit_readable(const proto::BatchRecord& record) const {
+    const proto::Manifest manifest = history_.load_manifest(record);
+    if (manifest.sample_names().empty()) return false;
+    const StripeRecords stripes = FIDELIS_TRY(recover_stripes(manifest));
+    for (uint32_t index = 0; index < manifest.stripe_count(); ++index) {
+      if (is_stripe_abandoned(record, index)) continue;
+      const auto stripe = stripes.find(index);
+      if (stripe == stripes.end() || stripe->second.is_ambiguous || !stripe->second.is_readable)
+        return false;
+    }
+    return true;
   }
 
   /// Errors: kNotFound, before any write, when the manifest or a whole stripe is missing, or a

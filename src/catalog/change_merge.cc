@@ -138,6 +138,7 @@ class ChangeMerger {
       if (parse_message<proto::ListedKey>(value).revokes_machine()) writes_[key] = value;
       return;
     }
+    if (key.starts_with(kPartPrefix) && report_different_part(key, current->second, value)) return;
     merged_.warnings.push_back(fmt::format("two histories changed key={}; check its state", key));
     if (key.starts_with(kUserPrefix)) merge_user(key, parse_message<proto::UserRecord>(value));
   }
@@ -186,6 +187,21 @@ class ChangeMerger {
     return false;
   }
 
+  /// Returns whether both values are one finished part with different content, and reports that.
+  bool report_different_part(const std::string& key, const std::string& kept_value,
+                             const std::string& other_value) {
+    const auto plan = parse_value<proto::PartPlan>(
+        merged_.values, key.substr(0, key.find('/', kPartPrefix.size()) + 1) + kPartPlanSuffix);
+    if (!key.starts_with(PartKeys(plan.reservation().attempt_id()).finished_prefix)) return false;
+    const auto part = parse_message<proto::FinishedPart>(kept_value);
+    if (part.content_digest() == parse_message<proto::FinishedPart>(other_value).content_digest())
+      return false;
+    merged_.losses.push_back(fmt::format(
+        R"(two histories have different content for part {}/{} of batch "{}", and only one is kept)",
+        part.writer().part_index() + 1, plan.part_count(), plan.reservation().batch_name()));
+    return true;
+  }
+
   void merge_batch(const std::string& key, BatchRecord incoming) {
     auto current = parse_value<BatchRecord>(merged_.values, key);
     if (incoming.state() == proto::BATCH_STATE_WITHDRAWN) {
@@ -196,6 +212,11 @@ class ChangeMerger {
       add_name_hashes(merged_.list_withdrawn_hashes(incoming), current);
       write_batch(current);
     } else if (current.state() == proto::BATCH_STATE_COMMITTED) {
+      if (incoming.state() == proto::BATCH_STATE_COMMITTED &&
+          incoming.batch_name() == current.batch_name() &&
+          incoming.manifest().digest() != current.manifest().digest()) {
+        merged_.other_commits[current.attempt_id()].push_back(incoming);
+      }
       merge_withdrawals(incoming, current);
       write_batch(current);
     } else if (incoming.state() == proto::BATCH_STATE_COMMITTED) {
