@@ -1,5 +1,7 @@
 """Text has the exact value of each stored Float, and six digits of a computed AF."""
 
+import pytest
+
 from harness.literal_batches import COMMON_KEYS
 
 KEYS = [*COMMON_KEYS, "INFO AF A Float", "INFO X . Float", "FORMAT Y . Float"]
@@ -24,3 +26,12 @@ def test_stored_floats_are_exact_in_every_text(batches, tmp_path):
     assert batches.view_info("--info=AF", f"-s{name}-0,{name}-1") == expected
     batches.cluster.run_command("withdraw", "--yes", "--keep-info=X", f"{name}-2")
     assert batches.view_info("--info=AF") == batches.view_info("--info=AF", "-G") == expected
+
+
+@pytest.mark.parametrize(
+    ("copy_count", "sample_count", "expected"), [(7, 71, "0.0985916"), (1, 1024, "0.000976563")]
+)
+def test_count_prints_the_frequency_of_view(batches, copy_count, sample_count, expected):
+    batches.add_batch(["5 A G . . GT" + " 1" * copy_count + " 0" * (sample_count - copy_count)])
+    assert f"AF={expected}" in batches.view_info("--split-alleles")[0].split(";")
+    assert batches.count_alleles()[0].split()[4] == expected

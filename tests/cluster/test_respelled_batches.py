@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import pytest
 
+from harness.frequency_text import format_frequency
 from harness.literal_batches import COMMON_KEYS
 
 BATCH_KINDS = ["carriers", "local", "length_blocks", "end_blocks"]
@@ -128,7 +129,8 @@ def test_frequencies_equal_those_of_the_joint_call(batches, seed):
         assert int(row[4]) == copy_count, row
         assert f"AC={row[4]};AN={row[5]};{'N_' if row[6] == '.' else 'AF='}" in info
         if row[6] != ".":
-            assert row[5:7] == [str(allele_number), f"{copy_count / allele_number:g}"], row
+            frequency = format_frequency(copy_count / allele_number)
+            assert row[5:7] == [str(allele_number), frequency], row
 
     positions = {site.position for site in sites} - undefined_positions
     regions = ",".join(f"chr1:{position}" for position in positions)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from harness.cluster import Cluster
+from harness.frequency_text import format_frequency
 from harness.literal_batches import COMMON_KEYS, write_literal_batch
 
 KEYS = [
@@ -160,7 +161,7 @@ class MaskedCohort:
             "END": str(position),
             "REF": "A",
             "ALT": alternate,
-            "AF": f"{counts['AC'] / counts['AN']:g}" if counts["AN"] else ".",
+            "AF": format_frequency(counts["AC"] / counts["AN"]) if counts["AN"] else ".",
             "CARRIERS": ",".join(carriers) or ".",
         }
 

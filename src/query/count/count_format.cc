@@ -2,7 +2,10 @@
 
 #include <fmt/compile.h>
 
+#include <array>
 #include <nlohmann/json.hpp>
+
+#include "formats/vcf/number_text.h"
 
 namespace fidelis {
 namespace {
@@ -34,7 +37,10 @@ void append_count_row(const AlleleCount& count, bool lists_carriers, std::string
                  count.allele.position + 1, count.allele.reference, count.allele.alternate,
                  count.tally.copy_count, count.called_allele_count);
   if (const std::optional<double> frequency = count.compute_frequency()) {
-    fmt::format_to(output, FMT_COMPILE("{:g}"), *frequency);
+    // The text of `view`, which rounds to a Float first, and rounds ties up.
+    std::array<uint8_t, kMaxNumberTextBytes> digits{};
+    const uint8_t* const end = write_rounded_float(digits.data(), static_cast<float>(*frequency));
+    row.append(view_as_text({digits.data(), end}));
   } else {
     row.push_back('.');
   }
