@@ -60,6 +60,26 @@ def test_output_overwrites_no_other_file_of_the_command(store, tmp_path, command
     store.run_command(command, "--stats", "/dev/null", "-o", "/dev/null")
 
 
+@pytest.mark.parametrize(
+    ("command", "option", "content", "output_name"),
+    [
+        ("view", "-S", "A\n", "list.pgen"),
+        ("calls", "-R", "chr1\t5\n", "list.psam"),
+        ("count", "--groups", "A\tcase\n", "list.psam"),
+    ],
+)
+def test_output_keeps_a_list_that_is_read_from_stdin(
+    store, tmp_path, command, option, content, output_name
+):
+    path = tmp_path / "list.psam"
+    path.write_text(content)
+    arguments = ("< list.psam", command, option, "-", "-o")
+    result = run_with_redirection(store, *arguments, output_name, cwd=tmp_path)
+    assert result.returncode == 1 and "the same file" in result.stderr
+    assert path.read_text() == content
+    assert run_with_redirection(store, *arguments, "other", cwd=tmp_path).returncode == 0
+
+
 def test_libraries_in_the_working_directory_are_not_loaded(tmp_path):
     (tmp_path / "libm.so.6").write_text("not a library")
     assert run_program(get_program_path(), "--version", cwd=tmp_path).stdout.startswith("fidelis")

@@ -24,11 +24,14 @@ bool is_same_regular_file(const std::string& first_path, const std::string& seco
 
 Status check_output_path(const std::string& output_path, const std::string& stats_path,
                          const Selection& selection, const std::string& groups_path) {
+  const auto resolve_input_path = [](const std::string& path) -> std::string {
+    return path == "-" ? "/dev/stdin" : path;
+  };
   const std::array<std::pair<const char*, std::string>, 4> other_files = {
       {{"--stats", stats_path},
-       {"--groups", groups_path},
-       {"--samples-file", selection.samples_file.value_or("")},
-       {"--regions-file", selection.regions_file.value_or("")}}};
+       {"--groups", resolve_input_path(groups_path)},
+       {"--samples-file", resolve_input_path(selection.samples_file.value_or(""))},
+       {"--regions-file", resolve_input_path(selection.regions_file.value_or(""))}}};
   for (const auto& [option, path] : other_files) {
     if (!is_same_regular_file(output_path, path)) continue;
     return make_error(ErrorCode::kInvalidArgument, "--output={} and {}={} are the same file",
