@@ -40,6 +40,19 @@ for block in eval(sys.argv[1]):
 print(",".join(digest.hexdigest() for digest in digests.values()), read_peak_mib() - start_mib)
 """
 
+CALLS_SCRIPT = """
+import re, sys
+import fidelis.arrow
+
+def read_peak_mib():
+    return int(re.search(r"VmHWM:\\s*(\\d+)", open("/proc/self/status").read())[1]) >> 10
+
+client = fidelis.connect(thread_count=32)
+start_mib = read_peak_mib()
+reader = client.calls(memory_limit_bytes=int(sys.argv[1]) << 20)
+print(sum(block.num_rows for block in reader), read_peak_mib() - start_mib)
+"""
+
 
 def run_script(cluster, script, *arguments):
     """Returns the digest of the result, and the peak RSS in MiB."""
@@ -157,6 +170,16 @@ def test_count_by_group_holds_the_least_limit_that_it_names(batches, tmp_path):
         "".join(f"{batches.names[0]}-{index}\tG{index % 5}\n" for index in range(sample_count))
     )
     check_least_limit(batches.cluster, "count", "--groups", path)
+
+
+def test_calls_of_a_client_with_many_threads(batches):
+    rows = draw_rows(["0/0:30:99"] * 5 + ["0/1:22:45"], 55_000, row_count=20)
+    records = [f"{index + 1} A C . . GT:DP:GQ {rows[index % 20]}" for index in range(600)]
+    batches.add_batch(records, keys=[*COMMON_KEYS, "FORMAT DP 1 Integer", "FORMAT GQ 1 Integer"])
+    row_count, growth_mib = run_script(batches.cluster, CALLS_SCRIPT, 72)
+    print(f"{growth_mib=}")
+    assert int(row_count) == 30 * sum(row.count("0/1") for row in rows)
+    assert growth_mib <= 1.25 * 72
 
 
 def test_view_of_many_annotated_batches(batches):

@@ -102,10 +102,11 @@ struct CallFetcher::SiteGroupCalls {
   std::vector<Buffer> results;
 };
 
-CallFetcher::CallFetcher(ScanResources& resources, const CountScan& scan, const CallSchema& schema)
+CallFetcher::CallFetcher(ScanResources& resources, ThreadPool& thread_pool, const CountScan& scan,
+                         const CallSchema& schema)
     : scan_(scan),
       schema_(schema),
-      thread_pool_(*resources.options.thread_pool),
+      thread_pool_(thread_pool),
       executor_(resources, scan.get_request(), scan.get_snapshot()) {
   for (const ScanBatch& batch : scan.get_snapshot().batches)
     tiles_.push_back(list_tile_samples(batch));

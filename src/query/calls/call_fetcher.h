@@ -43,7 +43,8 @@ struct FetchedCalls {
 class CallFetcher {
  public:
   /// All arguments must outlive the fetcher.
-  CallFetcher(ScanResources& resources, const CountScan& scan, const CallSchema& schema);
+  CallFetcher(ScanResources& resources, ThreadPool& thread_pool, const CountScan& scan,
+              const CallSchema& schema);
 
   /// `rows` come from the scan. Blocks. Errors: those of a TaskFuture; kFailedPrecondition for a
   /// field that cannot be remapped.

@@ -1,12 +1,15 @@
 #include "query/calls/call_scan.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "base/allocation_failure.h"
+#include "base/large_allocator.h"
 #include "base/scoped_cancellation.h"
 #include "base/task_window.h"
 #include "executor/scan_resources.h"
+#include "query/scan/memory_limit_check.h"
 
 namespace fidelis {
 namespace {
@@ -42,6 +45,27 @@ uint64_t choose_fetch_cell_size(const ScanSnapshot& snapshot) {
     tile_count += batch.manifest->sample_group_starts_size() - 1;
   return std::max(tile_count * kFetchCellBytesPerTile, kMinFetchCellBytes);
 }
+
+/// The client's pool, or a smaller one as in ScanExecution::create_private_pool().
+class CallThreads {
+ public:
+  CallThreads(ScanResources& resources, uint64_t memory_limit_bytes)
+      : shared_pool_(*resources.options.thread_pool) {
+    const unsigned max_thread_count = shared_pool_.get_max_thread_count();
+    const unsigned thread_count =
+        limit_thread_count(max_thread_count, memory_limit_bytes / (is_mimalloc_linked() ? 1 : 2));
+    if (thread_count == max_thread_count || memory_limit_bytes < kMinProcessLimitBytes) return;
+    reservation_ = resources.private_thread_budget.try_reserve_bytes(thread_count);
+    if (reservation_) private_pool_.emplace(thread_count);
+  }
+
+  ThreadPool& get_pool() { return private_pool_ ? *private_pool_ : shared_pool_; }
+
+ private:
+  ThreadPool& shared_pool_;
+  std::shared_ptr<void> reservation_;
+  std::optional<ThreadPool> private_pool_;
+};
 
 /// Cuts the alleles into fetches, and their calls into blocks, both of a bounded size.
 class CallPipeline {
@@ -153,9 +177,9 @@ Result<CallScan> CallScan::open_scan(ScanClient& client, ScanRequest request,
 Result<CallScanStats> CallScan::run_scan(const ProcessFunction& process,
                                          const ProgressCallback& progress) {
   ScanResources& resources = client_->get_resources();
-  CallFetcher fetcher(resources, counts_, schema_);
-  CallPipeline pipeline(fetcher, counts_, schema_.columns.size(), *resources.options.thread_pool,
-                        process);
+  CallThreads threads(resources, counts_.get_request().memory_limit_bytes);
+  CallFetcher fetcher(resources, threads.get_pool(), counts_, schema_);
+  CallPipeline pipeline(fetcher, counts_, schema_.columns.size(), threads.get_pool(), process);
   const ScopedCancellation cancellation(counts_.get_stop_token(), [&] { fetcher.finish_tasks(); });
   CallScanStats stats;
   stats.counts = FIDELIS_TRY(
