@@ -62,3 +62,36 @@ def test_chunk_without_absent_cells_outlives_an_unselected_withdrawal(client, tm
     assert genotypes.values.tolist() == expected
     with pytest.raises(fidelis.ConflictError, match="ploidy"):
         filtered.compute()
+
+
+def test_erasure_keeps_the_width_of_missing_vectors(cluster, tmp_path):
+    keys = [*KEYS, "FORMAT XA A Float", "FORMAT XR R Float"]
+    records = ["9 A C,G . . GT:PL:XA:XR:XP 0/1:.:.:.:. 0/2:.:.:.:."]
+    cluster.ingest_batch("a", write_literal_batch(tmp_path / "a.vcf", ["A", "B"], records, keys))
+    cluster.run_command("admin", "pause-maintenance")
+    with fidelis.connect(cluster.config_path, thread_count=2) as client:
+        client.withdraw("A", confirm=True)
+        all_options = [{}, {"split_alleles": True}, {"merge_alleles": True}]
+        pending = [client.open_dataset(**options).compute() for options in all_options]
+        cluster.run_command("admin", "resume-maintenance")
+        cluster.wait_for_chunks()
+        for options, expected in zip(all_options, pending, strict=True):
+            dataset = client.open_dataset(**options).compute()
+            assert dict(dataset.sizes) == dict(expected.sizes)
+            assert dataset.identical(expected)
+
+
+@pytest.mark.parametrize("batch_count", [1, 2])
+@pytest.mark.parametrize("merges_alleles", [False, True])
+def test_site_without_a_key_does_not_inflate_it(client, tmp_path, batch_count, merges_alleles):
+    alternates = ",".join("A" + "C" * count for count in range(1, 400))
+    names = [f"inflated-{batch_count}-{merges_alleles}-{index}" for index in range(batch_count)]
+    for name, alternate in zip(names, "CG", strict=False):
+        records = [f"1 A {alternate} . . GT:PL 0/1:1,0,2", f"20 A {alternates} . . GT 0/399"]
+        client.ingest(name, write_literal_batch(tmp_path / "a.vcf", [name], records, KEYS))
+    options = {"batches": names, "unlisted": "missing", "merge_alleles": merges_alleles}
+    expected = client.read(**options)
+    dataset = client.open_dataset(chunk_row_count=1, **options)
+    for name in ("call_PL", "call_genotype"):
+        assert dataset[name].shape == expected[name].shape
+        assert dataset[name].values.tolist() == expected[name].tolist()

@@ -14,6 +14,9 @@ namespace {
 /// A default chunk has about 64 MiB of diploid genotypes, or else this many rows.
 constexpr uint64_t kDefaultChunkCellCount = 1 << 25;
 constexpr uint64_t kMaxDefaultChunkRowCount = 1 << 18;
+/// A longer Number=G vector is measured in the cells. Its bound from the allele count and ploidy
+/// may come from rows that lack the key, and reaches billions of values.
+constexpr uint32_t kMaxInferredValueCount = 1 << 16;
 
 /// Divides rows, which arrive in order, into chunks.
 class RowChunker {
@@ -220,14 +223,14 @@ std::vector<std::string> list_revealing_fields(const View& view, const StoredSha
       const std::string& name = batch.manifest->format_keys(field_id).name();
       const FieldMapping& field = view.plan.batches[batch_index].fields[field_id];
       const bool is_genotype = name == "GT" || name == "LGT";
-      uint64_t min_value_count =
-          is_genotype ? 2 : count_remapped_values(field.dependence, allele_count, 2);
+      uint64_t min_value_count = std::max<uint64_t>(
+          is_genotype ? 2 : count_remapped_values(field.dependence, allele_count, 2), 1);
       // Until the erasure, only the cells tell whether any record keeps the key.
       if (batch.has_unerased_samples && field.dependence == AlleleDependence::kPerGenotype)
-        min_value_count = 1;
+        min_value_count = 0;
       if ((is_genotype || field.column_index != kNoColumn) &&
           shapes[batch_index][field_id].type != ValueType::kChar &&
-          shapes[batch_index][field_id].value_count > std::max<uint64_t>(min_value_count, 1)) {
+          shapes[batch_index][field_id].value_count > min_value_count) {
         names.push_back(name);
       }
     }
@@ -259,6 +262,32 @@ ViewOptions make_site_options(ViewOptions options, const ArraySchema& schema) {
   }
   if (!options.reads_genotypes()) options.matrix.mask = {};
   return options;
+}
+
+/// Returns the numeric Number=G keys that exceed kMaxInferredValueCount in `extents`.
+std::vector<ArrayKey> list_oversized_keys(const ArraySchema& schema, const NamedExtents& extents) {
+  std::vector<ArrayKey> keys;
+  std::ranges::copy_if(schema.keys, std::back_inserter(keys), [&](const ArrayKey& key) {
+    const auto found = extents.keys.find(key.array_name);
+    return key.is_format && key.number == "G" && !has_string_vectors(key) &&
+           found != extents.keys.end() && found->second.shape.value_count > kMaxInferredValueCount;
+  });
+  return keys;
+}
+
+/// Returns the fields that the chunks of `keys` read, as group_arrays() in dataset.py does.
+std::vector<std::string> list_chunk_fields(const ArraySchema& schema,
+                                           std::span<const ArrayKey> keys) {
+  const bool remaps_alleles = schema.plan.matrix->row_form != RowForm::kStored;
+  std::vector<std::string> names;
+  for (const ArrayKey& key : keys) names.push_back(key.name);
+  for (const ArrayKey& key : schema.keys) {
+    if (remaps_alleles && key.is_format &&
+        (key.name == "GT" || key.name == "LGT" || key.name == "LA" || key.name == "LAA")) {
+      names.push_back(key.name);
+    }
+  }
+  return names;
 }
 
 void list_keys(const ArraySchema& schema, RowIndex& index) {
@@ -442,6 +471,16 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
 
   infer_format_extents(view, schema, shapes,
                        FIDELIS_TRY(find_max_assumed_ploidy(client, request, view)), index.extents);
+  if (const auto keys = list_oversized_keys(schema, index.extents); !keys.empty()) {
+    NamedExtents extents = index.extents;
+    site_options.field_names = list_chunk_fields(schema, keys);
+    FIDELIS_TRY(scan_sites());
+    for (const ArrayKey& key : keys) {
+      extents.keys[key.array_name].shape.value_count =
+          std::max<uint32_t>(index.extents.keys[key.array_name].shape.value_count, 1);
+    }
+    index.extents = std::move(extents);
+  }
   for (const ArrayKey& key : schema.keys) {
     // Whatever their declared Number, these get a value per ALT allele.
     if (index.computed_array_names.contains(key.array_name) &&
