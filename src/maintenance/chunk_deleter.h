@@ -44,6 +44,10 @@ class ChunkDeleter {
   Status delete_surplus_chunks(const proto::Stripe& stripe,
                                std::span<const proto::Tombstone> tombstones);
 
+  /// Fails if a readable copy that `tombstones` name is of another part writer than `stripe`.
+  Status check_same_writer(const proto::Stripe& stripe,
+                           std::span<const proto::Tombstone> tombstones);
+
   /// Deletes copies of the stripes that the committed `batch` has abandoned, after
   /// confirm_record().
   Status delete_abandoned_chunks(const Batch& batch, std::span<const proto::Tombstone> tombstones);

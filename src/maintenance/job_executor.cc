@@ -152,6 +152,15 @@ class JobExecution {
         !status) {
       return log_failure("cannot delete chunks", status.get_error());
     }
+    // Another history may have committed the batch with those chunks. Once this one has committed
+    // it too, a recovery can take either commit.
+    const Batch* batch = snapshot_->find_batch(stripe_.attempt_id());
+    if (const Status status = batch != nullptr && batch->is_committed()
+                                  ? Status()
+                                  : deleter_.check_same_writer(job_.stripe, job_.tombstones);
+        !status) {
+      return log_failure("cannot delete chunks", status.get_error());
+    }
     // `stripe_` may already have locations that are not published yet.
     if (const Status status = deleter_.delete_surplus_chunks(job_.stripe, job_.tombstones);
         !status) {
