@@ -423,7 +423,8 @@ class CatalogRecovery {
     for (std::optional<uint32_t> first_index = 0; first_index;) {
       StripeRange range = FIDELIS_TRY(collect_copies(attempt_id, *first_index));
       for (auto& [index, copies] : range.copies) {
-        stripes[index] = recover_writer_stripe(std::move(copies), writer_ids, manifest);
+        stripes[index] = recover_writer_stripe(std::move(copies), writer_ids, manifest,
+                                               get_epoch_number(snapshot_.get_epoch()));
       }
       first_index = range.next_stripe_index;
     }

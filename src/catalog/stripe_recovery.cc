@@ -174,7 +174,7 @@ Status check_unambiguous_stripe(const StripeRecords& stripes, uint32_t stripe_in
                     stripe_index, stripe->second.conflict_description);
 }
 
-RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies) {
+RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies, uint32_t epoch_number) {
   std::ranges::sort(copies, {}, [](const DescribedChunk& copy) {
     return std::tuple(copy.descriptor.chunk_id().is_secondary(), ~copy.descriptor.generation(),
                       copy.node_id);
@@ -196,13 +196,15 @@ RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies) {
   }
   recovered.is_readable =
       count_readable_slots(recovered.stripe) >= get_data_slot_count(recovered.stripe);
-  recovered.stripe.set_generation(generation + kGenerationGap);
+  // `copies` may show no generation of the previous epoch, whose erasure versions must not recur.
+  recovered.stripe.set_generation(
+      std::max(generation + kGenerationGap, epoch_number * kGenerationGap));
   return recovered;
 }
 
 SerializedStripe recover_writer_stripe(std::vector<DescribedChunk> copies,
                                        const std::set<uint64_t>& writer_ids,
-                                       const proto::Manifest* manifest) {
+                                       const proto::Manifest* manifest, uint32_t epoch_number) {
   if (!writer_ids.empty()) {
     const auto is_expected = [&](const DescribedChunk& copy) {
       return writer_ids.contains(copy.descriptor.stripe().writer_id());
@@ -215,7 +217,7 @@ SerializedStripe recover_writer_stripe(std::vector<DescribedChunk> copies,
   auto contents = list_candidate_contents(std::move(copies), manifest);
   if (contents.size() != 1)
     return {.is_ambiguous = true, .conflict_description = describe_conflict(contents)};
-  const auto [stripe, is_readable] = recover_stripe(std::move(contents.front()));
+  const auto [stripe, is_readable] = recover_stripe(std::move(contents.front()), epoch_number);
   return {stripe.SerializeAsString(), is_readable};
 }
 

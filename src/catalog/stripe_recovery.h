@@ -47,7 +47,8 @@ Status check_unambiguous_stripe(const StripeRecords& stripes, uint32_t stripe_in
 /// An erasure may have stopped half way, so it takes the version with the most readable slots, and
 /// the newest of those. Each chunk gets its copy of the highest generation that keeps the machines
 /// distinct, or no location. Maintenance deletes the other copies once the stripe is complete.
-RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies);
+/// Its generation exceeds all that catalogs before `epoch_number` have issued.
+RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies, uint32_t epoch_number = 0);
 
 /// As recover_stripe(), without the copies of other part writers than `writer_ids`, to which a lost
 /// catalog has issued the same index. Formats 1 and 2 have no writer IDs in chunks and manifests,
@@ -56,6 +57,7 @@ RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies);
 /// readable. Otherwise the stripe is ambiguous.
 SerializedStripe recover_writer_stripe(std::vector<DescribedChunk> copies,
                                        const std::set<uint64_t>& writer_ids,
-                                       const proto::Manifest* manifest = nullptr);
+                                       const proto::Manifest* manifest = nullptr,
+                                       uint32_t epoch_number = 0);
 
 }  // namespace fidelis

@@ -49,6 +49,18 @@ TEST_F(StripeRecoveryTest, LocationsComeFromTheNewestCopies) {
   EXPECT_EQ(recovered.stripe.tombstones_size(), 0);
 }
 
+TEST_F(StripeRecoveryTest, LaterEpochIssuesHigherGenerationsFromTheSameCopies) {
+  add_primaries(stripe_, 7, 101);
+  const auto get_generation = [&](uint32_t epoch_number) {
+    return recover_writer_stripe(copies_, {}, nullptr, epoch_number)
+        .parse_stripe()
+        .stripe.generation();
+  };
+  for (const uint32_t epoch_number : {1U, 2U, 5000U}) {
+    EXPECT_GT(get_generation(epoch_number + 1), get_generation(epoch_number) + 1'000'000);
+  }
+}
+
 TEST_F(StripeRecoveryTest, SecondaryTakesItsContentFromItsOwnDescriptor) {
   proto::Stripe ingested = stripe_;
   get_mutable_chunk(ingested, 1, true).clear_digest();
