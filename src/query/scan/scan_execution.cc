@@ -8,6 +8,7 @@
 
 #include "base/allocation_failure.h"
 #include "base/large_allocator.h"
+#include "model/locus_keys.h"
 #include "query/scan/field_redactor.h"
 #include "query/scan/info_recounter.h"
 #include "query/scan/memory_limit_check.h"
@@ -15,6 +16,7 @@
 #include "query/scan/pipeline/block_builder.h"
 #include "query/scan/pipeline/block_splitter.h"
 #include "query/scan/pipeline/merged_rows.h"
+#include "query/view/view_options.h"
 
 namespace fidelis {
 namespace {
@@ -101,8 +103,19 @@ uint64_t ScanExecution::estimate_site_count(size_t batch_index) const {
 }
 
 double ScanExecution::estimate_stored_site_size(size_t batch_index) const {
-  if ((request_.site_columns & kSiteInfo) == 0 || request_.info_key_names) return 0;
+  if ((request_.site_columns & kSiteInfo) == 0) return 0;
   const BatchPlan& plan = plans_[batch_index];
+  // No key has a stored size of its own, and one annotation can hold nearly all of the bytes.
+  const auto is_selected_annotation = [&](const proto::KeyDefinition& key) {
+    const auto has_key = [&](const auto& names) {
+      return std::ranges::count(names, key.name()) != 0;
+    };
+    return key.type() == "String" && request_.reads_info_key(key.name()) &&
+           !has_key(kRequiredInfoKeyNames) && !has_key(kAlleleKeyNames) && !has_key(kLocusKeyNames);
+  };
+  if (request_.info_key_names &&
+      std::ranges::none_of(plan.batch->manifest->info_keys(), is_selected_annotation))
+    return 0;
   uint64_t size_bytes = 0;
   uint64_t site_count = 0;
   for (const GroupPlan& group : plan.groups) {

@@ -1,0 +1,10 @@
+# M28: `view --info=CSQ` of many batches exceeded its least limit
+
+Status: fixed.
+
+- **Found by** a model that reviewed the fix of M24.
+- **Symptom.** With 80 annotated batches, the query named a least limit of 85M, and took 158 MiB.
+- **Cause.** The estimate counted the stored site bytes only if every INFO key was read.
+- **Fix.** It counts them too if a selected key is a String, other than those of alleles and loci.
+- **Test.** `interfaces/selected_info_key_exceeds_limit.py`.
+- **Cost.** A short text key beside a long annotation has the least limit of all of INFO, because keys have no stored sizes.
