@@ -147,6 +147,25 @@ std::vector<std::vector<DescribedChunk>> list_candidate_contents(std::vector<Des
   return groups;
 }
 
+/// An erased slot has no ingested digest, so without a writer ID, the chunks of version 0 may be
+/// another writer's. An erasure writes beside the chunk that it replaces, which links the versions.
+bool may_have_stale_origin(const std::vector<DescribedChunk>& copies,
+                           const proto::Manifest* manifest) {
+  if (manifest == nullptr || manifest->part_digests().empty()) return false;
+  // Whether the first primary of a node ID and slot index has version 0.
+  std::map<std::pair<uint32_t, uint32_t>, bool> ingested_flags;
+  for (const DescribedChunk& copy : copies) {
+    const proto::ChunkId& chunk_id = copy.descriptor.chunk_id();
+    if (copy.descriptor.stripe().writer_id() != 0) return false;
+    if (chunk_id.is_secondary()) continue;
+    const bool is_ingested = chunk_id.version() == 0;
+    const auto first =
+        ingested_flags.try_emplace({copy.node_id, chunk_id.slot_index()}, is_ingested).first;
+    if (first->second != is_ingested) return false;
+  }
+  return true;
+}
+
 std::string describe_conflict(const std::vector<std::vector<DescribedChunk>>& groups) {
   std::string description;
   for (const std::vector<DescribedChunk>& group : groups) {
@@ -174,7 +193,8 @@ Status check_unambiguous_stripe(const StripeRecords& stripes, uint32_t stripe_in
                     stripe_index, stripe->second.conflict_description);
 }
 
-RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies, uint32_t epoch_number) {
+RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies, uint32_t epoch_number,
+                               bool prefers_erased_version) {
   std::ranges::sort(copies, {}, [](const DescribedChunk& copy) {
     return std::tuple(copy.descriptor.chunk_id().is_secondary(), ~copy.descriptor.generation(),
                       copy.node_id);
@@ -188,14 +208,15 @@ RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies, uint32_t epoc
   }
   RecoveredStripe recovered;
   for (const auto& [version, record] : records_by_version) {
+    if (version == 0 && prefers_erased_version && recovered.is_readable) break;
     proto::Stripe candidate = locate_chunks(*record, copies);
     if (recovered.stripe.slots().empty() ||
         count_readable_slots(candidate) > count_readable_slots(recovered.stripe)) {
       recovered.stripe = std::move(candidate);
+      recovered.is_readable =
+          count_readable_slots(recovered.stripe) >= get_data_slot_count(recovered.stripe);
     }
   }
-  recovered.is_readable =
-      count_readable_slots(recovered.stripe) >= get_data_slot_count(recovered.stripe);
   // `copies` may show no generation of the previous epoch, whose erasure versions must not recur.
   recovered.stripe.set_generation(
       std::max(generation + kGenerationGap, epoch_number * kGenerationGap));
@@ -217,7 +238,9 @@ SerializedStripe recover_writer_stripe(std::vector<DescribedChunk> copies,
   auto contents = list_candidate_contents(std::move(copies), manifest);
   if (contents.size() != 1)
     return {.is_ambiguous = true, .conflict_description = describe_conflict(contents)};
-  const auto [stripe, is_readable] = recover_stripe(std::move(contents.front()), epoch_number);
+  const bool prefers_erased_version = may_have_stale_origin(contents.front(), manifest);
+  const auto [stripe, is_readable] =
+      recover_stripe(std::move(contents.front()), epoch_number, prefers_erased_version);
   return {stripe.SerializeAsString(), is_readable};
 }
 

@@ -48,7 +48,9 @@ Status check_unambiguous_stripe(const StripeRecords& stripes, uint32_t stripe_in
 /// the newest of those. Each chunk gets its copy of the highest generation that keeps the machines
 /// distinct, or no location. Maintenance deletes the other copies once the stripe is complete.
 /// Its generation exceeds all that catalogs before `epoch_number` have issued.
-RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies, uint32_t epoch_number = 0);
+/// With `prefers_erased_version`, version 0 does not replace a readable later one.
+RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies, uint32_t epoch_number = 0,
+                               bool prefers_erased_version = false);
 
 /// As recover_stripe(), without the copies of other part writers than `writer_ids`, to which a lost
 /// catalog has issued the same index. Formats 1 and 2 have no writer IDs in chunks and manifests,

@@ -152,6 +152,25 @@ TEST_F(StripeRecoveryTest, ManifestSelectsTheContentWithoutWriterIds) {
   EXPECT_EQ(recovered.stripe.slots(4).primary().node_id(), 0U);
 }
 
+TEST_F(StripeRecoveryTest, ErasedVersionOfPartsReplacesAnUnlinkedIngestedVersion) {
+  proto::Manifest manifest = SyntheticBatch().make_manifest();
+  const auto recover_version = [&] {
+    return recover_writer_stripe(copies_, {}, &manifest).parse_stripe().stripe.version();
+  };
+  add_primaries(stripe_, 7, 101);
+  add_primaries(make_erased_version(), 4, 201);
+  EXPECT_EQ(recover_version(), 0U);
+  manifest.add_part_digests("digest");
+  EXPECT_EQ(recover_version(), 1U);
+  copies_.pop_back();
+  EXPECT_EQ(recover_version(), 0U);
+
+  // An interrupted erasure leaves both versions on its nodes.
+  copies_.resize(7);
+  add_primaries(make_erased_version(), 4, 101);
+  EXPECT_EQ(recover_version(), 0U);
+}
+
 TEST_F(StripeRecoveryTest, IncompleteUnreadableContentIsIgnored) {
   proto::Stripe stale_stripe = stripe_;
   get_mutable_chunk(stale_stripe, 0, false).set_digest("stale");
