@@ -17,7 +17,7 @@ namespace fidelis {
 struct Batch {
   proto::BatchRecord record;
   int64_t mod_revision = 0;
-  /// Never null; empty unless `record` has a manifest.
+  /// Never null; empty unless `record` has a manifest. It has the ends of redact_block_ends().
   std::shared_ptr<const proto::Manifest> manifest = std::make_shared<proto::Manifest>();
   /// The content of `record.manifest()`. Never null.
   std::shared_ptr<const std::string> compressed_manifest = std::make_shared<std::string>();

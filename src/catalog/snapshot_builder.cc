@@ -6,6 +6,7 @@
 #include "catalog/catalog_keys.h"
 #include "model/format_version.h"
 #include "model/manifest_encoding.h"
+#include "model/record_span.h"
 
 namespace fidelis {
 namespace {
@@ -118,7 +119,10 @@ void SnapshotBuilder::apply_value_change(WatchEvent change) {
 
 Status SnapshotBuilder::load_manifest(Batch& batch) const {
   std::string frame = FIDELIS_TRY(snapshot_->read_paged_value(batch.record.manifest()));
-  batch.manifest = std::make_shared<proto::Manifest>(FIDELIS_TRY(decompress_manifest(frame)));
+  proto::Manifest manifest = FIDELIS_TRY(decompress_manifest(frame));
+  // Earlier versions stored exact ends. Plans and clients must use the same bounds.
+  redact_block_ends(manifest);
+  batch.manifest = std::make_shared<proto::Manifest>(std::move(manifest));
   batch.compressed_manifest = std::make_shared<std::string>(std::move(frame));
   return {};
 }

@@ -18,6 +18,7 @@
 #include "ingest/repair_wait.h"
 #include "ingest/repeated_ingest.h"
 #include "model/manifest_encoding.h"
+#include "model/record_span.h"
 
 namespace fidelis {
 namespace {
@@ -184,6 +185,10 @@ class Ingester::Execution {
   /// Adds what a commit in another process cannot take from the reader and the options.
   Status finish_part() {
     dictionary_.describe_part(part_);
+    // The commit records keep the description.
+    if (reader_->get_header().is_declared(NameKind::kFormat, "LEN")) {
+      for (auto& [group_index, group] : *part_.mutable_site_groups()) round_max_ends(group);
+    }
     for (const proto::SiteSpan& span : reader_->list_file_spans()) *part_.add_file_spans() = span;
     part_.set_declaration_text(reader_->get_header().format_dictionary());
     for (const Digest& digest : reader_->list_file_digests()) {

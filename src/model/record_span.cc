@@ -1,8 +1,10 @@
 #include "model/record_span.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <cstdlib>
+#include <utility>
 
 #include "base/text.h"
 #include "model/header_line.h"
@@ -245,6 +247,22 @@ bool lacks_block_spans(const proto::Manifest& manifest) {
   const std::string_view type = find_key_type(manifest.format_keys(), "LEN");
   if (type == "Integer") return !manifest.has_complete_spans();
   return !type.empty() && manifest.profile_version() < kProfileVersion;
+}
+
+void round_max_ends(proto::SiteGroup& group) {
+  constexpr int64_t kMinOverhang = 1 << 16;
+  for (proto::SiteSpan& span : *group.mutable_spans()) {
+    // No record gives such values, and they could overflow.
+    if (!std::in_range<int32_t>(span.last_position()) || span.max_end() > UINT32_MAX) continue;
+    const int64_t position = span.last_position();
+    const uint64_t overhang = std::max(span.max_end(), position + kMinOverhang) - position;
+    span.set_max_end(position + static_cast<int64_t>(std::bit_ceil(overhang)));
+  }
+}
+
+void redact_block_ends(proto::Manifest& manifest) {
+  if (find_key_type(manifest.format_keys(), "LEN").empty()) return;
+  for (proto::SiteGroup& group : *manifest.mutable_site_groups()) round_max_ends(group);
 }
 
 }  // namespace fidelis

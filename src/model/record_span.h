@@ -11,6 +11,7 @@ namespace fidelis {
 
 namespace proto {
 class Manifest;
+class SiteGroup;
 }  // namespace proto
 
 /// How to read the keys of one batch that decide a record's span.
@@ -69,5 +70,11 @@ bool needs_span_correction(const proto::Manifest& manifest);
 
 /// Whether the batch was stored without the spans of its FORMAT/LEN, which only its tiles hold.
 bool lacks_block_spans(const proto::Manifest& manifest);
+
+/// Rounds each span's `max_end - last_position` up to a power of two of at least 65,536. The exact
+/// value can be one sample's FORMAT/LEN, and no erasure rewrites a manifest. Idempotent.
+void round_max_ends(proto::SiteGroup& group);
+/// Applies round_max_ends() to each site group if `manifest` defines FORMAT/LEN.
+void redact_block_ends(proto::Manifest& manifest);
 
 }  // namespace fidelis

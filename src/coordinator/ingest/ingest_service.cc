@@ -17,6 +17,7 @@
 #include "model/format_version.h"
 #include "model/manifest_encoding.h"
 #include "model/part_limits.h"
+#include "model/record_span.h"
 #include "model/stripe_record.h"
 
 namespace fidelis {
@@ -353,6 +354,7 @@ Result<proto::Empty> IngestService::commit_batch(const proto::CommitBatchRequest
 
 Status IngestService::publish_batch(const CatalogSnapshot& snapshot, Batch batch,
                                     proto::Manifest manifest) {
+  redact_block_ends(manifest);
   manifest.clear_part_writer_ids();
   if (const auto parts = PartSet::load_parts(snapshot, batch.record.attempt_id())) {
     FIDELIS_TRY(check_all_parts_finished(*parts));

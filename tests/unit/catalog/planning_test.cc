@@ -134,6 +134,23 @@ TEST_F(PlanningTest, LongRecordSelectsItsEarlierSiteGroup) {
   EXPECT_EQ(list_groups(get_plan().batches(1)).front(), Group(10, -1));
 }
 
+TEST_F(PlanningTest, ExactStoredBlockEndIsRoundedInPlansAndManifestParts) {
+  proto::Manifest manifest = first_.make_manifest();
+  manifest.mutable_format_keys(0)->set_name("LEN");
+  proto::SiteSpan& span = *manifest.mutable_site_groups(0)->mutable_spans(0);
+  span.set_max_end(span.last_position() + 4321);
+  apply_writes(first_.make_writes(manifest));
+  const int64_t expected_end = span.last_position() + 65'536;
+  const auto frame = *ManifestPartEncoder().encode_part(
+      *index_->find_batch(first_.get_attempt_id()), kDescriptionPartIndex);
+  EXPECT_EQ(decompress_manifest(*frame)->site_groups(0).spans(0).max_end(), expected_end);
+  add_region("chr1", expected_end, expected_end + 1);
+  EXPECT_EQ(list_groups(get_plan().batches(0)).front(), Group(1, -1));
+  add_region("chr1", expected_end - 1, expected_end);
+  EXPECT_EQ(list_groups(get_plan().batches(0)).front(), Group(0, -1));
+  EXPECT_EQ(list_groups(get_plan().batches(1)).front(), Group(1, -1));
+}
+
 TEST_F(PlanningTest, DeferredSlotsArriveInPages) {
   const proto::PlanScanResponse response = get_plan(150);
   EXPECT_FALSE(response.batches(0).has_deferred_slots());

@@ -33,5 +33,27 @@ TEST(RecordSpan, StoredEndsAreIgnoredOnlyInEarlierBatchesWithEndOrSvlen) {
   }
 }
 
+int64_t round_max_end(int64_t last_position, int64_t max_end) {
+  proto::SiteGroup group;
+  proto::SiteSpan& span = *group.add_spans();
+  span.set_last_position(last_position);
+  span.set_max_end(max_end);
+  round_max_ends(group);
+  return span.max_end();
+}
+
+TEST(RecordSpan, OverhangIsRoundedUpToPowerOfTwo) {
+  const std::pair<int64_t, int64_t> cases[] = {
+      {0, 65'536}, {1, 65'536}, {65'536, 65'536}, {65'537, 131'072}, {INT32_MAX, int64_t{1} << 31}};
+  for (const int64_t position : {-1, 0, 65'535, INT32_MAX - 1}) {
+    for (const auto& [overhang, expected] : cases) {
+      EXPECT_EQ(round_max_end(position, position + overhang), position + expected);
+      EXPECT_EQ(round_max_end(position, position + expected), position + expected);
+    }
+  }
+  EXPECT_EQ(round_max_end(-1, INT64_MAX), INT64_MAX);
+  EXPECT_EQ(round_max_end(INT64_MIN, 1), 1);
+}
+
 }  // namespace
 }  // namespace fidelis
