@@ -158,7 +158,7 @@ Status BatchProfile::check_left_alignment(const Record& record) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{}:{}: the indel {:.60}>{:.60} is not left-aligned, so --unlisted reference "
                       "would count its carriers as reference for another spelling of it; run "
-                      "`bcftools norm -f REFERENCE` first",
+                      "`bcftools norm -f REFERENCE` first, with -m- if the record is multiallelic",
                       contigs_[record.sites.contig_index].name, record.get_position() + 1,
                       allele.reference, allele.alternate);
   }

@@ -1,7 +1,9 @@
 #include "formats/tables/sample_table.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "base/text.h"
 #include "formats/tables/table_reader.h"
 #include "formats/tables/text_lines.h"
 
@@ -32,7 +34,9 @@ class SampleParser final : public TableParser {
 
   char choose_separator(std::string_view line) const override {
     if (line.find('\t') != std::string_view::npos) return '\t';
-    if (line.starts_with('"') || line.starts_with("FID ") || line.starts_with("#FID "))
+    // PLINK 1.9 aligns its columns to the right.
+    const std::string_view text = trim_whitespace(line);
+    if (line.starts_with('"') || text.starts_with("FID ") || text.starts_with("#FID "))
       return detect_separator(line);
     const size_t offset = line.find_first_of(",;");
     if (offset != std::string_view::npos && (is_csv_ || has_groups_)) return line[offset];
@@ -49,6 +53,7 @@ class SampleParser final : public TableParser {
   }
 
   void parse_skipped_line(std::string_view line) override {
+    skipped_lines_.emplace_back(line);
     const Result<TableCells> cells = split_cells(line, choose_separator(line));
     if (!cells) return;
     for (const std::string& cell : *cells) ignore_name(cell);
@@ -56,6 +61,10 @@ class SampleParser final : public TableParser {
   }
 
   Status parse_row(const TableRow& row) override {
+    // The last skipped line is the header.
+    const std::vector<std::string> lines = std::exchange(skipped_lines_, {});
+    for (size_t line_index = 0; line_index + 1 < lines.size(); ++line_index)
+      ignore_title(lines[line_index], row.separator);
     const TableHeader& header = row.header;
     const size_t index = FIDELIS_TRY(find_sample_column(header));
     table_.names.push_back(FIDELIS_TRY(get_required_cell(row, index, "sample")));
@@ -111,6 +120,19 @@ class SampleParser final : public TableParser {
                       row.cells.size());
   }
 
+  /// `title` may be a row that a sort moved above the header, or one of a concatenated list that
+  /// has no header and another separator.
+  void ignore_title(std::string_view title, char row_separator) {
+    for (const char separator : {row_separator, ',', ';', ' '}) {
+      const Result<TableCells> cells = split_cells(title, separator);
+      if (!cells) continue;
+      for (const std::string& cell : *cells) {
+        ignore_name(cell);
+        if (separator != row_separator) break;
+      }
+    }
+  }
+
   void ignore_other_name(const std::string& name) {
     if (name != table_.names.back()) ignore_name(name);
   }
@@ -125,6 +147,8 @@ class SampleParser final : public TableParser {
   const bool is_csv_;
   /// Whether spaces separate the header's columns, as PLINK and R write them.
   bool has_space_separator_ = false;
+  /// Those since the last row.
+  std::vector<std::string> skipped_lines_;
   SampleList table_;
 };
 
