@@ -10,4 +10,5 @@ Status: fixed.
 - **Fix.** The page and the refusal name `bcftools norm -m- -f` for such records. The store cannot align them itself, because it has no reference genome.
 - **Rejected.** Refusing such indels in every ingest would also refuse the files of users who only read stored rows.
 - **Test.** `finals/documented_norm_splits_indel.py`, also with `--variants-only`, runs the page's command.
-- **Cost.** None.
+- **Cost.** With `-m-`, the freebayes batches had each allele once and every AC of the raw files, but a lower AN in 53 of 877 rows.
+  bcftools 1.16 does not split LGT correctly, so the page advises `-m-` only for such callers.

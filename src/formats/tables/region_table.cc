@@ -101,6 +101,12 @@ Result<proto::Interval> parse_region_column(const TableRow& row) {
         "position; use a header such as \"chrom start end\", and begin a title with #",
         region, row.cells[index + 1]);
   }
+  if (header.count_named_columns() > 1 && parse_position(region)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "\"{0:.60}\" is a whole contig by the header, but may be the number of a "
+                      "locus; use a header such as \"chrom pos\", or write \"{0:.60}:1-\"",
+                      region);
+  }
   return parse_region(region);
 }
 

@@ -1,0 +1,10 @@
+# S52: another batch's header kept `SM:4711`
+
+Status: fixed.
+
+- **Found by** a model that tested the clients.
+- **Symptom.** After `withdraw 4711`, a read group in another batch's header still named the sample.
+- **Cause.** A short number counts as a name only in a context that denotes a sample, and a colon did not link a key with its value.
+- **Fix.** It does, and any value of `SM:` counts.
+- **Test.** `finals/read_group_keeps_numeric_name.py`.
+- **Cost.** None.
