@@ -31,8 +31,8 @@ class Scan {
   const ScanRequest& get_request() const;
   /// Assumes evenly spaced sites.
   uint64_t estimate_site_count(size_t batch_index) const;
-  /// Returns the mean compressed bytes of a site in the selected site groups; 0 unless the scan
-  /// reads every INFO key, or an annotation of Type String.
+  /// Returns the mean compressed bytes of a site in the selected site groups, including the
+  /// columns that the scan does not read.
   double estimate_stored_site_size(size_t batch_index) const;
   /// Returns the number of disjoint ranges that the scan selects; 0 without regions.
   uint64_t count_regions() const;

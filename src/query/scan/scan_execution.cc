@@ -8,7 +8,6 @@
 
 #include "base/allocation_failure.h"
 #include "base/large_allocator.h"
-#include "model/locus_keys.h"
 #include "query/scan/field_redactor.h"
 #include "query/scan/info_recounter.h"
 #include "query/scan/memory_limit_check.h"
@@ -16,7 +15,6 @@
 #include "query/scan/pipeline/block_builder.h"
 #include "query/scan/pipeline/block_splitter.h"
 #include "query/scan/pipeline/merged_rows.h"
-#include "query/view/view_options.h"
 
 namespace fidelis {
 namespace {
@@ -103,19 +101,9 @@ uint64_t ScanExecution::estimate_site_count(size_t batch_index) const {
 }
 
 double ScanExecution::estimate_stored_site_size(size_t batch_index) const {
-  if ((request_.site_columns & kSiteInfo) == 0) return 0;
+  // The plan has no size per column, and any one can hold nearly all of the bytes: the alleles, the
+  // IDs, a selected INFO key, or a key that shares its column.
   const BatchPlan& plan = plans_[batch_index];
-  // No key has a stored size of its own, and one annotation can hold nearly all of the bytes.
-  const auto is_selected_annotation = [&](const proto::KeyDefinition& key) {
-    const auto has_key = [&](const auto& names) {
-      return std::ranges::count(names, key.name()) != 0;
-    };
-    return key.type() == "String" && request_.reads_info_key(key.name()) &&
-           !has_key(kRequiredInfoKeyNames) && !has_key(kAlleleKeyNames) && !has_key(kLocusKeyNames);
-  };
-  if (request_.info_key_names &&
-      std::ranges::none_of(plan.batch->manifest->info_keys(), is_selected_annotation))
-    return 0;
   uint64_t size_bytes = 0;
   uint64_t site_count = 0;
   for (const GroupPlan& group : plan.groups) {
