@@ -95,3 +95,18 @@ def test_site_without_a_key_does_not_inflate_it(client, tmp_path, batch_count, m
     for name in ("call_PL", "call_genotype"):
         assert dataset[name].shape == expected[name].shape
         assert dataset[name].values.tolist() == expected[name].tolist()
+
+
+@pytest.mark.parametrize("option", ["split_alleles", "merge_alleles"])
+@pytest.mark.parametrize("definition", ["XG G", "GL .", "LGL LG", "DP_mask G"])
+def test_string_vectors_of_a_triploid_match_read(client, tmp_path, option, definition):
+    key = definition.split()[0]
+    keys = [*KEYS, "FORMAT DP 1 Integer", "FORMAT LAA . Integer", f"FORMAT {definition} String"]
+    names = [f"triploid-{option}-{key}-{index}" for index in range(2)]
+    for name, alternates in zip(names, ["C,G", "G,T"], strict=True):
+        records = [f"1 A {alternates} . . GT:LAA:{key} 0/1/2:1,2:0,1,2,3,4,5,6,7,8,9"]
+        client.ingest(name, write_literal_batch(tmp_path / "a.vcf", [name], records, keys))
+    options = {"batches": names, "unlisted": "missing", option: True}
+    name = "call_FORMAT_DP_mask" if key == "DP_mask" else f"call_{key}"
+    expected = client.read(**options)[name].tolist()
+    assert client.open_dataset(**options)[name].values.tolist() == expected

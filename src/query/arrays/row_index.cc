@@ -254,23 +254,46 @@ void equalize_dimensions(const ArraySchema& schema, NamedExtents& extents) {
   }
 }
 
+/// Whether some batch's field of the FORMAT key `key` has `dependence`, which a reserved name or
+/// another batch's Number can give it. `key` is an element of `schema.keys`.
+bool has_dependence(const ArraySchema& schema, const ArrayKey& key, AlleleDependence dependence) {
+  return std::ranges::any_of(schema.plan.batches, [&](const BatchMapping& batch) {
+    return std::ranges::any_of(batch.fields, [&](const FieldMapping& field) {
+      const int32_t index = find_index(schema.format_indexes, field.key_index);
+      return field.dependence == dependence && index != kNoKey && &schema.keys[index] == &key;
+    });
+  });
+}
+
+/// Whether the view remaps vectors of genotypes by the ploidy of GT.
+bool remaps_by_ploidy(const ViewPlan& plan) {
+  return plan.matrix->row_form != RowForm::kStored && plan.genotype_key_index != kNoKey;
+}
+
 /// Returns options that give the same rows with the fewest cells.
 ViewOptions make_site_options(ViewOptions options, const ArraySchema& schema) {
   options.field_names.emplace();
+  bool has_genotype_vectors = false;
   for (const ArrayKey& key : schema.keys) {
-    if (has_string_vectors(key)) options.field_names->push_back(key.name);
+    if (!has_string_vectors(key)) continue;
+    options.field_names->push_back(key.name);
+    has_genotype_vectors |= has_dependence(schema, key, AlleleDependence::kPerGenotype) ||
+                            has_dependence(schema, key, AlleleDependence::kPerLocalGenotype);
   }
+  if (has_genotype_vectors && remaps_by_ploidy(schema.plan))
+    options.field_names->emplace_back(kGenotypeFieldName);
   if (!options.reads_genotypes()) options.matrix.mask = {};
   return options;
 }
 
-/// Returns the numeric Number=G keys that exceed kMaxInferredValueCount in `extents`.
+/// Returns the numeric per-genotype keys that exceed kMaxInferredValueCount in `extents`.
 std::vector<ArrayKey> list_oversized_keys(const ArraySchema& schema, const NamedExtents& extents) {
   std::vector<ArrayKey> keys;
   std::ranges::copy_if(schema.keys, std::back_inserter(keys), [&](const ArrayKey& key) {
     const auto found = extents.keys.find(key.array_name);
-    return key.is_format && key.number == "G" && !has_string_vectors(key) &&
-           found != extents.keys.end() && found->second.shape.value_count > kMaxInferredValueCount;
+    return key.is_format && !has_string_vectors(key) && found != extents.keys.end() &&
+           found->second.shape.value_count > kMaxInferredValueCount &&
+           (key.number == "G" || has_dependence(schema, key, AlleleDependence::kPerGenotype));
   });
   return keys;
 }
@@ -389,8 +412,10 @@ Status check_span_versions(const ScanSnapshot& snapshot, const PinnedSnapshot& p
   return {};
 }
 
-/// Runs the scan of `sites`, and sets the chunks and the extents of its keys.
-Result<StoredShapes> measure_sites(const View& sites, RowChunker chunker, RowIndex& index) {
+/// Runs the scan of `sites`, and sets the chunks and the extents of its keys. These get the array
+/// names of `full_schema`, because a name depends on the other keys.
+Result<StoredShapes> measure_sites(const View& sites, const ArraySchema& full_schema,
+                                   RowChunker chunker, RowIndex& index) {
   const ArraySchema schema(sites.plan);
   StoredShapes shapes;
   for (const BatchMapping& batch : sites.plan.batches) shapes.emplace_back(batch.fields.size());
@@ -408,8 +433,14 @@ Result<StoredShapes> measure_sites(const View& sites, RowChunker chunker, RowInd
       }));
   index.chunks = chunker.finish_chunks();
   index.extents.allele_count = extents.allele_count;
+  std::map<std::pair<bool, std::string>, std::string> array_names;
+  for (const ArrayKey& key : full_schema.keys)
+    array_names[{key.is_format, key.name}] = key.array_name;
   for (size_t key_index = 0; key_index < schema.keys.size(); ++key_index) {
-    const std::string& name = schema.keys[key_index].array_name;
+    const ArrayKey& key = schema.keys[key_index];
+    const auto found = array_names.find({key.is_format, key.name});
+    if (found == array_names.end()) continue;
+    const std::string& name = found->second;
     if (index.computed_array_names.contains(name)) continue;
     index.extents.keys[name] = {extents.shapes[key_index], extents.needs_mask[key_index]};
   }
@@ -455,13 +486,13 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
         FIDELIS_TRY(open_pinned_view(client, site_request, site_options, index.snapshot));
     sites.scan->set_stop_token(stop_token);
     return measure_sites(
-        sites, RowChunker(request.regions, view.plan.header.contig_names, chunk_row_count), index);
+        sites, schema, RowChunker(request.regions, view.plan.header.contig_names, chunk_row_count),
+        index);
   };
   StoredShapes shapes = FIDELIS_TRY(scan_sites());
   std::vector<std::string> names = list_revealing_fields(view, shapes, index.extents.allele_count);
   // Remapping a Number=G vector needs the ploidy of its call.
-  const bool needs_ploidies = !names.empty() && view.plan.matrix->row_form != RowForm::kStored &&
-                              view.plan.genotype_key_index != kNoKey;
+  const bool needs_ploidies = !names.empty() && remaps_by_ploidy(view.plan);
   if (needs_ploidies || may_have_polyploid_text(view, shapes))
     names.emplace_back(kGenotypeFieldName);
   if (!names.empty()) {
