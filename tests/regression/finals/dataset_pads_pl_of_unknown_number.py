@@ -4,8 +4,9 @@ One sample has PL at a biallelic site, and only a tetraploid GT at a site with 1
 script compares the shapes, and computes no chunk. The control declares PL with Number=G.
 """
 
-import fidelis
 from regression.interfaces.common import define_key, run_reproducer, write_vcf
+
+import fidelis
 
 MAX_INFERRED_VALUE_COUNT = 1 << 16
 

@@ -7,8 +7,9 @@ alleles.
 import random
 import re
 
-from harness import run_program
 from regression.interfaces.common import run_reproducer, write_vcf
+
+from harness import run_program
 
 BATCH_COUNT = 80
 SITE_COUNT = 2000

@@ -7,8 +7,9 @@ reads the same data.
 import random
 import re
 
-from harness import run_program
 from regression.interfaces.common import define_key, run_reproducer, write_vcf
+
+from harness import run_program
 
 BATCH_COUNT = 80
 SITE_COUNT = 2000

@@ -4,8 +4,9 @@ The scan of the opening reads the key without GT, and so remaps it as diploid. T
 the key with Type=Integer.
 """
 
-import fidelis
 from regression.interfaces.common import define_key, run_reproducer, write_vcf
+
+import fidelis
 
 
 def check_promise(cluster, directory, is_control):
