@@ -5,7 +5,6 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "base/random.h"
-#include "maintenance/node_reachability.h"
 #include "reed_solomon/reed_solomon.h"
 
 namespace fidelis {
@@ -21,6 +20,8 @@ constexpr Duration kIndirectProbeTimeout = 1s;
 constexpr Duration kReachabilityInterval = 2s;
 /// The leader's count may be 5 s old, and the nodes of a starting cluster appear one by one.
 constexpr unsigned kMinBetterReachabilityCount = 5;
+/// Exceeds the time until a failed transfer fails again, also under a new leader.
+constexpr Duration kCooldownDuration = 5min;
 
 }  // namespace
 
@@ -41,6 +42,13 @@ void LeaderElection::run_election() {
   auto leader = snapshot->parse_value<proto::MaintenanceLeader>(kMaintenanceLeaderKey);
   const int64_t leader_revision = snapshot->get_mod_revision(kMaintenanceLeaderKey);
   has_led_ |= term_revision_ != 0;
+  // The cooldown lasts while transfers keep failing, so those failures elect each process only
+  // once.
+  if (const TimePoint now = clock_.get_time();
+      term_revision_ != 0 ||
+      (leader_excluded_machine_count_ != 0 && now < cooldown_end_time_.load())) {
+    cooldown_end_time_ = now + kCooldownDuration;
+  }
   set_term(leader.incarnation_id() == incarnation_id_ ? leader_revision : 0);
   if (term_revision_ != 0 && context_.catalog.synchronize_snapshot())
     quorum_time_ = clock_.get_time();
@@ -67,7 +75,11 @@ bool LeaderElection::has_leader_failed(const proto::MaintenanceLeader& leader,
   }
   const auto reply = context_.session.get_rpc_client().call_method<proto::ProbeLeaderResponse>(
       leader.address(), proto::ProbeLeaderRequest(), {.timeout = kProbeTimeout});
-  leader_unreachable_machine_count_ = reply ? reply->unreachable_machine_count() : 0;
+  const proto::ProbeLeaderResponse response = reply ? *reply : proto::ProbeLeaderResponse();
+  leader_unreachable_machines_ =
+      UnreachableMachines{.count = static_cast<uint32_t>(response.unreachable_machine_count()),
+                          .checksum = response.unreachable_machine_checksum()};
+  leader_excluded_machine_count_ = response.excluded_machine_count();
   if (better_reachability_count_ >= kMinBetterReachabilityCount) return true;
   // While etcd has no quorum every probe fails, through no fault of the leader.
   const bool has_failed = !reply && context_.catalog.synchronize_snapshot();
@@ -99,18 +111,31 @@ void LeaderElection::compare_reachability() {
     return count_unreachable_machines(context_.registry, context_.session.get_rpc_client());
   };
   const bool is_leader = term_revision_ != 0;
-  unreachable_machine_count_ = is_leader ? count_own_unreachable_machines() : 0;
+  unreachable_machines_ = is_leader ? count_own_unreachable_machines() : UnreachableMachines();
   const size_t tolerated_count = count_tolerated_unreachable_machines(
       context_.registry, parse_maintenance_settings(*context_.catalog.get_snapshot()));
-  const size_t leader_count = leader_unreachable_machine_count_;
+  const UnreachableMachines leader_machines = leader_unreachable_machines_;
+  const size_t leader_count = leader_machines.count;
+  const size_t excluded_count = leader_excluded_machine_count_;
+  const bool considers_exclusions = leader_count != 0 && excluded_count != 0 &&
+                                    leader_count + excluded_count > tolerated_count &&
+                                    clock_.get_time() >= cooldown_end_time_.load();
   // Machines that are really down are unreachable for a successor too.
   const auto is_better = [&](size_t count) {
     if (leader_count > tolerated_count && count <= tolerated_count) return true;
     return leader_count > kParitySlotCount &&
            (count <= kParitySlotCount || count + kParitySlotCount < leader_count);
   };
-  if (!is_leader && is_better(count_machines_without_heartbeat(context_.registry)) &&
-      is_better(count_own_unreachable_machines())) {
+  const auto is_preferable = [&] {
+    const size_t min_count = count_machines_without_heartbeat(context_.registry);
+    if (!is_better(min_count) && !(considers_exclusions && min_count <= leader_count)) return false;
+    const UnreachableMachines own_machines = count_own_unreachable_machines();
+    // Another set that is no larger omits a machine, which may be the missing source or target.
+    return is_better(own_machines.count) ||
+           (considers_exclusions && own_machines.count <= leader_count &&
+            own_machines.checksum != leader_machines.checksum);
+  };
+  if (!is_leader && is_preferable()) {
     ++better_reachability_count_;
   } else {
     better_reachability_count_ = 0;

@@ -8,6 +8,7 @@
 #include "base/running_clock.h"
 #include "catalog/coordinator_context.h"
 #include "maintenance/maintenance_keys.h"
+#include "maintenance/node_reachability.h"
 
 namespace fidelis {
 
@@ -27,7 +28,7 @@ class LeaderElection {
   /// overloaded leader still answers its probes. Thread-safe.
   bool is_leader_healthy() const;
   /// Zero unless this process leads. Thread-safe.
-  size_t get_unreachable_machine_count() const { return unreachable_machine_count_; }
+  UnreachableMachines get_unreachable_machines() const { return unreachable_machines_; }
   /// The term of the leader that has failed the latest probe, or else zero. Thread-safe.
   int64_t get_failed_term_revision() const { return failed_term_revision_; }
 
@@ -53,10 +54,13 @@ class LeaderElection {
   RunningClock clock_;
   /// When this process, as the leader, last reached etcd's quorum.
   std::atomic<TimePoint> quorum_time_ = TimePoint::min();
-  std::atomic<size_t> unreachable_machine_count_ = 0;
+  std::atomic<UnreachableMachines> unreachable_machines_;
   /// From the leader's answer to the latest probe.
-  std::atomic<size_t> leader_unreachable_machine_count_ = 0;
-  /// The consecutive comparisons in which this follower has reached clearly more machines.
+  std::atomic<UnreachableMachines> leader_unreachable_machines_;
+  std::atomic<size_t> leader_excluded_machine_count_ = 0;
+  /// Until then, this former leader replaces no other because of its excluded machines.
+  std::atomic<TimePoint> cooldown_end_time_ = TimePoint::min();
+  /// The consecutive comparisons in which this follower was preferable to the leader.
   std::atomic<unsigned> better_reachability_count_ = 0;
   PeriodicTask reachability_task_;
   PeriodicTask task_;

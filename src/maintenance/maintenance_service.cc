@@ -137,7 +137,10 @@ MaintenanceService::MaintenanceService(const CoordinatorContext& context,
         }
         proto::ProbeLeaderResponse response;
         response.set_failed_term_revision(election_.get_failed_term_revision());
-        response.set_unreachable_machine_count(election_.get_unreachable_machine_count());
+        const UnreachableMachines unreachable_machines = election_.get_unreachable_machines();
+        response.set_unreachable_machine_count(unreachable_machines.count);
+        response.set_unreachable_machine_checksum(unreachable_machines.checksum);
+        response.set_excluded_machine_count(get_excluded_machine_count());
         call->send_response(response);
       });
   add_leader_method(Access::kAnyRole, &Leader::get_status);
@@ -193,6 +196,12 @@ void MaintenanceService::set_term(std::optional<LeaderTerm> term) {
 std::shared_ptr<MaintenanceService::Leader> MaintenanceService::get_leader() const {
   const MutexLock lock(mutex_);
   return leader_;
+}
+
+size_t MaintenanceService::get_excluded_machine_count() const {
+  // A copy of `leader_` could make the network thread join a former leader's threads.
+  const MutexLock lock(mutex_);
+  return leader_ ? leader_->reconciler.get_excluded_machine_count() : 0;
 }
 
 }  // namespace fidelis

@@ -28,6 +28,8 @@ class MaintenanceService {
   void add_leader_method(Access access, Result<Response> (Leader::*method)(const Request&));
   void set_term(std::optional<LeaderTerm> term);
   std::shared_ptr<Leader> get_leader() const;
+  /// Zero unless this coordinator leads.
+  size_t get_excluded_machine_count() const;
 
   const CoordinatorContext& context_;
   EtcdSupervisor& supervisor_;

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/digest.h"
 #include "catalog/node_calls.h"
 #include "proto/node.pb.h"
 #include "reed_solomon/reed_solomon.h"
@@ -16,20 +17,23 @@ constexpr Duration kCallTimeout = 3s;
 struct MachineLiveness {
   /// One per live machine.
   std::vector<proto::HeartbeatRequest> live_nodes;
+  /// The machine of each of `live_nodes`.
+  std::vector<std::string> live_machines;
+  std::set<std::string> machines;
   size_t down_machine_count = 0;
 };
 
 MachineLiveness assess_machines(const NodeRegistry& registry) {
   MachineLiveness liveness;
-  std::set<std::string> machines;
   std::set<std::string> live_machines;
   for (const NodeStatus& node : registry.list_nodes()) {
-    machines.insert(node.record.machine());
+    liveness.machines.insert(node.record.machine());
     if (node.is_live && live_machines.insert(node.record.machine()).second) {
       liveness.live_nodes.push_back(node.heartbeat);
+      liveness.live_machines.push_back(node.record.machine());
     }
   }
-  liveness.down_machine_count = machines.size() - live_machines.size();
+  liveness.down_machine_count = liveness.machines.size() - live_machines.size();
   return liveness;
 }
 
@@ -63,13 +67,19 @@ size_t count_tolerated_unreachable_machines(const NodeRegistry& registry,
   return tolerated_count - std::min(tolerated_count, unwritable_count);
 }
 
-size_t count_unreachable_machines(const NodeRegistry& registry, RpcClient& rpc_client) {
-  const MachineLiveness liveness = assess_machines(registry);
+UnreachableMachines count_unreachable_machines(const NodeRegistry& registry,
+                                               RpcClient& rpc_client) {
+  MachineLiveness liveness = assess_machines(registry);
   // A node answers this on its network thread, whatever the state of its disk.
   const auto replies = call_nodes<proto::GetFenceResponse>(
       rpc_client, liveness.live_nodes, proto::GetFenceRequest(), {.timeout = kCallTimeout});
-  return liveness.down_machine_count +
-         std::ranges::count_if(replies, [](const auto& reply) { return !reply; });
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (replies[index]) liveness.machines.erase(liveness.live_machines[index]);
+  }
+  std::string names;
+  for (const std::string& machine : liveness.machines) names += machine + '\n';
+  return {.count = static_cast<uint32_t>(liveness.machines.size()),
+          .checksum = compute_crc32c(view_as_bytes(names))};
 }
 
 }  // namespace fidelis

@@ -9,8 +9,14 @@ namespace fidelis {
 /// Counts the registered machines of which no node's heartbeats reach this coordinator.
 size_t count_machines_without_heartbeat(const NodeRegistry& registry);
 
+struct UnreachableMachines {
+  uint32_t count = 0;
+  /// As proto::ProbeLeaderResponse::unreachable_machine_checksum.
+  uint32_t checksum = 0;
+};
+
 /// Also counts those whose node does not answer a call. Blocks for up to 3 s.
-size_t count_unreachable_machines(const NodeRegistry& registry, RpcClient& rpc_client);
+UnreachableMachines count_unreachable_machines(const NodeRegistry& registry, RpcClient& rpc_client);
 
 /// Returns the highest count_unreachable_machines() that still leaves a repair target for every
 /// stripe. Each machine without a writable node lowers it, and each retired machine raises it.

@@ -178,6 +178,7 @@ void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {
   if (is_leader && poller_.get_completed_refresh() != 0) {
     start_due_work(settings.is_paused() || poller_.has_common_disk_stall());
   }
+  excluded_machine_count_ = scheduler_.count_excluded_machines();
   request_missing_inventories();
   const uint64_t completed_refresh = poller_.get_completed_refresh();
   poller_.poll_nodes(nodes_, snapshot_->get_revision(),

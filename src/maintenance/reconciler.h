@@ -34,6 +34,9 @@ class Reconciler {
   /// Serves proto::ExpediteRepairRequest.
   void expedite_repair(uint64_t attempt_id);
 
+  /// RepairScheduler::count_excluded_machines() after the latest round. Does not block.
+  size_t get_excluded_machine_count() const { return excluded_machine_count_; }
+
  private:
   bool wait_for_rounds(Duration timeout, const std::function<bool()>& condition)
       FIDELIS_REQUIRES(mutex_);
@@ -55,6 +58,7 @@ class Reconciler {
   CallGroup job_calls_;
   ChunkDeleter deleter_;
   DamageRecorder damage_recorder_;
+  std::atomic<size_t> excluded_machine_count_ = 0;
 
   /// Held for a whole round.
   Mutex mutex_;

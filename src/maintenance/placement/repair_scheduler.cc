@@ -93,6 +93,16 @@ void RepairScheduler::update_exclusions(const StripeJob& job, const JobOutcome& 
                              now);
 }
 
+size_t RepairScheduler::count_excluded_machines() const {
+  std::set<uint32_t> machine_indexes;
+  for (const NodeLoad& node : table_.get_load().get_nodes()) {
+    if (node.accepts_chunks && exclusions_.get_failure_count(node.machine_index) != 0) {
+      machine_indexes.insert(node.machine_index);
+    }
+  }
+  return machine_indexes.size();
+}
+
 bool RepairScheduler::is_settled() const {
   const Totals& totals = table_.get_totals();
   return !has_incomplete_stripe() && totals[Total::kUnerasedStripeCount] == 0 &&

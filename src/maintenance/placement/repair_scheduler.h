@@ -68,6 +68,8 @@ class RepairScheduler {
   bool is_settled() const;
   bool is_rebalancing() const { return rebalancer_.is_running(); }
   size_t get_job_count() const { return running_stripe_ids_.size(); }
+  /// Counts the machines that accept chunks, but are excluded at the time of the last plan_jobs().
+  size_t count_excluded_machines() const;
   const TransferLimiter& get_limiter() const { return limiter_; }
 
  private:

@@ -161,6 +161,26 @@ TEST(RepairScheduler, RetryAvoidsEveryMachineThatHasFailed) {
   }
 }
 
+TEST(RepairScheduler, CountsOnlyReachableMachinesAsExcluded) {
+  SimulatedCluster cluster(10, 2, {}, 1);
+  cluster.ingest_batch({.sample_group_count = 4, .site_group_count = 1});
+  cluster.run_until_idle();
+  const proto::Stripe stripe = get_first_stripe(cluster);
+  cluster.get_mutable_chunks(get_chunk(stripe, 0, false).node_id())
+      .erase(make_chunk_key(stripe, 0, false));
+  const StripeJob job = cluster.plan_jobs().at(0);
+  EXPECT_EQ(cluster.scheduler.count_excluded_machines(), 0);
+
+  const uint32_t node_id = job.transfers.at(0).target_node_id;
+  cluster.scheduler.finish_job(job, {.has_failed = true, .failed_target_node_ids = {node_id}},
+                               cluster.now);
+  EXPECT_EQ(cluster.scheduler.count_excluded_machines(), 1);
+
+  cluster.set_machine_state(cluster.get_machine(node_id), false);
+  cluster.plan_jobs();
+  EXPECT_EQ(cluster.scheduler.count_excluded_machines(), 0);
+}
+
 TEST(RepairScheduler, ErasureChangesItsWorkerAndMovesAChunkThatItCannotRewrite) {
   SimulatedCluster cluster(10, 1, {}, 1);
   cluster.ingest_batch({.sample_group_count = 4, .site_group_count = 1});
