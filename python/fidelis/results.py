@@ -49,7 +49,7 @@ class Arrays(DeferredArrayDict):
 
 
 def set_zarr_encodings(dataset: "xarray.Dataset") -> "xarray.Dataset":
-    """Overrides the defaults of to_zarr() that would change values or types."""
+    """Overrides the defaults of to_zarr() that would change values or types, or lose arrays."""
     for variable in dataset.variables.values():
         # Zarr would omit a chunk of missing values and padding, which are NaNs like its fill value.
         if variable.dtype.kind == "f":
@@ -59,6 +59,17 @@ def set_zarr_encodings(dataset: "xarray.Dataset") -> "xarray.Dataset":
             variable.data = np.empty(
                 variable.shape, np.dtype(object, metadata={"element_type": str})
             )
+    return escape_path_separators(dataset)
+
+
+def escape_path_separators(dataset: "xarray.Dataset") -> "xarray.Dataset":
+    """Zarr would store an array with one in a subgroup, which open_zarr() does not read."""
+    for name in [str(name) for name in dataset.variables]:
+        escaped_name = name.replace("/", "%2F").replace("\\", "%5C")
+        if escaped_name != name:
+            while escaped_name in dataset.variables:
+                escaped_name += "_"
+            dataset = dataset.rename_vars({name: escaped_name})
     return dataset
 
 

@@ -1,6 +1,7 @@
 """A dataset's shapes do not depend on the cells of a withdrawn sample."""
 
 import pytest
+import xarray
 
 import fidelis
 from harness.literal_batches import COMMON_KEYS, write_literal_batch
@@ -110,3 +111,29 @@ def test_string_vectors_of_a_triploid_match_read(client, tmp_path, option, defin
     name = "call_FORMAT_DP_mask" if key == "DP_mask" else f"call_{key}"
     expected = client.read(**options)[name].tolist()
     assert client.open_dataset(**options)[name].values.tolist() == expected
+
+
+@pytest.mark.parametrize("cells", ["0/1:1,0,2 1:1,0", "0/1/1:. 1:1,0", "0/1/1:1,2,0,3 0/1:1,0,2"])
+def test_measured_width_of_a_merged_row_matches_read(client, tmp_path, cells):
+    alternates = ",".join("A" + "C" * count for count in range(1, 40))
+    records = [f"1 A {alternates} . . GT 0/0/0/39 0/1", f"1 A AC . . GT:PL {cells}"]
+    names = [f"{tmp_path.name}-{index}" for index in range(2)]
+    for name, record in zip(names, records, strict=True):
+        samples = [f"{name}-a", f"{name}-b"]
+        client.ingest(name, write_literal_batch(tmp_path / "a.vcf", samples, [record], KEYS))
+    options = {"batches": names, "unlisted": "missing", "merge_alleles": True}
+    expected = client.read(**options)["call_PL"].tolist()
+    assert client.open_dataset(**options)["call_PL"].values.tolist() == expected
+
+
+def test_key_with_a_path_separator_survives_zarr(client, tmp_path):
+    keys = [*KEYS, *(f"INFO {name} 1 Integer" for name in ("A/B", "A%2FB", "C\\D"))]
+    records = ["1 A C . A/B=1;A%2FB=2;C\\D=3 GT 0/1"]
+    client.ingest("slash", write_literal_batch(tmp_path / "a.vcf", ["slash"], records, keys))
+    datasets = [client.read(batches="slash").to_xarray(), client.open_dataset(batches="slash")]
+    for index, dataset in enumerate(datasets):
+        dataset.to_zarr(tmp_path / f"{index}.zarr", zarr_format=2)
+        restored = xarray.open_zarr(tmp_path / f"{index}.zarr")
+        assert set(restored.variables) == set(dataset.variables)
+        names = ("variant_A%2FB_", "variant_A%2FB", "variant_C%5CD")
+        assert [restored[name].values.tolist() for name in names] == [[1], [2], [3]]

@@ -54,6 +54,8 @@ struct OutputRecord {
   std::vector<CellRun> runs;
   /// Empty, or one element per run. One that is not null replaces the run's GT cells.
   std::vector<const PackedRow*> packed_rows;
+  /// The fields that ViewOptions::measures_genotype_vectors leaves without cells, once per batch.
+  std::vector<OutputField> measured_fields;
 
   const CellRun& get_run(size_t field_index, size_t run_index) const {
     return runs[(field_index * run_sample_counts.size()) + run_index];

@@ -81,6 +81,8 @@ Status measure_records(const ArraySchema& schema, MeasuredBlock& measured) {
     append_site(record.site, *sites);
     columns.info_pair_counts.push_back(record.site.info_pair_count);
     info.append_value(record.site.info);
+    for (const OutputField& field : record.measured_fields)
+      widen_shape(measured.extents.shapes[schema.format_indexes[field.key_index]], field.shape);
     const CellRun* run = record.runs.data();
     for (const OutputField& field : record.fields) {
       const int32_t index = schema.format_indexes[field.key_index];

@@ -273,6 +273,7 @@ bool remaps_by_ploidy(const ViewPlan& plan) {
 /// Returns options that give the same rows with the fewest cells.
 ViewOptions make_site_options(ViewOptions options, const ArraySchema& schema) {
   options.field_names.emplace();
+  options.measures_genotype_vectors = true;
   bool has_genotype_vectors = false;
   for (const ArrayKey& key : schema.keys) {
     if (!has_string_vectors(key)) continue;

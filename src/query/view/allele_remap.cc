@@ -94,6 +94,21 @@ size_t count_values(const TypedValue& cell) {
   return count <= 1 && last_bits == missing_bits ? 0 : count;
 }
 
+/// Whether Number=G vectors depend on GT. With one allele, every ploidy has one genotype.
+bool needs_call_ploidy(AlleleMap map) {
+  return map.genotypes.shape.value_count > 2 || map.indexes.size() == 1;
+}
+
+/// Returns the ploidy of a sample's GT if its Number=G vector of `value_count` values is remapped
+/// with that ploidy, and otherwise 0.
+uint32_t find_vector_ploidy(size_t value_count, size_t sample_index, AlleleMap map) {
+  if (!map.genotypes.has_integers()) return 0;
+  const auto ploidy = static_cast<uint32_t>(count_values(map.genotypes.get_cell(sample_index)));
+  const bool is_valid = count_genotypes(map.indexes.size(), ploidy) == value_count &&
+                        count_genotypes(map.allele_count, ploidy) <= kMaxPolyploidValueCount;
+  return is_valid ? ploidy : 0;
+}
+
 Result<FieldCells> remap_numbers(const FieldCells& cells, uint32_t sample_count,
                                  const std::vector<VectorMap>& maps, ScratchArena& arena) {
   const FieldShape shape{cells.shape.type, maps[0].value_count};
@@ -185,12 +200,9 @@ bool has_only_missing_cells(const FieldCells& cells, uint32_t sample_count) {
 
 Result<ValueList> remap_value_list(const ValueList& values, size_t sample_index,
                                    AlleleDependence dependence, AlleleMap map) {
-  if (dependence == AlleleDependence::kPerGenotype && map.genotypes.has_integers()) {
-    const auto ploidy = static_cast<uint32_t>(count_values(map.genotypes.get_cell(sample_index)));
-    if (ploidy > 0 && count_genotypes(map.indexes.size(), ploidy) == values.size() &&
-        count_genotypes(map.allele_count, ploidy) <= kMaxPolyploidValueCount) {
+  if (dependence == AlleleDependence::kPerGenotype) {
+    if (const uint32_t ploidy = find_vector_ploidy(values.size(), sample_index, map); ploidy > 0)
       return remap_list(values, {make_genotype_map(map, ploidy)});
-    }
   }
   return remap_list(values, make_vector_maps(dependence, map));
 }
@@ -210,12 +222,23 @@ Result<FieldCells> remap_cells(const FieldCells& cells, uint32_t sample_count,
     if (cells.has_integers()) return remap_genotypes(cells, sample_count, map, arena);
     return make_error(ErrorCode::kFailedPrecondition, "it is not stored as integers");
   }
-  // With one allele, every ploidy has one genotype.
-  const bool needs_ploidy = dependence == AlleleDependence::kPerGenotype &&
-                            (map.genotypes.shape.value_count > 2 || map.indexes.size() == 1);
+  const bool needs_ploidy = dependence == AlleleDependence::kPerGenotype && needs_call_ploidy(map);
   return cells.shape.type == ValueType::kChar || needs_ploidy
              ? remap_lists(cells, sample_count, dependence, map, arena)
              : remap_numbers(cells, sample_count, make_vector_maps(dependence, map), arena);
+}
+
+uint32_t measure_genotype_vectors(const FieldCells& cells, uint32_t sample_count, AlleleMap map) {
+  if (!needs_call_ploidy(map)) return count_genotypes(map.allele_count, 2);
+  uint32_t max_ploidy = 0;
+  for (size_t sample = 0; sample < sample_count; ++sample) {
+    const size_t value_count = count_values(cells.get_cell(sample));
+    if (value_count == 0) continue;
+    uint32_t ploidy = find_vector_ploidy(value_count, sample, map);
+    if (ploidy == 0) ploidy = value_count == count_genotypes(map.indexes.size(), 2) ? 2 : 1;
+    max_ploidy = std::max(max_ploidy, ploidy);
+  }
+  return count_genotypes(map.allele_count, max_ploidy);
 }
 
 }  // namespace fidelis

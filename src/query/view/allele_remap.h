@@ -41,6 +41,9 @@ bool has_only_missing_cells(const FieldCells& cells, uint32_t sample_count);
 Result<FieldCells> remap_cells(const FieldCells& cells, uint32_t sample_count,
                                AlleleDependence dependence, AlleleMap map, ScratchArena& arena);
 
+/// Returns the vector length that remap_cells() gives numeric `cells` of Number=G if it succeeds.
+uint32_t measure_genotype_vectors(const FieldCells& cells, uint32_t sample_count, AlleleMap map);
+
 /// As remap_cells(), for the vector of Number=A, R or G of `sample_index`.
 Result<ValueList> remap_value_list(const ValueList& values, size_t sample_index,
                                    AlleleDependence dependence, AlleleMap map);

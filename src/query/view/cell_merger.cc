@@ -28,6 +28,13 @@ void prefetch_next_row(const FieldColumn& column, size_t site_index, size_t samp
     __builtin_prefetch(cells + offset);
 }
 
+AlleleMap make_allele_map(const ViewPlan& plan, const RowBlock& block, const MatrixRow& row,
+                          const SiteSource& source) {
+  return {source.allele_map, row.allele_count,
+          find_field_cells(block.batches[source.batch_index].cells, source.site_index,
+                           plan.matrix->batches[source.batch_index].schema.fields.genotype)};
+}
+
 }  // namespace
 
 CellMerger::CellMerger(const ViewPlan& plan, const RowBlock& block)
@@ -49,8 +56,10 @@ Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField>
   arena_.release_bytes();
   record.fields.clear();
   record.runs.clear();
+  record.measured_fields.clear();
   source_fields_.clear();
-  for (const SiteSource& source : row.sources) FIDELIS_TRY(collect_source_fields(row, source));
+  for (const SiteSource& source : row.sources)
+    FIDELIS_TRY(collect_source_fields(row, source, record));
   FIDELIS_TRY(check_stored_ploidies(row, derived_fields));
   for (const BatchField& field : derived_fields) {
     if (field.cells.shape.value_count == 0) continue;
@@ -114,7 +123,8 @@ Status CellMerger::check_stored_ploidies(const MatrixRow& row,
   return {};
 }
 
-Status CellMerger::collect_source_fields(const MatrixRow& row, const SiteSource& source) {
+Status CellMerger::collect_source_fields(const MatrixRow& row, const SiteSource& source,
+                                         OutputRecord& record) {
   const BatchMapping& batch = plan_.batches[source.batch_index];
   const FieldColumn* const columns = block_.batches[source.batch_index].cells.columns.data();
   const SiteBlock& sites = get_sites(block_, source);
@@ -140,6 +150,14 @@ Status CellMerger::collect_source_fields(const MatrixRow& row, const SiteSource&
         needs_remap(mapping.dependence, source.allele_map.empty(), has_same_bases) &&
         field.shape.get_cell_size() > 0;
     if (!entry.is_temporary) continue;
+    if (plan_.options.measures_genotype_vectors && field.shape.type != ValueType::kChar &&
+        mapping.dependence == AlleleDependence::kPerGenotype) {
+      const uint32_t value_count = measure_genotype_vectors(
+          entry.cells, batch.sample_count, make_allele_map(plan_, block_, row, source));
+      record.measured_fields.push_back({mapping.key_index, {field.shape.type, value_count}});
+      source_fields_.pop_back();
+      continue;
+    }
     const auto remapped = remap_field(row, source, entry.cells, mapping.dependence);
     if (!remapped) {
       return remapped.get_error().add_context(
@@ -165,10 +183,7 @@ Status CellMerger::collect_source_fields(const MatrixRow& row, const SiteSource&
 Result<FieldCells> CellMerger::remap_field(const MatrixRow& row, const SiteSource& source,
                                            const FieldCells& cells, AlleleDependence dependence) {
   const BatchMapping& batch = plan_.batches[source.batch_index];
-  const AlleleMap map{
-      source.allele_map, row.allele_count,
-      find_field_cells(block_.batches[source.batch_index].cells, source.site_index,
-                       plan_.matrix->batches[source.batch_index].schema.fields.genotype)};
+  const AlleleMap map = make_allele_map(plan_, block_, row, source);
   if (!lists_local_alleles(dependence) && !refers_to_local_alleles(dependence)) {
     return remap_cells(cells, batch.sample_count, dependence, map, arena_);
   }

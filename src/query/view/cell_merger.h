@@ -31,7 +31,8 @@ class CellMerger {
     const uint8_t* cells = nullptr;
   };
 
-  Status collect_source_fields(const MatrixRow& row, const SiteSource& source);
+  Status collect_source_fields(const MatrixRow& row, const SiteSource& source,
+                               OutputRecord& record);
   Result<FieldCells> remap_field(const MatrixRow& row, const SiteSource& source,
                                  const FieldCells& cells, AlleleDependence dependence);
   /// Errors: kConflict if absent cells would take a ploidy of BatchRows::lowered_ploidy_sites.

@@ -30,6 +30,9 @@ struct ViewOptions {
   /// Whether every row has every field of the header, so that a record without GT would read as
   /// missing calls.
   bool returns_arrays = false;
+  /// For a scan that needs only shapes: a numeric Number=G vector is measured instead of remapped,
+  /// because a merged row can expand it to gigabytes.
+  bool measures_genotype_vectors = false;
 
   bool includes_field(std::string_view name) const;
   bool includes_info_key(std::string_view name) const;
