@@ -3,6 +3,7 @@
 #include "base/failpoint.h"
 #include "executor/catalog_queries.h"
 #include "executor/chunk_recovery.h"
+#include "executor/manifest_cache.h"
 #include "node/field_usage.h"
 #include "operators/info_recount.h"
 #include "query/count/node_counter.h"
@@ -116,7 +117,9 @@ class StripeErasure {
     FieldUsage usage(stripe_.attempt_id(), site_group_index, reader->get_site_count());
     const std::vector<std::string> sample_names =
         FIDELIS_TRY(list_samples(*session_, {request_.batch_name()}));
-    FIDELIS_TRY(usage.scan_samples(client, make_scan_request(erasure), sample_names));
+    FIDELIS_TRY(sample_names.empty()
+                    ? load_empty_usage(usage)
+                    : usage.scan_samples(client, make_scan_request(erasure), sample_names));
     GenotypeCounts counts(allele_counts, false);
     uint32_t required_call_count = 0;
     const proto::CountKeys& keys = request_.count_keys();
@@ -138,6 +141,30 @@ class StripeErasure {
       pages.push_back(FIDELIS_TRY(encode_site_page(page, reader->get_format_version())));
     }
     return build_site_chunk(pages);
+  }
+
+  /// A scan omits a batch without samples, so it cannot supply that batch's manifest.
+  Status load_empty_usage(FieldUsage& usage) const {
+    proto::ListBatchesRequest request;
+    request.add_batch_names(request_.batch_name());
+    const auto listing =
+        FIDELIS_TRY(session_->call_coordinator<proto::ListBatchesResponse>(request));
+    const auto batch = std::ranges::find(listing.batches(), stripe_.attempt_id(),
+                                         &proto::BatchSummary::attempt_id);
+    if (batch == listing.batches().end() || batch->sample_count() != 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "batch \"{}\" is not listed with attempt_id={:016x} and sample_count=0",
+                        request_.batch_name(), stripe_.attempt_id());
+    }
+    const ManifestQuery query{.attempt_id = batch->attempt_id(),
+                              .manifest_digest = batch->manifest_digest(),
+                              .loads_description = true};
+    ThreadPool thread_pool(1);
+    ManifestCache manifests(SIZE_MAX);
+    const auto contents =
+        FIDELIS_TRY(manifests.load_manifests(*session_, {&query, 1}, thread_pool));
+    usage.mark_all_samples_withdrawn(*contents[0].description, batch->withdrawn_sample_count());
+    return {};
   }
 
   ScanRequest make_scan_request(const proto::SlotErasure& erasure) const {

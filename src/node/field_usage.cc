@@ -45,6 +45,13 @@ Status FieldUsage::scan_samples(ScanClient& client, ScanRequest request,
   return {};
 }
 
+void FieldUsage::mark_all_samples_withdrawn(const proto::Manifest& manifest,
+                                            uint32_t sample_count) {
+  schema_ = make_record_schema(manifest);
+  withdrawal_count_ = sample_count;
+  has_samples_ = false;
+}
+
 uint32_t FieldUsage::add_rows(const BatchRows& rows) {
   uint32_t added_count = 0;
   uint32_t first_index = 0;
@@ -83,7 +90,12 @@ void FieldUsage::redact_page(uint32_t first_site_index, SiteBlock& page) const {
   for (uint32_t index = 0; index < page.get_site_count(); ++index) {
     const uint32_t site_index = first_site_index + index;
     RecordFormat format = stored_formats[page.format_indexes[index]];
+    int64_t max_block_length = max_block_lengths_[site_index];
     for (RecordField& field : format) {
+      if (!has_samples_ && !is_omissible_field(schema_.fields, field.field_id)) {
+        if (field.field_id == schema_.fields.block_length) max_block_length = 0;
+        continue;
+      }
       // kAbsent for a stored field means that the scan has omitted it.
       const auto usages = usages_.find(field.field_id);
       const bool is_used = field.shape.get_cell_size() == 0 ||
@@ -93,9 +105,9 @@ void FieldUsage::redact_page(uint32_t first_site_index, SiteBlock& page) const {
       }
     }
     page.format_indexes[index] = page.add_format(format);
-    if (max_block_lengths_[site_index] < 0) continue;
-    const int64_t span = std::max<int64_t>(measure_span(page, index, schema_.span_keys),
-                                           max_block_lengths_[site_index]);
+    if (max_block_length < 0) continue;
+    const int64_t span =
+        std::max<int64_t>(measure_span(page, index, schema_.span_keys), max_block_length);
     page.reference_lengths[index] = std::min<int64_t>(page.reference_lengths[index], span);
   }
 }

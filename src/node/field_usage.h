@@ -24,6 +24,9 @@ class FieldUsage {
   Status scan_samples(ScanClient& client, ScanRequest request,
                       std::span<const std::string> sample_names);
 
+  /// Replaces scan_samples() for a batch whose `sample_count` samples are all withdrawn.
+  void mark_all_samples_withdrawn(const proto::Manifest& manifest, uint32_t sample_count);
+
   /// Shortens the spans and marks the unused fields of `page`, which has all columns.
   void redact_page(uint32_t first_site_index, SiteBlock& page) const;
 
@@ -40,6 +43,7 @@ class FieldUsage {
   const uint32_t site_count_;
   RecordSchema schema_;
   uint32_t withdrawal_count_ = 0;
+  bool has_samples_ = true;
   /// The vectors are indexed by site.
   std::map<FieldId, std::vector<Usage>> usages_;
   /// -1 for a record without LEN.
