@@ -10,4 +10,5 @@ Status: fixed.
 - **Rejected.** Asking the nodes for a commit record: only 7 machines have it, and the others can return first. Deleting no
   surplus before the commit would block drains for the length of an ingest in parts.
 - **Test.** `finals/forked_part_deletes_only_commit.py`.
-- **Cost.** One call per surplus copy of an uncommitted part. Such a foreign copy holds `wait` and `admin drain` back until the commit or abort.
+- **Cost.** One call per surplus copy of an uncommitted part. Such a foreign copy fails the drain of its machine until the commit or abort
+  ([D63](bug-D63-stale-part-chunk-blocks-drain.md)).

@@ -94,26 +94,19 @@ Status ChunkDeleter::delete_surplus_chunks(const proto::Stripe& stripe,
   });
 }
 
-Status ChunkDeleter::check_same_writer(const proto::Stripe& stripe,
-                                       std::span<const proto::Tombstone> tombstones) {
-  if (stripe.writer_id() == 0) return {};
-  for (const proto::Tombstone& tombstone : tombstones) {
-    proto::RetainChunkRequest request;
-    request.set_node_id(tombstone.node_id());
-    *request.mutable_chunk_id() = tombstone.chunk_id();
-    const auto descriptor = calls_
-                                .submit_call<proto::ChunkDescriptor>(
-                                    find_address_(tombstone.node_id()), request, kDeletionTimeout)
-                                .get();
-    if (!descriptor) {
-      if (descriptor.get_error().is_retryable()) return descriptor.get_error();
-    } else if (descriptor->stripe().writer_id() != stripe.writer_id()) {
-      return make_error(ErrorCode::kFailedPrecondition, "{} on node_id={} is of another writer",
-                        format_chunk_key(make_chunk_key(tombstone.chunk_id())),
-                        tombstone.node_id());
-    }
-  }
-  return {};
+Result<bool> ChunkDeleter::is_foreign_copy(const proto::Stripe& stripe,
+                                           const proto::Tombstone& tombstone) {
+  if (stripe.writer_id() == 0) return false;
+  proto::RetainChunkRequest request;
+  request.set_node_id(tombstone.node_id());
+  *request.mutable_chunk_id() = tombstone.chunk_id();
+  const auto descriptor = calls_
+                              .submit_call<proto::ChunkDescriptor>(
+                                  find_address_(tombstone.node_id()), request, kDeletionTimeout)
+                              .get();
+  if (descriptor) return descriptor->stripe().writer_id() != stripe.writer_id();
+  if (descriptor.get_error().is_retryable()) return descriptor.get_error();
+  return false;
 }
 
 Status ChunkDeleter::delete_abandoned_chunks(const Batch& batch,

@@ -44,9 +44,8 @@ class ChunkDeleter {
   Status delete_surplus_chunks(const proto::Stripe& stripe,
                                std::span<const proto::Tombstone> tombstones);
 
-  /// Fails if a readable copy that `tombstones` name is of another part writer than `stripe`.
-  Status check_same_writer(const proto::Stripe& stripe,
-                           std::span<const proto::Tombstone> tombstones);
+  /// Whether `tombstone` names a readable copy of another part writer than that of `stripe`.
+  Result<bool> is_foreign_copy(const proto::Stripe& stripe, const proto::Tombstone& tombstone);
 
   /// Deletes copies of the stripes that the committed `batch` has abandoned, after
   /// confirm_record().

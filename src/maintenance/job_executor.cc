@@ -152,26 +152,41 @@ class JobExecution {
         !status) {
       return log_failure("cannot delete chunks", status.get_error());
     }
-    // Another history may have committed the batch with those chunks. Once this one has committed
-    // it too, a recovery can take either commit.
-    const Batch* batch = snapshot_->find_batch(stripe_.attempt_id());
-    if (const Status status = batch != nullptr && batch->is_committed()
-                                  ? Status()
-                                  : deleter_.check_same_writer(job_.stripe, job_.tombstones);
-        !status) {
-      return log_failure("cannot delete chunks", status.get_error());
-    }
+    const Result<std::vector<proto::Tombstone>> tombstones = exclude_foreign_copies();
+    if (!tombstones) return log_failure("cannot delete chunks", tombstones.get_error());
+    if (tombstones->empty()) return;
     // `stripe_` may already have locations that are not published yet.
-    if (const Status status = deleter_.delete_surplus_chunks(job_.stripe, job_.tombstones);
-        !status) {
+    if (const Status status = deleter_.delete_surplus_chunks(job_.stripe, *tombstones); !status) {
       return log_failure("cannot delete chunks", status.get_error());
     }
     if (job_.stripe.version() != 0) discard_decoded_chunks();
-    for (const proto::Tombstone& tombstone : job_.tombstones) {
+    for (const proto::Tombstone& tombstone : *tombstones) {
       remove_covered_tombstones(tombstone, stripe_);
     }
-    report_.deleted_chunk_count = job_.tombstones.size();
+    report_.deleted_chunk_count = tombstones->size();
     hit_failpoint("maintenance_after_delete");
+  }
+
+  /// Returns the job's tombstones, and reports those of another part writer's copies instead.
+  /// Another history may have committed the batch with those copies. Once this one has committed it
+  /// too, a recovery can take either commit.
+  Result<std::vector<proto::Tombstone>> exclude_foreign_copies() {
+    const Batch* batch = snapshot_->find_batch(stripe_.attempt_id());
+    if (batch != nullptr && batch->is_committed()) return job_.tombstones;
+    std::vector<proto::Tombstone> tombstones;
+    for (const proto::Tombstone& tombstone : job_.tombstones) {
+      const bool is_foreign = FIDELIS_TRY(deleter_.is_foreign_copy(job_.stripe, tombstone));
+      if (!is_foreign) {
+        tombstones.push_back(tombstone);
+        continue;
+      }
+      report_.outcome.foreign_copies.push_back(tombstone);
+      log_failure(
+          "cannot delete a chunk before the commit",
+          make_error(ErrorCode::kFailedPrecondition, "{} on node_id={} is of another writer",
+                     format_chunk_key(make_chunk_key(tombstone.chunk_id())), tombstone.node_id()));
+    }
+    return tombstones;
   }
 
   /// Readers have a lost chunk decoded by the nodes of its stripe's primaries. One that does not

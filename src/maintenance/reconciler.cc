@@ -215,7 +215,8 @@ void Reconciler::apply_batch_policies() {
         {.is_committed = batch->is_committed() && !expedited_batches_.contains(attempt_id),
          .withdrawn_sample_count =
              static_cast<uint32_t>(batch->record.withdrawn_sample_indexes_size()),
-         .erased_info_key_count = static_cast<uint32_t>(batch->record.erased_info_keys_size())});
+         .erased_info_key_count = static_cast<uint32_t>(batch->record.erased_info_keys_size()),
+         .keeps_foreign_copies = batch->is_ingesting()});
   }
 }
 

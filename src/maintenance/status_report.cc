@@ -54,6 +54,11 @@ proto::NodeStatus describe_node(const CatalogSnapshot& snapshot, const NodeStatu
   if (inventory.is_reachable() && inventory.is_drained) {
     const std::set<std::string> attempt_ids = find_unlisted_attempts(snapshot, inventory);
     status.mutable_unlisted_attempt_ids()->Assign(attempt_ids.begin(), attempt_ids.end());
+    for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+      if (batch->is_ingesting() && table.get_inventories().has_foreign_copy(node_id, attempt_id)) {
+        status.add_foreign_copy_batch_names(batch->record.batch_name());
+      }
+    }
   }
   return status;
 }

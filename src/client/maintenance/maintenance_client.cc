@@ -105,9 +105,24 @@ Status check_no_unlisted_chunks(const proto::MachineStatus& machine) {
                     machine.name(), fmt::join(file_patterns, ", "));
 }
 
+Status check_no_foreign_copies(const proto::MachineStatus& machine) {
+  std::set<std::string> batch_names;
+  for (const proto::NodeStatus& node : machine.nodes()) {
+    batch_names.insert(node.foreign_copy_batch_names().begin(),
+                       node.foreign_copy_batch_names().end());
+  }
+  if (batch_names.empty()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "machine \"{}\" is marked as drained, but keeps another part writer's chunks "
+                    "of the uncommitted batches=[{}]. A commit that this catalog lacks may need "
+                    "them. Commit or abort those batches, and repeat the drain",
+                    machine.name(), fmt::join(batch_names, ", "));
+}
+
 /// An erasure does not wait for a drained machine that has been switched off.
 Status check_machine_is_empty(const proto::MachineStatus& machine) {
   FIDELIS_TRY(check_no_unlisted_chunks(machine));
+  FIDELIS_TRY(check_no_foreign_copies(machine));
   for (const proto::NodeStatus& node : machine.nodes()) {
     if (node.undeletable_chunk_count() == 0) continue;
     return make_error(ErrorCode::kFailedPrecondition,

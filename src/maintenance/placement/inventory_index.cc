@@ -64,6 +64,25 @@ bool InventoryIndex::mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_
   return true;
 }
 
+void InventoryIndex::mark_foreign_copy(StripeId stripe_id, const proto::Tombstone& tombstone) {
+  const auto stripe = copies_.find(stripe_id);
+  if (stripe == copies_.end()) return;
+  for (ChunkCopy& copy : stripe->second) {
+    copy.is_foreign |=
+        copy.matches_tombstone(tombstone) && copy.generation <= tombstone.generation();
+  }
+}
+
+bool InventoryIndex::has_foreign_copy(uint32_t node_id, uint64_t attempt_id) const {
+  for (auto stripe = copies_.lower_bound({attempt_id, 0});
+       stripe != copies_.end() && stripe->first.attempt_id == attempt_id; ++stripe) {
+    for (const ChunkCopy& copy : stripe->second) {
+      if (copy.is_foreign && copy.node_id == node_id) return true;
+    }
+  }
+  return false;
+}
+
 std::span<const ChunkCopy> InventoryIndex::get_copies(StripeId stripe_id) const {
   const auto found = copies_.find(stripe_id);
   return found == copies_.end() ? std::span<const ChunkCopy>() : found->second;

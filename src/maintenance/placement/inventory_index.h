@@ -26,6 +26,15 @@ struct ChunkCopy {
   uint32_t version = 0;
   uint64_t generation = 0;
   bool is_corrupt = false;
+  /// A job has found that it is of another part writer than the stripe's record.
+  bool is_foreign = false;
+
+  /// Whether `tombstone`, which is of the same stripe, has this node and chunk, in any generation.
+  bool matches_tombstone(const proto::Tombstone& tombstone) const {
+    const proto::ChunkId& chunk_id = tombstone.chunk_id();
+    return node_id == tombstone.node_id() && version == chunk_id.version() &&
+           position == ChunkPosition{chunk_id.slot_index(), chunk_id.is_secondary()};
+  }
 };
 
 struct NodeInventory {
@@ -66,6 +75,10 @@ class InventoryIndex {
   /// Treats the node's present copy as corrupt although its checksums are valid. Returns false
   /// when it is absent, known to be corrupt, or has been rebuilt after `generation`.
   bool mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation);
+
+  /// Sets ChunkCopy::is_foreign of the covered copy, until the node reports a change of it.
+  void mark_foreign_copy(StripeId stripe_id, const proto::Tombstone& tombstone);
+  bool has_foreign_copy(uint32_t node_id, uint64_t attempt_id) const;
 
   /// Includes the copies on unreachable nodes.
   std::span<const ChunkCopy> get_copies(StripeId stripe_id) const;

@@ -118,6 +118,11 @@ std::optional<uint32_t> JobPlanner::select_target(const ChunkNeed& need,
       return kExcludedPenalty;
     }
     double cost = penalty ? penalty(node) : 0;
+    // A transfer would overwrite that copy.
+    for (const ChunkCopy& copy : assessment_.foreign_copies) {
+      if (copy.node_id != node.node_id || copy.position != need.position) continue;
+      cost += is_optional ? kExcludedPenalty : 2 * kFallbackPenalty;
+    }
     cost += 2 * kFallbackPenalty * exclusions_.get_failure_count(node.machine_index);
     if (node.node_id == holder_node_id) return cost + kAdoptionPenalty;
     if (!limiter_.is_target_busy(node.node_id)) return cost;

@@ -62,6 +62,9 @@ void RepairScheduler::finish_job(const StripeJob& job, const JobOutcome& outcome
   running_stripe_ids_.erase(stripe_id);
   table_.release_load(stripe_id);
   table_.requeue_stripe(stripe_id);
+  for (const proto::Tombstone& tombstone : outcome.foreign_copies) {
+    table_.mark_foreign_copy(stripe_id, tombstone);
+  }
   update_exclusions(job, outcome, now);
   if (!outcome.has_failed) {
     if (std::ranges::count(job.transfers, TransferReason::kErasure, &Transfer::reason) > 0) {

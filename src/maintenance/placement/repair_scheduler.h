@@ -44,6 +44,8 @@ struct JobOutcome {
   std::vector<uint32_t> failed_target_node_ids;
   /// The node to which an erasure could not write, or 0.
   uint32_t unwritable_node_id = 0;
+  /// The tombstones that were not applied because they name another part writer's copies.
+  std::vector<proto::Tombstone> foreign_copies;
 };
 
 /// Turns the differences that a StripeTable finds into jobs: least margin first, within the

@@ -42,7 +42,13 @@ class StripeAssessor {
       }
     }
     for (const proto::Tombstone& tombstone : stripe_.tombstones()) assess_tombstone(tombstone);
-    for (const ChunkCopy& copy : copies_) assess_copy(copy);
+    for (const ChunkCopy& copy : copies_) {
+      if (copy.is_foreign && batch.keeps_foreign_copies) {
+        keep_foreign_copy(copy);
+      } else {
+        assess_copy(copy);
+      }
+    }
     // ChunkDeleter would refuse them.
     if (result_.lacks_primary()) result_.tombstones.clear();
     result_.totals[Total::kDueTombstoneCount] = std::ssize(result_.tombstones);
@@ -129,6 +135,12 @@ class StripeAssessor {
     const NodeInventory* node = inventories_.find_node(tombstone.node_id());
     if (!is_useful && node != nullptr && node->accepts_deletions())
       result_.tombstones.push_back(tombstone);
+  }
+
+  void keep_foreign_copy(const ChunkCopy& copy) {
+    result_.foreign_copies.push_back(copy);
+    std::erase_if(result_.tombstones,
+                  [&](const auto& tombstone) { return copy.matches_tombstone(tombstone); });
   }
 
   /// Turns an unrecorded copy into a source while its chunk is unreadable, else into a tombstone.

@@ -75,6 +75,8 @@ struct BatchPolicy {
   bool is_committed = false;
   uint32_t withdrawn_sample_count = 0;
   uint32_t erased_info_key_count = 0;
+  /// No deletion of a copy with ChunkCopy::is_foreign is due.
+  bool keeps_foreign_copies = false;
 
   bool operator==(const BatchPolicy&) const = default;
 };
@@ -91,6 +93,8 @@ struct StripeAssessment {
   std::map<ChunkPosition, uint32_t> substitute_node_ids;
   /// Due on reachable nodes; some may not be in the record yet. Empty while lacks_primary().
   std::vector<proto::Tombstone> tombstones;
+  /// Those that BatchPolicy::keeps_foreign_copies applies to.
+  std::vector<ChunkCopy> foreign_copies;
   /// Nodes whose inventory disagrees with the record but is older. Nothing may be done to the
   /// stripe until they have answered again.
   std::vector<uint32_t> unconfirmed_node_ids;

@@ -106,6 +106,11 @@ bool StripeTable::mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t g
   return inventories_.mark_corrupt(node_id, key, generation);
 }
 
+void StripeTable::mark_foreign_copy(StripeId stripe_id, const proto::Tombstone& tombstone) {
+  changed_stripe_ids_.insert(stripe_id);
+  inventories_.mark_foreign_copy(stripe_id, tombstone);
+}
+
 void StripeTable::assess_changes() {
   publish_nodes();
   invalidate_node_stripes();

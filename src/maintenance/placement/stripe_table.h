@@ -46,6 +46,8 @@ class StripeTable {
   void set_refuses_deletions(uint32_t node_id, bool refuses_deletions);
   /// As InventoryIndex::mark_corrupt().
   bool mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation);
+  /// As InventoryIndex::mark_foreign_copy().
+  void mark_foreign_copy(StripeId stripe_id, const proto::Tombstone& tombstone);
 
   /// Brings the getters below up to date.
   void assess_changes();
