@@ -43,6 +43,13 @@ Transaction find_missing_event(const CatalogSnapshot& snapshot) {
         return Transaction().put_value(entry->key, entry->value);
     }
   }
+  // 727122b gave finished parts an event, but not their abort.
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (batch->record.state() != proto::BATCH_STATE_ABORTED) continue;
+    const std::string key = make_batch_key(attempt_id);
+    if (written_keys.contains(PartKeys(attempt_id).plan) && !written_keys.contains(key))
+      return Transaction().put_value(key, batch->record.SerializeAsString());
+  }
   return {};
 }
 
