@@ -21,6 +21,7 @@
 #include "catalog/node_list.h"
 #include "catalog/part_recovery.h"
 #include "catalog/part_set.h"
+#include "catalog/part_verification.h"
 #include "catalog/reply_collector.h"
 #include "catalog/stripe_recovery.h"
 #include "executor/chunk_recovery.h"
@@ -250,8 +251,9 @@ class CatalogRecovery {
       response_.add_warnings(reservation.get_error().message);
       return {};
     }
-    const StripeRecords stripes =
+    StripeRecords stripes =
         FIDELIS_TRY(recover_stripes(attempt_id, list_finished_writers(history_, attempt_id)));
+    FIDELIS_TRY(resolve_stripes(plan.reservation(), stripes));
     RecoveredParts parts = recover_parts(history_, plan, stripes);
     for (const std::string& loss : parts.losses) {
       FIDELIS_TRY(tolerate_loss({ErrorCode::kNotFound, loss}));
@@ -352,6 +354,7 @@ class CatalogRecovery {
     }
     const proto::Manifest manifest = FIDELIS_TRY(decompress_manifest(frame));
     StripeRecords stripes = FIDELIS_TRY(recover_stripes(manifest));
+    FIDELIS_TRY(resolve_stripes(record, stripes));
     size_t stripe_count = 0;
     for (uint32_t index = 0; index < manifest.stripe_count(); ++index) {
       if (is_stripe_abandoned(record, index)) continue;
@@ -387,13 +390,6 @@ class CatalogRecovery {
     if (!compared_stripes_.contains(attempt_id)) {
       compared_stripes_[attempt_id] = FIDELIS_TRY(recover_stripes(manifest));
     }
-    NodeEndpoints nodes;
-    for (const proto::HeartbeatRequest& node : replicas_.get_nodes()) {
-      proto::NodeEndpoint& endpoint = *nodes.Add();
-      endpoint.set_node_id(node.node_id());
-      endpoint.set_address(node.address());
-      endpoint.set_is_live(true);
-    }
     for (const auto& [index, record] : compared_stripes_[attempt_id]) {
       const auto [stripe, is_readable] = record.parse_stripe();
       const auto slot = std::ranges::find_if(stripe.slots(), [&](const proto::Slot& candidate) {
@@ -401,13 +397,28 @@ class CatalogRecovery {
                candidate.site_group_index() == site_group_index;
       });
       if (!is_readable || slot == stripe.slots().end()) continue;
-      return FIDELIS_TRY(recover_chunk(context_.session.get_rpc_client(), nodes, stripe,
-                                       slot - stripe.slots().begin(), false,
-                                       {.traffic_class = proto::TRAFFIC_CLASS_MAINTENANCE}))
-          .payload.load_all();
+      return load_primary(stripe, slot - stripe.slots().begin());
     }
     return make_error(ErrorCode::kNotFound, "no live node holds site_group_index={}",
                       site_group_index);
+  }
+
+  Result<Buffer> load_primary(const proto::Stripe& stripe, uint32_t slot_index) const {
+    NodeEndpoints nodes;
+    for (const proto::HeartbeatRequest& node : replicas_.get_nodes()) {
+      proto::NodeEndpoint& endpoint = *nodes.Add();
+      endpoint.set_node_id(node.node_id());
+      endpoint.set_address(node.address());
+      endpoint.set_is_live(true);
+    }
+    return FIDELIS_TRY(recover_chunk(context_.session.get_rpc_client(), nodes, stripe, slot_index,
+                                     false, {.traffic_class = proto::TRAFFIC_CLASS_MAINTENANCE}))
+        .payload.load_all();
+  }
+
+  Status resolve_stripes(const proto::BatchRecord& record, StripeRecords& stripes) const {
+    return resolve_ambiguous_stripes(
+        history_, record, std::bind_front(&CatalogRecovery::load_primary, this), stripes);
   }
 
   Result<StripeRecords> recover_stripes(const proto::Manifest& manifest) const {

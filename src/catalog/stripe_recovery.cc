@@ -166,6 +166,40 @@ bool may_have_stale_origin(const std::vector<DescribedChunk>& copies,
   return true;
 }
 
+/// Returns SerializedStripe::candidates.
+std::vector<proto::Stripe> list_readable_candidates(const std::vector<DescribedChunk>& copies,
+                                                    uint32_t epoch_number) {
+  std::vector<DescribedChunk> ingested_copies;
+  // With the ingested chunks that an erasure has not rewritten.
+  std::vector<DescribedChunk> erased_copies;
+  for (const DescribedChunk& copy : copies) {
+    const auto get_digest = [&](const proto::Stripe& stripe) -> std::string_view {
+      const proto::ChunkId& chunk_id = copy.descriptor.chunk_id();
+      if (!is_chunk_of(stripe, chunk_id)) return {};
+      return get_chunk(stripe, chunk_id.slot_index(), chunk_id.is_secondary()).digest();
+    };
+    const std::string_view digest = get_digest(copy.descriptor.stripe());
+    if (!digest.empty() && std::ranges::any_of(copies, [&](const DescribedChunk& other) {
+          const proto::Stripe& stripe = other.descriptor.stripe();
+          return stripe.version() != 0 && get_digest(stripe) == digest;
+        })) {
+      erased_copies.push_back(copy);
+    }
+    if (copy.descriptor.stripe().version() == 0) ingested_copies.push_back(copy);
+  }
+  if (!erased_copies.empty()) {
+    const auto [stripe, is_readable] = recover_stripe(std::move(erased_copies), epoch_number, true);
+    if (is_readable && stripe.version() != 0) return {stripe};
+  }
+  std::vector<proto::Stripe> candidates;
+  for (std::vector<DescribedChunk>& group : group_by_origin(std::move(ingested_copies))) {
+    const auto [stripe, is_readable] = recover_stripe(std::move(group), epoch_number);
+    if (is_readable) candidates.push_back(stripe);
+  }
+  std::ranges::sort(candidates, std::greater(), count_readable_slots);
+  return candidates;
+}
+
 std::string describe_conflict(const std::vector<std::vector<DescribedChunk>>& groups) {
   std::string description;
   for (const std::vector<DescribedChunk>& group : groups) {
@@ -235,9 +269,12 @@ SerializedStripe recover_writer_stripe(std::vector<DescribedChunk> copies,
       return has_expected_copy ? !is_expected(copy) : copy.descriptor.stripe().writer_id() != 0;
     });
   }
-  auto contents = list_candidate_contents(std::move(copies), manifest);
-  if (contents.size() != 1)
-    return {.is_ambiguous = true, .conflict_description = describe_conflict(contents)};
+  auto contents = list_candidate_contents(copies, manifest);
+  if (contents.size() != 1) {
+    return {.is_ambiguous = true,
+            .conflict_description = describe_conflict(contents),
+            .candidates = list_readable_candidates(copies, epoch_number)};
+  }
   const bool prefers_erased_version = may_have_stale_origin(contents.front(), manifest);
   const auto [stripe, is_readable] =
       recover_stripe(std::move(contents.front()), epoch_number, prefers_erased_version);

@@ -34,6 +34,9 @@ struct SerializedStripe {
   bool is_ambiguous = false;
   /// Of an ambiguous stripe: the machines of each content, for the error message.
   std::string conflict_description;
+  /// Of an ambiguous stripe: its readable erased version, or else its readable ingested contents,
+  /// the most complete one first. catalog/part_verification.h selects among them.
+  std::vector<proto::Stripe> candidates;
 };
 
 /// Of one attempt, by stripe index.
