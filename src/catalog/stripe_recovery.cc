@@ -147,8 +147,19 @@ std::vector<std::vector<DescribedChunk>> list_candidate_contents(std::vector<Des
   return groups;
 }
 
+/// Counts the primaries of version 0 that are on the node which `record` names for their slot.
+size_t count_colocated_primaries(const proto::Stripe& record,
+                                 const std::vector<DescribedChunk>& copies) {
+  return std::ranges::count_if(copies, [&](const DescribedChunk& copy) {
+    const proto::ChunkId& chunk_id = copy.descriptor.chunk_id();
+    return copy.descriptor.stripe().version() == 0 && !chunk_id.is_secondary() &&
+           get_chunk(record, chunk_id.slot_index(), false).node_id() == copy.node_id;
+  });
+}
+
 /// An erased slot has no ingested digest, so without a writer ID, the chunks of version 0 may be
 /// another writer's. An erasure writes beside the chunk that it replaces, which links the versions.
+/// So does its record, which has the locations of all primaries, if that chunk is lost.
 bool may_have_stale_origin(const std::vector<DescribedChunk>& copies,
                            const proto::Manifest* manifest) {
   if (manifest == nullptr || manifest->part_digests().empty()) return false;
@@ -156,7 +167,10 @@ bool may_have_stale_origin(const std::vector<DescribedChunk>& copies,
   std::map<std::pair<uint32_t, uint32_t>, bool> ingested_flags;
   for (const DescribedChunk& copy : copies) {
     const proto::ChunkId& chunk_id = copy.descriptor.chunk_id();
-    if (copy.descriptor.stripe().writer_id() != 0) return false;
+    const proto::Stripe& record = copy.descriptor.stripe();
+    if (record.writer_id() != 0) return false;
+    // One match can be a repair that has moved the slot to a stale chunk's node.
+    if (record.version() != 0 && count_colocated_primaries(record, copies) > 1) return false;
     if (chunk_id.is_secondary()) continue;
     const bool is_ingested = chunk_id.version() == 0;
     const auto first =
