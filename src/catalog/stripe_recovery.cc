@@ -16,11 +16,22 @@ namespace {
 /// The lost catalog may have issued generations that no chunk shows, and nodes refuse a copy whose
 /// generation has had a tombstone.
 constexpr uint64_t kGenerationGap = 1 << 20;
+/// Release 0.1.0 added gaps without starting an epoch, so several epochs can start in one gap. Each
+/// has its own offset, within the first half of it.
+constexpr uint64_t kEpochGenerationCount = 1 << 12;
 
 bool is_chunk_of(const proto::Stripe& stripe, const proto::ChunkId& chunk_id) {
   return chunk_id.slot_index() < get_slot_count(stripe) &&
          get_chunk(stripe, chunk_id.slot_index(), chunk_id.is_secondary()).version() ==
              chunk_id.version();
+}
+
+/// Catalogs that have lost each other's records can issue one version for different contents.
+bool has_recorded_content(const proto::Stripe& stripe, const proto::ChunkDescriptor& descriptor) {
+  const proto::ChunkId& chunk_id = descriptor.chunk_id();
+  return is_chunk_of(stripe, chunk_id) &&
+         get_chunk(stripe, chunk_id.slot_index(), false).digest() ==
+             get_chunk(descriptor.stripe(), chunk_id.slot_index(), false).digest();
 }
 
 void clear_locations(proto::Stripe& stripe) {
@@ -39,7 +50,7 @@ proto::Stripe locate_chunks(proto::Stripe stripe, const std::vector<DescribedChu
   std::map<std::string_view, uint32_t> slots_by_primary_machine;
   for (const DescribedChunk& copy : copies) {
     const proto::ChunkId& chunk_id = copy.descriptor.chunk_id();
-    if (!is_chunk_of(stripe, chunk_id)) continue;
+    if (!has_recorded_content(stripe, copy.descriptor)) continue;
     proto::Chunk& chunk = get_mutable_chunk(stripe, chunk_id.slot_index(), chunk_id.is_secondary());
     const auto neighbor = slots_by_primary_machine.find(copy.machine);
     const bool shares_machine =
@@ -247,16 +258,19 @@ RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies, uint32_t epoc
     return std::tuple(copy.descriptor.chunk_id().is_secondary(), ~copy.descriptor.generation(),
                       copy.node_id);
   });
-  std::map<uint32_t, const proto::Stripe*, std::greater<>> records_by_version;
+  // By version and the digests of the primaries.
+  std::map<std::pair<uint32_t, std::string>, const proto::Stripe*, std::greater<>> records;
   uint64_t generation = 0;
   for (const DescribedChunk& copy : copies) {
     const proto::Stripe& record = copy.descriptor.stripe();
-    records_by_version.emplace(record.version(), &record);
+    std::string digests;
+    for (const proto::Slot& slot : record.slots()) digests += slot.primary().digest();
+    records.try_emplace({record.version(), std::move(digests)}, &record);
     generation = std::max({generation, record.generation(), copy.descriptor.generation()});
   }
   RecoveredStripe recovered;
-  for (const auto& [version, record] : records_by_version) {
-    if (version == 0 && prefers_erased_version && recovered.is_readable) break;
+  for (const auto& [key, record] : records) {
+    if (record->version() == 0 && prefers_erased_version && recovered.is_readable) break;
     proto::Stripe candidate = locate_chunks(*record, copies);
     if (recovered.stripe.slots().empty() ||
         count_readable_slots(candidate) > count_readable_slots(recovered.stripe)) {
@@ -267,7 +281,8 @@ RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies, uint32_t epoc
   }
   // `copies` may show no generation of the previous epoch, whose erasure versions must not recur.
   recovered.stripe.set_generation(
-      std::max(generation + kGenerationGap, epoch_number * kGenerationGap));
+      (std::max<uint64_t>((generation / kGenerationGap) + 1, epoch_number) * kGenerationGap) +
+      (epoch_number * kEpochGenerationCount % (kGenerationGap / 2)));
   return recovered;
 }
 

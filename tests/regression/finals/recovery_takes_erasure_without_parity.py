@@ -32,7 +32,7 @@ from harness.stored_deployment import (
 )
 
 ARCHIVE_PATH = REPOSITORY_DIRECTORY / "tests/fixtures/format-2/part_of_two_stripes.tar.xz"
-FIRST_PORT = 10840
+FIRST_PORT = 8800
 SAMPLE_NAMES = [f"S{index}" for index in range(14)]
 
 

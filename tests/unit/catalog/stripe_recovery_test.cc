@@ -61,6 +61,43 @@ TEST_F(StripeRecoveryTest, LaterEpochIssuesHigherGenerationsFromTheSameCopies) {
   }
 }
 
+TEST_F(StripeRecoveryTest, EpochsDifferWhenGenerationsAreAheadOfThem) {
+  constexpr uint64_t kGeneration = (10 << 20) + 3;
+  add_copy(stripe_, 0, false, 101, kGeneration);
+  const uint64_t first_generation = recover_stripe(copies_, 1).stripe.generation();
+  EXPECT_GT(first_generation, kGeneration + 500'000);
+  EXPECT_GT(recover_stripe(copies_, 2).stripe.generation(), first_generation + 4000);
+}
+
+TEST_F(StripeRecoveryTest, ContentsOfOneVersionAreNotMixed) {
+  proto::Stripe stale_stripe = make_erased_version();
+  for (const uint32_t index : {0, 4, 5, 6})
+    get_mutable_chunk(stale_stripe, index, false).set_digest("stale");
+  add_copy(stale_stripe, 0, false, 1);
+  add_copy(stale_stripe, 0, true, 2);
+  add_primaries(make_erased_version(), 7, 101);
+  const proto::Slot slot = recover_stripe(copies_).stripe.slots(0);
+  EXPECT_EQ(slot.primary().digest(), stripe_.slots(0).primary().digest());
+  EXPECT_EQ(slot.primary().node_id(), 101U);
+  EXPECT_EQ(slot.secondary().node_id(), 0U);
+}
+
+TEST_F(StripeRecoveryTest, RecordedLocationsLinkAnInterruptedErasure) {
+  proto::Manifest manifest = SyntheticBatch().make_manifest();
+  manifest.add_part_digests("digest");
+  proto::Stripe erased_stripe = stripe_;
+  erased_stripe.set_version(1);
+  for (uint32_t index = 0; index < 7; ++index) {
+    get_mutable_chunk(erased_stripe, index, false).set_node_id(101 + index);
+    if (index >= 3) get_mutable_chunk(erased_stripe, index, false).set_version(1);
+  }
+  for (uint32_t index = 0; index < 7; ++index)
+    add_copy(index == 3 ? erased_stripe : stripe_, index, false, 101 + index);
+  const RecoveredStripe recovered = recover_writer_stripe(copies_, {}, &manifest).parse_stripe();
+  EXPECT_TRUE(recovered.is_readable);
+  EXPECT_EQ(recovered.stripe.version(), 0U);
+}
+
 TEST_F(StripeRecoveryTest, SecondaryTakesItsContentFromItsOwnDescriptor) {
   proto::Stripe ingested = stripe_;
   get_mutable_chunk(ingested, 1, true).clear_digest();
