@@ -27,7 +27,7 @@ from regression.record.common import (
     try_command,
 )
 
-from harness import REPOSITORY_DIRECTORY, Cluster
+from harness import REPOSITORY_DIRECTORY, Cluster, wait_until
 from harness.literal_batches import COMMON_KEYS, write_literal_batch
 from harness.stored_deployment import (
     archive_deployment,
@@ -123,12 +123,12 @@ def check_promise(directory, exit_stack):
     names = (cluster.directory / "stale_chunks.txt").read_text().split()
     stale_paths = [cluster.directory / name for name in names]
     start_without_holders(cluster, stale_paths)
-    cluster.wait_for_chunks()
+    cluster.run_command("batches")
     if "--uncommitted" not in sys.argv:
         cluster.ingest_batch("week", "--commit")
     for name in WITHDRAWN_NAMES:
         cluster.run_command("withdraw", "--yes", name)
-        cluster.wait_for_chunks()
+        wait_until(lambda: cluster.get_status()["erasure"].get("pending_machines"))
     delete_etcd_data(cluster)
     stripe_index = stale_paths[0].name.split("-")[1]
     for path in list_chunk_files(cluster, f"*-{stripe_index}-*"):
