@@ -26,10 +26,26 @@ Status: open.
 
   Two records now also differ by their slots' kinds and group indexes, since equal cells can have another site group. `record/stale_chunk_without_writer_id.py`
   tests rule 1, and with `--same-sites --one-chunk` rule 2. `WriterIdSelectsTheContentOfAReissuedIndex` now needs a readable second content for an ambiguity.
-- **What remains.** A stale stripe of format 2 with at most 3 data slots can be readable from the 3 absent machines. If it also has the batch's sites, or the part is not committed,
-  the recovery still reports a loss. It keeps the chunks, and names the machines of each content. Stop those that missed the earlier recovery, and repeat it.
-  `record/stale_chunk_without_writer_id.py --same-sites` is expected to fail.
-  - The count cannot decide it. A complete stale stripe that `--allow-incomplete` has missed, as in W82, beside the right one after 3 losses
-    leaves the same chunks with the roles exchanged, and the recovery would return the former calls without a message.
-  - The manifest's `part_digests` cover whole input files. Checking one means decoding the part, and fails after any erasure. That was not built.
-- **Cost.** 9 bytes in each stripe record of a part, and 8 bytes per part in the manifest.
+- **Third fix.** A stale stripe with at most 3 data slots can be readable from the 3 absent machines. If it also had the batch's sites, or the part was not committed,
+  the recovery still reported a loss. `catalog/part_verification.h` now looks for proof:
+  1. Only the recorded stripe of a committed batch is erased, so a readable erased version is the batch's.
+  2. A part's event has its `file_digests`, which cover every record's site columns and cells. The recovery decodes the part with each combination
+     of the readable contents, and takes the one that reproduces them. The manifest's `part_digests` cannot serve, since they cover the input's spelling.
+
+  `record/stale_chunk_without_writer_id.py --same-sites` and `finals/stale_tiles_make_part_unrecoverable.py` test it. With `--degraded`, the stale content has more chunks than the right one.
+- **What remains.** A withdrawal has erased another stripe of the part, while the ambiguous one holds only tiles of other samples.
+  `finals/stale_tiles_make_part_unrecoverable.py --withdraw=A` is expected to fail. With `--repeat`, it checks that the refusal changes no chunk file,
+  and that a recovery without the stale chunks' machines restores the right calls. Nothing that is stored decides this case:
+
+  | Evidence | Why not |
+  |---|---|
+  | The digests in events and manifests | They all cover the erased cells, and none covers a single stripe |
+  | Chunk counts and secondaries | A complete stale stripe that `--allow-incomplete` has missed, as in W82, beside the right one after 3 losses leaves the same chunks with the roles exchanged |
+  | Generations and locations in the trailers | Every writer starts at generation 1, and an absent machine may have returned before the second placement |
+  | The nodes' fences | A chunk has no epoch number, and the next claim overwrites its node's |
+  | AC and AN in the site chunk | They are optional, and equal for other phases, exchanged calls or other FORMAT values |
+
+  By reading, the recovery also refuses if histories were merged after the commit, if a site group's chunks exceed 2 GiB, after 16 combinations,
+  or if the input's rlen is neither the stored span nor that of REF or END.
+- **Cost.** 9 bytes in each stripe record of a part, and 8 bytes per part in the manifest. A recovery reads a part with an ambiguous stripe in one thread:
+  with 26 stripes in a store of 0.9 GB, one run took 11 s, where those of small parts took 7 s.
