@@ -32,9 +32,10 @@ Status: open.
   2. A part's event has its `file_digests`, which cover every record's site columns and cells. The recovery decodes the part with each combination
      of the readable contents, and takes the one that reproduces them. The manifest's `part_digests` cannot serve, since they cover the input's spelling.
 
-  `record/stale_chunk_without_writer_id.py --same-sites` and `finals/stale_tiles_make_part_unrecoverable.py` test it. With `--degraded`, the stale content has more chunks than the right one.
+  `record/stale_chunk_without_writer_id.py --same-sites` and `finals/stale_tiles_make_part_unrecoverable.py` test it.
+  In `finals/erased_stripe_loses_to_stale_chunks.py --control`, the stale content has more readable slots, is decoded first, and is rejected.
 - **What remains.** A withdrawal has erased another stripe of the part, while the ambiguous one holds only tiles of other samples.
-  `finals/stale_tiles_make_part_unrecoverable.py --withdraw=A` is expected to fail. With `--repeat`, it checks that the refusal changes no chunk file,
+  `finals/stale_tiles_make_part_unrecoverable.py --withdraw=D` is expected to fail. With `--repeat`, it checks that the refusal changes no chunk file,
   and that a recovery without the stale chunks' machines restores the right calls. Nothing that is stored decides this case:
 
   | Evidence | Why not |

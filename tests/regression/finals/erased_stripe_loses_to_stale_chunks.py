@@ -5,7 +5,7 @@ the stripe index again, to a part with other calls. After the commit, the upgrad
 those machines return for a recovery that lacks 3 others. The erased version has no ingested digest,
 so it counts as a version of the stale stripe, which has more slots.
 
-With --control nothing is withdrawn, and the recovery reports the conflict.
+With --control nothing is withdrawn, and the file digests exclude the stale content.
 --write-fixture needs the programs of 727122b in $FIDELIS_BIN_DIRECTORY.
 """
 

@@ -1,13 +1,13 @@
 """P1, OPS11: a recovery restores a part of format 2 beside a readable stale stripe of its index.
 
 Under 727122b, a part's writer was killed, and 3 chunks remain of its stripe with the tiles of the
-samples C and D. A recovery without their machines issued the index again, to that part with other
+samples A to C. A recovery without their machines issued the index again, to that part with other
 calls. After the upgrade and the commit, those machines return for a recovery.
 
 --uncommitted  The commit follows the recovery.
---degraded     The part's own stripe has only 2 chunks, so the stale one is more complete.
---withdraw=C   The stripe is erased, and keeps the tile of D, which both writers had in common.
---withdraw=A   Only the part's other stripe is erased, so the file digests cannot be recomputed.
+--degraded     The part's own stripe has only 3 chunks, like the stale one.
+--withdraw=C   The stripe is erased, and keeps the tiles of A and B, which both writers share.
+--withdraw=D   Only the part's other stripe is erased, so the file digests cannot be recomputed.
 --repeat       A refusal must delete no chunk, and is repeated without the stale chunks' machines.
 --control      No stale chunk remains.
 
@@ -71,14 +71,14 @@ def write_fixture(cluster, directory):
         start_without_holders(cluster, stale_paths)
         cluster.run_command("admin", "recover-catalog")
 
-    def list_shortest_stripe():
+    def list_tile_stripe():
         paths = set(list_chunk_files(cluster, "*-1638?-?-primary-*")) - set(stale_paths)
         stripes = [
             [path for path in paths if path.name.split("-")[1] == stripe_index]
             for stripe_index in {path.name.split("-")[1] for path in paths}
         ]
         assert sorted(map(len, stripes)) == [5, 6]
-        return sorted(min(stripes, key=len), key=lambda path: path.name)
+        return sorted(max(stripes, key=len), key=lambda path: path.name)
 
     assign_fixed_ports(cluster, FIRST_PORT)
     cluster.start_cluster()
@@ -91,12 +91,12 @@ def write_fixture(cluster, directory):
     ingest_part(2, EXPECTED_CALLS | {"C": "0/1"}, check=False)
     failpoint_path.unlink(missing_ok=True)
     kill_all_machines(cluster)
-    stale_paths = list_shortest_stripe()[:3]
+    stale_paths = list_tile_stripe()[:3]
     for path in set(list_chunk_files(cluster, "*-1638?-*")) - set(stale_paths):
         path.unlink()
     recover_catalog(stale_paths)
     ingest_part(2, EXPECTED_CALLS)
-    assert list_shortest_stripe()[0].name == stale_paths[0].name, "the stripes have another order"
+    assert list_tile_stripe()[0].name == stale_paths[0].name, "the stripes have another order"
     cluster.wait_for_chunks()
     cluster.stop_cluster()
     (cluster.directory / "stale_chunks.txt").write_text(
