@@ -36,7 +36,8 @@ Status: open.
   In `finals/erased_stripe_loses_to_stale_chunks.py --control`, the stale content has more readable slots, is decoded first, and is rejected.
 - **What remains.** A withdrawal has erased another stripe of the part, while the ambiguous one holds only tiles of other samples.
   `finals/stale_tiles_make_part_unrecoverable.py --withdraw=D` is expected to fail. With `--repeat`, it checks that the refusal changes no chunk file,
-  and that a recovery without the stale chunks' machines restores the right calls. Nothing that is stored decides this case:
+  and that a recovery without the stale chunks' machines restores the right calls. After `--allow-incomplete` the chunks stay too, but a repeat changes nothing.
+  Nothing that is stored decides this case:
 
   | Evidence | Why not |
   |---|---|
