@@ -1,5 +1,8 @@
 #include "etcd/etcd_admin.h"
 
+#include <charconv>
+#include <ranges>
+
 #include "etcd/gateway_json.h"
 
 namespace fidelis {
@@ -10,6 +13,10 @@ using gateway::get_field;
 using gateway::get_integer;
 
 constexpr Duration kRequestTimeout = 2s;
+/// Short, because a probe delays the supervisor's next report.
+constexpr Duration kProbeTimeout = 500ms;
+/// "barrier" in base64. That key never exists.
+constexpr std::string_view kBarrierKey = "YmFycmllcg==";
 constexpr std::string_view kUrlScheme = "https://";
 
 uint64_t get_header_integer(const Json& response, std::string_view name) {
@@ -26,7 +33,36 @@ Status discard_response(const Result<Json>& response) {
   return response ? Status() : response.get_error();
 }
 
+/// `text` has Prometheus's text format.
+MemberMetrics parse_metrics(std::string_view text) {
+  constexpr std::string_view kReceivedPrefix = "etcd_network_peer_received_bytes_total{From=\"";
+  MemberMetrics metrics;
+  for (const auto range : std::views::split(text, '\n')) {
+    const std::string_view line(range.begin(), range.end());
+    const auto parse_value = [&](double& value) {
+      const std::string_view number = line.substr(line.rfind(' ') + 1);
+      std::from_chars(number.begin(), number.end(), value);
+    };
+    if (line.starts_with("etcd_disk_wal_fsync_duration_seconds_count ")) {
+      parse_value(metrics.fsync_count);
+    } else if (line.starts_with("etcd_disk_wal_fsync_duration_seconds_sum ")) {
+      parse_value(metrics.fsync_seconds);
+    } else if (line.starts_with(kReceivedPrefix)) {
+      uint64_t member_id = 0;
+      std::from_chars(line.begin() + kReceivedPrefix.size(), line.end(), member_id, 16);
+      parse_value(metrics.received_bytes[member_id]);
+    }
+  }
+  return metrics;
+}
+
 }  // namespace
+
+Result<std::string> EtcdAdmin::post_probe(const std::string& address, std::string_view path,
+                                          std::string body) {
+  HttpsClient& client = probe_clients_.try_emplace(address, address, tls_).first->second;
+  return client.post_request(path, std::move(body), kProbeTimeout);
+}
 
 Result<Json> EtcdAdmin::post_request(const std::string& address, std::string_view path,
                                      const Json& request) {
@@ -36,18 +72,26 @@ Result<Json> EtcdAdmin::post_request(const std::string& address, std::string_vie
 
 Result<MemberStatus> EtcdAdmin::get_status(const std::string& address) {
   const Json status = FIDELIS_TRY(post_request(address, "/v3/maintenance/status", Json::object()));
-  return MemberStatus{get_header_integer(status, "member_id"),
-                      get_integer<uint64_t>(status, "leader"),
-                      get_integer<uint64_t>(status, "dbSize"), get_field(status, "errors").dump(),
-                      status.value("isLearner", false)};
+  return MemberStatus{
+      get_header_integer(status, "member_id"),   get_integer<uint64_t>(status, "leader"),
+      get_integer<uint64_t>(status, "dbSize"),   get_field(status, "errors").dump(),
+      status.value("isLearner", false),          get_integer<uint64_t>(status, "raftTerm"),
+      get_integer<uint64_t>(status, "raftIndex")};
 }
 
 Result<Barrier> EtcdAdmin::commit_barrier(const std::string& address) {
-  // Deletes the key "barrier", which never exists.
   const Json response =
-      FIDELIS_TRY(post_request(address, "/v3/kv/deleterange", {{"key", "YmFycmllcg=="}}));
+      FIDELIS_TRY(post_request(address, "/v3/kv/deleterange", {{"key", kBarrierKey}}));
   return Barrier{get_header_integer(response, "cluster_id"),
                  get_header_integer(response, "raft_term")};
+}
+
+void EtcdAdmin::propose_barrier(const std::string& address) {
+  std::ignore = post_probe(address, "/v3/kv/deleterange", Json{{"key", kBarrierKey}}.dump());
+}
+
+Result<MemberMetrics> EtcdAdmin::read_metrics(const std::string& address) {
+  return parse_metrics(FIDELIS_TRY(post_probe(address, "/metrics", "")));
 }
 
 Result<std::vector<ListedMember>> EtcdAdmin::list_members(const std::string& address) {

@@ -139,6 +139,29 @@ void LocalMember::refresh_report() {
     report.set_last_term(has_log ? get_reported_wal().last_term : 0);
     report.set_last_index(has_log ? get_reported_wal().last_index : 0);
   });
+  sample_commits(status);
+  directory_.update_own_report([&](Report& report) {
+    const std::vector<float>& seconds = commit_monitor_.get_fsync_seconds();
+    report.mutable_fsync_seconds()->Assign(seconds.begin(), seconds.end());
+  });
+}
+
+void LocalMember::sample_commits(const MemberStatus& status) {
+  const auto is_slow_leader = [&](const auto& peer) {
+    const Report& report = peer.second.report;
+    return report.is_leader() && report.leader_id() == status.leader_id && has_slow_fsyncs(report);
+  };
+  if (status.leader_id == 0 || (status.leader_id != status.member_id &&
+                                std::ranges::none_of(directory_.list_peers(), is_slow_leader))) {
+    commit_monitor_ = {};
+    return;
+  }
+  if (!commit_monitor_.is_sample_due(directory_.get_time())) return;
+  Result<MemberMetrics> metrics = admin_.read_metrics(config_.client_address);
+  if (!metrics) return;
+  commit_monitor_.add_sample(status, std::move(*metrics), directory_.get_time());
+  // The next sample then shows a commit, or else whether this member's disk is the cause.
+  if (commit_monitor_.has_uncommitted_entries()) admin_.propose_barrier(config_.client_address);
 }
 
 bool LocalMember::has_log_entries(const proto::EtcdMember& member) const {
@@ -187,6 +210,13 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
     log_warning("the etcd member leads, but does not answer at client_address={}",
                 config_.client_address);
     stop_process();
+    return true;
+  }
+  // A transfer of the leadership would need a follower that has the whole log.
+  if (commit_monitor_.is_replication_blocked(membership, config_.election_timeout)) {
+    log_warning("the etcd member leads, but its entries reach no majority");
+    stop_process();
+    refresh_report();
     return true;
   }
   if (is_restart_due(reports)) {
@@ -381,6 +411,7 @@ void LocalMember::stop_process() {
   blocking_term_ = 0;
   rejoin_count_ = 0;
   leader_time_.reset();
+  commit_monitor_ = {};
 }
 
 Status LocalMember::move_data(const std::filesystem::path& source_directory,

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "etcd/commit_monitor.h"
 #include "etcd/etcd_admin.h"
 #include "etcd/etcd_process.h"
 #include "etcd/etcd_supervisor.h"
@@ -37,6 +38,7 @@ class LocalMember {
   /// Has the data from before a restart that the member missed, until it has been copied again.
   std::filesystem::path get_former_directory() const;
   void read_logs();
+  void sample_commits(const MemberStatus& status);
   /// Whether others follow this member, while its client port gives no status. Every transfer of
   /// the leadership needs that port, so no member can join until the process stops.
   bool is_unresponsive_leader(const std::vector<proto::SupervisorReport>& reports) const;
@@ -66,6 +68,7 @@ class LocalMember {
   const MemberStateListener report_state_;
 
   StartMonitor start_monitor_{config_, directory_};
+  CommitMonitor commit_monitor_;
   /// Runs while all members answer and none has seen an election.
   ConditionTimer bootstrap_timer_;
   ConditionTimer unresponsive_leader_timer_;

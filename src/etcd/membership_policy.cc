@@ -12,6 +12,10 @@ namespace {
 
 using Report = proto::SupervisorReport;
 
+constexpr float kSlowFsyncSeconds = 0.025F;
+/// The least ratio of the leader's fastest sample to the slowest sample of a faster follower.
+constexpr float kMinFsyncRatio = 4;
+
 auto get_rank(const Report& report) {
   return std::tuple(report.has_data(), report.last_term(), report.last_index(),
                     std::string_view(report.candidate().peer_address()));
@@ -126,6 +130,35 @@ bool is_better_leader(const Report& own_report, const std::vector<Report>& repor
              [&](const Report& report) {
                return report.is_leader() && report.healthy_voter_count() < usable_count;
              });
+}
+
+bool has_slow_fsyncs(const Report& report) {
+  return report.fsync_seconds_size() == kFsyncSampleCount &&
+         std::ranges::min(report.fsync_seconds()) > kSlowFsyncSeconds;
+}
+
+const proto::EtcdMember* select_faster_leader(const Report& leader,
+                                              const std::vector<Report>& reports) {
+  if (!has_slow_fsyncs(leader)) return nullptr;
+  const float limit_seconds = std::ranges::min(leader.fsync_seconds()) / kMinFsyncRatio;
+  const proto::EtcdMember* successor = nullptr;
+  float successor_seconds = limit_seconds;
+  int faster_count = 0;
+  for (const Report& report : reports) {
+    const auto* member = find_member(leader.membership(), report.candidate().supervisor_address());
+    if (member == nullptr || member->is_learner() ||
+        report.fsync_seconds_size() != kFsyncSampleCount)
+      continue;
+    const float seconds = std::ranges::max(report.fsync_seconds());
+    if (seconds < limit_seconds) ++faster_count;
+    // A successor with fewer links could lose the leadership again (is_better_leader).
+    if (seconds < successor_seconds &&
+        report.healthy_voter_count() >= leader.healthy_voter_count()) {
+      successor = member;
+      successor_seconds = seconds;
+    }
+  }
+  return faster_count > count_voters(leader.membership()) / 2 ? successor : nullptr;
 }
 
 bool is_newer_membership(const proto::Membership& offered, const proto::Membership& current) {

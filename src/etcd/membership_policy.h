@@ -52,6 +52,18 @@ bool can_vote(const proto::SupervisorReport& report);
 bool is_better_leader(const proto::SupervisorReport& own_report,
                       const std::vector<proto::SupervisorReport>& reports);
 
+/// The size of a complete SupervisorReport.fsync_seconds.
+inline constexpr int kFsyncSampleCount = 3;
+
+/// Whether each of the sender's latest samples is slow enough to limit the rate of commits.
+bool has_slow_fsyncs(const proto::SupervisorReport& report);
+
+/// Returns the voter that is to lead instead of the sender of `leader`, or null. There is one only
+/// if the leader's fsyncs are slow, and those of a majority of the voters are several times faster.
+/// `reports` are those of the healthy members. The result points into `leader`.
+const proto::EtcdMember* select_faster_leader(const proto::SupervisorReport& leader,
+                                              const std::vector<proto::SupervisorReport>& reports);
+
 /// Whether `offered` replaces `current`.
 bool is_newer_membership(const proto::Membership& offered, const proto::Membership& current);
 

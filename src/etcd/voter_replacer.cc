@@ -55,7 +55,11 @@ Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
   FIDELIS_TRY(resign_without_standby(admin, assessment));
   FIDELIS_TRY(resign_for_joining_member(admin, assessment));
   const auto change = plan_membership_change(assessment.members, assessment.standbys);
-  if (!change) return std::ssize(assessment.members) > kVoterCount;
+  if (!change) {
+    // Last, so that a transfer that keeps failing blocks no replacement.
+    FIDELIS_TRY(resign_with_slow_disk(admin, assessment));
+    return std::ssize(assessment.members) > kVoterCount;
+  }
   // Only the majorities of two consecutive memberships are sure to intersect (RevisionQuorum).
   if (!directory_.is_membership_adopted()) return true;
   // A standby at the address of a revoked host is refused until the members have restarted.
@@ -195,6 +199,24 @@ Status VoterReplacer::resign_for_joining_member(EtcdAdmin& admin, const Assessme
   join_timer_ = {};
   if (FIDELIS_TRY(admin.commit_barrier(config_.client_address)).term > blocking_term) return {};
   return resign_leadership(admin, assessment, "a joining member cannot move the leader");
+}
+
+/// Every commit waits for the leader's fsync, but only for the fastest of the followers'.
+Status VoterReplacer::resign_with_slow_disk(EtcdAdmin& admin, const Assessment& assessment) {
+  if (directory_.get_time() < next_slow_disk_transfer_time_) return {};
+  auto peers = directory_.list_peers();
+  std::vector<proto::SupervisorReport> reports;
+  for (const MemberHealth& health : assessment.members) {
+    if (health.is_healthy && !health.is_revoked)
+      reports.push_back(peers[health.member.candidate().supervisor_address()].report);
+  }
+  const proto::SupervisorReport own_report = directory_.get_own_report();
+  const proto::EtcdMember* successor = select_faster_leader(own_report, reports);
+  if (successor == nullptr) return {};
+  next_slow_disk_transfer_time_ = directory_.get_time() + kTakeoverDelay;
+  FIDELIS_TRY(apply_change(admin, {MembershipChange::Kind::kMoveLeader, *successor}));
+  return make_error(ErrorCode::kUnavailable, "this machine's disk is slow: fsync_seconds=[{:.3f}]",
+                    fmt::join(own_report.fsync_seconds(), ", "));
 }
 
 Status VoterReplacer::resign_leadership(EtcdAdmin& admin, const Assessment& assessment,

@@ -47,6 +47,7 @@ class VoterReplacer {
   Status resign_unreachable_leadership(EtcdAdmin& admin, const Assessment& assessment);
   Status resign_without_standby(EtcdAdmin& admin, const Assessment& assessment);
   Status resign_for_joining_member(EtcdAdmin& admin, const Assessment& assessment);
+  Status resign_with_slow_disk(EtcdAdmin& admin, const Assessment& assessment);
   /// Moves the leadership to the first healthy follower, if any, and then fails with `reason`.
   Status resign_leadership(EtcdAdmin& admin, const Assessment& assessment,
                            std::string_view reason) const;
@@ -61,6 +62,8 @@ class VoterReplacer {
   ConditionTimer takeover_timer_;
   ConditionTimer handover_timer_;
   ConditionTimer join_timer_;
+  /// etcd drops proposals during a transfer, so a failed one is not repeated at once.
+  TimePoint next_slow_disk_transfer_time_ = directory_.get_time();
   mutable Mutex mutex_;
   std::set<std::string> drained_machines_ FIDELIS_GUARDED_BY(mutex_);
   /// Since when check_voters() has found a member unreachable, by supervisor address. A replaced

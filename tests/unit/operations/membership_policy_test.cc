@@ -225,6 +225,26 @@ TEST(Replacement, DeadVoterIsRemovedBeforeADrainedOne) {
   EXPECT_EQ(plan_membership_change(members, {}).value().member.member_id(), 5);
 }
 
+TEST(Takeover, SlowLeaderResignsOnlyIfAMajorityIsFaster) {
+  std::vector<Report> reports = make_reports(std::vector<uint64_t>(kVoterCount, kCommittedIndex));
+  Report& leader = reports[0];
+  const auto set_samples = [&](int index, const std::vector<float>& seconds) {
+    reports[index].mutable_fsync_seconds()->Assign(seconds.begin(), seconds.end());
+  };
+  for (int index = 0; index < kVoterCount; ++index) {
+    *leader.mutable_membership()->mutable_members(index)->mutable_candidate() =
+        reports[index].candidate();
+    set_samples(index, {0.1F, 0.001F, 0.001F});
+  }
+  set_samples(0, {0.3F, 0.3F, 0.3F});
+  for (int index = 1; index <= 3; ++index) set_samples(index, {0.002F, 0.002F, 0.002F});
+  EXPECT_EQ(select_faster_leader(leader, reports), nullptr);
+  set_samples(4, {0.001F, 0.001F, 0.001F});
+  EXPECT_EQ(select_faster_leader(leader, reports), &leader.membership().members(4));
+  set_samples(0, {5, 5, 0.02F});
+  EXPECT_EQ(select_faster_leader(leader, reports), nullptr);
+}
+
 TEST(Takeover, FollowerReplacesOnlyALeaderWithTooFewVotingCoordinators) {
   std::vector<Report> reports = make_reports(std::vector<uint64_t>(kVoterCount, kCommittedIndex));
   Report& follower = reports[1];
