@@ -7,4 +7,4 @@ Status: fixed.
 - **Cause.** A short number counts as a name only in a context that denotes a sample, and a colon did not link a key with its value.
 - **Fix.** It does, and any value of `SM:` counts.
 - **Test.** `finals/read_group_keeps_numeric_name.py`.
-- **Cost.** None.
+- **Cost.** A line such as `normal: 17`, where 17 is a count, is hidden once a sample 17 is withdrawn.

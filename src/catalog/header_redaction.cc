@@ -133,7 +133,8 @@ bool is_individual_key(std::string_view key) {
   constexpr auto kWords = std::to_array<std::string_view>(
       {"sample", "samplename", "sampleid", "sm", "individual", "subject", "participant", "patient",
        "donor", "proband", "child", "father", "mother", "parent", "sibling", "tumor", "normal"});
-  if (key.ends_with(':')) key.remove_suffix(1);
+  key = key.substr(0, key.find_last_not_of(" =:\"'") + 1);
+  if (key.ends_with(" per sample")) return false;
   std::string words;
   for (const char character : key.substr(key.find_last_of(" #<,;[\"") + 1)) {
     const auto byte = static_cast<uint8_t>(character);
@@ -155,14 +156,14 @@ bool is_sample_argument(std::string_view text, std::string_view name) {
   const std::string_view prefix = text.substr(0, name.data() - text.data());
   const std::string_view suffix = text.substr(prefix.size() + name.size());
   const std::string_view command = prefix.substr(0, prefix.find_last_of(" ="));
-  const bool starts_file_name = prefix.find_last_of(" =/,[\"") + 1 == prefix.size();
-  const std::string_view value_rest = suffix.substr(0, suffix.find_first_of(" /,;\">]"));
+  const bool starts_file_name = prefix.find_last_of(" =/,[(\"'") + 1 == prefix.size();
+  const std::string_view value_rest = suffix.substr(0, suffix.find_first_of(" /,;\"'>])}"));
   if (std::ranges::any_of(kOptions, [&](auto option) { return command.ends_with(option); }))
     return true;
   const bool ends_value = value_rest.empty() || value_rest == ".";
   // A read group's tabs are often written as backslash and t, which joins its words.
   if (prefix.ends_with("SM:")) return true;
-  if (ends_value && prefix.ends_with(':') && is_individual_key(prefix)) return true;
+  if (ends_value && is_individual_key(prefix)) return true;
   if (!starts_file_name) return false;
   return (ends_value && is_individual_key(command)) ||
          std::ranges::any_of(kExtensions, [&](auto extension) {

@@ -61,12 +61,12 @@ class SampleParser final : public TableParser {
   }
 
   Status parse_row(const TableRow& row) override {
+    const TableHeader& header = row.header;
+    const size_t index = FIDELIS_TRY(find_sample_column(header));
     // The last skipped line is the header.
     const std::vector<std::string> lines = std::exchange(skipped_lines_, {});
     for (size_t line_index = 0; line_index + 1 < lines.size(); ++line_index)
-      ignore_title(lines[line_index], row.separator);
-    const TableHeader& header = row.header;
-    const size_t index = FIDELIS_TRY(find_sample_column(header));
+      ignore_title(lines[line_index], row.separator, index);
     table_.names.push_back(FIDELIS_TRY(get_required_cell(row, index, "sample")));
     // If the header lacks its last name and not its first, the sample is one cell to the left.
     if (row.row_name) ignore_other_name(index == 0 ? *row.row_name : row.cells[index - 1]);
@@ -122,13 +122,16 @@ class SampleParser final : public TableParser {
 
   /// `title` may be a row that a sort moved above the header, or one of a concatenated list that
   /// has no header and another separator.
-  void ignore_title(std::string_view title, char row_separator) {
-    for (const char separator : {row_separator, ',', ';', ' '}) {
+  void ignore_title(std::string_view title, char row_separator, size_t sample_index) {
+    for (const char separator : {row_separator, '\t', ',', ';', ' '}) {
       const Result<TableCells> cells = split_cells(title, separator);
       if (!cells) continue;
-      for (const std::string& cell : *cells) {
-        ignore_name(cell);
-        if (separator != row_separator) break;
+      for (size_t index = 0; index < cells->size(); ++index) {
+        if (index == 0 || index == sample_index) {
+          ignore_name((*cells)[index], /*max_count=*/SIZE_MAX);
+        } else if (separator == row_separator && separator != ' ') {
+          ignore_name((*cells)[index]);
+        }
       }
     }
   }
@@ -137,8 +140,8 @@ class SampleParser final : public TableParser {
     if (name != table_.names.back()) ignore_name(name);
   }
 
-  void ignore_name(const std::string& name) {
-    if (!name.empty() && table_.ignored_names.size() < kMaxIgnoredNameCount &&
+  void ignore_name(const std::string& name, size_t max_count = kMaxIgnoredNameCount) {
+    if (!name.empty() && table_.ignored_names.size() < max_count &&
         std::ranges::count(table_.ignored_names, name) == 0)
       table_.ignored_names.push_back(name);
   }
