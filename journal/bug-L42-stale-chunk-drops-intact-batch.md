@@ -29,6 +29,7 @@ Status: open.
 - **Third fix.** A stale stripe with at most 3 data slots can be readable from the 3 absent machines. If it also had the batch's sites, or the part was not committed,
   the recovery still reported a loss. `catalog/part_verification.h` now looks for proof:
   1. Only the recorded stripe of a committed batch is erased, so a readable erased version is the batch's.
+     If another content has more readable slots, the recovery refuses ([L53](bug-L53-ambiguous-stripe-takes-interrupted-erasure.md)).
   2. A part's event has its `file_digests`, which cover every record's site columns and cells. The recovery decodes the part with each combination
      of the readable contents, and takes the one that reproduces them. The manifest's `part_digests` cannot serve, since they cover the input's spelling.
 

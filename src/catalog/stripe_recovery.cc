@@ -214,7 +214,13 @@ std::vector<proto::Stripe> list_readable_candidates(const std::vector<DescribedC
   }
   if (!erased_copies.empty()) {
     const auto [stripe, is_readable] = recover_stripe(std::move(erased_copies), epoch_number, true);
-    if (is_readable && stripe.version() != 0) return {stripe};
+    if (is_readable && stripe.version() != 0) {
+      // A content with more readable slots may be the origin of an interrupted erasure, whose
+      // parity is incomplete. It may also be stale, so neither is a candidate.
+      if (count_readable_slots(recover_stripe(copies).stripe) > count_readable_slots(stripe))
+        return {};
+      return {stripe};
+    }
   }
   std::vector<proto::Stripe> candidates;
   for (std::vector<DescribedChunk>& group : group_by_origin(std::move(ingested_copies))) {

@@ -98,6 +98,24 @@ TEST_F(StripeRecoveryTest, RecordedLocationsLinkAnInterruptedErasure) {
   EXPECT_EQ(recovered.stripe.version(), 0U);
 }
 
+TEST_F(StripeRecoveryTest, ErasedCandidateNeedsTheMostReadableSlots) {
+  proto::Stripe stale_stripe = stripe_;
+  for (uint32_t index = 0; index < 7; ++index)
+    get_mutable_chunk(stale_stripe, index, false).set_digest("stale");
+  proto::Stripe erased_stripe = stripe_;
+  erased_stripe.set_version(1);
+  for (uint32_t index = 3; index < 7; ++index)
+    get_mutable_chunk(erased_stripe, index, false).set_version(1);
+  add_primaries(stale_stripe, 4, 1);
+  add_primaries(stripe_, 7, 101);
+  for (uint32_t index = 3; index < 7; ++index) {
+    add_copy(erased_stripe, index, false, 101 + index);
+    const SerializedStripe recovered = recover_writer_stripe(copies_, {});
+    EXPECT_TRUE(recovered.is_ambiguous);
+    EXPECT_EQ(recovered.candidates.size(), index == 6 ? 1U : 0U) << "index=" << index;
+  }
+}
+
 TEST_F(StripeRecoveryTest, SecondaryTakesItsContentFromItsOwnDescriptor) {
   proto::Stripe ingested = stripe_;
   get_mutable_chunk(ingested, 1, true).clear_digest();
