@@ -108,7 +108,14 @@ Ranges = dict[str, list[tuple[int, int]]]
 SpanVersions = dict[int, int]
 KeyVersions = dict[str, tuple[int, bool]]
 PinnedSnapshot = tuple[
-    list[str], str, dict[str, list[int]], list[str], dict[str, str], SpanVersions, KeyVersions
+    list[str],
+    str,
+    dict[str, list[int]],
+    list[str],
+    dict[str, str],
+    SpanVersions,
+    KeyVersions,
+    list[float],
 ]
 
 class RowIndex:

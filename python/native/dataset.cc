@@ -24,7 +24,7 @@ using PlainExtents =
 using PlainSnapshot =
     std::tuple<std::vector<std::string>, std::string, std::map<std::string, std::vector<uint32_t>>,
                std::vector<std::string>, std::map<std::string, std::string>,
-               decltype(PinnedSnapshot::span_versions), KeyVersions>;
+               decltype(PinnedSnapshot::span_versions), KeyVersions, std::vector<double>>;
 
 struct DatasetIndex : RowIndex {
   /// The listed samples that `batch_names` have, after reading their file.
@@ -127,13 +127,14 @@ void bind_dataset(nb::module_& module) {
       .def_ro("key_names", &DatasetIndex::key_names)
       .def_ro("computed_array_names", &DatasetIndex::computed_array_names)
       .def_ro("batch_names", &DatasetIndex::batch_names)
-      .def_prop_ro("snapshot",
-                   [](const DatasetIndex& index) {
-                     const auto& [contig_order, sample_digest, info_key_batches, batch_names,
-                                  ploidy_ranges, span_versions, key_versions] = index.snapshot;
-                     return PlainSnapshot(contig_order, sample_digest, info_key_batches,
-                                          batch_names, ploidy_ranges, span_versions, key_versions);
-                   })
+      .def_prop_ro(
+          "snapshot",
+          [](const DatasetIndex& index) {
+            const auto& [contig_order, sample_digest, info_key_batches, batch_names, ploidy_ranges,
+                         span_versions, key_versions, site_sizes] = index.snapshot;
+            return PlainSnapshot(contig_order, sample_digest, info_key_batches, batch_names,
+                                 ploidy_ranges, span_versions, key_versions, site_sizes);
+          })
       .def_ro("sample_names", &DatasetIndex::sample_names);
   module.def("index_rows", run_index);
   module.def("read_row_chunk", read_row_chunk);

@@ -104,6 +104,27 @@ void add_stored_shapes(const ScanSnapshot& snapshot, const RowBlock& block, Stor
   }
 }
 
+/// As add_stored_shapes(), for only the biallelic records, whose cells a split row has unchanged.
+void add_biallelic_shapes(const ScanSnapshot& snapshot, const RowBlock& block,
+                          StoredShapes& shapes) {
+  for (size_t batch_index = 0; batch_index < shapes.size(); ++batch_index) {
+    const SiteBlock& sites = *block.batches[batch_index].sites;
+    std::span<const FieldColumn> columns;
+    if (snapshot.batches[batch_index].withdrawn_sample_count > 0) {
+      columns = block.batches[batch_index].cells.columns;
+    }
+    for (size_t site_index = 0; site_index < sites.format_indexes.size(); ++site_index) {
+      if (sites.allele_counts[site_index] != 2) continue;
+      for (const RecordField& field : sites.get_format(site_index)) {
+        const auto column = std::ranges::find(columns, field.field_id, &FieldColumn::field_id);
+        FieldShape& united = shapes[batch_index][field.field_id];
+        united = unite_shapes(united,
+                              column == columns.end() ? field.shape : column->shapes[site_index]);
+      }
+    }
+  }
+}
+
 uint32_t find_max_assumed_ploidy(const proto::Manifest& manifest) {
   uint32_t ploidy = 0;
   for (const proto::PloidyZone& zone : manifest.ploidy_zones()) {
@@ -171,10 +192,11 @@ bool has_string_vectors(const ArrayKey& key) {
          key.type != "Float";
 }
 
-/// Sets the extents of the FORMAT keys whose cells were not read.
+/// Sets the extents of the FORMAT keys whose cells were not read. `unchanged_shapes` covers the
+/// records whose cells a row may have without remapping.
 void infer_format_extents(const View& view, const ArraySchema& schema, const StoredShapes& shapes,
-                          uint32_t assumed_ploidy, NamedExtents& extents) {
-  const RowForm row_form = view.plan.matrix->row_form;
+                          const StoredShapes& unchanged_shapes, uint32_t assumed_ploidy,
+                          NamedExtents& extents) {
   FieldShape genotype_shape = find_genotype_shape(view, shapes, extents.allele_count);
   genotype_shape.value_count = std::max(genotype_shape.value_count, assumed_ploidy);
   for (const ArrayKey& key : schema.keys) {
@@ -193,8 +215,8 @@ void infer_format_extents(const View& view, const ArraySchema& schema, const Sto
       const auto remapped_count = static_cast<uint32_t>(
           count_remapped_values(field.dependence, extents.allele_count, ploidy));
       if (shape.type != ValueType::kAbsent && remapped_count > 0) {
-        shape.value_count =
-            std::max(remapped_count, row_form == RowForm::kSplit ? 0 : shape.value_count);
+        const uint32_t unchanged_count = unchanged_shapes[batch_index][field_id].value_count;
+        shape.value_count = std::max(remapped_count, std::min(shape.value_count, unchanged_count));
       }
       FieldShape& united = extents.keys[schema.keys[index].array_name].shape;
       united = unite_shapes(united, shape);
@@ -413,13 +435,28 @@ Status check_span_versions(const ScanSnapshot& snapshot, const PinnedSnapshot& p
   return {};
 }
 
+/// Whether `options` names an INFO key of Type String, which may hold nearly all of the site bytes.
+bool selects_string_info_key(const ScanSnapshot& snapshot, const ViewOptions& options) {
+  if (!options.includes_info || !options.info_key_names) return false;
+  return std::ranges::any_of(snapshot.batches, [&](const ScanBatch& batch) {
+    return std::ranges::any_of(batch.manifest->info_keys(), [&](const proto::KeyDefinition& key) {
+      return key.type() == "String" &&
+             std::ranges::count(*options.info_key_names, key.name()) > 0 &&
+             std::ranges::count(kRequiredInfoKeyNames, key.name()) == 0;
+    });
+  });
+}
+
 /// Runs the scan of `sites`, and sets the chunks and the extents of its keys. These get the array
-/// names of `full_schema`, because a name depends on the other keys.
+/// names of `full_schema`, because a name depends on the other keys. `biallelic_shapes` is
+/// measured only for RowForm::kSplit.
 Result<StoredShapes> measure_sites(const View& sites, const ArraySchema& full_schema,
-                                   RowChunker chunker, RowIndex& index) {
+                                   RowChunker chunker, RowIndex& index,
+                                   StoredShapes& biallelic_shapes) {
   const ArraySchema schema(sites.plan);
   StoredShapes shapes;
   for (const BatchMapping& batch : sites.plan.batches) shapes.emplace_back(batch.fields.size());
+  biallelic_shapes = shapes;
   ArrayExtents extents = NamedExtents().select_keys(schema);
   FIDELIS_TRY(sites.scan->run_scan<MeasuredBlock>(
       [&](RowBlock& block) { return measure_block(schema, std::move(block)); },
@@ -428,6 +465,8 @@ Result<StoredShapes> measure_sites(const View& sites, const ArraySchema& full_sc
         if (measured.extents.row_count == 0) return Status();
         extents.add_extents(measured.extents);
         add_stored_shapes(sites.scan->get_snapshot(), measured.block, shapes);
+        if (sites.plan.matrix->row_form == RowForm::kSplit)
+          add_biallelic_shapes(sites.scan->get_snapshot(), measured.block, biallelic_shapes);
         chunker.add_rows(sites.plan.contig_indexes[measured.block.contig_index],
                          measured.columns.sites->positions);
         return Status();
@@ -482,13 +521,19 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
   ScanRequest site_request = request;
   site_request.batch_names = index.batch_names;
   ViewOptions site_options = make_site_options(options, schema);
+  StoredShapes biallelic_shapes;
   const auto scan_sites = [&]() -> Result<StoredShapes> {
     const View sites =
         FIDELIS_TRY(open_pinned_view(client, site_request, site_options, index.snapshot));
     sites.scan->set_stop_token(stop_token);
+    index.snapshot.stored_site_sizes.clear();
+    for (size_t batch_index = 0; batch_index < sites.plan.batches.size(); ++batch_index) {
+      index.snapshot.stored_site_sizes.push_back(
+          sites.scan->estimate_stored_site_size(batch_index));
+    }
     return measure_sites(
         sites, schema, RowChunker(request.regions, view.plan.header.contig_names, chunk_row_count),
-        index);
+        index, biallelic_shapes);
   };
   StoredShapes shapes = FIDELIS_TRY(scan_sites());
   std::vector<std::string> names = list_revealing_fields(view, shapes, index.extents.allele_count);
@@ -502,6 +547,7 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
   }
 
   infer_format_extents(view, schema, shapes,
+                       options.row_form == RowForm::kSplit ? biallelic_shapes : shapes,
                        FIDELIS_TRY(find_max_assumed_ploidy(client, request, view)), index.extents);
   if (const auto keys = list_oversized_keys(schema, index.extents); !keys.empty()) {
     NamedExtents extents = index.extents;
@@ -537,7 +583,10 @@ Result<View> open_pinned_view(ScanClient& client, ScanRequest request, const Vie
                       view.get_error().message);
   }
   if (!view) return view;
-  FIDELIS_TRY(check_view_memory(*view, options));
+  // A chunk's sites may be larger than the dataset's mean because of annotations that it omits.
+  std::span<const double> max_site_sizes = snapshot.stored_site_sizes;
+  if (selects_string_info_key(view->scan->get_snapshot(), options)) max_site_sizes = {};
+  FIDELIS_TRY(check_view_memory(*view, options, max_site_sizes));
   PinnedSnapshot current = pin_snapshot(*view);
   if (current.sample_digest != snapshot.sample_digest) {
     return Error{ErrorCode::kConflict, "a selected sample or batch has been withdrawn"};

@@ -55,6 +55,8 @@ struct PinnedSnapshot {
   std::map<uint32_t, uint32_t> span_versions;
   /// For ScanRequest.
   KeyVersions key_versions;
+  /// By batch, Scan::estimate_stored_site_size() of all indexed rows.
+  std::vector<double> stored_site_sizes;
 };
 
 struct RowIndex {

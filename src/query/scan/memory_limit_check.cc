@@ -65,7 +65,8 @@ uint64_t estimate_site_column_size(double site_count, double stored_site_bytes) 
 
 }  // namespace
 
-Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMemory& memory) {
+Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMemory& memory,
+                          std::span<const double> max_site_sizes) {
   uint64_t sample_count = 0;
   uint64_t sample_bytes = 0;
   uint64_t degraded_bytes = 0;
@@ -74,7 +75,9 @@ Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMe
   SampleMemory degraded_memory = memory;
   degraded_memory.field_bytes += memory.degraded_field_bytes;
   for (size_t index = 0; const ScanBatch& batch : scan.get_snapshot().batches) {
-    const double stored_site_bytes = scan.estimate_stored_site_size(index);
+    double stored_site_bytes = scan.estimate_stored_site_size(index);
+    if (index < max_site_sizes.size())
+      stored_site_bytes = std::min(stored_site_bytes, max_site_sizes[index]);
     const uint64_t site_count = scan.estimate_site_count(index++);
     if (site_count == 0) continue;
     ++batch_count;

@@ -33,7 +33,9 @@ inline constexpr SampleMemory kCarrierSampleMemory = {210, 70, 0, true};
 inline constexpr SampleMemory kCallSampleMemory = {200, 400, 0, true};
 
 /// Checks a user's limit before `scan` runs. The default limit passes, because the process has 4
-/// times as much. Errors: kInvalidArgument, which names the least limit.
-Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMemory& memory);
+/// times as much. `max_site_sizes` caps Scan::estimate_stored_site_size() by batch index.
+/// Errors: kInvalidArgument, which names the least limit.
+Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMemory& memory,
+                          std::span<const double> max_site_sizes = {});
 
 }  // namespace fidelis

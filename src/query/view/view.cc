@@ -71,12 +71,14 @@ Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOption
   return view;
 }
 
-Status check_view_memory(const View& view, const ViewOptions& options) {
+Status check_view_memory(const View& view, const ViewOptions& options,
+                         std::span<const double> max_site_sizes) {
   if (!options.reads_records) return {};
   if (!options.reads_cells())
-    return check_memory_limit(*view.scan, view.memory_limit_bytes, {0, 0});
+    return check_memory_limit(*view.scan, view.memory_limit_bytes, {0, 0}, max_site_sizes);
   return check_memory_limit(*view.scan, view.memory_limit_bytes,
-                            options.returns_arrays ? kArraySampleMemory : kRecordSampleMemory);
+                            options.returns_arrays ? kArraySampleMemory : kRecordSampleMemory,
+                            max_site_sizes);
 }
 
 Result<View> plan_view(ScanClient& client, ScanRequest request, const ViewOptions& options) {

@@ -26,7 +26,8 @@ Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOption
 
 /// The two steps of open_view(), for a caller that must distinguish their errors.
 Result<View> plan_view(ScanClient& client, ScanRequest request, const ViewOptions& options);
-Status check_view_memory(const View& view, const ViewOptions& options);
+Status check_view_memory(const View& view, const ViewOptions& options,
+                         std::span<const double> max_site_sizes = {});
 
 struct OutputOptions {
   /// "-" is stdout.
