@@ -15,6 +15,8 @@ Status: fixed.
   | 300 of the same | 100; 20 | `view` | 80; 72 | 87; 78 |
 
 - **Tried.** A minimum of 256 KiB: the 60 batches took 93 MiB at 64M. No fixed term per batch: the 300 took 92 MiB at 64M.
+- **Correction.** The first version added all site columns to constants that were fitted to whole peaks, site columns included. It refused
+  the 128M of M2's test (131M), which a full test run showed. The fixed 32 MiB now include the first 4 MiB.
 - **Tests.** `test_view_of_many_annotated_batches` and `test_view_of_many_batches_holds_the_least_limit_that_it_names` in
   `tests/python/test_memory_limit.py`.
 - **Cost.** Below 12M per batch, annotated pages are decoded in more parts: the 60 batches take 13 s at 64M instead of 3. A long query of

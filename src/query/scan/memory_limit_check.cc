@@ -8,6 +8,8 @@ namespace fidelis {
 namespace {
 
 constexpr uint64_t kProcessBytes = 32 << 20;
+/// The part of kProcessBytes for site columns, which the peaks of its fit included.
+constexpr uint64_t kIncludedSiteColumnBytes = 4 << 20;
 /// A header may define many more fields than a record has.
 constexpr uint64_t kMaxFieldCount = 5;
 /// A region, its two edges, and its copy with context.
@@ -98,6 +100,7 @@ Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMe
       scan.count_regions() * kRegionBytes,
       request.listed_region_count * (request.shard ? kShardedRegionBytes : kListedRegionBytes));
   const uint64_t region_count = std::max(scan.count_regions(), request.listed_region_count);
+  site_column_bytes -= std::min(site_column_bytes, kIncludedSiteColumnBytes);
   const uint64_t fixed_bytes = kProcessBytes + region_bytes + site_column_bytes;
   const uint64_t size_bytes = fixed_bytes + static_cast<uint64_t>(degraded_bytes * kDegradedFactor);
   if (size_bytes <= limit_bytes || fixed_bytes + sample_bytes <= kMinProcessLimitBytes ||
