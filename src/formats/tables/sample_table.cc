@@ -126,8 +126,9 @@ class SampleParser final : public TableParser {
     for (const char separator : {row_separator, '\t', ',', ';', ' '}) {
       const Result<TableCells> cells = split_cells(title, separator);
       if (!cells) continue;
+      // Without a header, the samples are the first column, or in PLINK's files the second.
       for (size_t index = 0; index < cells->size(); ++index) {
-        if (index == 0 || index == sample_index) {
+        if (index <= 1 || index == sample_index) {
           ignore_name((*cells)[index], /*max_count=*/SIZE_MAX);
         } else if (separator == row_separator && separator != ' ') {
           ignore_name((*cells)[index]);
