@@ -17,3 +17,4 @@ Status: fixed.
   each on an overloaded machine, it took 25 s with a limit of 600 bytes, and 25 s with losses in both directions. With losses of only
   the received packets it took 20 s, and the leader stayed.
 - **Cost.** One request for metrics per second on the leader. The member returns as a follower; if it is elected again, writes stall again until the next stop.
+  With several such machines that is likely ([H100](bug-H100-etcd-leadership-returns-to-faulty-voter.md)).

@@ -49,6 +49,7 @@ Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
     FIDELIS_TRY(adopt_unsupervised_leadership(admin));
     return false;
   }
+  was_leader_ = true;
   FIDELIS_TRY(publish_members(admin));
   const Assessment assessment = assess_candidates();
   FIDELIS_TRY(resign_unreachable_leadership(admin, assessment));
@@ -81,10 +82,12 @@ Status VoterReplacer::adopt_unsupervised_leadership(EtcdAdmin& admin) {
   const auto successor = std::ranges::find_if(members, [](const MemberHealth& health) {
     return health.is_healthy && !health.member.is_learner();
   });
-  if (successor == members.end() || std::ranges::any_of(members, &MemberHealth::is_leader) ||
+  if (was_leader_ || successor == members.end() ||
+      std::ranges::any_of(members, &MemberHealth::is_leader) ||
       successor->member.candidate().supervisor_address() != config_.supervisor_address) {
     supervised_time_ = directory_.get_time();
   }
+  was_leader_ = false;
   if (is_recent(supervised_time_)) return {};
   return take_leadership(admin);
 }

@@ -59,6 +59,8 @@ class VoterReplacer {
   PeerDirectory& directory_;
   /// When this supervisor last had no reason to take the leadership.
   TimePoint supervised_time_ = directory_.get_time();
+  /// Whether the local member has led since the last check for an unsupervised leader.
+  bool was_leader_ = false;
   ConditionTimer takeover_timer_;
   ConditionTimer handover_timer_;
   ConditionTimer join_timer_;

@@ -56,3 +56,16 @@ def find_etcd_leader(cluster: Cluster) -> str:
     return wait_until(
         lambda: next(filter(is_leader, list_voters(cluster)), ""), description="an etcd leader"
     )
+
+
+def move_etcd_leader(cluster: Cluster, machine: str) -> None:
+    """Repeats the transfer of the leadership until the member on `machine` leads."""
+
+    def try_transfer() -> bool:
+        if status := call_etcd(cluster, machine, "maintenance/status"):
+            request = {"targetID": status["header"]["member_id"]}
+            leader = find_etcd_leader(cluster)
+            call_etcd(cluster, leader, "maintenance/transfer-leadership", request)
+        return find_etcd_leader(cluster) == machine
+
+    wait_until(try_transfer, description=f"the etcd leader on {machine=}")
