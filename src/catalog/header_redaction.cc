@@ -157,10 +157,11 @@ bool is_sample_argument(std::string_view text, std::string_view name) {
   const std::string_view suffix = text.substr(prefix.size() + name.size());
   const std::string_view command = prefix.substr(0, prefix.find_last_of(" ="));
   const bool starts_file_name = prefix.find_last_of(" =/,[(\"'") + 1 == prefix.size();
-  const std::string_view value_rest = suffix.substr(0, suffix.find_first_of(" /,;\"'>])}"));
+  const std::string_view value_rest = suffix.substr(0, suffix.find_first_of(" /,;\">]"));
   if (std::ranges::any_of(kOptions, [&](auto option) { return command.ends_with(option); }))
     return true;
-  const bool ends_value = value_rest.empty() || value_rest == ".";
+  const std::string_view word_rest = value_rest.substr(0, value_rest.find_first_of("')}"));
+  const bool ends_value = word_rest.empty() || word_rest == ".";
   // A read group's tabs are often written as backslash and t, which joins its words.
   if (prefix.ends_with("SM:")) return true;
   if (ends_value && is_individual_key(prefix)) return true;

@@ -462,11 +462,12 @@ Result<StoredShapes> measure_sites(const View& sites, const ArraySchema& full_sc
       [&](RowBlock& block) { return measure_block(schema, std::move(block)); },
       [&](const MeasuredBlock& measured) {
         pin_span_versions(sites.scan->get_snapshot(), measured.block, index.snapshot);
-        if (measured.extents.row_count == 0) return Status();
-        extents.add_extents(measured.extents);
+        // Also without rows: block boundaries vary, and each scan must cover the same records.
         add_stored_shapes(sites.scan->get_snapshot(), measured.block, shapes);
         if (sites.plan.matrix->row_form == RowForm::kSplit)
           add_biallelic_shapes(sites.scan->get_snapshot(), measured.block, biallelic_shapes);
+        if (measured.extents.row_count == 0) return Status();
+        extents.add_extents(measured.extents);
         chunker.add_rows(sites.plan.contig_indexes[measured.block.contig_index],
                          measured.columns.sites->positions);
         return Status();

@@ -10,6 +10,7 @@ HEADER_LINES = [
     '##inputs={"sample": "4711"}',
     "##arguments=Namespace(threads=2, sample='4711')",
     "##note=contaminated (sample:4711)",
+    "##input=4711(1).bam",
 ]
 
 

@@ -1,0 +1,11 @@
+# S56: a dataset's shape showed a withdrawn sample's width in a filtered record
+
+Status: fixed.
+
+- **Found by** a model that reviewed the fix of D66, which extended it to split rows.
+- **Symptom.** With `apply_filters` and a pending erasure, `call_AD` had the withdrawn sample's 7 values instead of 2, in 20 of 100 openings.
+- **Cause.** The opening skipped a block whose records were all filtered, and block boundaries depend on timing. Its first scan could miss the long vector,
+  so the second did not read that field's cells, and took its stored width.
+- **Fix.** Each scan measures the records of all blocks.
+- **Test.** `finals/split_dataset_reveals_filtered_width.py`.
+- **Cost.** A remaining sample's long vector in a filtered record now always widens the dataset, as it did in some openings.
