@@ -9,3 +9,4 @@ Status: fixed.
 - **Fix.** Each scan measures the records of all blocks.
 - **Test.** `finals/split_dataset_reveals_filtered_width.py`.
 - **Cost.** A remaining sample's long vector in a filtered record now always widens the dataset, as it did in some openings.
+  In the review, a rejected record of 60 alleles widened PL from 3 to 1,830 values, also under `non_reference`. All 420 datasets equaled `read()`.

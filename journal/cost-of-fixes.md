@@ -14,7 +14,7 @@ records had the same digest in all 8 runs.
 All ranges overlap. The queries are short, have one user, and read new batches without withdrawals. So this says nothing of
 uneven traffic, real disks, or the correction of earlier batches, whose costs are in the files of W13, W26 and W29.
 
-## All fixes
+## Most fixes
 
 The same benchmark, three times for each commit, alternately:
 
@@ -28,3 +28,15 @@ The same benchmark, three times for each commit, alternately:
 Only the genome's ranges do not overlap. Each commit's digests were the same in its three runs, but those of the gene and the genome
 differ between the commits. In a generated batch of 512 samples and 3,705 records, only 3,281 AF values and 2 QUAL values differed,
 such as 105370 against 105369.8: 727122b rounded floats ([W41](bug-W41-floats-rounded-in-text.md)). The benchmark's own records were not compared.
+
+## All fixes
+
+| Each run | 727122b | ed5b519 | Ratio of the medians |
+|---|---|---|---|
+| Ingest, s | 10.92, 8.84, 8.11 | 9.16, 8.83, 8.54 | 1.00 |
+| Gene, ms | 69.7, 70.3, 70.5 | 66.9, 70.5, 68.4 | 0.97 |
+| Genome, ms | 55.3, 56.5, 53.0 | 54.8, 56.2, 55.7 | 1.01 |
+| Lookup, ms | 46.0, 48.1, 40.9 | 42.4, 44.2, 44.0 | 0.96 |
+
+All ranges overlap, and the digests behave as above. The host was busier: 727122b itself took about 1.4 times as long as before. So this does not
+refute the genome's 1.14.

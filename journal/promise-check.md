@@ -323,3 +323,21 @@ No limit, workload or seed was changed to make a run pass; the same records were
 with 150 s of faults each, on 13, 7, 22 (66 nodes) and 24 machines. None had a violation, and each reported all 30
 altered records. A reader who had not written the checker reviewed its last correction: it widens the bounds only
 for a read that overlaps a batch's withdrawal.
+
+## After the fixes of 0.2.0
+
+One model wrote a new recorder and checker, and another ran them on ed5b519. Neither wrote a fix. Up to 3 machines at a time had process, network,
+disk and data faults of 40 kinds; the two runs of 400 nodes drew all of them. No run was repeated.
+
+| Cluster | Seconds | Faults | Whole-cluster outages | Reads equal to the model | Reads failed beside a withdrawal, in an outage | Other commands | Violations |
+|---|---|---|---|---|---|---|---|
+| 400 nodes on 100 machines | 420 | 64 | 0 | 11,738 | 65, 0 | 755 | 0 |
+| The same | 100 | 51 | 0 | 3,162 | 27, 0 | 275 | 0 |
+| 9 machines | 420 | 68 | 8 | 6,111 | 39, 253 | 788 | 0 |
+| 24 machines | 420 | 72 | 8 | 5,561 | 37, 327 | 701 | 0 |
+
+The checker reported each of 33 or 34 alterations of every record. The slowest read took 21 s, beside two disks with a latency of 4 s.
+
+It covers only biallelic SNPs in batches of up to 500 samples. It checks an erasure by status and file names, and not after a recovery. It accepts
+a running query that finishes on its snapshot after a withdrawal, and any concurrent withdrawal as the cause of a shard's failure.
+A `--commit` that lost to `--abort` said only "unknown stripe" 8 times, with the right outcome.

@@ -1,8 +1,11 @@
 """WDR7: a short numeric name remains after a quoted or parenthesized attribute for an individual.
 
 Another batch's header names the withdrawn sample 4711 in JSON, in a Python repr and in parentheses.
-The control has `sample="4711"`.
+The control has `sample="4711"`. With --nested it is in a JSON list, in escaped JSON, and before a
+colon.
 """
+
+import sys
 
 from regression.interfaces.common import run_reproducer, write_vcf
 
@@ -12,6 +15,13 @@ HEADER_LINES = [
     "##note=contaminated (sample:4711)",
     "##input=4711(1).bam",
 ]
+if "--nested" in sys.argv:
+    sys.argv.remove("--nested")
+    HEADER_LINES = [
+        '##inputs={"samples": ["4711"]}',
+        r'##escaped="{\"sample\": \"4711\"}"',
+        "##note=sample 4711: contaminated",
+    ]
 
 
 def check_promise(cluster, directory, is_control):
