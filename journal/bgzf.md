@@ -92,7 +92,7 @@ CPU time and size against libdeflate's level 6, for 20 MB of generated text in B
 | 4,000 samples, GT | 1.3, 1.08 | 2.3, 1.15 | 10.2, 1.48 | 11.1, 1.48 | 1.6, 1.43 |
 
 The default stays at level 4: compressed text is written to be kept, and igzip's files exceed the limit of 1.12 by far.
-Whoever asks for level 1 wants speed, so that level became igzip 2. [D38](bug-D38-compressed-export-varies.md) undid that,
+Whoever asks for level 1 wants speed, so that level became igzip 2. [D38](bugs/D38-compressed-export-varies.md) undid that,
 because its output varies.
 
 ## Sampled counts

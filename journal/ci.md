@@ -121,7 +121,7 @@ What remains:
 - The timeout of a client's write, 30 s for most, includes its own stalls.
 - Some regression scripts show their bug by a duration, so a stall that long fails them. H69's limit is 10 s per scan; on one core
   its slowest scan took 0.6 s. `repeated_part_keeps_earlier_expiry.py` has 8 s of slack, and `cancelled_arrow_reader_blocks_interpreter.py` a limit of 5 s.
-- The failures of the end date test and the growth test have not recurred ([T7](bug-T7-intermittent-tests.md)).
+- The failures of the end date test and the growth test have not recurred ([T7](bugs/T7-intermittent-tests.md)).
 - `test_expired_attempt_frees_its_samples_and_cannot_commit` failed once outside these runs, at a load
   of 450, and its message was lost. 160 repetitions of its steps did not fail.
 

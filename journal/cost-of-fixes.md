@@ -27,7 +27,7 @@ The same benchmark, three times for each commit, alternately:
 
 Only the genome's ranges do not overlap. Each commit's digests were the same in its three runs, but those of the gene and the genome
 differ between the commits. In a generated batch of 512 samples and 3,705 records, only 3,281 AF values and 2 QUAL values differed,
-such as 105370 against 105369.8: 727122b rounded floats ([W41](bug-W41-floats-rounded-in-text.md)). The benchmark's own records were not compared.
+such as 105370 against 105369.8: 727122b rounded floats ([W41](bugs/W41-floats-rounded-in-text.md)). The benchmark's own records were not compared.
 
 ## All fixes
 

@@ -33,7 +33,7 @@ Wrong first version: contigs that only a withdrawn batch defined were dropped be
 boundary. They are now dropped after it.
 
 If the withdrawn batch had set the order of the contigs, shards still had each row once, but their concatenation
-was no longer in the order of a whole scan. That is fixed as [W50](bug-W50-shard-order-after-batch-withdrawal.md).
+was no longer in the order of a whole scan. That is fixed as [W50](bugs/W50-shard-order-after-batch-withdrawal.md).
 
 ## The digest
 

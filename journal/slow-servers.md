@@ -2,7 +2,7 @@
 
 A server that is short of CPU sends its keepalives late. Every layer had a fixed limit for that: 250 ms for a majority of
 votes, 2 s for the nodes' fences and for the access list, 4 s for a connection, and 5 s or 30 s for a coordinator call. Each
-retry met the same limit, so [H30](bug-H30-starved-coordinators-fail-scans.md) and [H40](bug-H40-starved-nodes-fail-scans.md)
+retry met the same limit, so [H30](bugs/H30-starved-coordinators-fail-scans.md) and [H40](bugs/H40-starved-nodes-fail-scans.md)
 failed scans although every server was advancing.
 
 ## The decision

@@ -50,7 +50,7 @@ uint64_t estimate_long_name_bytes(const ScanBatch& batch, const SampleMemory& me
 
 /// Returns what a batch's sites take at any limit: a compressed page, and the decoded rows with
 /// their overhead. `stored_site_bytes` is Scan::estimate_stored_site_size(). The constants are
-/// fitted to the peaks in journal/bug-M24-many-batches-exceed-limit.md.
+/// fitted to the peaks in journal/bugs/M24-many-batches-exceed-limit.md.
 uint64_t estimate_site_column_size(double site_count, double stored_site_bytes) {
   constexpr double kBatchBytes = 128 << 10;
   constexpr double kPageSiteCount = 4096;

@@ -23,7 +23,7 @@ struct SampleMemory {
   double degraded_field_bytes = 0;
 };
 
-// Fitted to the peaks in journal/bug-M14-low-limit-is-exceeded.md, and those of D50 and M23.
+// Fitted to the peaks in journal/bugs/M14-low-limit-is-exceeded.md, and those of D50 and M23.
 inline constexpr SampleMemory kBlockSampleMemory = {70, 240, 170};
 inline constexpr SampleMemory kRecordSampleMemory = {190, 380, 190, false, 5.5, 110};
 inline constexpr SampleMemory kArraySampleMemory = {320, 300, 200, false, 5.5};

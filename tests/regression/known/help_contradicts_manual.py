@@ -1,6 +1,6 @@
 """The help text contradicts the manual.
 
-These are the cases of journal/bug-D15-documents-contradict-each-other.md that a script can check.
+These are the cases of journal/bugs/D15-documents-contradict-each-other.md that a script can check.
 """
 
 from common import run_reproducer

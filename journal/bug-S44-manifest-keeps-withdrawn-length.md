@@ -1,46 +1,0 @@
-# S44: The manifest keeps a withdrawn sample's FORMAT/LEN as a site chunk's greatest end
-
-Status: open. It is fixed but for the three cases under "What remains".
-
-- **Found by** a model that compared the promises with those of 727122b. It is the remainder of [S15](bug-S15-span-keeps-withdrawn-length.md).
-- **How it showed.** After a complete erasure, a reader who requested the manifest computed the erased LEN 4321 from
-  `SiteSpan.max_end`: at most one value for each span of a site chunk, without the sample's name. The slots of a region's plan,
-  the region in a failed scan's message, and the nodes' commit records of the batch and of each part depended on it too.
-- **Cause.** Plans need a bound of each chunk's ends, and used the exact one. No erasure rewrites a manifest.
-- **Fix.** In a batch that defines FORMAT/LEN, `round_max_ends()` rounds `max_end - last_position` up to a power of two of at least
-  65,536. A part's writer rounds its description, and the coordinator rounds a manifest before it stores it, and again when it
-  loads it, which covers earlier stores. The bound only grows, and the site chunk's pages decide which records a region has.
-  The formats are the same. Stripe records, the recovery and the content digest do not use `max_end`.
-- **What remains.**
-
-  | Case | What it reveals | To whom |
-  |---|---|---|
-  | The withdrawn block ends over 65,536 bases after the start of its span's last record | That distance within a factor of 2, unless a remaining record gives the same bound. Below that distance, the bound does not depend on the block | A modified client, or a failed scan's message |
-  | A batch or a part that an earlier version stored | The exact end, in the catalog's stored manifest and the commit records | Whoever reads the servers' disks |
-  | Until the erasure | Each record's stored span, which is its greatest LEN | A modified client |
-
-- **Options** that were examined in the code and not built:
-
-  | Option | Why not |
-  |---|---|
-  | Round up to the start of a later site chunk | The next chunk starts a few bases after the last record, so the bound would show whether an ordinary block crosses that start. A part's writer does not know the other parts' chunks |
-  | Round up to a multiple of a constant | It shows the same for a chunk that ends just before a multiple |
-  | An unlimited bound, always or for long blocks | Regions would be planned and granted such chunks from their whole contig, for good. For long blocks alone, it still shows that there was one |
-  | Let the erasure rewrite the manifest | That ends the first two cases, but the commit records, the recovery and running queries all need a manifest that can be replaced |
-  | Let nodes shorten the spans until the erasure | The other samples' tiles are on other nodes |
-
-- **Workaround.** Run `wait` after a withdrawal. For a long block, export the remaining samples, withdraw the batch and ingest
-  them again. Readers then get no former manifest; the nodes' commit records keep it.
-- **Tests.** `access/manifest_keeps_withdrawn_length.py` and `access/commit_records_keep_withdrawn_length.py`, also with `--parts`,
-  fail without the fix. `PlanningTest.ExactStoredBlockEndIsRoundedInPlansAndManifestParts` covers an earlier manifest. The second
-  script with `--long-block` or `--earlier-store`, and `known/nodes_send_withdrawn_length_until_erasure.py`, are expected to fail.
-  In one comparison, 4 queries of each of 111 regions, with blocks of up to 3,000,000 bases, gave the same output with and without
-  the fix: before a withdrawal, before its erasure and after it.
-- **Cost.** In such a batch, with or without a withdrawal, a region also plans, is granted and searches the site groups that end up
-  to 65,536 bases before it, or up to twice as far as their longest record reaches. For 100 samples and 60,000 records in 10 site
-  groups, in 3 alternating runs on a loaded machine, the mean of 100 `view` commands of 1,000 bases was:
-
-  | The records cover | Before | After |
-  |---|---|---|
-  | 120,000 bases | 37, 38 and 42 ms | 37, 40 and 43 ms |
-  | 6,000,000 bases | 38, 33 and 33 ms | 35, 40 and 41 ms |

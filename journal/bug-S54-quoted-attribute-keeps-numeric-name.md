@@ -1,11 +1,0 @@
-# S54: another batch's header kept `{"sample": "4711"}`
-
-Status: fixed.
-
-- **Found by** a model that reviewed the fix of [S52](bug-S52-read-group-keeps-numeric-name.md).
-- **Symptom.** That line, `sample='4711'` and `(sample:4711)` outlived the withdrawal of 4711.
-- **Cause.** Only one character could link a key with its value, and single quotes and parentheses ended no value.
-- **Fix.** Any run of spaces, quotes, colons and equal signs links them, and those characters end a value. A count "per sample" is no name.
-- **Review.** The first version no longer hid `4711(1).bam`, which is corrected. [S57](bug-S57-json-list-keeps-numeric-name.md) remains.
-- **Test.** `finals/quoted_attribute_keeps_numeric_name.py`.
-- **Cost.** As for S52.

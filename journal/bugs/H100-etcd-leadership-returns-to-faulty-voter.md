@@ -1,0 +1,15 @@
+# H100: etcd's leadership passes among voters that lose their large packets
+
+Status: open.
+
+- **Found by** a model that reviewed the fix of [H98](H98-etcd-leader-drops-large-packets.md).
+- **Symptom.** The first 3 voters lose the packets of over 1,500 bytes that they send, and one of them leads. On an overloaded machine,
+  an ingest failed with a timeout in 3 of 4 runs, and took 48 s in the other.
+- **Cause.** The leader's supervisor stops its member. To rejoin, the member needs a new term, so `fence_former_state` moves the
+  leadership to the first follower. If that machine has the fault too, writes stall for another 12 to 14 s, and its rejoin repeats this.
+- **Avoidance.** Correct the MTU, or stop the machines that log "its entries reach no majority". Then repeat the command.
+- **Options,** none implemented, because each changes how every member rejoins:
+  - A random successor can be faulty too, and members that return together would no longer share one transfer.
+  - The election after the stop could count as the new term. That needs a proof that its winner knows nothing of the member's log.
+  - Reports could name a recent stop, and successors without one be preferred. Each faulty voter could still lead once.
+- **Test.** `finals/etcd_leadership_returns_to_faulty_voter.py`.

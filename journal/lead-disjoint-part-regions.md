@@ -1,3 +1,0 @@
-# Lead: `check_disjoint_regions` compares only site group spans
-
-Confirmed on real processes, and fixed as [D17](bug-D17-commit-accepts-nested-part.md).
