@@ -1,0 +1,28 @@
+#include "cluster/topology.h"
+
+namespace fidelis {
+
+void Topology::set_rack(const std::string& machine, const std::string& rack) {
+  if (get_rack(machine) == rack) return;
+  if (const auto previous = racks_by_machine_.extract(machine)) {
+    const auto entry = machines_by_rack_.find(previous.mapped());
+    entry->second.erase(machine);
+    if (entry->second.empty()) machines_by_rack_.erase(entry);
+  }
+  if (rack.empty()) return;
+  racks_by_machine_.emplace(machine, rack);
+  machines_by_rack_[rack].insert(machine);
+}
+
+std::string_view Topology::get_rack(std::string_view machine) const {
+  const auto entry = racks_by_machine_.find(machine);
+  return entry == racks_by_machine_.end() ? std::string_view() : entry->second;
+}
+
+bool Topology::is_same_rack(std::string_view first_machine, std::string_view second_machine) const {
+  if (first_machine == second_machine) return true;
+  const std::string_view rack = get_rack(first_machine);
+  return !rack.empty() && rack == get_rack(second_machine);
+}
+
+}  // namespace fidelis
