@@ -7,15 +7,13 @@
 #include <string>
 
 #include "base/time.h"
+#include "cluster/fault_policy.h"
 #include "model/epoch_fence.h"
 
 // How a catalog is compared with the records on the nodes, as pure functions.
 // docs/catalog-protocol.md has the invariants.
 
 namespace fidelis {
-
-/// The cluster tolerates this many lost machines.
-inline constexpr size_t kToleratedLossCount = 3;
 
 /// Orders states of the catalog, also across recoveries.
 struct CatalogPosition {
