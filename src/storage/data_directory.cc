@@ -76,7 +76,7 @@ Result<uint64_t> establish_identity(const std::filesystem::path& directory,
                     kDataDirectoryFormat.version, cluster_id, node_id, disk_id);
     if (const Status status = write_file_atomically(path, append_checksum_line(lines)); !status) {
       if (!has_own_identity || stored->format_version == 1) return status.get_error();
-      // Version 2 needs no migration, so a full or read-only disk can serve until a later start.
+      // Only version 1 is migrated, so a full or read-only disk can serve until a later start.
       log_warning("cannot raise the directory's format_version: {}", status.get_error().message);
     }
   }
