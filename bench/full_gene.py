@@ -53,7 +53,13 @@ def ingest_streamed_batch(store: LoadedStore, batch_index: int) -> None:
     threads = f"--threads={max(2, len(os.sched_getaffinity(0)) // INGEST_COUNT + 1)}"
     command = [*store.cohort.get_generate_command(batch_index), "-Ou", threads]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
-        options = [f"--batch=batch-{batch_index}", threads, "--memory-limit=4G", "-"]
+        options = [
+            f"--batch=batch-{batch_index}",
+            threads,
+            "--memory-limit=4G",
+            "--commit-at-eof",
+            "-",
+        ]
         store.cluster.run_command("ingest", *options, stdin=generator.stdout, timeout=None)
     if generator.returncode != 0:
         raise RuntimeError(f"exit code {generator.returncode} from {command}")

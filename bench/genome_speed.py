@@ -133,14 +133,14 @@ def make_cohort(sample_count: int, row_count: float, key_count: int) -> Cohort:
     return dataclasses.replace(cohort, site_count=site_count, gene_count=gene_count)
 
 
-def ingest_part(cohort: Cohort, cluster: Cluster, part_count: int, index: int) -> None:
+def ingest_part(cohort: Cohort, version: Version, part_count: int, index: int) -> None:
     first, end = (cohort.gene_count * part // part_count for part in (index, index + 1))
     threads = f"--threads={max(4, len(os.sched_getaffinity(0)) // part_count)}"
     genes = [f"--gene-index={first}", f"--written-genes={end - first}"]
-    options = [f"--part={index + 1}/{part_count}"] if part_count > 1 else []
+    options = [f"--part={index + 1}/{part_count}"] if version.name != "release" else []
     command = [*cohort.get_generate_command(0), *genes, threads, "-Ou"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
-        cluster.run_command(
+        version.cluster.run_command(
             "ingest", "--batch=a", threads, *options, "-", stdin=generator.stdout, timeout=None
         )
 
@@ -151,8 +151,8 @@ def load_batch(cohort: Cohort, part_count: int, version: Version) -> None:
     if int(cluster.get_status()["batch_count"]) == 0:
         part_count = 1 if version.name == "release" else min(part_count, cohort.gene_count)
         with ThreadPoolExecutor(part_count) as executor:
-            list(executor.map(partial(ingest_part, cohort, cluster, part_count), range(part_count)))
-        if part_count > 1:
+            list(executor.map(partial(ingest_part, cohort, version, part_count), range(part_count)))
+        if version.name != "release":
             cluster.run_command("ingest", "--batch=a", "--commit", timeout=None)
     cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks(timeout=36000)

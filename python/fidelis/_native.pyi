@@ -155,6 +155,7 @@ def ingest_batch(
     unlisted: str | None,
     callable_path: str | None,
     part: tuple[int, int] | None,
+    commits_at_eof: bool,
     /,
 ) -> tuple[int, int, bool]: ...
 def commit_ingest(connection: Connection, batch_name: str, /) -> tuple[int, int, bool]: ...

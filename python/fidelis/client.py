@@ -213,12 +213,14 @@ class Client:
         unlisted: Unlisted | None = None,
         callable: FilePath | None = None,
         part: tuple[int, int] | None = None,
+        commit_at_eof: bool = False,
     ) -> IngestResult:
         """Stores VCF or BCF files as one batch. The return is the acknowledgment.
 
         `unlisted` declares what the samples are at a site that the files lack, and the BED file
         `callable` limits "reference". `part=(i, n)` stores the files as part i of n, counted from
-        1, which is invisible until `commit_ingest`.
+        1, which is invisible until `commit_ingest`. A pipe must be a part, unless `commit_at_eof`
+        commits whatever it delivers.
         """
         files = [paths] if isinstance(paths, str | os.PathLike) else paths
         file_names = [get_path_text(path) for path in files]
@@ -233,6 +235,7 @@ class Client:
                 unlisted,
                 convert_path(callable),
                 part,
+                commit_at_eof,
             )
         )
 

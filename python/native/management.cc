@@ -29,13 +29,15 @@ nb::tuple run_ingest(const Connection& connection, const std::string& batch_name
                      const Names& paths, const std::optional<Names>& position_fields,
                      bool allows_reused_names, const std::optional<std::string>& unlisted,
                      const std::optional<std::string>& callable_path,
-                     const std::optional<std::pair<int64_t, int64_t>>& part_numbers) {
+                     const std::optional<std::pair<int64_t, int64_t>>& part_numbers,
+                     bool commits_at_eof) {
   std::optional<IngestPart> part;
   if (part_numbers) part = {part_numbers->first, part_numbers->second};
   const auto ingester = std::make_shared<Ingester>(
       connection.session, IngestOptions{.batch_name = batch_name,
                                         .paths = paths,
                                         .part = part,
+                                        .commits_at_eof = commits_at_eof,
                                         .position_fields = position_fields,
                                         .allows_reused_names = allows_reused_names,
                                         .unlisted = take_value(parse_unlisted(unlisted)),
@@ -123,7 +125,7 @@ size_t run_gene_import(const Connection& connection, const std::string& path) {
 
 void bind_management(nb::module_& module) {
   module.def("ingest_batch", run_ingest, nb::arg(), nb::arg(), nb::arg(), nb::arg().none(),
-             nb::arg(), nb::arg().none(), nb::arg().none(), nb::arg().none());
+             nb::arg(), nb::arg().none(), nb::arg().none(), nb::arg().none(), nb::arg());
   module.def("commit_ingest", commit_ingest);
   module.def("abort_ingest", abort_ingest);
   module.def("list_samples", fetch_samples);

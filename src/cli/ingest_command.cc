@@ -209,8 +209,13 @@ void add_part_options(CLI::App& command, IngestArguments& arguments) {
                                          "Make the batch visible once all parts are finished");
   CLI::Option* abort = command.add_flag("--abort", arguments.aborts_parts,
                                         "Discard the parts of an uncommitted batch");
+  command
+      .add_flag("--commit-at-eof", arguments.options.commits_at_eof,
+                "Commit what a pipe delivers, even if its producer fails; --part 1/1 is safer")
+      ->excludes("--part");
   commit->excludes(abort);
-  for (const char* name : {"FILE", "--part", "--position-fields", "--unlisted", "--callable"}) {
+  for (const char* name :
+       {"FILE", "--part", "--commit-at-eof", "--position-fields", "--unlisted", "--callable"}) {
     command.get_option(name)->excludes(commit)->excludes(abort);
   }
   command.parse_complete_callback([&command, commit, abort] {

@@ -1,5 +1,8 @@
 #include "ingest/ingest_options.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstdlib>
 
@@ -37,11 +40,29 @@ Status check_range(std::string_view name, uint64_t value, uint64_t min_value, ui
                     min_value, max_value);
 }
 
+/// Does not open `path`, which would block on a FIFO.
+Status check_not_pipe(const std::string& path) {
+  struct stat status{};
+  // The reader reports a path that cannot be opened.
+  if ((path == "-" ? fstat(STDIN_FILENO, &status) : stat(path.c_str(), &status)) != 0) return {};
+  if (!S_ISFIFO(status.st_mode) && !S_ISSOCK(status.st_mode) && !S_ISCHR(status.st_mode)) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "{} is a pipe or another stream, whose end does not show whether its producer failed; "
+      "nothing was read. Either ingest it with `--part 1/1`, and run `fidelis ingest --batch NAME "
+      "--commit` once the producer has exited with 0, or pass `--commit-at-eof` to commit whatever "
+      "arrives (in Python: part=(1, 1) and commit_ingest(), or commit_at_eof=True)",
+      path == "-" ? "stdin" : path);
+}
+
 }  // namespace
 
 Result<IngestOptions> complete_options(IngestOptions options) {
   if (options.thread_count == 0) options.thread_count = get_cpu_count();
   if (options.part) FIDELIS_TRY(check_part_number(options.part->number, options.part->count));
+  if (!options.part && !options.commits_at_eof) {
+    for (const std::string& path : options.paths) FIDELIS_TRY(check_not_pipe(path));
+  }
   if (options.position_fields && options.position_fields->empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the list of position fields is empty");
   }

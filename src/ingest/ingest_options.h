@@ -23,6 +23,9 @@ struct IngestOptions {
   std::vector<std::string> paths;
   /// Stores `paths` as one part of the batch, which stays invisible until commit_parts().
   std::optional<IngestPart> part;
+  /// Accepts a pipe in `paths` without `part`. It is off by default because the output of a failed
+  /// producer can end like a complete one; see journal/bugs/L56-pipe-commits-partial-batch.md.
+  bool commits_at_eof = false;
   /// The FORMAT keys that the position-major layout holds; absent for all of them. Listing only GT
   /// stores about 45% fewer bytes. It is off by default because region scans of the other fields
   /// then read sample-major chunks, and repair reads a whole stripe for one chunk. Use it for data
@@ -50,7 +53,8 @@ struct IngestOptions {
 };
 
 /// Returns `options` with the defaults that do not depend on the batch filled in.
-/// Errors: kInvalidArgument for a value out of range; those of creating a spill file.
+/// Errors: kInvalidArgument for a value out of range, or for a pipe without `part` or
+/// `commits_at_eof`; those of creating a spill file.
 Result<IngestOptions> complete_options(IngestOptions options);
 
 /// Each unit of `write_window` is divided between several stripes, which are each written to that

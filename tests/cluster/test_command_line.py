@@ -23,7 +23,9 @@ VCF_TEXT = (
 @pytest.fixture(scope="module")
 def store(start_module_cluster):
     cluster = start_module_cluster()
-    cluster.run_command("ingest", "--batch=first", "-", input=VCF_TEXT.format(sample="A"))
+    cluster.run_command(
+        "ingest", "--batch=first", "--commit-at-eof", "-", input=VCF_TEXT.format(sample="A")
+    )
     return cluster
 
 
@@ -96,7 +98,9 @@ def test_lost_output_fails_the_command(store, command, redirection):
 @pytest.mark.parametrize("redirection", ["2>/dev/full", "2>&-"])
 def test_lost_diagnostics_do_not_change_the_exit_code(store, redirection):
     text = VCF_TEXT.format(sample="A")
-    ingest = run_with_redirection(store, redirection, "ingest", "--batch=first", "-", input=text)
+    ingest = run_with_redirection(
+        store, redirection, "ingest", "--batch=first", "--commit-at-eof", "-", input=text
+    )
     assert ingest.returncode == 0
     assert run_with_redirection(store, redirection, "view", "-s", "unknown").returncode == 1
 

@@ -91,7 +91,7 @@ def test_region_finds_a_deletion_that_starts_in_an_earlier_site_group(store, wri
 @pytest.mark.parametrize("output_type", ["v", "z", "u"])
 def test_stdin_is_read_in_every_format(store, cohort_path, output_type, tmp_path):
     content = run_program("bcftools", "view", f"-O{output_type}", cohort_path, text=False).stdout
-    store.run_command("ingest", "--batch=piped", "-", input=content, text=False)
+    store.run_command("ingest", "--batch=piped", "--commit-at-eof", "-", input=content, text=False)
     (tmp_path / "input").write_bytes(content)
     assert store.view_records() == read_bcftools_records(tmp_path / "input")
 
@@ -220,7 +220,9 @@ def test_batch_committed_during_the_ingest_is_compared_too(store, write_vcf, tmp
 def test_interrupt_frees_the_names_while_stdin_is_open(store, cohort_path):
     read_descriptor, write_descriptor = os.pipe()
     with open(read_descriptor, "rb") as reader, open(write_descriptor, "wb", 0) as writer:
-        process = store.start_command("ingest", "--batch=stalled", "-", stdin=reader)
+        process = store.start_command(
+            "ingest", "--batch=stalled", "--commit-at-eof", "-", stdin=reader
+        )
         # The write returns once most of it is read, which follows the reservation.
         writer.write(run_program("bcftools", "view", "-Ou", cohort_path, text=False).stdout)
         assert_refused(store, cohort_path, "reserved")

@@ -19,7 +19,14 @@ def fill_foreign_cluster(cluster: Cluster, matrix: Matrix) -> None:
     """Stores other content under the names that the workload uses."""
     foreign_matrix = Matrix(matrix.seed, matrix.samples_per_batch - 1, matrix.site_count // 2)
     for batch_index in (1, 0):
-        arguments = ["ingest", "--threads=2", "--batch", matrix.get_batch_name(batch_index), "-"]
+        arguments = [
+            "ingest",
+            "--threads=2",
+            "--batch",
+            matrix.get_batch_name(batch_index),
+            "--commit-at-eof",
+            "-",
+        ]
         cluster.run_command(*arguments, input=foreign_matrix.format_batch(batch_index))
     cluster.run_command("withdraw", "--yes", matrix.get_sample_names(0)[1])
     user_name, user_directory = f"reader{matrix.seed}-0", cluster.directory / "user"

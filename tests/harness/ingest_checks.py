@@ -74,7 +74,7 @@ def assert_refused(
     result = cluster.run_command(
         "ingest",
         "--batch=refused",
-        "-" if from_stdin else path,
+        *(["--commit-at-eof", "-"] if from_stdin else [path]),
         input=path.read_bytes() if from_stdin else b"",
         text=False,
         check=False,

@@ -19,7 +19,7 @@ VCF_TEXT = """##fileformat=VCFv4.2
 @pytest.fixture(scope="module")
 def client(start_module_cluster):
     cluster = start_module_cluster()
-    cluster.run_command("ingest", "--batch=a", "-", input=VCF_TEXT)
+    cluster.run_command("ingest", "--batch=a", "--commit-at-eof", "-", input=VCF_TEXT)
     with fidelis.connect(cluster.config_path) as client:
         yield client
 

@@ -90,7 +90,13 @@ class RecordingClient:
         vcf_text = matrix.format_batch(batch_index)
         operation = Operation("ingest", time.monotonic(), batch_index=batch_index)
         operation.sample_names = matrix.get_sample_names(batch_index)
-        arguments = ["--batch", matrix.get_batch_name(batch_index), *self.ingest_options, "-"]
+        arguments = [
+            "--batch",
+            matrix.get_batch_name(batch_index),
+            *self.ingest_options,
+            "--commit-at-eof",
+            "-",
+        ]
         return self.run_change(operation, "ingest", *arguments, input_text=vcf_text)
 
     def withdraw_sample(self, name: str) -> Operation:

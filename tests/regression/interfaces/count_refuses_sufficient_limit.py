@@ -16,7 +16,7 @@ def check_promise(cluster, directory, is_control):
     cohort = Cohort(samples_per_batch=300_000, site_count=2700, profile="gt")
     command = [*cohort.get_generate_command(0), "-Ou", "--threads=2"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
-        options = ["--batch=a", "--threads=4", "--memory-limit=2G", "-"]
+        options = ["--batch=a", "--threads=4", "--memory-limit=2G", "--commit-at-eof", "-"]
         cluster.run_command("ingest", *options, stdin=generator.stdout)
     cluster.wait_for_chunks()
     # `count` takes its thread count from the affinity.

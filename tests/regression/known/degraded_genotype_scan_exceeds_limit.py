@@ -17,7 +17,14 @@ def check_promise(cluster, directory):
     cohort = Cohort(samples_per_batch=30_000, site_count=3000)
     command = [*cohort.get_generate_command(0), "-Ou", "--threads=2"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
-        options = ["--batch=a", "--threads=4", "--memory-limit=8G", "--extent-size=64K", "-"]
+        options = [
+            "--batch=a",
+            "--threads=4",
+            "--memory-limit=8G",
+            "--extent-size=64K",
+            "--commit-at-eof",
+            "-",
+        ]
         cluster.run_command("ingest", *options, stdin=generator.stdout)
     cluster.wait_for_chunks()
     expected_path, path = directory / "expected.pgen", directory / "actual.pgen"

@@ -18,7 +18,7 @@ def check_promise(cluster, directory):
     cohort = Cohort(samples_per_batch=64_000, site_count=2500, profile="gt", gene_count=1)
     command = [*cohort.get_generate_command(0), "-Ou", "--threads=2"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
-        options = ["--batch=a", "--threads=4", "--samples-per-tile=128", "-"]
+        options = ["--batch=a", "--threads=4", "--samples-per-tile=128", "--commit-at-eof", "-"]
         cluster.run_command("ingest", *options, stdin=generator.stdout)
     cluster.wait_for_chunks()
     options = ["--carriers", f"--memory-limit={LIMIT_MIB}M"]

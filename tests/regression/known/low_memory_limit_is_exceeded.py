@@ -34,7 +34,13 @@ def check_promise(cluster, directory):
     for name, (cohort, batch_index) in BATCHES.items():
         command = [*cohort.get_generate_command(batch_index), "-Ou", "--threads=2"]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
-            options = [f"--batch={name}", "--threads=4", "--memory-limit=2G", "-"]
+            options = [
+                f"--batch={name}",
+                "--threads=4",
+                "--memory-limit=2G",
+                "--commit-at-eof",
+                "-",
+            ]
             cluster.run_command("ingest", *options, stdin=generator.stdout)
     cluster.wait_for_chunks()
     results = []

@@ -34,7 +34,13 @@ def check_promise(cluster, directory):
         ]
         command += [f"--batch-index={batch_index}", "-Ou", "--threads=4"]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
-            options = [f"--batch=batch-{batch_index}", "--threads=4", "--memory-limit=4G", "-"]
+            options = [
+                f"--batch=batch-{batch_index}",
+                "--threads=4",
+                "--memory-limit=4G",
+                "--commit-at-eof",
+                "-",
+            ]
             cluster.run_command("ingest", *options, stdin=generator.stdout)
     cluster.wait_for_chunks()
     cluster.run_command("admin", "pause-maintenance")

@@ -30,7 +30,7 @@ def check_promise(cluster, directory):
     cohort = Cohort(samples_per_batch=120_000, site_count=600)
     command = [*cohort.get_generate_command(0), "-Ou", "--threads=2"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
-        options = ["--batch=a", "--threads=4", "--memory-limit=4G", "-"]
+        options = ["--batch=a", "--threads=4", "--memory-limit=4G", "--commit-at-eof", "-"]
         cluster.run_command("ingest", *options, stdin=generator.stdout)
     cluster.wait_for_chunks()
     growth_mib = int(run_program(sys.executable, "-c", SCAN_SCRIPT, env=cluster.environment).stdout)

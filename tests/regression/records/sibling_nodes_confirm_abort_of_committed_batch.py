@@ -48,7 +48,7 @@ def copy_etcd_during_ingest(cluster, directory):
         directory / "second.vcf", [f"second_{i}" for i in range(100)], site_count=9000
     )
     content = path.read_bytes()
-    arguments = ["ingest", "--batch=second", "--samples-per-tile=8", "-"]
+    arguments = ["ingest", "--batch=second", "--samples-per-tile=8", "--commit-at-eof", "-"]
     ingest = cluster.start_command(*arguments, stdin=subprocess.PIPE)
     try:
         ingest.stdin.write(content[:-1000])
