@@ -54,6 +54,8 @@ Result<ConfigFile> ConfigFile::load_file(const std::filesystem::path& path) {
   }
 }
 
+const std::filesystem::path& ConfigFile::get_file_path() const { return state_->path; }
+
 Result<std::string> ConfigFile::get_string(std::string_view key,
                                            std::optional<std::string> default_value) const {
   return state_->get_value(key, std::move(default_value), "a string");

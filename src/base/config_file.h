@@ -16,6 +16,7 @@ class ConfigFile {
  public:
   static Result<ConfigFile> load_file(const std::filesystem::path& path);
 
+  const std::filesystem::path& get_file_path() const;
   Result<std::string> get_string(std::string_view key,
                                  std::optional<std::string> default_value = {}) const;
   /// Resolves a relative path against the directory of the file.

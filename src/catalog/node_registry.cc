@@ -13,7 +13,8 @@ constexpr Duration kRecentStartDuration = 30s;
 constexpr size_t kMaxRegistrationsPerTransaction = 100;
 
 bool is_registered_as(const proto::NodeRecord& record, const proto::HeartbeatRequest& heartbeat) {
-  return record.address() == heartbeat.address() && record.disk_id() == heartbeat.disk_id();
+  return record.address() == heartbeat.address() && record.disk_id() == heartbeat.disk_id() &&
+         record.rack() == heartbeat.rack();
 }
 
 /// A node keeps its address when its disk is replaced, and its disk when its address is corrected.
@@ -34,6 +35,7 @@ proto::NodeRecord make_node_record(const proto::HeartbeatRequest& heartbeat) {
   proto::NodeRecord record;
   record.set_node_id(heartbeat.node_id());
   record.set_machine(heartbeat.machine());
+  record.set_rack(heartbeat.rack());
   record.set_address(heartbeat.address());
   record.set_disk_id(heartbeat.disk_id());
   return record;
@@ -200,6 +202,7 @@ void NodeRegistry::add_endpoints(
     proto::NodeEndpoint& endpoint = *endpoints.Add();
     endpoint.set_node_id(node_id);
     endpoint.set_machine(node.record.machine());
+    endpoint.set_rack(node.record.rack());
     endpoint.set_address(node.record.address());
   }
   // A coordinator that has just started reports every node as live, so that its clients do not

@@ -28,7 +28,7 @@ struct NodeStatus {
 proto::NodeRecord make_node_record(const proto::HeartbeatRequest& heartbeat);
 
 /// Keeps the nodes' heartbeats in memory, and writes a node's record to the catalog when it is
-/// new or its address or disk has changed. Thread-safe.
+/// new or its address, disk or rack has changed. Thread-safe.
 class NodeRegistry {
  public:
   /// `get_time` should be a RunningClock's, so that a coordinator does not take every node for

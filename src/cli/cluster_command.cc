@@ -43,6 +43,11 @@ void add_up_command(CommandLine& command_line) {
       ->check(CLI::Range(0, 10000));
   command.add_option("--nodes-per-machine", options->nodes_per_machine, "Default 1")
       ->check(CLI::Range(1, 1000));
+  command
+      .add_option("--racks", options->rack_count,
+                  "Put machine I in rack-(I mod N), also in an existing cluster")
+      ->type_name("N")
+      ->check(CLI::Range(1, 10000));
   command.add_option("--only", options->selected_machines, "Start only these machines")
       ->delimiter(',')
       ->allow_extra_args(false);
@@ -83,7 +88,9 @@ void add_configure_command(CommandLine& command_line) {
   CLI::App& command = command_line.add_command(
       "cluster configure", "Turn an inventory into certificates and per-host configuration",
       [=] { return configure_cluster(*arguments); });
-  command.add_option("INVENTORY", arguments->inventory_file, "Lines of NAME ADDRESS DIRECTORY...")
+  command
+      .add_option("INVENTORY", arguments->inventory_file,
+                  "Lines of NAME ADDRESS DIRECTORY...; a header row can add the column `rack`")
       ->required();
   command
       .add_option("--output-directory", arguments->output_directory,
@@ -98,7 +105,7 @@ void add_configure_command(CommandLine& command_line) {
       ->capture_default_str();
   command
       .add_option("--coordinators", arguments->inventory.coordinator_count,
-                  "How many of the first hosts run one: 7 voters, and standbys")
+                  "How many hosts run one, taken from the racks in turn: 7 voters, and standbys")
       ->check(CLI::Range(kVoterCount, 10000))
       ->capture_default_str();
   command.add_option("--metrics-host", arguments->metrics_host,

@@ -41,6 +41,7 @@ Result<EtcdConfig> EtcdConfig::parse_config(const ConfigFile& file) {
   EtcdConfig config;
   config.cluster_id = FIDELIS_TRY(file.get_string("cluster_id"));
   config.machine = FIDELIS_TRY(file.get_string("machine"));
+  config.rack = FIDELIS_TRY(RackLabel::parse_config(file));
   config.coordinator_address = FIDELIS_TRY(get_address(file, "advertise_address"));
   config.data_directory = FIDELIS_TRY(file.get_path("data_directory")).lexically_normal();
   config.client_address = FIDELIS_TRY(get_address(file, "etcd.client_address"));

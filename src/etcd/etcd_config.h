@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/config_file.h"
+#include "base/rack_label.h"
 #include "base/time.h"
 #include "rpc/identity.h"
 
@@ -19,6 +20,7 @@ inline constexpr int kQuorumCount = kVoterCount / 2 + 1;
 struct EtcdConfig {
   std::string cluster_id;
   std::string machine;
+  RackLabel rack;
   std::string coordinator_address;
   /// Holds etcd/, etcd.pid and the last known membership.
   std::filesystem::path data_directory;

@@ -41,7 +41,9 @@ struct EtcdSupervisor::State {
 
   /// Returns whether nothing is about to change.
   bool run_round(LocalMember& member, EtcdAdmin& admin) {
-    directory->update_own_report([this](Report& report) {
+    const std::string rack = config.rack.read_label();
+    directory->update_own_report([&](Report& report) {
+      report.mutable_candidate()->set_rack(rack);
       report.set_is_replacement_urgent(Clock::now() < urgency_deadline.load());
       report.set_is_serving(is_serving());
     });

@@ -258,6 +258,7 @@ void add_stripe_endpoints(const CatalogSnapshot& snapshot, const proto::Stripe& 
     proto::NodeEndpoint& endpoint = *endpoints.Add();
     endpoint.set_node_id(node->node_id());
     endpoint.set_machine(node->machine());
+    endpoint.set_rack(node->rack());
     endpoint.set_address(node->address());
     endpoint.set_is_live(true);
   }

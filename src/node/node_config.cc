@@ -60,6 +60,7 @@ Result<NodeConfig> NodeConfig::load_file(const std::filesystem::path& path) {
   FIDELIS_TRY(read_number(file, "node_id", node_id, 1, std::numeric_limits<uint32_t>::max()));
   config.node_id = static_cast<uint32_t>(node_id);
   config.machine = FIDELIS_TRY(file.get_string("machine"));
+  config.rack = FIDELIS_TRY(RackLabel::parse_config(file));
   config.listen_address = FIDELIS_TRY(get_address(file, "listen_address"));
   config.advertise_address =
       FIDELIS_TRY(get_address(file, "advertise_address", config.listen_address));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/rack_label.h"
 #include "executor/session.h"
 #include "storage/chunk_store.h"
 
@@ -11,6 +12,7 @@ struct NodeConfig {
   std::string cluster_id;
   uint32_t node_id = 0;
   std::string machine;
+  RackLabel rack;
   std::string listen_address;
   std::string advertise_address;
   std::string metrics_address;

@@ -177,6 +177,7 @@ Result<proto::HeartbeatRequest> StorageNode::make_heartbeat() {
   proto::HeartbeatRequest heartbeat;
   heartbeat.set_node_id(config_.node_id);
   heartbeat.set_machine(config_.machine);
+  heartbeat.set_rack(config_.rack.read_label());
   heartbeat.set_address(config_.advertise_address);
   heartbeat.set_cluster_id(config_.cluster_id);
   heartbeat.set_disk_id(directory_.get_disk_id());

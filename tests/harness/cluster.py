@@ -36,6 +36,7 @@ class Cluster:
         coordinator_options: Mapping[str, object] | None = None,
         environment: Mapping[str, str] | None = None,
         program_directory: Path | None = None,
+        rack_count: int | None = None,
     ) -> None:
         """`program_directory` has the programs of another version."""
         self.directory = directory
@@ -44,6 +45,7 @@ class Cluster:
         )
         self.machine_count = machine_count
         self.nodes_per_machine = nodes_per_machine
+        self.rack_count = rack_count
         self.node_options = dict(node_options or {})
         self.coordinator_options = dict(coordinator_options or {})
         self.config_path = directory / "client.toml"
@@ -71,6 +73,8 @@ class Cluster:
         """Starts whatever is not running. `arguments` are further options of `cluster up`."""
         options = [f"--machines={self.machine_count}"]
         options.append(f"--nodes-per-machine={self.nodes_per_machine}")
+        if self.rack_count:
+            options.append(f"--racks={self.rack_count}")
         for kind, values in (
             ("node", self.node_options),
             ("coordinator", self.coordinator_options),
@@ -110,6 +114,17 @@ class Cluster:
 
     def get_machine_names(self) -> list[str]:
         return sorted(path.name for path in (self.directory / "config").glob("machine-*"))
+
+    def get_racks(self) -> dict[str, list[str]]:
+        """Returns the names of the labelled machines by rack."""
+        racks: dict[str, list[str]] = {}
+        for machine in json.loads((self.directory / "deployment.json").read_text())["machines"]:
+            if "rack" in machine:
+                racks.setdefault(machine["rack"], []).append(machine["name"])
+        return racks
+
+    def get_rack_machines(self, *racks: str) -> list[str]:
+        return [machine for rack in racks for machine in self.get_racks()[rack]]
 
     def get_machine_directory(self, machine: str) -> Path:
         return self.directory / "machines" / machine

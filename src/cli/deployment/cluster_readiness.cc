@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "base/rack_label.h"
 #include "base/running_clock.h"
 #include "cli/standard_streams.h"
 #include "etcd/etcd_config.h"
@@ -41,6 +42,22 @@ Status check_live_nodes(const Nodes& nodes, const std::vector<ServerProcess>& se
       return make_error(ErrorCode::kUnavailable, "no heartbeat from the node at {}",
                         server.address);
     }
+  }
+  return {};
+}
+
+/// A running node reads a new label with its next heartbeat.
+Status check_rack_labels(Session& session, const std::vector<ServerProcess>& servers) {
+  const auto listing = FIDELIS_TRY(
+      session.call_coordinator<proto::ListNodesResponse>(proto::ListNodesRequest(), kCallTimeout));
+  for (const proto::NodeEndpoint& node : listing.nodes()) {
+    const auto server = std::ranges::find(servers, node.address(), &ServerProcess::address);
+    if (server == servers.end() || !node.is_live()) continue;
+    const ConfigFile file = FIDELIS_TRY(ConfigFile::load_file(server->config_file));
+    const std::string rack = FIDELIS_TRY(RackLabel::parse_config(file)).read_label();
+    if (node.rack() == rack) continue;
+    return make_error(ErrorCode::kUnavailable, "the node at {} has rack=\"{}\", expected \"{}\"",
+                      node.address(), node.rack(), rack);
   }
   return {};
 }
@@ -138,7 +155,8 @@ Status check_cluster_readiness(Session& session, const std::vector<ServerProcess
     FIDELIS_TRY(
         call_server<proto::GetNodeStatsResponse, proto::GetNodeStatsRequest>(session, server));
   }
-  return check_maintenance(session, servers);
+  FIDELIS_TRY(check_maintenance(session, servers));
+  return check_rack_labels(session, servers);
 }
 
 void wait_for_listed_keys(const std::string& cluster_id,

@@ -8,7 +8,8 @@
 namespace fidelis {
 
 /// Succeeds when each of `servers` answers, each voter among them serves the catalog and has
-/// heard from each node among them, and maintenance has a leader that has too.
+/// heard from each node among them, maintenance has a leader that has too, and the catalog has
+/// each node's configured rack.
 /// Errors: kFailedPrecondition when the catalog awaits `admin recover-catalog`; any other error
 /// says what is not ready yet.
 Status check_cluster_readiness(Session& session, const std::vector<ServerProcess>& servers);

@@ -117,6 +117,7 @@ class ConfigGenerator {
     set_session_keys(session, writer);
     writer.set_string("cluster_id", deployment_.cluster_id());
     writer.set_string("machine", machine.name());
+    if (!machine.rack().empty()) writer.set_string("rack", machine.rack());
     writer.set_string("listen_address", listen_address.format_address());
     writer.set_string("advertise_address", format_machine_address(machine, layout.port()));
     writer.set_string("metrics_address", metrics_address.format_address());

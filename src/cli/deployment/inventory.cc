@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <iterator>
+#include <map>
 #include <regex>
 #include <sstream>
 
+#include "base/rack_label.h"
+#include "base/text.h"
 #include "formats/tables/table_reader.h"
 
 namespace fidelis {
@@ -13,6 +16,7 @@ namespace {
 constexpr uint32_t kFirstNodePortOffset = 10;
 const ColumnNames kNameColumn = {"name", "host", "hostname", "machine"};
 const ColumnNames kAddressColumn = {"address", "ip", "ipaddress"};
+const ColumnNames kRackColumn = {"rack", "rackid", "rackname"};
 
 Result<proto::MachineLayout*> find_or_add_machine(const std::string& name, const std::string& host,
                                                   proto::Deployment& deployment) {
@@ -40,8 +44,9 @@ Result<proto::MachineLayout*> find_or_add_machine(const std::string& name, const
   return machine;
 }
 
-Status merge_host(const std::vector<std::string>& words, const InventoryOptions& options,
-                  proto::Deployment& deployment) {
+Result<proto::MachineLayout*> merge_host(const std::vector<std::string>& words,
+                                         const InventoryOptions& options,
+                                         proto::Deployment& deployment) {
   if (words.size() < 3) {
     return make_error(ErrorCode::kInvalidArgument, "expected NAME ADDRESS DIRECTORY...");
   }
@@ -67,7 +72,7 @@ Status merge_host(const std::vector<std::string>& words, const InventoryOptions&
     node.set_port(port);
     node.set_metrics_port(port + 1);
   }
-  return {};
+  return &machine;
 }
 
 /// A cell may hold several words, and # starts a comment. Returns false after a comment.
@@ -76,6 +81,30 @@ bool append_words(std::string_view cell, std::vector<std::string>& words) {
   std::istringstream input{std::string(cell.substr(0, comment_offset))};
   words.insert(words.end(), std::istream_iterator<std::string>(input), {});
   return comment_offset == std::string_view::npos;
+}
+
+bool is_directory_column(const std::string& name) {
+  static const std::regex kDirectoryPattern(
+      "(data)?(dir|directory|directories|dirs|disks?|paths?)[0-9]*");
+  return std::regex_match(name, kDirectoryPattern);
+}
+
+/// An ignored column might be a failure domain, such as "room", or a misspelled "rack".
+Status check_column_names(const TableHeader& header) {
+  for (const std::string& name : header.get_names()) {
+    const auto has_name = [&](const ColumnNames* column) {
+      return std::ranges::count(*column, name) != 0;
+    };
+    if (name.empty() || is_directory_column(name) ||
+        std::ranges::any_of(std::array{&kNameColumn, &kAddressColumn, &kRackColumn}, has_name)) {
+      continue;
+    }
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the header has the unknown column \"{}\"; expected name, address, rack and "
+                      "directory",
+                      name);
+  }
+  return {};
 }
 
 class InventoryParser final : public TableParser {
@@ -101,12 +130,10 @@ class InventoryParser final : public TableParser {
       words.emplace_back(FIDELIS_TRY(row.find_cell(kNameColumn, 0)));
       words.emplace_back(FIDELIS_TRY(row.find_cell(kAddressColumn, 1)));
     }
-    static const std::regex kDirectoryPattern(
-        "(data)?(dir|directory|directories|dirs|disks?|paths?)[0-9]*");
     const std::vector<std::string>& names = row.header.get_names();
     for (size_t index = 0; index < row.cells.size(); ++index) {
       const std::string& cell = row.cells[index];
-      if (index >= names.size() || std::regex_match(names[index], kDirectoryPattern) ||
+      if (index >= names.size() || is_directory_column(names[index]) ||
           (names[index].empty() && cell.starts_with('/'))) {
         if (!append_words(cell, words)) break;
       } else if (cell.starts_with('/')) {
@@ -115,13 +142,72 @@ class InventoryParser final : public TableParser {
                           index + 1, cell);
       }
     }
-    return merge_host(words, options_, deployment_);
+    FIDELIS_TRY(check_column_names(row.header));
+    return assign_rack(row, *FIDELIS_TRY(merge_host(words, options_, deployment_)));
   }
 
  private:
+  /// A missing or respelled label would count as a further rack, and overstate the margins.
+  Status assign_rack(const TableRow& row, proto::MachineLayout& machine) {
+    if (!row.header.has_column(kRackColumn)) {
+      const auto has_rack = [](const auto& other) { return !other.rack().empty(); };
+      if (has_rack(machine) || std::ranges::none_of(deployment_.machines(), has_rack)) return {};
+      return make_error(ErrorCode::kInvalidArgument,
+                        "name={} has no rack, but other hosts have one; add the column \"rack\"",
+                        machine.name());
+    }
+    const std::string_view cell = FIDELIS_TRY(row.find_cell(kRackColumn, 0));
+    const std::string rack(trim_whitespace(cell.substr(0, cell.find("# "))));
+    if (rack.empty() || rack.starts_with('#')) {
+      return make_error(ErrorCode::kInvalidArgument, "name={} has no rack", machine.name());
+    }
+    if (rack.find('#') != std::string::npos) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "rack=\"{}\" contains #; remove it, or start a comment with \"# \"", rack);
+    }
+    FIDELIS_TRY(check_rack_label(rack));
+    const std::string& listed_rack = racks_by_machine_.emplace(machine.name(), rack).first->second;
+    if (listed_rack != rack) {
+      return make_error(ErrorCode::kInvalidArgument, "name={} is in rack=\"{}\" and rack=\"{}\"",
+                        machine.name(), listed_rack, rack);
+    }
+    std::string key;
+    for (const unsigned char character : rack) {
+      if (character != ' ') key += static_cast<char>(std::tolower(character));
+    }
+    const std::string& spelling = rack_spellings_.emplace(key, rack).first->second;
+    if (spelling != rack) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "rack=\"{}\" and rack=\"{}\" differ only in case or spaces", spelling,
+                        rack);
+    }
+    machine.set_rack(rack);
+    return {};
+  }
+
   const InventoryOptions& options_;
   proto::Deployment& deployment_;
+  std::map<std::string, std::string> racks_by_machine_;
+  /// By the label in lower case and without spaces.
+  std::map<std::string, std::string> rack_spellings_;
 };
+
+/// Returns the first machine of each rack, then the second of each, and so on. Within a rack, those
+/// with a coordinator come first.
+std::vector<proto::MachineLayout*> interleave_racks(proto::Deployment& deployment) {
+  std::map<std::string, int> machine_counts;
+  std::multimap<int, proto::MachineLayout*> machines_by_rank;
+  for (const bool has_coordinator : {true, false}) {
+    for (proto::MachineLayout& machine : *deployment.mutable_machines()) {
+      if (machine.has_coordinator() != has_coordinator) continue;
+      machines_by_rank.emplace(machine_counts[machine.rack()]++, &machine);
+    }
+  }
+  std::vector<proto::MachineLayout*> machines;
+  machines.reserve(machines_by_rank.size());
+  for (const auto& [rank, machine] : machines_by_rank) machines.push_back(machine);
+  return machines;
+}
 
 void add_coordinator(const InventoryOptions& options, proto::MachineLayout& machine) {
   proto::CoordinatorLayout& coordinator = *machine.mutable_coordinator();
@@ -137,13 +223,20 @@ void add_coordinator(const InventoryOptions& options, proto::MachineLayout& mach
 
 Status merge_inventory(const std::filesystem::path& inventory_file, const InventoryOptions& options,
                        proto::Deployment& deployment) {
+  const bool is_new = deployment.machines().empty();
   InventoryParser parser(options, deployment);
   FIDELIS_TRY(read_table(inventory_file, parser));
   FIDELIS_TRY(check_machine_count(deployment.machines_size()));
-  for (int index = 0; index < std::min(options.coordinator_count, deployment.machines_size());
-       ++index) {
-    proto::MachineLayout& machine = *deployment.mutable_machines(index);
-    if (!machine.has_coordinator()) add_coordinator(options, machine);
+  if (is_new) {
+    // The first 7 machines are the initial voters.
+    proto::Deployment listed = deployment;
+    deployment.clear_machines();
+    for (const auto* machine : interleave_racks(listed)) *deployment.add_machines() = *machine;
+  }
+  std::vector<proto::MachineLayout*> machines = interleave_racks(deployment);
+  machines.resize(std::min(options.coordinator_count, deployment.machines_size()));
+  for (proto::MachineLayout* machine : machines) {
+    if (!machine->has_coordinator()) add_coordinator(options, *machine);
   }
   return {};
 }

@@ -227,7 +227,8 @@ Status start_local_cluster(const std::filesystem::path& path, const LocalCluster
   FIDELIS_TRY(check_is_local(directory));
   const bool is_new = directory.get_deployment().machines().empty();
   FIDELIS_TRY(directory.apply_overrides(options.overrides));
-  FIDELIS_TRY(grow_local_deployment(directory, options.machine_count, options.nodes_per_machine));
+  FIDELIS_TRY(grow_local_deployment(directory, options.machine_count, options.nodes_per_machine,
+                                    options.rack_count));
   const auto servers = FIDELIS_TRY(list_servers(directory, options.selected_machines));
   FIDELIS_TRY(directory.write_files());
 

@@ -13,6 +13,8 @@ struct LocalClusterOptions {
   /// The defaults are those of the existing cluster, else 24 and 1. A cluster can only grow.
   std::optional<int> machine_count;
   std::optional<int> nodes_per_machine;
+  /// The default is that of the existing cluster, else no labels.
+  std::optional<int> rack_count;
   ConfigOverrides overrides;
   /// Empty for all.
   std::vector<std::string> selected_machines;

@@ -1,5 +1,7 @@
 #include "cli/deployment/local_layout.h"
 
+#include <set>
+
 #include "cli/deployment/port_allocator.h"
 
 namespace fidelis {
@@ -40,10 +42,29 @@ Result<int> choose_count(std::string_view option, std::optional<int> requested_c
                     option, count, current_count);
 }
 
+Status assign_racks(proto::Deployment& deployment, std::optional<int> requested_count) {
+  std::set<std::string> racks;
+  for (const auto& machine : deployment.machines()) {
+    if (!machine.rack().empty()) racks.insert(machine.rack());
+  }
+  const int rack_count = requested_count.value_or(racks.size());
+  if (rack_count > deployment.machines_size()) {
+    return make_error(ErrorCode::kInvalidArgument, "--racks={} is more than the {} machines",
+                      rack_count, deployment.machines_size());
+  }
+  for (int index = 0; rack_count > 0 && index < deployment.machines_size(); ++index) {
+    proto::MachineLayout& machine = *deployment.mutable_machines(index);
+    if (requested_count || machine.rack().empty()) {
+      machine.set_rack(fmt::format("rack-{}", index % rack_count));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status grow_local_deployment(DeploymentDirectory& directory, std::optional<int> machine_count,
-                             std::optional<int> nodes_per_machine) {
+                             std::optional<int> nodes_per_machine, std::optional<int> rack_count) {
   proto::Deployment& deployment = directory.get_deployment();
   const int current_node_count =
       deployment.machines().empty() ? 0 : deployment.machines(0).nodes_size();
@@ -66,6 +87,7 @@ Status grow_local_deployment(DeploymentDirectory& directory, std::optional<int> 
           .set_data_directory(fmt::format("{}/chunks/node-{}", get_data_directory(machine), index));
     }
   }
+  FIDELIS_TRY(assign_racks(deployment, rack_count));
   size_t port_count = 0;
   assign_ports(deployment, [&] {
     ++port_count;

@@ -18,6 +18,7 @@ using Options = google::protobuf::Map<std::string, std::string>;
 Status check_shared_values(const Options& options, bool shares_host) {
   static const std::set<std::string_view> kIdentityKeys = {"cluster_id",
                                                            "machine",
+                                                           "rack",
                                                            "node_id",
                                                            "advertise_address",
                                                            "etcd.client_address",

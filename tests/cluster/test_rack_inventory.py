@@ -1,0 +1,67 @@
+"""The inventory's column `rack`."""
+
+import tomllib
+from collections import Counter
+
+import pytest
+
+from harness.commands import get_program_path, run_program
+
+HEADER = "name,address,rack,directory\n"
+
+
+def configure_cluster(directory, text, **options):
+    (directory / "hosts").write_text(text)
+    arguments = (directory / "hosts", "--output-directory", directory / "site", "--coordinators=14")
+    return run_program(get_program_path(), "cluster", "configure", *arguments, **options)
+
+
+def format_hosts(host_count, hosts_per_rack):
+    return "".join(f"h{i},h{i}.invalid,Rack {i // hosts_per_rack},/a\n" for i in range(host_count))
+
+
+def read_configs(directory, name):
+    return [tomllib.loads(path.read_text()) for path in directory.glob(f"site/config/*/{name}")]
+
+
+def list_voters(configs):
+    voter_addresses = configs[0]["etcd"]["initial_voters"]
+    return [config for config in configs if config["etcd"]["supervisor_address"] in voter_addresses]
+
+
+def test_coordinators_are_spread_over_racks(tmp_path):
+    configure_cluster(tmp_path, HEADER + format_hosts(28, 4))
+    configs = read_configs(tmp_path, "coordinator.toml")
+    assert list(Counter(config["rack"] for config in configs).values()) == [2] * 7
+    assert len({config["rack"] for config in list_voters(configs)}) == 7
+    racks = {config["machine"]: config["rack"] for config in read_configs(tmp_path, "node-0.toml")}
+    assert racks == {f"h{index}": f"Rack {index // 4}" for index in range(28)}
+
+
+def test_labels_keep_initial_voters_and_add_standbys(tmp_path):
+    configure_cluster(tmp_path, "".join(f"h{index} h{index}.invalid /a\n" for index in range(28)))
+    for _ in range(2):
+        configure_cluster(tmp_path, HEADER + format_hosts(28, 4))
+        configs = read_configs(tmp_path, "coordinator.toml")
+        assert {config["machine"] for config in list_voters(configs)} == {f"h{i}" for i in range(7)}
+        counts = Counter(config["rack"] for config in configs)
+        assert sorted(counts.values()) == [2, 2, 2, 2, 4, 4, 4]
+    process = configure_cluster(tmp_path, "new new.invalid /a\n", check=False)
+    assert "name=new has no rack" in process.stderr
+
+
+@pytest.mark.parametrize(
+    ("header", "line", "expected_message"),
+    [
+        ("name,address,rak,directory\n", "", 'unknown column "rak"'),
+        (HEADER, "new,new.invalid,,/a\n", "hosts:9: name=new has no rack"),
+        (HEADER, "new,new.invalid,#N/A,/a\n", "name=new has no rack"),
+        (HEADER, "new,new.invalid,Rack #9,/a\n", "contains #"),
+        (HEADER, "new,new.invalid,rack1,/a\n", "differ only in case or spaces"),
+        (HEADER, "h0,h0.invalid,Rack 1,/b\n", 'name=h0 is in rack="Rack 0" and rack="Rack 1"'),
+    ],
+)
+def test_ambiguous_rack_is_refused(tmp_path, header, line, expected_message):
+    process = configure_cluster(tmp_path, header + format_hosts(7, 1) + line, check=False)
+    assert process.returncode != 0 and expected_message in process.stderr
+    assert not list(tmp_path.glob("site/*"))
