@@ -15,8 +15,6 @@ constexpr std::string_view kRedactedDescription = "\"Hidden after a withdrawal\"
 constexpr size_t kAssumedNameBytes = 128;
 /// Up to this count, a substring search per name is faster than hashing a line's substrings.
 constexpr size_t kMaxSubstringSearchCount = 16;
-/// A name of up to this many digits cannot be distinguished from a year or a threshold.
-constexpr size_t kMaxAmbiguousDigitCount = 6;
 
 /// Both arguments are views of one string.
 bool is_subrange(std::string_view inner, std::string_view outer) {
@@ -78,6 +76,12 @@ std::vector<std::string_view> list_retained_parts(const HeaderLine& line) {
   return parts;
 }
 
+/// Whether `text` ends with an escape sequence, such as "\t" or "%20".
+bool ends_with_escape(std::string_view text) {
+  return (text.size() >= 2 && text[text.size() - 2] == '\\') ||
+         (text.size() >= 3 && text[text.size() - 3] == '%');
+}
+
 /// Returns the offsets in `line.text` of the characters that may delimit a name, and its size. The
 /// ID of a SAMPLE line and the unquoted values of a PEDIGREE line are whole names, so "child_2" is
 /// not "child" there. Elsewhere a name may be part of a file name.
@@ -91,7 +95,10 @@ std::vector<size_t> list_delimiters(const HeaderLine& line) {
   std::vector<size_t> offsets;
   bool is_quoted = false;
   for (size_t offset = 0; offset < text.size(); ++offset) {
-    if (std::isalnum(static_cast<uint8_t>(text[offset])) != 0) continue;
+    if (std::isalnum(static_cast<uint8_t>(text[offset])) != 0 &&
+        !ends_with_escape(text.substr(0, offset + 1))) {
+      continue;
+    }
     is_quoted ^= text[offset] == '"';
     const bool is_in_whole_name =
         (is_pedigree && !is_quoted) || (offset >= id_offset && offset < id_offset + id.size());
@@ -125,62 +132,6 @@ bool has_matching_name(const HeaderLine& line, const NameSizes& sizes, const aut
     }
   }
   return false;
-}
-
-/// Whether the last word of `key`, an option or an attribute such as "--tumor-sample" or "Father",
-/// denotes one individual.
-bool is_individual_key(std::string_view key) {
-  constexpr auto kWords = std::to_array<std::string_view>(
-      {"sample", "samplename", "sampleid", "sm", "individual", "subject", "participant", "patient",
-       "donor", "proband", "child", "father", "mother", "parent", "sibling", "tumor", "normal"});
-  key = key.substr(0, key.find_last_not_of(" =:\"'") + 1);
-  if (key.ends_with(" per sample")) return false;
-  std::string words;
-  for (const char character : key.substr(key.find_last_of(" #<,;[\"") + 1)) {
-    const auto byte = static_cast<uint8_t>(character);
-    words.push_back(std::isalnum(byte) != 0 ? static_cast<char>(std::tolower(byte)) : '_');
-  }
-  if (words.ends_with("_name") || words.ends_with("_id")) words.resize(words.rfind('_'));
-  // A key such as "--max-reads-per-sample" has a count.
-  return words.find("_per_") == std::string::npos &&
-         std::ranges::count(kWords, words.substr(words.rfind('_') + 1)) > 0;
-}
-
-/// Whether `name`, a view of `text`, begins the name of one sample's file, or is in the value of an
-/// option or attribute that names samples.
-bool is_sample_argument(std::string_view text, std::string_view name) {
-  constexpr auto kExtensions =
-      std::to_array<std::string_view>({".bam", ".cram", ".g.vcf", ".gvcf", ".fastq", ".fq"});
-  constexpr auto kOptions = std::to_array<std::string_view>(
-      {" -s", " -sn", " --sample", " --samples", " --sample-name", " sample_name"});
-  const std::string_view prefix = text.substr(0, name.data() - text.data());
-  const std::string_view suffix = text.substr(prefix.size() + name.size());
-  const std::string_view command = prefix.substr(0, prefix.find_last_of(" ="));
-  const bool starts_file_name = prefix.find_last_of(" =/,[(\"'") + 1 == prefix.size();
-  const std::string_view value_rest = suffix.substr(0, suffix.find_first_of(" /,;\">]"));
-  if (std::ranges::any_of(kOptions, [&](auto option) { return command.ends_with(option); }))
-    return true;
-  const std::string_view word_rest = value_rest.substr(0, value_rest.find_first_of("')}"));
-  const bool ends_value = word_rest.empty() || word_rest == ".";
-  // A read group's tabs are often written as backslash and t, which joins its words.
-  if (prefix.ends_with("SM:")) return true;
-  if (ends_value && is_individual_key(prefix)) return true;
-  if (!starts_file_name) return false;
-  return (ends_value && is_individual_key(command)) ||
-         std::ranges::any_of(kExtensions, [&](auto extension) {
-           return value_rest.find(extension) != value_rest.npos;
-         });
-}
-
-/// `name` is a view of `line.text`.
-bool is_ambiguous_number(const HeaderLine& line, std::string_view name) {
-  if (name.find_first_not_of("0123456789") != name.npos) return false;
-  const std::string_view kind = line.get_kind();
-  if (kind == "PEDIGREE" || (kind == "SAMPLE" && is_subrange(name, line.find_attribute("ID")))) {
-    return false;
-  }
-  if (is_sample_argument(line.text, name)) return false;
-  return name.size() <= kMaxAmbiguousDigitCount || kind == "fileDate";
 }
 
 struct BatchNames {
@@ -290,11 +241,10 @@ std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames&
     if (std::ranges::any_of(list_retained_parts(line), contains_name)) return false;
     if (!batch_names) batch_names = collect_batch_names(batch);
     const BatchNames& own_names = *batch_names;
-    if (own_names.withdrawn.contains(name)) {
-      // In a command line of the batch of "child", "child_2.bam" may be that sample's second file.
-      if (line.get_kind() != "SAMPLE" && line.get_kind() != "PEDIGREE") return true;
-    } else if (is_ambiguous_number(line, name)) {
-      return false;
+    // In a command line of the batch of "child", "child_2.bam" may be that sample's second file.
+    if (own_names.withdrawn.contains(name) && line.get_kind() != "SAMPLE" &&
+        line.get_kind() != "PEDIGREE") {
+      return true;
     }
     return !has_matching_name(line, own_names.sizes, [&](std::string_view outer_name) {
       return is_subrange(name, outer_name) && own_names.remaining.contains(outer_name);

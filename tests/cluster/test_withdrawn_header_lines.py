@@ -47,11 +47,12 @@ def test_incremental_search_follows_withdrawals_and_reused_names(cluster, tmp_pa
             '##PEDIGREE=<Child="A_2",Father="17">',
             "##command=view -s 16,17",
             "##command=call /data/17.cram",
+            "##command=call --min-depth 17",
         ],
         "1234567": ["##command=call 1234567.bam"],
         "A": ["##command=merge A_2.bam A.bam"],
     }
-    unrelated_lines = ["##command=call --min-depth 17", "##command=call A_2.bam"]
+    unrelated_lines = ["##command=call --min-depth 170", "##command=call A_2.bam"]
     all_lines = sum(lines_by_name.values(), unrelated_lines)
     # More than kMaxSubstringSearchCount.
     many_names = [f"B{index}" for index in range(20)]
@@ -83,7 +84,7 @@ def test_incremental_search_follows_withdrawals_and_reused_names(cluster, tmp_pa
     check_hidden_names("later", "17", "1234567")
 
 
-def test_number_is_hidden_where_its_context_denotes_a_sample(cluster, tmp_path):
+def test_number_is_hidden_wherever_it_is_a_token(cluster, tmp_path):
     naming_lines = [
         "##tumor_sample=4711",
         "##SAMPLE=<ID=kid,Father=4711>",
@@ -93,15 +94,17 @@ def test_number_is_hidden_where_its_context_denotes_a_sample(cluster, tmp_path):
         "##command=call /data/4711.sorted.bam",
         "##command=align 4711_L001_R1.fastq.gz",
         '##FILTER=<ID=Swap,Description="Contaminated by sample 4711.">',
-    ]
-    unrelated_lines = [
         "##command=call --max-reads-per-sample 4711",
         "##command=call --downsample 4711 kid.bam",
         "##command=call --num-samples 4711",
         "##command=call /data/4711/kid.bam",
         "##command=call --tumor 4711.5",
         "##SAMPLE=<ID=cousin,Father=F_4711>",
+        '##inputs={"samples": ["4711"]}',
+        r"##columns=kid\t4711",
+        "##note=sample%204711",
     ]
+    unrelated_lines = ["##command=call --seed 47110", "##SAMPLE=<ID=uncle,Father=F4711>"]
     path = write_literal_batch(tmp_path / "a.vcf", ["4711", "kept"], ["5 A C . . GT 0/1 0/1"])
     cluster.ingest_batch("numbered", path)
     path = write_literal_batch(tmp_path / "b.vcf", ["kid"], ["5 A C . . GT 0/1"])

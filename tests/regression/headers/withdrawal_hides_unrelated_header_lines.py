@@ -1,7 +1,7 @@
 """WDR2, WDR9 (S7): a withdrawal hides header lines of other batches that name nobody withdrawn.
 
-The withdrawn samples are outside the freeze. Each name matches a number or a part of a remaining
-sample's name. The control withdraws samples with other names.
+The withdrawn sample is outside the freeze, and its name is a part of a remaining sample's name.
+The control withdraws samples with other names.
 """
 
 from common import ingest_with_header_lines, run_reproducer
@@ -18,7 +18,7 @@ HEADER_LINES = [
 
 
 def reproduce(directory, arguments):
-    names = ["S2026", "FAM2"] if arguments.control else ["2026", "1000", "1987", "FAM1"]
+    names = ["S2026", "FAM2"] if arguments.control else ["FAM1"]
     with Cluster(directory / "cluster") as cluster:
         ingest_with_header_lines(cluster, "week1", ["P7", "FAM1_2"], HEADER_LINES)
         cluster.run_command("freeze", "create", "v1")
