@@ -77,7 +77,7 @@ Status StorageNode::start_components() {
       {config_.listen_address, tls, static_cast<unsigned>(config_.io_thread_count)}));
   disk_watchdog_ = std::make_unique<DiskWatchdog>(
       *server_, kDiskTimeout, std::vector{&get_method_info<proto::GetFenceRequest>()});
-  disk_probe_ = std::make_unique<DiskProbe>(config_.data_directory / "identity.toml");
+  disk_probe_ = std::make_unique<DiskProbe>(config_.data_directory);
   reconstruction_ = std::make_unique<ReconstructionService>(
       make_session_transport(session_),
       ReconstructionOptions{.cache_size_bytes = config_.store.reader.cache_size_bytes / 2,

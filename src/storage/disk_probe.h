@@ -13,7 +13,7 @@ namespace fidelis {
 /// detects the hang of an idle disk. It bypasses the disk scheduler. Thread-safe.
 class DiskProbe {
  public:
-  explicit DiskProbe(std::filesystem::path path);
+  explicit DiskProbe(const std::filesystem::path& data_directory);
 
   /// Blocks until the device has answered a new read, even with an error. After two slow reads in a
   /// row, the second also counts for twice the shorter duration, so that a caller with a short
