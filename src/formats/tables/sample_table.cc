@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "formats/tables/group_labels.h"
 #include "formats/tables/table_reader.h"
 #include "formats/tables/text_lines.h"
 
@@ -18,6 +19,7 @@ const ColumnNames kIdentifierColumn = {"id",           "name",        "eid",    
                                        "subject",      "subjectid"};
 const ColumnNames kGroupColumn = {"group", "groups", "groupid", "groupname"};
 constexpr size_t kMaxIgnoredNameCount = 256;
+constexpr size_t kFamColumnCount = 6;
 
 class SampleParser final : public TableParser {
  public:
@@ -39,7 +41,10 @@ class SampleParser final : public TableParser {
     if (line.starts_with('"') || text.starts_with("FID ") || text.starts_with("#FID "))
       return detect_separator(line);
     const size_t offset = line.find_first_of(",;");
-    if (offset != std::string_view::npos && (is_csv_ || has_groups_)) return line[offset];
+    if (offset != std::string_view::npos && (is_csv_ || has_groups_)) {
+      // The groups file of bcftools has lines such as "A North,Coast".
+      return is_csv_ || line[offset] == ';' || detect_separator(line) != ' ' ? line[offset] : ' ';
+    }
     return has_groups_ || has_space_separator_ ? ' ' : '\t';
   }
 
@@ -71,13 +76,16 @@ class SampleParser final : public TableParser {
     // If the header lacks its last name and not its first, the sample is one cell to the left.
     if (row.row_name) ignore_other_name(index == 0 ? *row.row_name : row.cells[index - 1]);
     if (row.may_have_row_name) ignore_other_name(std::string(row.get_cell(index + 1)));
-    if (has_groups_) return add_group(row, index);
+    if (has_groups_) return add_groups(row, index);
+    add_plink_identifier(row);
     for (size_t other = 1; other < row.cells.size(); ++other) {
       if (!header.is_present() || header.get_names()[other].empty())
         ignore_other_name(row.cells[other]);
     }
     return {};
   }
+
+  void mark_unterminated_row() override { table_.has_unterminated_row = true; }
 
   SampleList take_table() { return std::move(table_); }
 
@@ -101,15 +109,34 @@ class SampleParser final : public TableParser {
     return header.find_column(kGroupColumn);
   }
 
-  Status add_group(const TableRow& row, size_t sample_index) {
+  /// A --keep list has the columns FID and IID, and a .fam file four more.
+  void add_plink_identifier(const TableRow& row) {
+    std::vector<PlinkIdentifier>& identifiers = table_.plink_identifiers;
+    if (identifiers.size() + 1 != table_.names.size()) return;
+    const Result<TableCells> cells =
+        row.cells.size() > 1 ? Result<TableCells>(row.cells) : split_cells(row.line, ' ');
+    if (row.header.is_present() || row.separator != '\t' || !cells ||
+        (cells->size() != 2 && cells->size() != kFamColumnCount)) {
+      return identifiers.clear();
+    }
+    identifiers.push_back({(*cells)[0], (*cells)[1]});
+  }
+
+  Status add_groups(const TableRow& row, size_t sample_index) {
     const size_t index = FIDELIS_TRY(find_group_column(row.header, sample_index));
-    const std::string& group =
-        table_.groups.emplace_back(FIDELIS_TRY(get_required_cell(row, index, "group")));
+    const std::string group = FIDELIS_TRY(get_required_cell(row, index, "group"));
     if (starts_with_spreadsheet_error(group)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "column {}, the group, is the spreadsheet error \"{:.60}\"", index + 1,
                         group);
     }
+    const bool may_be_list = (row.separator == '\t' || row.separator == ' ') &&
+                             row.line.find('"' + group) == std::string_view::npos;
+    for (const std::string& label :
+         may_be_list ? FIDELIS_TRY(split_group_list(group)) : std::vector{group}) {
+      table_.groups.push_back(label);
+    }
+    table_.names.resize(table_.groups.size(), row.cells[sample_index]);
     if (row.header.is_present() ||
         std::all_of(row.cells.begin() + 2, row.cells.end(), std::mem_fn(&std::string::empty))) {
       return {};
@@ -161,7 +188,24 @@ class SampleParser final : public TableParser {
 Result<SampleList> read_sample_table(const std::filesystem::path& path, SampleColumns columns) {
   SampleParser parser(path, columns);
   FIDELIS_TRY(read_table(path, parser));
-  return parser.take_table();
+  SampleList table = parser.take_table();
+  if (table.has_unterminated_row && !table.groups.empty() &&
+      std::ranges::count(table.groups, table.groups.back()) == 1) {
+    FIDELIS_TRY(check_unterminated_name(path, table.groups.back(), table.groups));
+  }
+  return table;
+}
+
+Status check_unterminated_name(const std::filesystem::path& path, std::string_view name,
+                               std::span<const std::string> known_names) {
+  for (const std::string& known_name : known_names) {
+    if (known_name == name || !known_name.starts_with(name)) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} may be truncated: its last line has no terminator, and \"{}\" is a prefix "
+                      "of \"{}\"; add a line terminator if the line is complete",
+                      path.string(), name, known_name);
+  }
+  return {};
 }
 
 }  // namespace fidelis

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -10,18 +11,32 @@ namespace fidelis {
 
 enum class SampleColumns : uint8_t { kName, kNameAndGroup };
 
+struct PlinkIdentifier {
+  std::string family_id;
+  std::string individual_id;
+};
+
 struct SampleList {
-  /// In the order of the rows, with any repetitions.
+  /// In the order of the rows, with any repetitions. A row is repeated for each of its groups.
   std::vector<std::string> names;
   /// Parallel to `names` with SampleColumns::kNameAndGroup, and otherwise empty.
   std::vector<std::string> groups;
   /// Text that was not taken for a sample but might be one: titles, the header, row names
   /// and unnamed columns. The file is ambiguous if the store has a sample of such a name.
   std::vector<std::string> ignored_names;
+  /// The row of the last name has no line terminator, so the file may have been truncated in it.
+  bool has_unterminated_row = false;
+  /// Parallel to `names` if the file also reads as one of PLINK without a header; otherwise empty.
+  std::vector<PlinkIdentifier> plink_identifiers;
 };
 
 /// Reads one sample per line, or a table with a column of samples (docs/tables.md).
 /// load_sample_table() also checks `ignored_names`, so commands call that.
 Result<SampleList> read_sample_table(const std::filesystem::path& path, SampleColumns columns);
+
+/// `name` is from the last line of `path`, which has no terminator.
+/// Errors: kInvalidArgument if it is a proper prefix of one of `known_names`.
+Status check_unterminated_name(const std::filesystem::path& path, std::string_view name,
+                               std::span<const std::string> known_names);
 
 }  // namespace fidelis

@@ -110,11 +110,12 @@ class TableReader {
 
   /// A truncated name can be that of another sample or contig.
   Status check_unterminated_line(size_t line_number) const {
+    if (line_number == row_line_number_) parser_.mark_unterminated_row();
     if (line_number != short_line_number_) return {};
     return add_line_context(
         make_error(ErrorCode::kInvalidArgument,
-                   "the file may be truncated: its last row has only the first of the table's "
-                   "columns, and no line terminator; add one if the row is complete"),
+                   "the file may be truncated: its last row lacks some of the table's "
+                   "columns, and has no line terminator; add one if the row is complete"),
         path_, line_number);
   }
 
@@ -198,21 +199,27 @@ class TableReader {
     }
   }
 
+  void track_cell_count(size_t cell_count, char separator, size_t line_number) {
+    // After CONTIG, START and END, spaces may separate the words of a label.
+    if (separator == ' ') cell_count = std::min<size_t>(cell_count, 3);
+    has_several_columns_ |= cell_count > 1 || header_.header.count_named_columns() > 1;
+    if ((cell_count == 1 && has_several_columns_) || (has_rows_ && cell_count < min_cell_count_))
+      short_line_number_ = line_number;
+    min_cell_count_ = has_rows_ ? std::min(min_cell_count_, cell_count) : cell_count;
+    row_line_number_ = line_number;
+  }
+
   Status parse_row(std::string_view line, size_t line_number) {
     // Concatenated files repeat the header.
     if (line == header_.line) return {};
     const char separator = choose_separator(line);
     TableCells cells = FIDELIS_TRY(split_cells(line, separator));
     resolve_possible_header(separator, cells.size());
-    if (cells.size() > 1) {
-      has_several_columns_ |=
-          !std::all_of(cells.begin() + 1, cells.end(), std::mem_fn(&std::string::empty));
-    } else if (has_several_columns_ || header_.header.count_named_columns() > 1) {
-      short_line_number_ = line_number;
-    }
+    track_cell_count(cells.size(), separator, line_number);
     TableRow row{.header = header_.header,
                  .cells = std::move(cells),
                  .separator = separator,
+                 .line = line,
                  .possible_header = possible_header_ ? &possible_header_->header : nullptr};
     if (row.header.is_present()) FIDELIS_TRY(align_cells(line, row));
     has_rows_ = true;
@@ -267,9 +274,12 @@ class TableReader {
   bool has_rows_ = false;
   bool has_row_names_ = false;
   size_t column_count_ = 0;
-  /// Whether a row has had text after its first cell.
   bool has_several_columns_ = false;
-  /// Of the last row with one cell in a table of several columns, or 0.
+  /// Of the rows that have followed `header_`.
+  size_t min_cell_count_ = 0;
+  /// Of the last row, or 0.
+  size_t row_line_number_ = 0;
+  /// Of the last row with one cell of several, or with fewer than every earlier row, or 0.
   size_t short_line_number_ = 0;
 };
 

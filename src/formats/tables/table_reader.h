@@ -35,6 +35,7 @@ struct TableRow {
   const TableHeader& header;
   TableCells cells;
   char separator = '\t';
+  std::string_view line;
   /// The first cell of a row of R, for which the header has no column. It is not in `cells`.
   std::optional<std::string> row_name;
   /// The row may have either a name or a separator after its last cell.
@@ -78,6 +79,8 @@ class TableParser {
   virtual Status parse_row(const TableRow& row) = 0;
   /// Receives the comments, the titles and the header.
   virtual void parse_skipped_line(std::string_view /*line*/) {}
+  /// Called at the end of the file if the last row has no line terminator.
+  virtual void mark_unterminated_row() {}
 };
 
 /// Reads a plain or gzip file; "-" is stdin. Errors: those of visit_text_lines() and of `parser`,

@@ -5,6 +5,7 @@
 #include <unordered_set>
 
 #include "executor/catalog_queries.h"
+#include "formats/tables/group_labels.h"
 
 namespace fidelis {
 
@@ -58,6 +59,7 @@ Result<CountedGroups> locate_groups(const ScanSnapshot& snapshot,
     return make_error(ErrorCode::kInvalidArgument, "there are {} groups; the limit is {}",
                       result.names.size(), kMaxGroupCount);
   }
+  FIDELIS_TRY(check_label_spellings(result.names));
   for (size_t batch_index = 0; batch_index < snapshot.batches.size(); ++batch_index) {
     const SampleNames& names = snapshot.batches[batch_index].sample_names;
     SampleSubsets& subsets = result.batches[batch_index];

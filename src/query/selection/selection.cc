@@ -117,24 +117,6 @@ std::vector<std::string> split_name_list(std::string_view text) {
   return names;
 }
 
-Result<SampleList> load_sample_table(Session& session, const std::filesystem::path& path,
-                                     SampleColumns columns, const std::string& freeze_name) {
-  SampleList table = FIDELIS_TRY(read_sample_table(path, columns));
-  if (table.names.empty()) return make_empty_list_error("sample");
-  if (table.ignored_names.empty()) return table;
-  const std::vector<size_t> unknown_indexes =
-      FIDELIS_TRY(find_unknown_samples(session, table.ignored_names, {}, freeze_name));
-  size_t index = 0;
-  while (index < unknown_indexes.size() && unknown_indexes[index] == index) ++index;
-  if (index == table.ignored_names.size()) return table;
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "{} is ambiguous: \"{}\" is a sample, but reads as a header, a title or another column; "
-      "start the file with a header row that names every column, and calls that of the samples "
-      "\"sample_id\"",
-      path.string(), table.ignored_names[index]);
-}
-
 Result<std::optional<Layout>> parse_layout(std::string_view text) {
   if (text == "auto") return std::nullopt;
   if (text == "position") return Layout::kPositionMajor;

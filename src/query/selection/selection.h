@@ -6,7 +6,7 @@
 
 #include "executor/scan_request.h"
 #include "executor/session.h"
-#include "formats/tables/sample_table.h"
+#include "query/selection/sample_file.h"
 
 namespace fidelis {
 
@@ -36,12 +36,6 @@ struct Selection {
 
 /// Splits at commas, trims white space and drops empty names.
 std::vector<std::string> split_name_list(std::string_view text);
-
-/// Reads a list or table of samples. It is refused if it is empty, or if text that was taken for a
-/// header, a title or another column names a sample of the store, or of the given freeze.
-Result<SampleList> load_sample_table(Session& session, const std::filesystem::path& path,
-                                     SampleColumns columns = SampleColumns::kName,
-                                     const std::string& freeze_name = "");
 
 /// Converts "position" or "sample" to that layout, and "auto" to none.
 Result<std::optional<Layout>> parse_layout(std::string_view text);

@@ -158,7 +158,11 @@ TEST_F(SelectionFile, TableTruncatedInItsFirstColumnIsRefused) {
   EXPECT_THAT(read_regions("a.tsv", "chr2\t1\t5\nchr1"), HasSubstr("may be truncated"));
   EXPECT_EQ(read_samples("a.csv", "sample,date\nS1\r"), "S1//sample|date");
   EXPECT_EQ(read_samples("a.csv", "sample,date\nS1\nS2,x"), "S1|S2//sample|date");
-  EXPECT_EQ(read_samples("a.txt", "S23\t\nS1"), "S23|S1//");
+  EXPECT_THAT(read_samples("a.txt", "S23\t\nS1"), HasSubstr("may be truncated"));
+  EXPECT_THAT(read_samples("a.csv", "A,\nB"), HasSubstr("may be truncated"));
+  EXPECT_THAT(read_samples("a.csv", "A,x,y\nB,x"), HasSubstr("may be truncated"));
+  EXPECT_THAT(read_regions("a.tsv", "1\t10\t20\n1\t3"), HasSubstr("may be truncated"));
+  EXPECT_EQ(read_regions("a.bed", "1 10 20 two words\n1 30 40 word"), "1[10,20)1[30,40)");
 }
 
 TEST_F(SelectionFile, Gff3GenesHaveTheirSymbolsAndIdentifiers) {

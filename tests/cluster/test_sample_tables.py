@@ -1,0 +1,94 @@
+"""Sample and group tables whose meaning depends on the store's names."""
+
+import pytest
+
+from harness.small_vcf import write_small_vcf
+
+SAMPLES = ["S1", "S2", "S12", "S3", "S2 S3", "W1", "W2"]
+
+
+@pytest.fixture(scope="module")
+def store(shared_cluster, tmp_path_factory):
+    path = tmp_path_factory.mktemp("input") / "a.vcf"
+    shared_cluster.ingest_batch("a", write_small_vcf(path, SAMPLES, site_count=1))
+    return shared_cluster
+
+
+@pytest.fixture
+def run_with_table(store, tmp_path):
+    def run_command(*arguments, text, name="table.txt"):
+        (tmp_path / name).write_text(text)
+        return store.run_command(*arguments, tmp_path / name, check=False)
+
+    return run_command
+
+
+@pytest.mark.parametrize(
+    "text", ["S2,\nS1", "S2\nS1", "S1", "day,sample\n3,S2\n4,S1", "FID IID\n0 S1", "0 S2\n0 S1"]
+)
+def test_truncated_table_withdraws_nobody(store, run_with_table, text):
+    result = run_with_table("withdraw", "--yes", "-S", text=text, name="table.csv")
+    assert "may be truncated" in result.stderr
+    assert {"S1", "S2"} <= set(store.run_command("samples").stdout.splitlines())
+
+
+def test_unterminated_name_that_is_no_prefix_is_withdrawn(run_with_table):
+    assert "Withdrew 1 sample" in run_with_table("withdraw", "--yes", "-S", text="W1").stderr
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("S3 S3\nS1 S1\n", ["S3", "S1"]),
+        ("0\tS3\n0\tS1\n", ["S3", "S1"]),
+        ("F S3 0 0 1 -9\nF S1 S2 0 2 -9\n", ["S3", "S1"]),
+        ("S3 S3\nS3 S1\n", ["S3", "S1"]),
+        ("S2 S3\n", ["S2 S3"]),
+    ],
+)
+def test_plink_list_selects_its_individuals(run_with_table, text, expected):
+    header = run_with_table("view", "-h", "-S", text=text).stdout.splitlines()[-1]
+    assert header.split("\t")[9:] == expected
+
+
+def test_second_column_that_may_be_a_relative_is_not_selected(store, run_with_table):
+    assert "ambiguous" in run_with_table("view", "-S", text="S1 S3\n").stderr
+    store.run_command("withdraw", "--yes", "W2")
+    assert "ambiguous" in run_with_table("view", "-S", text="W2\tS3\n").stderr
+    assert "ambiguous" in run_with_table("withdraw", "--yes", "-S", text="other\tS3\n").stderr
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("S1\tNorth,Coast\nS2\tNorth\n", {"North": 4, "Coast": 2}),
+        ("S1 North,Coast\nS2 North\n", {"North": 4, "Coast": 2}),
+        ('S1,"(40,50]"\nS2,"Asian, other"\n', {"(40,50]": 2, "Asian, other": 2}),
+        ("S1\tA+,A-,A\n", {"A+": 2, "A-": 2, "A": 2}),
+        ("S1\t1,-1,1.5,15,1-5,10\n", dict.fromkeys(["1", "-1", "1.5", "15", "1-5", "10"], 2)),
+    ],
+)
+def test_group_lists_are_split(run_with_table, text, expected):
+    lines = run_with_table("count", "--groups", text=text).stdout.splitlines()
+    rows = [dict(zip(lines[0].split("\t"), line.split("\t"), strict=True)) for line in lines[1:]]
+    assert {row["GROUP"]: int(row["AN"]) for row in rows} == expected
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("S1\tcase\nS2\tCase\n", "spellings of one label"),
+        ("S1\tType 1\nS2\ttype_1\n", "spellings of one label"),
+        ("S1\tnon-smoker\nS2\tnonsmoker\n", "spellings of one label"),
+        ("S1\tcase\nS2\tcase\u00a0\n", "spellings of one label"),
+        ("S1\t01\nS2\t1.0\n", "spellings of one label"),
+        ("S1\tAsian, other\n", "one group or a comma-separated list"),
+        ("S1\t(40,50]\n", "one group or a comma-separated list"),
+        ('S1,"North,Coast"\nS2,North\n', "may be a list"),
+        ("S1\tcontrol\nS2\tcon", "may be truncated"),
+    ],
+)
+def test_ambiguous_groups_are_refused(run_with_table, text, message):
+    result = run_with_table("count", "--groups", text=text)
+    assert (result.returncode, result.stdout) == (1, "")
+    assert message in result.stderr
