@@ -13,9 +13,9 @@ REALISTIC = Cohort(1000, 2000, is_realistic=True)
 @pytest.mark.parametrize(
     ("profile", "expected_digest"),
     [
-        ("all", "2f8c3c2d75450867ff03d872bdf31f940558e7f435576028881898a5eec9cf52"),
-        ("gt", "6eb74db40414e91d4d95f07df7f4b09ba9fb6032ae2cf6edee4cf36d3614e1a6"),
-        ("dosage", "b8fa4e911d7a9334fd8c3577a2a2c0335939164f1b6618013c4442e5948e9c4a"),
+        ("all", "d0774e091deccd751e0eddf7bbeaa913fedf80fd46b4aa6930898e29f8a4dcd9"),
+        ("gt", "347cfda0b329fe408dd508942ebd7465e48eb17dca68c047c3ae4afd058c7450"),
+        ("dosage", "44a6a3bf0bb96c3da3fe102877955e6bdedf6bdf5c48b4980767cd242ae8f7b1"),
     ],
 )
 def test_default_cohort_is_that_of_the_published_measurements(profile, expected_digest):
@@ -61,7 +61,7 @@ def test_realistic_batches_list_only_their_own_alleles(realistic_paths):
 
 def test_load_driver_checks_answers_on_realistic_batches(cluster, realistic_paths):
     for index, path in enumerate(realistic_paths):
-        cluster.ingest_batch(f"batch-{index}", path)
+        cluster.ingest_batch(f"batch-{index}", "--unlisted=reference", path)
     options = [f"--config={cluster.config_path}", "--classes=region/all,genome/all", "--batches=3"]
     options += ["--queries=6", "--seconds=1e6", "--threads=2", *REALISTIC.get_options()]
     # It exits with 1 after a wrong answer.

@@ -36,7 +36,9 @@ std::vector<std::string> draw_alleles(const Site& site, bool is_realistic, Rando
   const double kind = random.draw_uniform();
   if (kind < 0.08) {
     alleles.push_back(alleles[0]);
-    const auto length = 1 + static_cast<int64_t>(8 * std::pow(random.draw_uniform(), 3));
+    auto length = 1 + static_cast<int64_t>(8 * std::pow(random.draw_uniform(), 3));
+    // An indel that ends with its padding base is not left-aligned.
+    while (get_reference_base(site.contig_index, site.position + length) == base) ++length;
     for (int64_t offset = 1; offset <= length; ++offset) {
       alleles[kind < 0.045 ? 0 : 1] +=
           get_reference_base(site.contig_index, site.position + offset);
