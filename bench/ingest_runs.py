@@ -11,7 +11,7 @@ import zlib
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 from harness import Cluster, get_program_path, run_program, wait_until
 
@@ -28,14 +28,16 @@ class ProcessUsage:
 
 
 def measure_process(
-    command: Sequence[object], environment: Mapping[str, str] | None = None
+    command: Sequence[object],
+    environment: Mapping[str, str] | None = None,
+    output: int | IO[bytes] | None = subprocess.DEVNULL,
 ) -> ProcessUsage:
-    """Runs `command` with its output discarded. Raises RuntimeError when it fails."""
+    """Raises RuntimeError when `command` fails."""
     start = time.monotonic()
     process = subprocess.Popen(
         [str(argument) for argument in command],
         env=environment,
-        stdout=subprocess.DEVNULL,
+        stdout=output,
         stderr=subprocess.PIPE,
         text=True,
     )

@@ -1,4 +1,4 @@
-"""Summarizes the output of fidelis-load."""
+"""Summarizes the output of fidelis-load and fidelis-client."""
 
 import json
 import math
@@ -7,24 +7,26 @@ from dataclasses import dataclass
 from typing import Any, Self
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, kw_only=True)
 class QueryRecord:
+    """A query through the CLI has no statistics."""
+
     query_class: str
     regions: list[str]
     sample_indexes: list[int]
     arrival_time: float
     seconds: float
-    plan_seconds: float
-    decode_seconds: float
-    cell_count: int
-    useful_bytes: int
-    read_bytes: int
-    hedged_read_count: int
-    degraded_read_count: int
+    plan_seconds: float = 0
+    decode_seconds: float = 0
+    cell_count: int = 0
+    useful_bytes: int = 0
+    read_bytes: int = 0
+    hedged_read_count: int = 0
+    degraded_read_count: int = 0
     # The node with the longest mean request time.
-    slowest_machine: str
-    slowest_request_seconds: float
-    slowest_machine_bytes: int
+    slowest_machine: str = ""
+    slowest_request_seconds: float = 0
+    slowest_machine_bytes: int = 0
     error: str
 
 
@@ -81,7 +83,11 @@ class LoadResult:
 
     def group_by_class(self) -> dict[str, list[QueryRecord]]:
         """Returns the queries that arrived in the window, by class and for all."""
-        records = [record for record in self.records if record.arrival_time >= self.start_time]
+        records = [
+            record
+            for record in self.records
+            if self.start_time <= record.arrival_time <= self.end_time
+        ]
         groups: dict[str, list[QueryRecord]] = {}
         for record in sorted(records, key=lambda record: record.query_class):
             groups.setdefault(record.query_class, []).append(record)

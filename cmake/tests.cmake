@@ -32,7 +32,7 @@ target_link_libraries(fidelis_cohort PUBLIC fidelis_client)
 # bench/<name>/ and tools/<name>/ become fidelis-<name>; tools/cohort/ is linked into each of them.
 file(GLOB program_directories CONFIGURE_DEPENDS
      ${PROJECT_SOURCE_DIR}/bench/* ${PROJECT_SOURCE_DIR}/tools/*)
-list(REMOVE_ITEM program_directories ${PROJECT_SOURCE_DIR}/tools/cohort)
+list(FILTER program_directories EXCLUDE REGEX "/(tools/cohort|bench/client|bench/emulator)$")
 foreach(directory IN LISTS program_directories)
   cmake_path(GET directory FILENAME program_name)
   add_directory_executable(fidelis-${program_name} ${directory} ${fidelis_executable_libraries}
@@ -43,3 +43,14 @@ foreach(directory IN LISTS program_directories)
     set_target_properties(fidelis-${program_name} PROPERTIES EXCLUDE_FROM_ALL ON)
   endif()
 endforeach()
+target_sources(fidelis-answers PRIVATE tools/generate/bcf_records.cc)
+
+if(NOT FIDELIS_SANITIZERS)
+  add_directory_executable(fidelis-client ${PROJECT_SOURCE_DIR}/bench/client fidelis_api
+                           ${isal_LIBRARY})
+  target_link_options(fidelis-client PRIVATE -Wl,-rpath,${PROJECT_BINARY_DIR})
+  add_library(fidelis_emulator MODULE bench/emulator/emulator.cc)
+  target_compile_options(fidelis_emulator PRIVATE -fvisibility=default)
+  set_target_properties(fidelis_emulator PROPERTIES LIBRARY_OUTPUT_DIRECTORY
+                                                    ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endif()

@@ -1,25 +1,15 @@
-"""Cold lookup and sparse gene: whole `fidelis` processes on an idle cluster with empty caches."""
+"""Cold lookup: whole `fidelis` processes on an idle cluster with empty caches."""
 
 import contextlib
-import functools
-import hashlib
-import itertools
 import random
 import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from scenarios.reference_gene import LineDigest, ReferenceGene, digest_lines
+from scenarios.reference_gene import LineDigest, ReferenceGene
 from scenarios.report import summarize_latencies
 from scenarios.testbed import Testbed
-
-MAX_RARE_FREQUENCY = 0.01
-GENE_COMMANDS = {
-    "view": ("view", "-Ou"),
-    "calls": ("calls",),
-    "rare-calls": ("calls", f"--max-af={MAX_RARE_FREQUENCY}", "--unlisted=missing"),
-}
 
 
 @contextlib.contextmanager
@@ -62,38 +52,3 @@ def run_cold_lookup(testbed: Testbed) -> None:
                 testbed, f"cold-lookup: {region}", gene.digest_cells([output_path]), expected
             )
     testbed.report.add_figures("cold-lookup", summarize_latencies(seconds))
-
-
-def digest_gene_output(gene: ReferenceGene, command_name: str, output_path: Path) -> LineDigest:
-    if command_name == "view":
-        return gene.digest_carriers(output_path)
-    with output_path.open("rb") as lines:
-        return digest_lines(itertools.islice(lines, 1, None))
-
-
-def run_sparse_gene(testbed: Testbed) -> None:
-    if not testbed.hosts.is_leader:
-        return
-    with open_reference_gene(testbed) as (gene, output_path):
-        contig, positions = gene.list_positions()
-        region = f"{contig}:{positions[0]}-{positions[-1]}"
-        get_expected_digest = functools.cache(gene.digest_expected_carriers)
-        for name in testbed.arguments.commands:
-            expected = get_expected_digest(MAX_RARE_FREQUENCY if name == "rare-calls" else None)
-            command = (*GENE_COMMANDS[name], "-r", region)
-            seconds = []
-            checked_hashes = set()
-            for _ in range(testbed.arguments.repeats):
-                seconds.append(time_command(testbed, output_path, *command))
-                with output_path.open("rb") as output:
-                    output_hash = hashlib.file_digest(output, "sha256").digest()
-                if output_hash not in checked_hashes:
-                    checked_hashes.add(output_hash)
-                    actual = digest_gene_output(gene, name, output_path)
-                    check_answer(testbed, f"sparse-gene/{name}: {region}", actual, expected)
-            figures = {
-                "carrier_count": expected.line_count,
-                "output_bytes": output_path.stat().st_size,
-                **summarize_latencies(seconds),
-            }
-            testbed.report.add_figures(f"sparse-gene/{name}", figures)

@@ -1,15 +1,37 @@
 """Synchronizes the client hosts of one benchmark run."""
 
+import argparse
 import contextlib
 import json
 import socket
 import time
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 from typing import Any, TextIO
 
 from harness import wait_until
 
 CONNECT_TIMEOUT = 300
+
+
+def add_host_options(parser: argparse.ArgumentParser) -> None:
+    add_option = parser.add_argument_group("existing cluster").add_argument
+    add_option("--config", type=Path, help="an administrator's client.toml")
+    add_option("--fault-time", type=float, help="Unix time at which you inject the fault")
+    add_option("--hosts", type=int, default=1, help="client hosts that run this command")
+    add_option("--host-index", type=int, default=0, help="of this host")
+    add_option("--leader", metavar="HOST:PORT", help="where host 0 listens for the other hosts")
+
+
+def check_host_options(parser: argparse.ArgumentParser, arguments: argparse.Namespace) -> None:
+    if not 0 <= arguments.host_index < arguments.hosts:
+        parser.error(f"--host-index={arguments.host_index} must be below --hosts={arguments.hosts}")
+    if arguments.hosts > 1 and not (arguments.config and arguments.leader):
+        parser.error(f"--hosts={arguments.hosts} needs --config and --leader")
+    if arguments.config and arguments.node_options:
+        parser.error("--node-options does not apply to the cluster of --config")
+    if arguments.fault_time and not arguments.config:
+        parser.error("--fault-time needs --config")
 
 
 def send_value(stream: TextIO, value: object) -> None:

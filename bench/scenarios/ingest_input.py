@@ -11,9 +11,10 @@ from pathlib import Path
 from ingest_runs import compute_input_digest, compute_record_digest
 
 from harness import Cohort, get_program_path, run_program
-from scenarios.tail_latency import MAX_FIRST_SAMPLE_INDEX
 from scenarios.testbed import Testbed
 
+# fidelis-generate numbers the samples of all batches with 32 bits.
+MAX_FIRST_SAMPLE_INDEX = 2**31
 BATCH_NAME = "ingested"
 # That of bcftools.
 DEFAULT_COMPRESSION_LEVEL = 6

@@ -14,14 +14,25 @@ from loaded_store import QUERY_MIX
 
 from scenarios.ingest_input import BATCH_NAME, IngestInput, list_sites, open_ingest_input
 from scenarios.node_traffic import observe_written_machines, read_traffic, subtract_traffic
-from scenarios.query_mix import measure_saturation
 from scenarios.report import Figures, summarize_load
-from scenarios.tail_latency import sleep_until
-from scenarios.testbed import Drivers, Testbed
+from scenarios.testbed import Drivers, Testbed, sleep_until
 
 MAX_OBSERVED_SECONDS = 1800
 # The classes that an ingest delays most, pooled so that a p99 has enough queries.
 SHORT_CLASSES = ("variant/all", "variant/gt", "exons/gt", "region-subset/gt")
+
+
+def measure_saturation(testbed: Testbed) -> float:
+    """Returns the queries per second when every user always has one running."""
+    user_count = testbed.arguments.users
+    testbed.drop_caches()
+    drivers = testbed.start_trace(
+        user_count,
+        testbed.choose_start_time(),
+        {"concurrency": user_count},
+        f"--classes={QUERY_MIX}",
+    )
+    return testbed.finish_trace("capacity", drivers).get_rate()
 
 
 def add_ingest_parts_options(parser: argparse.ArgumentParser) -> None:

@@ -25,6 +25,8 @@ class NodeTraffic:
     read_bytes: Sequence[int]
     written_bytes: Sequence[int]
     stored_bytes: int
+    disk_request_counts: Sequence[int]
+    cpu_seconds: float
 
     def get_unstored_bytes(self) -> int:
         """Exceeds its earlier value while a chunk file is partly written."""
@@ -41,6 +43,8 @@ def parse_traffic(output: str) -> ClusterTraffic:
             [int(entry["disk_bytes_read"]) for entry in node["stats"]["traffic"]],
             [int(entry["disk_bytes_written"]) for entry in node["stats"]["traffic"]],
             int(node["stats"]["used_bytes"]),
+            [int(entry["disk_request_count"]) for entry in node["stats"]["traffic"]],
+            node["stats"]["cpu_seconds"],
         )
         for node in map(json.loads, output.splitlines())
     }
@@ -70,6 +74,8 @@ def subtract_traffic(before: ClusterTraffic, after: ClusterTraffic) -> NodeTraff
         sum_growth("read_bytes"),
         sum_growth("written_bytes"),
         sum(new.stored_bytes - old.stored_bytes for old, new in pairs),
+        sum_growth("disk_request_counts"),
+        sum(new.cpu_seconds - old.cpu_seconds for old, new in pairs),
     )
 
 

@@ -12,7 +12,7 @@ from typing import Any
 from concurrent_ingest import WAIT_TIMEOUT
 
 from harness import Cluster
-from scenarios.local_faults import LocalFault
+from scenarios.local_faults import choose_victims
 from scenarios.node_traffic import (
     MAINTENANCE_CLASS,
     SCAN_CLASS,
@@ -21,8 +21,7 @@ from scenarios.node_traffic import (
     subtract_traffic,
 )
 from scenarios.report import Figures
-from scenarios.tail_latency import sleep_until
-from scenarios.testbed import Testbed
+from scenarios.testbed import Testbed, sleep_until
 
 # Uniformly drawn genes miss the nodes' caches, and so saturate the disks.
 SCAN_OPTIONS = ("--classes=region/all", "--zipf=0")
@@ -136,14 +135,13 @@ def run_repair(testbed: Testbed) -> None:
     is_leader = testbed.hosts.is_leader
     with contextlib.ExitStack() as stack:
         if not arguments.config:
-            fault = LocalFault(cluster, "kill", None)
             stack.callback(cluster.wait_for_chunks, WAIT_TIMEOUT)
-            stack.callback(fault.restore_machines)
+            stack.callback(cluster.start_cluster)
         if is_leader:
             cluster.run_command("admin", "pause-maintenance")
             stack.callback(cluster.run_command, "admin", "resume-maintenance")
         if not arguments.config:
-            fault.inject_fault()
+            cluster.kill_machines(choose_victims(cluster))
         start_time = max(testbed.choose_start_time(), arguments.fault_time or 0)
         options = (*SCAN_OPTIONS, f"--seconds={2 * arguments.seconds}")
         totals = {"concurrency": arguments.users}

@@ -75,7 +75,9 @@ class Report:
         self.write_file()
         if self.output_path:
             headline = {**figures, **figures.get("classes", {}).get("all", {})}
-            headline.pop("classes", None)
+            headline = {
+                key: value for key, value in headline.items() if not isinstance(value, dict)
+            }
             texts = (f"{key}={format_figure(value)}" for key, value in headline.items())
             print(name, *texts, flush=True)
 
@@ -88,3 +90,9 @@ class Report:
                 "loads": self.loads,
             }
             self.output_path.write_text(json.dumps(content, default=str) + "\n")
+
+    def exit_on_errors(self) -> None:
+        """Names a wrong answer before a failed query."""
+        if self.errors:
+            error = max(self.errors, key=lambda text: "wrong answer" in text)
+            raise SystemExit(f"error_count={len(self.errors)}, such as: {error:.300}")

@@ -7,17 +7,16 @@ import math
 import os
 import subprocess
 import tempfile
+import time
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from concurrent_ingest import WAIT_TIMEOUT, ingest_batches, open_concurrently_loaded_store
-from fault.network import PacketFilter, enter_private_network
 from load_records import LoadResult
 from loaded_store import LoadedStore, NodeCounters, finish_drivers, make_cohort
 
 from harness import Cluster, get_program_path
 from scenarios.host_group import HostGroup, open_host_group
-from scenarios.local_faults import VICTIM_GROUP_ID
 from scenarios.report import Report
 
 # For the drivers to load their users' certificates.
@@ -28,12 +27,15 @@ CHECK_DELAY_SECONDS = 3
 Drivers = list[subprocess.Popen[str]]
 
 
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0, unix_time - time.time()))
+
+
 @dataclasses.dataclass
 class Testbed:
     """Among several hosts, the leader takes no share of a trace.
 
-    It runs what must not compete with the trace for a client: ingests, timed commands, and the
-    users beside a hot region.
+    It runs what must not compete with the trace for a client: ingests and timed commands.
     """
 
     arguments: argparse.Namespace
@@ -42,7 +44,6 @@ class Testbed:
     report: Report
     # This checkout's fidelis-generate, whatever --programs is.
     generator_path: Path
-    packet_filter: PacketFilter | None
 
     def drop_caches(self) -> dict[int, NodeCounters]:
         """Returns the nodes' counters on the leader."""
@@ -130,17 +131,12 @@ def open_testbed(arguments: argparse.Namespace) -> Iterator[Testbed]:
         hosts = stack.enter_context(
             open_host_group(arguments.host_index, arguments.hosts, arguments.leader)
         )
-        packet_filter = None
         if arguments.config:
             store = stack.enter_context(open_existing_store(arguments, hosts))
         else:
-            if "partition" in arguments.faults:
-                if not stack.enter_context(enter_private_network()):
-                    raise SystemExit("--faults partition needs the right to create a namespace")
-                packet_filter = PacketFilter([VICTIM_GROUP_ID])
             store = stack.enter_context(
                 open_concurrently_loaded_store(arguments, arguments.ingest_option)
             )
             store.restart_nodes(arguments.node_options)
-        yield Testbed(arguments, store, hosts, report, generator_path, packet_filter)
+        yield Testbed(arguments, store, hosts, report, generator_path)
         hosts.gather_values()

@@ -1,47 +1,23 @@
 """Every scenario of bench/runner.py at a tiny size. No test here asserts a speed."""
 
 import json
-import os
 import socket
-import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from bench_scripts import run_script
 
-from harness import REPOSITORY_DIRECTORY, Cohort, run_program
+from harness import Cohort
 
-SCENARIOS = (
-    "capacity",
-    "network-bytes",
-    "cold-lookup",
-    "sparse-gene",
-    "disk-share",
-    "hot-region",
-    "hot-calls",
-    "tail-latency",
-    "overload",
-    "shards",
-    "ingest",
-    "ingest-speed",
-    "repair",
-)
-QUERY_COUNT = 60
+SCENARIOS = ("cold-lookup", "overload", "shards", "ingest", "ingest-speed", "repair")
 TINY_OPTIONS = (
-    *("--batches=2", "--samples=60", "--sites=1200", "--genes=4", "--users=4", "--hot-scans=2"),
-    *("--seconds=1", "--warmup-seconds=0", "--rate=20", "--other-rate=20"),
-    *(f"--queries={QUERY_COUNT}", "--lookups=3", "--repeats=2", "--shards=3"),
-    *("--sweeps", "region/all=2", "genome/all=2"),
+    *("--batches=2", "--samples=60", "--sites=1200", "--genes=4", "--users=4"),
+    *("--seconds=1", "--warmup-seconds=0", "--rate=20"),
+    *("--lookups=3", "--repeats=2", "--shards=3"),
     *("--ingest-samples=50", "--part-genes=2", "--gene-sites=100", "--ingest-cores=2"),
     *("--peak-sessions=2", "--step-seconds=0.3", "--sessions=7", "--ramp-seconds=0"),
     *("--overload-seconds=0.5", "--recovery-seconds=0"),
 )
-
-
-def run_script(name, *arguments, check=True):
-    environment = {**os.environ, "PYTHONPATH": str(REPOSITORY_DIRECTORY / "tests")}
-    path = REPOSITORY_DIRECTORY / "bench" / name
-    return run_program(sys.executable, path, *arguments, env=environment, check=check)
 
 
 def run_scenarios(output_path, *arguments, check=True):
@@ -51,27 +27,12 @@ def run_scenarios(output_path, *arguments, check=True):
 
 def test_every_scenario_on_a_local_cluster(tmp_path):
     path = tmp_path / "results.json"
-    run_scenarios(path, *SCENARIOS, "--machines=10", "--faults=kill", "--parts", 2)
+    run_scenarios(path, *SCENARIOS, "--machines=10", "--parts", 2)
 
     results = json.loads(path.read_text())
     figures = results["figures"]
     assert results["errors"] == []
-    assert figures["capacity"]["queries_per_second"] > 0
-    assert figures["network-bytes"]["classes"]["all"]["query_count"] == QUERY_COUNT
-    assert figures["network-bytes"]["sent_bytes_per_query"] > 0
     assert figures["cold-lookup"]["query_count"] == 3
-    assert figures["sparse-gene/view"]["carrier_count"] > 0
-    assert 0 < figures["disk-share/genome/all"]["disk_share"] <= 1
-    assert figures["hot-region/burst"]["disk_to_region_bytes"] >= 1
-    assert figures["hot-calls/calls"]["query_count"] >= 2
-    for first, second in (
-        ("hot-region/others-alone", "hot-region/others"),
-        ("tail-latency/healthy", "tail-latency/kill"),
-    ):
-        counts = [figures[name]["classes"]["all"]["query_count"] for name in (first, second)]
-        assert counts[0] == counts[1] > 0
-    assert figures["tail-latency/kill"]["classes"]["all"]["mean_degraded_read_count"] > 0
-    assert figures["tail-latency/kill"]["ingest_count"] > 0
     assert figures["overload/load"]["coordinator_handshakes_per_session"] >= 1
     assert figures["shards"]["output_bytes"] > 0
     assert figures["ingest/2"]["cells_per_second"] > 0
@@ -93,7 +54,7 @@ def test_hosts_share_an_existing_cluster_and_report_wrong_answers(cluster, tmp_p
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("127.0.0.1", 0))
         options = [config_option, "--hosts=3", f"--leader=127.0.0.1:{reservation.getsockname()[1]}"]
-        options += ["network-bytes", "shards", "overload", "ingest-writes", "--parts", 2]
+        options += ["shards", "overload", "ingest-writes", "--parts", 2]
         hosts = [
             executor.submit(run_scenarios, path, *options, f"--host-index={index}")
             for index in range(3)
@@ -101,21 +62,10 @@ def test_hosts_share_an_existing_cluster_and_report_wrong_answers(cluster, tmp_p
         for host in hosts:
             host.result()
     assert json.loads(path.read_text())["figures"]["ingest-writes"]["written_to_stored"] == 1
-    first, second = (
-        [(record["query_class"], record["regions"]) for record in host["records"]]
-        for host in json.loads(path.read_text())["loads"]["network-bytes"]
-    )
-    assert len(first) == len(second) == QUERY_COUNT // 2
-    assert first != second
     assert json.loads(path.read_text())["figures"]["overload/load"]["scan_count"] >= 7
 
-    fault_options = ["--skip-healthy", "--faults=kill", f"--fault-time={time.time()}"]
-    result = run_scenarios(path, "tail-latency", config_option, *fault_options, check=False)
-    assert result.returncode == 1
-    assert "too early" in result.stderr
-
     # The stored cells are those of seed 1.
-    scenarios = ("network-bytes", "cold-lookup", "sparse-gene")
+    scenarios = ("cold-lookup",)
     assert run_scenarios(path, *scenarios, config_option, "--seed=2", check=False).returncode == 1
     results = json.loads(path.read_text())
     failed_names = {error.split(":")[0] for error in results["errors"] if "wrong answer" in error}
@@ -123,7 +73,7 @@ def test_hosts_share_an_existing_cluster_and_report_wrong_answers(cluster, tmp_p
     assert {name.split("/")[0] for name in failed_names} == set(scenarios)
 
     cluster.ingest_batch("study", Cohort(60, 1200, gene_count=4).write_batch(tmp_path, 9))
-    result = run_scenarios(path, "capacity", config_option, "--batches=5", check=False)
+    result = run_scenarios(path, "cold-lookup", config_option, "--batches=5", check=False)
     assert "batches of another cohort: ['study']" in result.stderr
     assert int(cluster.get_status()["batch_count"]) == 3
 
@@ -133,10 +83,10 @@ def test_hosts_share_an_existing_cluster_and_report_wrong_answers(cluster, tmp_p
     [
         (["--host-index=1"], "must be below --hosts=1"),
         (["--hosts=2"], "needs --config and --leader"),
-        (["--config=client.toml", "--faults=kill"], "needs --config, --fault-time"),
+        (["--fault-time=1"], "--fault-time needs --config"),
     ],
 )
 def test_inconsistent_options_are_refused(tmp_path, options, message):
-    result = run_scenarios(tmp_path / "results.json", "capacity", *options, check=False)
+    result = run_scenarios(tmp_path / "results.json", "cold-lookup", *options, check=False)
     assert result.returncode == 2
     assert message in result.stderr

@@ -1,0 +1,1 @@
+"""`runner main`: many users read genes and genomes while machines fail."""
