@@ -25,6 +25,8 @@ constexpr uint32_t kSpacedGeneCount = 3000;
 constexpr int64_t kFirstGeneStart = 43'000'000;
 constexpr uint32_t kMaxGeneSiteCount = Gene::kLength - 1;
 constexpr double kRankCount = 0x1p32;
+/// The BCF writer and the expected answers rely on this.
+constexpr int64_t kMaxIndelLength = 9;
 
 char get_reference_base(uint32_t contig_index, int64_t position) {
   return "ACGT"[mix_bits(position * kContigCount + contig_index) & 3];
@@ -35,15 +37,17 @@ std::vector<std::string> draw_alleles(const Site& site, bool is_realistic, Rando
   std::vector<std::string> alleles = {std::string(1, base)};
   const double kind = random.draw_uniform();
   if (kind < 0.08) {
-    alleles.push_back(alleles[0]);
     auto length = 1 + static_cast<int64_t>(8 * std::pow(random.draw_uniform(), 3));
     // An indel that ends with its padding base is not left-aligned.
     while (get_reference_base(site.contig_index, site.position + length) == base) ++length;
-    for (int64_t offset = 1; offset <= length; ++offset) {
-      alleles[kind < 0.045 ? 0 : 1] +=
-          get_reference_base(site.contig_index, site.position + offset);
+    if (length <= kMaxIndelLength) {
+      alleles.push_back(alleles[0]);
+      for (int64_t offset = 1; offset <= length; ++offset) {
+        alleles[kind < 0.045 ? 0 : 1] +=
+            get_reference_base(site.contig_index, site.position + offset);
+      }
+      return alleles;
     }
-    return alleles;
   }
   std::string others = "ACGT";
   others.erase(others.find(base), 1);
