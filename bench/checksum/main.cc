@@ -17,10 +17,31 @@ bool read_input(size_t size_bytes, std::string& bytes) {
   return std::fread(&bytes[bytes.size() - size_bytes], size_bytes, 1, stdin) == 1;
 }
 
+/// Returns the index of each batch of the columns, which are in the order of the commits.
+Result<std::vector<uint64_t>> list_batch_indexes(std::string_view header,
+                                                 uint32_t samples_per_batch) {
+  const Cohort cohort = FIDELIS_TRY(Cohort::create_cohort({.is_realistic = true}));
+  const std::string_view names = header.substr(header.rfind("FORMAT\t") + std::strlen("FORMAT"));
+  std::vector<uint64_t> indexes(std::ranges::count(names, '\t') / samples_per_batch);
+  for (uint32_t index = 0; index < indexes.size(); ++index) {
+    std::string batch_names;
+    for (uint32_t sample = 0; sample < samples_per_batch; ++sample) {
+      batch_names += "\t" + cohort.get_sample_name((index * samples_per_batch) + sample);
+    }
+    const size_t offset = names.find(batch_names);
+    if (offset == std::string::npos) {
+      return make_error(ErrorCode::kCorruption, "the header lacks samples of batch_index={}",
+                        index);
+    }
+    indexes[offset / batch_names.size()] = index;
+  }
+  return indexes;
+}
+
 /// A batch without any DP lacks the row, and only its GT counts.
-uint64_t hash_record(const BcfRecord& record, uint32_t samples_per_batch) {
+uint64_t hash_record(const BcfRecord& record, const std::vector<uint64_t>& batch_indexes) {
   const uint64_t key = record.get_site_key(Cohort::get_contig_name(record.contig_index));
-  const size_t batch_count = record.sample_count / samples_per_batch;
+  const size_t batch_count = batch_indexes.size();
   uint64_t checksum = 1;
   for (size_t batch = 0; batch < batch_count; ++batch) {
     const auto get_cells = [&](size_t field) {
@@ -29,7 +50,7 @@ uint64_t hash_record(const BcfRecord& record, uint32_t samples_per_batch) {
     };
     const bool is_absent = get_cells(kDepthField).find_first_not_of('\x80') == std::string::npos;
     for (size_t field = 0; field < (is_absent ? 1 : record.fields.size()); ++field) {
-      checksum += hash_cells(key, batch, field, get_cells(field));
+      checksum += hash_cells(key, batch_indexes[batch], field, get_cells(field));
     }
   }
   return checksum;
@@ -40,12 +61,13 @@ Result<uint64_t> compute_bcf_checksum(uint32_t samples_per_batch) {
   std::string bytes;
   if (!read_input(9, bytes) || !read_input(load_value<uint32_t>(&bytes[5]), bytes))
     return truncation;
+  const auto batch_indexes = FIDELIS_TRY(list_batch_indexes(bytes, samples_per_batch));
   uint64_t checksum = 0;
   for (bytes.clear(); read_input(8, bytes); bytes.clear()) {
     const size_t size = load_value<uint32_t>(bytes.data()) + load_value<uint32_t>(&bytes[4]);
     if (!read_input(size, bytes)) return truncation;
     std::string_view remainder = bytes;
-    checksum += hash_record(BcfRecord(remainder), samples_per_batch);
+    checksum += hash_record(BcfRecord(remainder), batch_indexes);
   }
   return checksum;
 }

@@ -17,6 +17,11 @@ from main_benchmark.workload import Window, Workload
 POLL_INTERVAL_SECONDS = 1
 
 
+def read_missing_bytes(cluster: Cluster) -> int:
+    status = cluster.get_status()
+    return int(status["missing_bytes"]) + int(status["lagging_bytes"])
+
+
 def make_batches_lag(workload: Workload, cluster: Cluster) -> None:
     """Ingests the last batches again, and leaves maintenance paused before their transposition."""
     if not workload.hosts.is_leader:
@@ -32,7 +37,7 @@ def make_batches_lag(workload: Workload, cluster: Cluster) -> None:
 
 
 def resume_maintenance(cluster: Cluster, window: Window) -> Figures:
-    missing_bytes = int(cluster.get_status()["missing_bytes"])
+    missing_bytes = read_missing_bytes(cluster)
     sleep_until(window.start_time)
     cluster.run_command("admin", "resume-maintenance")
     return {"missing_bytes": missing_bytes}
@@ -46,7 +51,7 @@ def observe_maintenance(workload: Workload, cluster: Cluster, window: Window) ->
     """
     monitor = ResourceMonitor(cluster, [], [])
     first_sample = monitor.take_sample(window.start_time)
-    missing_bytes = int(cluster.get_status()["missing_bytes"])
+    missing_bytes = read_missing_bytes(cluster)
     sleep_until((window.start_time + window.end_time) / 2)
     resume_sample = monitor.take_sample()
     cluster.run_command("admin", "resume-maintenance")
@@ -64,7 +69,7 @@ def observe_maintenance(workload: Workload, cluster: Cluster, window: Window) ->
     paused_scan_rate = max(1, paused["scan_disk_bytes"]) / paused["seconds"]
     return {
         "missing_bytes": missing_bytes,
-        "restored_bytes": missing_bytes - int(cluster.get_status()["missing_bytes"]),
+        "restored_bytes": missing_bytes - read_missing_bytes(cluster),
         "maintenance_seconds": seconds,
         "built_bytes_per_second": working["maintenance_written_bytes"] / seconds,
         "maintenance_share": get_transferred_bytes(working) / seconds / workload.disk_bandwidth,
@@ -92,7 +97,5 @@ def run_rebuild(workload: Workload) -> None:
             cluster.run_command("admin", "pause-maintenance")
             if not workload.existing_cluster:
                 cluster.kill_machines(choose_victims(cluster)[-1:])
-            wait_until(
-                lambda: cluster.get_status()["missing_bytes"], WAIT_TIMEOUT, "a dead machine"
-            )
+            wait_until(lambda: read_missing_bytes(cluster), WAIT_TIMEOUT, "a dead machine")
         measure_maintenance("rebuild", workload, cluster)
