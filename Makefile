@@ -1,19 +1,23 @@
-# A cluster test runs about 20 processes, so several cores go to each pytest worker.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
-# The scripts of tests/regression mostly wait for timeouts.
-REGRESSION_JOBS ?= $(shell echo $$(( $(TEST_JOBS) * 4 / 3 )))
+# Most tests wait for timeouts, and take about one core. Under a sanitizer they take two, and
+# .ci/run runs both sanitizers at once (journal/ci.md).
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) * 3 + 2) / 4 )))
+SANITIZED_TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 4) / 5 )))
 FUZZ_SECONDS ?= 20
 # 0 draws a new seed for each run.
 FUZZ_SEED ?= 0
 # With relative paths, ccache shares objects between checkouts and with the build of the wheel.
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
-CTEST := ctest --output-on-failure --no-tests=error --parallel $$(nproc)
+# The unit tests run beside pytest, on a quarter of the cores.
+CTEST := ctest --output-on-failure --no-tests=error --parallel $$(( ($$(nproc) + 3) / 4 ))
 PYTHON := build/venv/bin/python
-PYTEST := $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist worksteal --timeout 1500 -q
+PYTEST := $(PYTHON) -m pytest -q
+# Runs targets side by side, and each to its end, so that one run reports all failures.
+PARALLEL := --jobs --keep-going --no-print-directory
 
-.PHONY: build docs python demo test test-install lint build-asan build-tsan test-asan test-tsan fuzz bench
-.PHONY: check-promises run-ctest-asan run-ctest-tsan run-pytest-asan run-pytest-tsan
+.PHONY: build docs python demo check test test-install lint fuzz bench check-promises
+.PHONY: build-asan build-tsan test-asan test-tsan run-check-tests
+.PHONY: $(foreach preset,release asan tsan,run-ctest-$(preset) run-pytest-$(preset))
 
 build:
 	scripts/install-packages build
@@ -33,25 +37,35 @@ python: build build/venv/test.stamp
 	  python/build-wheel build/wheel --config-settings build-dir=build/python
 	$(PYTHON) -m pip install --quiet --force-reinstall --no-deps build/wheel/*.whl
 
+check: build build/venv/test.stamp
+	$(MAKE) $(PARALLEL) run-ctest-release run-check-tests
+
+run-check-tests:
+	$(PYTEST) tests/docs tests/cluster/test_view.py
+
 test: python
-	$(CTEST) --test-dir build/release
-	$(PYTEST) --ignore tests/regression
-	$(PYTEST) --numprocesses $(REGRESSION_JOBS) --dist load --maxschedchunk 1 tests/regression
+	$(MAKE) $(PARALLEL) run-ctest-release run-pytest-release
+
+run-ctest-release run-ctest-asan run-ctest-tsan: run-ctest-%:
+	$(CTEST) --test-dir build/$* $($*_ctest_options)
+
+run-pytest-release:
+	$(PYTEST) --numprocesses $(TEST_JOBS) --durations-path=build/durations/release.tsv tests
 
 lint: build build/venv/test.stamp
 	scripts/install-packages lint
 	scripts/lint
 
-test-install:
-	scripts/install-packages build test
-	python/test-install
+# With the relative paths of `make python`, the build in pip's clone finds its objects in ccache.
+test-install: python
+	CCACHE_BASEDIR="$${TMPDIR:-/tmp}" SKBUILD_BUILD_DIR=build/python python/test-install
 
 build-asan build-tsan: build-%:
 	scripts/install-packages build lint
 	cmake --preset $*
 	cmake --build build/$*
 
-# All cluster and fault tests would take .ci/run past 30 minutes. SANITIZED_TESTS selects others.
+# All cluster and fault tests would take too long for .ci/run. SANITIZED_TESTS selects others.
 concurrency_tests := $(patsubst %,tests/cluster/test_%.py,access calls catalog_recovery erasure \
   faulty_peer grants ingest_parts maintenance relay scan) $(addprefix tests/fault/, \
   test_corruption.py::test_every_chunk_of_three_machines_is_damaged \
@@ -64,16 +78,12 @@ asan_tests := $(concurrency_tests) $(value_tests)
 tsan_tests := $(concurrency_tests)
 # These unit tests start no threads.
 tsan_ctest_options := --exclude-regex '^(placement|tile_codec)_test$$'
-# Under a sanitizer the slowest unit test takes minutes on one core, so pytest runs beside it, at a
-# lower priority.
 test-asan test-tsan: test-%: build-% build/venv/test.stamp
-	scripts/run-sanitized $* $(MAKE) --jobs=2 run-ctest-$* run-pytest-$*
-
-run-ctest-asan run-ctest-tsan: run-ctest-%:
-	$(CTEST) --test-dir build/$* $($*_ctest_options)
+	scripts/run-sanitized $* $(MAKE) $(PARALLEL) run-ctest-$* run-pytest-$*
 
 run-pytest-asan run-pytest-tsan: run-pytest-%:
-	nice $(PYTEST) $(or $(SANITIZED_TESTS),$($*_tests))
+	$(PYTEST) --numprocesses $(SANITIZED_TEST_JOBS) --durations-path=build/durations/$*.tsv \
+	  $(or $(SANITIZED_TESTS),$($*_tests))
 
 # Needs root, and takes about 7 minutes. `ARGS=--help` lists the options.
 check-promises: python

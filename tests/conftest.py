@@ -2,15 +2,17 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, run_program
+
+pytest_plugins = ["harness.isolation", "harness.scheduling"]
 
 SANITIZER_MARKERS = ("Sanitizer: ", "runtime error: ", "invariant violated")
-LONG_TEST_FILES = ("test_permanent_losses.py", "test_random_faults.py")
 
 
 def pytest_configure():
@@ -18,27 +20,31 @@ def pytest_configure():
     signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
-def pytest_collection_modifyitems(items):
-    """Puts the longest tests at the start of different workers' shares, so that none runs last."""
-    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
-    long_items = [item for item in items if item.path.name in LONG_TEST_FILES]
-    items[:] = [item for item in items if item.path.name not in LONG_TEST_FILES]
-    share_size = (len(items) + len(long_items)) / worker_count
-    for index, item in enumerate(long_items):
-        items.insert(round(index * share_size), item)
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_call():
+    try:
+        return (yield)
+    except Exception as error:
+        if os.geteuid() != 0 and re.search(r"cannot create a [a-z ]*namespace", str(error)):
+            pytest.skip("a private network or mount namespace needs root")
+        raise
 
 
-@contextlib.contextmanager
-def run_checked_cluster(directory, **options):
-    """Runs a cluster, and fails afterwards if a server hit a sanitizer or an invariant."""
-    with Cluster(directory, **options) as cluster:
-        yield cluster
-    shutil.rmtree(directory / "machines", ignore_errors=True)
-    for path in sorted((directory / "logs").rglob("*.log")):
+def check_server_logs(directory):
+    """Fails if a server with a log below `directory` hit a sanitizer or an invariant."""
+    for path in sorted(directory.glob("**/logs/**/*.log")):
         # etcd writes to its coordinator's log, and its Go runtime may panic on a damaged file.
         text = path.read_text(errors="replace").replace("panic: runtime error: ", "panic: ")
         for marker in SANITIZER_MARKERS:
             assert marker not in text, f"{path}: {text[text.index(marker) :][:4000]}"
+
+
+@contextlib.contextmanager
+def run_checked_cluster(directory, **options):
+    with Cluster(directory, **options) as cluster:
+        yield cluster
+    shutil.rmtree(directory / "machines", ignore_errors=True)
+    check_server_logs(directory)
 
 
 @contextlib.contextmanager
@@ -70,3 +76,28 @@ def start_module_cluster(tmp_path_factory):
 def cluster(start_cluster):
     """An empty cluster of 7 machines."""
     return start_cluster()
+
+
+@pytest.fixture
+def directory(tmp_path_factory):
+    """For a test's inputs and its own clusters. Their logs are checked, and only they are kept.
+
+    Unlike tmp_path, it omits the test's name, which a check of an error message could match.
+    """
+    path = tmp_path_factory.mktemp("tmp")
+    yield path
+    run_program("find", path, "-type", "f", "!", "-path", "*/logs/*", "-delete", check=False)
+    check_server_logs(path)
+
+
+@pytest.fixture
+def exit_stack(directory):
+    """Is closed before the logs in `directory` are checked."""
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def variant(request):
+    """The words of an indirect parameter such as "drop+standby"."""
+    return request.param.split("+")
