@@ -23,7 +23,7 @@ except ImportError as error:
     raise ImportError("open_dataset() needs the packages dask and xarray") from error
 
 # The chunks and the pinned samples replace these.
-RESOLVED_OPTIONS = ("regions_file", "genes", "samples_file", "force_samples")
+RESOLVED_OPTIONS = ("regions_file", "regions_format", "genes", "samples_file", "force_samples")
 # They give the ploidy and the local alleles, by which other fields are remapped.
 ALLELE_FIELDS = ("GT", "LGT", "LA", "LAA")
 

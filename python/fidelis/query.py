@@ -19,6 +19,7 @@ class SelectionOptions(TypedDict, total=False):
     """None selects everything; an empty value is an error."""
 
     regions_file: FilePath | None
+    regions_format: Literal["bed", "table"] | None
     genes: Names | None
     samples_file: FilePath | None
     exclude_samples: Names | None
@@ -82,6 +83,7 @@ def make_selection(
         # The space keeps a contig such as "100" apart from the preceding position.
         selection.regions = regions if isinstance(regions, str) else ", ".join(regions)
     selection.regions_file = convert_path(options.get("regions_file"))
+    selection.regions_format = options.get("regions_format")
     selection.gene_names = convert_names(options.get("genes"))
     selection.sample_names = convert_names(excluded_samples if samples is None else samples)
     selection.samples_file = convert_path(options.get("samples_file"))

@@ -98,6 +98,9 @@ class Batch:
     withdrawn_sample_count: int
     site_count: int
     fields: list[str]
+    # "missing" or "reference", as ingested.
+    unlisted: str | None = None
+    callable_range_count: int = 0
 
 
 @dataclass(frozen=True)

@@ -10,6 +10,7 @@
 #include "formats/output_format.h"
 #include "ingest/batch_commit.h"
 #include "ingest/ingester.h"
+#include "model/declaration_lines.h"
 #include "query/selection/gene_import.h"
 #include "query/selection/output_path_check.h"
 #include "string_caster.h"
@@ -73,8 +74,11 @@ nb::list fetch_batches(const Connection& connection, const Selection& selection)
   nb::list list;
   for (const proto::BatchSummary& batch :
        call_blocking([=] { return list_batches(*connection.session, freeze_name); })) {
+    const std::string policy_name(get_policy_name(batch.unlisted_policy()));
     list.append(nb::make_tuple(batch.name(), batch.sample_count(), batch.withdrawn_sample_count(),
-                               batch.site_count(), convert_texts(batch.format_keys())));
+                               batch.site_count(), convert_texts(batch.format_keys()),
+                               policy_name.empty() ? std::nullopt : std::optional(policy_name),
+                               batch.callable_range_count()));
   }
   return list;
 }

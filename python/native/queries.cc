@@ -84,6 +84,7 @@ void bind_parameters(nb::module_& module) {
       .def(nb::init<>())
       .def_rw("regions", &Selection::regions)
       .def_rw("regions_file", &Selection::regions_file)
+      .def_rw("regions_format", &Selection::regions_format)
       .def_rw("gene_names", &Selection::gene_names)
       .def_rw("sample_names", &Selection::sample_names)
       .def_rw("samples_file", &Selection::samples_file)

@@ -10,6 +10,7 @@
 #include "cli/standard_streams.h"
 #include "client/data_management.h"
 #include "executor/catalog_queries.h"
+#include "model/declaration_lines.h"
 
 namespace fidelis {
 namespace {
@@ -61,6 +62,11 @@ Status print_batches(Session& session, const ListOptions& options) {
                     {"input_size_bytes", batch.input_size_bytes()},
                     {"commit_time", format_time(batch.commit_unix_seconds())},
                     {"fields", batch.format_keys()}});
+    if (!options.prints_json) continue;
+    const std::string_view policy_name = get_policy_name(batch.unlisted_policy());
+    const uint64_t range_count = batch.callable_range_count();
+    rows.back()["unlisted"] = policy_name.empty() ? Json() : Json(policy_name);
+    rows.back()["callable"] = range_count == 0 ? Json() : Json{{"range_count", range_count}};
   }
   print_rows(rows, options.prints_json);
   return {};

@@ -34,6 +34,8 @@ void add_selection_options(CLI::App& command, Selection& selection) {
              [&](const auto& text) { selection.regions = text; });
   add_option("-R,--regions-file", "FILE", "Regions in a BED file or a table",
              [&](const auto& text) { selection.regions_file = text; });
+  add_option("--regions-format", "bed|table", "Whether -R is 0-based or 1-based; needed for a pipe",
+             [&](const auto& text) { selection.regions_format = text; });
   add_option("--gene", "NAMES", "Comma-separated genes from `fidelis genes import`",
              [&](const auto& text) { selection.gene_names = split_name_list(text); });
   add_option("-s,--samples", "[^]NAMES",

@@ -6,7 +6,7 @@
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
 #include "coordinator/add_method.h"
-#include "model/annotation_assembly.h"
+#include "model/gene_limits.h"
 #include "model/refseq_chromosomes.h"
 
 namespace fidelis {
@@ -36,6 +36,39 @@ std::string find_store_contig(const BatchSet& batches, const std::string& name) 
 std::string remove_ensembl_version(const std::string& name) {
   const size_t offset = name.find_last_not_of("0123456789");
   return name.starts_with("ENS") && name[offset] == '.' ? name.substr(0, offset) : name;
+}
+
+/// An earlier release did not store the assembly that a file states. A whole annotation of another
+/// one has genes beyond the end of some contig.
+Status check_gene_starts(const std::map<std::string, uint64_t>& last_gene_starts,
+                         const BatchSet& batches) {
+  std::map<std::string, uint64_t> starts;
+  for (const auto& [name, start] : last_gene_starts)
+    starts[find_store_contig(batches, name)] = start;
+  for (const proto::Contig& contig : batches.contigs) {
+    const auto start = starts.find(contig.name());
+    if (start == starts.end() || contig.length() == 0 || start->second < contig.length()) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the gene annotation is of another assembly: a gene starts at {}:{}, but the "
+                      "contig has length={}; run `fidelis genes import FILE` again",
+                      contig.name(), start->second + 1, contig.length());
+  }
+  return {};
+}
+
+Status check_single_copy(const std::string& name, const proto::Interval& interval) {
+  if (interval.end() - interval.start() <= kMaxTranscriptGapBases) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "gene \"{}\" at {}:{}-{} may span distant copies, which an earlier release "
+                    "joined in this annotation; run `fidelis genes import FILE` again",
+                    name, interval.contig(), interval.start() + 1, interval.end());
+}
+
+/// Ensembl gives each copy its own gene_id.
+bool spans_several_copies(const proto::Gene& gene) {
+  return gene.interval().end() - gene.interval().start() > kMaxGeneLengthBases &&
+         std::ranges::none_of(gene.names(),
+                              [](const std::string& name) { return name.starts_with("ENS"); });
 }
 
 }  // namespace
@@ -85,7 +118,9 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
   const auto table = FIDELIS_TRY(get_table(*snapshot));
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
   const BatchSet& batches = *FIDELIS_TRY(index->get_batch_set(request.freeze_name()));
-  FIDELIS_TRY(check_assembly(table->contig_lengths, batches.contigs));
+  if (const Status status = check_assembly(table->assembly, batches.contigs); !status)
+    return status.get_error().add_context("the gene annotation");
+  FIDELIS_TRY(check_gene_starts(table->last_gene_starts, batches));
   proto::FindGenesResponse response;
   std::unordered_set<std::string_view> listed_names;
   for (const std::string& name : request.names()) {
@@ -102,6 +137,7 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
     if (!listed_names.insert(found->first).second) continue;
     const int previous_count = response.intervals_size();
     for (proto::Interval interval : found->second) {
+      if (table->has_joined_copies) FIDELIS_TRY(check_single_copy(name, interval));
       interval.set_contig(find_store_contig(batches, interval.contig()));
       if (!interval.contig().empty()) *response.add_intervals() = std::move(interval);
     }
@@ -130,9 +166,15 @@ Result<std::shared_ptr<const GeneService::GeneTable>> GeneService::get_table(
   }
   auto table = std::make_shared<GeneTable>();
   for (const proto::ContigLength& contig : annotation.contig_lengths()) {
-    table->contig_lengths[contig.name()] = contig.length();
+    table->assembly.contig_lengths[contig.name()] = contig.length();
   }
+  table->assembly.names = {annotation.assembly_names().begin(), annotation.assembly_names().end()};
   for (const proto::Gene& gene : annotation.genes()) {
+    if (!annotation.has_separate_copies()) {
+      table->has_joined_copies |= spans_several_copies(gene);
+      uint64_t& last_start = table->last_gene_starts[gene.interval().contig()];
+      last_start = std::max(last_start, gene.interval().start());
+    }
     for (const std::string& name : gene.names()) {
       table->intervals[name].push_back(gene.interval());
       const std::string stable_name = remove_ensembl_version(name);

@@ -6,6 +6,7 @@
 #include "base/mutex.h"
 #include "catalog/coordinator_context.h"
 #include "coordinator/planning/matrix_index.h"
+#include "model/annotation_assembly.h"
 #include "proto/genes.pb.h"
 
 namespace fidelis {
@@ -19,7 +20,10 @@ class GeneService {
  private:
   struct GeneTable {
     std::map<std::string, std::vector<proto::Interval>> intervals;
-    std::map<std::string, uint64_t> contig_lengths;
+    StatedAssembly assembly;
+    /// These two are set only for an annotation that an earlier release imported.
+    bool has_joined_copies = false;
+    std::map<std::string, uint64_t> last_gene_starts;
   };
 
   Result<proto::Empty> import_genes(const proto::ImportGenesRequest& request);

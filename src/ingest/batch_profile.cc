@@ -3,42 +3,14 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "formats/tables/region_table.h"
 #include "model/contig_name.h"
 #include "model/profile_version.h"
 
 namespace fidelis {
 namespace {
 
-/// Every client loads the ranges with the manifest.
-constexpr size_t kMaxCallableRangeCount = 1'000'000;
 /// Per contig.
 constexpr size_t kMaxStructuralStartCount = 4096;
-
-Status read_callable_ranges(const std::string& path, proto::Manifest& declaration) {
-  RegionSet::RangesByContig ranges_by_contig;
-  const std::vector<proto::Interval> intervals =
-      FIDELIS_TRY(read_regions_file(path, /*expects_bed=*/true));
-  for (const proto::Interval& interval : intervals) {
-    ranges_by_contig[interval.contig()].push_back(
-        {static_cast<int64_t>(interval.start()), static_cast<int64_t>(interval.end())});
-  }
-  const RegionSet regions(std::move(ranges_by_contig));
-  size_t range_count = 0;
-  for (const auto& [contig, ranges] : regions.get_contigs()) {
-    proto::ContigRanges& added = *declaration.add_callable_ranges();
-    added.set_contig(contig);
-    for (const PositionRange& range : ranges) {
-      added.add_bounds(range.start);
-      added.add_bounds(range.end);
-    }
-    range_count += ranges.size();
-  }
-  if (range_count <= kMaxCallableRangeCount) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the callable regions have range_count={}, and the limit is {}", range_count,
-                    kMaxCallableRangeCount);
-}
 
 void merge_structural_starts(std::span<const proto::PartDescription> parts,
                              proto::Manifest& manifest) {
@@ -57,22 +29,6 @@ void merge_structural_starts(std::span<const proto::PartDescription> parts,
 }
 
 }  // namespace
-
-Result<BatchProfile> BatchProfile::create_profile(const IngestOptions& options) {
-  BatchProfile profile;
-  profile.is_part_ = options.part.has_value();
-  if (options.unlisted) {
-    profile.declaration_.set_unlisted_policy(options.unlisted == Unlisted::kReference
-                                                 ? proto::UNLISTED_POLICY_REFERENCE
-                                                 : proto::UNLISTED_POLICY_MISSING);
-  }
-  if (!options.callable_path) return profile;
-  if (options.unlisted != Unlisted::kReference) {
-    return make_error(ErrorCode::kInvalidArgument, "--callable needs --unlisted reference");
-  }
-  FIDELIS_TRY(read_callable_ranges(*options.callable_path, profile.declaration_));
-  return profile;
-}
 
 Status check_callable_contigs(const proto::Manifest& declaration,
                               const std::vector<HeaderContig>& contigs, bool is_part) {

@@ -19,8 +19,9 @@ namespace fidelis {
 /// sites, whether it has reference blocks, and its samples' ploidies. Not thread-safe.
 class BatchProfile {
  public:
-  /// Reads the callable regions. Errors: kInvalidArgument for a bad declaration or file.
-  static Result<BatchProfile> create_profile(const IngestOptions& options);
+  BatchProfile() = default;
+  BatchProfile(proto::Manifest declaration, bool is_part)
+      : declaration_(std::move(declaration)), is_part_(is_part) {}
 
   /// Errors: kInvalidArgument for an indel that is not left-aligned, where unlisted is reference.
   Status add_records(const InputRecords& records);

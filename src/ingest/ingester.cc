@@ -9,6 +9,7 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "ingest/batch_commit.h"
+#include "ingest/batch_declaration.h"
 #include "ingest/batch_manifest.h"
 #include "ingest/batch_profile.h"
 #include "ingest/batch_writer.h"
@@ -49,8 +50,10 @@ class Ingester::Execution {
         scan_client_(session, {.thread_pool = thread_pool_, .site_cache_bytes = 0}) {}
 
   Result<IngestStats> run_ingest() {
-    profile_ = FIDELIS_TRY(BatchProfile::create_profile(options_));
+    BatchDeclaration declaration = FIDELIS_TRY(BatchDeclaration::read_options(options_));
     reader_ = FIDELIS_TRY(BatchReader::open_files(options_.paths, *thread_pool_));
+    FIDELIS_TRY(declaration.apply_headers(*reader_, attempt_.get_session()));
+    profile_ = BatchProfile(declaration.get_manifest(), options_.part.has_value());
     FIDELIS_TRY(check_callable_contigs(profile_.get_declaration(),
                                        reader_->get_header().get_contigs(),
                                        options_.part.has_value()));
@@ -71,6 +74,7 @@ class Ingester::Execution {
         FIDELIS_TRY(legacy_check_->load_finished_part(cluster.attempt_id()));
     }
     FIDELIS_TRY(read_input());
+    FIDELIS_TRY(declaration.check_site_count(stats_.site_count));
     if (writer_) {
       describe_part();
       FIDELIS_TRY(options_.part ? finish_part() : commit_only_part());

@@ -1,11 +1,13 @@
 #include "model/annotation_assembly.h"
 
 #include "model/contig_name.h"
+#include "model/refseq_chromosomes.h"
 
 namespace fidelis {
+namespace {
 
-Status check_assembly(const std::map<std::string, uint64_t>& contig_lengths,
-                      std::span<const proto::Contig> store_contigs) {
+Status check_contig_lengths(const std::map<std::string, uint64_t>& contig_lengths,
+                            std::span<const proto::Contig> store_contigs) {
   if (contig_lengths.empty()) return {};
   std::map<std::string, std::string> names_by_normal_form;
   for (const auto& [name, length] : contig_lengths) {
@@ -20,10 +22,41 @@ Status check_assembly(const std::map<std::string, uint64_t>& contig_lengths,
     // hg19 and GRCh37 differ in their mitochondrial sequence alone.
     if (length == contig.length() || contig.name() == "chrM" || name == "chrM") continue;
     return make_error(ErrorCode::kFailedPrecondition,
-                      "the annotation is of another assembly: it gives {} length={}, but the store "
+                      "it is of another assembly: it gives {} length={}, but the store "
                       "has length={}",
                       name, length, contig.length());
   }
+  return {};
+}
+
+Status check_assembly_name(const std::string& name, std::span<const proto::Contig> store_contigs) {
+  std::map<std::string, uint64_t> store_lengths;
+  for (const proto::Contig& contig : store_contigs) {
+    if (contig.length() != 0) store_lengths[normalize_contig_name(contig.name())] = contig.length();
+  }
+  for (const std::string_view known_name : {"GRCh37", "GRCh38"}) {
+    for (const Chromosome& chromosome : list_chromosomes(known_name)) {
+      const auto stored = store_lengths.find(normalize_contig_name(std::string(chromosome.name)));
+      if (stored == store_lengths.end()) continue;
+      if ((stored->second == chromosome.length) == (name == known_name)) continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "its text or file name states the assembly {}, but the store's chromosome "
+                        "{} has length={}, {} in {}; convert the coordinates, or correct that name",
+                        name, chromosome.name, stored->second, name == known_name ? "unlike" : "as",
+                        known_name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status check_assembly(const StatedAssembly& assembly,
+                      std::span<const proto::Contig> store_contigs) {
+  if (!assembly.contig_lengths.empty())
+    return check_contig_lengths(assembly.contig_lengths, store_contigs);
+  for (const std::string& name : assembly.names)
+    FIDELIS_TRY(check_assembly_name(name, store_contigs));
   return {};
 }
 

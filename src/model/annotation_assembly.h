@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 
@@ -9,8 +10,16 @@
 
 namespace fidelis {
 
-/// Compares the `contig_lengths` of a gene annotation with the store. Errors: kFailedPrecondition.
-Status check_assembly(const std::map<std::string, uint64_t>& contig_lengths,
-                      std::span<const proto::Contig> store_contigs);
+/// What a file of regions or genes says about its reference assembly.
+struct StatedAssembly {
+  std::map<std::string, uint64_t> contig_lengths;
+  /// Such as "GRCh37". They count only without `contig_lengths`.
+  std::set<std::string> names;
+
+  bool is_empty() const { return contig_lengths.empty() && names.empty(); }
+};
+
+/// Errors: kFailedPrecondition if the lengths of `store_contigs` show another assembly.
+Status check_assembly(const StatedAssembly& assembly, std::span<const proto::Contig> store_contigs);
 
 }  // namespace fidelis

@@ -47,4 +47,13 @@ std::optional<Chromosome> find_refseq_chromosome(std::string_view accession) {
   return std::nullopt;
 }
 
+std::vector<Chromosome> list_chromosomes(std::string_view assembly_name) {
+  std::vector<Chromosome> chromosomes;
+  for (const ChromosomeVersions& versions : kChromosomes) {
+    if (assembly_name == "GRCh37") chromosomes.push_back({versions.name, versions.grch37_length});
+    if (assembly_name == "GRCh38") chromosomes.push_back({versions.name, versions.grch38_length});
+  }
+  return chromosomes;
+}
+
 }  // namespace fidelis

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 namespace fidelis {
 
@@ -14,5 +15,8 @@ struct Chromosome {
 /// Returns the chromosome of GRCh37 or GRCh38 with an accession such as "NC_000017.11". RefSeq's
 /// GTF files, unlike its GFF3 files, give neither its name nor its length.
 std::optional<Chromosome> find_refseq_chromosome(std::string_view accession);
+
+/// Returns the nuclear chromosomes of "GRCh37" or "GRCh38", and none for another assembly.
+std::vector<Chromosome> list_chromosomes(std::string_view assembly_name);
 
 }  // namespace fidelis

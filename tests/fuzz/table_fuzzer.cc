@@ -7,17 +7,16 @@
 namespace fidelis {
 namespace {
 
-void check_intervals(const Result<std::vector<proto::Interval>>& intervals) {
-  if (!intervals) return;
-  for (const proto::Interval& interval : *intervals) {
-    FIDELIS_CHECK(interval.start() <= interval.end() && interval.end() <= kUnboundedEnd);
-  }
+void check_interval(const proto::Interval& interval) {
+  FIDELIS_CHECK(interval.start() <= interval.end() && interval.end() <= kUnboundedEnd);
 }
 
 void read_tables(ByteSpan content) {
   const std::string path = write_memory_file(content);
-  check_intervals(parse_regions(view_as_text(content)));
-  for (const bool is_bed : {false, true}) check_intervals(read_regions_file(path, is_bed));
+  if (const auto intervals = parse_regions(view_as_text(content)))
+    std::ranges::for_each(*intervals, check_interval);
+  for (const RegionsFormat format : {RegionsFormat::kTable, RegionsFormat::kUsuallyBed})
+    static_cast<void>(visit_regions_file(path, format, check_interval));
   static_cast<void>(read_gene_file(path));
   static_cast<void>(read_sample_table(path, SampleColumns::kName));
   const auto samples = read_sample_table(path, SampleColumns::kNameAndGroup);

@@ -7,6 +7,7 @@
 #include "coordinator/planning/sample_selection.h"
 #include "coordinator/planning/scan_planner.h"
 #include "coordinator/planning/snapshot_check.h"
+#include "model/declaration_lines.h"
 #include "model/sample_runs.h"
 
 namespace fidelis {
@@ -30,6 +31,8 @@ proto::BatchSummary summarize_batch(const IndexedBatch& batch) {
   for (const proto::KeyDefinition& key : manifest.format_keys()) {
     if (!key.name().empty()) summary.add_format_keys(key.name());
   }
+  summary.set_unlisted_policy(manifest.unlisted_policy());
+  summary.set_callable_range_count(count_callable_ranges(manifest));
   summary.set_manifest_digest(batch.manifest_digest);
   *summary.mutable_sample_runs() = encode_sample_runs(batch.sample_indexes);
   return summary;

@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "formats/tables/region_table.h"
 #include "formats/tables/text_lines.h"
+#include "model/gene_limits.h"
 #include "model/refseq_chromosomes.h"
 
 namespace fidelis {
@@ -46,9 +47,59 @@ void add_feature_names(proto::Gene& gene, std::string_view attributes) {
   if (gene.names().empty()) add_name(gene, find_attribute(attributes, "ID"));
 }
 
+struct Span {
+  uint64_t start = 0;
+  uint64_t end = 0;
+};
+
+/// The lines of a GTF file with one gene_id on one contig, which need not include one for the gene.
+class GtfGene {
+ public:
+  void add_line(std::string_view transcript_id, Span span) {
+    auto [entry, end] = spans_.equal_range(transcript_id);
+    for (; entry != end; ++entry) {
+      const Span joined{std::min(entry->second.start, span.start),
+                        std::max(entry->second.end, span.end)};
+      // Copies may also share their transcript_id.
+      if (joined.end - joined.start > kMaxGeneLengthBases) continue;
+      entry->second = joined;
+      return;
+    }
+    spans_.emplace(transcript_id, span);
+  }
+
+  /// For a line of type gene or transcript, which spans all lines of its copy.
+  void add_whole_copy(std::string_view transcript_id, Span span) {
+    whole_spans_.emplace(transcript_id, span);
+  }
+
+  std::vector<Span> list_copies() const {
+    std::vector<Span> spans;
+    spans.reserve(whole_spans_.size() + spans_.size());
+    for (const auto& [transcript_id, span] : whole_spans_) spans.push_back(span);
+    for (const auto& [transcript_id, span] : spans_) {
+      if (!whole_spans_.contains(transcript_id)) spans.push_back(span);
+    }
+    std::ranges::sort(spans, {}, &Span::start);
+    std::vector<Span> copies;
+    for (const Span& span : spans) {
+      if (copies.empty() || span.start > copies.back().end + kMaxTranscriptGapBases)
+        copies.push_back(span);
+      copies.back().end = std::max(copies.back().end, span.end);
+    }
+    return copies;
+  }
+
+ private:
+  /// By transcript_id.
+  std::multimap<std::string, Span, std::less<>> spans_;
+  std::multimap<std::string, Span, std::less<>> whole_spans_;
+};
+
 class GeneParser final : public IntervalParser {
  public:
-  explicit GeneParser(const std::string& suffix) : IntervalParser(suffix, /*expects_bed=*/true) {}
+  explicit GeneParser(const std::filesystem::path& path)
+      : IntervalParser(path, RegionsFormat::kUsuallyBed) {}
 
   bool is_data(const TableCells& cells) const override {
     return is_feature(cells) || IntervalParser::is_data(cells);
@@ -63,13 +114,14 @@ class GeneParser final : public IntervalParser {
   }
 
   void parse_skipped_line(std::string_view line) override {
+    if (is_in_sequences_) return;
     IntervalParser::parse_skipped_line(line);
-    is_in_sequences_ = is_in_sequences_ || trim_whitespace(line) == "##FASTA";
+    is_in_sequences_ = trim_whitespace(line) == "##FASTA";
     if (!line.starts_with("##sequence-region")) return;
     const Result<TableCells> cells = split_cells(line, detect_separator(line));
     if (!cells || cells->size() < 4 || (*cells)[2] != "1") return;
     if (const auto length = parse_position((*cells)[3]))
-      table_.contig_lengths[(*cells)[1]] = *length;
+      assembly_.contig_lengths[(*cells)[1]] = *length;
   }
 
   Status parse_row(const TableRow& row) override {
@@ -79,17 +131,19 @@ class GeneParser final : public IntervalParser {
 
   /// A chromosome's own feature follows its genes in some sorted files.
   GeneTable take_table() {
+    add_gtf_copies();
     for (proto::Gene& gene : *table_.request.mutable_genes()) {
       if (const auto known = find_refseq_chromosome(gene.interval().contig()))
-        table_.contig_lengths.emplace(known->name, known->length);
+        assembly_.contig_lengths.emplace(known->name, known->length);
       const auto chromosome = chromosome_names_.find(gene.interval().contig());
       if (chromosome != chromosome_names_.end())
         gene.mutable_interval()->set_contig(chromosome->second);
     }
     for (const auto& [accession, name] : chromosome_names_) {
-      if (auto entry = table_.contig_lengths.extract(accession))
-        table_.contig_lengths[name] = entry.mapped();
+      if (auto entry = assembly_.contig_lengths.extract(accession))
+        assembly_.contig_lengths[name] = entry.mapped();
     }
+    table_.assembly = get_assembly();
     return std::move(table_);
   }
 
@@ -122,7 +176,7 @@ class GeneParser final : public IntervalParser {
       chromosome_names_.emplace(columns[0], name);
     }
     if (columns[3] == "1")
-      table_.contig_lengths.emplace(columns[0], FIDELIS_TRY(parse_position(columns[4])));
+      assembly_.contig_lengths.emplace(columns[0], FIDELIS_TRY(parse_position(columns[4])));
     return {};
   }
 
@@ -135,24 +189,43 @@ class GeneParser final : public IntervalParser {
     const proto::Interval interval =
         FIDELIS_TRY(make_inclusive_interval(columns[0], FIDELIS_TRY(parse_position(columns[3])),
                                             FIDELIS_TRY(parse_position(columns[4]))));
-    proto::Gene* gene = nullptr;
-    proto::Gene*& known_gene =
-        is_gtf ? gtf_genes_[{interval.contig(), std::string(find_attribute(attributes, "gene_id"))}]
-               : gene;
-    if (known_gene == nullptr) {
-      known_gene = table_.request.add_genes();
-      *known_gene->mutable_interval() = interval;
-      add_feature_names(*known_gene, attributes);
+    const auto add_gene = [&] {
+      proto::Gene* gene = table_.request.add_genes();
+      *gene->mutable_interval() = interval;
+      add_feature_names(*gene, attributes);
+      return gene;
+    };
+    if (!is_gtf) {
+      add_gene();
+      return {};
     }
-    proto::Interval& span = *known_gene->mutable_interval();
-    span.set_start(std::min(span.start(), interval.start()));
-    span.set_end(std::max(span.end(), interval.end()));
+    auto& [first_copy, lines] =
+        gtf_genes_[{interval.contig(), std::string(find_attribute(attributes, "gene_id"))}];
+    if (first_copy == nullptr) first_copy = add_gene();
+    const std::string_view transcript_id = find_attribute(attributes, "transcript_id");
+    if (type == "gene" || type == "transcript") {
+      lines.add_whole_copy(transcript_id, {interval.start(), interval.end()});
+    } else {
+      lines.add_line(transcript_id, {interval.start(), interval.end()});
+    }
     return {};
   }
 
+  void add_gtf_copies() {
+    for (const auto& [key, entry] : gtf_genes_) {
+      const auto& [first_copy, lines] = entry;
+      proto::Gene* gene = nullptr;
+      for (const Span& span : lines.list_copies()) {
+        gene = gene == nullptr ? first_copy : &(*table_.request.add_genes() = *first_copy);
+        gene->mutable_interval()->set_start(span.start);
+        gene->mutable_interval()->set_end(span.end);
+      }
+    }
+  }
+
   GeneTable table_;
-  /// By contig and gene_id: a GTF file need not have a line for the gene itself.
-  std::map<std::pair<std::string, std::string>, proto::Gene*> gtf_genes_;
+  /// By contig and gene_id.
+  std::map<std::pair<std::string, std::string>, std::pair<proto::Gene*, GtfGene>> gtf_genes_;
   /// RefSeq places genes on accessions such as NC_000017.11, and names their chromosomes.
   std::map<std::string, std::string, std::less<>> chromosome_names_;
   bool is_in_sequences_ = false;
@@ -161,7 +234,7 @@ class GeneParser final : public IntervalParser {
 }  // namespace
 
 Result<GeneTable> read_gene_file(const std::filesystem::path& path) {
-  GeneParser parser(get_format_suffix(path));
+  GeneParser parser(path);
   FIDELIS_TRY(read_table(path, parser));
   GeneTable table = parser.take_table();
   if (!table.request.genes().empty()) return table;

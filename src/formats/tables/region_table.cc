@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "formats/tables/assembly_names.h"
 #include "formats/tables/text_lines.h"
+#include "model/header_line.h"
 
 namespace fidelis {
 namespace {
@@ -17,10 +19,13 @@ const ColumnNames kStartColumn = {"start",     "chromstart", "beg",      "begin"
                                   "from",      "startbp",    "startpos", "startposition",
                                   "genestart", "genestartbp"};
 const ColumnNames kEndColumn = {"end",    "chromend",    "stop",    "to",        "endbp",
-                                "endpos", "endposition", "geneend", "geneendbp", "posto"};
+                                "endpos", "endposition", "geneend", "geneendbp", "posto",
+                                "posend", "positionend", "bpend",   "stoppos",   "stopposition"};
 const ColumnNames kPositionColumn = {"pos", "position", "bp", "basepairlocation", "genpos"};
 const ColumnNames kRegionColumn = {"region", "regions", "interval", "locus"};
 const ColumnNames kBedStartColumn = {"chromstart"};
+const ColumnNames kAssemblyColumn = {"assembly",       "build",     "genome",         "genomebuild",
+                                     "genomeassembly", "ncbibuild", "referencegenome"};
 constexpr size_t kNotFound = std::string_view::npos;
 
 bool is_track_line(std::string_view line) {
@@ -101,21 +106,22 @@ Result<proto::Interval> parse_region_column(const TableRow& row) {
         "position; use a header such as \"chrom start end\", and begin a title with #",
         region, row.cells[index + 1]);
   }
-  if (header.count_named_columns() > 1 && parse_position(region)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "\"{0:.60}\" is a whole contig by the header, but may be the number of a "
-                      "locus; use a header such as \"chrom pos\", or write \"{0:.60}:1-\"",
-                      region);
+  if (header.count_named_columns() > 1 && !region.empty() && region.find(':') == kNotFound) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "\"{0:.60}\" is a whole contig by the header, but another column may hold the "
+        "position; use a header such as \"chrom pos\", or write \"{0:.60}:1-\"",
+        region);
   }
   return parse_region(region);
 }
 
 class RegionParser final : public IntervalParser {
  public:
-  RegionParser(std::string_view suffix, bool expects_bed,
+  RegionParser(const std::filesystem::path& path, RegionsFormat format,
                std::function<void(proto::Interval)> visit_interval)
-      : IntervalParser(suffix, expects_bed),
-        is_vcf_(suffix == ".vcf"),
+      : IntervalParser(path, format),
+        is_vcf_(get_format_suffix(path) == ".vcf"),
         visit_interval_(std::move(visit_interval)) {}
 
   // A sample of a VCF file may have the name of a column.
@@ -125,7 +131,15 @@ class RegionParser final : public IntervalParser {
 
   void parse_skipped_line(std::string_view line) override {
     is_vcf_ = is_vcf_ || line.starts_with("##fileformat=VCF");
-    IntervalParser::parse_skipped_line(line);
+    if (line.starts_with("##contig=<")) {
+      const HeaderLine contig{std::string(line)};
+      const Result<uint64_t> length = parse_position(contig.find_attribute("length"));
+      if (length && *length > 0)
+        assembly_.contig_lengths.emplace(contig.find_attribute("ID"), *length);
+    }
+    // A VCF file's descriptions and commands may name any assembly.
+    if (!is_vcf_ || line.starts_with("##contig=") || line.starts_with("##reference="))
+      IntervalParser::parse_skipped_line(line);
   }
 
   Status parse_row(const TableRow& row) override {
@@ -146,6 +160,11 @@ class RegionParser final : public IntervalParser {
 };
 
 }  // namespace
+
+IntervalParser::IntervalParser(const std::filesystem::path& path, RegionsFormat format)
+    : format_(format),
+      file_name_(convert_to_lower_case(path.filename().string())),
+      suffix_(get_format_suffix(path)) {}
 
 bool IntervalParser::is_header(const TableHeader& header) const {
   if (header.get_names().size() == 1)
@@ -184,23 +203,61 @@ bool IntervalParser::allows_missing_cells(const TableRow& row) const {
 }
 
 void IntervalParser::parse_skipped_line(std::string_view line) {
-  is_bed_ = is_bed_ || is_track_line(trim_whitespace(line));
+  has_track_line_ = has_track_line_ || is_track_line(trim_whitespace(line));
+  assembly_.names.merge(find_assembly_names(line));
+}
+
+void IntervalParser::read_assembly_cells(const TableRow& row) {
+  const std::vector<std::string>& names = row.header.get_names();
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (std::ranges::count(kAssemblyColumn, names[index]) == 0 ||
+        row.get_cell(index) == last_assembly_cell_) {
+      continue;
+    }
+    last_assembly_cell_ = row.get_cell(index);
+    // The cell may be only a number, such as "37".
+    assembly_.names.merge(find_assembly_names("build " + last_assembly_cell_));
+  }
+}
+
+StatedAssembly IntervalParser::get_assembly() const {
+  return {assembly_.contig_lengths,
+          assembly_.names.empty() ? find_assembly_names(file_name_) : assembly_.names};
 }
 
 bool IntervalParser::is_bed(const TableHeader& header) const {
-  return is_bed_ || header.has_column(kBedStartColumn) ||
-         (expects_bed_ && suffix_.empty() && !header.is_present());
+  if (format_ == RegionsFormat::kBed || has_track_line_ || header.has_column(kBedStartColumn))
+    return true;
+  return (format_ != RegionsFormat::kTable && suffix_ == ".bed") ||
+         (format_ == RegionsFormat::kUsuallyBed && suffix_.empty() && !header.is_present());
 }
 
-// A BED file has a header only as a comment, and has lost its name if it comes from a pipe.
-Status IntervalParser::check_coordinates(const TableHeader& header) const {
+// A BED file usually has a header only as a comment, and has lost its name if it comes from a pipe.
+Status IntervalParser::check_coordinates(const TableRow& row) const {
   static constexpr std::string_view kTableSuffixes[] = {".csv", ".tab", ".tsv", ".txt"};
-  const bool is_table = header.is_present() &&
-                        (!header.is_comment() || std::ranges::count(kTableSuffixes, suffix_) != 0);
-  if (!expects_bed_ || is_bed(header) || is_table) return {};
+  const TableHeader& header = row.header;
+  if (format_ == RegionsFormat::kTable && is_bed(header)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--regions-format is table, but a track line or a chromStart column marks "
+                      "the file as BED");
+  }
+  if (format_ == RegionsFormat::kTable || is_bed(header)) return {};
+  const bool has_table_name =
+      std::ranges::count(kTableSuffixes, suffix_) != 0 && file_name_.find(".bed.") == kNotFound;
+  if (format_ == RegionsFormat::kUsuallyBed) {
+    if (header.is_present() && (!header.is_comment() || has_table_name)) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the coordinates are ambiguous; name the file *.bed if they are 0-based, or "
+                      "give it the header row \"chrom start end\" if they are 1-based");
+  }
+  if (has_table_name ||
+      !(header.is_present() ? header.has_column(kStartColumn) : has_end_cells(row))) {
+    return {};
+  }
   return make_error(ErrorCode::kInvalidArgument,
-                    "the coordinates are ambiguous; name the file *.bed if they are 0-based, or "
-                    "give it the header row \"chrom start end\" if they are 1-based");
+                    "the coordinates are ambiguous; pass `--regions-format bed` if they are "
+                    "0-based, or `--regions-format table` if they are 1-based (regions_format= in "
+                    "Python)");
 }
 
 Status IntervalParser::check_possible_header(const TableRow& row, const proto::Interval& interval) {
@@ -220,8 +277,9 @@ Status IntervalParser::check_possible_header(const TableRow& row, const proto::I
 Result<proto::Interval> IntervalParser::parse_interval(const TableRow& row) {
   Result<proto::Interval> interval = parse_columns(row);
   if (interval && (row.header.is_present() || row.cells.size() > 2)) {
-    FIDELIS_TRY(check_coordinates(row.header));
+    FIDELIS_TRY(check_coordinates(row));
   }
+  read_assembly_cells(row);
   if (interval) FIDELIS_TRY(check_possible_header(row, *interval));
   if (interval || row.header.is_present()) return interval;
   return make_error(ErrorCode::kInvalidArgument,
@@ -276,24 +334,22 @@ Result<bool> IntervalParser::has_unnamed_end(const TableRow& row) {
   return has_end;
 }
 
-Result<std::vector<proto::Interval>> read_regions_file(const std::filesystem::path& path,
-                                                       bool expects_bed) {
-  std::vector<proto::Interval> intervals;
-  FIDELIS_TRY(visit_regions_file(path, expects_bed, [&](proto::Interval interval) {
-    intervals.push_back(std::move(interval));
-  }));
-  return intervals;
+Result<RegionsFormat> parse_regions_format(std::string_view text) {
+  if (text == "bed") return RegionsFormat::kBed;
+  if (text == "table") return RegionsFormat::kTable;
+  return make_error(ErrorCode::kInvalidArgument, "regions format \"{}\" is not bed or table", text);
 }
 
-Status visit_regions_file(const std::filesystem::path& path, bool expects_bed,
-                          const std::function<void(proto::Interval)>& visit_interval) {
+Result<StatedAssembly> visit_regions_file(
+    const std::filesystem::path& path, RegionsFormat format,
+    const std::function<void(proto::Interval)>& visit_interval) {
   bool has_interval = false;
-  RegionParser parser(get_format_suffix(path), expects_bed, [&](proto::Interval interval) {
+  RegionParser parser(path, format, [&](proto::Interval interval) {
     has_interval = true;
     visit_interval(std::move(interval));
   });
   FIDELIS_TRY(read_table(path, parser));
-  if (has_interval) return {};
+  if (has_interval) return parser.get_assembly();
   return make_error(ErrorCode::kInvalidArgument, "regions file {} has no non-empty region",
                     path.string());
 }

@@ -4,25 +4,35 @@
 
 #include "formats/tables/region_text.h"
 #include "formats/tables/table_reader.h"
+#include "model/annotation_assembly.h"
 
 namespace fidelis {
 
-/// Reads a BED file, a VCF file or a table of regions (docs/tables.md). `expects_bed` is as for
-/// IntervalParser. A file without a non-empty region is an error.
-Result<std::vector<proto::Interval>> read_regions_file(const std::filesystem::path& path,
-                                                       bool expects_bed = false);
+/// How START and END are read (docs/tables.md).
+enum class RegionsFormat : uint8_t {
+  /// As the file's name or content shows. A file that may be BED or a table is refused.
+  kDetected,
+  /// The same for an argument that is usually BED, which a file without a suffix and a header is.
+  kUsuallyBed,
+  /// 0-based and half-open.
+  kBed,
+  /// 1-based and inclusive.
+  kTable,
+};
 
-/// As read_regions_file(), without keeping the intervals.
-Status visit_regions_file(const std::filesystem::path& path, bool expects_bed,
-                          const std::function<void(proto::Interval)>& visit_interval);
+/// Converts "bed" or "table". Errors: kInvalidArgument.
+Result<RegionsFormat> parse_regions_format(std::string_view text);
+
+/// Reads a BED file, a VCF file or a table of regions. A file without a non-empty region is an
+/// error. The caller passes the result to check_assembly().
+Result<StatedAssembly> visit_regions_file(
+    const std::filesystem::path& path, RegionsFormat format,
+    const std::function<void(proto::Interval)>& visit_interval);
 
 /// The base of the tables in which each row has an interval.
 class IntervalParser : public TableParser {
  public:
-  /// `suffix` is that of get_format_suffix(). `expects_bed` is for an argument that is usually BED:
-  /// a file without a suffix and a header is then BED, and one that may be either is refused.
-  IntervalParser(std::string_view suffix, bool expects_bed)
-      : is_bed_(suffix == ".bed"), expects_bed_(expects_bed), suffix_(suffix) {}
+  IntervalParser(const std::filesystem::path& path, RegionsFormat format);
 
   bool is_header(const TableHeader& header) const override;
   bool is_data(const TableCells& cells) const override;
@@ -31,20 +41,28 @@ class IntervalParser : public TableParser {
   bool allows_missing_cells(const TableRow& row) const override;
   void parse_skipped_line(std::string_view line) override;
 
+  /// The file's name counts if its text names no assembly.
+  StatedAssembly get_assembly() const;
+
  protected:
   /// Whether the coordinates are 0-based and half-open, and not 1-based and inclusive.
   bool is_bed(const TableHeader& header) const;
   Result<proto::Interval> parse_interval(const TableRow& row);
 
+  StatedAssembly assembly_;
+
  private:
   Result<proto::Interval> parse_columns(const TableRow& row);
-  Status check_coordinates(const TableHeader& header) const;
+  Status check_coordinates(const TableRow& row) const;
+  void read_assembly_cells(const TableRow& row);
   Status check_possible_header(const TableRow& row, const proto::Interval& interval);
   Result<bool> has_unnamed_end(const TableRow& row);
 
-  bool is_bed_;
-  const bool expects_bed_;
+  const RegionsFormat format_;
+  const std::string file_name_;
   const std::string suffix_;
+  bool has_track_line_ = false;
+  std::string last_assembly_cell_;
   /// Whether the third column of a table without a header row has held END so far.
   std::optional<bool> has_end_column_;
 };

@@ -200,10 +200,11 @@ Status check_unterminated_name(const std::filesystem::path& path, std::string_vi
                                std::span<const std::string> known_names) {
   for (const std::string& known_name : known_names) {
     if (known_name == name || !known_name.starts_with(name)) continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} may be truncated: its last line has no terminator, and \"{}\" is a prefix "
-                      "of \"{}\"; add a line terminator if the line is complete",
-                      path.string(), name, known_name);
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} may be truncated: its last line has no terminator, and \"{}\" is a prefix "
+        "of \"{}\"; add a line terminator if the line is complete",
+        path.string(), name, known_name);
   }
   return {};
 }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "formats/tables/assembly_names.h"
 #include "formats/tables/text_lines.h"
 
 namespace fidelis {
@@ -21,7 +22,7 @@ std::string normalize_column_name(std::string_view text) {
   std::erase_if(name, [](unsigned char character) {
     return character < 0x80 && std::isalnum(character) == 0;
   });
-  return name;
+  return remove_assembly_name(std::move(name));
 }
 
 bool has_name(const ColumnNames& column, std::string_view name) {

@@ -8,9 +8,12 @@ namespace fidelis {
 
 Result<size_t> import_genes(Session& session, const std::filesystem::path& path) {
   GeneTable table = FIDELIS_TRY(read_gene_file(path));
-  FIDELIS_TRY(check_assembly(table.contig_lengths, FIDELIS_TRY(list_contigs(session))));
+  const Status status = check_assembly(table.assembly, FIDELIS_TRY(list_contigs(session)));
+  if (!status) return status.get_error().add_context(path.string());
   proto::ImportGenesRequest& request = table.request;
-  for (const auto& [name, length] : table.contig_lengths) {
+  request.set_has_separate_copies(true);
+  for (const std::string& name : table.assembly.names) request.add_assembly_names(name);
+  for (const auto& [name, length] : table.assembly.contig_lengths) {
     proto::ContigLength& contig = *request.add_contig_lengths();
     contig.set_name(name);
     contig.set_length(length);

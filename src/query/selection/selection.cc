@@ -42,6 +42,9 @@ Result<std::optional<RegionSet>> resolve_rows(Session& session, const Selection&
                                               uint64_t& listed_region_count) {
   const int source_count = selection.regions.has_value() + selection.regions_file.has_value() +
                            selection.gene_names.has_value();
+  if (selection.regions_format && !selection.regions_file) {
+    return make_error(ErrorCode::kInvalidArgument, "a regions format needs a regions file");
+  }
   if (source_count == 0) return std::nullopt;
   if (source_count > 1) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -55,7 +58,15 @@ Result<std::optional<RegionSet>> resolve_rows(Session& session, const Selection&
     ranges[interval.contig()].push_back({start, static_cast<int64_t>(interval.end())});
   };
   if (selection.regions_file) {
-    FIDELIS_TRY(visit_regions_file(*selection.regions_file, /*expects_bed=*/false, add_interval));
+    const RegionsFormat format = selection.regions_format
+                                     ? FIDELIS_TRY(parse_regions_format(*selection.regions_format))
+                                     : RegionsFormat::kDetected;
+    const StatedAssembly assembly =
+        FIDELIS_TRY(visit_regions_file(*selection.regions_file, format, add_interval));
+    if (!assembly.is_empty()) {
+      const Status status = check_assembly(assembly, FIDELIS_TRY(list_contigs(session)));
+      if (!status) return status.get_error().add_context(*selection.regions_file);
+    }
   } else {
     const Intervals intervals = FIDELIS_TRY(
         selection.regions ? resolve_regions(session, *selection.regions, freeze_name)

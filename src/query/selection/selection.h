@@ -15,7 +15,7 @@ namespace fidelis {
 struct Selection {
   /// As for parse_regions().
   std::optional<std::string> regions;
-  /// As for read_regions_file().
+  /// As for visit_regions_file().
   std::optional<std::string> regions_file;
   std::optional<std::vector<std::string>> gene_names;
 
@@ -32,6 +32,8 @@ struct Selection {
   std::optional<std::string> freeze_name;
   /// As for select_shard().
   std::optional<std::string> shard;
+  /// Of `regions_file`, as for parse_regions_format().
+  std::optional<std::string> regions_format;
 };
 
 /// Splits at commas, trims white space and drops empty names.

@@ -6,6 +6,7 @@
 #include "formats/vcf/bgzf_compressor.h"
 #include "formats/vcf/record_writer.h"
 #include "formats/vcf/segment_compressor.h"
+#include "model/declaration_lines.h"
 #include "query/scan/matrix_scan.h"
 #include "query/scan/memory_limit_check.h"
 #include "query/view/bcf_block.h"
@@ -95,10 +96,16 @@ Result<View> plan_view(ScanClient& client, ScanRequest request, const ViewOption
     return converts_local_genotypes(manifest, options);
   };
   const uint64_t memory_limit_bytes = request.memory_limit_bytes;
+  const bool has_regions = request.regions.has_value();
   auto [scan, matrix] = FIDELIS_TRY(open_matrix_scan(client, std::move(request), options.matrix,
                                                      options.row_form, use, converts_genotypes));
   FIDELIS_TRY(check_view_info_keys(scan->get_snapshot(), options));
   ViewPlan plan = make_view_plan(scan->get_snapshot(), std::move(matrix), options, sample_order);
+  if (const std::vector<ScanBatch>& batches = scan->get_snapshot().batches;
+      !has_regions && batches.size() == 1 && batches[0].selects_remaining_samples()) {
+    std::ranges::move(format_declaration_lines(*batches[0].manifest),
+                      std::back_inserter(plan.header.lines));
+  }
   // make_column_batch() needs columns only to convert LGT, and to find the no-calls beside LEN.
   if (plan.site_mode != SiteMode::kMerged && !plan.batches.empty() &&
       !plan.matrix->batches[0].schema.fields.computes_genotypes() &&

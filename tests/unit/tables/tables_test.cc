@@ -28,6 +28,14 @@ std::string format_result(const Result<std::vector<proto::Interval>>& intervals)
   return text;
 }
 
+Result<std::vector<proto::Interval>> read_regions_file(
+    const std::filesystem::path& path, RegionsFormat format = RegionsFormat::kDetected) {
+  std::vector<proto::Interval> intervals;
+  FIDELIS_TRY(visit_regions_file(
+      path, format, [&](const proto::Interval& interval) { intervals.push_back(interval); }));
+  return intervals;
+}
+
 std::string compress_text(std::string_view text) {
   OutputBuffer input;
   input.append_text(text);
@@ -211,8 +219,9 @@ TEST_F(SelectionFile, EverySpellingOfARegionTableHasTheSameRegions) {
   }
   EXPECT_EQ(read_regions("a.tsv", "chrom\tpos\tcount\n1\t10\t50\n"), "1[9,10)");
   EXPECT_EQ(read_regions("a", "##fileformat=VCFv4.2\n#CHROM\tPOS\tEND\n1\t10\t50\n"), "1[9,10)");
-  EXPECT_EQ(format_result(read_regions_file(write_text("a", "1 5 9\n"), /*expects_bed=*/true)),
-            "1[5,9)");
+  EXPECT_EQ(
+      format_result(read_regions_file(write_text("a", "1 5 9\n"), RegionsFormat::kUsuallyBed)),
+      "1[5,9)");
 }
 
 TEST_F(SelectionFile, AmbiguousRegionRowsAreRefusedWithLineAndCause) {
@@ -350,7 +359,7 @@ TEST_F(SelectionFile, EachHeaderOfARegionTableApplies) {
 
 TEST_F(SelectionFile, ArgumentThatExpectsBedNeverMisreadsATable) {
   const auto read_callable = [&](const char* name, const char* text) {
-    return format_result(read_regions_file(write_text(name, text), /*expects_bed=*/true));
+    return format_result(read_regions_file(write_text(name, text), RegionsFormat::kUsuallyBed));
   };
   EXPECT_EQ(read_callable("a.tab", "#chrom\tstart\tend\n1\t5\t9\n"), "1[4,9)");
   EXPECT_EQ(read_callable("a", "chrom,start,end\n1,5,9\n"), "1[4,9)");
@@ -386,9 +395,75 @@ TEST_F(SelectionFile, RefSeqLengthsHaveTheNamesOfTheirChromosomes) {
       "NC_02.1\tr\tregion\t1\t99\t.\t+\t.\tName=2;genome=chromosome\n";
   for (const char* comment : {"", "##sequence-region NC_02.1 1 99\n"}) {
     EXPECT_EQ(read_genes(comment + features), "B 2[4,6)");
-    EXPECT_THAT(read_gene_file(write_text("a.gff", comment + features))->contig_lengths,
+    EXPECT_THAT(read_gene_file(write_text("a.gff", comment + features))->assembly.contig_lengths,
                 testing::ElementsAre(testing::Pair("2", 99)));
   }
+}
+
+TEST_F(SelectionFile, RangesOfAFileWithoutAKnownSuffixNeedAFormat) {
+  for (const char* name : {"a", "a.bed.txt", "a.bed.sorted", "a.narrowPeak"}) {
+    for (const std::string header : {"", "#chrom\tstart\tend\n", "chrom\tstart\tend\n"}) {
+      const std::filesystem::path path = write_text(name, header + "1\t5\t9\n");
+      EXPECT_THAT(format_result(read_regions_file(path)), HasSubstr("--regions-format")) << name;
+      EXPECT_EQ(format_result(read_regions_file(path, RegionsFormat::kBed)), "1[5,9)");
+      EXPECT_EQ(format_result(read_regions_file(path, RegionsFormat::kTable)), "1[4,9)");
+    }
+  }
+  for (const char* text : {"1\t5\n", "1\t5\trs1\n", "1:5\n", "chr\tpos\tn\n1\t5\t9\n"})
+    EXPECT_EQ(read_regions("a", text), "1[4,5)") << text;
+  const auto read_as_table = [&](const char* text) {
+    return format_result(read_regions_file(write_text("a.bed", text), RegionsFormat::kTable));
+  };
+  EXPECT_EQ(read_as_table("1\t5\t9\n"), "1[4,9)");
+  EXPECT_THAT(read_as_table("track name=a\n1\t5\t9\n"), HasSubstr("marks the file as BED"));
+}
+
+TEST_F(SelectionFile, ContigBesideOtherColumnsIsNotSelectedWhole) {
+  for (const char* text : {"Region,Gene,Start (hg38)\nchr1,A,200\n",
+                           "Region,Gene,Offset\nchr1,A,200\n", "Locus\tRange\nchr1\t100-200\n"}) {
+    EXPECT_THAT(read_regions("a.csv", text), StartsWith("error: ")) << text;
+  }
+  EXPECT_EQ(read_regions("a.csv", "Region,Gene\nchr1:1-,A\n"), "chr1[0,end)");
+  EXPECT_EQ(read_regions("a.csv", "Chr,Pos,End (hg38)\n1,5,9\n"), "1[4,9)");
+}
+
+TEST_F(SelectionFile, StatedAssemblyIsReported) {
+  const std::tuple<const char*, const char*, const char*> kCases[] = {
+      {"a.bed", "track name=a db=hg19\n1\t5\t9\n", "GRCh37"},
+      {"a.bed", "# hg19 lifted to hg38\n1\t5\t9\n", "GRCh38"},
+      {"a.bed", "# lifted from hg19\n1\t5\t9\n", ""},
+      {"a.bed", "# HG1901 and HG385\n1\t5\t9\thg19\n", ""},
+      {"a_b37.bed", "1\t5\t9\n", "GRCh37"},
+      {"a_b37.bed", "# GRCh38.p14\n1\t5\t9\n", "GRCh38"},
+      {"a.csv", "Chr,Position (hg19)\n1,5\n", "GRCh37"},
+      {"a.csv", "Hits on T2T-CHM13v2.0\nchr,pos\n1,5\n", "T2T-CHM13"},
+      {"a.csv", "chr,pos,build\n1,5,37\n1,6,GRCh38\n", "GRCh37 GRCh38"},
+      {"a", "##fileformat=VCFv4.2\n##reference=/hs37d5.fa\n##note=hg38\n1\t5\n", "GRCh37"}};
+  for (const auto& [name, text, expected] : kCases) {
+    const auto assembly =
+        visit_regions_file(write_text(name, text), RegionsFormat::kDetected, [](const auto&) {});
+    EXPECT_EQ(fmt::to_string(fmt::join(assembly->names, " ")), expected) << text;
+  }
+}
+
+TEST_F(SelectionFile, DistantCopiesOfAGtfGeneAreSeparate) {
+  const auto make_line = [](const char* type, int start, int end, const char* transcript_id) {
+    return fmt::format("1\tu\t{}\t{}\t{}\t.\t+\t.\tgene_id \"G\"; transcript_id \"{}\";\n", type,
+                       start, end, transcript_id);
+  };
+  const std::string exon = make_line("exon", 1, 9, "A");
+  EXPECT_EQ(read_genes(exon + make_line("exon", 90001, 90009, "B")), "G 1[0,9)G 1[90000,90009)");
+  EXPECT_EQ(read_genes(exon + make_line("exon", 90001, 90009, "A")), "G 1[0,90009)");
+  EXPECT_EQ(read_genes(exon + make_line("exon", 901, 909, "B")), "G 1[0,909)");
+  EXPECT_EQ(read_genes(exon + make_line("exon", 9000001, 9000009, "A")),
+            "G 1[0,9)G 1[9000000,9000009)");
+  EXPECT_EQ(
+      read_genes(make_line("transcript", 1, 9, "A") + exon +
+                 make_line("transcript", 90001, 90009, "A") + make_line("exon", 90001, 90009, "A")),
+      "G 1[0,9)G 1[90000,90009)");
+  EXPECT_EQ(
+      read_genes(make_line("gene", 1, 90009, "") + exon + make_line("exon", 90001, 90009, "B")),
+      "G 1[0,90009)");
 }
 
 }  // namespace

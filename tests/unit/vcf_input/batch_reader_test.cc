@@ -244,6 +244,16 @@ TEST_F(InputTest, RefusesEverySecondSpellingOfAContig) {
               HasSubstr("\"MT\" conflicts with \"chrM\""));
 }
 
+TEST_F(InputTest, DeclaredChromosomesTakeTheSpellingOfTheRecords) {
+  const std::string records = make_line("chr1", 5) + make_line("chr2", 5);
+  const std::string header = replace_all(make_header(), "ID=chr", "ID=");
+  EXPECT_EQ(get_outcome({header + records}), get_outcome({make_header() + records}));
+  const ReadBatch batch = read_batch({make_header() + make_line("2", 5)}).take_value();
+  EXPECT_EQ(batch.reader->get_header().get_contigs()[0].name, "1");
+  EXPECT_EQ(batch.reader->get_header().get_contigs()[0].length, 1000000);
+  EXPECT_THAT(get_outcome({header + records + make_line("1", 9)}), HasSubstr("conflicts with"));
+}
+
 TEST_F(InputTest, ContigTakesItsLengthFromAnyFile) {
   const std::string first = replace_all(make_header(), ",length=1000000", "");
   const ReadBatch batch = read_batch({first, make_header(), first}).take_value();

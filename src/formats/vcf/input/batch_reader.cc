@@ -114,6 +114,7 @@ Status BatchReader::add_input(const std::string& path) {
   InputFile file = FIDELIS_TRY(InputFile::open_file(path, thread_pool_));
   if (inputs_.empty()) sample_names_ = file.get_sample_names();
   FIDELIS_TRY(match_samples(file));
+  declaration_texts_.insert(file.get_declaration_text());
   Input input{.path = path,
               .version = file.get_stream().get_file_version(),
               .header_digest = compute_digest(view_as_bytes(file.get_meta_lines())),

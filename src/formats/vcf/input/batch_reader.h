@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -65,6 +66,8 @@ class BatchReader {
   }
   /// In the order of the first file.
   const std::vector<std::string>& get_sample_names() const { return sample_names_; }
+  /// The distinct values of InputFile::get_declaration_text().
+  const std::set<std::string>& get_declaration_texts() const { return declaration_texts_; }
   bool has_bcf_input() const {
     return std::ranges::any_of(
         inputs_, [](const Input& input) { return input.encoding_digest != Digest(); });
@@ -141,6 +144,7 @@ class BatchReader {
   std::optional<Digest> raw_header_digest_;
   Digest raw_attribute_digest_;
   std::vector<std::string> sample_names_;
+  std::set<std::string> declaration_texts_;
   std::vector<Input> inputs_;
   std::optional<uint64_t> input_size_ = 0;
   uint64_t consumed_bytes_ = 0;

@@ -7,11 +7,15 @@
 #include "base/byte_io.h"
 #include "base/log.h"
 #include "base/text.h"
+#include "formats/vcf/input/contig_spelling.h"
+#include "model/declaration_lines.h"
 
 namespace fidelis {
 namespace {
 
 constexpr size_t kHeaderReadSizeBytes = size_t{64} << 10;
+/// Holds a chromosome's name, and is less than any record.
+constexpr size_t kPeekSizeBytes = 16;
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kVcfMagic = "##fileformat=VCF";
 constexpr std::string_view kBcfMagic = "BCF\x02\x02";
@@ -56,7 +60,15 @@ Result<InputFile> InputFile::open_file(const std::string& path, ThreadPool& thre
   FIDELIS_TRY(file.fill_pending(kByteOrderMark.size() + kVcfMagic.size()));
   file.is_bcf_ = file.get_pending_text().starts_with(kBcfMagic);
   FIDELIS_TRY(file.is_bcf_ ? file.read_bcf_header() : file.read_text_header());
+  file.declaration_text_ = extract_declaration_lines(file.meta_lines_);
+  if (!file.is_bcf_) respell_contig_lines(FIDELIS_TRY(file.peek_contig_name()), file.meta_lines_);
   return file;
+}
+
+Result<std::string> InputFile::peek_contig_name() {
+  FIDELIS_TRY(fill_pending(kPeekSizeBytes));
+  const std::string_view text = trim_whitespace(get_pending_text().substr(0, kPeekSizeBytes));
+  return std::string(text.substr(0, text.find('\t')));
 }
 
 Status InputFile::extend_pending(size_t size_bytes) {

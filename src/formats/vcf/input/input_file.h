@@ -50,6 +50,8 @@ class InputFile {
   bool is_bcf() const { return is_bcf_; }
   /// The "##" lines, each ending with '\n'.
   const std::string& get_meta_lines() const { return meta_lines_; }
+  /// As extract_declaration_lines() returns it. get_meta_lines() lacks these lines.
+  const std::string& get_declaration_text() const { return declaration_text_; }
   /// Not empty, and without duplicates.
   const std::vector<std::string>& get_sample_names() const { return sample_names_; }
   const InputStream& get_stream() const { return *stream_; }
@@ -64,6 +66,8 @@ class InputFile {
 
   Status read_bcf_header();
   Status read_text_header();
+  /// Returns CHROM of the first line of a VCF file's records, or "".
+  Result<std::string> peek_contig_name();
   Status parse_header_line(std::string_view line);
   Status parse_column_line(std::string_view line);
   Status split_bcf_records(std::vector<RawRecord>& records);
@@ -76,6 +80,7 @@ class InputFile {
   bool is_bcf_ = false;
   uint64_t last_number_ = 0;
   std::string meta_lines_;
+  std::string declaration_text_;
   std::vector<std::string> sample_names_;
 };
 

@@ -1,0 +1,126 @@
+#include "model/declaration_lines.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/text.h"
+
+namespace fidelis {
+namespace {
+
+constexpr std::string_view kUnlistedPrefix = "##fidelis_unlisted=";
+constexpr std::string_view kSiteCountPrefix = "##fidelis_site_count=";
+constexpr std::string_view kCallablePrefix = "##fidelis_callable=";
+
+template <typename Number>
+bool parse_number(std::string_view text, Number& number) {
+  return std::from_chars(text.begin(), text.end(), number) ==
+         std::from_chars_result{text.end(), std::errc()};
+}
+
+/// `text` is such as "chr1:101-200,301-400".
+bool parse_ranges(std::string_view text, RegionSet::RangesByContig& ranges_by_contig) {
+  const size_t colon = text.rfind(':');
+  if (colon == std::string_view::npos) return false;
+  std::vector<PositionRange>& ranges = ranges_by_contig[std::string(text.substr(0, colon))];
+  // The merged header of two exports has a line of each.
+  if (!ranges.empty()) return false;
+  for (const std::string_view range_text : split_text(text.substr(colon + 1), ',')) {
+    const std::vector<std::string_view> positions = split_text(range_text, '-');
+    PositionRange range;
+    if (positions.size() != 2 || !parse_number(positions[0], range.start) ||
+        !parse_number(positions[1], range.end) || range.end < range.start) {
+      return false;
+    }
+    ranges.push_back({range.start - 1, range.end});
+  }
+  return true;
+}
+
+bool parse_policy(std::string_view text, proto::Manifest& manifest) {
+  for (const auto policy : {proto::UNLISTED_POLICY_MISSING, proto::UNLISTED_POLICY_REFERENCE}) {
+    if (manifest.unlisted_policy() == proto::UNLISTED_POLICY_UNDECLARED &&
+        text == get_policy_name(policy)) {
+      manifest.set_unlisted_policy(policy);
+    }
+  }
+  return text == get_policy_name(manifest.unlisted_policy());
+}
+
+}  // namespace
+
+std::string_view get_policy_name(proto::UnlistedPolicy policy) {
+  if (policy == proto::UNLISTED_POLICY_REFERENCE) return "reference";
+  return policy == proto::UNLISTED_POLICY_MISSING ? "missing" : "";
+}
+
+void add_callable_ranges(const RegionSet& regions, proto::Manifest& manifest) {
+  for (const auto& [contig, ranges] : regions.get_contigs()) {
+    proto::ContigRanges& added = *manifest.add_callable_ranges();
+    added.set_contig(contig);
+    for (const PositionRange& range : ranges) {
+      added.add_bounds(range.start);
+      added.add_bounds(range.end);
+    }
+  }
+}
+
+size_t count_callable_ranges(const proto::Manifest& manifest) {
+  size_t range_count = 0;
+  for (const auto& ranges : manifest.callable_ranges()) range_count += ranges.bounds_size() / 2;
+  return range_count;
+}
+
+std::vector<HeaderLine> format_declaration_lines(const proto::Manifest& manifest) {
+  if (manifest.unlisted_policy() == proto::UNLISTED_POLICY_UNDECLARED) return {};
+  uint64_t site_count = 0;
+  for (const proto::SiteGroup& group : manifest.site_groups()) site_count += group.site_count();
+  std::vector<HeaderLine> lines = {
+      {fmt::format("{}{}", kUnlistedPrefix, get_policy_name(manifest.unlisted_policy()))},
+      {fmt::format("{}{}", kSiteCountPrefix, site_count)}};
+  for (const proto::ContigRanges& ranges : manifest.callable_ranges()) {
+    std::string text = fmt::format("{}{}", kCallablePrefix, ranges.contig());
+    for (int index = 0; index + 1 < ranges.bounds_size(); index += 2) {
+      fmt::format_to(std::back_inserter(text), "{}{}-{}", index == 0 ? ':' : ',',
+                     std::max<int64_t>(ranges.bounds(index), 0) + 1, ranges.bounds(index + 1));
+    }
+    if (!ranges.bounds().empty()) lines.push_back({std::move(text)});
+  }
+  return lines;
+}
+
+std::string extract_declaration_lines(std::string& header_text) {
+  std::string extracted_text;
+  std::string remaining_text;
+  for (const std::string_view line : split_text(header_text, '\n')) {
+    const bool is_extracted = line.starts_with(kUnlistedPrefix) ||
+                              line.starts_with(kSiteCountPrefix) ||
+                              line.starts_with(kCallablePrefix);
+    if (!line.empty()) (is_extracted ? extracted_text : remaining_text).append(line) += '\n';
+  }
+  header_text = std::move(remaining_text);
+  return extracted_text;
+}
+
+Result<RecordedDeclaration> parse_declaration_lines(std::string_view text) {
+  RecordedDeclaration declaration;
+  RegionSet::RangesByContig ranges;
+  for (const std::string_view line : split_text(text, '\n')) {
+    const std::string_view value = line.substr(line.find('=') + 1);
+    if (line.empty() ||
+        (line.starts_with(kUnlistedPrefix) && parse_policy(value, declaration.manifest)) ||
+        (line.starts_with(kSiteCountPrefix) && parse_number(value, declaration.site_count)) ||
+        (line.starts_with(kCallablePrefix) && parse_ranges(value, ranges))) {
+      continue;
+    }
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the header line \"{:.60}\" is invalid, or contradicts an earlier one", line);
+  }
+  if (declaration.manifest.unlisted_policy() == proto::UNLISTED_POLICY_REFERENCE)
+    add_callable_ranges(RegionSet(std::move(ranges)), declaration.manifest);
+  return declaration;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,80 @@
+"""--unlisted and --callable survive an export and its ingest."""
+
+import json
+
+import pytest
+
+RECORDS = ["150 A C . . GT 0/1", "160 A C . . GT 0/1"]
+
+
+def get_declaration(batches):
+    listing = json.loads(batches.cluster.run_command("batches", "--json").stdout)
+    return listing[-1]["unlisted"], listing[-1]["callable"]
+
+
+def write_callable_options(directory, text):
+    (directory / "targets.bed").write_text(text)
+    return "--unlisted=reference", "--callable", directory / "targets.bed"
+
+
+def export_and_withdraw(batches, file_name):
+    path = batches.directory / file_name
+    name = batches.names.pop()
+    batches.cluster.run_command("view", "--batch", name, "-o", path)
+    batches.cluster.run_command("withdraw", "--yes", "--batch", name)
+    return path
+
+
+def ingest_export(batches, path, *options):
+    """Returns the message of a refusal, or None."""
+    name = f"{batches.directory.name}-restored"
+    arguments = ("ingest", "--batch", name, "--allow-reused-names", *options, path)
+    result = batches.cluster.run_command(*arguments, check=False)
+    if result.returncode != 0:
+        return result.stderr
+    batches.names.append(name)
+    return None
+
+
+@pytest.mark.parametrize("file_name", ["export.bcf", "export.vcf"])
+def test_export_restores_its_callable_regions(batches, tmp_path, file_name):
+    batches.add_batch(["1 A C . . GT 0/1", "200 A C . . GT 0/1", "201 A C . . GT 0/1"])
+    options = write_callable_options(tmp_path, "chr1\t0\t5\nchr1\t100\t200\nchr2\t7\t9\n")
+    batches.add_batch(RECORDS, *options)
+    expected = batches.count_alleles()
+    for restore_options in [(), options]:
+        path = export_and_withdraw(batches, file_name)
+        assert "would widen" in ingest_export(batches, path, "--unlisted=reference")
+        assert ingest_export(batches, path, *restore_options) is None
+        assert get_declaration(batches) == ("reference", {"range_count": 3})
+        assert batches.count_alleles() == expected
+    for selection in [(), ("--batch", batches.names[-1], "-r", "chr1")]:
+        header = batches.cluster.run_command("view", "-h", *selection).stdout
+        assert "##fidelis_unlisted" not in header
+
+
+def test_callable_regions_may_only_shrink(batches, tmp_path):
+    batches.add_batch(RECORDS, *write_callable_options(tmp_path, "chr1\t100\t200\n"))
+    path = export_and_withdraw(batches, "export.bcf")
+    for text in ["chr1\t99\t200\n", "chr1\t100\t201\n", "chr2\t100\t200\n"]:
+        options = write_callable_options(tmp_path, text)
+        assert "would widen" in ingest_export(batches, path, "--part=1/1", *options)
+    options = write_callable_options(tmp_path, "chr1\t100\t155\nchr1\t158\t200\n")
+    assert ingest_export(batches, path, *options) is None
+    assert get_declaration(batches) == ("reference", {"range_count": 2})
+
+
+def test_fixed_site_list_does_not_become_reference(batches):
+    batches.add_batch(RECORDS, "--unlisted=missing")
+    path = export_and_withdraw(batches, "export.bcf")
+    assert "would widen" in ingest_export(batches, path, "--unlisted=reference")
+    assert ingest_export(batches, path) is None
+    assert get_declaration(batches) == ("missing", None)
+
+
+def test_filtered_export_does_not_inherit_reference(batches):
+    batches.add_batch(RECORDS, "--unlisted=reference")
+    path = export_and_withdraw(batches, "export.vcf")
+    path.write_text("".join(path.read_text().splitlines(keepends=True)[:-1]))
+    assert "a removed site would read as reference" in ingest_export(batches, path)
+    assert ingest_export(batches, path, "--unlisted=missing") is None
