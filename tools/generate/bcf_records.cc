@@ -52,13 +52,9 @@ int32_t count_site_keys(const CohortOptions& options) {
   return options.is_realistic ? kFirstStatistic + std::size(kStatistics) : kMappingQuality + 1;
 }
 
-/// Every vector of the cohort is shorter than 128, so its length fits one byte.
+/// Every vector of the cohort is shorter than 15, so its length fits the descriptor.
 void append_descriptor(Bytes& output, ValueType type, size_t value_count) {
-  constexpr size_t kOverflowCount = 15;
-  output.push_back(std::min(value_count, kOverflowCount) << 4 | static_cast<uint8_t>(type));
-  if (value_count < kOverflowCount) return;
-  output.push_back(1 << 4 | static_cast<uint8_t>(ValueType::kInt8));
-  output.push_back(value_count);
+  output.push_back(value_count << 4 | static_cast<uint8_t>(type));
 }
 
 void append_text(Bytes& output, std::string_view text) {
