@@ -49,9 +49,9 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     add_option("--users", type=int, default=120, help="with a certificate each")
     add_option("--processes", type=int, default=30, help="with a link each")
     add_option("--rate", type=float, help="open-loop queries/s; None for half of the capacity")
-    add_option("--seconds", type=float, default=90, help="of each measurement")
+    add_option("--seconds", type=float, default=180, help="of each measurement")
     add_option(
-        "--warmup-seconds", type=float, default=20, help="load before it, and half as much after"
+        "--warmup-seconds", type=float, default=30, help="load before it, and half as much after"
     )
     add_option("--trace-seed", type=int, default=1, help="of the queries and their arrivals")
     add_option("--jobs", type=int, default=2000, help="fairness: concurrent scans of one user")

@@ -28,8 +28,8 @@ class DeviceSpeed:
 
 TRUE_DISKS = {"ssd": DeviceSpeed(500e6, 20e-6), "hdd": DeviceSpeed(200e6, 8e-3)}
 TRUE_USER_BYTES_PER_SECOND = 25e9 / 8
-# With these, the emulated devices bind on 32 cores, and a minute has hundreds of queries.
-TIME_FACTORS = {"ssd": 2, "hdd": 0.25}
+# With these, the emulated devices bind on 32 cores (journal/main-benchmark.md).
+TIME_FACTORS = {"ssd": 8, "hdd": 1}
 
 
 class DeviceCounters(NamedTuple):

@@ -21,7 +21,7 @@ from main_benchmark.workload import Action, Window, Workload
 MACHINE_FAULTS = ("kill", "pause", "slow-disk", "rack")
 SLOW_DISK_FACTOR = 10
 # Relative to the SSDs, a batch in this time is the 750 M cells/s of a true ingest on 16 hosts.
-INGEST_INTERVAL_SECONDS = 15
+INGEST_INTERVAL_SECONDS = 50
 # Above those of the stored batches, and within the generator's 32 bits.
 INGEST_SAMPLE_INDEXES = range(2**31, 2**32 - 2**28)
 # So steep that every query draws the most popular gene.
