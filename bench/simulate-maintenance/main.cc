@@ -5,12 +5,16 @@
 #include <ctime>
 
 #include "bench/simulate-maintenance/balance.h"
+#include "bench/simulate-maintenance/rack_losses.h"
 
 namespace fidelis {
 namespace {
 
 struct Arguments {
   uint32_t machine_count = 400;
+  uint32_t rack_count = 0;
+  double rack_size_ratio = 1;
+  bool labels_after_ingest = false;
   uint32_t batch_count = 25;
   uint32_t added_machine_count = 0;
   BatchShape shape{.sample_group_count = 78, .site_group_count = 570};
@@ -34,6 +38,14 @@ void print_balance(std::string_view stage, SimulatedCluster& cluster) {
       "position_layout_imbalance={:.3f} sample_layout_imbalance={:.3f} margin={}\n",
       stage, balance.region_imbalance, balance.sample_imbalance, balance.disk_deviation,
       balance.position_layout_imbalance, balance.sample_layout_imbalance, cluster.get_margin());
+  if (!cluster.nodes.at(1).rack.empty()) {
+    const RackLosses losses = enumerate_rack_losses(cluster);
+    fmt::print(
+        "{}: rack_margin={} rack_violation_count={} lost_with_one_rack={} lost_with_two_racks={}\n",
+        stage, cluster.get_rack_margin(),
+        cluster.get_table().get_totals()[Total::kRackViolationCount], losses.one_rack_stripe_count,
+        losses.two_rack_stripe_count);
+  }
   std::fflush(stdout);
 }
 
@@ -60,6 +72,13 @@ void simulate_ingest(const Arguments& arguments, SimulatedCluster& cluster) {
       "idle_round_ms={:.2f}\n",
       chunk_count, 1e6 * placement_seconds / chunk_count, assessment_seconds, 1e3 * idle_seconds);
   print_balance("ingested", cluster);
+}
+
+void simulate_rack_moves(SimulatedCluster& cluster) {
+  print_balance("labelled", cluster);
+  cluster.run_until_idle();
+  fmt::print("spread: rack_move_count={}\n", cluster.transfer_counts[TransferReason::kRack]);
+  print_rebalancing("spread", cluster);
 }
 
 void simulate_repair(SimulatedCluster& cluster) {
@@ -91,7 +110,7 @@ void simulate_return(SimulatedCluster& cluster) {
 }
 
 void simulate_growth(uint32_t added_machine_count, SimulatedCluster& cluster) {
-  cluster.add_machines(added_machine_count);
+  cluster.add_machines(added_machine_count, cluster.nodes.at(1).rack.empty() ? "" : "added");
   const size_t round_count = cluster.run_until_idle();
   fmt::print("{} machines added: round_count={}\n", added_machine_count, round_count);
   print_rebalancing("rebalanced", cluster);
@@ -102,6 +121,12 @@ int run_simulation(int argument_count, char** argument_values) {
   CLI::App application("Simulates placement and repair scheduling");
   application.option_defaults()->always_capture_default();
   application.add_option("--machines", arguments.machine_count)->check(CLI::Range(10, 10000));
+  application.add_option("--racks", arguments.rack_count)->check(CLI::Range(0, 62));
+  application
+      .add_option("--rack-size-ratio", arguments.rack_size_ratio,
+                  "Of the largest rack to the smallest")
+      ->check(CLI::Range(1, 100));
+  application.add_flag("--label-after-ingest", arguments.labels_after_ingest);
   application.add_option("--batches", arguments.batch_count)->check(CLI::PositiveNumber);
   application.add_option("--sample-groups", arguments.shape.sample_group_count)
       ->check(CLI::PositiveNumber);
@@ -125,7 +150,13 @@ int run_simulation(int argument_count, char** argument_values) {
 
   SimulatedCluster cluster(arguments.machine_count, 1, arguments.scheduler, arguments.seed);
   cluster.placement_bias = arguments.placement_bias;
-  simulate_ingest(arguments, cluster);
+  if (arguments.labels_after_ingest) simulate_ingest(arguments, cluster);
+  if (arguments.rack_count != 0) {
+    cluster.label_racks(
+        make_rack_sizes(arguments.machine_count, arguments.rack_count, arguments.rack_size_ratio));
+  }
+  arguments.labels_after_ingest ? simulate_rack_moves(cluster)
+                                : simulate_ingest(arguments, cluster);
   simulate_repair(cluster);
   simulate_return(cluster);
   if (arguments.added_machine_count != 0) simulate_growth(arguments.added_machine_count, cluster);

@@ -29,10 +29,30 @@ class SimulatedCluster {
     add_machines(machine_count);
   }
 
-  void add_machines(uint32_t machine_count) {
+  void add_machines(uint32_t machine_count, const std::string& rack = "") {
     for (uint32_t count = 0; count < machine_count * nodes_per_machine_; ++count) {
       const auto node_id = static_cast<uint32_t>(nodes.size() + 1);
-      nodes[node_id];
+      nodes[node_id].rack = rack;
+      changed_node_ids_.insert(node_id);
+    }
+    publish_nodes();
+  }
+
+  /// Labels the machines in order, `rack_sizes[I]` of them with I.
+  void label_racks(const std::vector<uint32_t>& rack_sizes) {
+    uint32_t node_id = 1;
+    for (size_t rack_index = 0; rack_index < rack_sizes.size(); ++rack_index) {
+      for (uint32_t count = 0; count < rack_sizes[rack_index] * nodes_per_machine_; ++count) {
+        nodes.at(node_id++).rack = std::to_string(rack_index);
+      }
+    }
+    publish_nodes();
+  }
+
+  void set_rack_state(const std::string& rack, bool is_live) {
+    for (auto& [node_id, node] : nodes) {
+      if (node.rack != rack) continue;
+      node.is_live = is_live;
       changed_node_ids_.insert(node_id);
     }
     publish_nodes();
@@ -60,7 +80,8 @@ class SimulatedCluster {
   void ingest_batch(BatchShape shape, bool builds_secondaries = false) {
     const uint64_t attempt_id = random_();
     const std::vector<proto::Slot> slots = make_slots(shape);
-    const size_t data_slot_count = choose_data_slot_count(nodes.size() / nodes_per_machine_);
+    const size_t data_slot_count = choose_data_slot_count(
+        StripeCapacity::measure_capacity(get_table().get_nodes()).get_max_slot_count());
     get_table().update_batch(attempt_id, {.is_committed = true});
     for (size_t first = 0; first < slots.size(); first += data_slot_count) {
       proto::Stripe stripe;
@@ -137,6 +158,7 @@ class SimulatedCluster {
 
   StripeTable& get_table() { return scheduler.get_table(); }
   int get_margin() { return get_table().get_margin_counts().begin()->first; }
+  int get_rack_margin() { return get_table().get_rack_margin_counts().begin()->first; }
 
   void visit_stripes(const std::function<void(const proto::Stripe&)>& visit_stripe) {
     for (auto id = get_table().find_next_stripe({}); id;
@@ -148,6 +170,7 @@ class SimulatedCluster {
   struct Node {
     bool is_live = true;
     bool is_drained = false;
+    std::string rack;
     std::map<ChunkKey, InventoryChunk> chunks;
   };
 
@@ -163,13 +186,12 @@ class SimulatedCluster {
  private:
   void publish_nodes() {
     std::vector<PlacementNode> descriptions;
-    std::set<uint32_t> drained_node_ids;
+    descriptions.reserve(nodes.size());
     for (const auto& [node_id, node] : nodes) {
-      descriptions.push_back(
-          {node_id, std::to_string(get_machine(node_id)), !node.is_drained, UINT64_MAX});
-      if (node.is_drained) drained_node_ids.insert(node_id);
+      descriptions.push_back({node_id, std::to_string(get_machine(node_id)), !node.is_drained,
+                              UINT64_MAX, node.is_drained, node.rack});
     }
-    get_table().update_nodes(descriptions, drained_node_ids);
+    get_table().update_nodes(descriptions);
     poll_nodes();
   }
 
@@ -208,15 +230,17 @@ class SimulatedCluster {
 
   void place_stripe(proto::Stripe& stripe, bool builds_secondaries) {
     LoadModel& load = get_table().get_mutable_load();
+    const auto get_bias = [this](const NodeLoad& node) {
+      return placement_bias * static_cast<double>(mix_bits(node.node_id) % 100) / 100;
+    };
+    FIDELIS_CHECK(assign_primaries(load, stripe, get_bias));
     for (const ChunkPosition position : list_chunk_positions(stripe)) {
-      if (position.is_secondary && !builds_secondaries) continue;
-      const uint32_t node_id =
-          select_node(load, stripe, position, [this](const NodeLoad& node) {
-            return placement_bias * static_cast<double>(mix_bits(node.node_id) % 100) / 100;
-          })->node_id;
-      load.move_chunk(stripe, position, node_id);
-      get_mutable_chunk(stripe, position).set_generation(1);
-      store_chunk(stripe, position, node_id);
+      if (position.is_secondary) {
+        if (!builds_secondaries) continue;
+        load.move_chunk(stripe, position, select_node(load, stripe, position, get_bias)->node_id);
+        get_mutable_chunk(stripe, position).set_generation(1);
+      }
+      store_chunk(stripe, position, get_chunk(stripe, position).node_id());
     }
     get_table().reserve_load(stripe);
     commit_stripe(stripe);

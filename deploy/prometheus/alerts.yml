@@ -17,6 +17,11 @@ groups:
         for: 2h
         labels: {severity: warning}
         annotations: {summary: "Repair has not restored the margin of 3"}
+      - alert: FidelisRackMarginLost
+        expr: max(fidelis_cluster_rack_margin and on (instance) fidelis_cluster_racks >= 7 and on (instance) fidelis_cluster_status_available == 1) < 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The cluster would not survive the loss of another rack"}
       - alert: FidelisLayoutLag
         expr: max(fidelis_cluster_lagging_chunks and on (instance) fidelis_cluster_status_available == 1) > 0
         for: 12h

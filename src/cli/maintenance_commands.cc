@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <iostream>
 
 #include "cli/command.h"
@@ -75,12 +77,33 @@ void add_drain_command(CommandLine& command_line) {
   command.add_flag("--cancel", options->is_cancellation, "Let the machine receive chunks again");
 }
 
+void add_check_stop_command(CommandLine& command_line) {
+  const auto machines = std::make_shared<std::vector<std::string>>();
+  const auto racks = std::make_shared<std::vector<std::string>>();
+  CLI::App& command = command_line.add_command(
+      "admin check-stop", "Exit with 0 if stopping these machines fails no scan or ingest",
+      [&command_line, machines, racks]() -> Status {
+        proto::CheckStopRequest request;
+        request.mutable_machines()->Assign(machines->begin(), machines->end());
+        request.mutable_racks()->Assign(racks->begin(), racks->end());
+        const auto session = FIDELIS_TRY(command_line.open_session());
+        const std::vector<std::string> names = FIDELIS_TRY(check_stop(*session, request));
+        std::cout << fmt::format("safe to stop: {}\n", fmt::join(names, " "));
+        return {};
+      });
+  command.add_option("MACHINE", *machines, "The names that `status` shows")->delimiter(',');
+  command.add_option("--rack", *racks, "All machines of this rack; can be repeated")
+      ->type_name("RACK")
+      ->allow_extra_args(false);
+}
+
 const CommandRegistration kRegistration([](CommandLine& command_line) {
   add_status_command(command_line);
   add_wait_command(command_line);
   add_pause_commands(command_line);
   add_scrub_command(command_line);
   add_drain_command(command_line);
+  add_check_stop_command(command_line);
 });
 
 }  // namespace

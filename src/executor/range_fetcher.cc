@@ -32,6 +32,29 @@ Error make_unknown_node_error(uint32_t node_id) {
   return make_error(ErrorCode::kUnavailable, "no address for node_id={}", node_id);
 }
 
+/// Collects machines that seem to have failed.
+class FailedMachines {
+ public:
+  /// `endpoint` must outlive this object.
+  void add_node(const proto::NodeEndpoint& endpoint) {
+    if (machines_.insert(endpoint.machine()).second) ++machine_counts_[endpoint.rack()];
+  }
+  size_t get_machine_count() const { return machines_.size(); }
+  /// Whether they are at most 3 besides one rack. More point to an overloaded observer or network.
+  bool is_plausible() const {
+    size_t max_count = 0;
+    for (const auto& [rack, count] : machine_counts_) {
+      if (!rack.empty()) max_count = std::max(max_count, count);
+    }
+    return machines_.size() - max_count <= kParitySlotCount;
+  }
+
+ private:
+  std::set<std::string_view> machines_;
+  /// By rack.
+  std::map<std::string_view, size_t> machine_counts_;
+};
+
 }  // namespace
 
 RangeFetcher::RangeFetcher(ScanResources& resources, std::shared_ptr<EventLoop> loop,
@@ -51,14 +74,14 @@ RangeFetcher::~RangeFetcher() {
 void RangeFetcher::update_nodes(const NodeEndpoints& endpoints) {
   transport_.update_nodes(endpoints, /*slot_count=*/0);
   std::set<std::string_view> machines;
-  std::set<std::string_view> failed_machines;
+  FailedMachines failed_machines;
   for (const proto::NodeEndpoint& endpoint : endpoints) {
     machines.insert(endpoint.machine());
-    if (!endpoint.is_live()) failed_machines.insert(endpoint.machine());
+    if (!endpoint.is_live()) failed_machines.add_node(endpoint);
   }
   // A coordinator that has just started or is overloaded misses the heartbeats of many machines.
   const bool trusts_hints =
-      failed_machines.size() <= std::max<size_t>(kParitySlotCount, machines.size() / 4);
+      failed_machines.is_plausible() || failed_machines.get_machine_count() <= machines.size() / 4;
   for (const proto::NodeEndpoint& endpoint : endpoints) {
     Node& node = nodes_[endpoint.node_id()];
     node.endpoint = endpoint;
@@ -373,17 +396,17 @@ void RangeFetcher::check_requests(Duration inactivity_timeout) {
 }
 
 Duration RangeFetcher::get_common_request_age(TimePoint now) const {
-  std::set<std::string_view> machines;
+  FailedMachines machines;
   for (const Call& call : calls_) {
-    machines.insert(call.node->endpoint.machine());
-    if (machines.size() > kParitySlotCount) return now - call.start_time;
+    machines.add_node(call.node->endpoint);
+    if (!machines.is_plausible()) return now - call.start_time;
   }
   return {};
 }
 
 void RangeFetcher::detect_unresponsive_nodes(Duration inactivity_timeout) {
   std::vector<Node*> unresponsive_nodes;
-  std::set<std::string_view> failed_machines;
+  FailedMachines failed_machines;
   stalled_bytes_ = 0;
   for (auto& [node_id, node] : nodes_) {
     if (node.health->is_suspect()) stalled_bytes_ += node.pending_bytes;
@@ -393,12 +416,12 @@ void RangeFetcher::detect_unresponsive_nodes(Duration inactivity_timeout) {
     const bool is_unresponsive = node.inactivity >= inactivity_timeout;
     if (is_unresponsive) unresponsive_nodes.push_back(&node);
     if (is_unresponsive || (node.was_avoided && node.health->is_suspect())) {
-      failed_machines.insert(node.endpoint.machine());
+      failed_machines.add_node(node.endpoint);
     }
   }
-  // More failed machines than a stripe tolerates point to an overloaded client or network, which
-  // parity reads would only load further. The RPC's own inactivity timeout then decides.
-  if (failed_machines.size() > kParitySlotCount) return;
+  // Parity reads would load an overloaded client or network further. The RPC's own inactivity
+  // timeout then decides.
+  if (!failed_machines.is_plausible()) return;
   for (Node* node : unresponsive_nodes) {
     if (!node->health->is_suspect()) stalled_bytes_ += node->pending_bytes;
     node->health->record_failure();

@@ -84,8 +84,8 @@ class RangeFetcher {
     return stalled_bytes_ > 0 || (!calls_.empty() && calls_.front().start_time < start_time);
   }
 
-  /// Returns the age of the oldest request, apart from those of as many machines as a stripe
-  /// tolerates losing. A longer wait for more machines is due to the client or the whole cluster.
+  /// Returns the age of the oldest request, apart from those of 3 machines or one rack.
+  /// A longer wait for more machines is due to the client or the whole cluster.
   Duration get_common_request_age(TimePoint now) const;
 
  private:

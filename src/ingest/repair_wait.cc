@@ -17,6 +17,12 @@ uint64_t count_repaired_chunks(const proto::RepairStatus& repair) {
 bool RepairMonitor::detect_progress(const proto::ClusterStatus& status) {
   const proto::RepairStatus& repair = status.repair();
   const auto previous = std::exchange(previous_repair_, repair);
+  // A commit also waits for the moves that spread its stripes over the racks.
+  const uint64_t moved_count = repair.moved().chunk_count();
+  if (status.rack_violation_count() != 0 && moved_count != 0 &&
+      (!previous || moved_count != previous->moved().chunk_count())) {
+    return true;
+  }
   const bool has_missing_chunks = status.missing_chunk_count() != 0;
   const uint64_t repaired_count = count_repaired_chunks(repair);
   // The transfers may be those of other batches, which cannot help an unreadable stripe.

@@ -35,8 +35,9 @@ bool check_demanded_nodes(const StripeTable& table, ChunkDemand demand, Inventor
   if (slot_index >= get_slot_count(stripe)) return false;
   const uint32_t counterpart_node_id = get_chunk(stripe, slot_index, !is_secondary).node_id();
   const bool is_reconstructed = counterpart_node_id != demand.reporter_node_id;
-  poller.request_liveness_check(get_chunk(stripe, demand.position).node_id(), is_reconstructed);
-  if (!is_reconstructed) return true;
+  const uint32_t node_id = get_chunk(stripe, demand.position).node_id();
+  poller.request_liveness_check(node_id, is_reconstructed);
+  if (!is_reconstructed) return !poller.is_rack_in_doubt(node_id);
   poller.request_liveness_check(counterpart_node_id, /*has_short_timeout=*/true);
   return !poller.is_liveness_in_doubt(counterpart_node_id);
 }

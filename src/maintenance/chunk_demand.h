@@ -16,7 +16,7 @@ std::vector<ChunkDemand> list_chunk_demands(std::span<const NodeStatus> nodes);
 /// Requests a liveness check of the chunk's node, since scans notice a dead one seconds before its
 /// heartbeat is missed. For a chunk that the reporter has reconstructed, both of the slot's nodes
 /// get one with a short timeout. Returns false while a build might choose a dead node as its
-/// source.
+/// source, or the node's whole rack may be down.
 bool check_demanded_nodes(const StripeTable& table, ChunkDemand demand, InventoryPoller& poller);
 
 }  // namespace fidelis

@@ -1,6 +1,6 @@
 #include "maintenance/cluster_placer.h"
 
-#include <set>
+#include <unordered_map>
 
 #include "maintenance/maintenance_keys.h"
 
@@ -12,13 +12,29 @@ constexpr Duration kMaxLeaderInactivity = 500ms;
 
 }  // namespace
 
-PlacementNode make_placement_node(const NodeStatus& node,
-                                  const proto::MaintenanceSettings& settings) {
-  return {.node_id = node.record.node_id(),
-          .machine = node.record.machine(),
-          .accepts_chunks = node.is_live && node.heartbeat.is_writable() &&
-                            !is_machine_drained(settings, node.record.machine()),
-          .available_bytes = node.heartbeat.available_bytes()};
+std::vector<PlacementNode> make_placement_nodes(std::span<const NodeStatus> nodes,
+                                                const proto::MaintenanceSettings& settings) {
+  std::unordered_map<std::string_view, std::string_view> racks;
+  for (const bool is_live : {false, true}) {
+    for (const NodeStatus& node : nodes) {
+      if (node.is_live != is_live || node.record.rack().empty()) continue;
+      racks[node.record.machine()] = node.record.rack();
+    }
+  }
+  std::vector<PlacementNode> placement_nodes;
+  placement_nodes.reserve(nodes.size());
+  for (const NodeStatus& node : nodes) {
+    const bool is_drained = is_machine_drained(settings, node.record.machine());
+    const auto rack = racks.find(node.record.machine());
+    placement_nodes.push_back(
+        {.node_id = node.record.node_id(),
+         .machine = node.record.machine(),
+         .accepts_chunks = node.is_live && node.heartbeat.is_writable() && !is_drained,
+         .available_bytes = node.heartbeat.available_bytes(),
+         .is_drained = is_drained,
+         .rack = std::string(rack == racks.end() ? "" : rack->second)});
+  }
+  return placement_nodes;
 }
 
 std::vector<uint32_t> list_drained_holders(const CatalogSnapshot& snapshot,
@@ -68,48 +84,30 @@ Status ClusterPlacer::place_primaries(proto::Stripe& stripe,
   std::vector<uint32_t> excluded_node_ids = list_drained_holders(*snapshot_, stripe);
   excluded_node_ids.insert(excluded_node_ids.end(), failed_node_ids.begin(), failed_node_ids.end());
   Status status = placer_.place_primaries(stripe, excluded_node_ids);
-  if (status || count_usable_machines() >= get_slot_count(stripe) ||
+  if (status) return {};
+  const StripeCapacity capacity = measure_capacity();
+  FIDELIS_TRY(capacity.check_rack_spread(get_slot_count(stripe)));
+  if (capacity.machine_count >= get_slot_count(stripe) ||
       parse_maintenance_settings(*snapshot_).drained_machines().empty()) {
     return status;
   }
   return make_error(ErrorCode::kFailedPrecondition,
                     "drains have left too few machines for this ingest's stripes; run it again: "
                     "required_machine_count={} remaining_machine_count={}",
-                    get_slot_count(stripe), count_usable_machines());
+                    get_slot_count(stripe), capacity.machine_count);
 }
 
-size_t ClusterPlacer::count_usable_machines() const {
-  const SnapshotPointer snapshot = catalog_.get_snapshot();
-  const proto::MaintenanceSettings settings = parse_maintenance_settings(*snapshot);
-  std::set<std::string> machines;
-  for (const auto& [node_id, node] : snapshot->get_nodes()) {
-    if (!is_machine_drained(settings, node.record.machine()))
-      machines.insert(node.record.machine());
-  }
-  return machines.size();
+StripeCapacity ClusterPlacer::measure_capacity() const {
+  return StripeCapacity::measure_capacity(list_placement_nodes());
 }
 
 Status ClusterPlacer::check_ingest_capacity() const {
-  std::set<std::string> writable_machines;
-  for (const PlacementNode& node : list_placement_nodes()) {
-    if (node.accepts_chunks) writable_machines.insert(node.machine);
-  }
-  const size_t machine_count = count_usable_machines();
-  const size_t required_count = choose_data_slot_count(machine_count) + kParitySlotCount;
-  if (writable_machines.size() >= required_count) return {};
-  return make_error(ErrorCode::kResourceExhausted,
-                    "too few machines are live and have disk space for a stripe: "
-                    "required_machine_count={} writable_machine_count={} machine_count={}",
-                    required_count, writable_machines.size(), machine_count);
+  return check_writable_capacity(list_placement_nodes());
 }
 
 std::vector<PlacementNode> ClusterPlacer::list_placement_nodes() const {
-  const proto::MaintenanceSettings settings = parse_maintenance_settings(*catalog_.get_snapshot());
-  std::vector<PlacementNode> nodes;
-  for (const NodeStatus& node : registry_.list_nodes()) {
-    nodes.push_back(make_placement_node(node, settings));
-  }
-  return nodes;
+  return make_placement_nodes(registry_.list_nodes(),
+                              parse_maintenance_settings(*catalog_.get_snapshot()));
 }
 
 }  // namespace fidelis

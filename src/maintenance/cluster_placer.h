@@ -10,9 +10,10 @@
 
 namespace fidelis {
 
-/// A node accepts chunks if it is live and writable, and its machine is not drained.
-PlacementNode make_placement_node(const NodeStatus& node,
-                                  const proto::MaintenanceSettings& settings);
+/// A node accepts chunks if it is live and writable, and its machine is not drained. A machine has
+/// the rack of its live nodes, since one that is down keeps its former label.
+std::vector<PlacementNode> make_placement_nodes(std::span<const NodeStatus> nodes,
+                                                const proto::MaintenanceSettings& settings);
 
 /// Returns the nodes of drained machines on which `stripe` places a primary.
 std::vector<uint32_t> list_drained_holders(const CatalogSnapshot& snapshot,
@@ -32,11 +33,11 @@ class ClusterPlacer {
       : catalog_(catalog), registry_(registry) {}
 
   /// As StripePlacer::place_primaries(), where the nodes of drained machines count as failed.
-  /// Errors: also kFailedPrecondition when fewer machines are undrained than the stripe has slots.
+  /// Errors: also kFailedPrecondition when drains or labels have left no room for so wide a stripe.
   Status place_primaries(proto::Stripe& stripe, std::span<const uint32_t> failed_node_ids);
 
-  /// Counts the registered machines that are not drained, live or not.
-  size_t count_usable_machines() const;
+  /// Of the registered machines that are not drained, live or not.
+  StripeCapacity measure_capacity() const;
 
   /// Errors: kResourceExhausted unless enough machines accept chunks for a stripe of full width.
   Status check_ingest_capacity() const;

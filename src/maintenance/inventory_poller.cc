@@ -82,6 +82,25 @@ bool InventoryPoller::is_liveness_in_doubt(uint32_t node_id) {
   return states_[node_id].has_short_timeout && inventory != nullptr && inventory->is_reachable();
 }
 
+bool InventoryPoller::is_rack_in_doubt(uint32_t node_id) {
+  return std::ranges::any_of(list_rack_peers(node_id),
+                             [this](uint32_t peer_id) { return is_liveness_in_doubt(peer_id); });
+}
+
+std::vector<uint32_t> InventoryPoller::list_rack_peers(uint32_t node_id) const {
+  const std::vector<PlacementNode>& nodes = table_.get_nodes();
+  const auto node = std::ranges::find(nodes, node_id, &PlacementNode::node_id);
+  std::vector<uint32_t> node_ids;
+  if (node == nodes.end() || node->rack.empty()) return node_ids;
+  for (const PlacementNode& peer : nodes) {
+    if (peer.rack == node->rack &&
+        table_.get_inventories().find_node(peer.node_id)->is_reachable()) {
+      node_ids.push_back(peer.node_id);
+    }
+  }
+  return node_ids;
+}
+
 bool InventoryPoller::is_poll_due(const NodeStatus& node, const NodeState& state) const {
   if (state.is_poll_requested || state.completed_refresh < requested_refresh_) return true;
   const NodeInventory& inventory = *table_.get_inventories().find_node(node.record.node_id());
@@ -140,10 +159,12 @@ void InventoryPoller::apply_inventory(uint32_t node_id,
   const bool was_unreachable =
       table_.get_inventories().find_node(node_id)->unreachable_since.has_value();
   if (!response) {
-    if (!was_unreachable) {
-      log_warning("node is unreachable: node_id={}: {}", node_id, response.get_error().message);
-    }
+    if (was_unreachable) return;
+    log_warning("node is unreachable: node_id={}: {}", node_id, response.get_error().message);
     table_.mark_unreachable(node_id, Clock::now());
+    for (const uint32_t peer_id : list_rack_peers(node_id)) {
+      states_[peer_id].is_poll_requested = states_[peer_id].has_short_timeout = true;
+    }
     return;
   }
   if (was_unreachable) log_info("node is reachable: node_id={}", node_id);

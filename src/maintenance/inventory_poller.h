@@ -42,6 +42,8 @@ class InventoryPoller {
   void request_liveness_check(uint32_t node_id, bool has_short_timeout);
   /// Whether a node counts as reachable, but such a check of it has not ended.
   bool is_liveness_in_doubt(uint32_t node_id);
+  /// The same for any node of its labelled rack, all of which are checked when one fails.
+  bool is_rack_in_doubt(uint32_t node_id);
 
   /// Makes poll_nodes() send every node a new request, except those known to be down. Returns a
   /// number that get_completed_refresh() reaches once all of them have ended.
@@ -75,6 +77,8 @@ class InventoryPoller {
     bool is_drained = false;
   };
 
+  /// Returns the reachable nodes with the rack label of `node_id`.
+  std::vector<uint32_t> list_rack_peers(uint32_t node_id) const;
   void detect_common_disk_stall();
   bool is_poll_due(const NodeStatus& node, const NodeState& state) const;
   void start_poll(const NodeStatus& node, NodeState& state, int64_t revision,

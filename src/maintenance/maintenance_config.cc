@@ -14,6 +14,12 @@ Status parse_duration(const ConfigFile& file, std::string_view key, Duration& du
   return {};
 }
 
+Status parse_fraction(const ConfigFile& file, std::string_view key, double& fraction) {
+  fraction = FIDELIS_TRY(file.get_number(key, fraction));
+  if (fraction >= 0 && fraction <= 1) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{}={} must be from 0 to 1", key, fraction);
+}
+
 Status parse_limit(const ConfigFile& file, std::string_view key, uint32_t& limit) {
   constexpr uint64_t kMaxLimit = 1000;
   const uint64_t value = FIDELIS_TRY(file.get_unsigned(key, limit));
@@ -35,6 +41,10 @@ Result<MaintenanceConfig> MaintenanceConfig::parse_config(const ConfigFile& file
   FIDELIS_TRY(parse_duration(file, "maintenance.grace_period_seconds", scheduler.grace_period));
   FIDELIS_TRY(parse_duration(file, "maintenance.secondary_grace_period_seconds",
                              scheduler.secondary_grace_period));
+  FIDELIS_TRY(parse_duration(file, "maintenance.rack_grace_period_seconds",
+                             scheduler.rack_outage.grace_period));
+  FIDELIS_TRY(parse_fraction(file, "maintenance.rack_demand_fraction",
+                             scheduler.rack_outage.demand_fraction));
   FIDELIS_TRY(parse_duration(file, "maintenance.erasure_delay_seconds", config.erasure_delay));
   FIDELIS_TRY(parse_duration(file, "maintenance.scrub_interval_seconds", config.scrub_interval));
   scheduler.spreads_across_batches = FIDELIS_TRY(

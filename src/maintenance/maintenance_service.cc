@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "maintenance/maintenance_settings.h"
+#include "maintenance/rack_status.h"
 #include "maintenance/scrubber.h"
+#include "maintenance/stop_check.h"
 
 namespace fidelis {
 namespace {
@@ -45,6 +47,7 @@ struct MaintenanceService::Leader {
     for (std::string& machine : supervisor.get_voter_machines())
       status.add_voter_machines(std::move(machine));
     status.set_healthy_voter_count(supervisor.count_healthy_voters());
+    status.set_rack_margin(compute_rack_margin(status));
     for (proto::CatalogSpace& space : space_monitor.list_voter_spaces()) {
       *status.add_catalog_spaces() = std::move(space);
     }
@@ -76,6 +79,23 @@ struct MaintenanceService::Leader {
       }
     }
     return status.is_settled() ? guard.settle_records(down_node_ids) : Status();
+  }
+
+  Result<proto::CheckStopResponse> check_stop(const proto::CheckStopRequest& request) {
+    FIDELIS_TRY(reconciler.refresh_inventories());
+    proto::GetStatusRequest status_request;
+    status_request.set_is_fresh(true);
+    const proto::ClusterStatus status = FIDELIS_TRY(get_status(status_request));
+    MachineSet machines = FIDELIS_TRY(resolve_stopped_machines(request, status));
+    proto::CheckStopResponse response;
+    response.mutable_machines()->Assign(machines.begin(), machines.end());
+    for (std::string& obstacle : reconciler.list_stop_obstacles(machines)) {
+      response.add_obstacles(std::move(obstacle));
+    }
+    if (const Status voters = check_remaining_voters(machines, status); !voters) {
+      response.add_obstacles(voters.get_error().message);
+    }
+    return response;
   }
 
   Result<proto::Empty> set_paused(const proto::SetMaintenancePausedRequest& request) {
@@ -144,6 +164,7 @@ MaintenanceService::MaintenanceService(const CoordinatorContext& context,
         call->send_response(response);
       });
   add_leader_method(Access::kAnyRole, &Leader::get_status);
+  add_leader_method(Access::kAdminOrServer, &Leader::check_stop);
   add_leader_method(Access::kAdminOrServer, &Leader::set_paused);
   add_leader_method(Access::kAdminOrServer, &Leader::wait_until_idle);
   add_leader_method(Access::kAdminOrServer, &Leader::set_drained);

@@ -5,6 +5,7 @@
 #include "maintenance/chunk_demand.h"
 #include "maintenance/cluster_placer.h"
 #include "maintenance/status_report.h"
+#include "maintenance/stop_check.h"
 
 namespace fidelis {
 namespace {
@@ -79,13 +80,7 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
   MutexLock lock(mutex_);
   if (request.waits_until_settled()) grace_suspension_.record_request(request, Clock::now());
   bool is_refreshed = poller_.get_completed_refresh() != 0;
-  if (request.is_fresh() || !is_refreshed) {
-    const uint64_t refresh = poller_.request_refresh();
-    events_.post_event();
-    is_refreshed = wait_for_rounds(kRefreshTimeout, [&]() FIDELIS_REQUIRES(mutex_) {
-      return poller_.get_completed_refresh() >= refresh;
-    });
-  }
+  if (request.is_fresh() || !is_refreshed) is_refreshed = wait_for_refresh();
   if (poller_.get_completed_refresh() == 0) {
     return make_error(ErrorCode::kUnavailable, "the maintenance leader is reading the inventories");
   }
@@ -118,6 +113,25 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
   // A scan that follows a fresh status must find the chunks that it reports.
   if (request.is_fresh()) FIDELIS_TRY(context_.quorum.confirm_revision(revision));
   return status;
+}
+
+bool Reconciler::wait_for_refresh() {
+  const uint64_t refresh = poller_.request_refresh();
+  events_.post_event();
+  return wait_for_rounds(kRefreshTimeout, [&]() FIDELIS_REQUIRES(mutex_) {
+    return poller_.get_completed_refresh() >= refresh;
+  });
+}
+
+Status Reconciler::refresh_inventories() {
+  const MutexLock lock(mutex_);
+  if (wait_for_refresh()) return {};
+  return make_error(ErrorCode::kUnavailable, "a node has yet to answer or to count as down");
+}
+
+std::vector<std::string> Reconciler::list_stop_obstacles(const MachineSet& machines) {
+  const MutexLock lock(mutex_);
+  return list_storage_obstacles(machines, *snapshot_, scheduler_.get_table());
 }
 
 bool Reconciler::is_settled() const {
@@ -222,16 +236,7 @@ void Reconciler::apply_batch_policies() {
 
 void Reconciler::apply_node_changes(const proto::MaintenanceSettings& settings) {
   nodes_ = context_.registry.list_nodes();
-  std::vector<PlacementNode> nodes;
-  std::set<uint32_t> drained_node_ids;
-  nodes.reserve(nodes_.size());
-  for (const NodeStatus& node : nodes_) {
-    nodes.push_back(make_placement_node(node, settings));
-    if (is_machine_drained(settings, node.record.machine())) {
-      drained_node_ids.insert(node.record.node_id());
-    }
-  }
-  scheduler_.get_table().update_nodes(std::move(nodes), drained_node_ids);
+  scheduler_.get_table().update_nodes(make_placement_nodes(nodes_, settings));
 }
 
 void Reconciler::request_missing_inventories() {

@@ -5,6 +5,7 @@
 
 #include "base/mutex.h"
 #include "catalog/node_list.h"
+#include "cluster/topology.h"
 #include "maintenance/attempt_collector.h"
 #include "maintenance/grace_suspension.h"
 #include "maintenance/job_executor.h"
@@ -24,6 +25,11 @@ class Reconciler {
   /// Errors: kUnavailable without etcd, or until a round has seen those changes.
   Result<proto::ClusterStatus> get_status(const proto::GetStatusRequest& request);
 
+  /// Asks every node for its inventory. Errors: kUnavailable while one's liveness is unknown.
+  Status refresh_inventories();
+  /// As list_storage_obstacles().
+  std::vector<std::string> list_stop_obstacles(const MachineSet& machines);
+
   /// Returns once a round has seen `revision` and no job is running. Errors: kUnavailable.
   Status wait_until_idle(int64_t revision, Duration timeout);
 
@@ -40,6 +46,7 @@ class Reconciler {
  private:
   bool wait_for_rounds(Duration timeout, const std::function<bool()>& condition)
       FIDELIS_REQUIRES(mutex_);
+  bool wait_for_refresh() FIDELIS_REQUIRES(mutex_);
   void run_round(const std::vector<EventQueue::Event>& events);
   void apply_catalog_changes() FIDELIS_REQUIRES(mutex_);
   void apply_batch_policies() FIDELIS_REQUIRES(mutex_);

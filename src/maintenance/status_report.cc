@@ -4,6 +4,7 @@
 
 #include "catalog/part_set.h"
 #include "catalog/withdrawal.h"
+#include "maintenance/rack_status.h"
 #include "rpc/expired_servers.h"
 
 namespace fidelis {
@@ -93,6 +94,9 @@ void describe_chunks(const StripeTable& table, proto::ClusterStatus& status) {
   status.set_misplaced_chunk_count(totals[Total::kDrainingChunkCount]);
   const std::map<int, uint64_t>& margin_counts = table.get_margin_counts();
   status.set_margin(margin_counts.empty() ? int{kParitySlotCount} : margin_counts.begin()->first);
+  const std::map<int, uint64_t>& rack_counts = table.get_rack_margin_counts();
+  status.set_stripe_rack_margin(rack_counts.empty() ? status.margin() : rack_counts.begin()->first);
+  status.set_rack_violation_count(totals[Total::kRackViolationCount]);
   for (const auto& [margin, stripe_count] : margin_counts) {
     status.set_stripe_count(status.stripe_count() + stripe_count);
     if (margin < 0) status.set_unreadable_stripe_count(stripe_count);
@@ -164,6 +168,7 @@ void describe_cluster(const CatalogSnapshot& snapshot, std::span<const NodeStatu
     }
   }
   describe_machines(snapshot, settings, nodes, scheduler.get_table(), status);
+  describe_racks(scheduler.get_table().get_nodes(), status);
   describe_chunks(scheduler.get_table(), status);
   *status.mutable_storage() = describe_storage(snapshot, scheduler.get_table().get_totals());
 

@@ -74,6 +74,7 @@ FIDELIS_METHOD(ListUsersRequest, kRead, kNormal);
 
 // Coordinators: maintenance.
 FIDELIS_METHOD(GetStatusRequest, kRead, kNormal);
+FIDELIS_METHOD(CheckStopRequest, kRead, kNormal);
 FIDELIS_METHOD(WaitForIdleMaintenanceRequest, kRead, kNormal);
 FIDELIS_METHOD(SetMaintenancePausedRequest, kWrite, kNormal);
 FIDELIS_METHOD(SetMachineDrainedRequest, kWrite, kNormal);

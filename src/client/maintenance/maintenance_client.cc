@@ -74,7 +74,7 @@ class SettlingProgress {
 
   void report_status(const proto::ClusterStatus& status) {
     const uint64_t remainder = status.lagging_chunk_count() + status.missing_chunk_count() +
-                               status.misplaced_chunk_count() +
+                               status.misplaced_chunk_count() + status.rack_violation_count() +
                                status.erasure().pending_stripe_count();
     completed_ += remainder_ - std::min(remainder_, remainder);
     remainder_ = remainder;
@@ -175,6 +175,17 @@ Status wait_until_settled(Session& session, std::optional<Duration> timeout,
     }
     settling_progress.report_status(status);
   }
+}
+
+Result<std::vector<std::string>> check_stop(Session& session,
+                                            const proto::CheckStopRequest& request) {
+  const auto response =
+      FIDELIS_TRY(session.call_coordinator<proto::CheckStopResponse>(request, kRequestTimeout));
+  if (response.obstacles().empty()) {
+    return std::vector<std::string>(response.machines().begin(), response.machines().end());
+  }
+  return make_error(ErrorCode::kFailedPrecondition, "do not stop {}: {}",
+                    fmt::join(response.machines(), " "), fmt::join(response.obstacles(), "; "));
 }
 
 Status request_maintenance_pause(Session& session, bool is_paused) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/progress.h"
 #include "executor/session.h"
@@ -19,6 +20,11 @@ Result<proto::ClusterStatus> fetch_cluster_status(Session& session);
 /// Errors: kTimeout, which says what remains.
 Status wait_until_settled(Session& session, std::optional<Duration> timeout,
                           const ProgressCallback& progress = {});
+
+/// Returns the machines that `request` names, if stopping them now fails no scan or ingest.
+/// Errors: kFailedPrecondition, which says what would fail; kNotFound for an unknown name.
+Result<std::vector<std::string>> check_stop(Session& session,
+                                            const proto::CheckStopRequest& request);
 
 /// The setting survives restarts. After a pause has returned, no chunk is built or moved.
 Status request_maintenance_pause(Session& session, bool is_paused);

@@ -39,6 +39,28 @@ std::string format_margin(const proto::ClusterStatus& status) {
   return fmt::format("the weakest stripe survives {} more machine losses", status.margin());
 }
 
+std::string format_rack_margin(const proto::ClusterStatus& status) {
+  std::string text =
+      fmt::format("the cluster survives {} more rack losses", std::max(status.rack_margin(), 0));
+  if (status.stripe_count() != 0 && status.stripe_rack_margin() > status.rack_margin()) {
+    text += fmt::format("; the stripes survive {}, but the etcd voters do not",
+                        status.stripe_rack_margin());
+  }
+  if (status.rack_violation_count() == 0) return text;
+  return text +
+         fmt::format("; {} stripes violate a rack constraint", status.rack_violation_count());
+}
+
+std::string format_rack(const proto::RackStatus& rack) {
+  std::string text = format_byte_count(rack.stored_bytes());
+  if (rack.prevents_balance()) text += "; too large for an even balance";
+  for (const auto& [label, machines] :
+       {std::pair("down", &rack.down_machines()), std::pair("live", &rack.live_machines())}) {
+    if (!machines->empty()) text += fmt::format("; {}: {}", label, fmt::join(*machines, " "));
+  }
+  return text;
+}
+
 std::string format_parts(const proto::PartProgress& progress) {
   std::string text =
       fmt::format("{}: {} of {} finished; ", progress.batch_name(),
@@ -84,13 +106,16 @@ std::string format_activity(const proto::ClusterStatus& status) {
 std::string format_status_text(const proto::ClusterStatus& status) {
   std::string text;
   const auto append_line = [&](std::string_view label, std::string_view value) {
-    text += fmt::format("{:<18}{}\n", label, value);
+    text += fmt::format("{:<17} {}\n", label, value);
   };
   const auto format_chunks = [](uint64_t chunk_count, uint64_t size_bytes) {
     return fmt::format("{} chunks, {}", chunk_count, format_byte_count(size_bytes));
   };
   const proto::StorageStatus& storage = status.storage();
   append_line("machines", format_machines(status));
+  for (const proto::RackStatus& rack : status.racks()) {
+    append_line("  " + (rack.name().empty() ? "(no rack)" : rack.name()), format_rack(rack));
+  }
   append_line("node disks", format_node_disks(status));
   append_line("etcd voters", fmt::format("{} of {} healthy", status.healthy_voter_count(),
                                          status.voter_machines_size()));
@@ -103,6 +128,7 @@ std::string format_status_text(const proto::ClusterStatus& status) {
     append_line("  parts", format_parts(progress));
   }
   append_line("margin", format_margin(status));
+  if (!status.racks().empty()) append_line("rack margin", format_rack_margin(status));
   append_line("lag", format_chunks(status.lagging_chunk_count(), status.lagging_bytes()));
   append_line("missing",
               fmt::format("{}; {} of them corrupt",
@@ -160,6 +186,9 @@ std::string format_remaining_work(const proto::ClusterStatus& status) {
       status.unreadable_stripe_count(), status.is_rebalancing(), status.healthy_voter_count(),
       format_machines(status), status.pending_catalog_work().empty() ? "" : "; ",
       status.pending_catalog_work());
+  if (status.rack_violation_count() != 0) {
+    text += fmt::format("; rack_violation_count={}", status.rack_violation_count());
+  }
   if (status.erasure().required_machine_count() != 0) {
     text += "; " + format_machine_shortage(status.erasure());
   }

@@ -108,8 +108,9 @@ Result<proto::BeginIngestResponse> IngestService::attempt_begin(
   const BatchSet& stored = *FIDELIS_TRY(index->get_batch_set(""));
   response.mutable_format_keys()->Assign(stored.format_keys.begin(), stored.format_keys.end());
   response.mutable_info_keys()->Assign(stored.info_keys.begin(), stored.info_keys.end());
-  response.set_machine_count(placer_.count_usable_machines());
-  response.set_max_data_slot_count(choose_data_slot_count(response.machine_count()));
+  const StripeCapacity capacity = placer_.measure_capacity();
+  response.set_machine_count(capacity.machine_count);
+  response.set_max_data_slot_count(choose_data_slot_count(capacity.get_max_slot_count()));
   if (const Batch* committed = snapshot.find_committed_batch(manifest.batch_name())) {
     response.set_committed_attempt_id(committed->record.attempt_id());
     response.set_committed_content_digest(

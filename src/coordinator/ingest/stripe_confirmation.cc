@@ -4,6 +4,8 @@
 
 #include "catalog/catalog_keys.h"
 #include "catalog/node_calls.h"
+#include "maintenance/cluster_placer.h"
+#include "maintenance/maintenance_keys.h"
 #include "model/stripe_record.h"
 #include "proto/maintenance.pb.h"
 #include "proto/node.pb.h"
@@ -88,6 +90,49 @@ bool is_batch_readable(const Batch& batch, Predicate is_lost) {
   });
 }
 
+/// Has the leader treat `batch` as an open ingest, and returns the error on which the client
+/// retries.
+Error request_repair(const CoordinatorContext& context, const Batch& batch,
+                     std::string_view cause) {
+  if (batch.is_committed()) {
+    proto::ExpediteRepairRequest request;
+    request.set_attempt_id(batch.record.attempt_id());
+    // The client's retry repeats it.
+    std::ignore = context.session.call_coordinator<proto::Empty>(request, kRepairRequestTimeout);
+  }
+  return make_error(ErrorCode::kUnavailable, "batch \"{}\" awaits repair before its {}: {}",
+                    batch.record.batch_name(), batch.is_committed() ? "acknowledgment" : "commit",
+                    cause);
+}
+
+/// Placement has spread each stripe, but a repair or new labels may have undone that.
+Status confirm_rack_spread(const CoordinatorContext& context, const Batch& batch) {
+  const std::vector<PlacementNode> nodes = make_placement_nodes(
+      context.registry.list_nodes(), parse_maintenance_settings(*context.catalog.get_snapshot()));
+  const auto capacity = StripeCapacity::measure_capacity(nodes);
+  if (!capacity.requires_rack_spread()) return {};
+  std::map<uint32_t, std::string_view> racks;
+  for (const PlacementNode& node : nodes) racks[node.node_id] = node.rack;
+  for (const auto& stored : batch.stripes) {
+    if (!stored) continue;
+    const proto::Stripe stripe = stored->parse_stripe();
+    if (Status status = capacity.check_rack_spread(get_slot_count(stripe)); !status) {
+      // That batch is older than the labels or drains.
+      if (batch.is_committed()) continue;
+      return status;
+    }
+    std::map<std::string_view, uint32_t> primary_counts;
+    for (const proto::Slot& slot : stripe.slots()) {
+      const std::string_view rack = racks[slot.primary().node_id()];
+      if (rack.empty() || ++primary_counts[rack] <= kParitySlotCount) continue;
+      return request_repair(context, batch,
+                            fmt::format("rack=\"{}\" has over {} chunks of stripe_index={}", rack,
+                                        kParitySlotCount, stripe.stripe_index()));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status check_replaced_disks(const CoordinatorContext& context) {
@@ -151,18 +196,11 @@ Status confirm_primaries(const CoordinatorContext& context, const Batch& batch) 
   erase_intact_chunks(context, batch.record.attempt_id(), unconfirmed_chunks);
   for (const auto& [node_id, chunks] : unconfirmed_chunks) {
     if (chunks.empty()) continue;
-    if (batch.is_committed()) {
-      proto::ExpediteRepairRequest request;
-      request.set_attempt_id(batch.record.attempt_id());
-      // The client's retry repeats it.
-      std::ignore = context.session.call_coordinator<proto::Empty>(request, kRepairRequestTimeout);
-    }
-    return make_error(ErrorCode::kUnavailable,
-                      "batch \"{}\" awaits repair before its {}: node_id={} does not confirm {}",
-                      batch.record.batch_name(), batch.is_committed() ? "acknowledgment" : "commit",
-                      node_id, format_chunk_key(*chunks.begin()));
+    return request_repair(
+        context, batch,
+        fmt::format("node_id={} does not confirm {}", node_id, format_chunk_key(*chunks.begin())));
   }
-  return {};
+  return confirm_rack_spread(context, batch);
 }
 
 }  // namespace fidelis

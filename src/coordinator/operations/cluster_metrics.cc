@@ -36,6 +36,11 @@ void export_cluster_metrics(const proto::ClusterStatus* status) {
   }
   set_gauge("full_disks", "Live nodes without room for a full-size chunk.", full_disk_count);
   set_gauge("margin", "Further machine losses that the weakest stripe survives.", status->margin());
+  set_gauge("racks", "Labelled racks with an undrained machine.", status->rack_count());
+  set_gauge("rack_margin", "Further rack losses that the stripes and the voters survive.",
+            status->rack_margin());
+  set_gauge("rack_violations", "Stripes that violate a rack constraint.",
+            status->rack_violation_count());
   set_gauge("unreadable_stripes", "Stripes with too few chunks.",
             status->unreadable_stripe_count());
   set_gauge("lagging_chunks", "Chunks of the second layout not built yet.",

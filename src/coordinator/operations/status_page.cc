@@ -16,7 +16,7 @@ constexpr std::string_view kPageHead = R"(<!DOCTYPE html>
 body { font: 14px system-ui, sans-serif; margin: 24px; color: #1c2430; background: #f5f6f8 }
 h1 { font-size: 22px; margin: 0 0 16px } h2 { font-size: 16px; margin: 24px 0 8px }
 section { display: grid; gap: 8px; grid-template-columns: repeat(auto-fill, minmax(270px, 1fr)) }
-#machines { grid-template-columns: repeat(auto-fill, minmax(140px, 1fr)); font-size: 12px }
+.machines { grid-template-columns: repeat(auto-fill, minmax(140px, 1fr)); font-size: 12px }
 article { background: #fff; padding: 8px 12px; border-left: 4px solid #2e8b57; overflow-wrap: anywhere }
 article.warning { border-color: #d99100; background: #fff7e3 }
 article.critical { border-color: #c62828; background: #fdeaea }
@@ -77,6 +77,13 @@ ScanRates compute_rates(const proto::MachineStatus& machine,
   return rates;
 }
 
+std::string render_rack_card(const proto::ClusterStatus& status) {
+  if (status.racks().empty()) return "";
+  return render_card("Rack margin", std::to_string(status.rack_margin()),
+                     "further rack losses that the stripes and the voters survive",
+                     status.rack_margin() > 0 ? "" : "warning");
+}
+
 std::string render_health_cards(const proto::ClusterStatus& status) {
   const int margin = status.margin();
   const uint64_t missing_count = status.missing_chunk_count();
@@ -88,6 +95,7 @@ std::string render_health_cards(const proto::ClusterStatus& status) {
              margin >= 3  ? ""
              : margin > 0 ? "warning"
                           : "critical") +
+         render_rack_card(status) +
          render_card("Live machines",
                      fmt::format("{} of {}", status.live_machine_count(), status.machine_count()),
                      fmt::format("{} batches, {} being ingested", status.batch_count(),
@@ -156,6 +164,13 @@ std::string render_machine(const proto::MachineStatus& machine, bool is_voter,
       bytes_per_second / std::max(max_bytes_per_second, 1.0));
 }
 
+std::string render_rack_heading(const proto::RackStatus& rack) {
+  if (rack.name().empty()) return "Machines";
+  return fmt::format("{}: {} of {} live{}", escape_html(rack.name()), rack.live_machines_size(),
+                     rack.live_machines_size() + rack.down_machines_size(),
+                     rack.prevents_balance() ? ", too large for an even balance" : "");
+}
+
 }  // namespace
 
 std::string StatusPage::render_page(const Result<proto::ClusterStatus>& status,
@@ -176,17 +191,26 @@ std::string StatusPage::render_page(const Result<proto::ClusterStatus>& status,
     bytes_per_second[machine.name()] = rates.bytes_per_second;
     max_bytes_per_second = std::max(max_bytes_per_second, rates.bytes_per_second);
   }
-  std::string machines;
-  for (const proto::MachineStatus& machine : status->machines()) {
-    machines += render_machine(machine, std::ranges::count(voter_machines, machine.name()) != 0,
-                               bytes_per_second[machine.name()], max_bytes_per_second);
+  std::map<std::string, std::string> cards_by_rack;
+  for (const bool is_live : {false, true}) {
+    for (const proto::MachineStatus& machine : status->machines()) {
+      if (machine.is_live() != is_live) continue;
+      cards_by_rack[machine.rack()] +=
+          render_machine(machine, std::ranges::count(voter_machines, machine.name()) != 0,
+                         bytes_per_second[machine.name()], max_bytes_per_second);
+    }
   }
-  return fmt::format(
-      "{}<section>\n{}{}{}</section>\n<h2>Machines</h2><section id=\"machines\">\n{}</section>\n"
-      "</body></html>\n",
-      kPageHead, render_health_cards(*status),
-      render_scan_cards(total_rates, !former.nodes.empty()),
-      render_storage_cards(status->storage()), machines);
+  std::string machines;
+  const auto append_rack = [&](const proto::RackStatus& rack) {
+    machines += fmt::format("<h2>{}</h2><section class=\"machines\">\n{}</section>\n",
+                            render_rack_heading(rack), cards_by_rack[rack.name()]);
+  };
+  std::ranges::for_each(status->racks(), append_rack);
+  if (status->racks().empty()) append_rack({});
+  return fmt::format("{}<section>\n{}{}{}</section>\n{}</body></html>\n", kPageHead,
+                     render_health_cards(*status),
+                     render_scan_cards(total_rates, !former.nodes.empty()),
+                     render_storage_cards(status->storage()), machines);
 }
 
 StatusPage::Sample StatusPage::exchange_sample(const proto::ClusterStatus& status, TimePoint now) {

@@ -36,13 +36,22 @@ void JobPlanner::add_transfer(const ChunkNeed& need, const NodePenalty& penalty)
   });
   const std::optional<uint32_t> source_node_id = find_source(need.position);
   if (has_slot_transfer || !source_node_id) return;
+  RackLimit rack_limit{.recorded_stripe = &job_.stripe};
+  if (need.reason >= TransferReason::kRack) {
+    rack_limit.max_cost =
+        RackConstraints(load_, planned_stripe_).compute_present_cost(need.position);
+  }
+  if (need.reason == TransferReason::kRack) {
+    if (!job_.transfers.empty()) return;
+    --rack_limit.max_cost;
+  }
   if (limiter_.is_cluster_busy() || limiter_.is_source_busy(*source_node_id)) {
     is_limited_ = true;
     return;
   }
   const uint32_t recorded_node_id = get_chunk(planned_stripe_, need.position).node_id();
   load_.move_chunk(planned_stripe_, need.position, 0);
-  const std::optional<uint32_t> target_node_id = select_target(need, penalty);
+  const std::optional<uint32_t> target_node_id = select_target(need, penalty, rack_limit);
   load_.move_chunk(planned_stripe_, need.position, target_node_id.value_or(recorded_node_id));
   if (!target_node_id) return;
 
@@ -104,8 +113,8 @@ std::optional<uint32_t> JobPlanner::find_source(ChunkPosition position) const {
   return 0;
 }
 
-std::optional<uint32_t> JobPlanner::select_target(const ChunkNeed& need,
-                                                  const NodePenalty& penalty) {
+std::optional<uint32_t> JobPlanner::select_target(const ChunkNeed& need, const NodePenalty& penalty,
+                                                  RackLimit rack_limit) {
   const bool is_repair = need.reason == TransferReason::kRepair;
   const bool has_reduced_margin =
       is_repair && assessment_.margin < static_cast<int>(kParitySlotCount);
@@ -121,7 +130,7 @@ std::optional<uint32_t> JobPlanner::select_target(const ChunkNeed& need,
     // A transfer would overwrite that copy.
     for (const ChunkCopy& copy : assessment_.foreign_copies) {
       if (copy.node_id != node.node_id || copy.position != need.position) continue;
-      cost += is_optional ? kExcludedPenalty : 2 * kFallbackPenalty;
+      cost += need.reason >= TransferReason::kRack ? kExcludedPenalty : 2 * kFallbackPenalty;
     }
     cost += 2 * kFallbackPenalty * exclusions_.get_failure_count(node.machine_index);
     if (node.node_id == holder_node_id) return cost + kAdoptionPenalty;
@@ -130,12 +139,16 @@ std::optional<uint32_t> JobPlanner::select_target(const ChunkNeed& need,
   };
   // No cost outweighs the margin, so an exclusion must be a filter. An optional move that would
   // reduce the margin is dropped, and needs none.
-  auto choice = select_node(load_, planned_stripe_, need.position, [&](const NodeLoad& node) {
-    const bool is_excluded = !is_optional && exclusions_.get_failure_count(node.machine_index) != 0;
-    return is_excluded ? kExcludedPenalty : compute_cost(node);
-  });
+  auto choice = select_node(
+      load_, planned_stripe_, need.position,
+      [&](const NodeLoad& node) {
+        const bool is_excluded =
+            !is_optional && exclusions_.get_failure_count(node.machine_index) != 0;
+        return is_excluded ? kExcludedPenalty : compute_cost(node);
+      },
+      rack_limit);
   if (!choice && !is_optional)
-    choice = select_node(load_, planned_stripe_, need.position, compute_cost);
+    choice = select_node(load_, planned_stripe_, need.position, compute_cost, rack_limit);
   if (!choice || (is_optional && choice->reduces_margin)) return std::nullopt;
   if (!limiter_.is_target_busy(choice->node_id)) return choice->node_id;
   is_limited_ = true;

@@ -26,7 +26,8 @@ class JobPlanner {
              LoadModel& load, TransferLimiter& limiter, const MachineExclusions& exclusions);
 
   /// Adds a transfer unless the chunk lacks a source or a target, or the limits forbid it.
-  /// `penalty` is added to each candidate's cost.
+  /// `penalty` is added to each candidate's cost. A move for the racks must be the job's first
+  /// transfer, since each one changes the cost of the others.
   void add_transfer(const ChunkNeed& need, const NodePenalty& penalty = {});
   /// Adds the rewrite of the stripe if every primary is intact and the job has no other transfer.
   /// Where a primary's node cannot store the new version, it adds that primary's move instead.
@@ -42,7 +43,8 @@ class JobPlanner {
  private:
   /// Returns Transfer::source_node_id, or nothing when the chunk cannot be built yet.
   std::optional<uint32_t> find_source(ChunkPosition position) const;
-  std::optional<uint32_t> select_target(const ChunkNeed& need, const NodePenalty& penalty);
+  std::optional<uint32_t> select_target(const ChunkNeed& need, const NodePenalty& penalty,
+                                        RackLimit rack_limit);
   bool can_store_bytes(const NodeLoad& node, uint64_t size_bytes) const;
   bool is_vacated_machine(uint32_t machine_index) const;
   uint32_t get_machine_index(uint32_t node_id) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace fidelis {
 namespace {
@@ -48,7 +49,9 @@ ChunkClass get_chunk_class(const proto::Stripe& stripe, ChunkPosition position) 
   return position.is_secondary ? kPositionMajorClass : kSampleMajorClass;
 }
 
-void LoadModel::update_nodes(std::span<const PlacementNode> nodes) {
+bool LoadModel::update_nodes(std::span<const PlacementNode> nodes) {
+  bool has_labels = false;
+  bool has_new_label = false;
   for (NodeLoad& load : nodes_) load.accepts_chunks = false;
   for (const PlacementNode& node : nodes) {
     const uint32_t node_index = register_node(node.node_id);
@@ -56,7 +59,15 @@ void LoadModel::update_nodes(std::span<const PlacementNode> nodes) {
     load.machine_index = register_machine(node.machine);
     load.accepts_chunks = node.accepts_chunks;
     load.available_bytes = node.available_bytes;
+    const uint32_t rack_index = register_rack(node.machine, node.rack);
+    has_new_label |= rack_index != load.rack_index && (load.has_rack_label || !node.rack.empty());
+    load.rack_index = rack_index;
+    load.has_rack_label = !node.rack.empty();
+    has_labels |= load.has_rack_label;
   }
+  const StripeCapacity capacity =
+      has_labels ? StripeCapacity::measure_capacity(nodes) : StripeCapacity();
+  return std::exchange(capacity_, capacity) != capacity || has_new_label;
 }
 
 void LoadModel::update_stripe(const proto::Stripe& previous, const proto::Stripe& current) {
@@ -154,13 +165,23 @@ uint32_t LoadModel::register_node(uint32_t node_id) {
   const auto [entry, is_new] = node_indexes_.try_emplace(node_id, nodes_.size());
   if (is_new) {
     const std::string placeholder = fmt::format("<machine of node {}>", node_id);
-    nodes_.push_back({.node_id = node_id, .machine_index = register_machine(placeholder)});
+    nodes_.push_back({.node_id = node_id,
+                      .machine_index = register_machine(placeholder),
+                      .rack_index = register_rack(placeholder, "")});
   }
   return entry->second;
 }
 
 uint32_t LoadModel::register_machine(const std::string& machine) {
   return machine_indexes_.try_emplace(machine, machine_indexes_.size()).first->second;
+}
+
+uint32_t LoadModel::register_rack(const std::string& machine, const std::string& rack) {
+  const auto [entry, is_new] = rack.empty()
+                                   ? unlabelled_rack_indexes_.try_emplace(machine, rack_count_)
+                                   : labelled_rack_indexes_.try_emplace(rack, rack_count_);
+  rack_count_ += is_new ? 1 : 0;
+  return entry->second;
 }
 
 LoadModel::ContigKey LoadModel::make_contig_key(const proto::Stripe& stripe,

@@ -9,16 +9,9 @@
 #include <vector>
 
 #include "maintenance/placement/chunk_position.h"
+#include "maintenance/placement/stripe_capacity.h"
 
 namespace fidelis {
-
-struct PlacementNode {
-  uint32_t node_id = 0;
-  std::string machine;
-  /// Live, writable, and not on a drained machine.
-  bool accepts_chunks = false;
-  uint64_t available_bytes = 0;
-};
 
 /// Concurrent scans in one direction read one layout, and are as fast as the node with the most
 /// of it. Both directions read the site chunks. So each class is balanced by itself.
@@ -36,6 +29,9 @@ struct NodeLoad {
   uint32_t node_id = 0;
   /// Below get_machine_count(). A node that is not registered counts as a machine of its own.
   uint32_t machine_index = 0;
+  /// Below get_rack_count(). A machine without a label counts as a rack of its own.
+  uint32_t rack_index = 0;
+  bool has_rack_label = false;
   bool accepts_chunks = false;
   uint64_t available_bytes = 0;
   uint64_t stored_bytes = 0;
@@ -54,8 +50,9 @@ class LoadModel {
   explicit LoadModel(bool spreads_across_batches = true)
       : spreads_across_batches_(spreads_across_batches) {}
 
-  /// Nodes that `nodes` omits accept no chunks.
-  void update_nodes(std::span<const PlacementNode> nodes);
+  /// Nodes that `nodes` omits accept no chunks. Returns whether a label has changed, or the
+  /// capacity of a labelled cluster.
+  bool update_nodes(std::span<const PlacementNode> nodes);
   /// `previous` is empty for a new stripe, and `current` for a deleted one.
   void update_stripe(const proto::Stripe& previous, const proto::Stripe& current);
   /// Sets the chunk's node_id in `stripe`, which the model must hold; 0 removes the chunk.
@@ -72,6 +69,10 @@ class LoadModel {
   uint32_t get_node_index(uint32_t node_id) const { return node_indexes_.at(node_id); }
   const NodeLoad& get_node(uint32_t node_id) const { return nodes_[get_node_index(node_id)]; }
   size_t get_machine_count() const { return machine_indexes_.size(); }
+  /// Includes the racks that machines have left.
+  size_t get_rack_count() const { return rack_count_; }
+  /// All zeros without labels.
+  const StripeCapacity& get_capacity() const { return capacity_; }
   /// These two are over the nodes that accept chunks.
   double compute_mean(const std::function<uint64_t(const NodeLoad&)>& get_bytes) const;
   double compute_mean_stored_bytes() const;
@@ -103,6 +104,7 @@ class LoadModel {
                              std::span<double> overlap_bytes, std::span<double> peak_densities);
   uint32_t register_node(uint32_t node_id);
   uint32_t register_machine(const std::string& machine);
+  uint32_t register_rack(const std::string& machine, const std::string& rack);
   ContigKey make_contig_key(const proto::Stripe& stripe, const proto::Interval& interval) const;
   /// Calls `visit(shares, share)` for each list that counts the chunk. A secondary's bytes are
   /// divided among its intervals by their lengths.
@@ -116,6 +118,11 @@ class LoadModel {
   double squared_size_sum_ = 0;
   std::unordered_map<uint32_t, uint32_t> node_indexes_;
   std::unordered_map<std::string, uint32_t> machine_indexes_;
+  /// By label, and by the name of a machine without one.
+  std::unordered_map<std::string, uint32_t> labelled_rack_indexes_;
+  std::unordered_map<std::string, uint32_t> unlabelled_rack_indexes_;
+  uint32_t rack_count_ = 0;
+  StripeCapacity capacity_;
   std::map<GroupKey, Shares> groups_;
   std::map<ContigKey, ContigLoad> contigs_;
 };

@@ -17,6 +17,10 @@ constexpr double kDiskCostChunkCount = 2;
 constexpr double kClassWeight = 1.1;
 constexpr double kDiskWeight = 0.3;
 constexpr double kParityDiskWeight = 2;
+/// Unequal racks keep some disks short of primaries. Beyond this many units from the mean,
+/// position-major chunks make up for that, with this weight (journal/rack-placement.md).
+constexpr double kToleratedUnitCount = 2;
+constexpr double kCompensationWeight = 20;
 /// A secondary avoids its stripe's machines only where that leaves most of the cluster to choose
 /// from. The margin does not need it (journal/placement.md).
 constexpr size_t kMinMachinesPerSlot = 5;
@@ -121,7 +125,11 @@ class DiskCost {
     const auto get_unit_bytes = [&](double mean_bytes) {
       return std::max(kDiskCostFraction * mean_bytes, kDiskCostChunkCount * chunk_bytes);
     };
-    disk_unit_bytes_ = class_unit_bytes_ = get_unit_bytes(load.compute_mean_stored_bytes());
+    const double mean_bytes = load.compute_mean_stored_bytes();
+    disk_unit_bytes_ = class_unit_bytes_ = get_unit_bytes(mean_bytes);
+    if (chunk_class == kPositionMajorClass && load.get_capacity().labelled_rack_count != 0) {
+      mean_unit_count_ = mean_bytes / disk_unit_bytes_;
+    }
     if (chunk_class != kSiteClass) return;
     // Site chunks are a large part of what a sample scan reads, but so small that many of them
     // would gather on a disk that lacks one tile.
@@ -134,7 +142,10 @@ class DiskCost {
   double compute_cost(const NodeLoad& node) const {
     const double disk_unit_count = static_cast<double>(node.stored_bytes) / disk_unit_bytes_;
     if (chunk_class_ == kParityClass) return kParityDiskWeight * disk_unit_count;
-    return (kDiskWeight * disk_unit_count) +
+    const double deviation = disk_unit_count - mean_unit_count_.value_or(disk_unit_count);
+    const double excess =
+        deviation - std::clamp(deviation, -kToleratedUnitCount, kToleratedUnitCount);
+    return (kCompensationWeight * excess) + (kDiskWeight * disk_unit_count) +
            (kClassWeight * static_cast<double>(node.class_bytes[chunk_class_]) / class_unit_bytes_);
   }
 
@@ -142,6 +153,8 @@ class DiskCost {
   ChunkClass chunk_class_;
   double disk_unit_bytes_;
   double class_unit_bytes_;
+  /// Only for a chunk that compensates for unequal racks.
+  std::optional<double> mean_unit_count_;
 };
 
 Error make_placement_error(const LoadModel& load, const proto::Stripe& stripe, uint64_t size_bytes,
@@ -151,16 +164,19 @@ Error make_placement_error(const LoadModel& load, const proto::Stripe& stripe, u
                       "too little disk space for a chunk: size_bytes={} full_node_count={}",
                       size_bytes, full_node_count);
   }
-  return make_error(ErrorCode::kUnavailable,
-                    "too few healthy machines for a stripe: required_machine_count={} "
-                    "writable_machine_count={}",
-                    get_slot_count(stripe), count_accepting_machines(load));
+  return make_error(
+      ErrorCode::kUnavailable,
+      "too few healthy machines for a stripe{}: required_machine_count={} "
+      "writable_machine_count={}",
+      load.get_capacity().requires_rack_spread() ? ", which uses at most 3 of each rack" : "",
+      get_slot_count(stripe), count_accepting_machines(load));
 }
 
 }  // namespace
 
 Result<NodeChoice> select_node(const LoadModel& load, const proto::Stripe& stripe,
-                               ChunkPosition position, const NodePenalty& penalty) {
+                               ChunkPosition position, const NodePenalty& penalty,
+                               RackLimit rack_limit) {
   FIDELIS_CHECK(get_chunk(stripe, position).node_id() == 0);
   const StripeMachines machines(load, stripe);
   const MachineRanks ranks = position.is_secondary
@@ -174,11 +190,31 @@ Result<NodeChoice> select_node(const LoadModel& load, const proto::Stripe& strip
   // load do not send concurrent ingests to the same nodes.
   const uint64_t seed = std::hash<ChunkKey>()(make_chunk_key(stripe, position));
 
-  std::optional<std::tuple<MachineRank, double, uint64_t, uint32_t>> best;
+  struct Candidate {
+    RackCost rack_cost;
+    MachineRank rank;
+    double cost;
+    uint64_t hash;
+    uint32_t node_id;
+
+    auto operator<=>(const Candidate&) const = default;
+  };
+  std::optional<Candidate> best;
+  const RackConstraints constraints(load, stripe, rack_limit.recorded_stripe);
+  std::vector<std::optional<RackCost>> rack_costs(
+      load.get_capacity().labelled_rack_count == 0 ? 0 : load.get_rack_count());
+  const auto get_rack_cost = [&](const NodeLoad& node) -> RackCost {
+    if (rack_costs.empty()) return 0;
+    std::optional<RackCost>& cost = rack_costs[node.rack_index];
+    if (!cost) cost = constraints.compute_cost(position, node.rack_index);
+    return *cost;
+  };
   size_t full_node_count = 0;
   for (size_t node_index = 0; node_index < scan_bytes.size(); ++node_index) {
     const NodeLoad& node = load.get_nodes()[node_index];
     if (!node.accepts_chunks || ranks.get_rank(node) == MachineRank::kForbidden) continue;
+    const RackCost rack_cost = get_rack_cost(node);
+    if (rack_cost > (best ? best->rack_cost : rack_limit.max_cost)) continue;
     if (node.available_bytes < size_bytes + kReservedBytes) {
       ++full_node_count;
       continue;
@@ -186,13 +222,28 @@ Result<NodeChoice> select_node(const LoadModel& load, const proto::Stripe& strip
     const double cost =
         scan_bytes[node_index] / chunk_bytes + disk_cost.compute_cost(node) + penalty(node);
     if (cost == kExcludedPenalty) continue;
-    const std::tuple candidate(ranks.get_rank(node), cost, mix_bits(seed + node.node_id),
-                               node.node_id);
+    const Candidate candidate{rack_cost, ranks.get_rank(node), cost, mix_bits(seed + node.node_id),
+                              node.node_id};
     if (!best || candidate < *best) best = candidate;
   }
   if (!best) return make_placement_error(load, stripe, size_bytes, full_node_count);
-  return NodeChoice{.node_id = std::get<uint32_t>(*best),
-                    .reduces_margin = std::get<MachineRank>(*best) >= MachineRank::kWeak};
+  return NodeChoice{.node_id = best->node_id, .reduces_margin = best->rank >= MachineRank::kWeak};
+}
+
+Status assign_primaries(LoadModel& load, proto::Stripe& stripe, const NodePenalty& penalty) {
+  RackLimit rack_limit;
+  if (load.get_capacity().requires_rack_spread()) rack_limit.max_cost = kExcessPrimaryCost - 1;
+  // Parity needs three racks, which the data chunks may not leave.
+  const uint32_t first_index =
+      load.get_capacity().labelled_rack_count == 0 ? 0 : get_data_slot_count(stripe);
+  for (uint32_t offset = 0; offset < get_slot_count(stripe); ++offset) {
+    const ChunkPosition position{(first_index + offset) % get_slot_count(stripe), false};
+    if (get_chunk(stripe, position).node_id() != 0) continue;
+    const NodeChoice choice = FIDELIS_TRY(select_node(load, stripe, position, penalty, rack_limit));
+    load.move_chunk(stripe, position, choice.node_id);
+    get_mutable_chunk(stripe, position).set_generation(stripe.generation());
+  }
+  return {};
 }
 
 std::vector<ChunkPosition> find_weak_secondaries(const LoadModel& load,

@@ -3,7 +3,7 @@
 #include <functional>
 #include <limits>
 
-#include "maintenance/placement/load_model.h"
+#include "maintenance/placement/rack_constraints.h"
 
 namespace fidelis {
 
@@ -19,13 +19,25 @@ struct NodeChoice {
   bool reduces_margin = false;
 };
 
+struct RackLimit {
+  /// No rack of a higher cost is eligible.
+  RackCost max_cost = std::numeric_limits<RackCost>::max();
+  /// As for RackConstraints.
+  const proto::Stripe* recorded_stripe = nullptr;
+};
+
 /// Chooses a node for a chunk that has no location in `stripe`. A primary never shares a machine
 /// with another primary, nor a secondary with its own primary. Among the other nodes it prefers
-/// those that keep the margin, then those with the least scan bytes and the emptiest disk. `load`
-/// must hold the stripe.
-/// Errors: kUnavailable with too few machines; kResourceExhausted with too little disk space.
+/// the racks of the least RackCost, then the machines that keep the margin, then the nodes with the
+/// least scan bytes and the emptiest disk. `load` must hold the stripe. Errors: kUnavailable with
+/// too few machines; kResourceExhausted with too little disk space.
 Result<NodeChoice> select_node(const LoadModel& load, const proto::Stripe& stripe,
-                               ChunkPosition position, const NodePenalty& penalty);
+                               ChunkPosition position, const NodePenalty& penalty,
+                               RackLimit rack_limit = {});
+
+/// Gives each primary without a location a node, in `load` too, and the stripe's generation. It
+/// fails rather than exceed a required rack spread. Errors: those of select_node().
+Status assign_primaries(LoadModel& load, proto::Stripe& stripe, const NodePenalty& penalty);
 
 /// Returns the secondaries that let 4 machine losses take 4 slots: their machine holds a parity
 /// chunk, or closes a cycle of at most 4 slots that hold each other's secondaries.

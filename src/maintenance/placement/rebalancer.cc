@@ -78,13 +78,13 @@ void Rebalancer::plan_moves(const LoadModel& load, JobPlanner& planner) {
     const bool is_source_outlier =
         outlier_node_ids_.contains(load.get_nodes()[source_index].node_id);
     planner.add_transfer({position, TransferReason::kRebalance}, [&](const NodeLoad& target) {
+      if (target.stored_bytes + size_bytes / 2 >= mean_bytes) return kExcludedPenalty;
       const uint32_t target_index = load.get_node_index(target.node_id);
       const double scan_gap =
           is_scanned ? (scan_bytes[source_index] - scan_bytes[target_index]) / size_bytes : 1;
       const bool is_eligible =
           (is_source_outlier || outlier_node_ids_.contains(target.node_id)) &&
           target_index != source_index && scan_gap >= pass.min_scan_gap &&
-          target.stored_bytes + size_bytes / 2 < mean_bytes &&
           (!pass.keeps_classes_even || get_class_bytes(target) + size_bytes / 2 < mean_class_bytes);
       return is_eligible ? 0 : kExcludedPenalty;
     });

@@ -39,6 +39,7 @@ std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolic
   const bool has_new_policy = std::exchange(policy_, policy) != policy;
   if (has_new_topology) rebalancer_.allow_next_run();
   exclusions_.set_time(now);
+  rack_outages_.update_state(table_.get_load(), table_.get_inventories(), now);
   requeue_deferred_stripes(now, has_new_topology || has_new_policy);
 
   std::vector<StripeJob> jobs;
@@ -55,7 +56,8 @@ void RepairScheduler::finish_job(const StripeJob& job, const JobOutcome& outcome
   const StripeId stripe_id = get_stripe_id(job.stripe);
   for (const Transfer& transfer : job.transfers) {
     limiter_.remove_transfer(transfer);
-    if (transfer.reason == TransferReason::kRepair || transfer.reason == TransferReason::kDrain) {
+    if (transfer.reason == TransferReason::kRepair || transfer.reason == TransferReason::kDrain ||
+        transfer.reason == TransferReason::kRack) {
       rebalancer_.allow_next_run();
     }
   }
@@ -111,12 +113,14 @@ bool RepairScheduler::is_settled() const {
   return !has_incomplete_stripe() && totals[Total::kUnerasedStripeCount] == 0 &&
          totals[Total::kDueTombstoneCount] == 0 && table_.get_queue().empty() &&
          running_stripe_ids_.empty() && table_.list_unconfirmed_nodes().empty() &&
-         !rebalancer_.is_running();
+         deferred_rack_stripe_ids_.empty() && !rebalancer_.is_running();
 }
 
 void RepairScheduler::requeue_deferred_stripes(TimePoint now, bool requeues_all) {
   while (!deferred_stripes_.empty() && (requeues_all || deferred_stripes_.begin()->first <= now)) {
-    table_.requeue_stripe(deferred_stripes_.extract(deferred_stripes_.begin()).value().second);
+    const StripeId stripe_id = deferred_stripes_.extract(deferred_stripes_.begin()).value().second;
+    table_.requeue_stripe(stripe_id);
+    deferred_rack_stripe_ids_.erase(stripe_id);
   }
   if (requeues_all) backoffs_.clear();
   std::erase_if(erasure_series_, [&](const auto& entry) {
@@ -150,9 +154,15 @@ void RepairScheduler::plan_demand(ChunkDemand demand, TimePoint now, std::vector
   const StripeAssessment assessment = table_.assess_record(stripe, record->revision);
   const bool is_missing = assessment.substitute_node_ids.contains(demand.position);
   if (!is_missing || !assessment.unconfirmed_node_ids.empty()) return;
+  const uint32_t node_id = get_chunk(stripe, demand.position).node_id();
+  const uint64_t size_bytes = get_chunk(stripe, demand.position).size_bytes();
+  const bool is_decoded =
+      assessment.substitute_node_ids.contains(demand.position.get_counterpart());
+  if (!is_decoded && !rack_outages_.allows_demand(node_id, size_bytes, now)) return;
   JobPlanner planner(std::move(stripe), record->revision, assessment, table_.get_mutable_load(),
                      limiter_, exclusions_);
   planner.add_transfer(*std::ranges::find(assessment.needs, demand.position, &ChunkNeed::position));
+  if (!planner.get_job().transfers.empty()) rack_outages_.record_demand(node_id, size_bytes);
   start_job(planner, jobs);
 }
 
@@ -169,9 +179,12 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
     return true;
   }
   const auto backoff = backoffs_.find(stripe_id);
-  if (backoff != backoffs_.end() && backoff->second.end_time > now) {
-    return defer_stripe(backoff->second.end_time);
-  }
+  const bool has_backoff = backoff != backoffs_.end() && backoff->second.end_time > now;
+  const auto defer_unplanned_stripe = [&](TimePoint retry_time) {
+    if (table_.has_rack_violation(stripe_id)) deferred_rack_stripe_ids_.insert(stripe_id);
+    return defer_stripe(retry_time);
+  };
+  if (has_backoff) return defer_unplanned_stripe(backoff->second.end_time);
 
   const StripeRecord& record = *table_.find_record(stripe_id);
   proto::Stripe stripe = record.parse_stripe();
@@ -179,7 +192,7 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
   if (policy_.is_paused) {
     keep_commit_repairs(assessment);
     // The end of the pause changes the policy, which requeues the stripe.
-    if (!assessment.has_work()) return defer_stripe(TimePoint::max());
+    if (!assessment.has_work()) return defer_unplanned_stripe(TimePoint::max());
   }
   JobPlanner planner(std::move(stripe), record.revision, assessment, table_.get_mutable_load(),
                      limiter_, exclusions_);
@@ -196,18 +209,13 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
   }
   for (const ChunkNeed& need : assessment.needs) {
     // Its only target may fail every time, and an erasure needs a job of its own.
-    if (starts_erasure && need.reason == TransferReason::kMargin) continue;
-    // Without either chunk of a slot, every scan of it decodes parity.
-    const bool lacks_secondary = std::ranges::any_of(assessment.needs, [&](const ChunkNeed& other) {
-      return other.position == ChunkPosition{need.position.slot_index, true} &&
-             other.unreachable_since;
-    });
-    const Duration grace_period =
-        lacks_secondary ? std::min(options_.grace_period, options_.secondary_grace_period)
-                        : options_.grace_period;
-    if (need.unreachable_since && !policy_.skips_grace_period &&
-        *need.unreachable_since + grace_period > now) {
-      retry_time = std::min(retry_time, *need.unreachable_since + grace_period);
+    if (starts_erasure && need.reason >= TransferReason::kRack) continue;
+    const TimePoint start_time =
+        need.unreachable_since && !policy_.skips_grace_period
+            ? compute_grace_end_time(planner.get_job().stripe, assessment, need)
+            : now;
+    if (start_time > now) {
+      retry_time = std::min(retry_time, start_time);
     } else {
       planner.add_transfer(need);
     }
@@ -218,6 +226,30 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
     return true;
   }
   return !planner.is_limited() && defer_stripe(retry_time);
+}
+
+TimePoint RepairScheduler::compute_grace_end_time(const proto::Stripe& stripe,
+                                                  const StripeAssessment& assessment,
+                                                  const ChunkNeed& need) const {
+  const auto get_rack_end_time = [&](const ChunkNeed& other) {
+    return rack_outages_.get_grace_end_time(get_chunk(stripe, other.position).node_id());
+  };
+  if (assessment.margin <= kUrgentMargin) {
+    return get_rack_end_time(std::ranges::min(assessment.needs, {}, get_rack_end_time));
+  }
+  // Without either chunk of a slot, every scan of it decodes parity.
+  const bool lacks_secondary = std::ranges::any_of(assessment.needs, [&](const ChunkNeed& other) {
+    return other.position == ChunkPosition{need.position.slot_index, true} &&
+           other.unreachable_since;
+  });
+  const Duration grace_period =
+      lacks_secondary ? std::min(options_.grace_period, options_.secondary_grace_period)
+                      : options_.grace_period;
+  const TimePoint end_time = *need.unreachable_since + grace_period;
+  const bool is_decoded = lacks_secondary && !need.position.is_secondary;
+  const bool blocks_erasure = assessment.needs_erasure() && !need.position.is_secondary;
+  if (is_decoded || blocks_erasure) return end_time;
+  return std::max(end_time, get_rack_end_time(need));
 }
 
 void RepairScheduler::plan_rebalancing(std::vector<StripeJob>& jobs) {

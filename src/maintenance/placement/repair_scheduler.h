@@ -1,5 +1,6 @@
 #pragma once
 
+#include "maintenance/placement/rack_outages.h"
 #include "maintenance/placement/rebalancer.h"
 #include "maintenance/placement/stripe_table.h"
 
@@ -12,6 +13,7 @@ struct SchedulerOptions {
   /// A secondary waits only this long, if that is less: a few lookups in the other layout read
   /// more than its rebuild does (journal/repair-scheduling.md).
   Duration secondary_grace_period = 10s;
+  RackOutageOptions rack_outage;
   /// False balances each batch's position-major chunks by themselves. That gains nothing, and
   /// exists to measure the default (journal/placement.md).
   bool spreads_across_batches = true;
@@ -54,7 +56,10 @@ struct JobOutcome {
 class RepairScheduler {
  public:
   explicit RepairScheduler(SchedulerOptions options)
-      : options_(options), table_(options.spreads_across_batches), limiter_(options.limits) {}
+      : options_(options),
+        table_(options.spreads_across_batches),
+        limiter_(options.limits),
+        rack_outages_(options.rack_outage, options.grace_period) {}
 
   StripeTable& get_table() { return table_; }
   const StripeTable& get_table() const { return table_; }
@@ -66,7 +71,8 @@ class RepairScheduler {
                                    std::span<const ChunkDemand> demands = {});
   void finish_job(const StripeJob& job, const JobOutcome& outcome, TimePoint now);
 
-  /// Whether every chunk is intact on a reachable node, and nothing is running or due.
+  /// Whether every chunk is intact on a reachable node, and nothing is running or due. A
+  /// violation of the rack constraints is due only if a move can reduce it.
   bool is_settled() const;
   bool is_rebalancing() const { return rebalancer_.is_running(); }
   size_t get_job_count() const { return running_stripe_ids_.size(); }
@@ -92,6 +98,9 @@ class RepairScheduler {
   void plan_demand(ChunkDemand demand, TimePoint now, std::vector<StripeJob>& jobs);
   /// Returns false when the stripe stays in the queue because of the transfer limits.
   bool plan_stripe(StripePriority priority, TimePoint now, std::vector<StripeJob>& jobs);
+  /// `need` must have `unreachable_since`.
+  TimePoint compute_grace_end_time(const proto::Stripe& stripe, const StripeAssessment& assessment,
+                                   const ChunkNeed& need) const;
   void plan_rebalancing(std::vector<StripeJob>& jobs);
   bool start_job(JobPlanner& planner, std::vector<StripeJob>& jobs);
   bool has_incomplete_stripe() const;
@@ -99,10 +108,13 @@ class RepairScheduler {
   const SchedulerOptions options_;
   StripeTable table_;
   TransferLimiter limiter_;
+  RackOutages rack_outages_;
   Rebalancer rebalancer_;
   std::set<StripeId> running_stripe_ids_;
   /// Stripes that can make no progress now, by the time of their next try.
   std::set<std::pair<TimePoint, StripeId>> deferred_stripes_;
+  /// Those of them with a rack violation that a pause or a backoff has deferred.
+  std::set<StripeId> deferred_rack_stripe_ids_;
   std::map<StripeId, Backoff> backoffs_;
   /// Of the stripes that were erased recently.
   std::map<StripeId, ErasureSeries> erasure_series_;

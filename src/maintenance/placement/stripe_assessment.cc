@@ -19,24 +19,32 @@ Total get_storage_total(const proto::Slot& slot, bool is_secondary) {
 class StripeAssessor {
  public:
   StripeAssessor(const proto::Stripe& stripe, int64_t revision, const InventoryIndex& inventories,
-                 const LoadModel& load)
+                 const LoadModel& load, const std::set<uint32_t>& stopped_node_ids)
       : stripe_(stripe),
         revision_(revision),
         inventories_(inventories),
         load_(load),
+        stopped_node_ids_(stopped_node_ids),
         copies_(inventories.get_copies(get_stripe_id(stripe))),
-        slot_machines_(get_slot_count(stripe)) {}
+        slot_machines_(get_slot_count(stripe)),
+        slot_racks_(load.get_capacity() == StripeCapacity() ? 0 : get_slot_count(stripe)) {}
 
   StripeAssessment assess_all(BatchPolicy batch) {
     for (const ChunkPosition position : list_chunk_positions(stripe_)) assess_chunk(position);
     result_.margin = compute_margin(slot_machines_);
+    result_.rack_margin = slot_racks_.empty() ? result_.margin : compute_margin(slot_racks_);
+    // A stripe that survives another rack may still wait for one that is down.
+    const bool is_urgent =
+        result_.margin <= kUrgentMargin && (slot_racks_.empty() || result_.rack_margin < 1);
     // A commit waits for every primary, so an ingest cannot afford the grace period.
     for (ChunkNeed& need : result_.needs) {
       need.blocks_commit = !batch.is_committed && !need.position.is_secondary &&
                            need.reason == TransferReason::kRepair;
-      if (need.blocks_commit || result_.margin <= kUrgentMargin) need.unreachable_since.reset();
+      if (need.blocks_commit || is_urgent) need.unreachable_since.reset();
     }
-    if (result_.needs.empty()) {
+    const bool is_complete = result_.needs.empty();
+    assess_racks(is_complete, batch);
+    if (is_complete) {
       for (const ChunkPosition position : find_weak_secondaries(load_, stripe_)) {
         result_.needs.push_back({position, TransferReason::kMargin});
       }
@@ -62,6 +70,26 @@ class StripeAssessor {
   }
 
  private:
+  void assess_racks(bool is_complete, BatchPolicy batch) {
+    if (slot_racks_.empty()) return;
+    const RackConstraints constraints(load_, stripe_);
+    std::multimap<RackCost, ChunkPosition, std::greater<>> violations;
+    for (const ChunkPosition position : list_chunk_positions(stripe_)) {
+      if (const RackCost cost = constraints.compute_present_cost(position)) {
+        violations.emplace(cost, position);
+      }
+    }
+    result_.totals[Total::kRackViolationCount] = violations.empty() ? 0 : 1;
+    for (const auto& [cost, position] : violations) {
+      const bool blocks_commit = !batch.is_committed && cost >= kExcessPrimaryCost &&
+                                 load_.get_capacity().requires_rack_spread() &&
+                                 !result_.lacks_primary();
+      if (!is_complete && !blocks_commit) continue;
+      result_.needs.push_back(
+          {.position = position, .reason = TransferReason::kRack, .blocks_commit = blocks_commit});
+    }
+  }
+
   bool is_current_version(const ChunkCopy& copy) const {
     return copy.position.slot_index < get_slot_count(stripe_) &&
            copy.version == get_chunk(stripe_, copy.position).version();
@@ -107,9 +135,11 @@ class StripeAssessor {
   }
 
   void add_readable_chunk(ChunkPosition position, const NodeInventory& node) {
-    if (!position.is_secondary || has_complete_secondary(get_slot(stripe_, position))) {
-      slot_machines_[position.slot_index].push_back(
-          load_.get_node(get_chunk(stripe_, position).node_id()).machine_index);
+    const NodeLoad& location = load_.get_node(get_chunk(stripe_, position).node_id());
+    if ((!position.is_secondary || has_complete_secondary(get_slot(stripe_, position))) &&
+        !stopped_node_ids_.contains(location.node_id)) {
+      slot_machines_[position.slot_index].push_back(location.machine_index);
+      if (!slot_racks_.empty()) slot_racks_[position.slot_index].push_back(location.rack_index);
     }
     if (node.is_drained) {
       ++result_.totals[Total::kDrainingChunkCount];
@@ -180,16 +210,20 @@ class StripeAssessor {
   const int64_t revision_;
   const InventoryIndex& inventories_;
   const LoadModel& load_;
+  const std::set<uint32_t>& stopped_node_ids_;
   const std::span<const ChunkCopy> copies_;
   std::vector<SlotMachines> slot_machines_;
+  /// Rack indexes; empty without labels.
+  std::vector<SlotMachines> slot_racks_;
   StripeAssessment result_;
 };
 
 }  // namespace
 
 StripeAssessment assess_stripe(const proto::Stripe& stripe, int64_t revision, BatchPolicy batch,
-                               const InventoryIndex& inventories, const LoadModel& load) {
-  return StripeAssessor(stripe, revision, inventories, load).assess_all(batch);
+                               const InventoryIndex& inventories, const LoadModel& load,
+                               const std::set<uint32_t>& stopped_node_ids) {
+  return StripeAssessor(stripe, revision, inventories, load, stopped_node_ids).assess_all(batch);
 }
 
 }  // namespace fidelis

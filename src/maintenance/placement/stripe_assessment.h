@@ -11,7 +11,8 @@
 
 namespace fidelis {
 
-/// With this margin or less, a repair waits neither for a node to return nor for other work.
+/// With this margin or less, a repair waits neither for a node to return nor for other work. It
+/// waits for a whole rack only while the stripe would survive the loss of another.
 inline constexpr int kUrgentMargin = 1;
 
 /// The quantities that `status` sums over all stripes.
@@ -33,6 +34,8 @@ enum class Total : uint8_t {
   kReplacedCopyCount,
   /// Tombstones that a reachable node has yet to apply.
   kDueTombstoneCount,
+  /// Stripes that violate a rack constraint.
+  kRackViolationCount,
   kEnd,
 };
 
@@ -57,6 +60,8 @@ enum class TransferReason : uint8_t {
   /// The first build of a secondary.
   kTransposition,
   kDrain,
+  /// Moves a chunk to a rack of a lower RackCost.
+  kRack,
   /// Moves a secondary off a machine on which it adds no margin.
   kMargin,
   kRebalance,
@@ -67,7 +72,8 @@ struct ChunkNeed {
   TransferReason reason = TransferReason::kRepair;
   /// The chunk's node is unreachable and may return. The repair waits for the grace period.
   std::optional<TimePoint> unreachable_since;
-  /// The chunk is a lost primary of an open ingest, whose commit waits for the repair.
+  /// The chunk is a primary of an open ingest, and lost or one of over 3 in a rack. The commit
+  /// waits for the transfer.
   bool blocks_commit = false;
 };
 
@@ -85,8 +91,10 @@ struct BatchPolicy {
 struct StripeAssessment {
   /// As compute_margin().
   int margin = 0;
+  /// The same for whole racks.
+  int rack_margin = 0;
   Totals totals;
-  /// Primaries first.
+  /// Primaries first; the moves for racks and margin last.
   std::vector<ChunkNeed> needs;
   /// For each chunk that cannot be read at its recorded location: a node with an unrecorded intact
   /// copy, else 0.
@@ -107,8 +115,10 @@ struct StripeAssessment {
   bool has_work() const { return !needs.empty() || !tombstones.empty() || needs_erasure(); }
 };
 
-/// `revision` is the record's. `load` must know the stripe's nodes.
+/// `revision` is the record's. `load` must know the stripe's nodes. The margins leave out the
+/// chunks on `stopped_node_ids`.
 StripeAssessment assess_stripe(const proto::Stripe& stripe, int64_t revision, BatchPolicy batch,
-                               const InventoryIndex& inventories, const LoadModel& load);
+                               const InventoryIndex& inventories, const LoadModel& load,
+                               const std::set<uint32_t>& stopped_node_ids = {});
 
 }  // namespace fidelis

@@ -6,12 +6,6 @@
 
 namespace fidelis {
 
-uint32_t choose_data_slot_count(size_t machine_count) {
-  constexpr size_t kSpareMachineCount = 2 * kParitySlotCount;
-  return std::clamp<size_t>(machine_count - std::min(machine_count, kSpareMachineCount), 1,
-                            kMaxDataSlotCount);
-}
-
 void StripePlacer::update_nodes(std::span<const PlacementNode> nodes) { load_.update_nodes(nodes); }
 
 void StripePlacer::update_stripe(const proto::Stripe& previous, const proto::Stripe& current) {
@@ -37,16 +31,9 @@ Status StripePlacer::place_primaries(proto::Stripe& stripe,
     const ChunkPosition position{slot_index, false};
     if (has_failed(get_chunk(placed, position).node_id())) load_.move_chunk(placed, position, 0);
   }
-  for (uint32_t slot_index = 0; slot_index < get_slot_count(placed); ++slot_index) {
-    const ChunkPosition position{slot_index, false};
-    if (get_chunk(placed, position).node_id() != 0) continue;
-    const auto choice = select_node(load_, placed, position, exclude_failed_node);
-    if (!choice) {
-      load_.update_stripe(placed, {});
-      return choice.get_error();
-    }
-    load_.move_chunk(placed, position, choice->node_id);
-    get_mutable_chunk(placed, position).set_generation(placed.generation());
+  if (Status status = assign_primaries(load_, placed, exclude_failed_node); !status) {
+    load_.update_stripe(placed, {});
+    return status;
   }
   stripe = placed;
   unrecorded_stripes_[get_stripe_id(stripe)] = std::move(placed);

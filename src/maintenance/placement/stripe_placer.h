@@ -8,10 +8,6 @@
 
 namespace fidelis {
 
-/// Returns k for a cluster of `machine_count` machines: 17, or `machine_count` - 6 so that a
-/// stripe still fits with 3 machines down, and at least 1.
-uint32_t choose_data_slot_count(size_t machine_count);
-
 /// Places the primaries of new stripes, from the load of the recorded ones. Not thread-safe.
 class StripePlacer {
  public:
@@ -23,9 +19,9 @@ class StripePlacer {
   void update_stripe(const proto::Stripe& previous, const proto::Stripe& current);
 
   /// Assigns a node and a new generation to each primary whose node_id is 0 or in
-  /// `failed_node_ids`, so that all primaries are on distinct machines. The stripe counts as load
-  /// until update_stripe() reports its record.
-  /// Errors: kUnavailable with too few machines; kResourceExhausted with too little disk space.
+  /// `failed_node_ids`, so that all primaries are on distinct machines, and with 7 racks at most 3
+  /// in each rack. The stripe counts as load until update_stripe() reports its record. Errors:
+  /// kUnavailable with too few machines; kResourceExhausted with too little disk space.
   Status place_primaries(proto::Stripe& stripe, std::span<const uint32_t> failed_node_ids);
 
   /// Removes the load of the stripes that were placed but not recorded, for each attempt that

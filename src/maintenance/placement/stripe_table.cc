@@ -11,14 +11,12 @@ proto::Stripe StripeRecord::parse_stripe() const {
   return stripe;
 }
 
-void StripeTable::update_nodes(std::vector<PlacementNode> nodes,
-                               const std::set<uint32_t>& drained_node_ids) {
+void StripeTable::update_nodes(std::vector<PlacementNode> nodes) {
   for (const PlacementNode& node : nodes) {
     const bool is_new = inventories_.find_node(node.node_id) == nullptr;
-    const bool is_drained = drained_node_ids.contains(node.node_id);
     const bool was_drained =
-        std::exchange(inventories_.get_mutable_node(node.node_id).is_drained, is_drained);
-    if (is_new || was_drained != is_drained) changed_node_ids_.insert(node.node_id);
+        std::exchange(inventories_.get_mutable_node(node.node_id).is_drained, node.is_drained);
+    if (is_new || was_drained != node.is_drained) changed_node_ids_.insert(node.node_id);
   }
   nodes_ = std::move(nodes);
 }
@@ -165,6 +163,29 @@ uint32_t StripeTable::find_blocked_erasure_slot_count() const {
   return max_slot_count;
 }
 
+size_t StripeTable::count_unreadable_stripes(const std::set<uint32_t>& stopped_node_ids) const {
+  std::set<uint32_t> machine_indexes;
+  std::set<uint32_t> rack_indexes;
+  for (const uint32_t node_id : stopped_node_ids) {
+    machine_indexes.insert(load_.get_node(node_id).machine_index);
+    rack_indexes.insert(load_.get_node(node_id).rack_index);
+  }
+  const auto is_stopped = [&](uint32_t node_id) { return stopped_node_ids.contains(node_id); };
+  size_t stripe_count = 0;
+  for (const auto& [stripe_id, entry] : entries_) {
+    if (entry.rack_margin >= std::ssize(rack_indexes) ||
+        (entry.priority && entry.priority->margin >= std::ssize(machine_indexes)) ||
+        std::ranges::none_of(entry.node_ids, is_stopped)) {
+      continue;
+    }
+    const StripeAssessment assessment =
+        assess_stripe(entry.record.parse_stripe(), entry.record.revision, {}, inventories_, load_,
+                      stopped_node_ids);
+    if (assessment.margin < 0) ++stripe_count;
+  }
+  return stripe_count;
+}
+
 const StripeRecord* StripeTable::find_record(StripeId stripe_id) const {
   const auto found = entries_.find(stripe_id);
   return found == entries_.end() ? nullptr : &found->second.record;
@@ -197,7 +218,12 @@ void StripeTable::publish_nodes() {
     node.accepts_chunks &= inventories_.find_node(node.node_id)->is_reachable();
     if (node.accepts_chunks) accepting_node_ids.push_back(node.node_id);
   }
-  load_.update_nodes(nodes);
+  if (load_.update_nodes(nodes)) {
+    ++topology_version_;
+    for (const auto& [stripe_id, entry] : entries_) {
+      changed_stripe_ids_.insert(changed_stripe_ids_.end(), stripe_id);
+    }
+  }
   if (accepting_node_ids != accepting_node_ids_ || !changed_node_ids_.empty()) ++topology_version_;
   accepting_node_ids_ = std::move(accepting_node_ids);
 }
@@ -228,6 +254,8 @@ void StripeTable::assess_entry(StripeId stripe_id, Entry& entry) {
   entry.totals = assessment.totals;
   totals_.add_totals(entry.totals, 1);
   ++margin_counts_[assessment.margin];
+  entry.rack_margin = assessment.rack_margin;
+  ++rack_margin_counts_[entry.rack_margin];
   for (const uint32_t node_id : assessment.unconfirmed_node_ids) {
     unconfirmed_stripes_[node_id].insert(stripe_id);
   }
@@ -241,6 +269,7 @@ void StripeTable::retract_assessment(Entry& entry) {
   queue_.erase(*entry.priority);
   totals_.add_totals(entry.totals, -1);
   if (--margin_counts_[entry.priority->margin] == 0) margin_counts_.erase(entry.priority->margin);
+  if (--rack_margin_counts_[entry.rack_margin] == 0) rack_margin_counts_.erase(entry.rack_margin);
   entry.priority.reset();
 }
 

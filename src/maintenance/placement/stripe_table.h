@@ -32,7 +32,8 @@ class StripeTable {
   explicit StripeTable(bool spreads_across_batches) : load_(spreads_across_batches) {}
 
   /// `nodes` are all registered nodes. An unreachable one accepts no chunks.
-  void update_nodes(std::vector<PlacementNode> nodes, const std::set<uint32_t>& drained_node_ids);
+  void update_nodes(std::vector<PlacementNode> nodes);
+  const std::vector<PlacementNode>& get_nodes() const { return nodes_; }
   void update_batch(uint64_t attempt_id, BatchPolicy batch);
   /// Ignores an invalid record, and one that is not newer than the present one.
   void update_stripe(const StripeRecord& record);
@@ -67,11 +68,19 @@ class StripeTable {
   const Totals& get_totals() const { return totals_; }
   /// The number of stripes by margin; it holds no zeros.
   const std::map<int, uint64_t>& get_margin_counts() const { return margin_counts_; }
-  /// Changes whenever a node starts or ceases to be reachable or to accept chunks.
+  const std::map<int, uint64_t>& get_rack_margin_counts() const { return rack_margin_counts_; }
+  /// Counts the stripes that have a chunk on `stopped_node_ids`, and are unreadable without them.
+  size_t count_unreadable_stripes(const std::set<uint32_t>& stopped_node_ids) const;
+  /// Changes whenever a node starts or ceases to be reachable or to accept chunks, or changes
+  /// racks.
   uint64_t get_topology_version() const { return topology_version_; }
   /// The revision of the latest record that replaced chunks with another version.
   int64_t get_last_rewrite_revision() const { return last_rewrite_revision_; }
 
+  /// The stripe must be in the table.
+  bool has_rack_violation(StripeId stripe_id) const {
+    return entries_.at(stripe_id).totals[Total::kRackViolationCount] != 0;
+  }
   const StripeRecord* find_record(StripeId stripe_id) const;
   /// Returns the least stripe that is at least `stripe_id`.
   std::optional<StripeId> find_next_stripe(StripeId stripe_id) const;
@@ -90,8 +99,9 @@ class StripeTable {
     StripeRecord record;
     /// The recorded locations, for finding a node's stripes without parsing.
     std::vector<uint32_t> node_ids;
-    /// The latest assessment, as counted in totals_, margin_counts_ and queue_.
+    /// The latest assessment, as counted in totals_, the margin counts and queue_.
     Totals totals;
+    int rack_margin = 0;
     std::optional<StripePriority> priority;
   };
 
@@ -115,6 +125,7 @@ class StripeTable {
   std::set<StripePriority> queue_;
   Totals totals_;
   std::map<int, uint64_t> margin_counts_;
+  std::map<int, uint64_t> rack_margin_counts_;
   std::vector<uint32_t> accepting_node_ids_;
   uint64_t topology_version_ = 0;
   int64_t last_rewrite_revision_ = 0;

@@ -1,0 +1,60 @@
+#include "maintenance/rack_status.h"
+
+#include <algorithm>
+#include <map>
+
+#include "etcd/etcd_config.h"
+#include "maintenance/placement/stripe_capacity.h"
+
+namespace fidelis {
+
+void describe_racks(std::span<const PlacementNode> nodes, proto::ClusterStatus& status) {
+  if (std::ranges::all_of(nodes, &std::string::empty, &PlacementNode::rack)) return;
+  std::map<std::string_view, std::string> labels;
+  for (const PlacementNode& node : nodes) labels[node.machine] = node.rack;
+  std::map<std::string, proto::RackStatus> racks;
+  for (proto::MachineStatus& machine : *status.mutable_machines()) {
+    machine.set_rack(labels[machine.name()]);
+    proto::RackStatus& rack = racks[machine.rack()];
+    *(machine.is_live() ? rack.add_live_machines() : rack.add_down_machines()) = machine.name();
+    for (const proto::NodeStatus& node : machine.nodes()) {
+      rack.set_stored_bytes(rack.stored_bytes() + node.stored_bytes());
+    }
+  }
+  const std::set<std::string> oversized_racks = find_oversized_racks(nodes);
+  for (auto& [name, rack] : racks) {
+    rack.set_name(name);
+    rack.set_prevents_balance(oversized_racks.contains(name));
+  }
+  for (const bool is_live : {false, true}) {
+    for (const auto& [name, rack] : racks) {
+      if (rack.down_machines().empty() == is_live) *status.add_racks() = rack;
+    }
+  }
+  status.set_rack_count(StripeCapacity::measure_capacity(nodes).labelled_rack_count);
+}
+
+int compute_rack_margin(const proto::ClusterStatus& status) {
+  if (status.racks().empty()) return status.stripe_rack_margin();
+  // By label, or by the name of a machine without one.
+  std::map<std::pair<std::string, std::string>, int> voter_counts;
+  int remaining_count = 0;
+  for (const proto::MachineStatus& machine : status.machines()) {
+    if (std::ranges::none_of(machine.nodes(), &proto::NodeStatus::is_live) ||
+        std::ranges::count(status.voter_machines(), machine.name()) == 0) {
+      continue;
+    }
+    ++voter_counts[{machine.rack(), machine.rack().empty() ? machine.name() : ""}];
+    ++remaining_count;
+  }
+  int margin = 0;
+  for (; !voter_counts.empty(); ++margin) {
+    const auto largest =
+        std::ranges::max_element(voter_counts, {}, [](const auto& entry) { return entry.second; });
+    remaining_count -= voter_counts.extract(largest).mapped();
+    if (remaining_count < kQuorumCount) break;
+  }
+  return std::min(margin, status.stripe_rack_margin());
+}
+
+}  // namespace fidelis

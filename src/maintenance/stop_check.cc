@@ -1,0 +1,86 @@
+#include "maintenance/stop_check.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "etcd/etcd_config.h"
+
+namespace fidelis {
+
+Result<MachineSet> resolve_stopped_machines(const proto::CheckStopRequest& request,
+                                            const proto::ClusterStatus& status) {
+  std::vector<std::string> names;
+  std::vector<std::string> racks;
+  MachineSet machines;
+  for (const proto::MachineStatus& machine : status.machines()) {
+    names.push_back(machine.name());
+    if (machine.rack().empty()) continue;
+    racks.push_back(machine.rack());
+    if (std::ranges::count(request.racks(), machine.rack()) != 0) machines.insert(machine.name());
+  }
+  for (const std::string& rack : request.racks()) {
+    if (std::ranges::count(racks, rack) != 0) continue;
+    return make_error(ErrorCode::kNotFound, "unknown rack \"{}\"{}", rack,
+                      racks.empty() ? "; no machine has a label" : suggest_near_match(rack, racks));
+  }
+  for (const std::string& name : request.machines()) {
+    machines.insert(name);
+    if (std::ranges::count(names, name) != 0) continue;
+    return make_error(ErrorCode::kNotFound, "unknown machine \"{}\"{}", name,
+                      std::ranges::count(racks, name) != 0 ? "; use --rack for a rack"
+                                                           : suggest_near_match(name, names));
+  }
+  if (!machines.empty()) return machines;
+  return make_error(ErrorCode::kInvalidArgument, "expected a MACHINE or --rack");
+}
+
+std::vector<std::string> list_storage_obstacles(const MachineSet& machines,
+                                                const CatalogSnapshot& snapshot,
+                                                const StripeTable& table) {
+  std::vector<PlacementNode> nodes = table.get_nodes();
+  std::set<uint32_t> node_ids;
+  for (PlacementNode& node : nodes) {
+    const bool is_stopped = machines.contains(node.machine);
+    if (is_stopped) node_ids.insert(node.node_id);
+    node.accepts_chunks = !is_stopped && table.get_load().get_node(node.node_id).accepts_chunks;
+  }
+  // An ingest keeps the width of its stripes after a drain or new labels.
+  size_t open_slot_count = 0;
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (!batch->is_ingesting()) continue;
+    for (const auto& stripe : batch->stripes) {
+      if (!stripe) continue;
+      open_slot_count = std::max(open_slot_count, stripe->data_slots.size() + kParitySlotCount);
+    }
+  }
+  std::vector<std::string> obstacles;
+  if (const size_t stripe_count = table.count_unreadable_stripes(node_ids)) {
+    obstacles.push_back(fmt::format("{} stripes would be unreadable", stripe_count));
+  }
+  if (const Status capacity = check_writable_capacity(nodes, open_slot_count); !capacity) {
+    obstacles.push_back(capacity.get_error().add_context("ingests would fail").message);
+  }
+  return obstacles;
+}
+
+Status check_remaining_voters(const MachineSet& machines, const proto::ClusterStatus& status) {
+  int live_count = 0;
+  int stopped_count = 0;
+  for (const proto::MachineStatus& machine : status.machines()) {
+    if (std::ranges::count(status.voter_machines(), machine.name()) == 0) continue;
+    if (machines.contains(machine.name())) {
+      ++stopped_count;
+    } else if (std::ranges::any_of(machine.nodes(), &proto::NodeStatus::is_live)) {
+      ++live_count;
+    }
+  }
+  // The nodes have just been asked, whereas the supervisor notices a dead voter a moment later.
+  const int remaining_count =
+      std::clamp(static_cast<int>(status.healthy_voter_count()) - stopped_count, 0, live_count);
+  if (remaining_count >= kQuorumCount) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the catalog would have {} healthy voters, and needs {}", remaining_count,
+                    kQuorumCount);
+}
+
+}  // namespace fidelis
