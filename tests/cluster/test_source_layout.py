@@ -34,7 +34,8 @@ def list_includable_libraries(library):
         ("base", LIBRARIES - {"base"}),
         (
             "operators",
-            LIBRARIES - {"base", "codec", "reed_solomon", "model", "matrix", "operators"},
+            LIBRARIES
+            - {"base", "codec", "reed_solomon", "cluster", "model", "matrix", "operators"},
         ),
         ("node", CLIENT_LIBRARIES | COORDINATOR_LIBRARIES),
         ("coordinator", CLIENT_LIBRARIES | NODE_LIBRARIES | {"formats", "query"}),
