@@ -33,11 +33,11 @@ std::string find_added_range(const proto::Manifest& declaration, const proto::Ma
 
 Status check_not_widened(const proto::Manifest& declaration, const proto::Manifest& recorded) {
   if (declaration.unlisted_policy() != proto::UNLISTED_POLICY_REFERENCE) return {};
+  const bool was_missing = recorded.unlisted_policy() == proto::UNLISTED_POLICY_MISSING;
+  if (!was_missing && recorded.callable_ranges().empty()) return {};
   std::string difference;
-  if (recorded.unlisted_policy() == proto::UNLISTED_POLICY_MISSING) {
+  if (was_missing) {
     difference = "--unlisted missing, which --unlisted reference would widen";
-  } else if (recorded.callable_ranges().empty()) {
-    return {};
   } else if (declaration.callable_ranges().empty()) {
     difference = "--callable, which --unlisted reference alone would widen to every position";
   } else if (const std::string range = find_added_range(declaration, recorded); !range.empty()) {
