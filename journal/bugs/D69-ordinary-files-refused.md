@@ -11,5 +11,5 @@ Status: fixed.
 - **Options.** Declaring both spellings would let later batches use either, and split one chromosome in two. Dropping the unused lines would lose the lengths.
 - **A wrong guess.** The first change wrote invalid BCF: an extended allele can reach 15 bases, which the generator's writer assumed none does.
 - **A wrong guess.** The first change wrote invalid BCF, because an extended allele could reach 15 bases. Indels are now limited to 9.
-- **Cost.** By calculation, 2% of the generator's sites have another indel length than in earlier measurements. It draws the same random numbers, so positions and cells
-  are unchanged. `fidelis-load` must be of the same version as the generator.
+- **Cost.** By calculation, 2% of the generator's sites have another indel length than in earlier measurements. An indel that would exceed the limit
+  becomes a SNP. `fidelis-load` must be of the same version as the generator.

@@ -13,9 +13,9 @@ REALISTIC = Cohort(1000, 2000, is_realistic=True)
 @pytest.mark.parametrize(
     ("profile", "expected_digest"),
     [
-        ("all", "d0774e091deccd751e0eddf7bbeaa913fedf80fd46b4aa6930898e29f8a4dcd9"),
-        ("gt", "347cfda0b329fe408dd508942ebd7465e48eb17dca68c047c3ae4afd058c7450"),
-        ("dosage", "44a6a3bf0bb96c3da3fe102877955e6bdedf6bdf5c48b4980767cd242ae8f7b1"),
+        ("all", "fa0f1a694143c2ce54ab9dd2d5a5864c2750a9969a4dd0e5ea8ad4b98a25a7a2"),
+        ("gt", "b409b9e4a868c6e84aecaa2a5332b7b8cc26565f3d5b4b161c5d81eb875dce37"),
+        ("dosage", "63ee389f881c668a420ef8daa5f31b112c37860acfd580e5956ed6aca7bac046"),
     ],
 )
 def test_default_cohort_is_that_of_the_published_measurements(profile, expected_digest):
