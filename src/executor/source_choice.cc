@@ -81,7 +81,9 @@ std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileR
   if (forced_layout != Layout::kSampleMajor && shape.has_position_major_fields) {
     add_layout(Source::kSecondary, 1, shape.site_run_count, shape.selected_field_count);
   }
-  if (forced_layout != Layout::kPositionMajor) {
+  const bool uses_primary =
+      forced_layout != Layout::kPositionMajor || !shape.has_position_major_fields;
+  if (uses_primary) {
     add_layout(Source::kPrimary, 1.0 * shape.selected_sample_count / shape.tile_sample_count,
                1.0 * shape.site_run_count * shape.selected_sample_count, 1);
     const RankedSource primary = sources.back();
@@ -97,7 +99,7 @@ std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileR
                                     : ranked.repeated_decode_bytes;
     return std::pair(ranked.cost_bytes + excess_bytes, ranked.source != Source::kSecondary);
   });
-  if (forced_layout != Layout::kPositionMajor) {
+  if (uses_primary) {
     sources.push_back({.source = Source::kRecovery,
                        .cost_bytes = kParityCostFactor * chunk_size_bytes,
                        .page_bytes = chunk_size_bytes});

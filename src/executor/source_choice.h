@@ -68,8 +68,8 @@ uint32_t estimate_unit_site_count(Source source, uint32_t tile_sample_count);
 /// Returns about the size of the Cells operator's result, per selected site.
 double estimate_result_site_bytes(const proto::Slot& slot, const TileReadShape& shape);
 
-/// Returns the sources that can serve `shape`, the cheapest first. Empty when `forced_layout`
-/// cannot. A source runs on its node where the Cells operator costs less than its pages.
+/// Returns the sources that can serve `shape`, the cheapest first. `forced_layout` applies only if
+/// it has the fields. A source runs on its node where the Cells operator costs less than its pages.
 std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileReadShape& shape,
                                             std::optional<Layout> forced_layout);
 

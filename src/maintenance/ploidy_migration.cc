@@ -38,7 +38,7 @@ class PloidyMigration {
   static bool needs_migration(const CatalogSnapshot& snapshot, uint64_t attempt_id) {
     const Batch* batch = snapshot.find_batch(attempt_id);
     return batch != nullptr && batch->is_committed() &&
-           batch->manifest->profile_version() < kProfileVersion &&
+           batch->manifest->profile_version() < kExactProfileVersion &&
            snapshot.find_value(make_ploidy_key(attempt_id)) == nullptr;
   }
 

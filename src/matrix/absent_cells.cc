@@ -1,27 +1,12 @@
 #include "matrix/absent_cells.h"
 
 #include <algorithm>
+#include <functional>
 
+#include "matrix/allele_relation.h"
 #include "matrix/symbolic_allele.h"
 
 namespace fidelis {
-namespace {
-
-/// Whether two overlapping alleles may be two estimates, or two spellings, of one event.
-bool may_be_same_event(const NormalizedAllele& left, const NormalizedAllele& right) {
-  if (!left.is_symbolic() && !right.is_symbolic()) {
-    // The shorter ones, such as the alleles of a tandem repeat, are exact.
-    return std::max(left.end - left.position, right.end - right.position) > kMaxContextLength &&
-           left.is_structural() && right.is_structural();
-  }
-  const NormalizedAllele& symbolic = left.is_symbolic() ? left : right;
-  const NormalizedAllele& other = left.is_symbolic() ? right : left;
-  const int64_t length =
-      std::max<int64_t>(symbolic.end - symbolic.position - 1, symbolic.inserted_length);
-  return other.is_structural() || (length > 0 && 2 * other.get_sequence_length() >= length);
-}
-
-}  // namespace
 
 void AbsentSamples::add_batch(Absence absence, uint32_t sample_count, SiteTally calls) {
   const bool biases_frequency = absence == Absence::kOtherRow || absence == Absence::kUndeclared ||
@@ -59,6 +44,7 @@ void AbsenceResolver::clear_row(const NormalizedAllele* split_allele) {
   record_positions_.clear();
   is_symbolic_ = false;
   is_block_ = false;
+  spelled_locus_.reset();
   span_.end = reference_end_ = std::numeric_limits<int64_t>::min();
   if (split_allele == nullptr) return;
   span_.start = split_allele->position;
@@ -70,6 +56,7 @@ void AbsenceResolver::add_source(const Record& record, const NormalizedAllele* s
   if (!plan_.has_context) return;
   const bool is_new_position = std::ranges::count(record_positions_, record.get_position()) == 0;
   if (is_new_position) record_positions_.push_back(record.get_position());
+  if (record.is_spelled_locus()) spelled_locus_ = {record.get_position(), record.get_end()};
   // An END that locates a partner breakend does not extend the row.
   const bool is_point = has_partner_end(record);
   if (split_allele != nullptr && is_point) span_.end = std::min(span_.end, reference_end_);
@@ -100,10 +87,12 @@ Absence AbsenceResolver::resolve_batch(uint32_t batch_index) {
   derivation_.length_range.reset();
   derivation_.record_count = 0;
   if (const std::optional<Absence> absence = resolve_by_other_records(batch_index)) return *absence;
-  // A monomorphic locus acts as a block only for a row that it covers completely.
+  // A monomorphic locus acts as a block only for a row that it covers completely. The blocks that
+  // start in a variant record leave the assumption to the other samples.
   const auto acts_as_block = [&](const Overlap& overlap) {
     const Evidence& evidence = overlap.evidence;
     return overlap.is_block ||
+           (evidence.is_length_only && !plan_.batches[batch_index].assumption) ||
            (evidence.start == 0 && evidence.end == span_.end - span_.start &&
             plan_.get_record(block_, batch_index, evidence.site_key).is_reference_block());
   };
@@ -119,7 +108,8 @@ std::optional<Absence> AbsenceResolver::resolve_source(uint32_t batch_index, uin
     return std::nullopt;
   // Only has_unknown_coverage() needs every record.
   find_overlaps(batch_index, get_context_end(span_.start, span_.end) < span_.end);
-  derivation_ = {.rule = DerivationRule::kUncalledSamples, .evidence = {{.site_key = site_index}}};
+  derivation_ = {.rule = DerivationRule::kUncalledSamples,
+                 .evidence = {{.site_key = site_index, .end = 1}}};
   if (!add_length_blocks(batch_index)) return std::nullopt;
   return has_unknown_coverage(batch_index) ? Absence::kUnknownOverlap : Absence::kInsideBlocks;
 }
@@ -158,7 +148,6 @@ void AbsenceResolver::open_site(uint32_t batch_index, uint32_t site_index) {
   OpenSite& site = cursor.open_sites.emplace_back(site_index, end, end);
   if (!record.has_block_length()) return;
   const Overlap overlap = describe_overlap(batch_index, site_index);
-  if (!overlap.evidence.uses_length) return;
   site.allele_end = record.get_reference_end();
   if (!overlap.is_block) site.allele_end = std::max(site.allele_end, record.get_variant_end());
   cursor.length_records.push_back(
@@ -166,7 +155,8 @@ void AbsenceResolver::open_site(uint32_t batch_index, uint32_t site_index) {
        .start = record.get_position(),
        .end = site.end,
        .uses_length = overlap.passes_filters,
-       .overlapping_alleles = overlap.is_block ? overlap.evidence.overlapping_alleles : 0});
+       .overlapping_alleles = overlap.is_block ? overlap.evidence.overlapping_alleles : 0,
+       .ignores_carrier_lengths = overlap.evidence.ignores_carrier_lengths});
 }
 
 void AbsenceResolver::find_overlaps(uint32_t batch_index, bool includes_length_only) {
@@ -205,11 +195,9 @@ AbsenceResolver::Overlap AbsenceResolver::describe_overlap(uint32_t batch_index,
     overlap.passes_filters = rules.passes_filters(record.sites, site_index);
     compare_alleles(record, overlap);
   }
-  // Beside variants, a record with <*> may start a block for its other samples.
-  evidence.uses_length =
-      record.has_block_length() &&
-      (overlap.is_block ||
-       std::ranges::count(record_alleles_, AlleleKind::kUnspecified, &NormalizedAllele::kind) > 0);
+  // A variant record may start a block for its other samples.
+  evidence.uses_length = record.has_block_length();
+  evidence.ignores_carrier_lengths = evidence.uses_length && !record.has_block_alleles();
   const bool ends_at_end = record.is_reference_block() && !evidence.uses_length;
   // The bounds are clipped to the row, so that neighboring rows have equal derivations.
   evidence.start = record.get_position() - span_.start;
@@ -227,18 +215,65 @@ void AbsenceResolver::compare_alleles(const Record& record, Overlap& overlap) {
   overlap.shares_position = std::ranges::count(record_positions_, record.get_position()) > 0 ||
                             is_allele_position(record.get_position());
   record.normalize_alleles(record_alleles_);
+  overlap.is_spelled_locus = is_spelled_row_locus(record);
+  overlap.is_row_locus = overlap.is_spelled_locus || is_symbolic_row_locus(record);
   for (size_t index = 0; index < record_alleles_.size(); ++index) {
     const NormalizedAllele& allele = record_alleles_[index];
     overlap.lists_allele |= std::ranges::count(alleles_, allele) > 0;
     overlap.shares_position |= is_allele_position(allele.position);
-    const bool may_match = std::ranges::any_of(alleles_, [&](const NormalizedAllele& row_allele) {
-      return may_be_same_event(row_allele, allele);
-    });
+    overlap.has_alleles |= allele.kind != AlleleKind::kUnspecified;
+    const auto relates_to_row = [&](const auto& is_related) {
+      return !overlap.is_spelled_locus &&
+             std::ranges::any_of(alleles_, std::bind_front(is_related, std::cref(allele)));
+    };
+    const bool may_match = relates_to_row(may_be_same_event);
     overlap.may_be_same_event |= may_match;
+    if (may_match || relates_to_row(may_contain_allele))
+      overlap.ambiguous_alleles |= get_allele_bit(index + 1);
+    if (!may_match && allele.is_symbolic() && keeps_reference_bases(allele)) continue;
     // Nearly every sample has a small variant somewhere inside a structural one.
     const int64_t end = is_symbolic_ && !may_match ? reference_end_ : span_.end;
     if (allele.position < end && span_.start < allele.end) {
       overlap.evidence.overlapping_alleles |= get_allele_bit(index + 1);
+    }
+  }
+}
+
+bool AbsenceResolver::is_spelled_row_locus(const Record& record) const {
+  return spelled_locus_ && spelled_locus_->start == record.get_position() &&
+         spelled_locus_->end == record.get_end() && record.is_spelled_locus();
+}
+
+bool AbsenceResolver::is_symbolic_row_locus(const Record& record) const {
+  return is_symbolic_ && std::ranges::all_of(alleles_, [&](const NormalizedAllele& allele) {
+           if (!record_alleles_.empty())
+             return std::ranges::any_of(record_alleles_,
+                                        std::bind_front(is_same_locus, std::cref(allele)));
+           return allele.position == record.get_position() && allele.end == record.get_end() &&
+                  is_locus_allele(allele);
+         });
+}
+
+void AbsenceResolver::flag_composing_alleles(uint32_t batch_index) {
+  if (std::ranges::none_of(alleles_, is_compound_allele)) return;
+  std::vector<NormalizedAllele> alleles;
+  std::vector<std::pair<Overlap*, uint64_t>> allele_bits;
+  for (Overlap& overlap : overlaps_) {
+    if (!overlap.has_alleles || overlap.is_spelled_locus) continue;
+    plan_.get_record(block_, batch_index, overlap.evidence.site_key)
+        .normalize_alleles(record_alleles_);
+    for (size_t index = 0; index < record_alleles_.size(); ++index) {
+      alleles.push_back(std::move(record_alleles_[index]));
+      allele_bits.emplace_back(&overlap, get_allele_bit(index + 1));
+    }
+  }
+  // The alleles of one record exclude each other.
+  if (allele_bits.empty() || allele_bits.front().first == allele_bits.back().first) return;
+  for (const NormalizedAllele& whole : alleles_) {
+    if (!may_compose_allele(whole, alleles)) continue;
+    for (size_t index = 0; index < alleles.size(); ++index) {
+      const auto [overlap, allele_bit] = allele_bits[index];
+      if (may_contain_allele(whole, alleles[index])) overlap->ambiguous_alleles |= allele_bit;
     }
   }
 }
@@ -307,17 +342,28 @@ std::optional<Absence> AbsenceResolver::resolve_by_other_records(uint32_t batch_
     has_filtered_allele |= overlap.lists_allele;
   }
   if (has_filtered_allele) return Absence::kNotCalled;
-  if (std::ranges::none_of(overlaps_, &Overlap::shares_position) ||
-      std::ranges::any_of(overlaps_, &Overlap::may_be_same_event) ||
-      may_have_later_overlap(batch_index)) {
+  // A fixed site list tests only the alleles that it names.
+  const auto excludes_row = [&](const Overlap& overlap) {
+    return overlap.shares_position && (!plan_.batches[batch_index].has_fixed_sites ||
+                                       !overlap.has_alleles || overlap.is_row_locus);
+  };
+  if (std::ranges::none_of(overlaps_, excludes_row)) return std::nullopt;
+  if (std::ranges::none_of(overlaps_, &Overlap::is_row_locus) &&
+      (std::ranges::any_of(overlaps_, &Overlap::may_be_same_event) ||
+       may_have_later_overlap(batch_index))) {
     return std::nullopt;
   }
+  flag_composing_alleles(batch_index);
+  bool has_calls = false;
   for (const Overlap& overlap : overlaps_) {
-    if (overlap.shares_position && overlap.passes_filters) {
-      derivation_.evidence.push_back({.site_key = overlap.evidence.site_key});
-    }
+    const bool gives_calls = excludes_row(overlap) && overlap.passes_filters;
+    has_calls |= gives_calls;
+    if (!gives_calls && overlap.ambiguous_alleles == 0) continue;
+    derivation_.evidence.push_back({.site_key = overlap.evidence.site_key,
+                                    .end = gives_calls ? 1 : 0,
+                                    .overlapping_alleles = overlap.ambiguous_alleles});
   }
-  if (derivation_.evidence.empty()) return Absence::kNotCalled;
+  if (!has_calls) return Absence::kNotCalled;
   if (plan_.row_form == RowForm::kStored) return Absence::kOtherRow;
   derivation_.rule = DerivationRule::kOtherRecords;
   derivation_.reference_calls.reset();
@@ -352,9 +398,13 @@ Absence AbsenceResolver::resolve_unlisted(uint32_t batch_index) {
   for (const Overlap& overlap : overlaps_) {
     const Evidence& evidence = overlap.evidence;
     if (!overlap.passes_filters && evidence.end > 0) return Absence::kNotCalled;
-    derivation_.evidence.push_back({.site_key = evidence.site_key,
-                                    .end = std::min<int64_t>(evidence.end, 1),
-                                    .overlapping_alleles = evidence.overlapping_alleles});
+    if (evidence.uses_length) {
+      derivation_.evidence.push_back(evidence);
+    } else if (evidence.end > 0 || evidence.overlapping_alleles != 0) {
+      derivation_.evidence.push_back({.site_key = evidence.site_key,
+                                      .end = std::min<int64_t>(evidence.end, 1),
+                                      .overlapping_alleles = evidence.overlapping_alleles});
+    }
   }
   derivation_.rule = DerivationRule::kAssumedReference;
   derivation_.reference_calls = cursor.reference.calls;

@@ -121,6 +121,13 @@ class AbsenceResolver {
     bool shares_position = false;
     /// Whether one of its alleles and one of the row's may be two estimates of one event.
     bool may_be_same_event = false;
+    /// False for ALT=. and <*>.
+    bool has_alleles = false;
+    /// Whether it calls the row's repeat or copy number locus, and whether it does so in bases.
+    bool is_row_locus = false;
+    bool is_spelled_locus = false;
+    /// The get_allele_bit() of each allele whose carriers may carry one of the row's.
+    uint64_t ambiguous_alleles = 0;
   };
 
   void clear_row(const NormalizedAllele* split_allele);
@@ -131,6 +138,12 @@ class AbsenceResolver {
   void find_overlaps(uint32_t batch_index, bool includes_length_only = true);
   Overlap describe_overlap(uint32_t batch_index, uint32_t site_index);
   void compare_alleles(const Record& record, Overlap& overlap);
+  bool is_spelled_row_locus(const Record& record) const;
+  /// `record_alleles_` are those of `record`.
+  bool is_symbolic_row_locus(const Record& record) const;
+  /// Adds the parts of a compound allele of the row to Overlap::ambiguous_alleles, if the batch
+  /// lists all of them.
+  void flag_composing_alleles(uint32_t batch_index);
   /// Whether a structural record of the batch may start in the part of the row beyond its context.
   bool may_have_later_overlap(uint32_t batch_index) const;
   /// Whether a sample's blocks may cover the row's context, and records beyond it decide its call.
@@ -157,6 +170,8 @@ class AbsenceResolver {
   std::vector<int64_t> record_positions_;
   bool is_symbolic_ = false;
   bool is_block_ = false;
+  /// The span of a source for which Record::is_spelled_locus() holds.
+  std::optional<PositionRange> spelled_locus_;
 
   std::vector<NormalizedAllele> record_alleles_;
   std::vector<Overlap> overlaps_;

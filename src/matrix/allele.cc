@@ -25,8 +25,7 @@ std::string make_symbolic_key(const NormalizedAllele& allele) {
 
 AlleleKind get_allele_kind(std::string_view allele) {
   if (!allele.empty() && std::ranges::all_of(allele, is_base)) return AlleleKind::kSequence;
-  if (allele.empty() || allele == "." || allele == "<*>" || allele == "<NON_REF>" ||
-      allele == "<X>") {
+  if (allele.empty() || allele == "." || is_block_allele(allele) || allele == "<X>") {
     return AlleleKind::kUnspecified;
   }
   if (allele == "*") return AlleleKind::kOverlappingDeletion;

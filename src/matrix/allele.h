@@ -19,6 +19,10 @@ enum class AlleleKind : uint8_t {
 
 AlleleKind get_allele_kind(std::string_view allele);
 
+inline bool is_block_allele(std::string_view allele) {
+  return allele == "<*>" || allele == "<NON_REF>";
+}
+
 std::string convert_to_upper_case(std::string_view bases);
 
 /// Removes the bases that all `alleles` share, leaving at least one in each: first those at the

@@ -94,6 +94,10 @@ Result<FieldCells> mask_genotypes(const FieldCells& genotypes, const CellBlock& 
     const FieldCells depths = FIDELIS_TRY(find_cells("DP", fields.depth));
     flag_low_values(block_depths, depths, *fields.mask.min_depth, failures);
   }
+  return mask_samples(genotypes, failures, arena);
+}
+
+FieldCells mask_samples(const FieldCells& genotypes, ByteSpan failures, ScratchArena& arena) {
   uint8_t* const output = arena.allocate_bytes(failures.size() * genotypes.shape.get_cell_size());
   write_masked_genotypes(genotypes, failures, output);
   return FieldCells{genotypes.shape, output};

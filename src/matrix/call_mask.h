@@ -6,6 +6,10 @@
 
 namespace fidelis {
 
+/// Returns a copy of `genotypes` in `arena`, in which a sample with a nonzero element of `failures`
+/// is missing and keeps its ploidy.
+FieldCells mask_samples(const FieldCells& genotypes, ByteSpan failures, ScratchArena& arena);
+
 /// Returns `genotypes`, those of site `site_index` of `cells`, in which the calls that fail
 /// `fields.mask` are missing and keep their ploidy. The result may be in `arena`.
 /// Errors: kUnsupported for a value of Type String that is neither a number nor ".".

@@ -38,25 +38,19 @@ StoredCall read_call(const EvidenceCells& cells, size_t sample_index) {
   return call;
 }
 
-/// The result is not positive for a sample without a LEN.
-int64_t read_block_length(const EvidenceCells& cells, size_t sample_index) {
-  if (cells.lengths.shape.value_count == 0) return 0;
-  const TypedValue cell = cells.lengths.get_cell(sample_index);
-  return cell.is_integer() ? int64_t{cell.get_integer(0)} : find_max_block_length(cell);
+/// The result is not positive for a sample without a FORMAT/LEN block.
+int64_t get_sample_length(const Evidence& evidence, const EvidenceCells& cells,
+                          size_t sample_index) {
+  const int64_t length = read_block_length(cells.lengths, sample_index);
+  const bool is_ignored = length > 0 && evidence.ignores_carrier_lengths &&
+                          read_call(cells, sample_index).allele_bits > get_allele_bit(0);
+  return is_ignored ? 0 : length;
 }
 
 int64_t get_sample_end(const Evidence& evidence, const EvidenceCells& cells, size_t sample_index) {
-  const int64_t length = evidence.uses_length ? read_block_length(cells, sample_index) : 0;
+  const int64_t length =
+      evidence.uses_length ? get_sample_length(evidence, cells, sample_index) : 0;
   return length > 0 ? evidence.start + length : evidence.end;
-}
-
-DerivedCall derive_from_records(std::span<const EvidenceCells> cells, size_t sample_index) {
-  DerivedCall result;
-  for (size_t index = 0; index < cells.size(); ++index) {
-    const DerivedCall call = read_call(cells[index], sample_index).counts;
-    if (index == 0 || call.called_count < result.called_count) result = call;
-  }
-  return result;
 }
 
 DerivedCall derive_from_blocks(const Derivation& derivation, std::span<const EvidenceCells> cells,
@@ -76,7 +70,9 @@ DerivedCall derive_from_blocks(const Derivation& derivation, std::span<const Evi
   for (size_t index = derivation.record_count; index < cells.size(); ++index) {
     const Evidence& evidence = derivation.evidence[index];
     if (evidence.is_length_only &&
-        evidence.start + std::max<int64_t>(0, read_block_length(cells[index], sample_index)) <= 0) {
+        evidence.start +
+                std::max<int64_t>(0, get_sample_length(evidence, cells[index], sample_index)) <=
+            0) {
       continue;
     }
     const StoredCall call = read_call(cells[index], sample_index);
@@ -90,9 +86,31 @@ DerivedCall derive_from_blocks(const Derivation& derivation, std::span<const Evi
   return {ploidy, ploidy};
 }
 
-bool contradicts_reference(const Evidence& evidence, const StoredCall& call) {
+DerivedCall derive_from_records(const Derivation& derivation, std::span<const EvidenceCells> cells,
+                                const LengthCoverage& coverage, size_t sample_index) {
+  DerivedCall result{.called_count = UINT8_MAX};
+  bool has_call = false;
+  for (size_t index = 0; index < derivation.record_count; ++index) {
+    const Evidence& evidence = derivation.evidence[index];
+    const StoredCall call = read_call(cells[index], sample_index);
+    if ((call.allele_bits & evidence.overlapping_alleles) != 0) return {call.counts.ploidy, 0};
+    if (evidence.end <= 0) continue;
+    has_call |= call.allele_bits != 0;
+    if (call.counts.called_count < result.called_count) result = call.counts;
+  }
+  if (derivation.length_range && !has_call) {
+    const DerivedCall call = derive_from_blocks(derivation, cells, coverage, sample_index);
+    if (call.called_count > 0) return call;
+  }
+  return derivation.rule == DerivationRule::kUncalledSamples || result.ploidy == 0 ? DerivedCall()
+                                                                                   : result;
+}
+
+bool contradicts_reference(const Evidence& evidence, const EvidenceCells& cells,
+                           size_t sample_index) {
+  const StoredCall call = read_call(cells, sample_index);
   return (call.allele_bits & evidence.overlapping_alleles) != 0 ||
-         (evidence.end > 0 && !call.is_complete());
+         (!call.is_complete() && get_sample_end(evidence, cells, sample_index) > 0);
 }
 
 DerivedCall derive_call(const Derivation& derivation, std::span<const EvidenceCells> cells,
@@ -100,21 +118,11 @@ DerivedCall derive_call(const Derivation& derivation, std::span<const EvidenceCe
                         uint32_t first_sample_index) {
   if (derivation.rule == DerivationRule::kReferenceBlocks)
     return derive_from_blocks(derivation, cells, coverage, sample_index);
-  if (derivation.rule != DerivationRule::kAssumedReference) {
-    const std::span records = cells.first(derivation.record_count);
-    const auto has_call = [&](const EvidenceCells& record) {
-      return read_call(record, sample_index).allele_bits != 0;
-    };
-    if (derivation.length_range && std::ranges::none_of(records, has_call)) {
-      const DerivedCall call = derive_from_blocks(derivation, cells, coverage, sample_index);
-      if (call.called_count > 0) return call;
-    }
-    if (derivation.rule == DerivationRule::kUncalledSamples) return {};
-    return derive_from_records(records, sample_index);
-  }
+  if (derivation.rule != DerivationRule::kAssumedReference)
+    return derive_from_records(derivation, cells, coverage, sample_index);
   DerivedCall call = derivation.reference_calls->calls[first_sample_index + sample_index];
   for (size_t index = 0; index < cells.size(); ++index) {
-    if (contradicts_reference(derivation.evidence[index], read_call(cells[index], sample_index)))
+    if (contradicts_reference(derivation.evidence[index], cells[index], sample_index))
       call.called_count = 0;
   }
   return call;
@@ -208,7 +216,7 @@ void LengthCoverage::add_record(const Evidence& record, const EvidenceCells& cel
     ends[sample] = std::max(ends[sample], end);
   };
   for (size_t sample = 0; sample < sample_count; ++sample) {
-    const int64_t length = read_block_length(cells, sample);
+    const int64_t length = get_sample_length(record, cells, sample);
     if (length <= 0) continue;
     const int64_t end = std::min(record.end, record.start + length);
     const StoredCall call = read_call(cells, sample);

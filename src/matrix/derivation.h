@@ -55,6 +55,8 @@ struct Evidence {
   /// Whether the record reaches the row only by FORMAT/LEN. It then says nothing about a sample
   /// whose own LEN, counted from `start`, does not.
   bool is_length_only = false;
+  /// Whether FORMAT/LEN is a block only in the calls without an ALT allele.
+  bool ignores_carrier_lengths = false;
 
   auto operator<=>(const Evidence&) const = default;
 };
@@ -65,8 +67,8 @@ constexpr uint64_t get_allele_bit(size_t allele_index) {
 }
 
 enum class DerivationRule : uint8_t {
-  /// A sample is a non-carrier as far as it is called in all of the records. If it has a call in
-  /// none, kReferenceBlocks applies to it.
+  /// A sample without an overlapping allele is a non-carrier as far as it is called in all of the
+  /// records with a positive `end`. If it has a call in none, kReferenceBlocks applies to it.
   kOtherRecords,
   /// A sample is reference if its calls cover the row, and have no overlapping allele.
   kReferenceBlocks,
@@ -113,19 +115,20 @@ struct Derivation {
 struct EvidenceCells {
   FieldCells genotypes;
   FieldCells lengths;
-  /// Set if there is a mask. A masked carrier is still not known to be reference.
+  /// Set if a call may be masked. A masked carrier is still not known to be reference.
   FieldCells unmasked_genotypes;
 };
 
-/// Errors: those of read_genotypes().
+/// A call with a coverage depth of 0 is masked. Errors: those of read_genotypes().
 inline Result<EvidenceCells> read_evidence_cells(const CellBlock& cells, uint32_t site_index,
                                                  const CallFields& fields, ScratchArena& arena) {
   const FieldCells genotypes =
       FIDELIS_TRY(read_unmasked_genotypes(cells, site_index, fields, arena));
   const FieldCells masked =
-      FIDELIS_TRY(mask_genotypes(genotypes, cells, site_index, fields, arena));
+      mask_zero_depths(FIDELIS_TRY(mask_genotypes(genotypes, cells, site_index, fields, arena)),
+                       cells, site_index, fields, DepthScope::kAllCalls, arena);
   return EvidenceCells{masked, find_field_cells(cells, site_index, fields.block_length),
-                       fields.mask.has_minimum() ? genotypes : FieldCells()};
+                       masked.data != genotypes.data ? genotypes : FieldCells()};
 }
 
 /// The end of each sample's FORMAT/LEN blocks, accumulated over the rows of one batch.

@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "matrix/block_cells.h"
 #include "matrix/call_mask.h"
 #include "matrix/field_cells.h"
 #include "matrix/record_schema.h"
@@ -37,11 +38,14 @@ std::optional<std::vector<int32_t>> parse_genotype_text(std::string_view text);
 Result<FieldCells> read_unmasked_genotypes(const CellBlock& cells, uint32_t site_index,
                                            const CallFields& fields, ScratchArena& arena);
 
-/// As read_unmasked_genotypes(), after mask_genotypes().
+/// As read_unmasked_genotypes(), after the masks of `fields`.
 inline Result<FieldCells> read_genotypes(const CellBlock& cells, uint32_t site_index,
                                          const CallFields& fields, ScratchArena& arena) {
-  const FieldCells genotypes =
-      FIDELIS_TRY(read_unmasked_genotypes(cells, site_index, fields, arena));
+  FieldCells genotypes = FIDELIS_TRY(read_unmasked_genotypes(cells, site_index, fields, arena));
+  if (fields.masks_zero_depth_blocks) {
+    genotypes =
+        mask_zero_depths(genotypes, cells, site_index, fields, DepthScope::kLengthBlocks, arena);
+  }
   return mask_genotypes(genotypes, cells, site_index, fields, arena);
 }
 

@@ -32,6 +32,7 @@ BatchRules::BatchRules(const std::shared_ptr<const proto::Manifest>& manifest,
     : schema(make_record_schema(*manifest, options.mask)),
       sample_count(static_cast<uint32_t>(sample_indexes.size())),
       unlisted(options.unlisted ? options.unlisted : get_declaration(*manifest)),
+      has_fixed_sites(get_declaration(*manifest) == Unlisted::kMissing),
       has_one_sample(std::ranges::equal(manifest->sample_group_starts(), std::array{0U, 1U})),
       has_reference_blocks(manifest->has_reference_blocks()),
       may_have_reference_blocks(has_reference_blocks || schema.fields.block_length ||
@@ -55,6 +56,21 @@ bool BatchRules::is_reference_block(const Record& record) const {
                             record.sites.allele_counts[record.site_index] == 1 &&
                             !record.has_block_length();
   return !may_be_locus && record.is_reference_block();
+}
+
+void BatchRules::select_coverage_fields(RowForm row_form) {
+  CallFields& fields = schema.fields;
+  // A gVCF may have a record per base, without END. A joint call keeps the header of its gVCFs.
+  const auto has_line = [&](std::string_view prefix) {
+    return manifest_->header_text().find(prefix) != std::string::npos;
+  };
+  const bool is_gvcf = has_one_sample && (has_line("##ALT=<ID=NON_REF") || has_line("##ALT=<ID=*"));
+  if (!has_reference_blocks && !fields.block_length && !is_gvcf) return;
+  fields.coverage_min_depth = find_field_id(*manifest_, kMinDepthFieldName);
+  fields.coverage_depth = find_field_id(*manifest_, "DP");
+  // In the other forms the cells stay as ingested.
+  fields.masks_zero_depth_blocks = row_form == RowForm::kSplit && fields.block_length &&
+                                   (fields.coverage_min_depth || fields.coverage_depth);
 }
 
 bool BatchRules::may_have_structural_start(std::string_view contig, PositionRange range) const {

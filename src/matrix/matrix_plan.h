@@ -47,12 +47,18 @@ class BatchRules {
   /// shows that it has no block.
   bool is_reference_block(const Record& record) const;
 
+  /// Adds the coverage depth to `schema` if the batch describes its coverage. Call it for a query
+  /// that derives cells, once `has_reference_blocks` is final.
+  void select_coverage_fields(RowForm row_form);
+
   RecordSchema schema;
   uint32_t sample_count = 0;
   /// The query's value, or else the batch's; absent when neither has one.
   std::optional<Unlisted> unlisted;
   /// Set when `unlisted` is kReference.
   std::shared_ptr<const ReferenceAssumption> assumption;
+  /// Whether the batch was ingested with Unlisted::kMissing, whatever the query's value.
+  bool has_fixed_sites = false;
   /// Whether the batch was ingested with one sample, whose FORMAT/LEN is then the record's span.
   bool has_one_sample = false;
   bool has_reference_blocks = false;

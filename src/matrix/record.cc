@@ -64,6 +64,14 @@ bool Record::has_block_length() const {
          std::ranges::count(sites.get_format(site_index), *field_id, &RecordField::field_id) > 0;
 }
 
+bool Record::has_block_alleles() const {
+  ByteReader reader(sites.alleles.get_value(site_index));
+  for (uint32_t index = 0; index < sites.allele_counts[site_index]; ++index) {
+    if (is_block_allele(read_allele(reader))) return true;
+  }
+  return sites.allele_counts[site_index] == 1;
+}
+
 bool Record::is_reference_block() const {
   const uint16_t pair_count = sites.structural_info.pair_counts[site_index];
   if ((pair_count == 0 && !has_block_length()) || has_specified_allele(sites, site_index))
@@ -87,6 +95,11 @@ bool Record::is_coverage_block(std::span<const int32_t> locus_key_indexes) const
     }
   });
   return !is_locus;
+}
+
+bool Record::is_spelled_locus() const {
+  return schema.has_locus_keys && get_end() > get_position() + 1 &&
+         get_end() == get_reference_end() && has_variant_end();
 }
 
 void Record::normalize_alleles(std::vector<NormalizedAllele>& alleles) const {

@@ -28,12 +28,17 @@ struct Record {
 
   /// Whether it has FORMAT/LEN.
   bool has_block_length() const;
+  /// Whether ALT is "." or lists <*> or <NON_REF>, so that the FORMAT/LEN of any call is a block.
+  bool has_block_alleles() const;
   /// Whether it has END or FORMAT/LEN, and only unspecified ALT alleles. With ALT=. and SVTYPE or
   /// SVLEN, END is that of a structural variant whose allele was trimmed.
   bool is_reference_block() const;
   /// Whether it shows that its batch describes coverage by blocks. `locus_key_indexes` are the
   /// dictionary indexes of kLocusKeyNames, whose INFO pairs `sites` must have.
   bool is_coverage_block(std::span<const int32_t> locus_key_indexes) const;
+  /// Whether it has the form in which repeat callers spell a locus: END is the end of a REF of
+  /// several bases, and the batch defines one of kLocusKeyNames.
+  bool is_spelled_locus() const;
 
   /// Sets `alleles` to one element per ALT allele, the unspecified ones included.
   void normalize_alleles(std::vector<NormalizedAllele>& alleles) const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -30,6 +31,12 @@ struct CallFields {
   std::optional<FieldId> local_alternates;
   /// LEN.
   std::optional<FieldId> block_length;
+  /// MIN_DP and DP, where cells are derived from the batch's blocks. The first of them that a call
+  /// has is its coverage depth.
+  std::optional<FieldId> coverage_min_depth;
+  std::optional<FieldId> coverage_depth;
+  /// Makes a stored call missing if it starts a FORMAT/LEN block with a coverage depth of 0.
+  bool masks_zero_depth_blocks = false;
   /// GQ, DP and MIN_DP, as far as `mask` needs them.
   std::optional<FieldId> quality;
   std::optional<FieldId> depth;
@@ -40,10 +47,16 @@ struct CallFields {
 
   bool has_genotypes() const { return genotype || local_genotype; }
   /// Whether the calls may differ from a stored GT.
-  bool computes_genotypes() const { return local_genotype || mask.has_minimum(); }
+  bool computes_genotypes() const {
+    return local_genotype || mask.has_minimum() || masks_zero_depth_blocks;
+  }
   /// Ascending.
   std::vector<FieldId> list_field_ids() const;
 };
+
+/// Returns the fields that no query option selects. `find_field` takes the name of a FORMAT key.
+CallFields find_call_fields(
+    const std::function<std::optional<FieldId>(std::string_view)>& find_field);
 
 /// What the matrix needs to know of a batch's header.
 struct RecordSchema {
@@ -53,6 +66,8 @@ struct RecordSchema {
   SpanKeys span_keys;
   /// One dictionary index, or -1, per element of kRepeatKeyNames. Empty without any of them.
   std::vector<int32_t> repeat_key_indexes;
+  /// Whether the batch defines one of kLocusKeyNames.
+  bool has_locus_keys = false;
 
   /// Whether the identity of an allele may depend on the INFO keys of kAlleleKeyNames.
   bool has_allele_keys() const {

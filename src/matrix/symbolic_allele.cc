@@ -83,6 +83,12 @@ std::string format_repeats(const Record& record, size_t alternate_index) {
   return text;
 }
 
+/// Returns the result of format_repeats() in the qualifier, or "" if that has no count.
+std::string_view get_repeat_text(const NormalizedAllele& allele) {
+  const std::string_view text = allele.qualifier;
+  return text.ends_with("RB=") ? "" : text.substr(std::min(text.size(), text.find('(')));
+}
+
 bool is_tandem_repeat_text(std::string_view alternate) {
   return convert_to_upper_case(alternate).starts_with("<CNV:TR");
 }
@@ -130,6 +136,17 @@ bool has_partner_end(const Record& record) {
 
 bool is_tandem_repeat(const NormalizedAllele& allele) {
   return is_tandem_repeat_text(allele.alternate);
+}
+
+bool has_different_repeats(const NormalizedAllele& left, const NormalizedAllele& right) {
+  const std::string_view left_repeats = get_repeat_text(left);
+  const std::string_view right_repeats = get_repeat_text(right);
+  const auto list_keys = [](std::string_view repeats) {
+    const bool has_unit_bases = repeats[1] >= 'A';
+    return std::pair(has_unit_bases, repeats.find("RB=") != std::string_view::npos);
+  };
+  return !left_repeats.empty() && !right_repeats.empty() && left_repeats != right_repeats &&
+         list_keys(left_repeats) == list_keys(right_repeats);
 }
 
 std::pair<size_t, size_t> find_repeat_range(const Record& record, size_t alternate_index) {

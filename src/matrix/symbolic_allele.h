@@ -17,6 +17,8 @@ bool has_partner_end(const Record& record);
 
 /// Whether it is <CNV:TR>.
 bool is_tandem_repeat(const NormalizedAllele& allele);
+/// Whether two <CNV:TR> alleles describe their repeats by the same keys, and with other values.
+bool has_different_repeats(const NormalizedAllele& left, const NormalizedAllele& right);
 
 /// Returns the first and the end index of the elements of RUS, RUL, RUC and RB that describe one
 /// ALT allele. The record's schema has repeat keys.

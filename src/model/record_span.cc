@@ -238,7 +238,7 @@ void correct_spans(SiteBlock& sites, const SpanKeys& keys) {
 }
 
 bool needs_span_correction(const proto::Manifest& manifest) {
-  return manifest.profile_version() < kProfileVersion &&
+  return manifest.profile_version() < kExactProfileVersion &&
          (!find_key_type(manifest.info_keys(), "END").empty() ||
           !find_key_type(manifest.info_keys(), "SVLEN").empty());
 }
@@ -246,7 +246,7 @@ bool needs_span_correction(const proto::Manifest& manifest) {
 bool lacks_block_spans(const proto::Manifest& manifest) {
   const std::string_view type = find_key_type(manifest.format_keys(), "LEN");
   if (type == "Integer") return !manifest.has_complete_spans();
-  return !type.empty() && manifest.profile_version() < kProfileVersion;
+  return !type.empty() && manifest.profile_version() < kExactProfileVersion;
 }
 
 void round_max_ends(proto::SiteGroup& group) {

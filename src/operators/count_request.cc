@@ -8,10 +8,16 @@
 namespace fidelis {
 namespace {
 
-constexpr std::array kCallFieldMembers = {&CallFields::genotype,      &CallFields::local_genotype,
-                                          &CallFields::local_alleles, &CallFields::local_alternates,
-                                          &CallFields::block_length,  &CallFields::quality,
-                                          &CallFields::depth,         &CallFields::block_depth};
+constexpr std::array kCallFieldMembers = {&CallFields::genotype,
+                                          &CallFields::local_genotype,
+                                          &CallFields::local_alleles,
+                                          &CallFields::local_alternates,
+                                          &CallFields::block_length,
+                                          &CallFields::quality,
+                                          &CallFields::depth,
+                                          &CallFields::block_depth,
+                                          &CallFields::coverage_min_depth,
+                                          &CallFields::coverage_depth};
 /// Far beyond any contig, and far from an overflow.
 constexpr int64_t kMaxOffset = int64_t{1} << 48;
 
@@ -22,6 +28,7 @@ void encode_evidence(const Evidence& evidence, proto::Evidence& encoded) {
   encoded.set_uses_length(evidence.uses_length);
   encoded.set_overlapping_alleles(static_cast<int64_t>(evidence.overlapping_alleles));
   encoded.set_is_length_only(evidence.is_length_only);
+  encoded.set_ignores_carrier_lengths(evidence.ignores_carrier_lengths);
 }
 
 Evidence decode_evidence(const proto::Evidence& encoded) {
@@ -30,7 +37,8 @@ Evidence decode_evidence(const proto::Evidence& encoded) {
           encoded.end(),
           encoded.uses_length(),
           static_cast<uint64_t>(encoded.overlapping_alleles()),
-          encoded.is_length_only()};
+          encoded.is_length_only(),
+          encoded.ignores_carrier_lengths()};
 }
 
 }  // namespace
@@ -42,6 +50,7 @@ proto::CallFields encode_call_fields(const CallFields& fields) {
   }
   if (fields.mask.min_quality) encoded.set_min_quality(*fields.mask.min_quality);
   if (fields.mask.min_depth) encoded.set_min_depth(*fields.mask.min_depth);
+  encoded.set_masks_zero_depth_blocks(fields.masks_zero_depth_blocks);
   encoded.set_skips_unreadable_calls(fields.skips_unreadable_calls);
   return encoded;
 }
@@ -55,6 +64,7 @@ CallFields decode_call_fields(const proto::CallFields& encoded) {
   }
   if (encoded.has_min_quality()) fields.mask.min_quality = encoded.min_quality();
   if (encoded.has_min_depth()) fields.mask.min_depth = encoded.min_depth();
+  fields.masks_zero_depth_blocks = encoded.masks_zero_depth_blocks();
   fields.skips_unreadable_calls = encoded.skips_unreadable_calls();
   return fields;
 }

@@ -14,6 +14,7 @@ REAL_FILE_NAMES = [
 # REF and ALT of each class that bcftools tells apart, and None for no record.
 ALLELES = [None, "A .", "A C", "A G,C", "A G,<NON_REF>", "A AT", "AC A", "ACC A", "AC TT", "ACC TG"]
 ALLELES += ["AC A,TC", "AC *,ACC"]
+CONTAINED_ALLELES = {"AC TT": ["A T"], "ACC TG": ["A T", "A G", "AC TT", "AC A", "ACC A"]}
 
 
 def write_half(path, sample_names, output_path):
@@ -66,6 +67,6 @@ def test_every_combination_of_classes_groups_as_with_bcftools(cluster, tmp_path)
         run_program("bcftools", "index", path)
         cluster.ingest_batch(f"batch{index}", path)
     expected = add_derived_calls(
-        split_records(run_program("bcftools", "merge", *paths).stdout), paths
+        split_records(run_program("bcftools", "merge", *paths).stdout), paths, CONTAINED_ALLELES
     )
     assert cluster.view_records("--merge-alleles", "--no-info") == expected

@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
 from harness.cohort import read_bcftools_records, split_records
@@ -20,12 +20,22 @@ def make_non_carrier_call(cell: str) -> str:
     return "/".join(sorted(("." if allele == "." else "0" for allele in alleles), reverse=True))
 
 
-def add_derived_calls(merged_records: list[str], paths: Sequence[Path]) -> list[str]:
+def add_derived_calls(
+    merged_records: list[str],
+    paths: Sequence[Path],
+    contained_alleles: Mapping[str, Collection[str]] | None = None,
+) -> list[str]:
     """Completes the #CHROM line and the records of `bcftools merge PATHS`.
 
     Where a file has only records of other alleles at a row's position, its samples are non-carriers
-    as far as they are called in all of those.
+    as far as they are called in all of those. `contained_alleles` maps "REF ALT" of a record
+    whose samples are all carriers to the trimmed alleles for which they are missing instead.
     """
+
+    def list_contained_alleles(row: list[str]) -> set[tuple[int, str, str]]:
+        texts = (contained_alleles or {}).get(f"{row[3]} {row[4]}", ())
+        return {trim_allele(int(row[1]), *text.split()) for text in texts}
+
     stored_rows = defaultdict(list)
     sample_columns = []
     for path in paths:
@@ -43,7 +53,10 @@ def add_derived_calls(merged_records: list[str], paths: Sequence[Path]) -> list[
             if row[index] == filled_row[index]:
                 continue
             others = stored_rows[path, row[0], row[1]]
-            if any(list_alleles(row) & list_alleles(other) for other in others):
+            if any(
+                list_alleles(row) & (list_alleles(other) | list_contained_alleles(other))
+                for other in others
+            ):
                 others = []
             calls = [make_non_carrier_call(other[column]) for other in others]
             genotypes[index] = min(calls, key=lambda call: call.count("0"), default="")

@@ -122,8 +122,10 @@ class MaskedCohort:
         """Returns where the call comes from, and its bases."""
         batch = sample.partition("-")[0]
         alternates = self.alternates[position, batch]
-        if not alternates and batch != "blocks":
-            return ("assumed", "AA") if batch == "reference" else ("unlisted", "")
+        if batch == "missing" and alternate not in alternates:
+            return "unlisted", ""
+        if batch == "reference" and not alternates:
+            return "assumed", "AA"
         cell = self.cells[position, sample]
         if not alternates and cell.depth is None:
             cell = replace(cell, depth=BLOCK_DEPTH)

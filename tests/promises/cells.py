@@ -50,8 +50,16 @@ def remap_fields(fields: dict[str, str], row_indexes: list[int], row: MatrixRow)
     return fields
 
 
-def derive_non_carrier(records: list[Record], sample_index: int, query: Query) -> Cell:
+def has_zero_depth(record: Record, sample_index: int) -> bool:
+    return record.get_fields(sample_index).get("DP") == "0"
+
+
+def derive_non_carrier(
+    records: list[Record], sample_index: int, query: Query, *, has_blocks: bool
+) -> Cell:
     """Rule 2."""
+    if has_blocks and any(has_zero_depth(record, sample_index) for record in records):
+        return MISSING
     calls = [split_call(get_masked_fields(r, sample_index, query)["GT"]) for r in records]
     called_count = min(len(call) - call.count(".") for call in calls)
     call = "0" * called_count + "." * (len(calls[0]) - called_count)
@@ -78,7 +86,11 @@ def derive_from_blocks(
 ) -> Cell:
     """Rules 3 and 4."""
     covered_end = span.start - 1
-    called_records = [record for record in records if is_called_in(record, sample_index, query)]
+    called_records = [
+        record
+        for record in records
+        if is_called_in(record, sample_index, query) and not has_zero_depth(record, sample_index)
+    ]
     for record in called_records:
         if record.position <= covered_end + 1:
             covered_end = max(covered_end, record.end)
@@ -141,17 +153,19 @@ def list_absent_cells(row: MatrixRow, selected: SelectedBatch, query: Query) -> 
     if row.is_block:
         return [UNDEFINED] * len(indexes)
     records = selected.batch.find_records(row.span)
-    if variants := [r for r in records if r.position == row.span.start and not r.is_block]:
+    variants = [r for r in records if r.position == row.span.start and not r.is_block]
+    alleles = {normalize_allele(row.ref, alt) for alt in row.alts}
+    sources = [r for r in variants if any(normalize_allele(r.ref, a) in alleles for a in r.alts)]
+    if sources or (variants and selected.state.unlisted != "missing"):
         passing_variants = [record for record in variants if passes_filters(record, query)]
-        alleles = {normalize_allele(row.ref, alt) for alt in row.alts}
-        sources = [
-            r for r in variants if any(normalize_allele(r.ref, a) in alleles for a in r.alts)
-        ]
         if not passing_variants or any(record not in passing_variants for record in sources):
             return [MISSING] * len(indexes)
         if query.form == "stored":
             return [UNDEFINED] * len(indexes)
-        return [derive_non_carrier(passing_variants, index, query) for index in indexes]
+        return [
+            derive_non_carrier(passing_variants, index, query, has_blocks=selected.batch.has_blocks)
+            for index in indexes
+        ]
     if len(records) == 1 and records[0].is_block and covers_span(records[0], row.span):
         mask = query.min_gq, query.min_dp
         return derive_inside_block(records[0], row.span.contig, indexes, *mask)

@@ -220,8 +220,11 @@ Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
       open_matrix_scan(client, request, options.matrix, RowForm::kSplit,
                        needs_exact_counts(options) ? MatrixUse::kCalls : MatrixUse::kSites));
   for (size_t index = 0; index < scan.get_plan().batches.size(); ++index) {
+    CallFields fields = scan.get_plan().batches[index].schema.fields;
+    // A forced layout does not apply to them.
+    fields.coverage_min_depth = fields.coverage_depth = std::nullopt;
     FIDELIS_TRY(check_field_layout(request, *scan.get_snapshot().batches[index].manifest,
-                                   scan.get_plan().batches[index].schema.fields.list_field_ids()));
+                                   fields.list_field_ids()));
   }
   FIDELIS_TRY(check_memory_limit(*scan.matrix_.scan, request.memory_limit_bytes,
                                  get_sample_memory(options)));
@@ -234,8 +237,11 @@ Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
 Result<CountStats> CountScan::run_scan(const AlleleConsumer& consume,
                                        const ProgressCallback& progress) {
   const std::unique_ptr<Scan>& scan = matrix_.scan;
-  NodeCounter counter(*client_, request_, get_snapshot(), options_.lists_carriers,
-                      needs_exact_counts(options_) ? options_.matrix.mask : CallMask(), groups_);
+  NodeCounter counter(*client_, request_, get_snapshot(), options_.lists_carriers, groups_);
+  if (needs_exact_counts(options_)) {
+    for (size_t index = 0; const BatchRules& rules : get_plan().batches)
+      counter.set_call_fields(index++, rules.schema.fields);
+  }
   CountPipeline pipeline(matrix_, groups_, counter, options_, request_.memory_limit_bytes, consume);
   const ScopedCancellation cancellation(stop_token_, [&] { counter.finish_counting(); });
   const auto split_block = [&](RowBlock& block) -> Result<BlockAlleles> {

@@ -71,7 +71,7 @@ struct NodeCounter::PendingCalls {
 };
 
 NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
-                         const ScanSnapshot& snapshot, bool lists_carriers, const CallMask& mask,
+                         const ScanSnapshot& snapshot, bool lists_carriers,
                          const CountedGroups& groups)
     : lists_carriers_(lists_carriers),
       max_pending_bytes_(
@@ -79,7 +79,7 @@ NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
       thread_pool_(*scan_client.get_resources().options.thread_pool),
       executor_(scan_client.get_resources(), request, snapshot) {
   for (const ScanBatch& batch : snapshot.batches) {
-    CallFields fields = make_record_schema(*batch.manifest, mask).fields;
+    CallFields fields = make_record_schema(*batch.manifest).fields;
     // A query that needs them was refused when its scan was opened.
     omit_unavailable_local_fields(request, *batch.manifest, fields);
     batches_.push_back({fields, fields.list_field_ids(), list_tile_samples(batch)});
@@ -93,6 +93,11 @@ NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
     }
   }
   if (request.traffic_class == proto::TRAFFIC_CLASS_MAINTENANCE) skip_unreadable_calls();
+}
+
+void NodeCounter::set_call_fields(size_t batch_index, const CallFields& fields) {
+  batches_[batch_index].fields = fields;
+  batches_[batch_index].field_ids = fields.list_field_ids();
 }
 
 void NodeCounter::skip_unreadable_calls() {

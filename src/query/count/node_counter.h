@@ -17,7 +17,7 @@ class NodeCounter {
   /// `snapshot` is that of `request`, and lists the tile slots.
   /// The first three arguments must outlive the counter.
   NodeCounter(ScanClient& scan_client, const ScanRequest& request, const ScanSnapshot& snapshot,
-              bool lists_carriers, const CallMask& mask = {}, const CountedGroups& groups = {});
+              bool lists_carriers, const CountedGroups& groups = {});
 
   /// Returns the most rows that one count_batches() may have derivations for.
   uint64_t get_max_row_count() const { return tally_limit_.get_max_row_count(); }
@@ -28,6 +28,8 @@ class NodeCounter {
   /// Call it after the last count_batches().
   CountStats finish_counting();
 
+  /// Replaces the unmasked fields of the batch's header. Call it before counting.
+  void set_call_fields(size_t batch_index, const CallFields& fields);
   /// For the recount after a withdrawal, which no stored value may block. Call it before counting.
   void skip_unreadable_calls();
 

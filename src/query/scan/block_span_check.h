@@ -10,4 +10,10 @@ namespace fidelis {
 Status check_block_spans(ScanClient& client, const ScanRequest& request,
                          const ScanSnapshot& snapshot);
 
+/// For a query that derives cells in `request.regions`. Reads the sites of a batch whose stored
+/// spans may lack FORMAT/LEN, and where a record has that field, the calls too.
+/// Errors: kFailedPrecondition if a block reaches the regions beyond its record's span; those of
+/// open_dependent_scan().
+Status check_length_spans(ScanClient& client, const ScanRequest& request, const ScanBatch& batch);
+
 }  // namespace fidelis

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "query/scan/block_span_check.h"
 #include "query/scan/local_genotype_layout.h"
 #include "query/scan/profile_correction.h"
 #include "query/scan/region_context.h"
@@ -132,8 +133,12 @@ class MatrixScanOpener {
     }
     FIDELIS_TRY(omit_unused_local_fields(use == MatrixUse::kCalls || request_.lists_tile_slots));
     FIDELIS_TRY(omit_unused_locus_fields());
+    if (request_.layout) FIDELIS_TRY(check_layouts());
+    if (use == MatrixUse::kCalls && derives_cells()) {
+      FIDELIS_TRY(correct_profiles());
+      for (BatchRules& rules : plan_->batches) rules.select_coverage_fields(plan_->row_form);
+    }
     FIDELIS_TRY(extend_scan());
-    if (use == MatrixUse::kCalls && derives_cells()) FIDELIS_TRY(correct_profiles());
     if (plan_->has_context) scan_->include_context();
     if (row_form == RowForm::kSplit) scan_->expect_split_rows();
     scan_->add_preceding_reads(context_.stats, start_time_);
@@ -221,7 +226,8 @@ class MatrixScanOpener {
     return {};
   }
 
-  Status extend_scan() {
+  /// By batch.
+  std::vector<std::vector<FieldId>> list_scanned_fields() const {
     const std::vector<ScanBatch>& batches = scan_->get_snapshot().batches;
     std::vector<std::vector<FieldId>> field_ids;
     for (size_t index = 0; index < batches.size(); ++index) {
@@ -230,8 +236,21 @@ class MatrixScanOpener {
                              plan_->row_form == RowForm::kSplit
                                  ? list_local_allele_fields(batches[index], scan_->get_snapshot())
                                  : std::vector<FieldId>()));
-      FIDELIS_TRY(check_field_layout(request_, *batches[index].manifest, field_ids.back()));
     }
+    return field_ids;
+  }
+
+  /// A forced layout does not apply to the coverage depth, which is selected afterwards.
+  Status check_layouts() const {
+    auto batch = scan_->get_snapshot().batches.begin();
+    for (const std::vector<FieldId>& field_ids : list_scanned_fields())
+      FIDELIS_TRY(check_field_layout(request_, *(batch++)->manifest, field_ids));
+    return {};
+  }
+
+  Status extend_scan() {
+    const std::vector<ScanBatch>& batches = scan_->get_snapshot().batches;
+    std::vector<std::vector<FieldId>> field_ids = list_scanned_fields();
     if (!has_changed_request_ && !has_context_ranges() &&
         std::ranges::equal(batches, field_ids, {}, &ScanBatch::field_ids)) {
       return {};
@@ -246,6 +265,11 @@ class MatrixScanOpener {
 
   Status correct_profiles() {
     const std::vector<ScanBatch>& batches = scan_->get_snapshot().batches;
+    if (has_block_lengths(*plan_)) {
+      const ScanRequest request = make_extended_request();
+      for (const ScanBatch& batch : batches)
+        FIDELIS_TRY(check_length_spans(client_, request, batch));
+    }
     for (size_t index = 0; batches.size() > 1 && index < batches.size(); ++index)
       FIDELIS_TRY(correct_batch_profile(client_, request_, batches[index], plan_->batches[index]));
     return find_structural_starts(client_, request_, context_.long_spans, scan_->get_snapshot(),

@@ -229,7 +229,7 @@ Status find_structural_starts(ScanClient& client, const ScanRequest& request,
   std::vector<uint64_t> attempt_ids;
   for (size_t index = 0; index < snapshot.batches.size(); ++index) {
     const proto::Manifest& manifest = *snapshot.batches[index].manifest;
-    if (manifest.profile_version() >= kProfileVersion) continue;
+    if (manifest.profile_version() >= kExactProfileVersion) continue;
     site_request.batch_names.push_back(manifest.batch_name());
     attempt_ids.push_back(manifest.attempt_id());
     rules_by_name[manifest.batch_name()] = &plan.batches[index];
@@ -285,7 +285,7 @@ proto::MeasuredPloidies collect_measured_ploidies(const AutosomalZones& zones) {
 
 Status correct_batch_profile(ScanClient& client, const ScanRequest& request, const ScanBatch& batch,
                              BatchRules& rules) {
-  if (batch.manifest->profile_version() >= kProfileVersion) return {};
+  if (batch.manifest->profile_version() >= kExactProfileVersion) return {};
   const ProfileCorrector corrector(client, request, batch);
   // The flag decides what a batch's variant records and the gaps between its blocks cover.
   const bool lacks_flag = !has_batch_profile(*batch.manifest) && rules.may_have_reference_blocks;

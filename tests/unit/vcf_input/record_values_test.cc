@@ -114,7 +114,8 @@ TEST_F(InputTest, SpanFollowsEndSvlenAndLen) {
       {"G,<NON_REF> . . END=105 GT:LEN 0:3 0:30", 129},
       {"<DEL>,<*> . . SVLEN=50,. GT:LEN 1:. 0:5", 150},
       {"<DEL>,<*> . . SVLEN=50,. GT:LEN 1:. 0:80", 179},
-      {"G . . . GT:LEN 0:30 0:30", 100}};
+      {"G . . . GT:LEN 0:30 1:80", 129},
+      {"G . . . GT:LEN 0/1:30 1:30", 100}};
   for (const auto& [columns, end] : kCases) {
     EXPECT_EQ(read_batch({make_vcf(columns, "4.5")})->blocks[0]->sites.get_end(0), end) << columns;
   }

@@ -5,6 +5,8 @@
 #include "codec/typed_value.h"
 #include "formats/vcf/genotype_phase.h"
 #include "formats/vcf/input/record_checks.h"
+#include "matrix/allele.h"
+#include "matrix/block_cells.h"
 #include "model/locus_keys.h"
 #include "model/record_span.h"
 
@@ -70,6 +72,7 @@ class BlockBuilder {
       append_digest(site);
       block_.sites.reference_lengths[site] = measure_span(block_.sites, site, block_.span_keys);
     }
+    if (!variant_length_sites_.empty()) add_reference_lengths();
     for (const auto [site, length] : block_lengths_) {
       uint32_t& span = block_.sites.reference_lengths[site];
       span = std::max<int64_t>(span, length);
@@ -81,6 +84,18 @@ class BlockBuilder {
   static void resize_column(FieldColumn& column, size_t site_count) {
     column.shapes.resize(site_count);
     column.rows.resize(site_count);
+  }
+
+  void add_reference_lengths() {
+    const CallFields fields =
+        find_call_fields([&](std::string_view name) -> std::optional<FieldId> {
+          const auto& keys = source_.dictionary.format_keys;
+          const auto key = std::ranges::find(keys, name, &HeaderKey::name);
+          if (key == keys.end()) return std::nullopt;
+          return static_cast<FieldId>(key - keys.begin());
+        });
+    for (const uint32_t site : variant_length_sites_)
+      block_lengths_.emplace_back(site, find_max_reference_length(block_.cells, site, fields));
   }
 
   Status append_site(const BcfSiteHeader& header, ByteReader& reader) {
@@ -103,7 +118,7 @@ class BlockBuilder {
       const ByteSpan allele = FIDELIS_TRY(read_string(reader, "allele"));
       const std::string_view text = view_as_text(allele);
       FIDELIS_TRY(check_allele(text, index));
-      allows_block_length_ = allows_block_length_ || text == "<*>" || text == "<NON_REF>";
+      allows_block_length_ = allows_block_length_ || is_block_allele(text);
       append_typed_string(sites.alleles.bytes, allele);
       if (index > 0) continue;
       // Old writers store an invalid length when END is before POS.
@@ -216,7 +231,11 @@ class BlockBuilder {
     if (key.name == "GT") return convert_genotypes(key, shape, row);
     const TypedValue values{shape, row};
     FIDELIS_TRY(check_key_values(NameKind::kFormat, key, values));
-    if (key.name != "LEN" || !allows_block_length_) return {};
+    if (key.name != "LEN") return {};
+    if (!allows_block_length_) {
+      variant_length_sites_.push_back(block_.cells.site_count - 1);
+      return {};
+    }
     block_lengths_.emplace_back(block_.cells.site_count - 1, find_max_block_length(values));
     return values.is_integer() ? Status() : check_block_lengths(values);
   }
@@ -283,6 +302,8 @@ class BlockBuilder {
   bool allows_block_length_ = false;
   /// The site index and the greatest FORMAT/LEN of each such record.
   std::vector<std::pair<uint32_t, uint32_t>> block_lengths_;
+  /// The other records with FORMAT/LEN, in which a carrier's value is no block.
+  std::vector<uint32_t> variant_length_sites_;
   // Reused between records.
   RecordFormat format_;
   std::vector<int32_t> filter_indexes_;

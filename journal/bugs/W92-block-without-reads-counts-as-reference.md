@@ -1,0 +1,18 @@
+# W92: A block without reads counts as reference
+
+Status: fixed.
+
+- **Found by** a model that ingested 50 GATK exome gVCFs, one per batch.
+- **Symptom.** GATK writes uncovered blocks as `0/0` with DP=0. AF was off by 2× or more for 394 of 557 alleles.
+- **Cause.** Rule 3 read only GT and LEN.
+- **Fix.** `read_evidence_cells()` masks a call whose MIN_DP, else DP, is 0, so the nodes and the client share the rule. It
+  covers all evidence of a batch with blocks, because gVCF writers also emit single bases without END. In split rows, a
+  stored call that starts a LEN block without reads is missing too. Nothing stored changes.
+- **Options.** A default of `--min-dp 1` would also mask carriers and blocks without a depth. Reading DP for every batch
+  that defines END or `<NON_REF>` would slow the GT scans of joint calls, which keep their gVCFs' header. The first version
+  refused `--layout position` for a batch with `--position-fields GT`, which the release serves, so the depth is exempt
+  from a forced layout.
+- **Limit.** A gVCF with one record per base and no END has no block. It is recognized by its header only if it has one sample.
+- **Test.** `test_block_without_reads_gives_missing_cells` and the next two in `tests/cluster/test_derived_calls.py`, seen to
+  fail without the fix.
+- **Changed tests.** The model in `tests/promises/cells.py` has the new rule.

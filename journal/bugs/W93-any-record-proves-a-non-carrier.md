@@ -1,0 +1,19 @@
+# W93: Any record at a position proves a non-carrier
+
+Status: fixed.
+
+- **Found by** a model that tested queries.
+- **Symptom.** An array's samples were `0/0` for an insertion at the position of a SNP probe. A homozygote for `AC>GT` was `0/0`
+  for `A>G`.
+- **Cause.** Rule 2 looked only at the position, and at whether the sample is called.
+- **Fix.** The variant records of a batch that was ingested with `--unlisted missing` do not serve rule 2. A carrier of an MNP
+  or complex allele that may contain the row's is missing, also if that record starts earlier or is filtered. So is a
+  carrier of a part of the row's allele, if the batch lists all parts in separate records.
+- **Options.** Making every carrier of an overlapping allele missing would lower AN at each multiallelic site. Giving the
+  carrier a derived ALT call needs the phase and an alignment, and `calls` lists only stored cells.
+- **Decisions.** A change of length leaves the alignment open, so such an allele may contain any substitution whose bases its ALT
+  has. A repeat or copy number locus serves rule 2 in a fixed site list too: its caller measures the count. Records that
+  `--merge-alleles` joins keep their stored calls, as in bcftools.
+- **Test.** `test_fixed_site_list_excludes_only_its_own_alleles` and the next two in `tests/cluster/test_derived_calls.py`, seen
+  to fail without the fix.
+- **Changed tests.** The models in `masked_cohort.py`, `expected_merge.py` and `tests/promises/cells.py` have the new rules.

@@ -1,0 +1,17 @@
+# W95: FORMAT/LEN is ignored in a variant record without `<*>`
+
+Status: fixed.
+
+- **Found by** a model that ingested Hail's `vds.export_vcf`.
+- **Symptom.** A sample whose block starts at another sample's variant was missing in the rest of that block, with a defined AF.
+- **Cause.** Neither the stored span nor the derivation used LEN in such a record.
+- **Fix.** Both use the LEN of the calls without an ALT allele. New batches have profile version 2. For an earlier batch that
+  defines LEN, `check_length_spans()` reads those records from the start of the contig, and refuses the query if a block
+  reaches its regions beyond the stored span. That also covers a `count` of one whole batch of 0.1.0, which had no check.
+- **Options.** Counting a carrier's LEN would extend records whose LEN means something else, such as an insertion's length.
+  Refusing by the site columns alone would refuse every batch that has LEN in all its FORMAT columns. Correcting the spans
+  while reading needs the tiles before the site search.
+- **Limit.** A withdrawal shortens a span to the greatest remaining LEN of any call. Where a remaining carrier has a greater LEN
+  than the withdrawn reference call in the same record, the span keeps the withdrawn value.
+- **Test.** The last two in `tests/cluster/test_derived_calls.py`, seen to fail without the fix.
+- **Changed tests.** `SpanFollowsEndSvlenAndLen` expected the span of REF for such a record.

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+
+#include "matrix/allele.h"
+
+/// What a call of one allele says about a different allele that overlaps it.
+namespace fidelis {
+
+/// Whether the alleles may be two estimates, or two spellings, of one event.
+bool may_be_same_event(const NormalizedAllele& left, const NormalizedAllele& right);
+
+/// Whether a carrier has every base of the span: <DUP>, <INV>, and <CNn> with n of at least 2.
+bool keeps_reference_bases(const NormalizedAllele& allele);
+
+/// Whether it is a symbolic allele that states a copy number or a repeat count.
+bool is_locus_allele(const NormalizedAllele& allele);
+/// Whether both are such alleles with the same span.
+bool is_same_locus(const NormalizedAllele& left, const NormalizedAllele& right);
+
+/// Whether `whole` is an MNP or a complex allele of which `part` may be one change.
+bool may_contain_allele(const NormalizedAllele& whole, const NormalizedAllele& part);
+/// Whether one haplotype with several of `alleles` may have all changes of `whole`.
+bool may_compose_allele(const NormalizedAllele& whole, std::span<const NormalizedAllele> alleles);
+/// Whether it is a sequence, and neither a SNP nor a pure insertion or deletion.
+bool is_compound_allele(const NormalizedAllele& allele);
+
+}  // namespace fidelis

@@ -1,0 +1,198 @@
+"""A sample is reference in another batch's row exactly where its own batch shows that."""
+
+import pytest
+
+from harness import REPOSITORY_DIRECTORY, Cluster
+from harness.literal_batches import COMMON_KEYS
+from harness.stored_deployment import lock_fixed_ports, restore_deployment
+
+DEPTH_KEYS = [*COMMON_KEYS, "FORMAT DP 1 Integer", "FORMAT MIN_DP 1 Integer"]
+LENGTH_KEYS = [*DEPTH_KEYS, "FORMAT LEN 1 Integer"]
+REPEAT_KEYS = [*COMMON_KEYS, "INFO RU 1 String", "INFO RUS . String", "INFO RUC . Float"]
+REFERENCE = "--unlisted=reference"
+MISSING = "--unlisted=missing"
+
+
+def get_calls(batches, allele, *options):
+    """Returns the GT cells of the split row "POS ALT", on which both layouts and `count` agree."""
+    results = set()
+    for layout in ("--layout=auto", "--layout=sample"):
+        for regions in ([], [f"-rchr1:{allele.split()[0]}"]):
+            arguments = [layout, *regions, *options]
+            row, counts = (
+                next(row for row in rows if row.startswith(f"{allele} ")).split()[2:]
+                for rows in (
+                    batches.view_cells("--split-alleles", "--fields=GT", *arguments),
+                    batches.count_alleles(*arguments),
+                )
+            )
+            calls = " ".join(row)
+            assert counts[:2] == [str(calls.count("1")), str(sum(map(str.isdigit, calls)))]
+            results.add(calls)
+    (calls,) = results
+    return calls
+
+
+@pytest.mark.parametrize(
+    ("value_type", "options"),
+    [("Integer", [REFERENCE]), ("Float", ["--position-fields=GT"]), ("String", [MISSING])],
+)
+def test_block_without_reads_gives_missing_cells(batches, value_type, options):
+    batches.add_batch(["15 A G . . GT 0/1", "19 AC A . . GT 0/1", "30 A G . . GT 0/1"])
+    records = [
+        "10 C <NON_REF> . END=19 GT:DP:MIN_DP 0/0:0:0 0/0:9:0 0/0:0:. 0/0:.:. 0/0:1:1",
+        "20 C <*> . END=29 GT:DP 0/0:5 0/0:5 0/0:5 0/0:5 0/0:0",
+        "30 A . . . GT:DP 0/0:0 0/0:5 0/0:5 0/0:5 0/0:5",
+    ]
+    keys = [*COMMON_KEYS, f"FORMAT DP 1 {value_type}", f"FORMAT MIN_DP 1 {value_type}"]
+    batches.add_batch(records, "--samples-per-tile=2", *options, keys=keys)
+    batches.cluster.wait_for_chunks()
+    assert get_calls(batches, "15 G") == "0/1 ./. ./. ./. 0/0 0/0"
+    assert get_calls(batches, "19 A") == "0/1 ./. ./. ./. 0/0 ./."
+    assert get_calls(batches, "30 G") == "0/1 ./. 0/0 0/0 0/0 0/0"
+    assert batches.view_cells("--fields=GT")[:2] == [
+        "10 <NON_REF> ./. 0/0 0/0 0/0 0/0 0/0",
+        "15 G 0/1 ./. ./. ./. 0/0 0/0",
+    ]
+    carrier, name = batches.names
+    assert get_calls(batches, "15 G", f"-s{carrier}-0,{name}-1,{name}-4") == "0/1 ./. 0/0"
+    batches.cluster.run_command("withdraw", "--yes", f"{name}-0")
+    assert get_calls(batches, "15 G") == "0/1 ./. ./. 0/0 0/0"
+
+
+def test_gvcf_with_a_record_per_base_gives_missing_cells_without_reads(batches, tmp_path):
+    path = batches.add_batch(["10 A G . . GT 0/1", "11 A G . . GT 0/1"], keys=DEPTH_KEYS)
+    header = path.read_text().split("#CHROM")[0] + '##ALT=<ID=NON_REF,Description="">\n'
+    lines = [
+        "#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT per-base",
+        "chr1 10 . A <NON_REF> . . . GT:DP 0/0:0",
+        "chr1 11 . A <NON_REF> . . . GT:DP 0/0:1\n",
+    ]
+    (tmp_path / "per-base.vcf").write_text(header + "\n".join(lines).replace(" ", "\t"))
+    batches.cluster.ingest_batch("per-base", tmp_path / "per-base.vcf")
+    batches.names.append("per-base")
+    assert get_calls(batches, "10 G") == "0/1 ./."
+    assert get_calls(batches, "11 G") == "0/1 0/0"
+
+
+def test_length_block_without_reads_is_missing_in_its_own_batch(batches):
+    records = [
+        "10 A G,<*> . . GT:DP:LEN 0/1:0 0/0:0:50 0/0:3:50 0/0:0",
+        "20 A G . . GT:DP 0/1:9 . . 0/0:0",
+    ]
+    batches.add_batch(records, keys=LENGTH_KEYS)
+    assert get_calls(batches, "10 G") == "0/1 ./. 0/0 0/0"
+    assert get_calls(batches, "20 G") == "0/1 . 0/0 0/0"
+    assert batches.view_cells("--fields=GT")[0] == "10 G,<*> 0/1 0/0 0/0 0/0"
+
+
+def test_fixed_site_list_excludes_only_its_own_alleles(batches):
+    sites = ["10 G GTT", "20 G T", "30 G T"]
+    batches.add_batch([f"{site} . . GT 0/1" for site in sites], REFERENCE)
+    records = ["10 G C . . GT 0/1 0/0", "20 G C . . GT 0/1 0/0", "30 G . . . GT 0/0 ./."]
+    batches.add_batch(records, MISSING)
+    assert get_calls(batches, "10 GTT") == get_calls(batches, "20 T") == "0/1 ./. ./."
+    assert "10 GTT 1 2 0.5 0 2 0 0" in batches.count_alleles()
+    assert get_calls(batches, "30 T") == "0/1 0/0 ./."
+    assert get_calls(batches, "10 GTT", REFERENCE) == "0/1 ./. 0/0"
+    assert get_calls(batches, "10 C", MISSING) == "0/0 0/1 0/0"
+
+
+@pytest.mark.parametrize(
+    ("site", "other_sites", "expected"),
+    [
+        ("100 A G", ["100 AC GT"], "./."),
+        ("100 A T", ["100 AC GT"], "0/0"),
+        ("100 A G", ["100 ACG GT"], "./."),
+        ("100 AC A", ["100 ACG GT"], "./."),
+        ("100 AC GT", ["100 ACG GTA"], "./."),
+        ("100 AC GT", ["100 A G", "101 C T"], "./."),
+        ("100 AC GT", ["100 A G", "101 C A"], "0/0"),
+        ("100 A AT", ["100 A ATT"], "0/0"),
+        ("100 A G", ["100 ACG A"], "0/0"),
+    ],
+)
+def test_carrier_of_a_containing_allele_is_not_reference(batches, site, other_sites, expected):
+    batches.add_batch([f"{site} . . GT 0/1"], REFERENCE)
+    batches.add_batch([f"{other} . . GT 1/1 0/0" for other in other_sites], REFERENCE)
+    assert get_calls(batches, f"100 {site.split()[2]}") == f"0/1 {expected} 0/0"
+
+
+def test_containing_allele_may_start_earlier_and_be_filtered(batches):
+    batches.add_batch(["101 C T PASS . GT 0/1"])
+    batches.add_batch(["100 AC GT LowQual . GT 0/1 ./. 0/0", "101 C A PASS . GT 0/0 0/0 0/1"])
+    for options in ([], ["-fPASS"]):
+        assert get_calls(batches, "101 T", *options) == "0/1 ./. 0/0 0/0"
+
+
+def test_only_alleles_that_may_remove_bases_stop_the_assumption(batches):
+    batches.add_batch(["500 A G . . GT 0/1", "600 A <DEL> . END=700 GT 0/1"], REFERENCE)
+    alleles = "<DUP>,<dup:TANDEM>,<INV>,<CN2>,<CN10>,<CN0>,<CN1>,<CNV>,<DEL>"
+    calls = " ".join(f"0/{index}" for index in range(1, 10))
+    batches.add_batch([f"100 A {alleles} . END=900 GT {calls}"], REFERENCE)
+    for allele in ("500 G", "600 <DEL>"):
+        assert get_calls(batches, allele) == "0/1" + " 0/0" * 5 + " ./." * 4
+
+
+@pytest.mark.parametrize(
+    ("site", "other_site", "expected"),
+    [
+        ("<STR22> . END=157;RU=CAG", "<STR20> . END=157;RU=CAG", "0/0"),
+        ("<CN0> . END=900", "<CN3> . END=900", "0/0"),
+        ("<CN2> . END=900", "<CN3> . END=900", "0/0"),
+        ("<DUP> . END=900", "<DEL> . END=900", "0/0"),
+        ("<CNV:TR> . SVLEN=30;RUS=CAG;RUC=9", "<CNV:TR> . SVLEN=30;RUS=CAG;RUC=12", "0/0"),
+        ("<CNV:TR> . SVLEN=30;RUS=CAG;RUC=9", "<CNV:TR> . SVLEN=30", "./."),
+        ("<CN0> . END=900", "<DEL> . END=900", "./."),
+        ("<DUP> . END=900", "<CNV> . END=900", "./."),
+        ("<DUP> . END=200", "<DUP> . END=210", "./."),
+    ],
+)
+def test_call_at_a_locus_excludes_its_other_alleles(batches, site, other_site, expected):
+    batches.add_batch([f"100 A {site} GT 0/1"], REFERENCE, keys=REPEAT_KEYS)
+    records = [f"100 A {other_site} GT 1/1 0/0 ./.", "800 A <INS> . . GT 0/1 0/0 0/0"]
+    batches.add_batch(records, REFERENCE, keys=REPEAT_KEYS)
+    assert get_calls(batches, f"100 {site.split()[0]}") == f"0/1 {expected} 0/0 ./."
+
+
+@pytest.mark.parametrize("declaration", [REFERENCE, MISSING])
+def test_call_at_a_long_spelled_repeat_excludes_its_other_alleles(batches, declaration):
+    for unit_count in (0, 10):
+        record = f"100 T{'CAG' * 100} T{'CAG' * unit_count} . END=400;RU=CAG GT 1/1"
+        batches.add_batch([record], declaration, keys=REPEAT_KEYS)
+    assert get_calls(batches, "100 T") == "1/1 0/0"
+
+
+@pytest.mark.parametrize("field", ["GT", "LGT"])
+def test_length_of_a_reference_call_in_a_variant_record_is_its_block(batches, field):
+    records = [
+        f"100 T G . . {field}:LEN:LAA 0/1:50:1 0/0:50 0/0:10 ./.:50",
+        f"110 T G . . {field}:LEN:LAA ./. ./. 0/1:.:1 ./.",
+    ]
+    batches.add_batch(records, keys=[*LENGTH_KEYS, "FORMAT LGT 1 String", "FORMAT LAA . Integer"])
+    assert get_calls(batches, "110 G") == "./. 0/0 0/1 ./."
+    batches.add_batch(["149 A G . . GT 0/1", "150 A G . . GT 0/1"], REFERENCE)
+    assert get_calls(batches, "149 G") == "./. 0/0 ./. ./. 0/1"
+    assert get_calls(batches, "149 G", REFERENCE) == "0/0 0/0 0/0 ./. 0/1"
+    assert get_calls(batches, "150 G") == "./. ./. ./. ./. 0/1"
+
+
+def test_stored_batch_without_the_spans_of_its_variant_records_is_refused(tmp_path):
+    restore_deployment(REPOSITORY_DIRECTORY / "tests/fixtures/format-3/blocks.tar.xz", tmp_path)
+    with lock_fixed_ports(), Cluster(tmp_path, machine_count=7) as cluster:
+
+        def list_allele_numbers(*options):
+            lines = cluster.run_command("count", "-H", *options).stdout.splitlines()
+            return [int(line.split()[5]) for line in lines]
+
+        for command in (["count"], ["count", "-rchr1:110"], ["view", "--split-alleles"]):
+            with pytest.raises(RuntimeError, match=r'"lengths" .* chr1:100, .* ingest it again'):
+                cluster.run_command(*command, "--batch=lengths")
+        assert list_allele_numbers("--batch=lengths", "-rchr1:100,chr1:150") == [4, 4]
+        assert list_allele_numbers("--batch=complete_lengths") == [4, 4]
+        assert list_allele_numbers("--batch=complete_lengths,depths") == [6, 6]
+
+        cluster.run_command("view", "--batch=lengths", "-o", tmp_path / "lengths.bcf")
+        cluster.run_command("withdraw", "--yes", "--batch=lengths")
+        cluster.ingest_batch("lengths", tmp_path / "lengths.bcf")
+        assert list_allele_numbers("--batch=lengths") == [4, 4, 4]
