@@ -96,21 +96,3 @@ class LoadResult:
     def get_latencies(self) -> dict[str, list[float]]:
         groups = self.group_by_class()
         return {name: [record.seconds for record in groups[name]] for name in groups}
-
-    def format_throughput(self) -> str:
-        useful_rate = self.get_rate("useful_bytes")
-        return (
-            f"{self.get_rate():.1f} queries/s, {useful_rate / 1e6:.1f} MB/s useful, "
-            f"read amplification {self.get_rate('read_bytes') / useful_rate:.3f}, "
-            f"{self.get_rate('cell_count') / 1e6:.0f} M cells/s, "
-            f"{self.client_core_count:.1f} client cores, "
-            f"{len(self.list_errors())} of {len(self.records)} failed"
-        )
-
-    def format_latencies(self) -> str:
-        lines = [f"{'class':20}{'queries':>8}{'p50 ms':>9}{'p99 ms':>9}{'max ms':>9}"]
-        for name, values in self.get_latencies().items():
-            line = f"{name:20}{len(values):8}"
-            line += "".join(f"{get_percentile(values, p) * 1e3:9.1f}" for p in (50, 99, 100))
-            lines.append(line)
-        return "\n".join(lines)

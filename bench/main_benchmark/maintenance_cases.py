@@ -1,7 +1,8 @@
 """Lag and Rebuild: what maintenance gets of saturated disks, and what it costs the scans."""
 
+import dataclasses
 import functools
-import time
+from concurrent.futures import ThreadPoolExecutor
 
 from concurrent_ingest import WAIT_TIMEOUT
 from scenarios.local_faults import choose_victims
@@ -14,7 +15,7 @@ from main_benchmark.resources import ResourceMonitor, summarize_servers
 from main_benchmark.store import ingest_batches
 from main_benchmark.workload import Window, Workload
 
-POLL_INTERVAL_SECONDS = 1
+SAMPLE_COUNT = 90
 
 
 def read_missing_bytes(cluster: Cluster) -> int:
@@ -49,16 +50,14 @@ def observe_maintenance(workload: Workload, cluster: Cluster, window: Window) ->
     That time ends with its last transfer, because a dead machine's primaries stay missing during
     their grace period.
     """
-    monitor = ResourceMonitor(cluster, [], [])
-    first_sample = monitor.take_sample(window.start_time)
-    missing_bytes = read_missing_bytes(cluster)
-    sleep_until((window.start_time + window.end_time) / 2)
-    resume_sample = monitor.take_sample()
-    cluster.run_command("admin", "resume-maintenance")
-    intervals: list[Figures] = []
-    while not intervals or time.time() < window.end_time:
-        sample = monitor.take_sample(min(window.end_time, time.time() + POLL_INTERVAL_SECONDS))
-        intervals.append(summarize_servers(resume_sample, sample))
+    resume_time = (window.start_time + window.end_time) / 2
+    step = (window.end_time - resume_time) / SAMPLE_COUNT
+    times = [window.start_time, *(resume_time + index * step for index in range(SAMPLE_COUNT + 1))]
+    with ThreadPoolExecutor(1) as executor:
+        samples = executor.submit(ResourceMonitor(cluster, [], []).take_samples, *times)
+        figures = resume_maintenance(cluster, dataclasses.replace(window, start_time=resume_time))
+    first_sample, resume_sample, *later_samples = samples.result()
+    intervals = [summarize_servers(resume_sample, sample) for sample in later_samples]
 
     def get_transferred_bytes(interval: Figures) -> int:
         return int(interval["maintenance_read_bytes"] + interval["maintenance_written_bytes"])
@@ -68,8 +67,8 @@ def observe_maintenance(workload: Workload, cluster: Cluster, window: Window) ->
     seconds = working["seconds"]
     paused_scan_rate = max(1, paused["scan_disk_bytes"]) / paused["seconds"]
     return {
-        "missing_bytes": missing_bytes,
-        "restored_bytes": missing_bytes - read_missing_bytes(cluster),
+        **figures,
+        "restored_bytes": figures["missing_bytes"] - read_missing_bytes(cluster),
         "maintenance_seconds": seconds,
         "built_bytes_per_second": working["maintenance_written_bytes"] / seconds,
         "maintenance_share": get_transferred_bytes(working) / seconds / workload.disk_bandwidth,

@@ -5,14 +5,15 @@ import os
 import statistics
 import time
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from scenarios.node_traffic import (
     MAINTENANCE_CLASS,
     SCAN_CLASS,
     ClusterTraffic,
-    read_traffic,
+    read_scheduled_traffic,
     subtract_traffic,
 )
 from scenarios.report import Figures
@@ -87,7 +88,7 @@ class ResourceMonitor:
                 self.catalog_ids += cluster.get_process_ids(machine, "coordinator")
                 self.catalog_ids += cluster.get_process_ids(machine, "etcd")
 
-    def take_sample(self, unix_time: float = 0) -> Sample:
+    def take_local_sample(self, unix_time: float) -> Sample:
         sleep_until(unix_time)
         return Sample(
             time.time(),
@@ -96,8 +97,19 @@ class ResourceMonitor:
             read_cpu_seconds(self.catalog_ids),
             [read_device_counters(path) for path in self.link_paths],
             [read_device_counters(path) for path in self.disk_paths],
-            read_traffic(self.cluster) if self.cluster else {},
+            {},
         )
+
+    def take_samples(self, *unix_times: float) -> list[Sample]:
+        """Call it before the load starts, which would delay the connections to the nodes."""
+        with ThreadPoolExecutor(1) as executor:
+            samples = executor.map(self.take_local_sample, unix_times)
+            if not self.cluster:
+                return list(samples)
+            traffic = read_scheduled_traffic(self.cluster, unix_times)
+        return [
+            replace(sample, nodes=nodes) for sample, nodes in zip(samples, traffic, strict=True)
+        ]
 
 
 def summarize_host(before: Sample, after: Sample) -> Figures:
@@ -131,6 +143,7 @@ def summarize_servers(before: Sample, after: Sample) -> Figures:
     nodes = subtract_traffic(before.nodes, after.nodes)
     figures: Figures = {
         "seconds": seconds,
+        "sampled_node_count": len(before.nodes.keys() & after.nodes.keys()),
         "node_cpu_seconds": nodes.cpu_seconds,
         "scan_disk_bytes": nodes.read_bytes[SCAN_CLASS],
         "scan_disk_request_count": nodes.disk_request_counts[SCAN_CLASS],

@@ -179,7 +179,7 @@ class Workload:
     ) -> Figures:
         """Reports and returns the figures of `--seconds` after the warm-up."""
         program = get_client_path(self.store.directory)
-        with self.open_clients(traces) as clients, ThreadPoolExecutor(2 + len(actions)) as executor:
+        with self.open_clients(traces) as clients, ThreadPoolExecutor(1 + len(actions)) as executor:
             load_start_time = self.hosts.choose_start_time(START_DELAY_SECONDS)
             if self.arguments.fault_time:
                 load_start_time = self.get_scheduled_start_time(load_start_time)
@@ -188,12 +188,11 @@ class Workload:
             load_end_time = load_start_time + self.get_load_seconds()
             with run_processes(clients, program, load_start_time, load_end_time) as process_ids:
                 monitor = self.make_monitor(cluster, clients, process_ids)
-                # A sample returns only after its calls to failed machines have timed out.
-                samples = executor.map(monitor.take_sample, (window.start_time, window.end_time))
+                samples = executor.submit(monitor.take_samples, window.start_time, window.end_time)
                 results = [
                     executor.submit(action, window) for action in actions if self.hosts.is_leader
                 ]
-                before, after = samples
+                before, after = samples.result()
             figures = self.report_load(case, clients, before, after, window)
             for result in results:
                 figures |= result.result()
@@ -204,13 +203,13 @@ class Workload:
         """Runs each query once, and returns the figures of the whole run."""
         program = get_client_path(self.store.directory)
         with self.open_clients(traces) as clients:
-            before = self.make_monitor(cluster, clients, []).take_sample()
+            before = self.make_monitor(cluster, clients, []).take_samples(0)[0]
             self.hosts.gather_values()
             with run_processes(clients, program, 0, 0) as process_ids:
                 for process_id in process_ids:
                     os.waitid(os.P_PID, process_id, os.WEXITED | os.WNOWAIT)
                 self.hosts.gather_values()
-                after = self.make_monitor(cluster, clients, process_ids).take_sample()
+                after = self.make_monitor(cluster, clients, process_ids).take_samples(0)[0]
             before = dataclasses.replace(before, client_seconds=dict.fromkeys(process_ids, 0))
             window = Window(before.unix_time, before.unix_time, after.unix_time)
             return self.report_load(case, clients, before, after, window)

@@ -59,6 +59,13 @@ def read_traffic(cluster: Cluster) -> ClusterTraffic:
     return parse_traffic(run_program(*get_stats_command(cluster)).stdout)
 
 
+def read_scheduled_traffic(cluster: Cluster, unix_times: Sequence[float]) -> list[ClusterTraffic]:
+    """Connects now, and samples the nodes that still answer at each time."""
+    command = [*get_stats_command(cluster), "--repeat-at", *unix_times]
+    _, *texts = run_program(*command, timeout=None).stdout.split("\n\n")
+    return list(map(parse_traffic, texts))
+
+
 def subtract_traffic(before: ClusterTraffic, after: ClusterTraffic) -> NodeTraffic:
     """Returns the growth of the counters, summed over the nodes that are in both samples."""
     pairs = [(before[node], after[node]) for node in before.keys() & after.keys()]

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from concurrent_ingest import WAIT_TIMEOUT, ingest_batches, open_concurrently_loaded_store
 from load_records import LoadResult
-from loaded_store import LoadedStore, NodeCounters, finish_drivers, make_cohort
+from loaded_store import LoadedStore, finish_drivers, make_cohort
 
 from harness import Cluster, get_program_path
 from scenarios.host_group import HostGroup, open_host_group
@@ -45,9 +45,9 @@ class Testbed:
     # This checkout's fidelis-generate, whatever --programs is.
     generator_path: Path
 
-    def drop_caches(self) -> dict[int, NodeCounters]:
-        """Returns the nodes' counters on the leader."""
-        return self.store.read_node_counters(drops_caches=True) if self.hosts.is_leader else {}
+    def drop_caches(self) -> None:
+        if self.hosts.is_leader:
+            self.store.read_node_counters(drops_caches=True)
 
     def choose_start_time(self) -> float:
         return self.hosts.choose_start_time(DRIVER_START_SECONDS)
