@@ -228,9 +228,9 @@ void EtcdSupervisor::set_drained_machines(std::set<std::string> machines) {
   state_->replacer->set_drained_machines(std::move(machines));
 }
 
-Status EtcdSupervisor::expedite_replacements() {
+Status EtcdSupervisor::check_voters(bool expedites_replacements) {
   Status status = state_->replacer->check_voters();
-  if (status.has_code(ErrorCode::kUnavailable))
+  if (expedites_replacements && status.has_code(ErrorCode::kUnavailable))
     state_->urgency_deadline = Clock::now() + kUrgencyDuration;
   return status;
 }

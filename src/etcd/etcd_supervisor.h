@@ -70,9 +70,9 @@ class EtcdSupervisor {
   void set_drained_machines(std::set<std::string> machines);
 
   /// Succeeds when there are 7 voters, all healthy and not drained. Blocks for up to a second.
-  /// Errors: kUnavailable, after it has shortened the replacement timeout for the next few seconds;
-  /// kFailedPrecondition without a standby.
-  Status expedite_replacements();
+  /// Errors: kUnavailable, after which `expedites_replacements` shortens the replacement timeout
+  /// for a few seconds; kFailedPrecondition without a standby.
+  Status check_voters(bool expedites_replacements);
 
   /// The voters that follow a leader and reach the other coordinators, as far as this supervisor
   /// has heard.

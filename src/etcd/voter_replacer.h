@@ -22,7 +22,7 @@ class VoterReplacer {
 
   // The remaining methods are thread-safe.
   void set_drained_machines(std::set<std::string> machines);
-  /// As EtcdSupervisor::expedite_replacements(), without an effect on the timeout.
+  /// As EtcdSupervisor::check_voters(), without an effect on the timeout.
   Status check_voters();
   int count_healthy_voters() const;
 

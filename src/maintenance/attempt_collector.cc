@@ -15,13 +15,16 @@ constexpr Duration kRetryInterval = 1s;
 
 }  // namespace
 
-void AttemptCollector::update_attempts(const CatalogSnapshot& snapshot) {
+void AttemptCollector::update_attempts(const CatalogSnapshot& snapshot, Duration erasure_delay) {
   const std::vector<uint64_t> previous_ids = std::exchange(removed_attempt_ids_, {});
   const auto previous_commits = std::exchange(committed_batches_, {});
   const auto previous_batches = std::exchange(ingesting_batches_, {});
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     if (batch->is_ingesting()) ingesting_batches_[attempt_id] = batch;
     if (batch->is_removed()) removed_attempt_ids_.push_back(attempt_id);
+    if (batch->record.state() == proto::BATCH_STATE_WITHDRAWN) {
+      delay_end_times_.try_emplace(attempt_id, Clock::now() + erasure_delay);
+    }
     if (!batch->is_committed()) continue;
     committed_batches_[attempt_id] = batch;
     has_changed_attempts_ |= !previous_commits.contains(attempt_id);
@@ -94,7 +97,7 @@ std::vector<proto::Tombstone> AttemptCollector::list_abandoned_chunks(
   return tombstones;
 }
 
-void AttemptCollector::start_deletions(const CatalogSnapshot& snapshot) {
+void AttemptCollector::start_deletions(const CatalogSnapshot& snapshot, bool skips_erasure_delay) {
   std::map<uint64_t, std::set<uint32_t>> node_ids_by_attempt;
   for (const auto& [node_id, remainder] : remainders_) {
     if (!inventories_.find_node(node_id)->accepts_deletions()) continue;
@@ -104,6 +107,7 @@ void AttemptCollector::start_deletions(const CatalogSnapshot& snapshot) {
   }
   for (auto& [attempt_id, node_ids] : node_ids_by_attempt) {
     if (Clock::now() < start_times_[attempt_id]) continue;
+    if (!skips_erasure_delay && Clock::now() < delay_end_times_[attempt_id]) continue;
     start_times_[attempt_id] = TimePoint::max();
     const std::shared_ptr<const Batch>& batch = snapshot.get_batches().at(attempt_id);
     pool_.submit_task(std::bind_front(&AttemptCollector::delete_attempt, this, batch, node_ids,

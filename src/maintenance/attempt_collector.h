@@ -23,11 +23,12 @@ class AttemptCollector {
         inventories_(inventories),
         poller_(poller) {}
 
-  void update_attempts(const CatalogSnapshot& snapshot);
+  /// The `erasure_delay` of each withdrawn batch starts with the first `snapshot` that shows it.
+  void update_attempts(const CatalogSnapshot& snapshot, Duration erasure_delay);
   /// Brings the other methods up to date with the attempts and the inventories.
   void update_remainders(std::span<const uint32_t> changed_node_ids);
   /// `snapshot` is that of the last update_attempts().
-  void start_deletions(const CatalogSnapshot& snapshot);
+  void start_deletions(const CatalogSnapshot& snapshot, bool skips_erasure_delay);
 
   /// Includes unreachable nodes as last seen, unless they are retired.
   uint64_t count_remaining_chunks() const;
@@ -69,6 +70,8 @@ class AttemptCollector {
   std::map<uint32_t, Remainder> remainders_;
   /// By attempt: when the next deletion may start.
   std::map<uint64_t, TimePoint> start_times_;
+  /// By withdrawn attempt.
+  std::map<uint64_t, TimePoint> delay_end_times_;
   bool has_changed_attempts_ = false;
   bool has_changed_ingests_ = false;
   ThreadPool pool_{kMaxConcurrentAttemptCount};

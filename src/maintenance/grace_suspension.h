@@ -5,7 +5,7 @@
 
 namespace fidelis {
 
-/// Tells whether a `wait` command is running, from the status requests that it repeats. Meanwhile
+/// Tells whether an admin's `wait` is running, from the status requests that it repeats. Meanwhile
 /// neither the grace period nor the erasure delay applies. Not thread-safe.
 class GraceSuspension {
  public:

@@ -27,6 +27,12 @@ Error add_alarm_context(const Error& error, const proto::CatalogSpace& space) {
                   space.alarms(0), space.database_bytes(), space.quota_bytes()));
 }
 
+/// A server forwards the value that it has derived from its own caller's `role`.
+void authorize_delay_shortening(Role role, proto::GetStatusRequest& request) {
+  if (role == Role::kServer) return;
+  request.set_shortens_delays(role == Role::kAdmin && request.waits_until_settled());
+}
+
 }  // namespace
 
 struct MaintenanceService::Leader {
@@ -52,7 +58,7 @@ struct MaintenanceService::Leader {
       *status.add_catalog_spaces() = std::move(space);
     }
     if (!request.waits_until_settled()) return status;
-    const Status catalog_status = settle_catalog(status);
+    const Status catalog_status = settle_catalog(request.shortens_delays(), status);
     if (catalog_status) return status;
     status.set_pending_catalog_work(catalog_status.get_error().message);
     // The client repeats its request at once.
@@ -62,8 +68,8 @@ struct MaintenanceService::Leader {
   }
 
   /// Succeeds once the catalog depends on no machine that is down or drained.
-  Status settle_catalog(proto::ClusterStatus& status) {
-    const Status voter_status = supervisor.expedite_replacements();
+  Status settle_catalog(bool shortens_delays, proto::ClusterStatus& status) {
+    const Status voter_status = supervisor.check_voters(shortens_delays);
     status.set_lacks_standby(voter_status.has_code(ErrorCode::kFailedPrecondition));
     FIDELIS_TRY(voter_status);
     std::set<uint32_t> down_node_ids;
@@ -181,6 +187,9 @@ void MaintenanceService::add_leader_method(Access access,
       access, pool_, [this, access, method](Request request, ServerCall& call) -> Result<Response> {
         if (access != Access::kAnyRole && call.get_peer().role != Role::kServer) {
           FIDELIS_TRY(context_.audit_request(call.get_peer(), request));
+        }
+        if constexpr (std::is_same_v<Request, proto::GetStatusRequest>) {
+          authorize_delay_shortening(call.get_peer().role, request);
         }
         if (const std::shared_ptr<Leader> leader = get_leader()) return (*leader.*method)(request);
         const std::string address =

@@ -78,7 +78,7 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
     }
   }
   MutexLock lock(mutex_);
-  if (request.waits_until_settled()) grace_suspension_.record_request(request, Clock::now());
+  if (request.shortens_delays()) grace_suspension_.record_request(request, Clock::now());
   bool is_refreshed = poller_.get_completed_refresh() != 0;
   if (request.is_fresh() || !is_refreshed) is_refreshed = wait_for_refresh();
   if (poller_.get_completed_refresh() == 0) {
@@ -87,7 +87,7 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
   if (request.waits_until_settled() && is_refreshed &&
       round_condition_.wait_for(mutex_, kSettleTimeout,
                                 [&]() FIDELIS_REQUIRES(mutex_) { return is_settled(); })) {
-    grace_suspension_.record_settled_response(request);
+    if (request.shortens_delays()) grace_suspension_.record_settled_response(request);
   }
   if (snapshot_->get_revision() < min_revision) {
     return make_error(ErrorCode::kUnavailable,
@@ -207,13 +207,12 @@ void Reconciler::apply_catalog_changes() {
   if (const int64_t revision = find_withdrawal_revision(*snapshot_);
       revision != withdrawal_revision_) {
     withdrawal_revision_ = revision;
-    // A later withdrawal joins a pending erasure, and does not postpone it.
-    if (scheduler_.get_table().get_totals()[Total::kUnerasedStripeCount] == 0 &&
-        !collector_.has_due_deletion()) {
+    // A later withdrawal of samples joins a pending erasure, and does not postpone it.
+    if (scheduler_.get_table().get_totals()[Total::kUnerasedStripeCount] == 0) {
       erasure_start_time_ = Clock::now() + erasure_delay_;
     }
   }
-  collector_.update_attempts(*snapshot_);
+  collector_.update_attempts(*snapshot_, erasure_delay_);
   StripeTable& table = scheduler_.get_table();
   apply_batch_policies();
   visit_stripe_changes(*previous, *snapshot_, [&](const auto* before, const auto* after) {
@@ -262,7 +261,7 @@ void Reconciler::start_due_work(bool is_paused) {
     if (check_demanded_nodes(scheduler_.get_table(), demand, poller_)) demands.push_back(demand);
   }
   for (StripeJob& job : scheduler_.plan_jobs(now, policy, demands)) start_job(std::move(job));
-  if (policy.starts_erasures) collector_.start_deletions(*snapshot_);
+  if (!is_paused) collector_.start_deletions(*snapshot_, /*skips_erasure_delay=*/is_awaited);
 }
 
 void Reconciler::start_job(StripeJob job) {
