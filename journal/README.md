@@ -8,7 +8,7 @@ the code at the time of its decision, and [the manual](../README.md#documentatio
 `bugs/ID-*.md` says who found a bug, how it showed, its cause, its fix and its test. All testers and reviewers were models.
 The letter gives the kind: L is lost data, W a wrong answer, S privacy or security, H a crash, hang or outage, M a memory
 limit, D another promise, and T a faulty test. A "part" names one tester's assignment.
-`bugs/lead-*.md` records what became of a suspected bug. [Slow servers](slow-servers.md) has the design behind several fixes.
+`bugs/lead-*.md` records what became of a suspected bug. [Slow servers](slow-servers.md) and [Stripe origins](stripe-origins.md) have the designs behind several fixes.
 
 ## Storage formats
 

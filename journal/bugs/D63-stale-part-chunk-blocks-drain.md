@@ -13,4 +13,4 @@ Status: fixed.
   stripe's record would change the stored format.
 - **Test.** `finals/stale_part_chunk_blocks_drain.py`. It first accepted any message that named the commit, and now requires the above.
 - **Cost.** One job per stripe with a foreign copy, in each leader's term.
-- **Limit.** A transfer of the same slot can still overwrite a foreign copy before it is marked, or if no other node keeps the margin.
+- **Limit.** A transfer of the same slot could still overwrite a foreign copy ([L59](L59-repair-overwrites-forked-chunk.md)).

@@ -1,6 +1,6 @@
 # L42: one stale chunk made a recovery drop an intact batch
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that reviewed the fix of [W82](W82-recoveries-reissue-stripe-index.md), which caused it.
 - **Symptom.** A part's writer was killed at its first chunk. A recovery without that chunk's machine issued the stripe index again, and the batch
@@ -35,10 +35,10 @@ Status: open.
 
   `record/stale_chunk_without_writer_id.py --same-sites` and `finals/stale_tiles_make_part_unrecoverable.py` test it.
   In `finals/erased_stripe_loses_to_stale_chunks.py --control`, the stale content has more readable slots, is decoded first, and is rejected.
-- **What remains.** A withdrawal has erased another stripe of the part, while the ambiguous one holds only tiles of other samples.
-  `finals/stale_tiles_make_part_unrecoverable.py --withdraw=D` is expected to fail. With `--repeat`, it checks that the refusal changes no chunk file,
-  and that a recovery without the stale chunks' machines restores the right calls. After `--allow-incomplete` the chunks stay too, but a repeat changes nothing.
-  Nothing that is stored decides this case:
+- **What remained.** A withdrawal has erased another stripe of the part, while the ambiguous one holds only tiles of other samples.
+  `finals/stale_tiles_make_part_unrecoverable.py --withdraw=D` showed it. With `--repeat`, it checks that the refusal changes no chunk file,
+  and that a recovery without the stale chunks' machines restores the right calls. After `--allow-incomplete` the chunks stayed too, but a repeat changed nothing.
+  Nothing that was stored decided this case:
 
   | Evidence | Why not |
   |---|---|
@@ -50,5 +50,7 @@ Status: open.
 
   By reading, the recovery also refuses if histories were merged after the commit, if a site group's chunks exceed 2 GiB, after 16 combinations,
   or if the input's rlen is neither the stored span nor that of REF or END.
+- **Fourth fix.** The evidence is stored while the catalog still has it ([Stripe origins](../stripe-origins.md)). Where the catalog was lost before that,
+  the operator chooses with `--choose-content`, also after `--allow-incomplete` has left the batch out. `tests/cluster/test_stale_stripes.py` tests both.
 - **Cost.** 9 bytes in each stripe record of a part, and 8 bytes per part in the manifest. A recovery reads a part with an ambiguous stripe in one thread:
   with 26 stripes in a store of 0.9 GB, one run took 11 s, where those of small parts took 7 s.

@@ -10,4 +10,4 @@ Status: fixed.
   An interrupted erasure leaves such a pair, so it is still discarded; [L52](L52-recovery-takes-erasure-without-parity.md) covers the loss of the pair. A finished one derives from the recorded stripe, and is readable after 3 losses.
 - **Options.** Always taking the newest readable version was rejected by reading: it would restore an interrupted erasure without its parity.
 - **Test.** `finals/erased_stripe_loses_to_stale_chunks.py`, and `ErasedVersionOfPartsReplacesAnUnlinkedIngestedVersion`.
-- **Cost.** None measured. By reading, the stale content can still win in a recovery that lacks more than 3 machines.
+- **Cost.** None measured. The stale content could still win in a recovery that lacked more than 3 machines ([L58](L58-stale-stripe-replaces-unreadable-one.md)).

@@ -1,5 +1,7 @@
 #include "catalog/catalog_recovery.h"
 
+#include <fmt/format.h>
+
 #include <optional>
 #include <span>
 #include <thread>
@@ -23,6 +25,7 @@
 #include "catalog/part_set.h"
 #include "catalog/part_verification.h"
 #include "catalog/reply_collector.h"
+#include "catalog/stripe_origins.h"
 #include "catalog/stripe_recovery.h"
 #include "executor/chunk_recovery.h"
 #include "model/format_version.h"
@@ -130,21 +133,75 @@ Status save_events(const CatalogSnapshot& snapshot, RecordReplicas& replicas) {
   return {};
 }
 
+/// Returns the batches that are committed in `values`, and unknown to `snapshot`.
+std::vector<proto::BatchRecord> list_omitted_batches(const EventValues& values,
+                                                     const CatalogSnapshot& snapshot) {
+  std::vector<proto::BatchRecord> records = list_batch_records(values);
+  std::erase_if(records, [&](const proto::BatchRecord& record) {
+    return record.state() != proto::BATCH_STATE_COMMITTED ||
+           snapshot.find_batch(record.attempt_id()) != nullptr;
+  });
+  return records;
+}
+
+bool has_omitted_batch(const CatalogSnapshot& snapshot) {
+  EventValues values;
+  for (const proto::CatalogEvent& event : list_events(snapshot)) replay_event(event, values);
+  return !list_omitted_batches(values, snapshot).empty();
+}
+
+Error describe_omission(const proto::BatchRecord& record, const Error& error) {
+  return error.add_context(fmt::format("batch \"{}\" cannot be restored", record.batch_name()));
+}
+
 /// One run. It collects the final value of each key in memory, and then writes them into the
 /// unrestored catalog of `snapshot`.
 class CatalogRecovery {
  public:
   CatalogRecovery(const CoordinatorContext& context, EtcdClient& etcd, RecordReplicas& replicas,
-                  const CatalogSnapshot& snapshot, bool allows_incomplete)
+                  const CatalogSnapshot& snapshot, const proto::RecoverCatalogRequest& request)
       : context_(context),
         etcd_(etcd),
         replicas_(replicas),
         snapshot_(snapshot),
-        allows_incomplete_(allows_incomplete) {}
+        allows_incomplete_(request.allows_incomplete()),
+        chosen_origin_ids_(request.chosen_origin_ids().begin(), request.chosen_origin_ids().end()) {
+  }
+
+  /// Returns whether a run would restore a batch that the current catalog of `snapshot` omits, and
+  /// adds a warning to `response` for each that it would not. Writes nothing.
+  /// Errors: kFailedPrecondition if that run would stop at a loss, or a chosen content is in vain.
+  Result<bool> can_restore_omitted_batch(CatalogPosition watermark,
+                                         proto::RecoverCatalogResponse& response) {
+    FIDELIS_TRY(read_history(watermark));
+    bool is_restorable = false;
+    for (const proto::BatchRecord& record : list_omitted_batches(history_.values, snapshot_)) {
+      const Status status = check_content(record);
+      if (status.has_code(ErrorCode::kNotFound)) {
+        response.add_warnings(status.get_error().message);
+        continue;
+      }
+      FIDELIS_TRY(status);
+      is_restorable = true;
+    }
+    if (!is_restorable && !response.warnings().empty() && !chosen_origin_ids_.empty()) {
+      return make_error(ErrorCode::kFailedPrecondition, "{}", fmt::join(response.warnings(), "; "));
+    }
+    if (!is_restorable || allows_incomplete_) return is_restorable;
+    // The run fences a catalog that is serving, so it must not stop afterwards.
+    FIDELIS_TRY(report_history_losses());
+    for (const Batch* batch : snapshot_.list_committed_batches()) {
+      const Status status = check_content(batch->record);
+      FIDELIS_TRY(status.has_code(ErrorCode::kNotFound) ? tolerate_loss(status.get_error())
+                                                        : status);
+    }
+    return true;
+  }
 
   Result<proto::RecoverCatalogResponse> run_recovery(CatalogPosition watermark) {
     const TimePoint lease_expiry_time = Clock::now() + kLeaseExpiryDelay;
     FIDELIS_TRY(read_history(watermark));
+    FIDELIS_TRY(report_history_losses());
     hit_failpoint("recovery_before_fence");
     FIDELIS_TRY(begin_run());
     const PeriodicTask renewal_task(kRunRenewalInterval, [this] {
@@ -227,7 +284,10 @@ class CatalogRecovery {
     history_ =
         merge_histories(std::move(records), watermark, get_epoch_number(snapshot_.get_epoch()),
                         FIDELIS_TRY(replicas_.read_history_names()), compare_batches);
-    FIDELIS_TRY(read_status);
+    return read_status;
+  }
+
+  Status report_history_losses() {
     for (const std::string& loss : history_.losses) {
       FIDELIS_TRY(tolerate_loss({ErrorCode::kNotFound, loss}));
     }
@@ -285,9 +345,8 @@ class CatalogRecovery {
       const Status status = restore_content(record);
       if (status) return {};
       if (!status.has_code(ErrorCode::kNotFound)) return status;
-      const Error error = status.get_error().add_context(
-          fmt::format("batch \"{}\" cannot be restored", record.batch_name()));
-      FIDELIS_TRY(omit_event(record.commit_sequence(), error));
+      FIDELIS_TRY(
+          omit_event(record.commit_sequence(), describe_omission(record, status.get_error())));
       // Its file is probably ingested again next.
       if (const auto tombstone = make_name_tombstone(record, history_)) {
         // The event shows the next recovery that a later ingest has reused a name deliberately.
@@ -342,28 +401,50 @@ class CatalogRecovery {
     return true;
   }
 
-  /// Errors: kNotFound, before any write, when the manifest or a whole stripe is missing, or a
-  /// batch that the previous recovery left out is still unreadable.
-  Status restore_content(const proto::BatchRecord& record) {
-    const uint64_t attempt_id = record.attempt_id();
-    const std::string& frame = history_.paged_contents[record.manifest().digest()];
-    std::vector<Transaction::Put> writes;
-    if (split_into_pages(make_manifest_prefix(attempt_id), frame, writes).digest() !=
-        record.manifest().digest()) {
+  /// Returns the stripes of the committed `record`, without the abandoned ones.
+  /// Errors: kNotFound when the manifest or a whole stripe is missing, or a stripe is ambiguous.
+  Result<StripeRecords> recover_content(const proto::BatchRecord& record) const {
+    const auto frame = history_.paged_contents.find(record.manifest().digest());
+    if (frame == history_.paged_contents.end()) {
       return make_error(ErrorCode::kNotFound, "no live node holds its manifest");
     }
-    const proto::Manifest manifest = FIDELIS_TRY(decompress_manifest(frame));
+    const proto::Manifest manifest = FIDELIS_TRY(decompress_manifest(frame->second));
     StripeRecords stripes = FIDELIS_TRY(recover_stripes(manifest));
     FIDELIS_TRY(resolve_stripes(record, stripes));
-    size_t stripe_count = 0;
+    StripeRecords committed_stripes;
     for (uint32_t index = 0; index < manifest.stripe_count(); ++index) {
       if (is_stripe_abandoned(record, index)) continue;
-      ++stripe_count;
       if (!stripes.contains(index)) {
         return make_error(ErrorCode::kNotFound, "no live node holds stripe_index={}", index);
       }
       FIDELIS_TRY(check_unambiguous_stripe(stripes, index));
-      RecoveredStripe recovered = stripes.extract(index).mapped().parse_stripe();
+      committed_stripes.insert(stripes.extract(index));
+    }
+    return committed_stripes;
+  }
+
+  /// Errors: kNotFound unless every stripe of the committed `record` is readable.
+  Status check_content(const proto::BatchRecord& record) const {
+    const Result<StripeRecords> stripes = recover_content(record);
+    if (!stripes) return describe_omission(record, stripes.get_error());
+    for (const auto& [index, stripe] : *stripes) {
+      if (stripe.is_readable) continue;
+      return describe_omission(
+          record, make_error(ErrorCode::kNotFound, "stripe_index={} has too few chunks", index));
+    }
+    return {};
+  }
+
+  /// Errors: kNotFound, before any write, as in recover_content(), or when a batch that the
+  /// previous recovery left out is still unreadable.
+  Status restore_content(const proto::BatchRecord& record) {
+    const uint64_t attempt_id = record.attempt_id();
+    StripeRecords stripes = FIDELIS_TRY(recover_content(record));
+    std::vector<Transaction::Put> writes;
+    split_into_pages(make_manifest_prefix(attempt_id),
+                     history_.paged_contents.at(record.manifest().digest()), writes);
+    for (auto& [index, serialized] : stripes) {
+      RecoveredStripe recovered = std::exchange(serialized, {}).parse_stripe();
       if (!recovered.is_readable) {
         const Error error =
             make_error(ErrorCode::kNotFound, "stripe_index={} of batch \"{}\" has too few chunks",
@@ -380,7 +461,7 @@ class CatalogRecovery {
     }
     FIDELIS_TRY(put_values(std::move(writes)));
     response_.set_batch_count(response_.batch_count() + 1);
-    response_.set_stripe_count(response_.stripe_count() + stripe_count);
+    response_.set_stripe_count(response_.stripe_count() + stripes.size());
     return put_value(make_batch_key(attempt_id), record.SerializeAsString());
   }
 
@@ -430,12 +511,21 @@ class CatalogRecovery {
   /// Reads the descriptors in ranges of stripes, because each repeats its whole stripe.
   Result<StripeRecords> recover_stripes(uint64_t attempt_id, const std::set<uint64_t>& writer_ids,
                                         const proto::Manifest* manifest = nullptr) const {
+    const uint32_t epoch_number = get_epoch_number(snapshot_.get_epoch());
+    const StripeOriginIds origin_ids = list_origin_ids(history_, attempt_id, writer_ids, manifest);
     StripeRecords stripes;
     for (std::optional<uint32_t> first_index = 0; first_index;) {
       StripeRange range = FIDELIS_TRY(collect_copies(attempt_id, *first_index));
-      for (auto& [index, copies] : range.copies) {
-        stripes[index] = recover_writer_stripe(std::move(copies), writer_ids, manifest,
-                                               get_epoch_number(snapshot_.get_epoch()));
+      for (const auto& [index, copies] : range.copies) {
+        std::optional<SerializedStripe> stripe =
+            origin_ids.contains(index)
+                ? recover_origin_stripe(copies, origin_ids.at(index), epoch_number)
+                : recover_writer_stripe(copies, writer_ids, manifest, epoch_number);
+        if (!stripe) continue;
+        stripes[index] =
+            stripe->is_ambiguous
+                ? recover_origin_stripe(copies, chosen_origin_ids_, epoch_number).value_or(*stripe)
+                : std::move(*stripe);
       }
       first_index = range.next_stripe_index;
     }
@@ -514,6 +604,7 @@ class CatalogRecovery {
   RecordReplicas& replicas_;
   const CatalogSnapshot& snapshot_;
   const bool allows_incomplete_;
+  const std::set<uint64_t> chosen_origin_ids_;
   int64_t fence_revision_ = 0;
 
   MergedHistory history_;
@@ -551,9 +642,14 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
   const Error pending{ErrorCode::kUnavailable, "an empty etcd cluster is starting"};
   if (supervisor.get_voter_set().epoch != epoch) return pending;
 
-  const RecoveryStep step =
+  RecoveryStep step =
       plan_recovery(get_epoch_number(epoch), catalog ? &*catalog : nullptr, records);
   proto::RecoverCatalogResponse response;
+  if (step.kind == Kind::kNone && has_omitted_batch(*load->snapshot) &&
+      FIDELIS_TRY(CatalogRecovery(context, etcd, replicas, *load->snapshot, request)
+                      .can_restore_omitted_batch(records.watermark, response))) {
+    step = plan_recovery(get_epoch_number(epoch), nullptr, records);
+  }
   if (step.kind == Kind::kNone && context.catalog.is_admitted(load->load_id)) return response;
   if (step.kind != Kind::kNone && !request.allows_incomplete() &&
       context.registry.has_recent_node_start()) {
@@ -589,7 +685,7 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
   }
   if (step.kind == Kind::kRestore) {
     Result<proto::RecoverCatalogResponse> outcome =
-        CatalogRecovery(context, etcd, replicas, *load->snapshot, request.allows_incomplete())
+        CatalogRecovery(context, etcd, replicas, *load->snapshot, request)
             .run_recovery(records.watermark);
     if (outcome.has_code(ErrorCode::kFailedPrecondition)) {
       FIDELIS_TRY(compare_reachable_nodes(context, replicas, 1));

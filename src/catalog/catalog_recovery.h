@@ -11,6 +11,7 @@ namespace fidelis {
 /// with an empty etcd cluster. Into that one, a later call merges the nodes' records, and rebuilds
 /// every committed batch's stripe records from the chunk descriptors. kRecoveryKey stays set until
 /// the end, so a run that fails can be repeated, and a later run fences an earlier one.
+/// A current catalog is replaced too if it omits a batch that can now be restored.
 /// Errors: kFailedPrecondition when machines, events or stripes are missing; kUnavailable, also
 /// after each step but the last.
 Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& context,

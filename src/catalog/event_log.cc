@@ -8,6 +8,7 @@
 #include "catalog/event_history.h"
 #include "catalog/part_set.h"
 #include "catalog/pending_events.h"
+#include "catalog/stripe_origins.h"
 #include "model/format_version.h"
 #include "proto/maintenance.pb.h"
 
@@ -49,6 +50,10 @@ Transaction find_missing_event(const CatalogSnapshot& snapshot) {
     const std::string key = make_batch_key(attempt_id);
     if (written_keys.contains(PartKeys(attempt_id).plan) && !written_keys.contains(key))
       return Transaction().put_value(key, batch->record.SerializeAsString());
+  }
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    Transaction transaction = find_missing_origins(snapshot, *batch);
+    if (!transaction.puts.empty()) return transaction;
   }
   return {};
 }
@@ -105,10 +110,19 @@ Result<uint64_t> EventLog::append_event(
   return event.sequence();
 }
 
-Status EventLog::add_missing_events() {
-  while (!find_missing_event(*catalog_.get_snapshot()).puts.empty()) {
+Status EventLog::add_missing_events() { return add_events(find_missing_event); }
+
+Status EventLog::add_missing_origins(uint64_t attempt_id) {
+  return add_events([&](const CatalogSnapshot& snapshot) {
+    const Batch* batch = snapshot.find_batch(attempt_id);
+    return batch != nullptr ? find_missing_origins(snapshot, *batch) : Transaction();
+  });
+}
+
+Status EventLog::add_events(const std::function<Transaction(const CatalogSnapshot&)>& find_writes) {
+  while (!find_writes(*catalog_.get_snapshot()).puts.empty()) {
     FIDELIS_TRY(retry_transaction(catalog_, [&](const CatalogSnapshot& snapshot) -> Status {
-      Transaction transaction = find_missing_event(snapshot);
+      Transaction transaction = find_writes(snapshot);
       if (transaction.puts.empty()) return {};
       log_warning("adding the missing event of key={}", transaction.puts.front().key);
       FIDELIS_TRY(append_event(snapshot, std::move(transaction)));

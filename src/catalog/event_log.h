@@ -23,9 +23,11 @@ class EventLog {
                                 const std::vector<Transaction::Deletion>& deferred_deletions = {});
 
   /// Appends and replicates an event for each key that needs one and has none, as an interrupted
-  /// recovery of an earlier release could leave them. Errors: those of retry_transaction() and
-  /// replicate_events().
+  /// recovery of an earlier release could leave them, and those of catalog/stripe_origins.h.
+  /// Errors: those of retry_transaction() and replicate_events().
   Status add_missing_events();
+  /// The same for only the origin IDs of one attempt.
+  Status add_missing_origins(uint64_t attempt_id);
 
   /// Returns once every event so far is published and confirmed (RevisionQuorum), and its record is
   /// on 4 machines. A new record is on 7, or on all live ones. Acknowledge only after this, also
@@ -51,6 +53,9 @@ class EventLog {
   RecordReplicas list_replicas() const { return {rpc_client_, registry_.list_live_nodes()}; }
 
  private:
+  /// Appends and replicates events until `find_writes` returns no write.
+  Status add_events(const std::function<Transaction(const CatalogSnapshot&)>& find_writes);
+
   Catalog& catalog_;
   RevisionQuorum& quorum_;
   const NodeRegistry& registry_;

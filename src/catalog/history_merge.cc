@@ -119,10 +119,6 @@ const std::string& find_manifest_digest(const MergedHistory& merged,
              : committed->second;
 }
 
-void replay_event(const proto::CatalogEvent& event, EventValues& values) {
-  for (const auto& write : event.writes()) values[write.key()] = write.value();
-}
-
 EventValues replay_history(const History& history) {
   EventValues values;
   for (const auto& [sequence, stored] : history.events) replay_event(stored->event, values);
@@ -355,6 +351,10 @@ void merge_other_events(const EventIndex& events, const History& kept, uint32_t 
 }
 
 }  // namespace
+
+void replay_event(const proto::CatalogEvent& event, EventValues& values) {
+  for (const auto& write : event.writes()) values[write.key()] = write.value();
+}
 
 std::vector<proto::BatchRecord> list_batch_records(const EventValues& values) {
   std::vector<proto::BatchRecord> records;

@@ -28,6 +28,9 @@ struct ManifestSummary {
   std::vector<uint64_t> name_hashes;
 };
 
+/// Applies the writes of `event` to `values`.
+void replay_event(const proto::CatalogEvent& event, EventValues& values);
+
 /// Returns the batches in any state, in commit order.
 std::vector<proto::BatchRecord> list_batch_records(const EventValues& values);
 

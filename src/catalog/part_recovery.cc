@@ -13,9 +13,6 @@
 namespace fidelis {
 namespace {
 
-/// The lost catalog may have issued stripe indexes that no chunk shows yet.
-constexpr uint32_t kStripeIndexGap = 1 << 14;
-
 Result<std::string> restore_pages(const MergedHistory& history, const std::string& key_prefix,
                                   const proto::PagedValue& reference,
                                   std::vector<Transaction::Put>& writes) {

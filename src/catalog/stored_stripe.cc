@@ -79,6 +79,8 @@ StoredStripe::StoredStripe(std::string serialized_record, int64_t record_mod_rev
       erased_info_key_count = field.varint;
     } else if (field.number == proto::Stripe::kHasRedactedFieldsFieldNumber) {
       has_redacted_fields = field.varint != 0;
+    } else if (field.number == proto::Stripe::kWriterIdFieldNumber) {
+      has_writer_id = true;
     } else if (field.number == proto::Stripe::kVersionFieldNumber) {
       version = field.varint;
     } else if (field.number == proto::Stripe::kSlotsFieldNumber &&

@@ -37,6 +37,7 @@ struct StoredStripe {
   uint32_t erased_sample_count = 0;
   uint32_t erased_info_key_count = 0;
   bool has_redacted_fields = false;
+  bool has_writer_id = false;
   /// By slot index.
   std::vector<SlotExtent> data_slots;
 };

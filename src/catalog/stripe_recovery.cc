@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
 #include <utility>
 
+#include "catalog/stripe_origins.h"
 #include "model/stripe_record.h"
 
 namespace fidelis {
@@ -191,6 +193,14 @@ bool may_have_stale_origin(const std::vector<DescribedChunk>& copies,
   return true;
 }
 
+/// Whether `copies`, which have one content, can be a killed part writer's. Only an index that
+/// follows one recovery is issued again by the next.
+bool may_be_abandoned(const std::vector<DescribedChunk>& copies, const proto::Manifest* manifest) {
+  const proto::Stripe& stripe = copies.front().descriptor.stripe();
+  return (manifest == nullptr || !manifest->part_digests().empty()) && stripe.writer_id() == 0 &&
+         stripe.stripe_index() >= kStripeIndexGap && !was_written_completely(copies);
+}
+
 /// Returns SerializedStripe::candidates.
 std::vector<proto::Stripe> list_readable_candidates(const std::vector<DescribedChunk>& copies,
                                                     uint32_t epoch_number) {
@@ -231,15 +241,89 @@ std::vector<proto::Stripe> list_readable_candidates(const std::vector<DescribedC
   return candidates;
 }
 
-std::string describe_conflict(const std::vector<std::vector<DescribedChunk>>& groups) {
-  std::string description;
-  for (const std::vector<DescribedChunk>& group : groups) {
-    std::set<std::string_view> machines;
-    for (const DescribedChunk& copy : group) machines.insert(copy.machine);
-    description += fmt::format("{} machines=[{}]", description.empty() ? ", on" : " and on",
-                               fmt::join(machines, ", "));
+/// As recover_stripe(). `other_copies` supply no record, and only the chunks that `copies` lack.
+RecoveredStripe select_version(std::vector<DescribedChunk> copies,
+                               std::vector<DescribedChunk> other_copies, uint32_t epoch_number,
+                               bool prefers_erased_version) {
+  const auto is_secondary = [](const DescribedChunk& copy) {
+    return copy.descriptor.chunk_id().is_secondary();
+  };
+  std::ranges::sort(copies, {}, [&](const DescribedChunk& copy) {
+    return std::tuple(is_secondary(copy), ~copy.descriptor.generation(), copy.node_id);
+  });
+  // By version and the digests of the primaries.
+  std::map<std::pair<uint32_t, std::string>, proto::Stripe, std::greater<>> records;
+  uint64_t generation = 0;
+  for (const DescribedChunk& copy : copies) {
+    const proto::Stripe& record = copy.descriptor.stripe();
+    std::string digests;
+    for (const proto::Slot& slot : record.slots()) digests += slot.primary().digest();
+    records.try_emplace({record.version(), std::move(digests)}, record);
+    generation = std::max({generation, record.generation(), copy.descriptor.generation()});
   }
-  return description;
+  for (DescribedChunk& copy : other_copies) {
+    generation = std::max(generation, copy.descriptor.generation());
+    const auto position =
+        is_secondary(copy) ? copies.end() : std::ranges::find_if(copies, is_secondary);
+    copies.insert(position, std::move(copy));
+  }
+  RecoveredStripe recovered;
+  for (const auto& [key, record] : records) {
+    if (record.version() == 0 && prefers_erased_version && recovered.is_readable) break;
+    proto::Stripe candidate = locate_chunks(record, copies);
+    if (recovered.stripe.slots().empty() ||
+        count_readable_slots(candidate) > count_readable_slots(recovered.stripe)) {
+      recovered.stripe = std::move(candidate);
+      recovered.is_readable =
+          count_readable_slots(recovered.stripe) >= get_data_slot_count(recovered.stripe);
+    }
+  }
+  // `copies` may show no generation of the previous epoch, whose erasure versions must not recur.
+  recovered.stripe.set_generation(
+      (std::max<uint64_t>((generation / kGenerationGap) + 1, epoch_number) * kGenerationGap) +
+      (epoch_number * kEpochGenerationCount % (kGenerationGap / 2)));
+  return recovered;
+}
+
+/// Returns the machines with a chunk of each origin ID.
+std::map<uint64_t, std::set<std::string>> list_origin_machines(
+    const std::vector<DescribedChunk>& copies) {
+  std::map<uint64_t, std::set<std::string>> machines;
+  for (const DescribedChunk& copy : copies) {
+    machines[compute_origin_id(copy.descriptor.stripe())].insert(copy.machine);
+  }
+  return machines;
+}
+
+/// One of `copies` has `origin_id`.
+RecoveredStripe recover_origin(const std::vector<DescribedChunk>& copies, uint64_t origin_id,
+                               uint32_t epoch_number) {
+  std::vector<DescribedChunk> own_copies;
+  std::vector<DescribedChunk> other_copies;
+  for (const DescribedChunk& copy : copies) {
+    (compute_origin_id(copy.descriptor.stripe()) == origin_id ? own_copies : other_copies)
+        .push_back(copy);
+  }
+  // ChunkDeleter would refuse the trailer of such a primary.
+  std::erase_if(other_copies, [&](const DescribedChunk& copy) {
+    return copy.descriptor.stripe().slots_size() !=
+           own_copies.front().descriptor.stripe().slots_size();
+  });
+  return select_version(std::move(own_copies), std::move(other_copies), epoch_number, false);
+}
+
+SerializedStripe make_ambiguous_stripe(const std::vector<DescribedChunk>& copies,
+                                       std::vector<proto::Stripe> candidates = {}) {
+  std::vector<std::string> contents;
+  for (const auto& [origin_id, machines] : list_origin_machines(copies)) {
+    const auto [stripe, is_readable] = recover_origin(copies, origin_id, 0);
+    contents.push_back(fmt::format(
+        "content={:016x} erased_sample_count={} is_readable={} machines=[{}]", origin_id,
+        stripe.erased_sample_count(), is_readable, fmt::join(machines, ", ")));
+  }
+  return {.is_ambiguous = true,
+          .conflict_description = fmt::format("{}", fmt::join(contents, " and ")),
+          .candidates = std::move(candidates)};
 }
 
 }  // namespace
@@ -254,41 +338,30 @@ Status check_unambiguous_stripe(const StripeRecords& stripes, uint32_t stripe_in
   const auto stripe = stripes.find(stripe_index);
   if (stripe == stripes.end() || !stripe->second.is_ambiguous) return {};
   return make_error(ErrorCode::kNotFound,
-                    "two histories have written different chunks of stripe_index={}{}",
+                    "two histories may have written different chunks of stripe_index={}: {}. "
+                    "Repeat the recovery with --choose-content and the batch's content, which is "
+                    "not the one on the machines that missed an earlier recovery",
                     stripe_index, stripe->second.conflict_description);
 }
 
 RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies, uint32_t epoch_number,
                                bool prefers_erased_version) {
-  std::ranges::sort(copies, {}, [](const DescribedChunk& copy) {
-    return std::tuple(copy.descriptor.chunk_id().is_secondary(), ~copy.descriptor.generation(),
-                      copy.node_id);
-  });
-  // By version and the digests of the primaries.
-  std::map<std::pair<uint32_t, std::string>, const proto::Stripe*, std::greater<>> records;
-  uint64_t generation = 0;
-  for (const DescribedChunk& copy : copies) {
-    const proto::Stripe& record = copy.descriptor.stripe();
-    std::string digests;
-    for (const proto::Slot& slot : record.slots()) digests += slot.primary().digest();
-    records.try_emplace({record.version(), std::move(digests)}, &record);
-    generation = std::max({generation, record.generation(), copy.descriptor.generation()});
-  }
-  RecoveredStripe recovered;
-  for (const auto& [key, record] : records) {
-    if (record->version() == 0 && prefers_erased_version && recovered.is_readable) break;
-    proto::Stripe candidate = locate_chunks(*record, copies);
-    if (recovered.stripe.slots().empty() ||
-        count_readable_slots(candidate) > count_readable_slots(recovered.stripe)) {
-      recovered.stripe = std::move(candidate);
-      recovered.is_readable =
-          count_readable_slots(recovered.stripe) >= get_data_slot_count(recovered.stripe);
+  return select_version(std::move(copies), {}, epoch_number, prefers_erased_version);
+}
+
+std::optional<SerializedStripe> recover_origin_stripe(const std::vector<DescribedChunk>& copies,
+                                                      const std::set<uint64_t>& origin_ids,
+                                                      uint32_t epoch_number) {
+  std::optional<SerializedStripe> recovered;
+  for (const auto& [origin_id, machines] : list_origin_machines(copies)) {
+    if (!origin_ids.contains(origin_id)) continue;
+    const auto [stripe, is_readable] = recover_origin(copies, origin_id, epoch_number);
+    if (!recovered || !recovered->is_readable) {
+      recovered = {stripe.SerializeAsString(), is_readable};
+    } else if (is_readable) {
+      return make_ambiguous_stripe(copies);
     }
   }
-  // `copies` may show no generation of the previous epoch, whose erasure versions must not recur.
-  recovered.stripe.set_generation(
-      (std::max<uint64_t>((generation / kGenerationGap) + 1, epoch_number) * kGenerationGap) +
-      (epoch_number * kEpochGenerationCount % (kGenerationGap / 2)));
   return recovered;
 }
 
@@ -306,13 +379,16 @@ SerializedStripe recover_writer_stripe(std::vector<DescribedChunk> copies,
   }
   auto contents = list_candidate_contents(copies, manifest);
   if (contents.size() != 1) {
-    return {.is_ambiguous = true,
-            .conflict_description = describe_conflict(contents),
-            .candidates = list_readable_candidates(copies, epoch_number)};
+    return make_ambiguous_stripe(copies, list_readable_candidates(copies, epoch_number));
   }
-  const bool prefers_erased_version = may_have_stale_origin(contents.front(), manifest);
-  const auto [stripe, is_readable] =
-      recover_stripe(std::move(contents.front()), epoch_number, prefers_erased_version);
+  const std::vector<DescribedChunk>& content = contents.front();
+  const bool prefers_erased_version = may_have_stale_origin(content, manifest);
+  const auto [stripe, is_readable] = recover_stripe(content, epoch_number, prefers_erased_version);
+  const bool replaces_unlinked_erasure =
+      prefers_erased_version && stripe.version() == 0 && list_origin_machines(content).size() > 1;
+  if (replaces_unlinked_erasure || may_be_abandoned(content, manifest)) {
+    return make_ambiguous_stripe(copies, std::vector(is_readable ? 1 : 0, stripe));
+  }
   return {stripe.SerializeAsString(), is_readable};
 }
 

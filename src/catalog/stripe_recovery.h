@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -10,6 +11,10 @@
 #include "proto/node.pb.h"
 
 namespace fidelis {
+
+/// A recovery skips this many stripe indexes of an ingest in parts, because the lost catalog may
+/// have issued some that no chunk shows yet.
+inline constexpr uint32_t kStripeIndexGap = 1 << 14;
 
 /// A chunk file that a node holds.
 struct DescribedChunk {
@@ -32,7 +37,7 @@ struct SerializedStripe {
   bool is_readable = false;
   /// Its index was issued twice, and no chunk is known to have the expected content.
   bool is_ambiguous = false;
-  /// Of an ambiguous stripe: the machines of each content, for the error message.
+  /// Of an ambiguous stripe: the origin ID and the machines of each content, for the error message.
   std::string conflict_description;
   /// Of an ambiguous stripe: its readable erased version, or else its readable ingested contents,
   /// the most complete one first. catalog/part_verification.h selects among them.
@@ -59,10 +64,18 @@ RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies, uint32_t epoc
 /// catalog has issued the same index. Formats 1 and 2 have no writer IDs in chunks and manifests,
 /// so among their different contents it takes the only one that matches the site groups of
 /// `manifest`, if given, or the only one that has been written completely while no other is
-/// readable. Otherwise the stripe is ambiguous.
+/// readable. Otherwise the stripe is ambiguous, as is a content that may be a killed writer's while
+/// the batch's own is unreadable.
 SerializedStripe recover_writer_stripe(std::vector<DescribedChunk> copies,
                                        const std::set<uint64_t>& writer_ids,
                                        const proto::Manifest* manifest = nullptr,
                                        uint32_t epoch_number = 0);
+
+/// As recover_stripe(), among the versions that have one of `origin_ids`
+/// (catalog/stripe_origins.h). Another content's chunk counts where it has the same digest. The
+/// stripe is ambiguous if several of those IDs are readable. Returns nothing if no copy has one.
+std::optional<SerializedStripe> recover_origin_stripe(const std::vector<DescribedChunk>& copies,
+                                                      const std::set<uint64_t>& origin_ids,
+                                                      uint32_t epoch_number = 0);
 
 }  // namespace fidelis

@@ -93,6 +93,7 @@ Status run_freeze_create(Session& session, const std::string& name) {
 
 struct RecoverOptions {
   bool allows_incomplete = false;
+  std::vector<std::string> chosen_contents;
   double timeout_seconds = 600;
 };
 
@@ -101,6 +102,16 @@ Status run_recover_catalog(Session& session, const RecoverOptions& options) {
   constexpr Duration kInactivityTimeout = 3s;
   proto::RecoverCatalogRequest request;
   request.set_allows_incomplete(options.allows_incomplete);
+  for (const std::string& content : options.chosen_contents) {
+    if (content.size() != 16 ||
+        content.find_first_not_of("0123456789abcdefABCDEF") != std::string::npos) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--choose-content \"{}\": expected the 16 hexadecimal digits that a "
+                        "recovery has printed after content=",
+                        content);
+    }
+    request.add_chosen_origin_ids(std::stoull(content, nullptr, 16));
+  }
   const auto response = FIDELIS_TRY(session.call_coordinator<proto::RecoverCatalogResponse>(
       request, convert_from_seconds(options.timeout_seconds), kInactivityTimeout));
   for (const std::string& warning : response.warnings()) {
@@ -163,6 +174,11 @@ void add_change_commands(CommandLine& command_line) {
   recover.add_flag("--allow-incomplete", recover_options.allows_incomplete,
                    "Continue without missing machines, records or stripes. A lost record may be "
                    "a withdrawal or a revocation, which must then be repeated");
+  recover
+      .add_option("--choose-content", recover_options.chosen_contents,
+                  "The contents to restore for the stripes that a recovery has reported as "
+                  "ambiguous. Maintenance then deletes the other contents")
+      ->delimiter(',');
   recover.add_option("--timeout", recover_options.timeout_seconds, "Seconds")
       ->check(CLI::Range(1.0, 1e6))
       ->capture_default_str();

@@ -6,6 +6,7 @@
 #include "base/failpoint.h"
 #include "base/random.h"
 #include "catalog/part_set.h"
+#include "catalog/stripe_origins.h"
 #include "model/stripe_record.h"
 #include "proto/deletion.pb.h"
 #include "proto/node.pb.h"
@@ -96,7 +97,6 @@ Status ChunkDeleter::delete_surplus_chunks(const proto::Stripe& stripe,
 
 Result<bool> ChunkDeleter::is_foreign_copy(const proto::Stripe& stripe,
                                            const proto::Tombstone& tombstone) {
-  if (stripe.writer_id() == 0) return false;
   proto::RetainChunkRequest request;
   request.set_node_id(tombstone.node_id());
   *request.mutable_chunk_id() = tombstone.chunk_id();
@@ -104,7 +104,10 @@ Result<bool> ChunkDeleter::is_foreign_copy(const proto::Stripe& stripe,
                               .submit_call<proto::ChunkDescriptor>(
                                   find_address_(tombstone.node_id()), request, kDeletionTimeout)
                               .get();
-  if (descriptor) return descriptor->stripe().writer_id() != stripe.writer_id();
+  if (descriptor) {
+    return descriptor->stripe().writer_id() != stripe.writer_id() ||
+           compute_origin_id(descriptor->stripe()) != compute_origin_id(stripe);
+  }
   if (descriptor.get_error().is_retryable()) return descriptor.get_error();
   return false;
 }

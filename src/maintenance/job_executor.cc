@@ -1,9 +1,11 @@
 #include "maintenance/job_executor.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "catalog/stripe_origins.h"
 #include "maintenance/erasure_request.h"
 #include "maintenance/placement/stripe_update.h"
 #include "proto/deletion.pb.h"
@@ -84,7 +86,8 @@ class JobExecution {
     request.set_source_concurrency(kDecodeSourceConcurrency);
     add_stripe_endpoints(*snapshot_, request.stripe(), *request.mutable_nodes());
     std::vector<std::future<Result<proto::BuildChunkResponse>>> responses;
-    for (const Transfer& transfer : job_.transfers) {
+    const std::vector<Transfer> transfers = exclude_overwriting_transfers();
+    for (const Transfer& transfer : transfers) {
       request.set_node_id(transfer.target_node_id);
       request.set_slot_index(transfer.position.slot_index);
       request.set_is_secondary(transfer.position.is_secondary);
@@ -92,7 +95,7 @@ class JobExecution {
           submit_node_call<proto::BuildChunkResponse>(transfer.target_node_id, request));
     }
     for (size_t index = 0; index < responses.size(); ++index) {
-      const Transfer& transfer = job_.transfers[index];
+      const Transfer& transfer = transfers[index];
       auto response = responses[index].get();
       if (!response) {
         add_failed_transfer(transfer, response.get_error());
@@ -103,6 +106,27 @@ class JobExecution {
     }
   }
 
+  /// Returns the job's transfers, and fails those whose target has another part writer's copy.
+  std::vector<Transfer> exclude_overwriting_transfers() {
+    std::vector<Transfer> transfers;
+    for (const Transfer& transfer : job_.transfers) {
+      proto::Tombstone copy;
+      *copy.mutable_chunk_id() =
+          make_chunk_id(stripe_, transfer.position.slot_index, transfer.position.is_secondary);
+      copy.set_node_id(transfer.target_node_id);
+      copy.set_generation(std::numeric_limits<uint64_t>::max());
+      const Result<bool> is_foreign = report_foreign_copy(copy);
+      if (!is_foreign) {
+        add_failed_transfer(transfer, is_foreign.get_error());
+      } else if (*is_foreign) {
+        report_.outcome.failed_target_node_ids.push_back(transfer.target_node_id);
+      } else {
+        transfers.push_back(transfer);
+      }
+    }
+    return transfers;
+  }
+
   void erase_stripe() {
     const Batch* batch = snapshot_->find_batch(stripe_.attempt_id());
     if (batch == nullptr || !batch->is_committed()) return;
@@ -111,6 +135,9 @@ class JobExecution {
     }
     proto::EraseStripeRequest request = make_erasure_request(*batch, make_readable_stripe());
     if (!request.slots().empty()) {
+      if (const Status status = prepare_rewrite(*batch, *request.mutable_stripe()); !status) {
+        return log_failure("cannot erase", status.get_error());
+      }
       add_stripe_endpoints(*snapshot_, request.stripe(), *request.mutable_nodes());
       const Transfer& transfer = job_.transfers[0];
       const auto response =
@@ -130,9 +157,19 @@ class JobExecution {
     stripe_.set_erased_info_key_count(request.stripe().erased_info_key_count());
   }
 
+  /// Stores what a recovery needs to identify the chunks that an erasure of `stripe` will write.
+  Status prepare_rewrite(const Batch& batch, proto::Stripe& stripe) {
+    // A copy of etcd from before this generation would issue it as a version again.
+    FIDELIS_TRY(event_log_.write_watermark(revision_));
+    if (stripe.writer_id() != 0 || batch.manifest->part_digests().empty()) return {};
+    stripe.set_origin_id(compute_origin_id(stripe));
+    return event_log_.add_missing_origins(stripe.attempt_id());
+  }
+
   /// The other slots keep their recorded locations, which may differ from the readable ones.
   void adopt_rewritten_slots(const proto::Stripe& rewritten) {
     stripe_.set_version(rewritten.version());
+    stripe_.set_origin_id(rewritten.origin_id());
     for (int index = 0; index < std::min(stripe_.slots_size(), rewritten.slots_size()); ++index) {
       if (rewritten.slots(index).primary().version() == rewritten.version()) {
         *stripe_.mutable_slots(index) = rewritten.slots(index);
@@ -167,26 +204,29 @@ class JobExecution {
     hit_failpoint("maintenance_after_delete");
   }
 
-  /// Returns the job's tombstones, and reports those of another part writer's copies instead.
-  /// Another history may have committed the batch with those copies. Once this one has committed it
-  /// too, a recovery can take either commit.
+  /// Returns the job's tombstones, without those of another part writer's copies.
   Result<std::vector<proto::Tombstone>> exclude_foreign_copies() {
-    const Batch* batch = snapshot_->find_batch(stripe_.attempt_id());
-    if (batch != nullptr && batch->is_committed()) return job_.tombstones;
     std::vector<proto::Tombstone> tombstones;
     for (const proto::Tombstone& tombstone : job_.tombstones) {
-      const bool is_foreign = FIDELIS_TRY(deleter_.is_foreign_copy(job_.stripe, tombstone));
-      if (!is_foreign) {
-        tombstones.push_back(tombstone);
-        continue;
-      }
-      report_.outcome.foreign_copies.push_back(tombstone);
-      log_failure(
-          "cannot delete a chunk before the commit",
-          make_error(ErrorCode::kFailedPrecondition, "{} on node_id={} is of another writer",
-                     format_chunk_key(make_chunk_key(tombstone.chunk_id())), tombstone.node_id()));
+      if (!FIDELIS_TRY(report_foreign_copy(tombstone))) tombstones.push_back(tombstone);
     }
     return tombstones;
+  }
+
+  /// Returns whether `copy` is another part writer's and must stay, and reports that. Another
+  /// history may have committed the batch with it. Once this one has committed it too, a recovery
+  /// can take either commit.
+  Result<bool> report_foreign_copy(const proto::Tombstone& copy) {
+    const Batch* batch = snapshot_->find_batch(stripe_.attempt_id());
+    // A commit deletes the plan.
+    if (batch != nullptr && snapshot_->find_value(PartKeys(stripe_.attempt_id()).plan) == nullptr)
+      return false;
+    if (!FIDELIS_TRY(deleter_.is_foreign_copy(job_.stripe, copy))) return false;
+    report_.outcome.foreign_copies.push_back(copy);
+    log_failure("cannot delete or replace a chunk before the commit",
+                make_error(ErrorCode::kFailedPrecondition, "{} on node_id={} is of another writer",
+                           format_chunk_key(make_chunk_key(copy.chunk_id())), copy.node_id()));
+    return true;
   }
 
   /// Readers have a lost chunk decoded by the nodes of its stripe's primaries. One that does not
