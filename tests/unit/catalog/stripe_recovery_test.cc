@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "catalog/stripe_origins.h"
 #include "tests/support/synthetic_batch.h"
 
 namespace fidelis {
@@ -67,6 +68,39 @@ TEST_F(StripeRecoveryTest, EpochsDifferWhenGenerationsAreAheadOfThem) {
   const uint64_t first_generation = recover_stripe(copies_, 1).stripe.generation();
   EXPECT_GT(first_generation, kGeneration + 500'000);
   EXPECT_GT(recover_stripe(copies_, 2).stripe.generation(), first_generation + 4000);
+}
+
+TEST_F(StripeRecoveryTest, OriginIdSelectsAmongItsOwnVersions) {
+  const uint64_t origin_id = compute_origin_id(stripe_);
+  proto::Stripe stale_stripe = stripe_;
+  for (proto::Slot& slot : *stale_stripe.mutable_slots())
+    slot.mutable_primary()->set_digest("stale");
+  add_primaries(stale_stripe, 7, 301);
+  EXPECT_FALSE(recover_origin_stripe(copies_, {origin_id}));
+
+  const auto recover_origins = [&](const std::set<uint64_t>& origin_ids) {
+    return recover_origin_stripe(copies_, origin_ids).value_or(SerializedStripe());
+  };
+  const auto find_first_node_id = [&] {
+    return recover_origins({origin_id}).parse_stripe().stripe.slots().at(0).primary().node_id();
+  };
+  proto::Stripe erased_stripe = make_erased_version();
+  erased_stripe.set_origin_id(origin_id);
+  get_mutable_chunk(erased_stripe, 0, false).set_digest("erased");
+  add_primaries(erased_stripe, 4, 201);
+  EXPECT_EQ(find_first_node_id(), 201U);
+  add_primaries(stripe_, 7, 101);
+  EXPECT_EQ(find_first_node_id(), 101U);
+  EXPECT_TRUE(recover_origins({origin_id, compute_origin_id(stale_stripe)}).is_ambiguous);
+}
+
+TEST_F(StripeRecoveryTest, IncompleteContentOfAReissuableIndexNeedsProof) {
+  proto::Stripe stripe = stripe_;
+  stripe.set_stripe_index(kStripeIndexGap);
+  add_primaries(stripe, 3, 101);
+  EXPECT_TRUE(recover_writer_stripe(copies_, {}).is_ambiguous);
+  add_copy(stripe, 3, false, 104);
+  EXPECT_TRUE(recover_writer_stripe(copies_, {}).is_readable);
 }
 
 TEST_F(StripeRecoveryTest, ContentsOfOneVersionAreNotMixed) {
