@@ -5,12 +5,35 @@
 namespace fidelis {
 namespace {
 
+/// Whether `field` is a GT whose first alleles get their phase bit.
+bool needs_first_phases(const OutputHeader& header, const OutputField& field) {
+  return field.key_index == header.genotype_key_index && TypedValue{field.shape}.is_integer() &&
+         header.has_absolute_phases();
+}
+
+/// PLINK 2 takes the phase bit in a GT vector of one value for a part of the allele. It reads the
+/// same calls correctly from vectors of two values that end after the first.
+FieldShape choose_output_shape(const OutputHeader& header, const OutputField& field) {
+  if (field.shape.value_count != 1 || !needs_first_phases(header, field)) return field.shape;
+  return {field.shape.type, 2};
+}
+
+/// Appends the end-of-vector code to each of `call_count` haploid calls, in place.
+void pad_haploid_calls(size_t value_size, size_t call_count, uint8_t* calls) {
+  const uint32_t end_code = (1U << ((8 * value_size) - 1)) + 1;
+  for (size_t index = call_count; index-- > 0;) {
+    uint8_t* const padded = calls + (2 * index * value_size);
+    std::memmove(padded, calls + (index * value_size), value_size);
+    std::memcpy(padded + value_size, &end_code, value_size);
+  }
+}
+
 /// Appends the GT cells of all samples, with the phase of each first allele.
 void append_genotypes(const OutputHeader& header, const OutputRecord& record, FieldShape shape,
-                      const CellRun* run, OutputBuffer& output) {
+                      bool is_padded, const CellRun* run, OutputBuffer& output) {
   const size_t cell_size = shape.get_cell_size();
   const size_t size_bytes = header.sample_names.size() * cell_size;
-  const MutableByteSpan calls(output.reserve_bytes(size_bytes), size_bytes);
+  const MutableByteSpan calls(output.reserve_bytes(size_bytes * (is_padded ? 2 : 1)), size_bytes);
   uint8_t* end = calls.data();
   for (const uint32_t sample_count : record.run_sample_counts) {
     end = copy_bytes({(run++)->data, sample_count * cell_size}, end);
@@ -21,7 +44,8 @@ void append_genotypes(const OutputHeader& header, const OutputRecord& record, Fi
       clear_first_phase_bits(shape, calls.subspan(sample * cell_size, cell_size));
   }
   toggle_implicit_phases(shape, calls);
-  output.commit_bytes(end);
+  if (is_padded) pad_haploid_calls(cell_size, header.sample_names.size(), calls.data());
+  output.commit_bytes(is_padded ? end + size_bytes : end);
 }
 
 /// Serves rows of many samples, whose cells may stay where they are, and rows whose GT changes.
@@ -29,10 +53,11 @@ void append_large_fields(const OutputHeader& header, const OutputRecord& record,
                          OutputBuffer& output) {
   const CellRun* run = record.runs.data();
   for (const OutputField& field : record.fields) {
-    output.commit_bytes(write_bcf_field_prefix(output.reserve_bytes(kMaxKeyPrefixBytes), field));
-    if (field.key_index == header.genotype_key_index && TypedValue{field.shape}.is_integer() &&
-        header.has_absolute_phases()) {
-      append_genotypes(header, record, field.shape, run, output);
+    const FieldShape shape = choose_output_shape(header, field);
+    output.commit_bytes(
+        write_bcf_field_prefix(output.reserve_bytes(kMaxKeyPrefixBytes), {field.key_index, shape}));
+    if (needs_first_phases(header, field)) {
+      append_genotypes(header, record, field.shape, shape != field.shape, run, output);
       run += record.run_sample_counts.size();
       continue;
     }
@@ -84,9 +109,10 @@ Status append_bcf_record(const OutputHeader& header, const OutputRecord& record,
                        .field_count = record.fields.size(),
                        .sample_count = header.sample_names.size()};
   for (const OutputField& field : record.fields) {
+    const FieldShape shape = choose_output_shape(header, field);
     sizes.fields_size_bytes += get_typed_index_size(field.key_index) +
-                               get_type_descriptor_size(field.shape) +
-                               (sizes.sample_count * field.shape.get_cell_size());
+                               get_type_descriptor_size(shape) +
+                               (sizes.sample_count * shape.get_cell_size());
   }
   if (!fits_bcf_limits(site, sizes)) return make_bcf_limit_error(header, site, sizes);
   const bool is_small =
