@@ -14,6 +14,7 @@ from fidelis.query import (
     CountOptions,
     FilePath,
     Groups,
+    HalfCall,
     Names,
     QueryOptions,
     SelectionOptions,
@@ -116,19 +117,21 @@ class Client:
         fields: Names | None = None,
         *,
         output_type: str = "",
+        half_call: HalfCall | None = None,
         **options: Unpack[QueryOptions],
     ) -> None:
-        """Writes VCF, BCF or PGEN, as `fidelis view -o path -O output_type` does."""
+        """Writes VCF, BCF or PGEN, as `fidelis view -o path -O output_type` does.
+
+        `half_call` decides what a call such as 0/. becomes in PGEN; by default it is an error.
+        """
         input_files = SelectionOptions(
             samples_file=options.get("samples_file"), regions_file=options.get("regions_file")
         )
         _native.check_export_path(
             get_path_text(path), output_type, make_selection(None, None, input_files)
         )
-        fields = _native.choose_output_fields(
-            get_path_text(path), output_type, convert_names(fields)
-        )
-        query = make_query(regions, samples, fields, options, returns_arrays=False)
+        query = make_query(regions, samples, fields, options)
+        query.configure_export(get_path_text(path), output_type, half_call)
         cursor = _native.open_cursor(self._get_connection(), query)
         cursor.write_file(get_path_text(path), output_type)
         _finish_scan(cursor)
@@ -334,8 +337,8 @@ class Client:
 def _finish_scan(cursor: _native.Cursor, stack_level: int = 3) -> dict[str, Any]:
     """Returns the statistics of a scan that has ended, and warns the client method's caller."""
     stats: dict[str, Any] = json.loads(cursor.format_stats())
-    if cursor.has_undeclared_cells():
-        warnings.warn(_native.UNDECLARED_BATCH_WARNING, stacklevel=stack_level)
+    for message in cursor.list_warnings():
+        warnings.warn(message, stacklevel=stack_level)
     return stats
 
 

@@ -13,6 +13,7 @@ FilePath = str | os.PathLike[str]
 # A table of samples and groups, or the samples of each group.
 Groups = FilePath | Mapping[str, Iterable[str]]
 Unlisted = Literal["missing", "reference"]
+HalfCall = Literal["error", "haploid", "missing", "reference"]
 
 
 class SelectionOptions(TypedDict, total=False):
@@ -143,7 +144,6 @@ def make_query(
     samples: Names | None,
     fields: Names | None,
     options: QueryOptions,
-    returns_arrays: bool = True,
 ) -> _native.Query:
     check_option_names(options, QueryOptions.__optional_keys__)
     info = options.get("info", True)
@@ -154,7 +154,7 @@ def make_query(
         row_form=choose_row_form(options),
         matrix=make_matrix_options(options),
     )
-    view_options.returns_arrays = returns_arrays
+    view_options.returns_arrays = True
     if not isinstance(info, bool):
         view_options.info_key_names = convert_names(info)
     return _native.Query(

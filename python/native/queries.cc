@@ -40,6 +40,16 @@ nb::list read_all_rows(const Cursor& cursor) {
   }));
 }
 
+void configure_export(Query& query, const std::string& path, const std::string& output_type,
+                      const std::optional<std::string>& half_call) {
+  const OutputFormat format = take_value(choose_output_format(output_type, path));
+  ViewOptions& options = query.options;
+  options.field_names = take_value(choose_output_fields(format, options.field_names));
+  options.returns_arrays = false;
+  options.writes_pgen = format.is_pgen;
+  options.half_call_mode = take_value(pgen::parse_half_call_mode(half_call));
+}
+
 void write_file(const Cursor& cursor, const std::string& path, const std::string& output_type) {
   const OutputFormat format = take_value(choose_output_format(output_type, path));
   std::error_code error;
@@ -123,7 +133,9 @@ void bind_parameters(nb::module_& module) {
            nb::arg("memory_limit_bytes"));
   nb::class_<Query>(module, "Query")
       .def(nb::init<Selection, ViewOptions, ExecutionOptions>(), nb::arg("selection"),
-           nb::arg("options"), nb::arg("execution"));
+           nb::arg("options"), nb::arg("execution"))
+      .def("configure_export", configure_export, nb::arg("path"), nb::arg("output_type"),
+           nb::arg("half_call").none());
 }
 
 }  // namespace
@@ -152,22 +164,11 @@ void bind_queries(nb::module_& module) {
            })
       .def("write_file", write_file)
       .def("get_shard", [](const Cursor& cursor) { return cursor.view->plan.matrix->shard; })
-      .def("has_undeclared_cells",
-           [](const Cursor& cursor) {
-             return cursor.view->plan.matrix->has_undeclared_cells.load();
-           })
+      .def("list_warnings", [](const Cursor& cursor) { return cursor.view->list_warnings(); })
       .def("format_stats",
            [](const Cursor& cursor) { return format_stats_json(cursor.view->scan->get_stats()); });
   module.attr("UNDECLARED_BATCH_WARNING") = kUndeclaredBatchWarning;
   module.def("open_cursor", open_cursor);
-  module.def(
-      "choose_output_fields",
-      [](const std::string& path, const std::string& output_type,
-         const std::optional<std::vector<std::string>>& field_names) {
-        return take_value(
-            choose_output_fields(take_value(choose_output_format(output_type, path)), field_names));
-      },
-      nb::arg("path"), nb::arg("output_type"), nb::arg("field_names").none());
   module.def("split_name_list", [](const std::string& text) { return split_name_list(text); });
 }
 

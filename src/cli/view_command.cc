@@ -18,6 +18,7 @@ struct ViewArguments {
   OutputOptions output;
   bool drops_genotypes = false;
   std::string output_type;
+  std::string half_call = "error";
   std::string layout = "auto";
   /// Zero for one per CPU.
   unsigned thread_count = 0;
@@ -41,6 +42,8 @@ Status complete_arguments(ViewArguments& arguments) {
       FIDELIS_TRY(choose_output_format(arguments.output_type, arguments.output.path));
   arguments.view.field_names =
       FIDELIS_TRY(choose_output_fields(arguments.output.format, arguments.view.field_names));
+  arguments.view.writes_pgen = arguments.output.format.is_pgen;
+  arguments.view.half_call_mode = FIDELIS_TRY(pgen::parse_half_call_mode(arguments.half_call));
   for (const auto& path : list_output_paths(arguments.output.format, arguments.output.path)) {
     FIDELIS_TRY(check_output_path(path, arguments.stats_path, arguments.selection));
   }
@@ -81,9 +84,8 @@ Status run_view(const CommandLine& command_line, ViewArguments& arguments, Stats
       arguments.stats_path.empty() ? Status() : stats_file.write_json(format_stats_json(stats));
   FIDELIS_TRY(status);
   FIDELIS_TRY(stats_status);
-  if (view.plan.matrix->has_undeclared_cells) {
-    print_diagnostic("fidelis: warning: {}\n", kUndeclaredBatchWarning);
-  }
+  for (const std::string& warning : view.list_warnings())
+    print_diagnostic("fidelis: warning: {}\n", warning);
   if (stats.corrupt_read_count == 0) exit_without_teardown();
   return {};
 }
@@ -131,6 +133,10 @@ void add_output_options(CLI::App& command, ViewArguments& arguments) {
   command.add_option_function<std::string>(
       "-o,--output", [&](const std::string& text) { output.path = text; },
       "Output file, whose suffix (.vcf, .vcf.gz, .bcf, .pgen) selects the type; default: stdout");
+  command
+      .add_option("--half-call", arguments.half_call,
+                  "What a call such as 0/. becomes in PGEN; default: error")
+      ->type_name("error|haploid|missing|reference");
   command.add_option("--stats", arguments.stats_path, "Write times and bytes read to a JSON file");
 }
 

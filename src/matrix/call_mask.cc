@@ -75,10 +75,8 @@ Result<FieldCells> check_numeric_cells(std::string_view name, const FieldCells& 
 
 }  // namespace
 
-Result<FieldCells> mask_genotypes(const FieldCells& genotypes, const CellBlock& cells,
-                                  uint32_t site_index, const CallFields& fields,
-                                  ScratchArena& arena) {
-  if (!fields.mask.has_minimum() || !genotypes.has_integers()) return genotypes;
+Result<ByteSpan> flag_masked_samples(const CellBlock& cells, uint32_t site_index,
+                                     const CallFields& fields, ScratchArena& arena) {
   const auto find_cells = [&](std::string_view name, std::optional<FieldId> field_id) {
     return check_numeric_cells(name, find_field_cells(cells, site_index, field_id),
                                cells.sample_count);
@@ -94,6 +92,14 @@ Result<FieldCells> mask_genotypes(const FieldCells& genotypes, const CellBlock& 
     const FieldCells depths = FIDELIS_TRY(find_cells("DP", fields.depth));
     flag_low_values(block_depths, depths, *fields.mask.min_depth, failures);
   }
+  return ByteSpan(failures);
+}
+
+Result<FieldCells> mask_genotypes(const FieldCells& genotypes, const CellBlock& cells,
+                                  uint32_t site_index, const CallFields& fields,
+                                  ScratchArena& arena) {
+  if (!fields.mask.has_minimum() || !genotypes.has_integers()) return genotypes;
+  const ByteSpan failures = FIDELIS_TRY(flag_masked_samples(cells, site_index, fields, arena));
   return mask_samples(genotypes, failures, arena);
 }
 

@@ -23,6 +23,7 @@ class PloidyZones {
   uint8_t get_default_ploidy(PositionRange zone) const;
 
   bool is_autosome() const { return kind_ == ContigKind::kAutosome; }
+  bool is_chromosome_x() const { return kind_ == ContigKind::kX; }
   /// Whether a sample may lack the contig.
   bool is_chromosome_y() const { return kind_ == ContigKind::kY; }
   /// True for a chrX whose length is that of no known assembly, so that a zone may span a border.

@@ -18,6 +18,7 @@ class Manifest;
 }
 
 inline constexpr std::string_view kGenotypeFieldName = "GT";
+inline constexpr std::string_view kDosageFieldName = "DS";
 /// The least DP of a reference block.
 inline constexpr std::string_view kMinDepthFieldName = "MIN_DP";
 

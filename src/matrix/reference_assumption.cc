@@ -68,10 +68,8 @@ ReferenceAssumption::CallRange ReferenceAssumption::select_calls(const proto::Pl
   const ByteSpan stored = view_as_bytes(zone.ploidies());
   std::vector<uint8_t> ploidies;
   ploidies.reserve(sample_indexes_.size());
-  for (const uint32_t sample_index : sample_indexes_) {
-    const size_t offset = stored.size() == 1 ? 0 : sample_index;
-    ploidies.push_back(offset < stored.size() ? stored[offset] : kUnknownPloidy);
-  }
+  for (const uint32_t sample_index : sample_indexes_)
+    ploidies.push_back(get_zone_ploidy(zone, sample_index));
   bool has_known_ploidy = std::ranges::count(stored, kUnknownPloidy) < std::ssize(stored);
   const bool needs_all_exceptions = !has_known_ploidy;
   for (const proto::PloidyException& exception : zone.exceptions()) {

@@ -16,6 +16,13 @@ inline bool has_batch_profile(const proto::Manifest& manifest) {
   return manifest.format_version() >= 2;
 }
 
+/// Returns the sample's ploidy outside the exceptions of `zone`.
+inline uint8_t get_zone_ploidy(const proto::PloidyZone& zone, uint32_t sample_index) {
+  const ByteSpan ploidies = view_as_bytes(zone.ploidies());
+  const size_t offset = ploidies.size() == 1 ? 0 : sample_index;
+  return offset < ploidies.size() ? ploidies[offset] : kUnknownPloidy;
+}
+
 /// Where, and with which ploidies, the unlisted cells of one batch are reference. Thread-safe.
 class ReferenceAssumption {
  public:

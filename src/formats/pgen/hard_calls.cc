@@ -7,7 +7,9 @@
 
 namespace fidelis::pgen {
 
-void HardCalls::clear_calls() {
+void HardCalls::clear_calls(ObservedPloidies* ploidies) {
+  ploidies_ = ploidies;
+  refused_sample_index_.reset();
   word_count_ = appended_sample_count_ = 0;
   rare_calls_.clear();
 }
@@ -18,6 +20,7 @@ void HardCalls::append_calls(const PackedRow& row, uint32_t sample_count, uint32
   if (words_.size() < max_word_count) words_.resize(max_word_count);
   size_t word_index = word_count_;
   row.words.empty() ? append_missing_words(sample_count) : append_words(row);
+  if (ploidies_ != nullptr) ploidies_->add_packed_calls(row, appended_sample_count_);
   // A listed cell is missing in the bits, so its word has not been omitted.
   for (std::span<const ListedCode> codes = row.listed_codes; !codes.empty();) {
     const std::span<const ListedCode> cell = take_listed_cell(codes);
@@ -84,14 +87,25 @@ void HardCalls::add_listed_cell(std::span<const ListedCode> cell, uint32_t allel
       std::ranges::find(cell, kEndOfVectorInt32, &ListedCode::code) - cell.begin();
   if (ploidy != 1 && ploidy != 2) return;
   const int32_t last_code = cell[ploidy - 1].code;
-  const uint32_t first = decode_allele(cell[0].code);
-  const uint32_t last = decode_allele(last_code);
+  const uint32_t sample_index = appended_sample_count_ + cell[0].sample_index;
+  const int32_t first_allele = decode_allele(cell[0].code);
+  const int32_t last_allele = decode_allele(last_code);
+  if (first_allele < 0 && last_allele < 0) return;
+  const bool is_half_call = first_allele < 0 || last_allele < 0;
+  if (is_half_call && half_call_mode_ == HalfCallMode::kMissing) return;
+  if (is_half_call && half_call_mode_ == HalfCallMode::kError && !refused_sample_index_)
+    refused_sample_index_ = sample_index;
+  const bool is_haploid =
+      ploidy == 1 || (is_half_call && half_call_mode_ == HalfCallMode::kHaploid);
+  const int32_t substitute = is_haploid ? std::max(first_allele, last_allele) : 0;
+  const uint32_t first = first_allele < 0 ? substitute : first_allele;
+  const uint32_t last = last_allele < 0 ? substitute : last_allele;
   const uint32_t higher = std::max(first, last);
   // PLINK 2 gives ALT=. the index 1.
   if (higher >= std::max(allele_count, 2U)) return;
+  if (ploidies_ != nullptr) ploidies_->add_call(sample_index, is_haploid);
   CallWord& word = words_[word_index];
-  const uint64_t bit = uint64_t{1}
-                       << (appended_sample_count_ + cell[0].sample_index - word.first_sample_index);
+  const uint64_t bit = uint64_t{1} << (sample_index - word.first_sample_index);
   word.set_category(bit, static_cast<Category>(std::min(first, 1U) + std::min(last, 1U)));
   if (higher > 1) rare_calls_.push_back({word_index, bit, std::min(first, last), higher});
   const uint64_t heterozygous = first != last ? bit : 0;

@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "codec/packed_genotypes.h"
+#include "formats/pgen/half_call_mode.h"
+#include "formats/pgen/observed_ploidies.h"
 
 namespace fidelis::pgen {
 
@@ -42,15 +44,17 @@ struct RareCall {
   uint32_t higher_allele = 0;
 };
 
-/// The calls of one row, as PLINK 2 sees them: a haploid call is homozygous, and a half call or
+/// The calls of one row, as PLINK 2 sees them: a haploid call is homozygous, and
 /// a call of more than two alleles is missing. Most words of most rows have only kTwoReferences,
 /// and are omitted.
 class HardCalls {
  public:
-  explicit HardCalls(size_t sample_count) : sample_count_(sample_count) {}
+  HardCalls(size_t sample_count, HalfCallMode half_call_mode)
+      : sample_count_(sample_count), half_call_mode_(half_call_mode) {}
 
-  /// Starts a row, to which append_calls() then adds all samples.
-  void clear_calls();
+  /// Starts a row, to which append_calls() then adds all samples. It adds them to `ploidies` too,
+  /// unless that is null.
+  void clear_calls(ObservedPloidies* ploidies);
   /// The `sample_count` calls are missing if `row` has no words.
   void append_calls(const PackedRow& row, uint32_t sample_count, uint32_t allele_count);
   /// Restores the omitted words of a row that was appended at once, and has one run of samples.
@@ -60,6 +64,8 @@ class HardCalls {
   /// Both are ascending.
   std::span<CallWord> get_words() { return std::span(words_).first(word_count_); }
   std::span<const RareCall> get_rare_calls() const { return rare_calls_; }
+  /// With HalfCallMode::kError, the first sample that has a half call.
+  std::optional<uint32_t> get_refused_sample_index() const { return refused_sample_index_; }
 
  private:
   void append_words(const PackedRow& row);
@@ -67,6 +73,9 @@ class HardCalls {
   void add_listed_cell(std::span<const ListedCode> cell, uint32_t allele_count, size_t word_index);
 
   const size_t sample_count_;
+  const HalfCallMode half_call_mode_;
+  ObservedPloidies* ploidies_ = nullptr;
+  std::optional<uint32_t> refused_sample_index_;
   /// The first `word_count_` are in use.
   std::vector<CallWord> words_;
   size_t word_count_ = 0;

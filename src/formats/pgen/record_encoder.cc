@@ -119,16 +119,16 @@ uint8_t append_dosage_phase_tracks(std::span<const Dosage> dosages, Bytes& outpu
 
 }  // namespace
 
-RecordEncoder::RecordEncoder(const OutputHeader& header)
-    : genotype_key_index_(header.genotype_key_index),
+RecordEncoder::RecordEncoder(const OutputHeader& header, HalfCallMode half_call_mode)
+    : sample_names_(header.sample_names),
+      genotype_key_index_(header.genotype_key_index),
       dosage_key_index_(static_cast<int32_t>(std::ranges::find(header.key_names, "DS") -
                                              header.key_names.begin())),
-      calls_(header.sample_names.size()),
+      calls_(header.sample_names.size(), half_call_mode),
       main_track_(header.sample_names.size()) {}
 
 Status RecordEncoder::load_calls(const OutputRecord& record) {
   const uint32_t allele_count = record.site.allele_count;
-  calls_.clear_calls();
   const TypedValue dosage_cells = gather_cells(record, dosage_key_index_, dosage_cells_);
   if (!dosage_cells.data.empty()) {
     const TypedValue genotypes = gather_cells(record, genotype_key_index_, genotype_cells_);
@@ -153,14 +153,22 @@ Status RecordEncoder::load_calls(const OutputRecord& record) {
   return {};
 }
 
-Status RecordEncoder::append_record(const OutputRecord& record, EncodedRecords& output) {
+Status RecordEncoder::append_record(const OutputRecord& record, EncodedRecords& output,
+                                    ObservedPloidies* ploidies) {
   const uint32_t allele_count = record.site.allele_count;
   if (allele_count > kMaxAlleleCount) {
     return make_error(ErrorCode::kUnsupported,
                       "allele_count={} exceeds the {} of PLINK 2; use --split-alleles",
                       allele_count, kMaxAlleleCount);
   }
+  calls_.clear_calls(ploidies);
   FIDELIS_TRY(load_calls(record));
+  if (const auto sample_index = calls_.get_refused_sample_index()) {
+    return make_error(ErrorCode::kUnsupported,
+                      "sample \"{}\" has a half call, such as 0/., which PGEN cannot hold; give "
+                      "--half-call haploid, missing or reference",
+                      sample_names_[*sample_index]);
+  }
   const size_t start = output.bytes.size();
   uint8_t type = main_track_.append_track(calls_.get_words(), output.bytes);
   type |= append_rare_call_track(calls_.get_words(), calls_.get_rare_calls(), allele_count,

@@ -20,16 +20,20 @@ struct EncodedRecords {
 /// Encodes GT, and DS where a record has it. Not thread-safe.
 class RecordEncoder {
  public:
-  explicit RecordEncoder(const OutputHeader& header);
+  /// `header` must outlive the encoder.
+  RecordEncoder(const OutputHeader& header, HalfCallMode half_call_mode);
 
-  /// Errors: kUnsupported for more alleles than PLINK 2 reads; those of load_dosages().
-  Status append_record(const OutputRecord& record, EncodedRecords& output);
+  /// Also adds the calls to `ploidies`, unless that is null. Errors: kUnsupported for more alleles
+  /// than PLINK 2 reads, and for a half call with HalfCallMode::kError; those of load_dosages().
+  Status append_record(const OutputRecord& record, EncodedRecords& output,
+                       ObservedPloidies* ploidies);
 
  private:
   Status load_calls(const OutputRecord& record);
   /// Returns its bits of the record type.
   uint8_t append_dosage_tracks(Bytes& output);
 
+  const std::span<const std::string> sample_names_;
   const int32_t genotype_key_index_;
   const int32_t dosage_key_index_;
   HardCalls calls_;

@@ -105,7 +105,8 @@ std::vector<FieldId> list_needed_fields(const ScanBatch& batch, const BatchRules
   std::ranges::copy(batch.field_ids, std::back_inserter(field_ids));
   const bool reads_blocks = derives_cells && rules.may_have_reference_blocks;
   if ((reads_blocks && (is_requested("GT") || is_requested("GQ") || is_requested("DP"))) ||
-      (rules.schema.fields.computes_genotypes() && is_requested("GT"))) {
+      (rules.schema.fields.computes_genotypes() && is_requested("GT")) ||
+      (rules.schema.fields.mask.has_minimum() && is_requested(kDosageFieldName))) {
     std::ranges::copy(rules.schema.fields.list_field_ids(), std::back_inserter(field_ids));
   }
   if (const auto min_depth = find_field_id(*batch.manifest, kMinDepthFieldName);

@@ -9,6 +9,7 @@
 #include "matrix/shape_narrowing.h"
 #include "query/view/allele_remap.h"
 #include "query/view/cell_conversion.h"
+#include "query/view/dosage_mask.h"
 #include "query/view/local_allele_remap.h"
 
 namespace fidelis {
@@ -60,6 +61,8 @@ Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField>
   source_fields_.clear();
   for (const SiteSource& source : row.sources)
     FIDELIS_TRY(collect_source_fields(row, source, record));
+  if (plan_.options.matrix.mask.has_minimum())
+    FIDELIS_TRY(mask_dosages(plan_, block_, row, source_fields_, arena_));
   FIDELIS_TRY(check_stored_ploidies(row, derived_fields));
   for (const BatchField& field : derived_fields) {
     if (field.cells.shape.value_count == 0) continue;

@@ -66,6 +66,12 @@ Status write_records(const View& view, const OutputFormat& format, RecordWriter&
 
 }  // namespace
 
+std::vector<std::string> View::list_warnings() const {
+  std::vector<std::string> messages = warnings;
+  if (plan.matrix->has_undeclared_cells) messages.emplace_back(kUndeclaredBatchWarning);
+  return messages;
+}
+
 Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOptions& options) {
   View view = FIDELIS_TRY(plan_view(client, std::move(request), options));
   FIDELIS_TRY(check_view_memory(view, options));
@@ -82,10 +88,17 @@ Status check_view_memory(const View& view, const ViewOptions& options,
                             max_site_sizes);
 }
 
-Result<View> plan_view(ScanClient& client, ScanRequest request, const ViewOptions& options) {
-  if (options.matrix.mask.has_minimum() && !options.reads_genotypes()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--min-gq and --min-dp change only GT, which is not among the fields");
+Result<View> plan_view(ScanClient& client, ScanRequest request, ViewOptions options) {
+  if (options.writes_pgen) {
+    FIDELIS_TRY(prepare_pgen_view(client, request, options));
+  } else if (options.half_call_mode != pgen::HalfCallMode::kError) {
+    return make_error(ErrorCode::kInvalidArgument, "--half-call applies only to PGEN output");
+  }
+  if (options.matrix.mask.has_minimum() && !options.reads_genotypes() &&
+      !options.includes_field(kDosageFieldName)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--min-gq and --min-dp change only GT and DS, which are not among the fields");
   }
   options.configure_request(request);
   const std::vector<std::string> sample_order =

@@ -18,6 +18,11 @@ struct View {
   uint64_t memory_limit_bytes = 0;
   /// That of the scan's client.
   ThreadPool* thread_pool = nullptr;
+  /// From planning and from write_view().
+  mutable std::vector<std::string> warnings = {};
+
+  /// Returns `warnings` and those of the rows. Call it after the scan.
+  std::vector<std::string> list_warnings() const;
 };
 
 /// `request` has the selection and the layout; its `sample_names` give the output order.
@@ -25,7 +30,7 @@ struct View {
 Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOptions& options);
 
 /// The two steps of open_view(), for a caller that must distinguish their errors.
-Result<View> plan_view(ScanClient& client, ScanRequest request, const ViewOptions& options);
+Result<View> plan_view(ScanClient& client, ScanRequest request, ViewOptions options);
 Status check_view_memory(const View& view, const ViewOptions& options,
                          std::span<const double> max_site_sizes = {});
 

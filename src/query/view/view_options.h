@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "executor/scan_request.h"
+#include "formats/pgen/half_call_mode.h"
 #include "matrix/matrix_options.h"
 
 namespace fidelis {
@@ -33,6 +34,8 @@ struct ViewOptions {
   /// For a scan that needs only shapes: a numeric Number=G vector is measured instead of remapped,
   /// because a merged row can expand it to gigabytes.
   bool measures_genotype_vectors = false;
+  bool writes_pgen = false;
+  pgen::HalfCallMode half_call_mode = pgen::HalfCallMode::kError;
 
   bool includes_field(std::string_view name) const;
   bool includes_info_key(std::string_view name) const;

@@ -88,6 +88,7 @@ void map_merged_keys(ViewPlan& plan, const ScanSnapshot& snapshot, const HeaderM
     return is_returned ? merger.find_key_index(name) : kNoKey;
   };
   plan.genotype_key_index = find_returned_field("GT");
+  plan.dosage_key_index = find_returned_field("DS");
   plan.depth_key_index = find_returned_field("DP");
   plan.quality_key_index = find_returned_field("GQ");
   plan.end_key_index = merger.find_key_index("END");

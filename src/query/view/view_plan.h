@@ -100,8 +100,9 @@ struct ViewPlan {
   int32_t allele_number_key_index = kNoKey;
   int32_t allele_frequencies_key_index = kNoKey;
   int32_t unlisted_count_key_index = kNoKey;
-  /// GT, DP and GQ, where they are returned.
+  /// GT, DS, DP and GQ, where they are returned.
   int32_t genotype_key_index = kNoKey;
+  int32_t dosage_key_index = kNoKey;
   int32_t depth_key_index = kNoKey;
   int32_t quality_key_index = kNoKey;
 

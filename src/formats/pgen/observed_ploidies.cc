@@ -1,0 +1,31 @@
+#include "formats/pgen/observed_ploidies.h"
+
+namespace fidelis::pgen {
+
+void ObservedPloidies::add_packed_calls(const PackedRow& row, size_t first_sample_index) {
+  for (size_t index = 0; index < row.words.size(); ++index) {
+    add_word({row.words[index].get_haploid(), row.words[index].diploid}, first_sample_index);
+    first_sample_index += row.word_sample_counts[index];
+  }
+}
+
+void ObservedPloidies::add_call(size_t sample_index, bool is_haploid) {
+  add_word(is_haploid ? Word{.haploid = 1} : Word{.diploid = 1}, sample_index);
+}
+
+void ObservedPloidies::merge_ploidies(const ObservedPloidies& other) {
+  for (size_t index = 0; index < words_.size(); ++index)
+    add_word(other.words_[index], index * kWordBitCount);
+}
+
+void ObservedPloidies::add_word(Word word, size_t first_sample_index) {
+  Word* const output = &words_[first_sample_index / kWordBitCount];
+  const size_t shift = first_sample_index % kWordBitCount;
+  output[0].haploid |= word.haploid << shift;
+  output[0].diploid |= word.diploid << shift;
+  if (shift == 0) return;
+  output[1].haploid |= word.haploid >> (kWordBitCount - shift);
+  output[1].diploid |= word.diploid >> (kWordBitCount - shift);
+}
+
+}  // namespace fidelis::pgen
