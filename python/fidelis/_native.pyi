@@ -34,6 +34,7 @@ class MatrixOptions:
         filter_names: list[str] | None,
         min_quality: int | None,
         min_depth: int | None,
+        absent_mask_field: str | None,
         max_frequency: float | None,
     ) -> None: ...
 

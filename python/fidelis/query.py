@@ -36,6 +36,7 @@ class CountOptions(SelectionOptions, total=False):
     apply_filters: Names | None
     min_gq: int | None
     min_dp: int | None
+    absent_mask_field: Literal["keep", "mask"] | None
     max_af: float | None
     layout: Literal["auto", "position", "sample"]
     memory_limit_bytes: int | None
@@ -106,6 +107,7 @@ def make_matrix_options(options: CountOptions) -> _native.MatrixOptions:
         filter_names=convert_names(options.get("apply_filters")),
         min_quality=options.get("min_gq"),
         min_depth=options.get("min_dp"),
+        absent_mask_field=options.get("absent_mask_field"),
         max_frequency=options.get("max_af"),
     )
 

@@ -110,14 +110,17 @@ void bind_parameters(nb::module_& module) {
           [](MatrixOptions* options, const std::optional<std::string>& unlisted,
              const std::optional<std::vector<std::string>>& filter_names,
              std::optional<uint32_t> min_quality, std::optional<uint32_t> min_depth,
+             const std::optional<std::string>& absent_mask_field,
              std::optional<double> max_frequency) {
-            new (options) MatrixOptions{take_value(parse_unlisted(unlisted)),
-                                        filter_names,
-                                        {min_quality, min_depth},
-                                        max_frequency};
+            new (options) MatrixOptions{
+                take_value(parse_unlisted(unlisted)),
+                filter_names,
+                {min_quality, min_depth, take_value(parse_absent_mask_field(absent_mask_field))},
+                max_frequency};
           },
           nb::arg("unlisted").none(), nb::arg("filter_names").none(), nb::arg("min_quality").none(),
-          nb::arg("min_depth").none(), nb::arg("max_frequency").none());
+          nb::arg("min_depth").none(), nb::arg("absent_mask_field").none(),
+          nb::arg("max_frequency").none());
   nb::enum_<RowForm>(module, "RowForm")
       .value("STORED", RowForm::kStored)
       .value("MERGED", RowForm::kMerged)

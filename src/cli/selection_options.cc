@@ -85,6 +85,19 @@ void add_matrix_options(CLI::App& command, MatrixOptions& options) {
                     "Make a call missing if its GQ is lower or missing");
   add_number_option(command, "--min-dp", options.mask.min_depth,
                     "Make a call missing if its DP is lower or missing");
+  command
+      .add_option_function<std::string>(
+          "--absent-mask-field",
+          [&](const std::string& text) {
+            options.mask.absent_field = *parse_absent_mask_field(text);
+          },
+          "What those two do with a record that lacks the field; default: fail")
+      ->type_name("keep|mask")
+      ->check([](const std::string& text) {
+        const auto parsed = parse_absent_mask_field(text);
+        return parsed ? "" : parsed.get_error().message;
+      })
+      ->group("Selection");
   add_number_option(command, "--max-af", options.max_frequency,
                     "Keep the rows with at most this AF in the selected samples");
 }

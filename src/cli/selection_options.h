@@ -15,7 +15,8 @@ void add_selection_options(CLI::App& command, Selection& selection);
 CLI::Option* add_unlisted_option(CLI::App& command, std::optional<Unlisted>& unlisted,
                                  const std::string& description);
 
-/// Adds --unlisted, -f, --min-gq, --min-dp and --max-af. `options` must outlive the parsing.
+/// Adds --unlisted, -f, --min-gq, --min-dp, --absent-mask-field and --max-af. `options` must
+/// outlive the parsing.
 void add_matrix_options(CLI::App& command, MatrixOptions& options);
 
 /// Adds --memory-limit for a query.

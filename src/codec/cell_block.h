@@ -18,6 +18,9 @@ struct CellBlock {
   std::vector<FieldColumn> columns;
   /// Owns the rows after allocate_rows(); otherwise the creator keeps them alive.
   Buffer storage;
+  /// Ascending: the site index and ID of each stored field that a withdrawal has left without a
+  /// value, and so removed from its record.
+  std::vector<std::pair<uint32_t, FieldId>> omitted_fields = {};
 
   /// Points every row at uninitialized storage of the size that `shapes` and `sample_count` give.
   void allocate_rows();

@@ -18,20 +18,17 @@ void flag_low_integers(const uint8_t* values, uint32_t minimum, std::span<uint8_
   }
 }
 
-/// A sample's value is that of `preferred`, or where that is missing, that of `values`.
-void flag_low_values(const FieldCells& preferred, const FieldCells& values, uint32_t minimum,
+/// A sample's value is its first among `fields` that is not missing.
+void flag_low_values(std::span<const FieldCells> fields, uint32_t minimum,
                      std::span<uint8_t> failures) {
-  if (preferred.shape.get_cell_size() == 0) {
-    if (values.shape == FieldShape{ValueType::kInt8, 1}) {
-      return flag_low_integers<int8_t>(values.data, minimum, failures);
-    }
-    if (values.shape == FieldShape{ValueType::kInt16, 1}) {
-      return flag_low_integers<int16_t>(values.data, minimum, failures);
-    }
-  }
+  if (fields.size() == 1 && fields[0].shape == FieldShape{ValueType::kInt8, 1})
+    return flag_low_integers<int8_t>(fields[0].data, minimum, failures);
+  if (fields.size() == 1 && fields[0].shape == FieldShape{ValueType::kInt16, 1})
+    return flag_low_integers<int16_t>(fields[0].data, minimum, failures);
   for (size_t sample = 0; sample < failures.size(); ++sample) {
-    double value = preferred.read_number(sample);
-    if (std::isnan(value)) value = values.read_number(sample);
+    double value = std::nan("");
+    for (size_t index = 0; index < fields.size() && std::isnan(value); ++index)
+      value = fields[index].read_number(sample);
     failures[sample] |= std::isnan(value) || value < minimum;
   }
 }
@@ -73,24 +70,57 @@ Result<FieldCells> check_numeric_cells(std::string_view name, const FieldCells& 
   return cells;
 }
 
+/// Such a field counts as present with missing values, so that a withdrawal changes no other call.
+bool has_omitted_field(const MaskRule& rule, const CellBlock& cells, uint32_t site_index,
+                       const CallFields& fields) {
+  return rule.has_matching_field(fields, [&](FieldId field_id) {
+    return std::ranges::binary_search(cells.omitted_fields, std::pair(site_index, field_id));
+  });
+}
+
 }  // namespace
+
+Error MaskRule::make_absence_error(std::string_view cause) const {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} needs FORMAT/{}, which {}; give --absent-mask-field keep to leave such "
+                    "calls unchanged, or --absent-mask-field mask to make them missing",
+                    option_name, field_name, cause);
+}
+
+const MaskRule* find_undecided_mask_rule(const BatchRows& rows, uint32_t site_index,
+                                         const CallFields& fields) {
+  if (fields.mask.absent_field != AbsentMaskField::kError) return nullptr;
+  const auto is_present = [&](FieldId field_id) {
+    return find_field_shape(rows.sites->get_format(site_index), field_id).get_cell_size() > 0;
+  };
+  for (const MaskRule& rule : kMaskRules) {
+    if (fields.mask.*rule.minimum && !rule.has_matching_field(fields, is_present) &&
+        !has_omitted_field(rule, rows.cells, site_index, fields)) {
+      return &rule;
+    }
+  }
+  return nullptr;
+}
 
 Result<ByteSpan> flag_masked_samples(const CellBlock& cells, uint32_t site_index,
                                      const CallFields& fields, ScratchArena& arena) {
-  const auto find_cells = [&](std::string_view name, std::optional<FieldId> field_id) {
-    return check_numeric_cells(name, find_field_cells(cells, site_index, field_id),
-                               cells.sample_count);
-  };
   const std::span failures(arena.allocate_bytes(cells.sample_count), cells.sample_count);
   std::ranges::fill(failures, 0);
-  if (fields.mask.min_quality) {
-    const FieldCells qualities = FIDELIS_TRY(find_cells("GQ", fields.quality));
-    flag_low_values({}, qualities, *fields.mask.min_quality, failures);
-  }
-  if (fields.mask.min_depth) {
-    const FieldCells block_depths = FIDELIS_TRY(find_cells(kMinDepthFieldName, fields.block_depth));
-    const FieldCells depths = FIDELIS_TRY(find_cells("DP", fields.depth));
-    flag_low_values(block_depths, depths, *fields.mask.min_depth, failures);
+  for (const MaskRule& rule : kMaskRules) {
+    const std::optional<uint32_t> minimum = fields.mask.*rule.minimum;
+    if (!minimum) continue;
+    std::array<FieldCells, MaskRule::kFieldCount> present_fields;
+    size_t present_count = 0;
+    for (const auto& [name, member] : rule.fields) {
+      const FieldCells values = find_field_cells(cells, site_index, fields.*member);
+      if (values.shape.get_cell_size() == 0) continue;
+      present_fields[present_count++] =
+          FIDELIS_TRY(check_numeric_cells(name, values, cells.sample_count));
+    }
+    if (present_count > 0 || fields.mask.absent_field == AbsentMaskField::kMask ||
+        has_omitted_field(rule, cells, site_index, fields)) {
+      flag_low_values(std::span(present_fields).first(present_count), *minimum, failures);
+    }
   }
   return ByteSpan(failures);
 }

@@ -2,9 +2,54 @@
 
 #include "matrix/field_cells.h"
 #include "matrix/record_schema.h"
+#include "matrix/row_block.h"
 #include "matrix/scratch_arena.h"
 
 namespace fidelis {
+
+/// One minimum of a CallMask, and the FORMAT fields that it tests.
+struct MaskRule {
+  static constexpr size_t kFieldCount = 3;
+  struct Field {
+    std::string_view name;
+    std::optional<FieldId> CallFields::* member;
+  };
+
+  std::string_view option_name;
+  std::string_view field_name;
+  std::optional<uint32_t> CallMask::* minimum;
+  /// In the order of precedence.
+  std::array<Field, kFieldCount> fields;
+
+  /// Whether `is_match` holds for the ID of one of those fields that the batch defines.
+  bool has_matching_field(const CallFields& batch_fields, const auto& is_match) const {
+    return std::ranges::any_of(fields, [&](const Field& field) {
+      const std::optional<FieldId> field_id = batch_fields.*field.member;
+      return field_id && is_match(*field_id);
+    });
+  }
+  /// `cause` completes "needs FORMAT/GQ, which".
+  Error make_absence_error(std::string_view cause) const;
+};
+
+inline constexpr std::array kMaskRules = {MaskRule{"--min-gq",
+                                                   "GQ",
+                                                   &CallMask::min_quality,
+                                                   {{{"GQ", &CallFields::quality},
+                                                     {"RGQ", &CallFields::reference_quality},
+                                                     {"GQX", &CallFields::calibrated_quality}}}},
+                                          MaskRule{"--min-dp",
+                                                   "DP",
+                                                   &CallMask::min_depth,
+                                                   {{{kMinDepthFieldName, &CallFields::block_depth},
+                                                     {"DP", &CallFields::depth},
+                                                     {"DPI", &CallFields::indel_depth}}}}};
+
+/// With AbsentMaskField::kError, returns a rule of `fields.mask` whose fields the record all lacks,
+/// and otherwise null. The functions below skip that rule, so the caller must fail if a call
+/// remains.
+const MaskRule* find_undecided_mask_rule(const BatchRows& rows, uint32_t site_index,
+                                         const CallFields& fields);
 
 /// Returns one byte in `arena` per sample of site `site_index` of `cells`, which is not zero if its
 /// call fails `fields.mask`. Errors: those of mask_genotypes().

@@ -31,12 +31,25 @@ enum class RowForm : uint8_t {
   kSplit,
 };
 
+/// What a mask does with the calls of a record that has none of its fields.
+enum class AbsentMaskField : uint8_t { kError, kKeep, kMask };
+
+/// Converts "keep" or "mask"; an absent `text` gives kError.
+inline Result<AbsentMaskField> parse_absent_mask_field(const std::optional<std::string>& text) {
+  if (!text) return AbsentMaskField::kError;
+  if (text == "keep") return AbsentMaskField::kKeep;
+  if (text == "mask") return AbsentMaskField::kMask;
+  return make_error(ErrorCode::kInvalidArgument, "absent_mask_field \"{}\" is not keep or mask",
+                    *text);
+}
+
 /// A stored call is missing if its value of a field with a minimum is lower or missing.
 struct CallMask {
-  /// Of GQ.
+  /// Of the first of GQ, RGQ and GQX that the call has.
   std::optional<uint32_t> min_quality;
-  /// Of MIN_DP where the call has it, and otherwise of DP.
+  /// Of the first of MIN_DP, DP and DPI that the call has.
   std::optional<uint32_t> min_depth;
+  AbsentMaskField absent_field = AbsentMaskField::kError;
 
   bool has_minimum() const { return min_quality || min_depth; }
 };

@@ -10,9 +10,9 @@ namespace fidelis {
 
 std::vector<FieldId> CallFields::list_field_ids() const {
   std::vector<FieldId> field_ids;
-  for (const auto field_id :
-       {genotype, local_genotype, local_alleles, local_alternates, block_length, coverage_min_depth,
-        coverage_depth, quality, depth, block_depth}) {
+  for (const auto field_id : {genotype, local_genotype, local_alleles, local_alternates,
+                              block_length, coverage_min_depth, coverage_depth, quality, depth,
+                              block_depth, reference_quality, calibrated_quality, indel_depth}) {
     if (field_id) field_ids.push_back(*field_id);
   }
   std::ranges::sort(field_ids);
@@ -49,10 +49,15 @@ RecordSchema make_record_schema(const proto::Manifest& manifest, const CallMask&
       .fields = find_call_fields(std::bind_front(find_field_id, std::cref(manifest))),
       .span_keys = make_span_keys(manifest)};
   schema.fields.mask = mask;
-  if (mask.min_quality) schema.fields.quality = find_field_id(manifest, "GQ");
+  if (mask.min_quality) {
+    schema.fields.quality = find_field_id(manifest, "GQ");
+    schema.fields.reference_quality = find_field_id(manifest, "RGQ");
+    schema.fields.calibrated_quality = find_field_id(manifest, "GQX");
+  }
   if (mask.min_depth) {
     schema.fields.depth = find_field_id(manifest, "DP");
     schema.fields.block_depth = find_field_id(manifest, kMinDepthFieldName);
+    schema.fields.indel_depth = find_field_id(manifest, "DPI");
   }
   const auto has_info_key = [&](std::string_view name) {
     return std::ranges::count(manifest.info_keys(), name, &proto::KeyDefinition::name) > 0;

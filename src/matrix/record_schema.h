@@ -42,6 +42,10 @@ struct CallFields {
   std::optional<FieldId> quality;
   std::optional<FieldId> depth;
   std::optional<FieldId> block_depth;
+  /// What callers write in their place: RGQ (GATK), and GQX and DPI (Strelka).
+  std::optional<FieldId> reference_quality;
+  std::optional<FieldId> calibrated_quality;
+  std::optional<FieldId> indel_depth;
   CallMask mask;
   /// Makes an LGT that cannot be read a missing call instead of an error.
   bool skips_unreadable_calls = false;

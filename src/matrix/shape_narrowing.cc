@@ -114,6 +114,9 @@ void omit_fields(BatchRows& rows, const CallFields& fields,
     const auto is_omitted = [&](const RecordField& field) { return is_unused(site_index, field); };
     if (std::ranges::none_of(rows.sites->get_format(site_index), is_omitted)) continue;
     RecordFormat format = rows.sites->get_format(site_index);
+    for (const RecordField& field : format) {
+      if (is_omitted(field)) rows.cells.omitted_fields.emplace_back(site_index, field.field_id);
+    }
     std::erase_if(format, is_omitted);
     for (FieldColumn& column : rows.cells.columns) {
       if (is_omissible_field(fields, column.field_id)) {
@@ -124,6 +127,7 @@ void omit_fields(BatchRows& rows, const CallFields& fields,
     sites->format_indexes[site_index] = sites->add_format(format);
   }
   if (!sites) return;
+  std::ranges::sort(rows.cells.omitted_fields);
   rows.site_slots.clear();
   rows.sites = sites;
 }

@@ -17,7 +17,10 @@ constexpr std::array kCallFieldMembers = {&CallFields::genotype,
                                           &CallFields::depth,
                                           &CallFields::block_depth,
                                           &CallFields::coverage_min_depth,
-                                          &CallFields::coverage_depth};
+                                          &CallFields::coverage_depth,
+                                          &CallFields::reference_quality,
+                                          &CallFields::calibrated_quality,
+                                          &CallFields::indel_depth};
 /// Far beyond any contig, and far from an overflow.
 constexpr int64_t kMaxOffset = int64_t{1} << 48;
 
@@ -51,6 +54,7 @@ proto::CallFields encode_call_fields(const CallFields& fields) {
   if (fields.mask.min_quality) encoded.set_min_quality(*fields.mask.min_quality);
   if (fields.mask.min_depth) encoded.set_min_depth(*fields.mask.min_depth);
   encoded.set_masks_zero_depth_blocks(fields.masks_zero_depth_blocks);
+  encoded.set_masks_absent_field(fields.mask.absent_field == AbsentMaskField::kMask);
   encoded.set_skips_unreadable_calls(fields.skips_unreadable_calls);
   return encoded;
 }
@@ -65,6 +69,7 @@ CallFields decode_call_fields(const proto::CallFields& encoded) {
   if (encoded.has_min_quality()) fields.mask.min_quality = encoded.min_quality();
   if (encoded.has_min_depth()) fields.mask.min_depth = encoded.min_depth();
   fields.masks_zero_depth_blocks = encoded.masks_zero_depth_blocks();
+  if (encoded.masks_absent_field()) fields.mask.absent_field = AbsentMaskField::kMask;
   fields.skips_unreadable_calls = encoded.skips_unreadable_calls();
   return fields;
 }

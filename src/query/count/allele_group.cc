@@ -65,6 +65,11 @@ Result<std::vector<AlleleGroup>> AlleleGroup::count_alleles(const MatrixPlan& pl
 Status AlleleGroup::count_rows(const MatrixPlan& plan, NodeCounter& counter) {
   finish_queries();
   counts_ = FIDELIS_TRY(counter.count_batches(queries_));
+  for (const auto& [site, undecided] : std::exchange(undecided_masks_, {})) {
+    const size_t site_index = queries_[site.first].find_site_index(site.second);
+    if (counts_[site.first].sites.sites[site_index].called_allele_count > 0)
+      return undecided.make_record_error(plan);
+  }
   std::vector<SiteTally> group_calls;
   for (const DerivedTerm& term : derived_terms_) {
     const BatchCounts& counts = counts_[term.batch_index];
@@ -123,6 +128,8 @@ BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part
     const SiteBlock& sites = *block.batches[batch_index].sites;
     const uint64_t key = site_keys[batch_index][site_index];
     queries_[batch_index].sites.push_back({key, sites.allele_counts[site_index]});
+    if (const auto undecided = find_undecided_mask(plan, block, batch_index, site_index))
+      undecided_masks_.try_emplace({batch_index, key}, *undecided);
     query_bytes_ += kAlleleBytes * sites.allele_counts[site_index] * (groups_->names.size() + 1);
     return key;
   };

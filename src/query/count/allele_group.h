@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "matrix/allele_split.h"
+#include "matrix/undecided_mask.h"
 #include "query/count/allele_count.h"
 #include "query/count/node_counter.h"
 
@@ -113,6 +114,8 @@ class AlleleGroup {
   std::vector<AbsentSamples> group_absent_samples_;
   std::map<std::shared_ptr<const ReferenceCalls>, std::vector<SiteTally>> reference_group_tallies_;
   std::vector<DerivedTerm> derived_terms_;
+  /// By batch index and site key.
+  std::map<std::pair<uint32_t, uint64_t>, UndecidedMask> undecided_masks_;
   /// These three are by batch.
   std::vector<BatchQuery> queries_;
   std::vector<std::map<Derivation, uint32_t>> derivation_indexes_;

@@ -38,18 +38,17 @@ bool needs_context(const MatrixPlan& plan, const MatrixOptions& options, MatrixU
   return use == MatrixUse::kCalls && std::ranges::any_of(plan.batches, resolves_absent_cells);
 }
 
-/// Refuses a minimum that would make every call missing.
-Status check_mask_fields(const MatrixPlan& plan, const CallMask& mask) {
-  bool has_quality = !mask.min_quality;
-  bool has_depth = !mask.min_depth;
-  for (const BatchRules& batch : plan.batches) {
-    has_quality |= batch.schema.fields.quality.has_value();
-    has_depth |= batch.schema.fields.depth || batch.schema.fields.block_depth;
+/// Refuses a minimum that applies to no record, before the output is opened.
+Status check_mask_definitions(const MatrixPlan& plan, const CallMask& mask) {
+  if (plan.batches.empty() || mask.absent_field != AbsentMaskField::kError) return {};
+  for (const MaskRule& rule : kMaskRules) {
+    const auto defines_field = [&](const BatchRules& batch) {
+      return rule.has_matching_field(batch.schema.fields, [](FieldId) { return true; });
+    };
+    if (mask.*rule.minimum && std::ranges::none_of(plan.batches, defines_field))
+      return plan.batches[0].add_batch_name(rule.make_absence_error("no selected batch defines"));
   }
-  if (plan.batches.empty() || (has_quality && has_depth)) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{} needs FORMAT/{}, which no selected batch defines",
-                    has_quality ? "--min-dp" : "--min-gq", has_quality ? "DP" : "GQ");
+  return {};
 }
 
 Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
@@ -70,7 +69,7 @@ Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
                       "case-sensitive, as in \"PASS,.\"",
                       fmt::join(*options.filter_names, ","));
   }
-  FIDELIS_TRY(check_mask_fields(*plan, options.mask));
+  FIDELIS_TRY(check_mask_definitions(*plan, options.mask));
   plan->has_context = needs_context(*plan, options, use,
                                     converts_genotypes && snapshot.batches.size() == 1 &&
                                         converts_genotypes(*snapshot.batches[0].manifest));
@@ -133,6 +132,7 @@ class MatrixScanOpener {
       is_covered = FIDELIS_TRY(cover_context());
     }
     FIDELIS_TRY(omit_unused_local_fields(use == MatrixUse::kCalls || request_.lists_tile_slots));
+    FIDELIS_TRY(omit_unused_substitute_fields(use != MatrixUse::kHeader));
     FIDELIS_TRY(omit_unused_locus_fields());
     if (request_.layout) FIDELIS_TRY(check_layouts());
     if (use == MatrixUse::kCalls && derives_cells()) {
@@ -195,6 +195,39 @@ class MatrixScanOpener {
       if (!reads_calls ||
           !FIDELIS_TRY(has_local_calls(client_, make_extended_request(), snapshot, index))) {
         plan_->batches[index].schema.fields = fields;
+      }
+    }
+    return {};
+  }
+
+  /// GATK defines RGQ in every header, but writes it only with -all-sites. So the sites are read
+  /// first where a mask's substitute field lacks the position-major copy that its main field has.
+  Status omit_unused_substitute_fields(bool reads_records) {
+    constexpr std::array kSubstitutes = {
+        std::pair(&CallFields::quality, &CallFields::reference_quality),
+        std::pair(&CallFields::quality, &CallFields::calibrated_quality),
+        std::pair(&CallFields::depth, &CallFields::indel_depth)};
+    if (request_.layout == Layout::kSampleMajor) return {};
+    const ScanSnapshot& snapshot = scan_->get_snapshot();
+    for (size_t index = 0; index < snapshot.batches.size(); ++index) {
+      CallFields& fields = plan_->batches[index].schema.fields;
+      const auto is_position_major = [&](std::optional<FieldId> field_id) {
+        return field_id &&
+               snapshot.batches[index].manifest->format_keys(*field_id).is_position_major();
+      };
+      for (const auto& [main_member, substitute_member] : kSubstitutes) {
+        const std::optional<FieldId> field_id = fields.*substitute_member;
+        if (!field_id || is_position_major(field_id) || !is_position_major(fields.*main_member))
+          continue;
+        const auto has_field = [&](const Record& record) {
+          return find_field_shape(record.sites.get_format(record.site_index), *field_id)
+                     .value_count > 0;
+        };
+        if (!reads_records ||
+            !FIDELIS_TRY(has_matching_record(client_, make_extended_request(), snapshot, index,
+                                             kSiteCore, has_field))) {
+          (fields.*substitute_member).reset();
+        }
       }
     }
     return {};
@@ -299,6 +332,9 @@ Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
       std::isnan(frequency) || frequency < 0 || frequency > 1) {
     return make_error(ErrorCode::kInvalidArgument, "--max-af={} is not from 0 to 1", frequency);
   }
+  if (options.mask.absent_field != AbsentMaskField::kError)
+    add_shard_option("absent_mask_field", static_cast<uint32_t>(options.mask.absent_field),
+                     request);
   if (options.filter_names) request.site_columns |= kSiteFilters;
   if (row_form == RowForm::kSplit || options.max_frequency) {
     request.site_columns |= kSiteAlleles | kSiteStructuralInfo;

@@ -6,6 +6,7 @@
 
 #include "formats/vcf/output_record.h"
 #include "matrix/genotype_code.h"
+#include "matrix/undecided_mask.h"
 #include "matrix/value_list.h"
 
 namespace fidelis {
@@ -152,6 +153,7 @@ Result<EvidenceCells> DerivedCells::read_evidence(uint32_t batch_index, const Ev
   const BatchRows& rows = block_.batches[batch_index];
   if (!rows.packed_rows.empty())
     return EvidenceCells{unpack_cells(rows.packed_rows[evidence.site_key], arena)};
+  FIDELIS_TRY(check_mask_fields(*plan_.matrix, block_, batch_index, evidence.site_key, arena));
   return plan_.matrix->batches[batch_index].read_evidence_cells(rows.cells, evidence.site_key,
                                                                 arena);
 }

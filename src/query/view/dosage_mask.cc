@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "matrix/shape_narrowing.h"
+#include "matrix/undecided_mask.h"
 #include "query/view/cell_conversion.h"
 
 namespace fidelis {
@@ -25,6 +27,10 @@ Status mask_dosages(const ViewPlan& plan, const RowBlock& block, const MatrixRow
     }
     field.cells.data = cells;
     field.is_temporary = true;
+    const auto undecided =
+        find_undecided_mask(*plan.matrix, block, source.batch_index, source.site_index);
+    if (undecided && has_any_value(field.cells, rules.sample_count))
+      return undecided->make_record_error(*plan.matrix);
   }
   return {};
 }

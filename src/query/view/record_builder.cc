@@ -6,6 +6,7 @@
 #include "matrix/allele_counts.h"
 #include "matrix/frequency_filter.h"
 #include "matrix/matrix_rows.h"
+#include "matrix/undecided_mask.h"
 #include "query/view/cell_merger.h"
 #include "query/view/info_merger.h"
 #include "query/view/site_merger.h"
@@ -25,13 +26,19 @@ class RecordBuilder {
         info_merger_(plan, block),
         derived_cells_(plan, block),
         cell_merger_(plan, block),
-        reads_cells_(plan.options.reads_cells()) {}
+        reads_cells_(plan.options.reads_cells()),
+        checks_mask_fields_(plan.options.matrix.mask.has_minimum()) {}
 
   Status visit_row(const MatrixRow& row) {
+    arena_.release_bytes();
+    if (checks_mask_fields_) {
+      for (const SiteSource& source : row.sources)
+        FIDELIS_TRY(check_mask_fields(*plan_.matrix, block_, source.batch_index, source.site_index,
+                                      arena_));
+    }
     const bool filters_frequency = plan_.matrix->max_frequency.has_value();
     const bool needs_counts = plan_.counts_alleles || filters_frequency;
     if (needs_counts || plan_.options.is_non_reference_only) {
-      arena_.release_bytes();
       const bool has_all_genotypes =
           FIDELIS_TRY(count_row_alleles(*plan_.matrix, block_, row, allele_counts_, arena_));
       if (plan_.options.is_non_reference_only &&
@@ -90,6 +97,7 @@ class RecordBuilder {
   DerivedCells derived_cells_;
   CellMerger cell_merger_;
   const bool reads_cells_;
+  const bool checks_mask_fields_;
   ScratchArena arena_;
   std::vector<uint32_t> allele_counts_;
   OutputRecord record_;
