@@ -30,6 +30,8 @@ struct ScanBatch {
   std::vector<std::string_view> sample_names;
   /// The requested FORMAT keys that the batch defines, in the order of CellBlock::columns.
   std::vector<std::string_view> field_names;
+  /// The INFO keys that a withdrawal has removed from the batch's header and records.
+  std::vector<std::string_view> hidden_info_key_names;
 
   /// Parses the header, and returns the name of each FILTER and INFO key index.
   std::vector<std::string> list_key_names() const;

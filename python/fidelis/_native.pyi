@@ -125,6 +125,7 @@ class RowIndex:
     # The fields of fidelis.dataset.RowChunk.
     chunks: list[tuple[Ranges, int, int, int, int]]
     extents: Extents
+    warnings: list[str]
     header_arrays: list[NamedArray]
     empty_arrays: list[NamedArray]
     key_names: dict[str, str]

@@ -3,6 +3,7 @@
 import operator
 import re
 import uuid
+import warnings
 from collections.abc import Iterator
 from typing import Any, cast
 
@@ -48,6 +49,8 @@ def open_dataset(
     fields = convert_names(fields)
     query = make_query(regions, samples, fields, options)
     index = _native.index_rows(connection, query, chunk_row_count or 0)
+    for message in index.warnings:
+        warnings.warn(message, stacklevel=3)
     reader = make_reader(cluster, options, index)
 
     variables = {name: (dimensions, values) for name, dimensions, values in index.header_arrays}

@@ -126,6 +126,7 @@ void bind_dataset(nb::module_& module) {
                    [](const DatasetIndex& index) { return convert_arrays(index.empty_arrays); })
       .def_ro("key_names", &DatasetIndex::key_names)
       .def_ro("computed_array_names", &DatasetIndex::computed_array_names)
+      .def_ro("warnings", &DatasetIndex::warnings)
       .def_ro("batch_names", &DatasetIndex::batch_names)
       .def_prop_ro(
           "snapshot",

@@ -136,6 +136,9 @@ proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::Ba
   redacted.set_header_text(header_text);
   if (record.withdrawn_sample_indexes().empty()) return redacted;
   const std::vector<std::string> hidden_keys = list_hidden_info_keys(manifest, record);
+  redacted.mutable_hidden_info_keys()->Assign(hidden_keys.begin(), hidden_keys.end());
+  for (const std::string& name : list_undecided_info_keys(manifest, record))
+    redacted.add_undecided_info_keys(name);
   redacted.clear_content_digest();
   redacted.clear_part_digests();
   redact_ploidies(record, manifest, *redacted.mutable_ploidy_zones());

@@ -14,6 +14,8 @@ ScanSnapshot convert_snapshot(const fidelis::ScanSnapshot& snapshot) {
     result.batches.push_back({manifest.batch_name(),
                               manifest.header_text(),
                               {batch.sample_names.begin(), batch.sample_names.end()}});
+    result.batches.back().hidden_info_key_names.assign(manifest.hidden_info_keys().begin(),
+                                                       manifest.hidden_info_keys().end());
     for (const FieldId field_id : batch.field_ids) {
       result.batches.back().field_names.push_back(manifest.format_keys(field_id).name());
     }

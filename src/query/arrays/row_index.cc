@@ -305,6 +305,11 @@ ViewOptions make_site_options(ViewOptions options, const ArraySchema& schema) {
   }
   if (has_genotype_vectors && remaps_by_ploidy(schema.plan))
     options.field_names->emplace_back(kGenotypeFieldName);
+  // Naming a computed key would read GT, although the alleles alone give its shape.
+  if (options.info_key_names && schema.plan.counts_alleles) {
+    for (const std::string_view name : kComputedInfoKeyNames)
+      std::erase(*options.info_key_names, name);
+  }
   if (!options.reads_genotypes()) options.matrix.mask = {};
   return options;
 }
@@ -508,7 +513,9 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
   header_options.reads_records = false;
   const View view = FIDELIS_TRY(open_view(client, request, header_options));
   const ArraySchema schema(view.plan);
-  RowIndex index{.header_arrays = make_header_arrays(schema), .snapshot = pin_snapshot(view)};
+  RowIndex index{.header_arrays = make_header_arrays(schema),
+                 .snapshot = pin_snapshot(view),
+                 .warnings = view.warnings};
   for (const ScanBatch& batch : view.scan->get_snapshot().batches) {
     index.batch_names.push_back(batch.manifest->batch_name());
   }
@@ -577,7 +584,9 @@ Result<View> open_pinned_view(ScanClient& client, ScanRequest request, const Vie
   request.contig_order = snapshot.contig_order;
   request.stored_ploidy_batch_names = snapshot.stored_ploidy_batch_names;
   request.key_versions = snapshot.key_versions;
-  Result<View> view = plan_view(client, request, options);
+  ViewOptions part_options = options;
+  part_options.is_dataset_part = true;
+  Result<View> view = plan_view(client, request, std::move(part_options));
   // Every name and key of the request was valid for the snapshot.
   if (view.has_code(ErrorCode::kNotFound) || view.has_code(ErrorCode::kInvalidArgument)) {
     return make_error(ErrorCode::kConflict, "selected data has been withdrawn: {}",

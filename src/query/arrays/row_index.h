@@ -73,6 +73,8 @@ struct RowIndex {
   /// Those with a selected sample.
   std::vector<std::string> batch_names;
   PinnedSnapshot snapshot;
+  /// As View::warnings.
+  std::vector<std::string> warnings;
 };
 
 /// Scans the sites of a view, and divides its rows into chunks of `chunk_row_count`, or of a

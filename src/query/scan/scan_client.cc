@@ -272,6 +272,24 @@ Status plan_usage(ScanResources& resources, const ScanRequest& request, bool is_
   return {};
 }
 
+Status check_hidden_info_keys(const proto::Manifest& manifest, std::span<const std::string> names) {
+  const auto name = std::ranges::find_first_of(names, manifest.hidden_info_keys());
+  if (name == names.end()) return {};
+  const std::string remedy =
+      std::ranges::count(manifest.undecided_info_keys(), *name) > 0
+          ? fmt::format(
+                "if it depends on no sample, an admin can restore it with `fidelis withdraw "
+                "--keep-info {}`, "
+                "which erases the hidden keys that it does not list. Otherwise",
+                *name)
+          : "it was not among the keys of --keep-info, and cannot be restored, so";
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "a withdrawal has hidden INFO key \"{}\" of batch \"{}\"; {} do not name the key, or "
+      "select other batches",
+      *name, manifest.batch_name(), remedy);
+}
+
 Result<std::unique_ptr<Scan>> create_scan(ScanResources& resources, ScanRequest request,
                                           ScanSnapshot snapshot, TimePoint start_time) {
   return std::make_unique<Scan>(FIDELIS_TRY(ScanExecution::create_execution(
@@ -316,6 +334,7 @@ Status check_info_key_names(const ScanSnapshot& snapshot, std::span<const std::s
   if (names.empty() || snapshot.batches.empty()) return {};
   std::vector<std::string> known_names;
   for (const ScanBatch& batch : snapshot.batches) {
+    FIDELIS_TRY(check_hidden_info_keys(*batch.manifest, names));
     for (const proto::KeyDefinition& key : batch.manifest->info_keys())
       known_names.push_back(key.name());
   }

@@ -9,6 +9,7 @@
 #include "model/declaration_lines.h"
 #include "query/scan/matrix_scan.h"
 #include "query/scan/memory_limit_check.h"
+#include "query/view/absent_info.h"
 #include "query/view/bcf_block.h"
 #include "query/view/pgen_output.h"
 #include "query/view/vcf_block.h"
@@ -64,6 +65,46 @@ Status write_records(const View& view, const OutputFormat& format, RecordWriter&
   return status ? flush_status : status;
 }
 
+/// Whether a mask can change the output.
+bool uses_calls(const ViewOptions& options) {
+  const auto is_named = [&](std::string_view name) {
+    return options.info_key_names && options.includes_info_key(name);
+  };
+  return options.reads_genotypes() || options.includes_field(kDosageFieldName) ||
+         std::ranges::any_of(kComputedInfoKeyNames, is_named);
+}
+
+Result<View> plan_rows(ScanClient& client, ScanRequest request, const ViewOptions& options) {
+  options.configure_request(request);
+  const std::vector<std::string> sample_order =
+      request.excludes_samples ? std::vector<std::string>() : request.sample_names;
+  MatrixUse use = options.reads_cells() ? MatrixUse::kCalls : MatrixUse::kSites;
+  if (!options.reads_records) use = MatrixUse::kHeader;
+  const auto converts_genotypes = [&](const proto::Manifest& manifest) {
+    return options.forces_computed_keys || converts_local_genotypes(manifest, options);
+  };
+  const uint64_t memory_limit_bytes = request.memory_limit_bytes;
+  const bool has_regions = request.regions.has_value();
+  auto [scan, matrix] = FIDELIS_TRY(open_matrix_scan(client, std::move(request), options.matrix,
+                                                     options.row_form, use, converts_genotypes));
+  if (!options.is_dataset_part) FIDELIS_TRY(check_view_info_keys(scan->get_snapshot(), options));
+  ViewPlan plan = make_view_plan(scan->get_snapshot(), std::move(matrix), options, sample_order);
+  if (const std::vector<ScanBatch>& batches = scan->get_snapshot().batches;
+      !has_regions && batches.size() == 1 && batches[0].selects_remaining_samples()) {
+    std::ranges::move(format_declaration_lines(*batches[0].manifest),
+                      std::back_inserter(plan.header.lines));
+  }
+  // make_column_batch() needs columns only to convert LGT, and to find the no-calls beside LEN.
+  if (plan.site_mode != SiteMode::kMerged && !plan.batches.empty() &&
+      !plan.matrix->batches[0].schema.fields.computes_genotypes() &&
+      !plan.matrix->batches[0].schema.fields.block_length) {
+    scan->omit_cell_columns();
+  }
+  std::vector<std::string> warnings = describe_omitted_info_keys(scan->get_snapshot(), plan);
+  return View{std::move(scan), std::move(plan), memory_limit_bytes,
+              client.get_resources().options.thread_pool.get(), std::move(warnings)};
+}
+
 }  // namespace
 
 std::vector<std::string> View::list_warnings() const {
@@ -94,39 +135,18 @@ Result<View> plan_view(ScanClient& client, ScanRequest request, ViewOptions opti
   } else if (options.half_call_mode != pgen::HalfCallMode::kError) {
     return make_error(ErrorCode::kInvalidArgument, "--half-call applies only to PGEN output");
   }
-  if (options.matrix.mask.has_minimum() && !options.reads_genotypes() &&
-      !options.includes_field(kDosageFieldName)) {
+  if (options.matrix.mask.has_minimum() && !uses_calls(options) && !options.is_dataset_part) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "--min-gq and --min-dp change only GT and DS, which are not among the fields");
   }
-  options.configure_request(request);
-  const std::vector<std::string> sample_order =
-      request.excludes_samples ? std::vector<std::string>() : request.sample_names;
-  MatrixUse use = options.reads_cells() ? MatrixUse::kCalls : MatrixUse::kSites;
-  if (!options.reads_records) use = MatrixUse::kHeader;
-  const auto converts_genotypes = [&](const proto::Manifest& manifest) {
-    return converts_local_genotypes(manifest, options);
-  };
-  const uint64_t memory_limit_bytes = request.memory_limit_bytes;
-  const bool has_regions = request.regions.has_value();
-  auto [scan, matrix] = FIDELIS_TRY(open_matrix_scan(client, std::move(request), options.matrix,
-                                                     options.row_form, use, converts_genotypes));
-  FIDELIS_TRY(check_view_info_keys(scan->get_snapshot(), options));
-  ViewPlan plan = make_view_plan(scan->get_snapshot(), std::move(matrix), options, sample_order);
-  if (const std::vector<ScanBatch>& batches = scan->get_snapshot().batches;
-      !has_regions && batches.size() == 1 && batches[0].selects_remaining_samples()) {
-    std::ranges::move(format_declaration_lines(*batches[0].manifest),
-                      std::back_inserter(plan.header.lines));
+  if (!options.info_key_names) return plan_rows(client, std::move(request), options);
+  {
+    View view = FIDELIS_TRY(plan_rows(client, request, options));
+    if (!FIDELIS_TRY(lacks_named_computed_key(view.scan->get_snapshot(), view.plan))) return view;
   }
-  // make_column_batch() needs columns only to convert LGT, and to find the no-calls beside LEN.
-  if (plan.site_mode != SiteMode::kMerged && !plan.batches.empty() &&
-      !plan.matrix->batches[0].schema.fields.computes_genotypes() &&
-      !plan.matrix->batches[0].schema.fields.block_length) {
-    scan->omit_cell_columns();
-  }
-  return View{std::move(scan), std::move(plan), memory_limit_bytes,
-              client.get_resources().options.thread_pool.get()};
+  options.forces_computed_keys = true;
+  return plan_rows(client, std::move(request), options);
 }
 
 Status write_view(const View& view, const OutputOptions& options,

@@ -13,6 +13,9 @@ namespace fidelis {
 
 /// They define the record, so every output has them.
 inline constexpr std::array<std::string_view, 3> kRequiredInfoKeyNames = {"END", "SVLEN", "SVTYPE"};
+/// A view can compute them from GT.
+inline constexpr std::array<std::string_view, 4> kComputedInfoKeyNames = {"AC", "AN", "AF",
+                                                                          "N_UNLISTED"};
 
 /// Which parts of the selected records are returned.
 struct ViewOptions {
@@ -36,14 +39,20 @@ struct ViewOptions {
   bool measures_genotype_vectors = false;
   bool writes_pgen = false;
   pgen::HalfCallMode half_call_mode = pgen::HalfCallMode::kError;
+  /// Set by plan_view() if the rows would otherwise lack a computed key of `info_key_names`. Every
+  /// row then gets these keys from GT, whether or not GT is returned.
+  bool forces_computed_keys = false;
+  /// The view returns some arrays of a dataset, whose options were checked as a whole.
+  bool is_dataset_part = false;
 
   bool includes_field(std::string_view name) const;
   bool includes_info_key(std::string_view name) const;
   bool reads_genotypes() const {
-    return is_non_reference_only || matrix.max_frequency || includes_field("GT");
+    return forces_computed_keys || is_non_reference_only || matrix.max_frequency ||
+           includes_field("GT");
   }
   bool changes_stored_rows() const {
-    return row_form == RowForm::kSplit || matrix.depends_on_calls();
+    return forces_computed_keys || row_form == RowForm::kSplit || matrix.depends_on_calls();
   }
   bool reads_cells() const { return reads_genotypes() || !field_names->empty(); }
   const InfoColumn& get_info_column(const SiteBlock& sites) const {

@@ -4,14 +4,11 @@
 #include <unordered_map>
 
 #include "model/info_keys.h"
-#include "query/scan/scan_client.h"
 #include "query/selection/shard_selection.h"
 #include "query/view/header_merger.h"
 
 namespace fidelis {
 namespace {
-
-constexpr std::array<std::string_view, 4> kComputedKeyNames = {"AC", "AN", "AF", "N_UNLISTED"};
 
 BatchMapping map_batch(const ScanSnapshot& snapshot, const ScanBatch& batch,
                        const ViewOptions& options, HeaderMerger& merger) {
@@ -190,17 +187,6 @@ bool converts_local_genotypes(const proto::Manifest& manifest, const ViewOptions
   return options.returns_arrays && find_field_id(manifest, kGenotypeFieldName);
 }
 
-Status check_view_info_keys(const ScanSnapshot& snapshot, const ViewOptions& options) {
-  std::vector<std::string> names = options.info_key_names.value_or(std::vector<std::string>());
-  // Only some selections have these, and the same options should suit every selection.
-  std::erase_if(names, [](const std::string& name) {
-    return std::ranges::count(kRequiredInfoKeyNames, name) +
-               std::ranges::count(kComputedKeyNames, name) >
-           0;
-  });
-  return check_info_key_names(snapshot, names);
-}
-
 ViewPlan make_view_plan(const ScanSnapshot& snapshot, std::shared_ptr<const MatrixPlan> matrix,
                         const ViewOptions& options, const std::vector<std::string>& sample_names) {
   ViewPlan plan{.options = options,
@@ -230,7 +216,7 @@ ViewPlan make_view_plan(const ScanSnapshot& snapshot, std::shared_ptr<const Matr
     merger.add_header("##FORMAT=<ID=GT,Number=1,Type=String,Description=\"Genotype\",IDX=1>\n");
   }
   plan.counts_alleles = reads_genotypes && plan.site_mode != SiteMode::kUnchanged &&
-                        std::ranges::any_of(kComputedKeyNames, [&](std::string_view name) {
+                        std::ranges::any_of(kComputedInfoKeyNames, [&](std::string_view name) {
                           return options.includes_info_key(name);
                         });
   if (plan.counts_alleles) define_computed_keys(plan, merger);

@@ -123,9 +123,6 @@ struct ViewPlan {
 /// Whether the query asks for a GT that some records of the batch may have only as LGT.
 bool converts_local_genotypes(const proto::Manifest& manifest, const ViewOptions& options);
 
-/// As check_info_key_names(), but the keys that a view may compute or always keeps are known.
-Status check_view_info_keys(const ScanSnapshot& snapshot, const ViewOptions& options);
-
 /// `snapshot` is that of a request that `options` configured. `sample_names` is the output order,
 /// or empty for the order of batch and input.
 ViewPlan make_view_plan(const ScanSnapshot& snapshot, std::shared_ptr<const MatrixPlan> matrix,
