@@ -81,22 +81,44 @@ class ChunkReader:
     extents: "_native.Extents"
     snapshot: "_native.PinnedSnapshot"
 
-    def read_chunk(self, group: ArrayGroup, chunk: RowChunk) -> dict[str, NDArray[Any]]:
+    def _read_arrays(
+        self,
+        connection: _native.Connection,
+        group: ArrayGroup,
+        regions: "_native.Ranges",
+        extents: "_native.Extents",
+    ) -> tuple[dict[str, NDArray[Any]], bool]:
+        """Also returns whether a row left AF undefined."""
         options: QueryOptions = {**self.options, "info": group.info_keys or False}
         try:
             named_arrays, has_undeclared_cells = _native.read_row_chunk(
-                self.cluster.get_connection(),
+                connection,
                 make_query(None, self.samples, group.fields, options),
-                chunk.regions,
-                self.extents,
+                regions,
+                extents,
                 self.snapshot,
                 {*group.empty_arrays, "variant_contig", "variant_position"},
             )
         except ConflictError as error:
             raise ConflictError(f"{error}; {REMEDY}") from None
+        return {name: values for name, _, values in named_arrays}, has_undeclared_cells
+
+    def read_whole_array(
+        self, connection: _native.Connection, group: ArrayGroup, chunks: list[RowChunk], name: str
+    ) -> NDArray[Any]:
+        """Returns the array of all `chunks` in the shape that read() gives it."""
+        regions: _native.Ranges = {}
+        for chunk in chunks:
+            for contig, ranges in chunk.regions.items():
+                regions.setdefault(contig, []).extend(ranges)
+        return self._read_arrays(connection, group, regions, (1, {}))[0][name]
+
+    def read_chunk(self, group: ArrayGroup, chunk: RowChunk) -> dict[str, NDArray[Any]]:
+        arrays, has_undeclared_cells = self._read_arrays(
+            self.cluster.get_connection(), group, chunk.regions, self.extents
+        )
         if has_undeclared_cells:
             warnings.warn(_native.UNDECLARED_BATCH_WARNING, stacklevel=2)
-        arrays = {name: values for name, _, values in named_arrays}
         rows = chunk.find_rows(arrays)
         result = {}
         for name, empty_array in group.empty_arrays.items():

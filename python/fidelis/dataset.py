@@ -12,9 +12,10 @@ from numpy.typing import NDArray
 
 from fidelis import _native
 from fidelis.chunk_reader import ArrayGroup, ChunkReader, ClusterAddress, RowChunk
+from fidelis.deferred_flag import make_deferred_attribute
 from fidelis.errors import InvalidArgumentError
 from fidelis.query import Names, QueryOptions, convert_names, make_query
-from fidelis.results import set_zarr_encodings
+from fidelis.results import PADDING_ALLELE, has_mixed_ploidy, set_zarr_encodings
 
 try:
     import dask.array
@@ -27,6 +28,9 @@ except ImportError as error:
 RESOLVED_OPTIONS = ("regions_file", "regions_format", "genes", "samples_file", "force_samples")
 # They give the ploidy and the local alleles, by which other fields are remapped.
 ALLELE_FIELDS = ("GT", "LGT", "LA", "LAA")
+# Up to this size, opening a dataset reads its GT. The site arrays of a row count as some calls.
+MAX_MEASURED_CALL_COUNT = 1 << 22
+ROW_OVERHEAD_CALL_COUNT = 32
 
 
 def open_dataset(
@@ -52,15 +56,56 @@ def open_dataset(
     for message in index.warnings:
         warnings.warn(message, stacklevel=3)
     reader = make_reader(cluster, options, index)
+    chunks = [RowChunk(*chunk) for chunk in index.chunks]
+    groups = group_arrays(index, fields, options)
+    is_mixed = measure_ploidy(connection, reader, groups, chunks)
 
     variables = {name: (dimensions, values) for name, dimensions, values in index.header_arrays}
-    chunks = [RowChunk(*chunk) for chunk in index.chunks]
-    lazy_arrays = dict(make_lazy_arrays(reader, group_arrays(index, fields, options), chunks))
+    lazy_arrays = dict(make_lazy_arrays(reader, groups, chunks))
     for name, dimensions, _ in index.empty_arrays:
         variables[name] = (dimensions, lazy_arrays[name])
-    return set_zarr_encodings(
-        xarray.Dataset({name: make_variable(name, *parts) for name, parts in variables.items()})
+    dataset = xarray.Dataset(
+        {name: make_variable(name, *parts) for name, parts in variables.items()}
     )
+    if "call_genotype" in dataset:
+        genotypes = dataset["call_genotype"]
+        genotypes.attrs["mixed_ploidy"] = (
+            make_deferred_attribute(genotypes.data.min() == PADDING_ALLELE)
+            if is_mixed is None
+            else is_mixed
+        )
+    return set_zarr_encodings(dataset)
+
+
+def measure_ploidy(
+    connection: _native.Connection,
+    reader: ChunkReader,
+    groups: list[ArrayGroup],
+    chunks: list[RowChunk],
+) -> bool | None:
+    """Reads a small GT, gives `reader` and `groups` its ploidy, and returns whether that is mixed.
+
+    Returns None without GT, and for more than MAX_MEASURED_CALL_COUNT calls.
+    """
+    group = next((group for group in groups if "call_genotype" in group.empty_arrays), None)
+    if group is None:
+        return None
+    if not chunks:
+        return False
+    sample_count = group.empty_arrays["call_genotype"].shape[1]
+    if (
+        sum(chunk.row_count for chunk in chunks) * (sample_count + ROW_OVERHEAD_CALL_COUNT)
+        > MAX_MEASURED_CALL_COUNT
+    ):
+        return None
+    genotypes = reader.read_whole_array(connection, group, chunks, "call_genotype")
+    ploidy = genotypes.shape[2]
+    key_extents = reader.extents[1]
+    value_type, _, needs_mask = key_extents["call_genotype"]
+    key_extents["call_genotype"] = (value_type, ploidy, needs_mask)
+    for name in ("call_genotype", "call_genotype_mask"):
+        group.empty_arrays[name] = group.empty_arrays[name][:, :, :ploidy]
+    return has_mixed_ploidy(genotypes)
 
 
 def make_variable(name: str, dimensions: list[str], values: NDArray[Any]) -> xarray.Variable:
