@@ -76,14 +76,16 @@ def export_with_plink2(directory, has_dosages, *arguments):
     return split_records((directory / "plink.vcf").read_text())
 
 
-def check_pgen_equals_import(store, directory, *selection, source_format="bcf"):
+def check_pgen_equals_import(
+    store, directory, *selection, source_format="bcf", half_call="missing"
+):
     has_dosages = "--fields=GT,DS" in selection
-    for name in ("x.pgen", f"x.{source_format}"):
-        store.run_command("view", "-o", directory / name, *selection)
+    store.run_command("view", "-o", directory / "x.pgen", "--half-call", half_call, *selection)
+    store.run_command("view", "-o", directory / f"x.{source_format}", *selection)
     run_plink2(directory, "--pfile", directory / "x", "--validate")
     source = [f"--{source_format}", directory / f"x.{source_format}"]
     source += ["dosage=DS"] if has_dosages else []
-    expected = export_with_plink2(directory, has_dosages, *source, "--vcf-half-call", "missing")
+    expected = export_with_plink2(directory, has_dosages, *source, "--vcf-half-call", half_call)
     actual = export_with_plink2(directory, has_dosages, "--pfile", directory / "x")
     assert len(expected) > 1
     for actual_record, expected_record in zip(actual, expected, strict=True):
@@ -117,6 +119,14 @@ def test_plink2_reads_the_genotypes_of_the_bcf(store, tmp_path, source_format, c
     check_pgen_equals_import(store, tmp_path, *content, *selection, source_format=source_format)
 
 
+@pytest.mark.parametrize("half_call", ["haploid", "reference"])
+@pytest.mark.parametrize("selection", [["--batch=a,b"], ["-s", "b_7,a5,b_1"]])
+def test_half_calls_are_those_of_plink2s_import(store, tmp_path, half_call, selection):
+    check_pgen_equals_import(
+        store, tmp_path, "-r", "chr1:1-999", *selection, source_format="vcf", half_call=half_call
+    )
+
+
 def test_split_rows_have_the_dosages_of_each_allele(store, tmp_path):
     options = ["--batch=b", "--fields=GT,DS", "--split-alleles"]
     check_pgen_equals_import(store, tmp_path, "-r", "chr2:100", *options)
@@ -139,7 +149,7 @@ def test_rows_fill_several_variant_blocks(store, tmp_path):
 )
 def test_failed_export_has_no_magic_number(store, tmp_path, options, message):
     result = store.run_command(
-        "view", "--batch=b", "-o", tmp_path / "x.pgen", *options, check=False
+        "view", "--batch=b", "--half-call=missing", "-o", tmp_path / "x.pgen", *options, check=False
     )
     assert result.returncode == 1 and message in result.stderr
     assert not (tmp_path / "x.pgen").read_bytes().startswith(b"\x6c\x1b")

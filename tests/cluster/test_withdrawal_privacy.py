@@ -114,7 +114,7 @@ def test_info_keys_are_hidden_until_a_decision_keeps_or_erases_them(store, tmp_p
     assert "--keep-info" in store.run_command("withdraw", "--yes", "child").stderr
     store.wait_for_chunks()
     assert list_info_keys(store, "family") == required_keys
-    assert 'unknown INFO key "MAF"' in get_refusal(store, "view", "--info=AC,MAF")
+    assert 'hidden INFO key "MAF"' in get_refusal(store, "view", "--info=AC,MAF")
     erasure = store.get_status()["erasure"]
     assert erasure["undecided_batch_names"] == ["family"]
     assert erasure["undecided_info_keys"] == ["AC_Het", "AC_Hom", "DP", "GENE", "MAF"]

@@ -26,7 +26,7 @@ def read_as_text(path: Path) -> str:
     prefix = path.with_suffix("")
     if all(line.startswith("#") for line in path.with_suffix(".pvar").read_text().splitlines()):
         lines = path.with_suffix(".psam").read_text().splitlines()[1:]
-        return "\t".join(["#CHROM", *"." * 8, *(line.split()[0] for line in lines)]) + "\n"
+        return "\t".join(["#CHROM", *"." * 8, *(line.split()[1] for line in lines)]) + "\n"
     options = ["--output-chr", "chrM", "--memory", 1000, "--threads", 1, "--out", prefix]
     run_program("plink2", "--pfile", prefix, "--export", "vcf", *options)
     return path.with_suffix(".vcf").read_text()

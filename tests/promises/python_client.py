@@ -76,6 +76,7 @@ def run_query(client: fidelis.Client, query: Query) -> Iterator[Any]:
         "apply_filters": query.apply_filters,
         "min_gq": query.min_gq,
         "min_dp": query.min_dp,
+        "absent_mask_field": "mask" if query.min_gq or query.min_dp else None,
         "max_af": query.max_af,
         "non_reference": query.non_reference,
         "merge_alleles": query.form == "merge",

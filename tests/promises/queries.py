@@ -59,6 +59,8 @@ class Query:
             arguments.append(
                 f"--info={','.join(self.info_keys)}" if self.info_keys else "--no-info"
             )
+        arguments += ["--absent-mask-field=mask"] * bool(self.min_gq or self.min_dp)
+        arguments += ["--half-call=missing"] * (self.output == "pgen")
         arguments += ["--non-reference"] * self.non_reference
         arguments += ["--carriers"] * (self.command == "count")
         return [*self.command.split(), *arguments, *self.tuning_options]

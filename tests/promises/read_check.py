@@ -151,14 +151,13 @@ class ReadCheck:
         return ReadResult("P5", f"exit_code={self.operation.exit_code} stderr={stderr[-400:]!r}")
 
     def is_key_refusal(self) -> bool:
-        """Whether the query needs a FORMAT or INFO key that no selected batch has, and says so."""
-        masks = {"GQ": self.query.min_gq, "DP": self.query.min_dp}
-        fields = {*self.query.fields, *(name for name, minimum in masks.items() if minimum)}
+        """Whether the query names a hidden INFO key or a field of no selected batch, and says so."""
+        fields = set(self.query.fields)
         absent_keys: set[str] = set()
         for selection in (c for c in self.candidates if not isinstance(c, Refusal)):
             absent_keys |= fields.difference(*(s.batch.field_names for s in selection))
             keys = self.query.info_keys or []
-            absent_keys |= {k for k in keys if not any(is_key_visible(k, s) for s in selection)}
+            absent_keys |= {k for k in keys if not all(is_key_visible(k, s) for s in selection)}
         return any(key in self.operation.stderr for key in absent_keys)
 
     def is_frequency_refusal(self) -> bool:

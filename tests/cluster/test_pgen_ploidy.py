@@ -1,0 +1,94 @@
+"""plink2 gets the masks and ploidies of a query from its PGEN."""
+
+import pytest
+
+from harness import run_program
+from harness.literal_batches import COMMON_KEYS, write_literal_batch
+
+KEYS = [*COMMON_KEYS, "FORMAT DS A Float", "FORMAT GQ 1 Integer"]
+GRCH38_LENGTH = ",length=156040895"
+SEX_CHROMOSOME_RECORDS = [
+    "chrX:100000 A G . . GT 0/1 1/1 0/1 0/0",
+    "chrX:50000000 A G . . GT 1 0 0/1 0/0",
+    "chrX:155800000 A G . . GT 1/1 0/1 0/0 0/0",
+    "chrY:5000000 A G . . GT 1 0 . .",
+]
+
+
+def add_batch(batches, records, x_length=GRCH38_LENGTH):
+    name = f"{batches.directory.name}-{len(batches.names)}"
+    samples = [f"{name}-{index}" for index in range(len(records[0].split()) - 6)]
+    path = write_literal_batch(batches.directory / "input.vcf", samples, records, KEYS)
+    contigs = f"##contig=<ID=chr10>\n##contig=<ID=chrX{x_length}>\n##contig=<ID=chrY>\n"
+    path.write_text(path.read_text().replace("##contig", contigs + "##contig", 1))
+    batches.cluster.ingest_batch(name, path)
+    batches.names.append(name)
+    return samples
+
+
+def export_pgen(batches, *options, check=True):
+    return batches.cluster.run_command(
+        "view", "-o", batches.directory / "x.pgen", *options, check=check
+    )
+
+
+def read_table(batches, suffix):
+    lines = (batches.directory / f"x.{suffix}").read_text().splitlines()
+    return [line.split("\t") for line in lines if not line.startswith("##")]
+
+
+def run_plink2(batches, *arguments):
+    prefix = batches.directory / "x"
+    run_program("plink2", "--pfile", prefix, "--out", prefix, "--memory", 700, *arguments)
+
+
+def check_counts_and_list_sexes(batches, *selection, half_call="error"):
+    assert export_pgen(batches, "--half-call", half_call, *selection).stderr == ""
+    run_plink2(batches, "--freq", "counts")
+    expected = [row.split()[2:4] for row in batches.count_alleles(*selection)]
+    assert [row[-2:] for row in read_table(batches, "acount")[1:]] == expected
+    return [row[2] for row in read_table(batches, "psam")[1:]]
+
+
+@pytest.mark.parametrize("x_length", [GRCH38_LENGTH, ""], ids=["known", "unknown"])
+def test_counts_on_the_sex_chromosomes_and_in_the_pars(batches, x_length):
+    samples = add_batch(batches, SEX_CHROMOSOME_RECORDS, x_length)
+    assert check_counts_and_list_sexes(batches) == ["1", "1", "2", "2"]
+    assert [row[0] for row in read_table(batches, "pvar")[1:]] == ["PAR1", "chrX", "PAR2", "chrY"]
+    subset = ["-s", f"{samples[2]},{samples[1]}", "-r", "chrX:100000"]
+    assert check_counts_and_list_sexes(batches, *subset) == ["2", "1"]
+
+
+def test_batch_with_diploid_males_shows_no_sex_on_chromosome_x(batches):
+    add_batch(batches, ["chrX:50000000 A G . . GT 1/1 0/1", "chrY:5000000 A G . . GT 1 ."])
+    assert check_counts_and_list_sexes(batches, "-rchrX") == ["NA", "NA"]
+    assert check_counts_and_list_sexes(batches, "-rchrY") == ["1", "NA"]
+    assert "sample_count=1" in export_pgen(batches).stderr
+
+
+def test_half_call_needs_a_decision(batches):
+    add_batch(batches, ["chrX:50000000 A G . . GT" + " 0/0" * 63])
+    samples = add_batch(batches, ["chrX:50000000 A G . . GT 0/1 1/. ./0 ./."])
+    result = export_pgen(batches, check=False)
+    assert result.returncode == 1 and "--half-call" in result.stderr
+    assert f'chrX:50000000: sample "{samples[1]}"' in result.stderr
+    assert check_counts_and_list_sexes(batches, half_call="haploid")[63:] == ["NA", "1", "1", "NA"]
+    result = batches.cluster.run_command("view", "--half-call=haploid", check=False)
+    assert result.returncode == 1 and "only to PGEN" in result.stderr
+
+
+@pytest.mark.parametrize("fields", ["DS", "GT,DS"])
+def test_dosages_keep_their_mask_and_ploidy(batches, fields):
+    add_batch(batches, ["chrX:50000000 A G . . GT:DS:GQ 1:1:50 0:0.25:50 0/1:1:5 0/1:1:50"])
+    export_pgen(batches, "--fields", fields, "--min-gq=20")
+    run_plink2(batches, "--export", "A")
+    assert [row[6] for row in read_table(batches, "raw")[1:]] == ["0", "1.5", "NA", "1"]
+
+
+def test_files_have_the_columns_and_the_order_that_regenie_needs(batches):
+    contigs = ["chr10", "chrX", "chr1", "chr2"]
+    (sample,) = add_batch(batches, [f"{contig}:100 A G . . GT 0/1" for contig in contigs])
+    assert [row[0] for row in batches.run_query("view")[0]] == contigs
+    export_pgen(batches)
+    assert read_table(batches, "psam") == [["#FID", "IID", "SEX"], ["0", sample, "NA"]]
+    assert [row[0] for row in read_table(batches, "pvar")[1:]] == ["chr1", "chr2", "chr10", "chrX"]
