@@ -40,7 +40,9 @@ def test_masks_and_blocks_read_numbers_of_type_string(batches):
     options = ["--split-alleles", "--fields=GT,DP"]
     assert batches.view_cells(*options, "--min-dp=10") == ["20 G 0/1:30 ./.:9 ./.:. 0/0:25 ./.:."]
     assert batches.count_alleles("--min-dp=10") == ["20 G 1 4 0.25 3 0 1 0"]
-    assert batches.count_alleles("--min-gq=10") == ["20 G 1 2 0.5 4 0 0 0"]
+    assert batches.count_alleles("--min-gq=10", "--absent-mask-field=mask") == [
+        "20 G 1 2 0.5 4 0 0 0"
+    ]
 
 
 def test_unreadable_mask_value_is_an_error(batches):

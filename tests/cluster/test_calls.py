@@ -226,7 +226,7 @@ def test_masked_carrier_of_an_overlapping_allele_is_not_reference(batches):
     deletion = "10 A <DEL> . END=90 GT:GQ 0/1:5 0/0:5 0/0:99"
     batches.add_batch([deletion], "--unlisted=reference", keys=KEYS)
     batches.add_batch(["50 A G . . GT 1|1"])
-    options = ["--min-gq=20", "-r", "chr1:50"]
+    options = ["--min-gq=20", "--absent-mask-field=mask", "-r", "chr1:50"]
     assert batches.view_cells(*options, "--fields=GT")[1] == "50 G 0/1 ./. 0/0 0/0 ./."
     assert batches.count_alleles(*options)[1] == "50 G 1 6 0.166667 2 0 0 2"
 

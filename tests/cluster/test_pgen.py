@@ -119,12 +119,16 @@ def test_plink2_reads_the_genotypes_of_the_bcf(store, tmp_path, source_format, c
     check_pgen_equals_import(store, tmp_path, *content, *selection, source_format=source_format)
 
 
-@pytest.mark.parametrize("half_call", ["haploid", "reference"])
-@pytest.mark.parametrize("selection", [["--batch=a,b"], ["-s", "b_7,a5,b_1"]])
-def test_half_calls_are_those_of_plink2s_import(store, tmp_path, half_call, selection):
-    check_pgen_equals_import(
-        store, tmp_path, "-r", "chr1:1-999", *selection, source_format="vcf", half_call=half_call
-    )
+def test_half_calls_are_those_of_plink2s_import(store, tmp_path):
+    calls = ["0/.", "./0", "1/.", "./1", "1|.", ".|1", "./.", "0|1"]
+    cells = " ".join(calls)
+    records = [f"1500 A C . . GT {cells}", f"1501 A C,G . . GT {cells.replace('1', '2')}"]
+    samples = [f"half{index}" for index in range(len(calls))]
+    store.ingest_batch("half", write_literal_batch(tmp_path / "half.vcf", samples, records))
+    for mode in ("haploid", "missing", "reference"):
+        check_pgen_equals_import(
+            store, tmp_path, "--batch=half", source_format="vcf", half_call=mode
+        )
 
 
 def test_split_rows_have_the_dosages_of_each_allele(store, tmp_path):

@@ -38,7 +38,10 @@ def test_block_flags_ploidies_types_and_spans(tmp_path):
         assert view_absent_cells("late_block") == ["./.", "./."]
         assert view_absent_cells("no_calls") == ["0/0 0", "0/0 0/0"]
         assert view_absent_cells("haploid")[0] == "0/0 0"
-        assert view_absent_cells("min_depth", "--min-dp=10")[0] == "0/0 ./."
+        assert (
+            view_absent_cells("min_depth", "--min-dp=10", "--absent-mask-field=mask")[0]
+            == "0/0 ./."
+        )
         selection = ["--batch=variants,false_block,no_calls,local", "-rchr1:500"]
         assert count_alleles(cluster, *selection) == ["500 500 1 9"]
         assert count_alleles(cluster, "--batch=local") == ["10 10 1 2"]
