@@ -151,7 +151,7 @@ class ReadCheck:
         return ReadResult("P5", f"exit_code={self.operation.exit_code} stderr={stderr[-400:]!r}")
 
     def is_key_refusal(self) -> bool:
-        """Whether the query names a hidden INFO key or a field of no selected batch, and says so."""
+        """Whether the query names a hidden INFO key or an absent field, and says so."""
         fields = set(self.query.fields)
         absent_keys: set[str] = set()
         for selection in (c for c in self.candidates if not isinstance(c, Refusal)):
