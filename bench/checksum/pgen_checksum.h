@@ -20,8 +20,11 @@ class PgenDecoder {
   explicit PgenDecoder(std::filesystem::path path) : bytes_(std::filesystem::file_size(path), 0) {
     std::ifstream(path).read(bytes_.data(), std::ssize(bytes_));
     std::ifstream samples(path.replace_extension(".psam"));
+    size_t name_column_index = 0;
     for (std::string line; std::getline(samples, line);) {
-      if (!line.starts_with('#')) sample_keys_.push_back(hash_bytes(0, split_columns<1>(line)[0]));
+      if (line.starts_with("#FID")) name_column_index = 1;
+      if (line.starts_with('#')) continue;
+      sample_keys_.push_back(hash_bytes(0, split_columns<2>(line)[name_column_index]));
     }
     std::ifstream variants(path.replace_extension(".pvar"));
     for (std::string line; std::getline(variants, line);) {
