@@ -146,8 +146,10 @@ class SimulatedCluster {
 
   /// Runs rounds of a second each until 20 in a row have started no job. Returns the other rounds.
   size_t run_until_idle(double failure_rate = 0) {
+    // The rebalancer's passes over a large catalog take further rounds.
+    const int64_t max_idle_count = 20 + (get_table().get_totals()[Total::kChunkCount] / 5000);
     size_t busy_round_count = 0;
-    for (int idle_round_count = 0; idle_round_count < 20; now += 1s) {
+    for (int idle_round_count = 0; idle_round_count < max_idle_count; now += 1s) {
       const std::vector<StripeJob> jobs = plan_jobs();
       for (const StripeJob& job : jobs) execute_job(job, failure_rate);
       idle_round_count = jobs.empty() ? idle_round_count + 1 : 0;

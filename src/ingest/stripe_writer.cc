@@ -115,15 +115,24 @@ std::vector<uint32_t> StripeWriter::list_excluded_nodes(const PreparedStripe& st
 
 void StripeWriter::exclude_node(PreparedStripe& stripe, uint32_t node_id, const Error& error) {
   const NodeEndpoints& nodes = stripe.placement.nodes();
-  const std::string& machine =
-      std::ranges::find(nodes, node_id, &proto::NodeEndpoint::node_id)->machine();
+  const proto::NodeEndpoint& failed =
+      *std::ranges::find(nodes, node_id, &proto::NodeEndpoint::node_id);
   stripe.failed_node_ids.push_back(node_id);
-  stripe.failed_machines.insert(machine);
+  stripe.failed_machines.insert(failed.machine());
   // Other errors, such as a full disk, concern one node and take no time.
   if (!error.is_retryable()) return;
   const MutexLock lock(exclusion_mutex_);
+  std::set<std::string_view> failed_rack_machines;
   for (const proto::NodeEndpoint& node : nodes) {
-    if (node.machine() != machine) continue;
+    if (node.rack() == failed.rack() && stripe.failed_machines.contains(node.machine())) {
+      failed_rack_machines.insert(node.machine());
+    }
+  }
+  // Trying each machine of a rack that only this client cannot reach would outlast the timeout.
+  const bool excludes_rack =
+      !failed.rack().empty() && failed_rack_machines.size() > kParitySlotCount;
+  for (const proto::NodeEndpoint& node : nodes) {
+    if (excludes_rack ? node.rack() != failed.rack() : node.machine() != failed.machine()) continue;
     exclusion_end_times_[node.node_id()] = Clock::now() + kMachineExclusionDuration;
   }
 }

@@ -13,8 +13,8 @@ constexpr RackCost kSharedRackCost = 1 << 15;
 constexpr RackCost kExcessPairCost = 1 << 10;
 /// The same, counting only the data slots whose primary is in one of the two. When all pairs of
 /// that rack are full, this moves the excess to a pair that another rack's slot can leave.
-constexpr RackCost kOneSidedPairCost = 1 << 5;
-/// An outage of a rack with two parity chunks would leave a margin that starts an urgent repair.
+constexpr RackCost kOneSidedPairCost = kMinViolationCost;
+/// An outage of a rack with two parity chunks leaves a margin of only 1.
 constexpr RackCost kSharedParityCost = 1;
 
 }  // namespace

@@ -12,6 +12,8 @@ namespace fidelis {
 using RackCost = uint32_t;
 /// The cost of a fourth primary in a rack, which exceeds all other costs together.
 inline constexpr RackCost kExcessPrimaryCost = 1 << 20;
+/// A lower cost is a preference, for which no chunk moves.
+inline constexpr RackCost kMinViolationCost = 1 << 5;
 
 /// The rack constraints of one stripe (docs/maintenance.md), apart from those that the cluster has
 /// too few racks for. Without labels there are none.

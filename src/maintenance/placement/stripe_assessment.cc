@@ -75,9 +75,8 @@ class StripeAssessor {
     const RackConstraints constraints(load_, stripe_);
     std::multimap<RackCost, ChunkPosition, std::greater<>> violations;
     for (const ChunkPosition position : list_chunk_positions(stripe_)) {
-      if (const RackCost cost = constraints.compute_present_cost(position)) {
-        violations.emplace(cost, position);
-      }
+      const RackCost cost = constraints.compute_present_cost(position);
+      if (cost >= kMinViolationCost) violations.emplace(cost, position);
     }
     result_.totals[Total::kRackViolationCount] = violations.empty() ? 0 : 1;
     for (const auto& [cost, position] : violations) {

@@ -76,6 +76,29 @@ TEST(RackPlacement, NamesOversizedRacks) {
   EXPECT_TRUE(find_racks({12, 12}).empty());
 }
 
+TEST(RackPlacement, JobDoesNotRelyOnAMoveThatMayFail) {
+  SimulatedCluster cluster = make_cluster(RackSizes(7, 10));
+  cluster.set_rack_state("6", false);
+  cluster.ingest_batch({});
+  cluster.set_rack_state("6", true);
+  StripeTable& table = cluster.get_table();
+  const proto::Stripe stripe = table.find_record(*table.find_next_stripe({}))->parse_stripe();
+  const StripeAssessment assessment;
+  const MachineExclusions exclusions;
+  TransferLimiter limiter({});
+  JobPlanner planner(stripe, 0, assessment, table.get_mutable_load(), limiter, exclusions);
+  const auto move_primary = [&](const char* source_rack, const char* target_rack) {
+    uint32_t index = 0;
+    while (cluster.nodes[get_chunk(stripe, index, false).node_id()].rack != source_rack) ++index;
+    planner.add_transfer({{index, false}, TransferReason::kRebalance}, [&](const NodeLoad& node) {
+      return cluster.nodes[node.node_id].rack == target_rack ? 0 : kExcludedPenalty;
+    });
+    return planner.get_job().transfers.size();
+  };
+  EXPECT_EQ(move_primary("0", "6"), 1);
+  EXPECT_EQ(move_primary("1", "0"), 1);
+}
+
 class RackCount : public testing::TestWithParam<uint32_t> {};
 INSTANTIATE_TEST_SUITE_P(Racks, RackCount, testing::Values(7, 10, 25));
 
