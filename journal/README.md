@@ -90,6 +90,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 ## Maintenance
 
 - [Placement](placement.md)
+- [Placement by rack](rack-placement.md)
 - [Repair scheduling](repair-scheduling.md)
 - [Hung disks](hung-disks.md)
 - [Deletion needs evidence from the nodes](deletion.md)
