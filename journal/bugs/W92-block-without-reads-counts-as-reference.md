@@ -13,6 +13,9 @@ Status: fixed.
   refused `--layout position` for a batch with `--position-fields GT`, which the release serves, so the depth is exempt
   from a forced layout.
 - **Limit.** A gVCF with one record per base and no END has no block. It is recognized by its header only if it has one sample.
+- **Cost.** CPU seconds of the client and the nodes, 94cd9eca against the fix, in three alternating runs on 3 cores of an
+  overloaded machine. For 5,000 rows inside the blocks of 1,000 samples with random depths, `count` takes 0.13–0.14 and 0.16–0.23.
+  Split `view --fields GT` takes 0.08–0.15 and 0.15–0.16, and reads 0.05 MB and 7.4 MB.
 - **Test.** `test_block_without_reads_gives_missing_cells` and the next two in `tests/cluster/test_derived_calls.py`, seen to
   fail without the fix.
 - **Changed tests.** The model in `tests/promises/cells.py` has the new rule.

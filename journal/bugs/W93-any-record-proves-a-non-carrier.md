@@ -14,6 +14,8 @@ Status: fixed.
 - **Decisions.** A change of length leaves the alignment open, so such an allele may contain any substitution whose bases its ALT
   has. A repeat or copy number locus serves rule 2 in a fixed site list too: its caller measures the count. Records that
   `--merge-alleles` joins keep their stored calls, as in bcftools.
+- **Cost.** Measured as for W92, with 5,000 rows of rule 2: `count` takes 0.08–0.10 s before and 0.12–0.14 s after, and `view`
+  0.10–0.20 s and 0.07–0.16 s. The bytes are equal.
 - **Test.** `test_fixed_site_list_excludes_only_its_own_alleles` and the next two in `tests/cluster/test_derived_calls.py`, seen
   to fail without the fix.
 - **Changed tests.** The models in `masked_cohort.py`, `expected_merge.py` and `tests/promises/cells.py` have the new rules.

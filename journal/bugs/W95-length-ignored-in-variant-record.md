@@ -13,5 +13,7 @@ Status: fixed.
   while reading needs the tiles before the site search.
 - **Limit.** A withdrawal shortens a span to the greatest remaining LEN of any call. Where a remaining carrier has a greater LEN
   than the withdrawn reference call in the same record, the span keeps the withdrawn value.
+- **Cost.** Measured as for W92, with 5,000 records in which 90% of the cells are now derived: `count` takes 0.05–0.08 s before and
+  0.28–0.33 s after, and `view` 0.05–0.09 s and 0.23–0.34 s. The check of an earlier batch was not measured.
 - **Test.** The last two in `tests/cluster/test_derived_calls.py`, seen to fail without the fix.
 - **Changed tests.** `SpanFollowsEndSvlenAndLen` expected the span of REF for such a record.
