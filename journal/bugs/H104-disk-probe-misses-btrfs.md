@@ -11,3 +11,4 @@ Status: fixed.
 - **Limits.** A disk that is full or read-only at its first start with this version is probed as before, until a later start. ZFS, which
   ignores O_DIRECT before version 2.3, was not tried.
 - **Cost.** 68 KiB per node. **Test.** `test_probe_reaches_a_compressing_btrfs_device`.
+- **A second model** upgraded a store of the release: each node had the file, and `zstd -19` did not shrink it.

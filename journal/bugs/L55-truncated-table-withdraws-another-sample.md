@@ -11,3 +11,4 @@ Status: fixed.
 - **Limit.** A name that was cut from that of a withdrawn or never stored sample is not detected, because the store cannot list those names.
 - **Test.** `tests/cluster/test_sample_tables.py`, and `TableTruncatedInItsFirstColumnIsRefused`.
 - **Cost.** `withdraw` lists the samples once if the last line is unterminated. Not measured.
+- **A second model** confirmed the limit, which is now [L60](L60-name-cut-from-an-unlisted-name.md).

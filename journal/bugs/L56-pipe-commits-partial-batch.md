@@ -11,3 +11,5 @@ Status: fixed.
 - **Options.** Accepting BGZF with its end marker was rejected by reading: `bgzip` writes the marker when its own input ends early.
 - **Test.** `tests/python/test_piped_ingest.py`.
 - **Cost.** One `stat` per file. Scripts that pipe into `ingest` need an option.
+- **A second model** extended the rule to `--callable`, whose missing ranges would raise AFs for good. `genes import` and `withdraw -S` still take pipes:
+  a gene that did not arrive is an error of `--gene`, `withdraw` prints its count, and repeating either command completes it.

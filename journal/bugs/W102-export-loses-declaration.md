@@ -8,6 +8,9 @@ Status: fixed.
 - **Fix.** `batches --json` and `list_batches()` show it. The header of a whole batch's export has the policy, the site count and every range.
   `ingest` adopts them without options, and refuses options that widen them. It stores none of these lines, so no later export has stale ones.
 - **Options.** A digest of the ranges is smaller, but neither restores them nor allows a subset. Adopting `reference` for any file with the lines would turn the
-  sites that `bcftools view` removed into reference calls, hence the site count. Region queries and shards get no lines, because each would carry all ranges.
+  sites that `bcftools view` removed into reference calls, hence the site count. Region queries and shards get no ranges, because each would carry all of them.
 - **Test.** `tests/cluster/test_exported_declarations.py`.
 - **Cost.** About 20 header bytes per range, by calculation.
+- **A second model** exported 220,000 ranges that the release had stored. plink2 2.00a3.5 failed on the BCF with one line per contig, and with 20,000 ranges per line,
+  but not with 5,000 or fewer; a line now has 1,000. Its VCF and PGEN were read, and an export after a withdrawal kept the ranges.
+  Exports of regions, shards or some samples could still be widened, so they now record the policy and `##fidelis_callable=omitted`.

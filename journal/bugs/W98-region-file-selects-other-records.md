@@ -17,3 +17,7 @@ Status: fixed.
   The limits of 10 kb and 2.5 Mb were chosen, not measured on a whole annotation.
 - **Test.** `tests/python/test_region_files.py`, and the last four tests of `tests/unit/tables`.
 - **Cost.** One request for the contigs if a file states an assembly. Not measured.
+- **A second model** found that a column `hg19Pos` had become a position without an assembly check, that `a.hg38ToHg19.bed` stated no assembly, and that
+  `hg19 -> hg38` was refused for GRCh38. Piped CSV, and `a.list` with a header row, needed `--regions-format` although neither can be BED. All are fixed.
+  Headerless ranges under an unknown name stay refused, because `split` and `mktemp` give BED such names. The 10 kb gap omits only positions that no
+  transcript or `gene` line covers. The rest is [W103](W103-assembly-is-not-always-compared.md).

@@ -31,10 +31,14 @@ std::string find_added_range(const proto::Manifest& declaration, const proto::Ma
   return "";
 }
 
-Status check_not_widened(const proto::Manifest& declaration, const proto::Manifest& recorded) {
+Status check_not_widened(const proto::Manifest& declaration, const RecordedDeclaration& header) {
+  const proto::Manifest& recorded = header.manifest;
   if (declaration.unlisted_policy() != proto::UNLISTED_POLICY_REFERENCE) return {};
   const bool was_missing = recorded.unlisted_policy() == proto::UNLISTED_POLICY_MISSING;
-  if (!was_missing && recorded.callable_ranges().empty()) return {};
+  const bool drops_omitted_ranges = header.omits_ranges && declaration.callable_ranges().empty();
+  if (!was_missing && !drops_omitted_ranges && recorded.callable_ranges().empty()) return {};
+  const std::string_view remedy =
+      drops_omitted_ranges ? "Pass that batch's --callable" : "Omit --unlisted and --callable";
   std::string difference;
   if (was_missing) {
     difference = "--unlisted missing, which --unlisted reference would widen";
@@ -46,10 +50,10 @@ Status check_not_widened(const proto::Manifest& declaration, const proto::Manife
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "the input was exported from a batch with {}. Omit --unlisted and --callable "
+                    "the input was exported from a batch with {}. {} "
                     "to keep that declaration, or remove the header's ##fidelis_unlisted and "
                     "##fidelis_callable lines with `bcftools reheader` to replace it",
-                    difference);
+                    difference, remedy);
 }
 
 }  // namespace
@@ -109,9 +113,11 @@ Status BatchDeclaration::apply_headers(const BatchReader& reader, Session& sessi
   for (const std::string& text : reader.get_declaration_texts()) {
     RecordedDeclaration recorded = FIDELIS_TRY(parse_declaration_lines(text));
     if (has_options) {
-      FIDELIS_TRY(check_not_widened(manifest_, recorded.manifest));
+      FIDELIS_TRY(check_not_widened(manifest_, recorded));
       continue;
     }
+    // Without its ranges, the batch stays undeclared.
+    if (recorded.omits_ranges) continue;
     manifest_ = std::move(recorded.manifest);
     if (manifest_.unlisted_policy() == proto::UNLISTED_POLICY_REFERENCE)
       expected_site_count_ = recorded.site_count;

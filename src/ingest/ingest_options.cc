@@ -62,6 +62,7 @@ Result<IngestOptions> complete_options(IngestOptions options) {
   if (options.part) FIDELIS_TRY(check_part_number(options.part->number, options.part->count));
   if (!options.part && !options.commits_at_eof) {
     for (const std::string& path : options.paths) FIDELIS_TRY(check_not_pipe(path));
+    if (options.callable_path) FIDELIS_TRY(check_not_pipe(*options.callable_path));
   }
   if (options.position_fields && options.position_fields->empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the list of position fields is empty");

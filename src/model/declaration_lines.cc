@@ -13,6 +13,9 @@ namespace {
 constexpr std::string_view kUnlistedPrefix = "##fidelis_unlisted=";
 constexpr std::string_view kSiteCountPrefix = "##fidelis_site_count=";
 constexpr std::string_view kCallablePrefix = "##fidelis_callable=";
+constexpr std::string_view kOmittedRangesLine = "##fidelis_callable=omitted";
+/// plink2 2.00a3.5 cannot import a BCF file with several header lines of 20,000 ranges.
+constexpr int kMaxBoundsPerLine = 2 * 1000;
 
 template <typename Number>
 bool parse_number(std::string_view text, Number& number) {
@@ -25,8 +28,6 @@ bool parse_ranges(std::string_view text, RegionSet::RangesByContig& ranges_by_co
   const size_t colon = text.rfind(':');
   if (colon == std::string_view::npos) return false;
   std::vector<PositionRange>& ranges = ranges_by_contig[std::string(text.substr(0, colon))];
-  // The merged header of two exports has a line of each.
-  if (!ranges.empty()) return false;
   for (const std::string_view range_text : split_text(text.substr(colon + 1), ',')) {
     const std::vector<std::string_view> positions = split_text(range_text, '-');
     PositionRange range;
@@ -37,6 +38,21 @@ bool parse_ranges(std::string_view text, RegionSet::RangesByContig& ranges_by_co
     ranges.push_back({range.start - 1, range.end});
   }
   return true;
+}
+
+/// The merged header of two exports has the ranges of each.
+Status check_disjoint_ranges(RegionSet::RangesByContig& ranges_by_contig) {
+  for (auto& [contig, ranges] : ranges_by_contig) {
+    std::ranges::sort(ranges, {}, &PositionRange::start);
+    for (size_t index = 1; index < ranges.size(); ++index) {
+      if (ranges[index].start >= ranges[index - 1].end) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the header's ##fidelis_callable ranges overlap at {}:{}, so they are not "
+                        "those of one batch",
+                        contig, ranges[index].start + 1);
+    }
+  }
+  return {};
 }
 
 bool parse_policy(std::string_view text, proto::Manifest& manifest) {
@@ -73,20 +89,27 @@ size_t count_callable_ranges(const proto::Manifest& manifest) {
   return range_count;
 }
 
-std::vector<HeaderLine> format_declaration_lines(const proto::Manifest& manifest) {
+std::vector<HeaderLine> format_declaration_lines(const proto::Manifest& manifest,
+                                                 bool is_whole_batch) {
   if (manifest.unlisted_policy() == proto::UNLISTED_POLICY_UNDECLARED) return {};
+  const HeaderLine policy_line{
+      fmt::format("{}{}", kUnlistedPrefix, get_policy_name(manifest.unlisted_policy()))};
+  if (!is_whole_batch) {
+    if (manifest.unlisted_policy() == proto::UNLISTED_POLICY_MISSING) return {policy_line};
+    if (manifest.callable_ranges().empty()) return {};
+    return {policy_line, HeaderLine{std::string(kOmittedRangesLine)}};
+  }
   uint64_t site_count = 0;
   for (const proto::SiteGroup& group : manifest.site_groups()) site_count += group.site_count();
-  std::vector<HeaderLine> lines = {
-      {fmt::format("{}{}", kUnlistedPrefix, get_policy_name(manifest.unlisted_policy()))},
-      {fmt::format("{}{}", kSiteCountPrefix, site_count)}};
+  std::vector<HeaderLine> lines = {policy_line,
+                                   {fmt::format("{}{}", kSiteCountPrefix, site_count)}};
   for (const proto::ContigRanges& ranges : manifest.callable_ranges()) {
-    std::string text = fmt::format("{}{}", kCallablePrefix, ranges.contig());
     for (int index = 0; index + 1 < ranges.bounds_size(); index += 2) {
-      fmt::format_to(std::back_inserter(text), "{}{}-{}", index == 0 ? ':' : ',',
+      const bool starts_line = index % kMaxBoundsPerLine == 0;
+      if (starts_line) lines.push_back({fmt::format("{}{}", kCallablePrefix, ranges.contig())});
+      fmt::format_to(std::back_inserter(lines.back().text), "{}{}-{}", starts_line ? ':' : ',',
                      std::max<int64_t>(ranges.bounds(index), 0) + 1, ranges.bounds(index + 1));
     }
-    if (!ranges.bounds().empty()) lines.push_back({std::move(text)});
   }
   return lines;
 }
@@ -109,7 +132,8 @@ Result<RecordedDeclaration> parse_declaration_lines(std::string_view text) {
   RegionSet::RangesByContig ranges;
   for (const std::string_view line : split_text(text, '\n')) {
     const std::string_view value = line.substr(line.find('=') + 1);
-    if (line.empty() ||
+    declaration.omits_ranges |= line == kOmittedRangesLine;
+    if (line.empty() || line == kOmittedRangesLine ||
         (line.starts_with(kUnlistedPrefix) && parse_policy(value, declaration.manifest)) ||
         (line.starts_with(kSiteCountPrefix) && parse_number(value, declaration.site_count)) ||
         (line.starts_with(kCallablePrefix) && parse_ranges(value, ranges))) {
@@ -118,6 +142,7 @@ Result<RecordedDeclaration> parse_declaration_lines(std::string_view text) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the header line \"{:.60}\" is invalid, or contradicts an earlier one", line);
   }
+  FIDELIS_TRY(check_disjoint_ranges(ranges));
   if (declaration.manifest.unlisted_policy() == proto::UNLISTED_POLICY_REFERENCE)
     add_callable_ranges(RegionSet(std::move(ranges)), declaration.manifest);
   return declaration;

@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+from harness import run_program
+
 RECORDS = ["150 A C . . GT 0/1", "160 A C . . GT 0/1"]
 
 
@@ -17,10 +19,10 @@ def write_callable_options(directory, text):
     return "--unlisted=reference", "--callable", directory / "targets.bed"
 
 
-def export_and_withdraw(batches, file_name):
+def export_and_withdraw(batches, file_name, *selection):
     path = batches.directory / file_name
     name = batches.names.pop()
-    batches.cluster.run_command("view", "--batch", name, "-o", path)
+    batches.cluster.run_command("view", "--batch", name, "-o", path, *selection)
     batches.cluster.run_command("withdraw", "--yes", "--batch", name)
     return path
 
@@ -48,9 +50,7 @@ def test_export_restores_its_callable_regions(batches, tmp_path, file_name):
         assert ingest_export(batches, path, *restore_options) is None
         assert get_declaration(batches) == ("reference", {"range_count": 3})
         assert batches.count_alleles() == expected
-    for selection in [(), ("--batch", batches.names[-1], "-r", "chr1")]:
-        header = batches.cluster.run_command("view", "-h", *selection).stdout
-        assert "##fidelis_unlisted" not in header
+    assert "##fidelis_unlisted" not in batches.cluster.run_command("view", "-h").stdout
 
 
 def test_callable_regions_may_only_shrink(batches, tmp_path):
@@ -78,3 +78,44 @@ def test_filtered_export_does_not_inherit_reference(batches):
     path.write_text("".join(path.read_text().splitlines(keepends=True)[:-1]))
     assert "a removed site would read as reference" in ingest_export(batches, path)
     assert ingest_export(batches, path, "--unlisted=missing") is None
+
+
+@pytest.mark.parametrize("selects_region", [True, False])
+def test_partial_export_is_not_widened(batches, tmp_path, selects_region):
+    options = write_callable_options(tmp_path, "chr1\t100\t200\n")
+    batches.add_batch([f"{record} 0/1" for record in RECORDS], *options)
+    selection = ("-r", "chr1") if selects_region else ("-s", f"{batches.names[0]}-0")
+    path = export_and_withdraw(batches, "export.vcf", *selection)
+    assert "101-200" not in path.read_text()
+    assert "would widen" in ingest_export(batches, path, "--unlisted=reference")
+    assert ingest_export(batches, path, *options) is None
+    assert get_declaration(batches) == ("reference", {"range_count": 1})
+    export_and_withdraw(batches, "unused.vcf")
+    assert ingest_export(batches, path) is None
+    assert get_declaration(batches) == (None, None)
+
+
+def test_region_of_a_fixed_site_list_does_not_become_reference(batches):
+    batches.add_batch(RECORDS, "--unlisted=missing")
+    path = export_and_withdraw(batches, "export.bcf", "-r", "chr1:150")
+    assert "would widen" in ingest_export(batches, path, "--unlisted=reference")
+
+
+def test_plink2_imports_the_export_of_an_exome(batches, tmp_path):
+    starts = range(100, 220_000_000, 2000)
+    text = "".join(
+        f"chr{number}\t{start}\t{start + 200}\n" for number in (1, 2) for start in starts
+    )
+    batches.add_batch(RECORDS, *write_callable_options(tmp_path, text))
+    path = export_and_withdraw(batches, "export.bcf")
+    limits = ("--threads", 1, "--memory", 1000)
+    run_program("plink2", "--bcf", path, "--make-pgen", *limits, cwd=tmp_path)
+    assert ingest_export(batches, path) is None
+    assert get_declaration(batches) == ("reference", {"range_count": 2 * len(starts)})
+
+
+def test_ranges_of_two_exports_are_refused(batches, tmp_path):
+    batches.add_batch(RECORDS, *write_callable_options(tmp_path, "chr1\t100\t200\n"))
+    path = export_and_withdraw(batches, "export.vcf")
+    path.write_text(path.read_text().replace("#CHROM", "##fidelis_callable=chr1:1-101\n#CHROM"))
+    assert "overlap at chr1:101" in ingest_export(batches, path)

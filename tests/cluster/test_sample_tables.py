@@ -4,7 +4,7 @@ import pytest
 
 from harness.small_vcf import write_small_vcf
 
-SAMPLES = ["S1", "S2", "S12", "S3", "S2 S3", "W1", "W2"]
+SAMPLES = ["S1", "S2", "S12", "S3", "S2 S3", "W1", "W2", "proband", "sibling", "T1", "T12"]
 
 
 @pytest.fixture(scope="module")
@@ -95,3 +95,18 @@ def test_ambiguous_groups_are_refused(run_with_table, text, message):
     result = run_with_table("count", "--groups", text=text)
     assert (result.returncode, result.stdout) == (1, "")
     assert message in result.stderr
+
+
+def test_family_name_beside_a_withdrawn_individual_is_not_withdrawn(store, run_with_table):
+    store.run_command("withdraw", "--yes", "sibling")
+    for text in ["proband\tsibling\n", "proband\tsibling\t0\t0\t1\t-9\n"]:
+        assert "ambiguous" in run_with_table("withdraw", "--yes", "-S", text=text).stderr
+    result = run_with_table("withdraw", "--yes", "-S", text="proband\tby letter\n")
+    assert "Withdrew 1 sample" in result.stderr
+
+
+@pytest.mark.xfail(reason="L60", strict=True)
+def test_name_cut_from_a_withdrawn_one_withdraws_nobody(store, run_with_table):
+    store.run_command("withdraw", "--yes", "T12")
+    run_with_table("withdraw", "--yes", "-S", text="T12\n"[:2])
+    assert "T1" in store.run_command("samples").stdout.splitlines()

@@ -40,6 +40,14 @@ def test_fifo_beside_a_file_is_refused_without_a_writer(store, tmp_path):
     assert "fifo.vcf is a pipe" in result.stderr
 
 
+def test_callable_regions_from_a_pipe_follow_the_same_rule(store, tmp_path):
+    path = write_small_vcf(tmp_path / "a.vcf", ["C"])
+    arguments = ("ingest", "--batch=exomes", "--unlisted=reference", "--callable=-", path)
+    text = "chr1\t0\t500\n"
+    assert "stdin is a pipe" in store.run_command(*arguments, input=text, check=False).stderr
+    store.run_command(*arguments, "--commit-at-eof", input=text)
+
+
 def test_accepted_forms_of_stdin(store, tmp_path):
     paths = {name: write_small_vcf(tmp_path / name, [name]) for name in ("file", "part", "eof")}
     with paths["file"].open() as file:

@@ -97,3 +97,19 @@ def test_annotation_of_an_earlier_release_is_refused_where_it_is_wrong(store):
         assert "genes import" in get_refusal(store, "view", "--gene", name)
     import_as_earlier_release(store, {**ranges, "LAST": (249_200_000, 249_210_000)})
     assert "another assembly" in get_refusal(store, "view", "--gene=SHORT")
+
+
+@pytest.mark.xfail(reason="W103", strict=True)
+def test_regions_are_compared_with_the_assembly_that_a_batch_names(cluster, tmp_path):
+    path = write_small_vcf(tmp_path / "a.vcf", ["A"])
+    path.write_text(path.read_text().replace("length=1000000", "assembly=GRCh38"))
+    cluster.ingest_batch("a", path)
+    text = "track db=hg19\nchr1\t99\t100\n"
+    assert "GRCh37" in get_refusal(cluster, "view", "-R", "-", input=text)
+
+
+@pytest.mark.xfail(reason="W103", strict=True)
+def test_nearby_copies_that_an_earlier_release_joined_are_refused(store):
+    # Of copies at 91-110 and 900,001-900,020.
+    import_as_earlier_release(store, {"JOINED": (90, 900_020)})
+    assert "genes import" in get_refusal(store, "view", "--gene=JOINED")

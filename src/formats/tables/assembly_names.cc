@@ -23,39 +23,58 @@ constexpr AssemblyAlias kAliases[] = {
     {"assembly38", "GRCh38"}, {"build 38", "GRCh38"},   {"build38", "GRCh38"},
     {"chm13", "T2T-CHM13"},   {"chm13v2", "T2T-CHM13"}, {"db hs1", "T2T-CHM13"},
     {"grcm38", "GRCm38"},     {"mm10", "GRCm38"},       {"grcm39", "GRCm39"},
-    {"mm39", "GRCm39"}};
+    {"mm39", "GRCm39"},       {"grch37p13", "GRCh37"},  {"grch37lite", "GRCh37"},
+    {"grch38p13", "GRCh38"},  {"grch38p14", "GRCh38"}};
 
-}  // namespace
-
-std::set<std::string> find_assembly_names(std::string_view text) {
+/// Returns the words of `text` in lower case, with a space before and after each. "hg19ToHg38" and
+/// "hg19 -> hg38" give " hg19 to hg38 ".
+std::string normalize_words(std::string_view text) {
+  const std::string lower_text = convert_to_lower_case(text) + ' ';
   std::string words = " ";
-  for (const char character : convert_to_lower_case(text) + ' ') {
-    if (std::isalnum(static_cast<unsigned char>(character)) != 0) {
-      words += character;
+  for (size_t offset = 0; offset < lower_text.size(); ++offset) {
+    const std::string_view rest = std::string_view(lower_text).substr(offset);
+    const bool follows_digit = std::isdigit(static_cast<unsigned char>(words.back())) != 0;
+    if (rest.starts_with("->") || (follows_digit && rest.starts_with("to"))) {
+      words += words.back() == ' ' ? "to " : " to ";
+      ++offset;
+    } else if (std::isalnum(static_cast<unsigned char>(rest[0])) != 0) {
+      words += rest[0];
     } else if (words.back() != ' ') {
       words += ' ';
     }
   }
+  return words;
+}
+
+}  // namespace
+
+std::set<std::string> find_assembly_names(std::string_view text) {
+  static constexpr std::string_view kSourcePhrases[] = {" lifted from", "over from",
+                                                        " converted from", "mapped from"};
+  const std::string words = normalize_words(text);
   std::set<std::string> names;
   std::set<std::string> target_names;
   for (const auto& [alias, name] : kAliases) {
     const size_t offset = words.rfind(' ' + std::string(alias) + ' ');
     if (offset == std::string::npos) continue;
-    const std::string_view preceding_text = std::string_view(words).substr(0, offset);
-    if (preceding_text.ends_with(" lifted from") || preceding_text.ends_with("over from")) continue;
-    (preceding_text.ends_with(" to") ? target_names : names).emplace(name);
+    const auto follows_phrase = [&](std::string_view phrase) {
+      return std::string_view(words).substr(0, offset).ends_with(phrase);
+    };
+    if (std::ranges::any_of(kSourcePhrases, follows_phrase)) continue;
+    (follows_phrase(" to") ? target_names : names).emplace(name);
   }
   return target_names.empty() ? names : target_names;
 }
 
-std::string remove_assembly_name(std::string column_name) {
+std::string_view extract_assembly_name(std::string& column_name) {
   for (const auto& [alias, name] : kAliases) {
     if (column_name.size() <= alias.size()) continue;
-    if (column_name.starts_with(alias)) return column_name.substr(alias.size());
-    if (column_name.ends_with(alias))
-      return column_name.substr(0, column_name.size() - alias.size());
+    const bool is_prefix = column_name.starts_with(alias);
+    if (!is_prefix && !column_name.ends_with(alias)) continue;
+    column_name.erase(is_prefix ? 0 : column_name.size() - alias.size(), alias.size());
+    return name;
   }
-  return column_name;
+  return {};
 }
 
 }  // namespace fidelis

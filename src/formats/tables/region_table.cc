@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/text.h"
 #include "formats/tables/assembly_names.h"
@@ -27,6 +28,12 @@ const ColumnNames kBedStartColumn = {"chromstart"};
 const ColumnNames kAssemblyColumn = {"assembly",       "build",     "genome",         "genomebuild",
                                      "genomeassembly", "ncbibuild", "referencegenome"};
 constexpr size_t kNotFound = std::string_view::npos;
+
+bool is_coordinate_column(std::string_view name) {
+  return std::ranges::any_of(
+      std::array{&kContigColumn, &kStartColumn, &kEndColumn, &kPositionColumn, &kRegionColumn},
+      [&](const ColumnNames* column) { return std::ranges::count(*column, name) != 0; });
+}
 
 bool is_track_line(std::string_view line) {
   const std::string_view word = line.substr(0, line.find_first_of(" \t"));
@@ -210,6 +217,9 @@ void IntervalParser::parse_skipped_line(std::string_view line) {
 void IntervalParser::read_assembly_cells(const TableRow& row) {
   const std::vector<std::string>& names = row.header.get_names();
   for (size_t index = 0; index < names.size(); ++index) {
+    const std::string_view assembly_name = row.header.get_assembly_name(index);
+    if (!assembly_name.empty() && is_coordinate_column(names[index]))
+      assembly_.names.emplace(assembly_name);
     if (std::ranges::count(kAssemblyColumn, names[index]) == 0 ||
         row.get_cell(index) == last_assembly_cell_) {
       continue;
@@ -250,7 +260,11 @@ Status IntervalParser::check_coordinates(const TableRow& row) const {
                       "the coordinates are ambiguous; name the file *.bed if they are 0-based, or "
                       "give it the header row \"chrom start end\" if they are 1-based");
   }
-  if (has_table_name ||
+  // BED has neither commas nor a header row, but a pipe may carry BED to which a tool added one.
+  const bool has_table_content = row.separator == ',' || row.separator == ';' ||
+                                 (header.is_present() && !header.is_comment() && !suffix_.empty());
+  const bool has_bed_name = file_name_.find(".bed") != kNotFound || suffix_.ends_with("peak");
+  if (has_table_name || (has_table_content && !has_bed_name) ||
       !(header.is_present() ? header.has_column(kStartColumn) : has_end_cells(row))) {
     return {};
   }

@@ -22,7 +22,7 @@ std::string normalize_column_name(std::string_view text) {
   std::erase_if(name, [](unsigned char character) {
     return character < 0x80 && std::isalnum(character) == 0;
   });
-  return remove_assembly_name(std::move(name));
+  return name;
 }
 
 bool has_name(const ColumnNames& column, std::string_view name) {
@@ -287,7 +287,10 @@ class TableReader {
 }  // namespace
 
 TableHeader::TableHeader(const TableCells& cells, bool is_comment) : is_comment_(is_comment) {
-  for (const std::string& cell : cells) names_.push_back(normalize_column_name(cell));
+  for (const std::string& cell : cells) {
+    names_.push_back(normalize_column_name(cell));
+    assembly_names_.push_back(extract_assembly_name(names_.back()));
+  }
 }
 
 size_t TableHeader::count_named_columns() const {

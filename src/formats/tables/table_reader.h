@@ -19,6 +19,8 @@ class TableHeader {
 
   /// Spelled as in ColumnNames. Empty for a table without a header row.
   const std::vector<std::string>& get_names() const { return names_; }
+  /// Returns "GRCh37" for a column such as "hg19Start", or "".
+  std::string_view get_assembly_name(size_t index) const { return assembly_names_[index]; }
   bool is_present() const { return !names_.empty(); }
   bool is_comment() const { return is_comment_; }
   size_t count_named_columns() const;
@@ -28,6 +30,7 @@ class TableHeader {
 
  private:
   std::vector<std::string> names_;
+  std::vector<std::string_view> assembly_names_;
   bool is_comment_ = false;
 };
 

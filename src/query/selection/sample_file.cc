@@ -56,6 +56,21 @@ Status resolve_names(Session& session, const std::filesystem::path& path,
       path.string(), *name);
 }
 
+/// A family may have the name of one member, whom a row with a withdrawn relative must not erase.
+Status check_no_withdrawn_individual(Session& session, const std::filesystem::path& path,
+                                     std::span<const std::string> other_names) {
+  for (const std::string& name : other_names) {
+    const Status status = check_excluded_samples(session, std::span(&name, 1));
+    if (status.has_code(ErrorCode::kNotFound)) continue;
+    FIDELIS_TRY(status);
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is ambiguous: \"{}\" in another column is a withdrawn sample; start the "
+                      "file with a header row such as \"FID IID\" or \"sample_id relative\"",
+                      path.string(), name);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<SampleList> load_sample_table(Session& session, const std::filesystem::path& path,
@@ -72,8 +87,11 @@ Result<std::vector<std::string>> load_withdrawal_list(Session& session,
   const auto has_family = [](const PlinkIdentifier& row) {
     return row.family_id != "0" && row.family_id != row.individual_id;
   };
-  if (std::ranges::any_of(table.plink_identifiers, has_family)) table.plink_identifiers.clear();
+  const bool may_have_families = std::ranges::any_of(table.plink_identifiers, has_family);
+  if (may_have_families) table.plink_identifiers.clear();
   FIDELIS_TRY(resolve_names(session, path, /*freeze_name=*/"", table));
+  if (may_have_families)
+    FIDELIS_TRY(check_no_withdrawn_individual(session, path, table.ignored_names));
   if (table.has_unterminated_row) {
     FIDELIS_TRY(
         check_unterminated_name(path, table.names.back(), FIDELIS_TRY(list_samples(session))));

@@ -89,9 +89,9 @@ Result<View> plan_rows(ScanClient& client, ScanRequest request, const ViewOption
                                                      options.row_form, use, converts_genotypes));
   if (!options.is_dataset_part) FIDELIS_TRY(check_view_info_keys(scan->get_snapshot(), options));
   ViewPlan plan = make_view_plan(scan->get_snapshot(), std::move(matrix), options, sample_order);
-  if (const std::vector<ScanBatch>& batches = scan->get_snapshot().batches;
-      !has_regions && batches.size() == 1 && batches[0].selects_remaining_samples()) {
-    std::ranges::move(format_declaration_lines(*batches[0].manifest),
+  if (const std::vector<ScanBatch>& batches = scan->get_snapshot().batches; batches.size() == 1) {
+    const bool is_whole_batch = !has_regions && batches[0].selects_remaining_samples();
+    std::ranges::move(format_declaration_lines(*batches[0].manifest, is_whole_batch),
                       std::back_inserter(plan.header.lines));
   }
   // make_column_batch() needs columns only to convert LGT, and to find the no-calls beside LEN.

@@ -418,6 +418,13 @@ TEST_F(SelectionFile, RangesOfAFileWithoutAKnownSuffixNeedAFormat) {
   EXPECT_THAT(read_as_table("track name=a\n1\t5\t9\n"), HasSubstr("marks the file as BED"));
 }
 
+TEST_F(SelectionFile, RangesThatCannotBeBedNeedNoFormat) {
+  EXPECT_EQ(read_regions("a", "chrom,start,end\n1,5,9\n"), "1[4,9)");
+  EXPECT_EQ(read_regions("a", "1;5;9\n"), "1[4,9)");
+  EXPECT_EQ(read_regions("a.list", "chrom\tstart\tend\n1\t5\t9\n"), "1[4,9)");
+  EXPECT_THAT(read_regions("a.bed.csv", "1,5,9\n"), HasSubstr("--regions-format"));
+}
+
 TEST_F(SelectionFile, ContigBesideOtherColumnsIsNotSelectedWhole) {
   for (const char* text : {"Region,Gene,Start (hg38)\nchr1,A,200\n",
                            "Region,Gene,Offset\nchr1,A,200\n", "Locus\tRange\nchr1\t100-200\n"}) {
@@ -433,6 +440,13 @@ TEST_F(SelectionFile, StatedAssemblyIsReported) {
       {"a.bed", "# hg19 lifted to hg38\n1\t5\t9\n", "GRCh38"},
       {"a.bed", "# lifted from hg19\n1\t5\t9\n", ""},
       {"a.bed", "# HG1901 and HG385\n1\t5\t9\thg19\n", ""},
+      {"a.bed", "# converted from hg19\n1\t5\t9\n", ""},
+      {"a.bed", "# hg19 -> hg38\n1\t5\t9\n", "GRCh38"},
+      {"a.bed", "# liftOver a.hg19.bed hg19ToHg38.over.chain\n1\t5\t9\n", "GRCh38"},
+      {"a.hg38ToHg19.bed", "1\t5\t9\n", "GRCh37"},
+      {"a.csv", "chr,hg19Pos\n1,5\n", "GRCh37"},
+      {"a.csv", "Chr,Pos (GRCh 37)\n1,5\n", "GRCh37"},
+      {"a.csv", "chr,pos,SNHG19,TIMM10\n1,5,0,0\n", ""},
       {"a_b37.bed", "1\t5\t9\n", "GRCh37"},
       {"a_b37.bed", "# GRCh38.p14\n1\t5\t9\n", "GRCh38"},
       {"a.csv", "Chr,Position (hg19)\n1,5\n", "GRCh37"},
