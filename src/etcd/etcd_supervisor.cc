@@ -167,22 +167,17 @@ bool EtcdSupervisor::probe_for_leader() {
 
 Status EtcdSupervisor::start_epoch(uint32_t epoch_number,
                                    const std::function<Status()>& claim_epoch) {
-  std::vector<Report> reports = state_->probe_all_candidates();
+  const std::vector<Report> reports = state_->probe_all_candidates();
   if (std::ssize(reports) < kQuorumCount) {
     return make_error(ErrorCode::kUnavailable, "too few coordinators run: required={} actual={}",
                       kQuorumCount, reports.size());
   }
   FIDELIS_TRY(claim_epoch());
-  const proto::Membership former = reports.back().membership();
-  std::ranges::partition(reports, [&](const Report& report) {
-    return find_member(former, report.candidate().supervisor_address()) != nullptr;
-  });
-  reports.resize(std::min<size_t>(reports.size(), kVoterCount));
   proto::Membership membership;
   // Forced recoveries on both sides of a partition can claim one number; the random half differs.
   membership.set_epoch((uint64_t{epoch_number} << 32) | (generate_random_id() >> 32));
-  for (const Report& report : reports) {
-    *membership.add_members()->mutable_candidate() = report.candidate();
+  for (const proto::Candidate& voter : select_voters(reports, reports.back().membership())) {
+    *membership.add_members()->mutable_candidate() = voter;
   }
   log_warning("starting an empty etcd cluster: epoch={:016x}", membership.epoch());
   state_->directory->offer_membership(membership);

@@ -1,10 +1,12 @@
 #include "etcd/membership_policy.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <tuple>
 #include <utility>
 
+#include "cluster/fault_policy.h"
 #include "etcd/etcd_config.h"
 
 namespace fidelis {
@@ -185,6 +187,44 @@ bool needs_voter(const std::vector<MemberHealth>& members) {
          std::ranges::any_of(members, &MemberHealth::needs_replacement);
 }
 
+size_t count_rack_members(const std::vector<MemberHealth>& members,
+                          const proto::Candidate& candidate) {
+  if (candidate.rack().empty()) return 0;
+  return std::ranges::count_if(members, [&](const MemberHealth& health) {
+    return !health.needs_replacement && health.member.candidate().rack() == candidate.rack();
+  });
+}
+
+bool improves_rack_spread(const std::vector<MemberHealth>& members,
+                          const proto::Candidate& standby) {
+  // While a cluster is being labelled, a standby without a label may be in any rack.
+  return !standby.rack().empty() && std::ranges::all_of(members, &MemberHealth::is_healthy) &&
+         std::ranges::any_of(members, [&](const MemberHealth& health) {
+           return count_rack_members(members, health.member.candidate()) >
+                  count_rack_members(members, standby) + 1;
+         });
+}
+
+std::vector<proto::Candidate> select_voters(std::vector<Report> reports,
+                                            const proto::Membership& former) {
+  std::ranges::partition(reports, [&](const Report& report) {
+    return find_member(former, report.candidate().supervisor_address()) != nullptr;
+  });
+  Topology topology;
+  std::vector<std::string> addresses;
+  std::map<std::string, proto::Candidate> candidates;
+  for (const Report& report : reports) {
+    const std::string& address = addresses.emplace_back(report.candidate().supervisor_address());
+    topology.set_rack(address, report.candidate().rack());
+    candidates[address] = report.candidate();
+  }
+  std::vector<proto::Candidate> voters;
+  for (const auto& address : FaultPolicy(topology).select_replicas(addresses, kVoterCount)) {
+    voters.push_back(candidates.at(address));
+  }
+  return voters;
+}
+
 std::optional<MembershipChange> plan_membership_change(
     const std::vector<MemberHealth>& members, const std::vector<proto::Candidate>& standbys) {
   using Kind = MembershipChange::Kind;
@@ -201,8 +241,11 @@ std::optional<MembershipChange> plan_membership_change(
     if (learner->is_healthy) return MembershipChange{Kind::kPromoteLearner, learner->member};
     return std::nullopt;
   }
-  const auto get_usefulness = [](const MemberHealth& health) {
-    return std::tuple(health.is_healthy, !health.needs_replacement, health.is_leader);
+  const auto get_usefulness = [&](const MemberHealth& health) {
+    const size_t rack_member_count =
+        std::max<size_t>(1, count_rack_members(members, health.member.candidate()));
+    return std::tuple(health.is_healthy, !health.needs_replacement,
+                      members.size() - rack_member_count, health.is_leader);
   };
   if (std::ssize(members) > kVoterCount) {
     const MemberHealth& least_useful = *std::ranges::min_element(members, {}, get_usefulness);
@@ -210,7 +253,10 @@ std::optional<MembershipChange> plan_membership_change(
     return MembershipChange{Kind::kMoveLeader,
                             std::ranges::max_element(members, {}, get_usefulness)->member};
   }
-  if (!needs_voter(members) || standbys.empty()) return std::nullopt;
+  if (standbys.empty() ||
+      !(needs_voter(members) || improves_rack_spread(members, standbys.front()))) {
+    return std::nullopt;
+  }
   MembershipChange change{Kind::kAddLearner};
   *change.member.mutable_candidate() = standbys.front();
   return change;

@@ -88,14 +88,29 @@ struct MemberHealth {
 /// Whether a voter is missing, or is to be replaced.
 bool needs_voter(const std::vector<MemberHealth>& members);
 
+/// Counts the members in the rack of `candidate` that are not to be replaced; 0 without a label.
+size_t count_rack_members(const std::vector<MemberHealth>& members,
+                          const proto::Candidate& candidate);
+
+/// Whether every member is healthy, and `standby` in place of one would spread them more evenly
+/// over the racks.
+bool improves_rack_spread(const std::vector<MemberHealth>& members,
+                          const proto::Candidate& standby);
+
+/// Returns the voters of a new etcd cluster: up to 7 of the senders of `reports`, spread over the
+/// racks, and by preference members of `former`.
+std::vector<proto::Candidate> select_voters(std::vector<proto::SupervisorReport> reports,
+                                            const proto::Membership& former);
+
 struct MembershipChange {
   enum class Kind : uint8_t { kAddLearner, kPromoteLearner, kRemoveMember, kMoveLeader };
   Kind kind;
   proto::EtcdMember member;
 };
 
-/// Returns the leader's next step towards 7 healthy voters. Unless it is revoked, a voter is
-/// removed only after its replacement votes. `standbys` are live, and neither drained nor revoked.
+/// Returns the leader's next step towards 7 healthy voters in different racks. Unless it is
+/// revoked, a voter is removed only after its replacement votes. `standbys` are live, neither
+/// drained nor revoked, and in order of preference.
 std::optional<MembershipChange> plan_membership_change(
     const std::vector<MemberHealth>& members, const std::vector<proto::Candidate>& standbys);
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "base/log.h"
 
@@ -21,6 +23,8 @@ constexpr Duration kExclusionDelay = 8s;
 constexpr Duration kExclusionLifetime = 10s;
 /// Exceeds the time in which the reports show an election's result.
 constexpr Duration kTakeoverDelay = 5s;
+/// A standby that has failed this often as a learner is added only when a voter is needed.
+constexpr int kMaxSpreadAttemptCount = 3;
 
 }  // namespace
 
@@ -163,6 +167,11 @@ Status VoterReplacer::check_assessment(const Assessment& assessment) {
     if (!health.is_healthy || health.needs_replacement)
       machines.push_back(health.member.candidate().machine());
   }
+  if (!assessment.standbys.empty() &&
+      improves_rack_spread(assessment.members, assessment.standbys.front())) {
+    return make_error(ErrorCode::kUnavailable, "a voter is moving to rack={}",
+                      assessment.standbys.front().rack());
+  }
   if (machines.empty() && std::ssize(assessment.members) == kVoterCount) return {};
   const std::string description =
       fmt::format("the catalog has {} of {} voters that are healthy and not drained",
@@ -285,10 +294,6 @@ VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
   std::erase_if(assessment.standbys, [&](const proto::Candidate& standby) {
     return excluded_addresses.contains(standby.supervisor_address());
   });
-  std::ranges::sort(assessment.standbys, {}, [&](const proto::Candidate& standby) {
-    return std::pair(peers[standby.supervisor_address()].failed_learner_count,
-                     standby.supervisor_address());
-  });
   for (const auto& member : membership.members()) {
     const PeerState& peer = peers[member.candidate().supervisor_address()];
     const bool is_reachable = is_peer_reachable(peer);
@@ -319,6 +324,18 @@ VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
       assessment.voter_with_standby = member;
     }
   }
+  const bool is_voter_needed = needs_voter(assessment.members);
+  std::erase_if(assessment.standbys, [&](const proto::Candidate& standby) {
+    return !is_voter_needed && improves_rack_spread(assessment.members, standby) &&
+           std::cmp_greater_equal(peers[standby.supervisor_address()].failed_learner_count,
+                                  kMaxSpreadAttemptCount);
+  });
+  std::ranges::sort(assessment.standbys, {}, [&](const proto::Candidate& standby) {
+    return std::tuple(!is_voter_needed && !improves_rack_spread(assessment.members, standby),
+                      peers[standby.supervisor_address()].failed_learner_count,
+                      count_rack_members(assessment.members, standby),
+                      standby.supervisor_address());
+  });
   return assessment;
 }
 

@@ -210,6 +210,52 @@ TEST(Replacement, RevokedVoterIsRemovedWithoutAStandbyUnlessOnlyFourAreLeft) {
   EXPECT_FALSE(plan_membership_change(members, {}));
 }
 
+/// Each character of `racks` is the label of one member.
+std::vector<MemberHealth> make_labelled_members(std::string_view racks) {
+  auto members = make_healthy_members(racks.size());
+  for (size_t index = 0; index < racks.size(); ++index) {
+    members[index].member.mutable_candidate()->set_rack(std::string(1, racks[index]));
+  }
+  return members;
+}
+
+TEST(Replacement, ReplacesAHealthyVoterOnlyToSpreadTheVoters) {
+  const auto adds_standby = [](const std::vector<MemberHealth>& members, const char* rack) {
+    std::vector<proto::Candidate> standbys(1);
+    standbys[0].set_rack(rack);
+    return plan_membership_change(members, standbys).has_value();
+  };
+  EXPECT_TRUE(adds_standby(make_labelled_members("aaaabbc"), "b"));
+  EXPECT_FALSE(adds_standby(make_labelled_members("aaabbcc"), "b"));
+  EXPECT_FALSE(adds_standby(make_labelled_members("abcdefg"), "h"));
+  auto members = make_labelled_members("aabcdef");
+  EXPECT_TRUE(adds_standby(members, "g"));
+  EXPECT_FALSE(adds_standby(members, ""));
+  members[4].is_healthy = false;
+  EXPECT_FALSE(adds_standby(members, "g"));
+}
+
+TEST(Replacement, RemovesAFollowerOfTheRackWithTheMostVoters) {
+  const auto removal = plan_membership_change(make_labelled_members("abcdeafg"), {}).value();
+  EXPECT_EQ(removal.kind, Kind::kRemoveMember);
+  EXPECT_EQ(removal.member.member_id(), 5);
+}
+
+TEST(Replacement, NewClusterHasItsVotersInDifferentRacks) {
+  std::vector<Report> reports;
+  proto::Membership former;
+  for (const char rack : std::string_view("aaaabbbcdefg")) {
+    proto::Candidate& candidate = *reports.emplace_back().mutable_candidate();
+    candidate.set_supervisor_address(std::to_string(reports.size()));
+    candidate.set_rack(std::string(1, rack));
+    if (rack < 'c') *former.add_members()->mutable_candidate() = candidate;
+  }
+  std::string racks;
+  for (const proto::Candidate& voter : select_voters(reports, former)) racks += voter.rack();
+  std::ranges::sort(racks);
+  EXPECT_EQ(racks, "abcdefg");
+}
+
 TEST(Replacement, DrainedLeaderHandsOverFirst) {
   auto members = make_healthy_members(8);
   members[0].needs_replacement = true;
