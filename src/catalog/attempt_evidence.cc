@@ -71,13 +71,14 @@ Status AttemptEvidence::check_not_aborted() const {
                       "be deleted; withdraw the batch and ingest it again",
                       attempt_id_);
   }
-  // An abort is on all but 3 machines, and so on one of any 4.
-  const size_t machine_count = responses.list_machines([](const auto&) { return true; }).size();
-  if (machine_count > kToleratedLossCount) return {};
-  return make_error(
-      ErrorCode::kUnavailable,
-      "machine_count={} reported no abort of attempt_id={:016x}, expected at least {}",
-      machine_count, attempt_id_, kToleratedLossCount + 1);
+  // An abort is on a read quorum of the record set.
+  RecordSet set;
+  for (const auto& response : responses.messages) adopt_later_set(response.record_set(), set);
+  const MachineList nodes = group_by_machine(responses.nodes);
+  if (has_write_quorum(set, nodes)) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "too few machines have reported no abort of attempt_id={:016x}: {}",
+                    attempt_id_, describe_missing_quorum(set, nodes));
 }
 
 Status AttemptEvidence::check_not_committed() const {

@@ -19,7 +19,7 @@ namespace fidelis {
 class AttemptEvidence {
  public:
   using NodeList = std::vector<proto::HeartbeatRequest>;
-  /// Succeeds when `nodes` has every node of all but 3 of the cluster's machines.
+  /// Succeeds when `nodes` are a read quorum of the record set.
   using CoverageCheck = std::function<Status(const NodeList& nodes)>;
 
   AttemptEvidence(RpcClient& rpc_client, NodeList live_nodes, CoverageCheck check_coverage,
@@ -31,7 +31,7 @@ class AttemptEvidence {
   AttemptEvidence(const CoordinatorContext& context, uint64_t attempt_id);
 
   /// Succeeds when 4 machines hold an event that wrote exactly `record`, or when `record` is an
-  /// abort and all but 3 machines hold no event of the attempt; they then record the abort.
+  /// abort and a read quorum holds no event of the attempt; the live nodes then record the abort.
   /// Errors: kFailedPrecondition for an abort that an event contradicts; kUnavailable, also while
   /// the event is pending in the context's catalog, since readers still get its withdrawn cells.
   Status confirm_record(const proto::BatchRecord& record) const;
@@ -40,7 +40,7 @@ class AttemptEvidence {
   /// Errors: kFailedPrecondition when a node has recorded the abort; kUnavailable.
   Status check_not_aborted() const;
 
-  /// Succeeds when all but 3 machines hold no commit of the attempt.
+  /// Succeeds when a read quorum holds no commit of the attempt.
   /// Errors: kFailedPrecondition when one does; kUnavailable.
   Status check_not_committed() const;
 

@@ -137,6 +137,12 @@ void Catalog::admit_load(uint64_t load_id, uint64_t cold_start_id) {
   const MutexLock lock(mutex_);
   admitted_load_id_ = load_id;
   admitted_cold_start_id_ = cold_start_id;
+  if (load_id != 0) admission_failure_.clear();
+}
+
+void Catalog::set_admission_failure(std::string reason) {
+  const MutexLock lock(mutex_);
+  admission_failure_ = std::move(reason);
 }
 
 std::optional<uint64_t> Catalog::find_admission(uint64_t load_id) const {
@@ -153,8 +159,11 @@ bool Catalog::is_serving(uint64_t load_id) const {
 Result<uint64_t> Catalog::get_admitted_load_id() const {
   const uint64_t load_id = FIDELIS_TRY(get_load_id());
   if (is_admitted(load_id)) return load_id;
+  const MutexLock lock(mutex_);
   return make_error(ErrorCode::kUnavailable,
-                    "the catalog has restarted, and serves once all but 3 machines have answered");
+                    "the catalog has restarted, and serves once all but 3 machines of the record "
+                    "set have answered{}{}",
+                    admission_failure_.empty() ? "" : ": ", admission_failure_);
 }
 
 proto::PagedValue split_into_pages(const std::string& key_prefix, std::string_view value,

@@ -87,6 +87,8 @@ class Catalog {
   /// Also marks the load as verified. `cold_start_id` is the supervisor's before the comparison.
   void admit_load(uint64_t load_id, uint64_t cold_start_id = 0);
   void revoke_admission() { admit_load(0); }
+  /// `reason` becomes part of each refusal until the next admission.
+  void set_admission_failure(std::string reason);
   /// Returns the `cold_start_id` of an admitted load.
   std::optional<uint64_t> find_admission(uint64_t load_id) const;
   bool is_admitted(uint64_t load_id) const { return find_admission(load_id).has_value(); }
@@ -110,6 +112,7 @@ class Catalog {
   mutable Mutex mutex_;
   uint64_t admitted_load_id_ FIDELIS_GUARDED_BY(mutex_) = 0;
   uint64_t admitted_cold_start_id_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  std::string admission_failure_ FIDELIS_GUARDED_BY(mutex_);
   PeriodicTask refresh_task_;
 };
 

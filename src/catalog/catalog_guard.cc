@@ -4,6 +4,7 @@
 
 #include <tuple>
 
+#include "base/failpoint.h"
 #include "base/log.h"
 #include "base/random.h"
 #include "catalog/catalog_keys.h"
@@ -11,6 +12,7 @@
 #include "catalog/node_list.h"
 #include "catalog/pending_events.h"
 #include "catalog/withdrawal_migration.h"
+#include "proto/maintenance.pb.h"
 
 namespace fidelis {
 namespace {
@@ -19,7 +21,7 @@ constexpr Duration kAdmissionInterval = 100ms;
 constexpr Duration kAuditInterval = 1s;
 /// An audit also runs this often without a change, which finds deleted records.
 constexpr Duration kFullAuditInterval = 10min;
-/// Replaces it while the machine list has other chunk holders, because a repair is no event.
+/// Replaces it while absent or drained nodes hold chunks, because a repair is no event.
 constexpr Duration kRepairAuditInterval = 30s;
 constexpr Duration kWatermarkInterval = 30s;
 
@@ -90,9 +92,12 @@ bool has_holder_of_next_event(const RecordReplicas& replicas, const MachineList&
 Status check_replica_coverage(const CoordinatorContext& context, const RecordReplicas& replicas,
                               const CatalogSnapshot* snapshot) {
   // The catalog may be old or empty, and it lists nodes that were lost long ago.
-  MachineList expected = replicas.read_machine_list();
+  RecordSet set = parse_record_set(replicas.read_machine_record());
+  MachineList& expected = set.members;
   const bool has_list = !expected.empty();
-  if (has_list && !expected.begin()->second.empty()) return replicas.check_coverage(expected);
+  if (has_list && !expected.begin()->second.empty()) {
+    return check_read_quorum(set, replicas.list_machines());
+  }
   if (!has_list) FIDELIS_TRY(context.registry.check_first_contact());
   std::map<uint32_t, proto::NodeRecord> nodes =
       recover_node_list(context.session.get_rpc_client(), replicas.get_nodes());
@@ -112,7 +117,24 @@ Status check_replica_coverage(const CoordinatorContext& context, const RecordRep
       });
     }
   }
-  return replicas.check_coverage(expected);
+  return check_read_quorum(set, replicas.list_machines());
+}
+
+bool needs_set_reset(const RecordReplicas& replicas) {
+  std::vector<proto::HeartbeatRequest> nodes = replicas.get_nodes();
+  std::erase_if(nodes, [](const auto& node) { return !node.is_writable(); });
+  const MachineList machines = group_by_machine(nodes);
+  return machines.size() > kToleratedLossCount &&
+         !has_write_quorum(parse_record_set(replicas.read_machine_record()), machines);
+}
+
+Status reset_record_set(const CatalogSnapshot& snapshot, const RecordReplicas& replicas) {
+  const proto::MachineListRecord previous = replicas.read_machine_record();
+  log_warning("replacing the record set without a quorum: machines=[{}]",
+              fmt::join(previous.machines(), ", "));
+  return replicas.write_machine_list(make_set_record(previous, get_position(snapshot),
+                                                     {.members = replicas.list_machines()},
+                                                     list_data_holders(previous)));
 }
 
 Status publish_recorded_events(Catalog& catalog, EtcdClient& etcd, uint64_t load_id,
@@ -136,8 +158,8 @@ Status publish_recorded_events(Catalog& catalog, EtcdClient& etcd, uint64_t load
 }
 
 CatalogGuard::CatalogGuard(const CoordinatorContext& context, EtcdClient& etcd,
-                           EtcdSupervisor& supervisor, VoterCheck& voter_check,
-                           const EpochLease& lease, std::function<bool()> is_leader)
+                           EtcdSupervisor& supervisor, VoterCheck& voter_check, EpochLease& lease,
+                           std::function<bool()> is_leader)
     : context_(context),
       etcd_(etcd),
       supervisor_(supervisor),
@@ -164,6 +186,7 @@ void CatalogGuard::run_checks() {
   const TimePoint end = Clock::now();
   next_check_time_ = end + std::min(end - start, kAuditInterval);
   next_audit_time_ = end + kAuditInterval;
+  if (!status && !is_admitted) catalog.set_admission_failure(status.get_error().message);
   if (!status && status.get_error().message != logged_message_) {
     logged_message_ = status.get_error().message;
     log_info("catalog records are not verified yet: {}", logged_message_);
@@ -198,6 +221,21 @@ Status CatalogGuard::settle_records(const std::set<uint32_t>& down_node_ids) {
   return audit_records(load_id, true, down_node_ids);
 }
 
+Status CatalogGuard::check_records_without(const MachineSet& unavailable_machines) const {
+  const std::shared_ptr<const RecordSet> set = lease_.get_record_set();
+  for (const MachineList* members : {&set->members, &set->successor}) {
+    MachineSet machines = unavailable_machines;
+    std::erase_if(machines, [&](const std::string& machine) {
+      return set->is_exclusive && !members->contains(machine);
+    });
+    if (machines.size() <= kToleratedLossCount) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "more than {} members of the record set would be down: machines=[{}]",
+                      kToleratedLossCount, fmt::join(machines, ", "));
+  }
+  return {};
+}
+
 Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced,
                                    const std::set<uint32_t>& down_node_ids) {
   const MutexLock lock(audit_mutex_);
@@ -206,7 +244,10 @@ Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced,
                 [&](const auto& node) { return down_node_ids.contains(node.node_id()); });
   const CatalogPosition position = get_position(*context_.catalog.get_snapshot());
   uint64_t fingerprint = mix_bits(load_id) ^ position.sequence;
-  for (const auto& node : live_nodes) fingerprint = mix_bits(fingerprint ^ node.incarnation_id());
+  for (const auto& node : live_nodes) {
+    fingerprint = mix_bits(fingerprint ^ node.incarnation_id()) + node.is_writable() +
+                  std::hash<std::string>()(node.rack());
+  }
   if (!is_forced && fingerprint == audited_fingerprint_ &&
       Clock::now() <
           audit_time_ + (has_other_chunk_holders_ ? kRepairAuditInterval : kFullAuditInterval)) {
@@ -224,8 +265,7 @@ Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced,
   // An ingest does it too, but the nodes with the manifest may be gone by then.
   FIDELIS_TRY(migrate_withdrawn_names(context_, *snapshot));
 
-  // Only now is every event among these machines, which the list promises.
-  FIDELIS_TRY(update_machine_list(*snapshot, replicas));
+  FIDELIS_TRY(update_machine_list(load_id, *snapshot, replicas));
   audit_time_ = Clock::now();
   if (replicas.get_nodes().size() != live_nodes.size()) {
     audited_fingerprint_ = 0;
@@ -241,8 +281,13 @@ Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced,
   return context_.event_log.write_watermark(position.revision);
 }
 
-Status CatalogGuard::update_machine_list(const CatalogSnapshot& snapshot,
+Status CatalogGuard::update_machine_list(uint64_t load_id, const CatalogSnapshot& snapshot,
                                          const RecordReplicas& replicas) {
+  // The versions of a later leader's lists then exceed this one's.
+  if (snapshot.parse_value<proto::MaintenanceLeader>(kMaintenanceLeaderKey).address() !=
+      context_.config.advertise_address) {
+    return make_error(ErrorCode::kUnavailable, "no longer the maintenance leader");
+  }
   const CatalogPosition position = get_position(snapshot);
   std::set<std::pair<uint32_t, uint64_t>> disks;
   for (const auto& node : replicas.get_nodes()) disks.emplace(node.node_id(), node.disk_id());
@@ -250,10 +295,21 @@ Status CatalogGuard::update_machine_list(const CatalogSnapshot& snapshot,
   const proto::MachineListRecord previous =
       replicas.read_machine_record(disks == listed_disks_ ? kMachineListSampleSize : SIZE_MAX);
   const MachineList machines = replicas.list_undrained_machines();
-  const proto::MachineListRecord record = make_machine_list(
-      previous, position, machines, list_other_chunk_holders(snapshot, previous, machines));
+  MachineList data_holders = list_other_chunk_holders(snapshot, previous, machines);
+  has_other_chunk_holders_ = !data_holders.empty();
+  for (const auto& [machine, node_ids] : machines) {
+    data_holders[machine].insert(node_ids.begin(), node_ids.end());
+  }
+  RecordSet set = parse_record_set(previous);
+  if (set.members.empty()) {
+    FIDELIS_TRY(replicas.check_absence_of_list());
+    set.members = machines;
+  }
+  const MachineList target = replicas.select_members(set);
+  set = begin_set_change(std::move(set), target);
+  proto::MachineListRecord record = make_set_record(previous, position, set, data_holders);
   // Writing it also raises the fence of a node that has returned with an old disk.
-  if (disks != listed_disks_ || machines != list_record_holders(previous) ||
+  if (disks != listed_disks_ || !set.successor.empty() ||
       list_data_holders(record) != list_data_holders(previous) ||
       replicas.get_listing().lowest_fence.epoch_number < position.epoch_number ||
       Clock::now() >= audit_time_ + kFullAuditInterval) {
@@ -262,11 +318,40 @@ Status CatalogGuard::update_machine_list(const CatalogSnapshot& snapshot,
       FIDELIS_TRY(replicas.check_coverage(list_record_holders(previous)));
     }
     listed_disks_.clear();
+    if (!set.successor.empty()) {
+      const CatalogPosition next_position =
+          FIDELIS_TRY(prepare_successor(load_id, snapshot, replicas, record));
+      set = finish_set_change(set);
+      record = make_set_record(record, next_position, set, data_holders);
+      log_info("changing the record set: machines=[{}]", fmt::join(record.machines(), ", "));
+    }
     FIDELIS_TRY(replicas.write_machine_list(record));
     listed_disks_ = std::move(disks);
+    lease_.adopt_record_set(parse_record_set(record));
   }
-  has_other_chunk_holders_ = !record.other_chunk_holders().empty();
-  return {};
+  if (set.members == target) return {};
+  return make_error(ErrorCode::kUnavailable, "the record set needs another change");
+}
+
+Result<CatalogPosition> CatalogGuard::prepare_successor(uint64_t load_id,
+                                                        const CatalogSnapshot& snapshot,
+                                                        const RecordReplicas& replicas,
+                                                        const proto::MachineListRecord& record) {
+  FIDELIS_TRY(replicas.record_successor(record));
+  hit_failpoint("record_set_after_successor");
+  // The writer of any event after this snapshot finds the successor.
+  RecordReplicas later_replicas(context_.session.get_rpc_client(), replicas.get_nodes());
+  const SnapshotPointer later = FIDELIS_TRY(compare_with_records(load_id, later_replicas));
+  if (later->find_value(kRecoveryKey) != nullptr ||
+      later->get_mod_revision(kMaintenanceLeaderKey) !=
+          snapshot.get_mod_revision(kMaintenanceLeaderKey)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the leader's term has ended during a change of the record set");
+  }
+  const CatalogPosition position = get_position(*later);
+  FIDELIS_TRY(EventLog::replicate_events(*later, later_replicas));
+  FIDELIS_TRY(context_.event_log.copy_watermark(later_replicas, position.epoch_number));
+  return position;
 }
 
 /// A catalog that keeps changing gets a watermark only now and then, since each costs 7 fsyncs.

@@ -10,11 +10,17 @@
 
 namespace fidelis {
 
-/// Fails unless `replicas` has every node that may hold the latest record, on all but 3 machines.
+/// Fails unless `replicas` is a read quorum of the latest record set on any of its nodes.
 /// For a machine list without node IDs, `snapshot` tells which registered nodes are still in use.
 /// Errors: kUnavailable, naming the unresponsive machines and nodes.
 Status check_replica_coverage(const CoordinatorContext& context, const RecordReplicas& replicas,
                               const CatalogSnapshot* snapshot = nullptr);
+
+/// For a forced recovery. Whether the writable nodes of `replicas` are no write quorum, so that the
+/// maintenance leader cannot replace the record set.
+bool needs_set_reset(const RecordReplicas& replicas);
+/// Replaces the record set by all nodes of `replicas`, without a quorum of its members.
+Status reset_record_set(const CatalogSnapshot& snapshot, const RecordReplicas& replicas);
 
 /// Call before admitting the load of `snapshot`. It may be a copy of etcd from just before a
 /// publication, so this publishes each pending event that has a record in `replicas`.
@@ -25,29 +31,41 @@ Status publish_recorded_events(Catalog& catalog, EtcdClient& etcd, uint64_t load
 /// Keeps etcd and the records on the nodes consistent, on a thread of its own.
 ///
 /// After each start of the local member, or of any member without a quorum, it runs the voter
-/// check. It then admits the catalog once a voter with the same content is admitted, or all but 3
-/// machines have listed their records. On the maintenance leader it also repeats the comparison,
-/// and tops the records up, whenever a node or an event appears or a node is lost. A catalog that
-/// is not current (judge_catalog()) gets kRecoveryKey, which stops every coordinator of its epoch.
+/// check. It then admits the catalog once a voter with the same content is admitted, or a read
+/// quorum has listed its records. On the maintenance leader it also repeats the comparison, tops
+/// the records up and changes the record set, whenever a node or an event appears or a node is
+/// lost. A catalog that is not current (judge_catalog()) gets kRecoveryKey, which stops every
+/// coordinator of its epoch.
 class CatalogGuard {
  public:
   CatalogGuard(const CoordinatorContext& context, EtcdClient& etcd, EtcdSupervisor& supervisor,
-               VoterCheck& voter_check, const EpochLease& lease, std::function<bool()> is_leader);
+               VoterCheck& voter_check, EpochLease& lease, std::function<bool()> is_leader);
 
   /// Audits the records now; for the maintenance leader. On success every live node has listed its
-  /// records, each is on 7 undrained machines (or on all that accept it, and at least 4), and the
-  /// machine list and the watermark are current. Thread-safe. Errors: kUnavailable; those of a
+  /// records, each is on 7 members (or on all that accept it, and at least 4), and the
+  /// record set and the watermark are current. Thread-safe. Errors: kUnavailable; those of a
   /// node's write; kFailedPrecondition for a catalog that needs a recovery.
   /// `down_node_ids` count as not live, although they may send heartbeats.
   Status settle_records(const std::set<uint32_t>& down_node_ids);
+
+  /// Thread-safe. Empty until a lease probe has found an exclusive set.
+  MachineSet list_record_machines() const { return list_set_machines(*lease_.get_record_set()); }
+  /// Succeeds if the catalog serves without `unavailable_machines`, also after a cold start, as far
+  /// as the record set decides. Thread-safe. Errors: kFailedPrecondition, naming the members.
+  Status check_records_without(const MachineSet& unavailable_machines) const;
 
  private:
   void run_checks();
   Status admit_load();
   Status audit_records(uint64_t load_id, bool is_forced,
                        const std::set<uint32_t>& down_node_ids = {});
-  Status update_machine_list(const CatalogSnapshot& snapshot, const RecordReplicas& replicas)
-      FIDELIS_REQUIRES(audit_mutex_);
+  Status update_machine_list(uint64_t load_id, const CatalogSnapshot& snapshot,
+                             const RecordReplicas& replicas) FIDELIS_REQUIRES(audit_mutex_);
+  /// Stores `record`, and then copies every event and the watermark to its successor. Returns the
+  /// position for the new set. Errors: kUnavailable, also if the leader of `snapshot` is replaced.
+  Result<CatalogPosition> prepare_successor(uint64_t load_id, const CatalogSnapshot& snapshot,
+                                            const RecordReplicas& replicas,
+                                            const proto::MachineListRecord& record);
   void update_watermark(CatalogPosition position) FIDELIS_REQUIRES(audit_mutex_);
   /// Returns a snapshot that is newer than `replicas`.
   Result<SnapshotPointer> compare_with_records(uint64_t load_id, const RecordReplicas& replicas);
@@ -56,7 +74,7 @@ class CatalogGuard {
   EtcdClient& etcd_;
   EtcdSupervisor& supervisor_;
   VoterCheck& voter_check_;
-  const EpochLease& lease_;
+  EpochLease& lease_;
   const std::function<bool()> is_leader_;
   std::string logged_message_;
   TimePoint next_check_time_;

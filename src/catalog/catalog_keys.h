@@ -20,6 +20,8 @@ inline const std::string kEventPrefix = "events/";
 inline const std::string kFreezePrefix = "freezes/";
 inline const std::string kHeadKey = "head";
 inline const std::string kLeasePrefix = "leases/";
+/// Holds a proto::MaintenanceLeader.
+inline const std::string kMaintenanceLeaderKey = "maintenance/leader";
 inline const std::string kNodePrefix = "nodes/";
 inline const std::string kPartPrefix = "parts/";
 inline const std::string kPartPlanSuffix = "plan";

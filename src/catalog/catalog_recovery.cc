@@ -650,8 +650,14 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
                       .can_restore_omitted_batch(records.watermark, response))) {
     step = plan_recovery(get_epoch_number(epoch), nullptr, records);
   }
+  if (request.allows_incomplete() && step.kind == Kind::kNone && needs_set_reset(replicas)) {
+    FIDELIS_TRY(compare_reachable_nodes(context, replicas, kQuorumCount));
+    FIDELIS_TRY(save_events(*load->snapshot, replicas));
+    FIDELIS_TRY(reset_record_set(*load->snapshot, replicas));
+    response.add_warnings("the record set had fewer than 4 writable members, and was replaced");
+  }
   if (step.kind == Kind::kNone && context.catalog.is_admitted(load->load_id)) return response;
-  if (step.kind != Kind::kNone && !request.allows_incomplete() &&
+  if (coverage && step.kind != Kind::kNone && !request.allows_incomplete() &&
       context.registry.has_recent_node_start()) {
     // The stripes are restored from the chunks, which may be on machines without any record.
     FIDELIS_TRY(replicas.check_coverage(list_data_holders(replicas.read_machine_record())));
@@ -694,6 +700,10 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
     // After a failure the maintenance leader does it, and the warnings still reach the client.
     if (const Result<SnapshotPointer> restored = context.catalog.synchronize_load(load->load_id)) {
       std::ignore = EventLog::replicate_events(**restored, replicas);
+      if (request.allows_incomplete() && needs_set_reset(replicas) &&
+          !reset_record_set(**restored, replicas)) {
+        response.add_warnings("the record set was not replaced; repeat this command");
+      }
     }
   }
   if (step.kind == Kind::kNone) {

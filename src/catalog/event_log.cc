@@ -1,6 +1,7 @@
 #include "catalog/event_log.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/log.h"
 #include "base/random.h"
@@ -15,7 +16,7 @@
 namespace fidelis {
 namespace {
 
-/// A watermark goes to 7 of this many machines, so that it does not call every node.
+/// A watermark calls the record set and other machines up to this count, and not every node.
 constexpr size_t kWatermarkCandidateCount = 10;
 /// How long an acknowledgment adds copies of earlier events. The maintenance leader adds the rest.
 constexpr Duration kTopUpTimeout = 500ms;
@@ -61,6 +62,24 @@ Transaction find_missing_event(const CatalogSnapshot& snapshot) {
 std::set<std::string> list_drained_machines(const CatalogSnapshot& snapshot) {
   const auto drains = snapshot.parse_value<proto::MaintenanceSettings>(kDrainsKey);
   return {drains.drained_machines().begin(), drains.drained_machines().end()};
+}
+
+std::vector<proto::HeartbeatRequest> select_watermark_nodes(
+    std::vector<proto::HeartbeatRequest> nodes, const MachineSet& members,
+    const MachineSet& drained_machines) {
+  std::ranges::sort(nodes, {}, [&](const auto& node) {
+    return std::pair(!members.contains(node.machine()), mix_bits(node.node_id()));
+  });
+  MachineSet machines;
+  std::erase_if(nodes, [&](const proto::HeartbeatRequest& node) {
+    const bool is_member = members.contains(node.machine());
+    if (!node.is_writable() || (!is_member && (machines.size() >= kWatermarkCandidateCount ||
+                                               drained_machines.contains(node.machine())))) {
+      return true;
+    }
+    return !machines.insert(node.machine()).second && !is_member;
+  });
+  return nodes;
 }
 
 proto::EventRecord make_event_record(const CatalogSnapshot& snapshot,
@@ -188,17 +207,25 @@ Status EventLog::write_watermark(int64_t revision) {
   }
   // A watermark after the last record would pass for the loss of an event.
   if (watermark_.sequence != position.sequence) FIDELIS_TRY(replicate_events());
-  const std::set<std::string> drained_machines = list_drained_machines(*snapshot);
-  std::set<std::string> machines;
-  std::vector<proto::HeartbeatRequest> nodes = registry_.list_live_nodes();
-  std::ranges::sort(nodes, {}, [](const auto& node) { return mix_bits(node.node_id()); });
-  std::erase_if(nodes, [&](const proto::HeartbeatRequest& node) {
-    return machines.size() == kWatermarkCandidateCount || !node.is_writable() ||
-           drained_machines.contains(node.machine()) || !machines.insert(node.machine()).second;
-  });
-  FIDELIS_TRY(RecordReplicas(rpc_client_, nodes).write_watermark(position));
+  const auto list_candidates = [&](const MachineSet& members) {
+    return RecordReplicas(rpc_client_, select_watermark_nodes(registry_.list_live_nodes(), members,
+                                                              list_drained_machines(*snapshot)));
+  };
+  const RecordReplicas replicas = list_candidates(watermark_machines_);
+  const MachineSet members = list_set_machines(FIDELIS_TRY(replicas.read_record_set()));
+  FIDELIS_TRY(std::exchange(watermark_machines_, members) == members
+                  ? replicas.write_watermark(position)
+                  : list_candidates(members).write_watermark(position));
   watermark_ = position;
   return {};
+}
+
+Status EventLog::copy_watermark(const RecordReplicas& replicas, uint32_t epoch_number) {
+  const MutexLock lock(watermark_mutex_);
+  const CatalogPosition position = std::max(watermark_, replicas.read_summary().watermark);
+  // The fence supersedes the watermark of an earlier epoch.
+  if (position.sequence == 0 || position.epoch_number != epoch_number) return {};
+  return replicas.write_watermark(position);
 }
 
 }  // namespace fidelis

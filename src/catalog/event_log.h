@@ -45,10 +45,12 @@ class EventLog {
   /// Calls replicate_events() if `snapshot` has a pending event.
   Status complete_pending_events(const CatalogSnapshot& snapshot) const;
 
-  /// Stores the catalog's position on 7 machines, as far as they accept it, unless this coordinator
+  /// Stores the catalog's position on 7 members, as far as they accept it, unless this coordinator
   /// has stored one from `revision` on. A copy of etcd from before it is then detected.
   /// Errors: those of RecordReplicas::write_watermark().
   Status write_watermark(int64_t revision);
+  /// Stores the latest watermark of `epoch_number` again, for the successor of the record set.
+  Status copy_watermark(const RecordReplicas& replicas, uint32_t epoch_number);
 
   RecordReplicas list_replicas() const { return {rpc_client_, registry_.list_live_nodes()}; }
 
@@ -63,6 +65,8 @@ class EventLog {
   /// Held during the write, so that no position replaces a later one.
   Mutex watermark_mutex_;
   CatalogPosition watermark_ FIDELIS_GUARDED_BY(watermark_mutex_);
+  /// The machines of the record set at the latest watermark.
+  MachineSet watermark_machines_ FIDELIS_GUARDED_BY(watermark_mutex_);
 };
 
 }  // namespace fidelis

@@ -4,19 +4,15 @@
 #include <tuple>
 #include <utility>
 
+#include "model/machine_list_version.h"
+
 namespace fidelis {
 namespace {
-
-using ListVersion = std::tuple<uint32_t, int64_t, uint64_t>;
 
 struct ListHolders {
   const proto::MachineListRecord* record = nullptr;
   std::set<std::string> machines;
 };
-
-ListVersion get_version(const proto::MachineListRecord& record) {
-  return {record.epoch_number(), record.revision(), record.write_count()};
-}
 
 /// Holds for the current list while at most 3 machines are absent, old or empty.
 bool is_held_by_its_machines(const ListHolders& holders) {
@@ -75,11 +71,11 @@ proto::MachineListRecord make_machine_list(const proto::MachineListRecord& previ
 
 proto::MachineListRecord select_machine_list(const std::vector<MachineListCopy>& copies) {
   if (copies.empty()) return {};
-  std::map<std::pair<ListVersion, MachineList>, ListHolders> lists;
+  std::map<std::pair<MachineListVersion, MachineList>, ListHolders> lists;
   // Earlier releases did not write to a full disk, so its copy replaces none.
   std::set<std::string> writable_machines;
   for (const MachineListCopy& copy : copies) {
-    ListHolders& holders = lists[{get_version(copy.record), list_record_holders(copy.record)}];
+    ListHolders& holders = lists[{get_list_version(copy.record), list_record_holders(copy.record)}];
     holders.record = &copy.record;
     holders.machines.insert(copy.machine);
     if (copy.is_writable) writable_machines.insert(copy.machine);
@@ -90,7 +86,7 @@ proto::MachineListRecord select_machine_list(const std::vector<MachineListCopy>&
         std::ranges::count_if(holders.record->machines(), [&](const std::string& machine) {
           return writable_machines.contains(machine) && !holders.machines.contains(machine);
         });
-    return std::tuple(get_version(*holders.record),
+    return std::tuple(get_list_version(*holders.record),
                       std::cmp_less_equal(replacement_count, kToleratedLossCount),
                       holders.machines.size());
   };
@@ -100,7 +96,7 @@ proto::MachineListRecord select_machine_list(const std::vector<MachineListCopy>&
     const auto writable_count = std::ranges::count_if(
         holders.machines,
         [&](const std::string& machine) { return writable_machines.contains(machine); });
-    if (key.first == get_version(*selected->record) && !is_held_by_its_machines(*selected) &&
+    if (key.first == get_list_version(*selected->record) && !is_held_by_its_machines(*selected) &&
         is_held_by_its_machines(holders) && std::cmp_greater(writable_count, kToleratedLossCount)) {
       selected = &holders;
     }

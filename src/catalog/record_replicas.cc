@@ -14,13 +14,11 @@
 namespace fidelis {
 namespace {
 
-constexpr size_t kRecordMachineCount = 2 * kToleratedLossCount + 1;
 constexpr Duration kRecordTimeout = 10s;
 /// A node needs 4, and may distrust some keys.
 constexpr size_t kMaxEndorserCount = 16;
 constexpr int kMaxReadAttemptCount = 3;
 const std::string kHistoryPrefix = "history.";
-const std::string kMachineListName = "machines";
 const std::string kWatermarkName = "watermark";
 
 proto::PutRecordRequest make_put_request(const std::string& name, uint32_t epoch_number) {
@@ -58,7 +56,19 @@ proto::ClaimEpochRequest collect_endorsements(RpcClient& rpc_client,
   return claim;
 }
 
+FaultPolicy make_fault_policy(std::span<const proto::HeartbeatRequest> nodes) {
+  Topology topology;
+  for (const auto& node : nodes) topology.set_rack(node.machine(), node.rack());
+  return FaultPolicy(std::move(topology));
+}
+
 }  // namespace
+
+MachineList group_by_machine(std::span<const proto::HeartbeatRequest> nodes) {
+  MachineList machines;
+  for (const auto& node : nodes) machines[node.machine()].insert(node.node_id());
+  return machines;
+}
 
 std::set<uint32_t> list_preferred_holders(const MachineList& machines, uint64_t sequence) {
   const auto compute_rank = std::bind_front(compute_node_rank, sequence);
@@ -67,12 +77,12 @@ std::set<uint32_t> list_preferred_holders(const MachineList& machines, uint64_t 
     if (!node_ids.empty()) holder_ids.push_back(std::ranges::min(node_ids, {}, compute_rank));
   }
   std::ranges::sort(holder_ids, {}, compute_rank);
-  holder_ids.resize(std::min(holder_ids.size(), kRecordMachineCount));
+  holder_ids.resize(std::min(holder_ids.size(), kRecordCopyCount));
   return {holder_ids.begin(), holder_ids.end()};
 }
 
 RecordReplicas::RecordReplicas(RpcClient& rpc_client, const NodeList& live_nodes)
-    : rpc_client_(rpc_client) {
+    : rpc_client_(rpc_client), policy_(make_fault_policy(live_nodes)) {
   const auto replies = call_nodes<proto::ListRecordsResponse>(
       rpc_client, live_nodes, proto::ListRecordsRequest(), {.timeout = kRecordTimeout});
   for (size_t index = 0; index < replies.size(); ++index) {
@@ -87,34 +97,6 @@ RecordReplicas::RecordReplicas(RpcClient& rpc_client, const NodeList& live_nodes
     listing_.highest_fence = std::max(listing_.highest_fence, fence);
     nodes_.push_back(live_nodes[index]);
   }
-}
-
-MachineList RecordReplicas::list_machines() const {
-  MachineList machines;
-  for (const auto& node : nodes_) machines[node.machine()].insert(node.node_id());
-  return machines;
-}
-
-Status RecordReplicas::check_coverage(const MachineList& expected) const {
-  MachineList machines = list_machines();
-  std::set<std::string> unresponsive_machines;
-  std::set<uint32_t> unresponsive_node_ids;
-  for (const auto& [machine, node_ids] : expected) {
-    if (!machines.contains(machine)) unresponsive_machines.insert(machine);
-    // A record is on only one node of a machine.
-    for (const uint32_t node_id : node_ids) {
-      if (has_node(machines, machine, node_id)) continue;
-      unresponsive_machines.insert(machine);
-      unresponsive_node_ids.insert(node_id);
-    }
-  }
-  for (const std::string& machine : unresponsive_machines) machines.erase(machine);
-  if (has_coverage(machines.size(), unresponsive_machines.size())) return {};
-  return make_error(ErrorCode::kUnavailable,
-                    "too few machines have listed their records: machine_count={} "
-                    "unresponsive_machines=[{}] unresponsive_node_ids=[{}]",
-                    machines.size(), fmt::join(unresponsive_machines, ", "),
-                    fmt::join(unresponsive_node_ids, ", "));
 }
 
 void RecordReplicas::set_drained_machines(std::set<std::string> machines) {
@@ -132,6 +114,14 @@ MachineList RecordReplicas::list_undrained_machines() const {
   MachineList machines = list_machines();
   for (const std::string& machine : drained_machines_) machines.erase(machine);
   return machines;
+}
+
+MachineList RecordReplicas::select_members(const RecordSet& set) const {
+  MachineSet writable_machines;
+  for (const proto::HeartbeatRequest& node : nodes_) {
+    if (node.is_writable()) writable_machines.insert(node.machine());
+  }
+  return fidelis::select_members(set, list_undrained_machines(), writable_machines, policy_);
 }
 
 template <typename Record>
@@ -203,10 +193,11 @@ Status RecordReplicas::write_watermark(CatalogPosition position) const {
   record.set_epoch_number(position.epoch_number);
   record.set_sequence(position.sequence);
   record.set_revision(position.revision);
-  std::set<std::string> machines;
-  WriteState state;
-  return spread_record(make_put_request(kWatermarkName, position.epoch_number),
-                       serialize_record(record), 0, machines, state);
+  MachineList holders;
+  WriteState state = FIDELIS_TRY(begin_writes());
+  return spread_record(
+      make_put_request(kWatermarkName, position.epoch_number), 0,
+      [&] { return serialize_record(record); }, holders, state);
 }
 
 proto::MachineListRecord RecordReplicas::read_machine_record(size_t max_copy_count) const {
@@ -218,14 +209,45 @@ proto::MachineListRecord RecordReplicas::read_machine_record(size_t max_copy_cou
   return select_machine_list(copies);
 }
 
-Status RecordReplicas::write_machine_list(const proto::MachineListRecord& record) const {
-  const auto replies = call_nodes<proto::Empty>(
+Result<RecordSet> RecordReplicas::read_record_set() const {
+  RecordSet set = parse_record_set(read_machine_record(kMachineListSampleSize));
+  if (set.members.empty()) FIDELIS_TRY(check_absence_of_list());
+  return set;
+}
+
+Status RecordReplicas::check_absence_of_list() const {
+  if (list_holders(kMachineListName).size() <= kToleratedLossCount) return {};
+  return make_error(ErrorCode::kUnavailable, "no node has returned its machine list");
+}
+
+std::vector<Result<Reply<proto::Empty>>> RecordReplicas::send_machine_list(
+    const proto::MachineListRecord& record) const {
+  return call_nodes<proto::Empty>(
       rpc_client_, nodes_, make_put_request(kMachineListName, record.epoch_number()),
       {.timeout = kRecordTimeout, .attachment = {serialize_record(record)}});
+}
+
+Status RecordReplicas::write_machine_list(const proto::MachineListRecord& record) const {
+  const auto replies = send_machine_list(record);
   for (size_t index = 0; index < replies.size(); ++index) {
     if (!replies[index] && nodes_[index].is_writable()) return replies[index].get_error();
   }
   return {};
+}
+
+Status RecordReplicas::record_successor(const proto::MachineListRecord& record) const {
+  const auto replies = send_machine_list(record);
+  MachineList holders;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (replies[index]) holders[nodes_[index].machine()].insert(nodes_[index].node_id());
+    if (replies[index].has_code(ErrorCode::kConflict)) {
+      return Error{ErrorCode::kUnavailable, replies[index].get_error().message};
+    }
+  }
+  const RecordSet set = parse_record_set(record);
+  if (has_write_quorum(set, holders)) return {};
+  return make_error(ErrorCode::kUnavailable, "too few machines have stored the next record set: {}",
+                    describe_missing_quorum(set, holders));
 }
 
 Result<std::set<std::string>> RecordReplicas::read_history_names() const {
@@ -253,7 +275,8 @@ Status RecordReplicas::replicate_history(uint32_t epoch_number,
   // With the digest in the name, an old copy of the catalog cannot replace a longer history.
   const Buffer content = serialize_record(history);
   const std::string name = kHistoryPrefix + compute_digest(content.get_span()).format_hex();
-  WriteState state;
+  WriteState state = FIDELIS_TRY(begin_writes());
+  // replicate_events() follows, and reports a missing quorum.
   return replicate_record(
       make_put_request(name, epoch_number), 0, [&] { return Buffer(content); }, state);
 }
@@ -308,7 +331,7 @@ Result<std::vector<proto::EventRecord>> RecordReplicas::read_events(bool allows_
 Status RecordReplicas::replicate_events(
     uint32_t epoch_number, std::span<const proto::CatalogEvent> events,
     const std::function<proto::EventRecord(const proto::CatalogEvent&)>& make_record) const {
-  WriteState state;
+  WriteState state = FIDELIS_TRY(begin_writes());
   const auto replicate_event = [&](const proto::CatalogEvent& event) {
     return replicate_record(
         make_put_request(make_record_name(event), epoch_number), event.sequence(),
@@ -316,10 +339,14 @@ Status RecordReplicas::replicate_events(
   };
   std::vector<const proto::CatalogEvent*> durable_events;
   for (const proto::CatalogEvent& event : events) {
-    const std::string name = make_record_name(event);
-    if (list_holder_machines(name).size() >= kRecordMachineCount) continue;
-    if (&event != &events.back() &&
-        list_holder_machines(name, &load_machine_list(state)).size() > kToleratedLossCount) {
+    const MachineList holders = list_holders(make_record_name(event));
+    if (std::ranges::all_of(state.groups, [&](const NodeGroup& group) {
+          return count_members(group.machines, holders) >= kRecordCopyCount;
+        })) {
+      continue;
+    }
+    if (&event != &events.back() && has_write_quorum(state.set, holders) &&
+        count_members(state.set.members, holders) > kToleratedLossCount) {
       durable_events.push_back(&event);
     } else {
       FIDELIS_TRY(replicate_event(event));
@@ -330,90 +357,99 @@ Status RecordReplicas::replicate_events(
     if (Clock::now() - start_time >= top_up_timeout_) break;
     FIDELIS_TRY(replicate_event(*event));
   }
-  return {};
+  return state.quorum_status;
 }
 
-std::set<std::string> RecordReplicas::list_holder_machines(const std::string& name,
-                                                           const MachineList* machine_list) const {
-  std::set<std::string> machines;
+MachineList RecordReplicas::list_holders(const std::string& name) const {
+  MachineList machines;
   const auto holders = holders_.find(name);
   if (holders == holders_.end()) return machines;
   for (const size_t index : holders->second) {
-    const proto::HeartbeatRequest& node = nodes_[index];
-    if (!drained_machines_.contains(node.machine()) &&
-        (machine_list == nullptr || has_node(*machine_list, node.machine(), node.node_id()))) {
-      machines.insert(node.machine());
-    }
+    machines[nodes_[index].machine()].insert(nodes_[index].node_id());
   }
   return machines;
 }
 
-const MachineList& RecordReplicas::load_machine_list(WriteState& state) const {
-  if (!state.machine_list) state.machine_list = read_machine_list(kMachineListSampleSize);
-  return *state.machine_list;
+Result<RecordReplicas::WriteState> RecordReplicas::begin_writes() const {
+  WriteState state;
+  state.set = FIDELIS_TRY(read_record_set());
+  for (const MachineList* members : {&state.set.members, &state.set.successor}) {
+    if (!members->empty()) state.groups.push_back({*members});
+  }
+  state.groups.push_back({list_undrained_machines()});
+  for (NodeGroup& group : state.groups) {
+    for (const proto::HeartbeatRequest& node : nodes_) {
+      if (has_node(group.machines, node.machine(), node.node_id())) group.nodes.push_back(&node);
+    }
+  }
+  return state;
 }
 
 Status RecordReplicas::replicate_record(const proto::PutRecordRequest& request, uint64_t seed,
                                         const std::function<Buffer()>& make_content,
                                         WriteState& state) const {
-  std::set<std::string> machines = list_holder_machines(request.name());
-  if (machines.size() >= kRecordMachineCount) return {};
-  FIDELIS_TRY(spread_record(request, make_content(), seed, machines, state));
-  if (machines.size() > kToleratedLossCount) return {};
-  return make_error(ErrorCode::kUnavailable, "the record {} is on machine_count={}, and needs {}",
-                    request.name(), machines.size(), kToleratedLossCount + 1);
+  MachineList holders = list_holders(request.name());
+  FIDELIS_TRY(spread_record(request, seed, make_content, holders, state));
+  if (has_write_quorum(state.set, holders)) return {};
+  state.quorum_status = make_error(ErrorCode::kUnavailable, "the record {} is on {}",
+                                   request.name(), describe_missing_quorum(state.set, holders));
+  return holders.size() > kToleratedLossCount ? Status() : state.quorum_status;
 }
 
-Status RecordReplicas::spread_record(const proto::PutRecordRequest& request, const Buffer& content,
-                                     uint64_t seed, std::set<std::string>& machines,
-                                     WriteState& state) const {
-  const MachineList& machine_list = load_machine_list(state);
-  std::set<std::string>& unreachable_machines = state.unreachable_machines;
-  NodeList candidates = nodes_;
-  std::erase_if(candidates,
-                [&](const auto& node) { return drained_machines_.contains(node.machine()); });
-  // A restarted catalog waits only for the listed nodes, so one that has just appeared comes last.
-  // Then rendezvous hashing: coordinators that spread one record at once choose the same nodes.
-  std::ranges::sort(candidates, {}, [&](const proto::HeartbeatRequest& node) {
-    return std::pair(!has_node(machine_list, node.machine(), node.node_id()),
-                     compute_node_rank(seed, node.node_id()));
-  });
-  // After a round that has waited for a hung disk, the next one tolerates the remaining faults.
-  size_t spare_count = 0;
-  while (machines.size() < kRecordMachineCount && !candidates.empty()) {
-    NodeList targets;
-    std::erase_if(candidates, [&](const proto::HeartbeatRequest& node) {
-      if (machines.contains(node.machine()) || unreachable_machines.contains(node.machine())) {
-        return true;
+Status RecordReplicas::spread_record(const proto::PutRecordRequest& request, uint64_t seed,
+                                     const std::function<Buffer()>& make_content,
+                                     MachineList& holders, WriteState& state) const {
+  std::optional<Buffer> content;
+  std::set<uint32_t> called_node_ids;
+  state.spare_count = 0;
+  for (const NodeGroup& group : state.groups) {
+    while (count_members(group.machines, holders) < kRecordCopyCount) {
+      MachineSet machines;
+      for (const proto::HeartbeatRequest* node : group.nodes) {
+        if (has_node(holders, node->machine(), node->node_id())) machines.insert(node->machine());
       }
-      if (machines.size() + targets.size() == kRecordMachineCount + spare_count ||
-          std::ranges::count(targets, node.machine(), &proto::HeartbeatRequest::machine) != 0) {
-        return false;
+      // Rendezvous hashing: coordinators that spread one record at once choose the same nodes.
+      std::vector candidates = group.nodes;
+      std::ranges::sort(candidates, {},
+                        [&](const auto* node) { return compute_node_rank(seed, node->node_id()); });
+      NodeList targets;
+      for (const proto::HeartbeatRequest* node : candidates) {
+        if (machines.size() < kRecordCopyCount + state.spare_count &&
+            !state.unreachable_machines.contains(node->machine()) &&
+            !machines.contains(node->machine()) && called_node_ids.insert(node->node_id()).second) {
+          machines.insert(node->machine());
+          targets.push_back(*node);
+        }
       }
-      targets.push_back(node);
-      return true;
-    });
-    const auto replies = call_nodes<proto::Empty>(
-        rpc_client_, targets, request, {.timeout = kRecordTimeout, .attachment = {content}});
-    for (size_t index = 0; index < targets.size(); ++index) {
-      if (replies[index]) {
-        machines.insert(targets[index].machine());
-      } else if (replies[index].has_code(ErrorCode::kConflict)) {
-        return Error{ErrorCode::kUnavailable, replies[index].get_error().message};
-      } else if (replies[index].get_error().is_retryable()) {
-        unreachable_machines.insert(targets[index].machine());
-        if (!replies[index].has_code(ErrorCode::kUnavailable))
-          spare_count = kToleratedLossCount - 1;
-      }
-    }
-    // This coordinator is probably the one that is cut off, so the client must ask another.
-    if (unreachable_machines.size() > kToleratedLossCount) {
-      return make_error(ErrorCode::kUnavailable,
-                        "cannot store record {}: unreachable_machines=[{}]", request.name(),
-                        fmt::join(unreachable_machines, ", "));
+      if (targets.empty()) break;
+      if (!content) content = make_content();
+      FIDELIS_TRY(write_copies(request, *content, targets, holders, state));
     }
   }
   return {};
+}
+
+Status RecordReplicas::write_copies(const proto::PutRecordRequest& request, const Buffer& content,
+                                    const NodeList& targets, MachineList& holders,
+                                    WriteState& state) const {
+  const auto replies = call_nodes<proto::Empty>(
+      rpc_client_, targets, request, {.timeout = kRecordTimeout, .attachment = {content}});
+  for (size_t index = 0; index < targets.size(); ++index) {
+    if (replies[index]) {
+      holders[targets[index].machine()].insert(targets[index].node_id());
+    } else if (replies[index].has_code(ErrorCode::kConflict)) {
+      return Error{ErrorCode::kUnavailable, replies[index].get_error().message};
+    } else if (replies[index].get_error().is_retryable()) {
+      state.unreachable_machines.insert(targets[index].machine());
+      if (!replies[index].has_code(ErrorCode::kUnavailable)) {
+        state.spare_count = kToleratedLossCount - 1;
+      }
+    }
+  }
+  if (policy_.is_tolerated(state.unreachable_machines)) return {};
+  // This coordinator is probably the one that is cut off, so the client must ask another.
+  return make_error(ErrorCode::kUnavailable, "cannot store record {}: unreachable_machines=[{}]",
+                    request.name(), fmt::join(state.unreachable_machines, ", "));
 }
 
 }  // namespace fidelis

@@ -9,7 +9,7 @@
 
 #include "catalog/catalog_snapshot.h"
 #include "catalog/epoch_policy.h"
-#include "catalog/machine_list.h"
+#include "catalog/record_set.h"
 #include "proto/coordinator.pb.h"
 #include "rpc/rpc_client.h"
 
@@ -24,6 +24,8 @@ inline constexpr size_t kMachineListSampleSize = 15;
 /// Returns the nodes that would hold the record of event `sequence` if all of `machines` were live.
 std::set<uint32_t> list_preferred_holders(const MachineList& machines, uint64_t sequence);
 
+MachineList group_by_machine(std::span<const proto::HeartbeatRequest> nodes);
+
 /// Which catalog records the live nodes held at one time, and access to them. Not thread-safe.
 class RecordReplicas {
  public:
@@ -32,16 +34,18 @@ class RecordReplicas {
 
   const std::vector<proto::HeartbeatRequest>& get_nodes() const { return nodes_; }
   /// Returns the nodes that have answered, which may be only some of a machine's.
-  MachineList list_machines() const;
-  /// Fails unless every node in `expected` has answered, on at least 4 machines and on all but 3.
-  /// Errors: kUnavailable, naming the other machines and their nodes.
-  Status check_coverage(const MachineList& expected) const;
+  MachineList list_machines() const { return group_by_machine(nodes_); }
+  Status check_coverage(const MachineList& expected) const {
+    return fidelis::check_coverage(expected, list_machines());
+  }
 
-  /// From now on, copies on `machines` are neither written nor counted, unless fewer than 4 other
+  /// From now on, copies on `machines` count only as those of members, unless fewer than 4 other
   /// machines are writable.
   void set_drained_machines(std::set<std::string> machines);
   /// Returns list_machines() without the drained ones.
   MachineList list_undrained_machines() const;
+  /// Applies select_members() to list_undrained_machines().
+  MachineList select_members(const RecordSet& set) const;
 
   /// Lacks the watermark.
   const RecordSummary& get_listing() const { return listing_; }
@@ -53,7 +57,7 @@ class RecordReplicas {
 
   // Each write fails with kUnavailable once a node refuses its epoch number.
 
-  /// Stores a watermark on 7 machines, as far as they accept it. Errors: kUnavailable when more
+  /// Stores a watermark on 7 members, as far as they accept it. Errors: kUnavailable when more
   /// than 3 machines have become unreachable since the listing.
   Status write_watermark(CatalogPosition position) const;
 
@@ -62,8 +66,15 @@ class RecordReplicas {
   MachineList read_machine_list(size_t max_copy_count = SIZE_MAX) const {
     return list_record_holders(read_machine_record(max_copy_count));
   }
+  /// Reads a sample of the copies. Errors: kUnavailable when none of them is readable.
+  Result<RecordSet> read_record_set() const;
+  /// Call when no copy of the list was read. Errors: kUnavailable if 4 machines have listed one.
+  Status check_absence_of_list() const;
   /// Stores `record` on every node. Errors: the first writable node's that fails.
   Status write_machine_list(const proto::MachineListRecord& record) const;
+  /// Sends `record` to every node. Errors: kUnavailable unless a write quorum of its set stores it
+  /// and no node has a later one.
+  Status record_successor(const proto::MachineListRecord& record) const;
 
   /// Returns the names in all history records. Errors: kUnavailable.
   Result<std::set<std::string>> read_history_names() const;
@@ -80,11 +91,11 @@ class RecordReplicas {
   /// Reads each listed event record, and returns those with more copies first.
   Result<std::vector<proto::EventRecord>> read_events(bool allows_incomplete = false);
   /// Limits the time that replicate_events() spends on records other than the last, once they are
-  /// on 4 machines of the machine list. These survive 3 losses already.
+  /// on 4 members of the record set. These survive 3 losses already.
   void set_top_up_timeout(Duration timeout) { top_up_timeout_ = timeout; }
-  /// Brings each event's record, in order, to 7 machines, or to all that accept it; `make_record`
-  /// is called only if a copy is missing. Errors: kUnavailable when fewer than 4 machines then hold
-  /// a record, or when more than 3 machines have become unreachable since the listing.
+  /// Brings each event's record, in order, to 7 members, and to other machines if fewer accept it;
+  /// `make_record` is called only if a copy is missing. Errors: kUnavailable when no write quorum
+  /// then holds a record, or when more than 3 machines have become unreachable since the listing.
   Status replicate_events(
       uint32_t epoch_number, std::span<const proto::CatalogEvent> events,
       const std::function<proto::EventRecord(const proto::CatalogEvent&)>& make_record) const;
@@ -92,12 +103,25 @@ class RecordReplicas {
  private:
   using NodeList = std::vector<proto::HeartbeatRequest>;
 
+  /// Nodes of which 7 machines are to hold each record.
+  struct NodeGroup {
+    MachineList machines;
+    /// Those that have answered.
+    std::vector<const proto::HeartbeatRequest*> nodes;
+  };
+
   /// What the writes of several records share.
   struct WriteState {
-    /// Read before the first write.
-    std::optional<MachineList> machine_list;
+    RecordSet set;
+    /// The members, the successor, and all nodes that are not drained.
+    std::vector<NodeGroup> groups;
     /// They are not called again, since each call to one costs a timeout.
-    std::set<std::string> unreachable_machines;
+    MachineSet unreachable_machines;
+    /// After a round that has waited for a hung disk, the next ones tolerate the remaining faults.
+    size_t spare_count = 0;
+    /// Fails once a record is on 4 machines that are no write quorum. The later records are still
+    /// written, because a forced recovery has only these copies.
+    Status quorum_status;
   };
 
   /// Returns the copies that were read, by index into `nodes_`.
@@ -106,19 +130,24 @@ class RecordReplicas {
   template <typename Record>
   std::map<size_t, Record> fetch_copies(const std::string& name,
                                         const std::vector<size_t>& indexes) const;
-  /// Returns the holders that are not drained, and if `machine_list` is given, are in it.
-  std::set<std::string> list_holder_machines(const std::string& name,
-                                             const MachineList* machine_list = nullptr) const;
-  const MachineList& load_machine_list(WriteState& state) const;
+  std::vector<Result<Reply<proto::Empty>>> send_machine_list(
+      const proto::MachineListRecord& record) const;
+  MachineList list_holders(const std::string& name) const;
+  /// Reads the record set, which must follow the commit of the events to be written.
+  Result<WriteState> begin_writes() const;
   Status replicate_record(const proto::PutRecordRequest& request, uint64_t seed,
                           const std::function<Buffer()>& make_content, WriteState& state) const;
-  /// Adds nodes' machines to `machines` until it has 7.
-  /// Errors: kUnavailable once more than 3 machines are unreachable.
-  Status spread_record(const proto::PutRecordRequest& request, const Buffer& content, uint64_t seed,
-                       std::set<std::string>& machines, WriteState& state) const;
+  /// Adds nodes to `holders` until it has 7 machines of each group.
+  /// Errors: kUnavailable once the unreachable machines are more than the policy tolerates.
+  Status spread_record(const proto::PutRecordRequest& request, uint64_t seed,
+                       const std::function<Buffer()>& make_content, MachineList& holders,
+                       WriteState& state) const;
+  Status write_copies(const proto::PutRecordRequest& request, const Buffer& content,
+                      const NodeList& targets, MachineList& holders, WriteState& state) const;
 
   RpcClient& rpc_client_;
   NodeList nodes_;
+  FaultPolicy policy_;
   std::set<std::string> drained_machines_;
   Duration top_up_timeout_ = Duration::max();
   /// Indexes into `nodes_`. They have failed a read, and are asked only if no other copy suffices.

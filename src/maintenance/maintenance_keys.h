@@ -10,8 +10,7 @@
 
 namespace fidelis {
 
-/// The values are proto::MaintenanceLeader and proto::ScrubClock.
-inline const std::string kMaintenanceLeaderKey = "maintenance/leader";
+/// Holds a proto::ScrubClock.
 inline const std::string kScrubClockKey = "maintenance/scrub_clock";
 /// Holds `is_paused` of proto::MaintenanceSettings. Unlike kDrainsKey it is in no event, since a
 /// pause must not depend on writable disks.

@@ -57,8 +57,9 @@ struct MaintenanceService::Leader {
     for (proto::CatalogSpace& space : space_monitor.list_voter_spaces()) {
       *status.add_catalog_spaces() = std::move(space);
     }
-    if (!request.waits_until_settled()) return status;
-    const Status catalog_status = settle_catalog(request.shortens_delays(), status);
+    const Status catalog_status = request.waits_until_settled() ? settle_catalog(request.shortens_delays(), status) : Status();
+    for (const std::string& machine : guard.list_record_machines())
+      status.add_record_machines(machine);
     if (catalog_status) return status;
     status.set_pending_catalog_work(catalog_status.get_error().message);
     // The client repeats its request at once.

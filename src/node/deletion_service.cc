@@ -39,6 +39,7 @@ Result<proto::GetAttemptEvidenceResponse> get_attempt_evidence(
   if (request.records_abort()) FIDELIS_TRY(context.store.record_abort(request.attempt_id()));
   proto::GetAttemptEvidenceResponse response;
   response.set_has_abort(context.store.has_abort(request.attempt_id()));
+  response.set_record_set(context.records.get_record_set());
   if (request.batch_key().empty()) return response;
   for (const std::string& name : FIDELIS_TRY(context.records.list_records())) {
     if (!name.starts_with("event.")) continue;

@@ -241,8 +241,11 @@ void add_inventory_methods(const NodeContext& context) {
   server.add_method<proto::ClaimEpochRequest>(Access::kServerOnly, pool,
                                               std::bind_front(claim_epoch, context));
   server.add_async_method<proto::GetFenceRequest>(
-      Access::kServerOnly,
-      [context](const auto&, const auto& call) { call->send_response(describe_fence(context)); });
+      Access::kServerOnly, [context](const auto&, const auto& call) {
+        proto::GetFenceResponse response = describe_fence(context);
+        response.set_record_set(context.records.get_record_set());
+        call->send_response(response);
+      });
   server.add_method<proto::ListRecordsRequest>(Access::kServerOnly, pool,
                                                std::bind_front(list_records, context));
   server.add_async_method<proto::GetRecordRequest>(Access::kServerOnly,

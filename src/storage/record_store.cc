@@ -1,5 +1,7 @@
 #include "storage/record_store.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
 #include <cstdio>
 #include <tuple>
@@ -8,6 +10,7 @@
 #include "base/digest.h"
 #include "base/files.h"
 #include "base/log.h"
+#include "model/machine_list_version.h"
 #include "storage/directory_listing.h"
 
 namespace fidelis {
@@ -36,6 +39,18 @@ void change_extension(const std::filesystem::path& path, std::string_view extens
   }
 }
 
+/// Omits the lists that grow with the cluster.
+proto::MachineListRecord extract_record_set(ByteSpan machine_list) {
+  proto::MachineListRecord record;
+  if (!record.ParseFromArray(machine_list.data(), static_cast<int>(machine_list.size()))) return {};
+  record.clear_other_chunk_holders();
+  if (!record.is_exclusive()) {
+    record.clear_machines();
+    record.clear_machine_nodes();
+  }
+  return record;
+}
+
 }  // namespace
 
 Status RecordStore::reset_migration(const std::filesystem::path& directory) {
@@ -54,6 +69,10 @@ Status RecordStore::load_records() {
     log_warning("cannot migrate the records yet: {}", status.get_error().message);
   }
   FIDELIS_TRY(remove_corrupt_records());
+  if (const Result<Buffer> content = get_record(kMachineListName)) {
+    const MutexLock lock(mutex_);
+    record_set_ = extract_record_set(content->get_span()).SerializeAsString();
+  }
   if (const Result<Buffer> content = get_record(kFenceName)) {
     ByteReader reader(content->get_span());
     const MutexLock write_lock(write_mutex_);
@@ -89,18 +108,40 @@ Status RecordStore::merge_records(const RecordStore& later_store) {
   FIDELIS_TRY(raise_fence(fence, fence.epoch_number));
   for (const std::string& name : FIDELIS_TRY(later_store.list_records())) {
     if (name == kFenceName) continue;
-    FIDELIS_TRY(replace_record(name, FIDELIS_TRY(later_store.get_record(name)).get_span()));
+    Status status = replace_record(name, FIDELIS_TRY(later_store.get_record(name)).get_span());
+    if (!status && !status.has_code(ErrorCode::kConflict)) return status;
   }
   return {};
 }
 
 Status RecordStore::replace_record(const std::string& name, ByteSpan content) {
+  if (name == kMachineListName) return replace_machine_list(content);
   // Copies of an event's record differ only in that some lack its manifest or annotation.
   if (name.starts_with("event.")) {
     const Result<Buffer> stored = read_record(name);
     if (stored && stored->size() > content.size()) return sync_directory(directory_);
   }
   return write_record(name, content);
+}
+
+Status RecordStore::replace_machine_list(ByteSpan content) {
+  const proto::MachineListRecord offered = extract_record_set(content);
+  const proto::MachineListRecord stored = extract_record_set(view_as_bytes(get_record_set()));
+  if (stored.write_count() != 0 && get_list_version(offered) <= get_list_version(stored) &&
+      !google::protobuf::util::MessageDifferencer::Equals(offered, stored)) {
+    return make_error(ErrorCode::kConflict,
+                      "the node has a later machine list: revision={} write_count={}",
+                      stored.revision(), stored.write_count());
+  }
+  FIDELIS_TRY(write_record(kMachineListName, content));
+  const MutexLock lock(mutex_);
+  record_set_ = offered.SerializeAsString();
+  return {};
+}
+
+std::string RecordStore::get_record_set() const {
+  const MutexLock lock(mutex_);
+  return record_set_;
 }
 
 Result<Buffer> RecordStore::get_record(const std::string& name) const {

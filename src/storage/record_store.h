@@ -30,7 +30,7 @@ class RecordStore {
 
   /// Replaces the record atomically; it is durable on success. An event's record is never replaced
   /// by a shorter one.
-  /// Errors: kConflict when the fence is past `epoch_number`.
+  /// Errors: kConflict when the fence is past `epoch_number`, or the stored machine list is later.
   Status put_record(const std::string& name, ByteSpan content, uint32_t epoch_number);
   /// Errors: kNotFound; kIoError; kCorruption, also for another cluster's record.
   Result<Buffer> get_record(const std::string& name) const;
@@ -45,6 +45,9 @@ class RecordStore {
 
   /// Does not wait for the disk.
   EpochFence get_fence() const;
+  /// Returns the part of the serialized machine list that defines a write quorum
+  /// (catalog/record_set.h), or "". Does not wait for the disk.
+  std::string get_record_set() const;
   /// Raises the fence durably. Errors: kConflict unless `epoch_number` is above it.
   Status claim_epoch(uint32_t epoch_number);
 
@@ -54,6 +57,7 @@ class RecordStore {
   Result<Buffer> read_record(const std::string& name) const;
   Status migrate_records();
   Status replace_record(const std::string& name, ByteSpan content) FIDELIS_REQUIRES(write_mutex_);
+  Status replace_machine_list(ByteSpan content) FIDELIS_REQUIRES(write_mutex_);
   Status write_record(const std::string& name, ByteSpan content) FIDELIS_REQUIRES(write_mutex_);
   Status raise_fence(std::optional<EpochFence> fence, uint32_t epoch_number)
       FIDELIS_REQUIRES(write_mutex_);
@@ -68,6 +72,7 @@ class RecordStore {
 
   mutable Mutex mutex_;
   EpochFence fence_ FIDELIS_GUARDED_BY(mutex_);
+  std::string record_set_ FIDELIS_GUARDED_BY(mutex_);
   mutable std::set<std::string> verified_names_ FIDELIS_GUARDED_BY(mutex_);
 };
 

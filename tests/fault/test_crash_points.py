@@ -50,6 +50,7 @@ PROVOCATIONS = {
     "build_after_parity_decode": lose_parity_chunk,
     "maintenance_after_election": kill_maintenance_leader,
     "maintenance_before_reclaim": abandon_ingest,
+    "record_set_after_successor": kill_maintenance_leader,
 }
 
 

@@ -119,6 +119,7 @@ std::string format_status_text(const proto::ClusterStatus& status) {
   append_line("node disks", format_node_disks(status));
   append_line("etcd voters", fmt::format("{} of {} healthy", status.healthy_voter_count(),
                                          status.voter_machines_size()));
+  append_line("record set", fmt::format("{}", fmt::join(status.record_machines(), ", ")));
   append_line("etcd size", format_catalog_quota(status));
   append_line("etcd disks", format_catalog_disks(status));
   append_line("batches",

@@ -14,8 +14,21 @@ Outcome run_schedule(uint64_t seed, const Rules& rules, bool is_traced) {
 
 SimulatedCluster::SimulatedCluster(uint64_t seed, const Rules& rules, bool is_traced)
     : rules_(rules), is_traced_(is_traced), random_state_(mix_bits(seed)) {
-  machines_.resize(kVoterCount + draw_index(5));
+  moves_record_set_ = draw_index(3) == 0;
+  machines_.resize(moves_record_set_ ? 11 + draw_index(4) : kVoterCount + draw_index(5));
   all_machines_ = make_mask(machines_.size()) - 1;
+  sets_.push_back({.members = list_nodes(all_machines_)});
+  if (draw_index(moves_record_set_ ? 8 : 2) != 0) {
+    Topology topology;
+    const size_t rack_count = moves_record_set_ ? 2 + draw_index(7) : kMinTolerantRackCount;
+    // The last machines are in different racks, and the others are in the first two.
+    for (const size_t index : Indexes{all_machines_}) {
+      const size_t rack_index = machines_.size() - 1 - index;
+      topology.set_rack(std::to_string(index),
+                        std::to_string(rack_index < rack_count ? rack_index : draw_index(2)));
+    }
+    policy_ = FaultPolicy(std::move(topology));
+  }
   Epoch& epoch = epochs_.emplace_back();
   epoch.voters = make_mask(kVoterCount) - 1;
   for (int index = 0; index < kVoterCount; ++index) epoch.membership.add_members();
@@ -26,8 +39,14 @@ Outcome SimulatedCluster::run_schedule() {
   run_background_tasks();
   for (int step = 0; step < kStepCount && outcome_.violation == Violation::kNone; ++step) {
     time_ += draw_index(300) * 1ms;
-    get_active_machines() == 0 || draw_index(3) == 0 ? inject_fault() : run_request();
+    if (get_active_machines() == 0 || draw_index(3) == 0) {
+      moves_record_set_&& draw_index(8) != 0 ? inject_outage() : inject_fault();
+      if (moves_record_set_) run_background_tasks();
+    } else {
+      run_request();
+    }
   }
+  outcome_.has_excess_faults = has_excess_faults_;
   if (outcome_.violation == Violation::kNone) check_final_recovery();
   return outcome_;
 }
@@ -55,9 +74,47 @@ void SimulatedCluster::trace_step(const char* name, Mask machines) const {
 void SimulatedCluster::crash_machines(Mask machines) {
   for (const size_t index : Indexes{machines}) machines_[index].process = {};
   paused_ &= ~machines;
-  std::erase_if(writes_, [&](const PendingWrite& write) {
-    return (machines & make_mask(write.machine_index)) != 0;
-  });
+  const auto has_crashed = [&](const auto& task) {
+    return (machines & make_mask(task.machine_index)) != 0;
+  };
+  std::erase_if(writes_, has_crashed);
+  std::erase_if(changes_, has_crashed);
+}
+
+void SimulatedCluster::inject_outage() {
+  // Most outages follow the border of a present or former set, where quorums are most at risk.
+  const RecordSet& set = sets_[sets_.size() - 1 - draw_index(std::min<size_t>(sets_.size(), 4))];
+  const Mask members = make_mask(set.members);
+  Mask victims = draw_machines(members, draw_index(5));
+  if (draw_index(2) == 0) victims |= all_machines_ & ~members;
+  switch (draw_index(8)) {
+    case 0:
+    case 1:
+      drained_ =
+          draw_machines(members, std::min(3 + draw_index(5), machines_.size() - kVoterCount));
+      return trace_step("drain only", drained_);
+    case 2:
+      stopped_ = victims;
+      crash_machines((all_machines_ & ~paused_) | victims);
+      return trace_step("cut the power, and start all but", victims);
+    case 3:
+      isolated_ = victims;
+      return trace_step("isolate only", victims);
+    case 4:
+      paused_ = changes_.empty() ? draw_machines(epochs_.back().voters, kQuorumCount)
+                                 : make_mask(changes_.back().machine_index);
+      return trace_step("pause only", paused_);
+    case 5:
+      paused_ = 0;
+      return trace_step("resume", all_machines_);
+    case 6:
+      paused_ = 0;
+      trace_step("resume", all_machines_);
+      [[fallthrough]];
+    default:
+      stopped_ = isolated_ = 0;
+      return trace_step("start and reconnect", all_machines_);
+  }
 }
 
 void SimulatedCluster::inject_fault() {
@@ -123,16 +180,20 @@ void SimulatedCluster::run_background_tasks() {
 void SimulatedCluster::run_request() {
   const size_t machine_index = draw_machine(get_active_machines());
   const Mask machine = make_mask(machine_index);
-  switch (draw_index(9)) {
+  advance_changes(draw_index(2));
+  switch (draw_index(moves_record_set_ ? 11 : 9)) {
     case 0:
     case 1:
       return run_background_tasks();
     case 2:
+    case 9:
+    case 10:
       trace_step("run the supervisor and the guard of", machine);
       run_supervisor(machine_index);
-      return run_guard(machine_index);
+      run_guard(machine_index);
+      return advance_changes(draw_index(kChangeStepCount + 2));
     case 3: {
-      const bool allows_incomplete = draw_index(2) == 0;
+      const bool allows_incomplete = draw_index(moves_record_set_ ? 16 : 2) == 0;
       trace_step(allows_incomplete ? "force a recovery on" : "recover on", machine);
       for (size_t count = 1 + draw_index(5); count > 0; --count) {
         recover_catalog(machine_index, allows_incomplete);
@@ -177,7 +238,8 @@ void SimulatedCluster::check_read(size_t machine_index, int64_t revision) {
         const Mask claim_machines = epochs_[origin.epoch_index].claim_machines & ~reverted_nodes_;
         const bool is_ordered =
             log.epoch_index == 0 || (claim_machines & epochs_[log.epoch_index].claim_machines) != 0;
-        const bool is_claim_hidden = origin.epoch_index < process.probed_epoch_count &&
+        const bool is_claim_hidden = has_excess_faults_ &&
+                                     origin.epoch_index < process.probed_epoch_count &&
                                      count_bits(process.probed_machines) > kToleratedLossCount &&
                                      (process.probed_machines & claim_machines) == 0;
         if (is_ordered && !is_claim_hidden) report_violation(Violation::kStaleEpoch);
@@ -220,7 +282,7 @@ void SimulatedCluster::check_final_recovery() {
     run_guard(machine_index);
     if (const std::optional<Mask> changes = read_catalog(machine_index)) {
       if ((recorded.listed_changes & ~*changes) != 0) break;
-      return;
+      return check_rack_losses(machine_index);
     }
     recover_catalog(machine_index, true);
   }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "catalog/epoch_policy.h"
+#include "catalog/record_set.h"
 #include "catalog/vote_policy.h"
 #include "proto/catalog.pb.h"
 #include "proto/membership.pb.h"
@@ -25,6 +26,15 @@ struct Rules {
   decltype(&fidelis::apply_record_write) apply_record_write = fidelis::apply_record_write;
   decltype(&fidelis::is_lease_valid) is_lease_valid = fidelis::is_lease_valid;
   Duration lease_expiry_delay = kLeaseExpiryDelay;
+  decltype(&fidelis::check_read_quorum) check_read_quorum = fidelis::check_read_quorum;
+  decltype(&has_write_quorum) has_commit_quorum = has_write_quorum;
+  decltype(&has_write_quorum) has_change_quorum = has_write_quorum;
+  decltype(&count_witnesses) count_lease_witnesses = count_witnesses;
+  decltype(&fidelis::select_members) select_members = fidelis::select_members;
+  decltype(&fidelis::begin_set_change) begin_set_change = fidelis::begin_set_change;
+  bool copies_events = true;
+  bool checks_leader_term = true;
+  bool keeps_later_set = true;
 };
 
 enum class Violation : uint8_t {
@@ -39,6 +49,10 @@ enum class Violation : uint8_t {
   kEpochRegression,
   /// With every machine back, recovery gave no catalog with all recorded changes.
   kNotRecovered,
+  /// A cold start or a recovery proceeded without any record of an acknowledged change.
+  kUnlistedChange,
+  /// A settled record set had no read quorum without two racks.
+  kRackDependence,
 };
 
 struct Outcome {
@@ -47,6 +61,8 @@ struct Outcome {
   uint64_t acknowledgment_count = 0;
   uint64_t recovery_count = 0;
   uint64_t merge_count = 0;
+  uint64_t set_change_count = 0;
+  bool has_excess_faults = false;
 };
 
 /// Runs the schedule of `seed`, and with `is_traced` prints its steps.
@@ -57,6 +73,10 @@ using Mask = uint64_t;
 
 inline Mask make_mask(size_t index) { return Mask{1} << index; }
 inline size_t count_bits(Mask mask) { return std::popcount(mask); }
+
+/// Each machine has one node. Its index is both its name and the node ID.
+const MachineList& list_nodes(Mask machines);
+Mask make_mask(const MachineList& nodes);
 
 /// Iterates over the indexes in a mask.
 struct Indexes {
@@ -93,6 +113,8 @@ struct RaftLog {
   bool is_admitted = false;
   /// A cache before this revision still has kRecoveryKey.
   int64_t restored_revision = 0;
+  /// Of its maintenance leader. It stands for the revision in a set's version.
+  int64_t term = 0;
 
   // For the invariants only.
   Mask acknowledged_changes = 0;
@@ -113,6 +135,7 @@ struct Disk {
   EpochFence fence;
   Mask records = 0;
   CatalogPosition watermark;
+  size_t set_index = 0;
 };
 
 struct Process {
@@ -122,6 +145,7 @@ struct Process {
   bool is_disputed = false;
   ContentVersion required_version;
   FenceProbe probe;
+  const RecordSet* lease_set = nullptr;
   /// For the invariants only: the nodes that `probe` reached.
   Mask probed_machines = 0;
   size_t probed_epoch_count = 0;
@@ -142,6 +166,20 @@ struct PendingWrite {
   /// Zero before the listing.
   Mask remaining_machines = 0;
   Mask holders = 0;
+  const RecordSet* set = nullptr;
+};
+
+/// Recording the successor, copying the events, and writing the new set.
+inline constexpr size_t kChangeStepCount = 3;
+
+/// A maintenance leader's write of the record set.
+struct PendingChange {
+  size_t machine_index = 0;
+  size_t log_index = 0;
+  int64_t term = 0;
+  RecordSet set;
+  /// A write quorum holds `set`.
+  bool is_recorded = false;
 };
 
 class SimulatedCluster {
@@ -156,6 +194,7 @@ class SimulatedCluster {
   Mask draw_machines(Mask machines, size_t max_count);
   void trace_step(const char* name, Mask machines) const;
   void inject_fault();
+  void inject_outage();
   void run_request();
   void run_background_tasks();
   void crash_machines(Mask machines);
@@ -199,6 +238,23 @@ class SimulatedCluster {
   void restore_catalog(size_t machine_index, CatalogPosition watermark);
   Mask collect_changes(const RaftLog& log, int64_t revision) const;
 
+  // simulated_record_set.cc: the record set and its invariants.
+  const RecordSet& read_record_set(Mask machines, const RecordSet* known = nullptr) const;
+  /// Returns the nodes that store it, or none if one refuses.
+  Mask write_record_set(RecordSet set, const RaftLog& log, int64_t term, Mask machines);
+  /// Elects the machine as the maintenance leader.
+  void begin_change(size_t machine_index);
+  /// Returns whether the change has further steps.
+  bool advance_change(PendingChange& change);
+  void advance_changes(size_t step_count);
+  void reset_record_set(size_t machine_index);
+  /// Call when a step relies on `machines` as a quorum of `set`.
+  void record_quorum_faults(const RecordSet& set, Mask machines);
+  Mask collect_recorded_changes(Mask machines) const;
+  void check_possible_listings();
+  void check_listing(Mask machines);
+  void check_rack_losses(size_t machine_index);
+
   const Rules& rules_;
   const bool is_traced_;
   uint64_t random_state_;
@@ -208,6 +264,10 @@ class SimulatedCluster {
   Mask paused_ = 0;
   /// One side of a partition.
   Mask isolated_ = 0;
+  Mask drained_ = 0;
+  FaultPolicy policy_;
+  /// The schedule has drains and large outages in place of most disk faults and forced recoveries.
+  bool moves_record_set_ = false;
   /// No further fault occurs.
   bool is_healed_ = false;
   TimePoint time_;
@@ -215,7 +275,14 @@ class SimulatedCluster {
   std::deque<Epoch> epochs_;
   std::deque<RaftLog> logs_;
   std::deque<Record> records_;
+  /// The first is the list of an earlier release, with every machine.
+  std::deque<RecordSet> sets_;
   std::vector<PendingWrite> writes_;
+  std::vector<PendingChange> changes_;
+  /// Terms increase across logs, as revisions do unless 4 voters have old disks.
+  int64_t last_term_ = 0;
+  /// A recovery was forced, or a step succeeded with more than 3 members absent, old or empty.
+  bool has_excess_faults_ = false;
   /// By change: the nodes that held its record at its acknowledgment; none before it.
   std::vector<Mask> change_holders_;
   /// The machines whose node has ever lost its disk or got an old one.

@@ -67,11 +67,14 @@ void SimulatedCluster::run_guard(size_t machine_index) {
   if (rules_.judge_catalog(log.summary, list_replicas(nodes, &log)) != CatalogVerdict::kCurrent) {
     log.summary.is_refused = true;
   } else if (log.is_admitted) {
-    for (const size_t index : Indexes{nodes}) {
+    for (const size_t index : Indexes{nodes & make_mask(read_record_set(nodes).members)}) {
       if (!put_records(index, log, std::ssize(log.events))) return;
       machines_[index].disk.watermark = log.summary.position;
     }
-  } else if (has_coverage(count_bits(nodes), count_bits(all_machines_ & ~nodes))) {
+    begin_change(machine_index);
+  } else if (rules_.check_read_quorum(read_record_set(nodes), list_nodes(nodes))) {
+    trace_step("admit the catalog with", nodes);
+    check_listing(nodes);
     log.is_admitted = true;
     log.unlisted_machines = ~nodes;
   }
@@ -92,7 +95,10 @@ std::optional<Mask> SimulatedCluster::read_catalog(size_t machine_index) {
   if (!rules_.is_lease_valid(process.probe, epoch_number, time_)) {
     process.probed_machines = get_reachable_machines(machine_index);
     process.probed_epoch_count = epochs_.size();
-    process.probe = {time_, count_bits(process.probed_machines)};
+    process.lease_set = &read_record_set(process.probed_machines, process.lease_set);
+    record_quorum_faults(*process.lease_set, process.probed_machines);
+    process.probe = {time_, rules_.count_lease_witnesses(*process.lease_set,
+                                                         list_nodes(process.probed_machines))};
     for (const size_t index : Indexes{process.probed_machines}) {
       process.probe.highest_epoch_number =
           std::max(process.probe.highest_epoch_number, machines_[index].disk.fence.epoch_number);
@@ -135,7 +141,14 @@ bool SimulatedCluster::advance_write(PendingWrite& write) {
       return false;
     }
     const ContentVersion version = get_version(write.machine_index);
-    write.remaining_machines = draw_machines(nodes, kVoterCount);
+    write.set = &read_record_set(nodes);
+    record_quorum_faults(*write.set, nodes);
+    for (const Mask group :
+         {make_mask(write.set->members), make_mask(write.set->successor), all_machines_}) {
+      const size_t count = std::min(kRecordCopyCount, count_bits(write.remaining_machines & group));
+      write.remaining_machines |=
+          draw_machines(nodes & group & ~write.remaining_machines, kRecordCopyCount - count);
+    }
     return version.revision >= write.revision &&
            rules_.judge_catalog(log.summary, list_replicas(nodes, nullptr)) ==
                CatalogVerdict::kCurrent &&
@@ -148,11 +161,12 @@ bool SimulatedCluster::advance_write(PendingWrite& write) {
   }
   write.remaining_machines &= ~targets;
   if (write.remaining_machines != 0) return true;
-  if (count_bits(write.holders) > kToleratedLossCount) {
+  if (rules_.has_commit_quorum(*write.set, list_nodes(write.holders))) {
     trace_step("acknowledge a change with records on", write.holders);
     change_holders_[write.change_index] = write.holders;
     log.acknowledged_changes |= make_mask(write.change_index);
     ++outcome_.acknowledgment_count;
+    check_possible_listings();
   }
   return false;
 }
@@ -160,8 +174,13 @@ bool SimulatedCluster::advance_write(PendingWrite& write) {
 void SimulatedCluster::recover_catalog(size_t machine_index, bool allows_incomplete) {
   using Kind = RecoveryStep::Kind;
   const Mask nodes = get_reachable_machines(machine_index);
-  const size_t unresponsive_count = allows_incomplete ? 0 : count_bits(all_machines_ & ~nodes);
-  if (!has_coverage(count_bits(nodes), unresponsive_count)) return;
+  if (rules_.check_read_quorum(read_record_set(nodes), list_nodes(nodes))) {
+    check_listing(nodes);
+  } else if (allows_incomplete && has_coverage(count_bits(nodes), 0)) {
+    has_excess_faults_ = true;
+  } else {
+    return;
+  }
   const bool has_catalog = verify_member(machine_index);
   if (!has_catalog && !machines_[machine_index].process.is_disputed &&
       run_supervisor(machine_index))
@@ -170,8 +189,11 @@ void SimulatedCluster::recover_catalog(size_t machine_index, bool allows_incompl
   const RecoveryStep step = rules_.plan_recovery(
       get_epoch_number(epochs_[machines_[machine_index].disk.epoch_index].membership.epoch()),
       has_catalog ? &get_log(machine_index).summary : nullptr, records);
-  if (step.kind == Kind::kNone) return;
-  if (step.kind == Kind::kRestore) return restore_catalog(machine_index, records.watermark);
+  if (step.kind == Kind::kRestore) restore_catalog(machine_index, records.watermark);
+  if (step.kind == Kind::kNone || step.kind == Kind::kRestore) {
+    if (allows_incomplete) reset_record_set(machine_index);
+    return;
+  }
 
   // The coordinator may crash after some of the claims.
   const Mask claimed = !is_healed_ && draw_index(8) == 0 ? draw_machines(nodes, 2) : nodes;

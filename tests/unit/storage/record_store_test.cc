@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "model/machine_list_version.h"
 #include "tests/unit/storage/test_support.h"
 
 namespace fidelis {
@@ -116,6 +117,22 @@ TEST_F(RecordStoreTest, FenceGrantsAnEpochOnceAndSurvivesARestart) {
   EXPECT_TRUE(records.put_record("commit.1", {}, 1).has_code(ErrorCode::kConflict));
   EXPECT_TRUE(records.put_record("commit.1", {}, 2));
   EXPECT_EQ(open_store().get_fence(), (EpochFence{2, true}));
+}
+
+TEST_F(RecordStoreTest, MachineListIsReplacedOnlyByALaterOneAlsoAfterARestart) {
+  const auto put_list = [&](int64_t revision, const char* machine) {
+    proto::MachineListRecord record;
+    record.set_revision(revision);
+    record.set_write_count(1);
+    record.set_is_exclusive(true);
+    record.add_machines(machine);
+    return open_store().put_record(kMachineListName, view_as_bytes(record.SerializeAsString()), 0);
+  };
+  ASSERT_TRUE(put_list(5, "a"));
+  EXPECT_TRUE(put_list(5, "a"));
+  EXPECT_TRUE(put_list(5, "b").has_code(ErrorCode::kConflict));
+  EXPECT_TRUE(put_list(4, "a").has_code(ErrorCode::kConflict));
+  EXPECT_TRUE(put_list(6, "b"));
 }
 
 }  // namespace

@@ -1,0 +1,59 @@
+# The record set
+
+## Problem
+
+A commit record went to any 7 machines, and to at least 4. So a cold start had to hear from all but 3 machines of the cluster, which a
+power cut of hundreds of servers rarely leaves, and the loss of a rack never does ([H102](bugs/H102-cold-start-awaits-all-machines.md)).
+
+## Choice
+
+The existing machine list became a bounded set with the same two quorums: any 4 members for a write, all but 3 for a read. A released
+list is then only a large set, and the upgrade is an ordinary change. [The protocol](../docs/catalog-protocol.md#the-record-set) has the rules.
+
+The options were compared by reasoning, and only the chosen ones were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Size | One member per rack, 7 to 12. With 12, a running catalog needs any 4, as before on clusters up to that size | Always 7: 4 failures among 8 to 12 machines would stop a catalog that survived them. 12 in 7 racks: two racks can hold 4 members |
+| Members | The lowest node IDs, which usually run the coordinators that a cold start needs anyway | Keeping present members: fewer changes, but the set depends on the order in which machines first started |
+| Racks | In the selection | In the write quorum: a set that lies in one rack when labels arrive could never record its successor |
+| Change | Joint quorums, stored on the nodes | One write of the new list: a concurrent commit can reach only the old set. A key in etcd: a full or old etcd cannot change or name the set |
+| Quorum of a change | 4 old members | All but 3: `wait` could not follow the loss of 4 of 12, as it did before |
+| Lease | Nodes return their set from memory with each fence | Reading the record: a hung disk would delay reads |
+
+If a random 10 of 1,000 machines stay off, 4 or more are members with a probability of 2.4e-6 (hypergeometric, 12 members). That is computed; no cluster of that size was run.
+
+## What the simulation found
+
+The simulation got racks, drains and the three steps of a change, in 150,000 schedules with 295,005 changes.
+
+- **Random cold starts were too weak a check.** Five removed rules showed nothing in 48,000 seeds. After each acknowledgment and each step of a change, it now
+  tries the worst read quorums: the machines without a change's record, less those that know each later set.
+- **A set must not shrink below 7.** The first version kept former members only in a set that was already exclusive. A released list then shrank to 6,
+  kept the rule of any 4 machines, and a recovery missed two acknowledged changes.
+- **Versions rely on etcd's revision.** When the model reset the leader's term at each cold start, a leader that had been paused through two of them
+  restored a superseded set. Real revisions go back only if 4 voters have old disks, so the model now assumes that they do not. The product has no further guard.
+
+| Removed rule | First seed with a violation |
+|---|---|
+| Members are in different racks | 5 |
+| The successor gets every event | 32 |
+| An acknowledgment needs 4 members | 84 |
+| The old set records its successor | 221 |
+| A cold start awaits the successor | 420 |
+| A node refuses an earlier list | 4,996 |
+| A lease needs 4 members | 5,088 |
+| An acknowledgment needs the successor | 7,280 |
+| An interrupted change is finished first | 45,805 |
+| A former leader does not finish its change | 69,207 |
+
+The check of the read quorums ends in a schedule once a recovery is forced, or a step succeeds with more than 3 members absent, old or empty.
+97,287 schedules reach that point.
+
+## Costs and limits
+
+- With 7 racks the set has 7 members. If 4 fail at once, the catalog stops until one returns or a recovery is forced; any 4 machines sufficed before. The same holds for 9 of 12.
+- A change writes the machine list to every node twice, where the release wrote it once.
+- Each acknowledgment still lists the records of all live nodes, which finds other histories.
+- An abort is recorded on all live nodes, and is not copied to a later member that was down.
+- The 4 endorsements of an epoch claim may come from one rack, because a node does not know the signers' racks.

@@ -1,0 +1,104 @@
+"""The machines that hold the commit records, and the voters, with and without racks."""
+
+import shutil
+
+from harness import wait_until
+from harness.small_vcf import write_small_vcf
+
+
+def cut_power(cluster, absent_machines):
+    machines = cluster.get_machine_names()
+    cluster.kill_machines(machines)
+    started_machines = [machine for machine in machines if machine not in absent_machines]
+    cluster.start_cluster("--no-wait", "--only", ",".join(started_machines))
+
+
+def wait_for_error(cluster, text, *arguments):
+    wait_until(
+        lambda: text in cluster.run_command(*arguments, "--timeout=2", check=False).stderr,
+        description=text,
+    )
+
+
+def list_racks(cluster, machines):
+    racks = cluster.get_racks()
+    return sorted(rack for rack in racks for machine in racks[rack] if machine in machines)
+
+
+def test_cold_start_awaits_only_the_record_set(start_cluster, tmp_path):
+    cluster = start_cluster(machine_count=16)
+    cluster.ingest_batch("only", write_small_vcf(tmp_path / "a.vcf", ["A"]), wait=True)
+    machines = cluster.get_machine_names()
+    assert cluster.get_status()["record_machines"] == machines[:12]
+
+    cut_power(cluster, machines[8:])
+    wait_for_error(cluster, f"unresponsive_machines=[{', '.join(machines[8:12])}]", "wait")
+    cluster.start_cluster("--no-wait", "--only", machines[8])
+    assert cluster.run_command("batches").stdout.startswith("only\t")
+    cluster.run_command("freeze", "create", "later")
+
+
+def test_catalog_starts_without_one_rack_and_recovers_without_two(start_cluster):
+    cluster = start_cluster(machine_count=22, rack_count=7)
+    cluster.run_command("freeze", "create", "first")
+    cluster.wait_for_chunks()
+    racks = sorted(cluster.get_racks())
+    assert list_racks(cluster, cluster.get_status()["record_machines"]) == racks
+
+    assert len(cluster.get_rack_machines("rack-0")) == 4
+    cut_power(cluster, cluster.get_rack_machines("rack-0"))
+    cluster.run_command("freeze", "create", "second")
+    expected = cluster.run_command("freeze", "list").stdout
+
+    cluster.stop_cluster()
+    for directory in cluster.directory.glob("machines/*/etcd"):
+        shutil.rmtree(directory)
+    cut_power(cluster, cluster.get_rack_machines("rack-3", "rack-4"))
+    cluster.run_command("admin", "recover-catalog")
+    assert cluster.run_command("freeze", "list").stdout == expected
+
+
+def test_voters_and_members_return_to_different_racks(start_cluster):
+    cluster = start_cluster(machine_count=10, rack_count=7)
+    racks = sorted(cluster.get_racks())
+    [victim] = cluster.get_rack_machines("rack-4")
+    cluster.kill_machines([victim])
+    cluster.wait_for_chunks()
+    status = cluster.get_status()
+    for key in ("record_machines", "voter_machines"):
+        assert len(status[key]) == 7
+        assert victim not in status[key]
+
+    cluster.start_cluster()
+    cluster.wait_for_chunks()
+    status = cluster.get_status()
+    assert list_racks(cluster, status["record_machines"]) == racks
+    assert list_racks(cluster, status["voter_machines"]) == racks
+
+
+def test_superseded_set_serves_only_after_a_forced_recovery(start_cluster):
+    cluster = start_cluster(machine_count=14, rack_count=7)
+    machines = cluster.get_machine_names()
+    cluster.run_command("freeze", "create", "early")
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["record_machines"] == machines[:7]
+    cluster.kill_machines(machines[4:7])
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["record_machines"] == machines[:4] + machines[11:]
+    cluster.kill_machines(machines[1:4])
+    cluster.run_command("freeze", "create", "hidden")
+
+    # 6 of the 7 former members and voters run, and none of them has the last event.
+    holders = [machines[0], *machines[11:]]
+    cut_power(cluster, [machines[0], *machines[7:]])
+    wait_for_error(
+        cluster, f"unresponsive_machines=[{', '.join(holders)}]", "admin", "recover-catalog"
+    )
+
+    cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
+    cluster.run_command("freeze", "create", "late")
+    cluster.start_cluster("--no-wait")
+    wait_until(lambda: "recover-catalog" in cluster.run_command("samples", check=False).stderr)
+    cluster.run_command("admin", "recover-catalog")
+    listing = cluster.run_command("freeze", "list").stdout
+    assert all(name in listing for name in ("early", "hidden", "late"))

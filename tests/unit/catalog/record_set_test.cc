@@ -1,0 +1,57 @@
+#include "catalog/record_set.h"
+
+#include <gtest/gtest.h>
+
+namespace fidelis {
+namespace {
+
+/// Each character is a machine, and its code is the ID of its node.
+MachineList make_nodes(std::string_view names) {
+  MachineList nodes;
+  for (const char name : names) nodes[{name}].insert(name);
+  return nodes;
+}
+
+TEST(RecordSet, QuorumsNeedBothTheMembersAndTheSuccessor) {
+  const RecordSet set{{}, make_nodes("abcdefg"), true, make_nodes("defghij")};
+  for (const auto& [names, is_quorum] : {std::pair("defg", true), std::pair("abcdhij", true),
+                                         std::pair("abcdexyz", false), std::pair("fghij", false)}) {
+    EXPECT_EQ(has_write_quorum(set, make_nodes(names)), is_quorum) << names;
+    EXPECT_EQ(static_cast<bool>(check_read_quorum(set, make_nodes(names))), is_quorum) << names;
+  }
+  EXPECT_EQ(describe_missing_quorum(set, make_nodes("fghij")),
+            "machine_count=2 required_count=4 awaited_machines=[a, b, c, d, e]");
+}
+
+TEST(RecordSet, UnlistedNodeCountsOnlyForAListOfAnEarlierRelease) {
+  MachineList nodes = make_nodes("abc");
+  nodes["d"].insert(1);
+  EXPECT_FALSE(has_write_quorum({{}, make_nodes("abcdefg"), true}, nodes));
+  EXPECT_TRUE(has_write_quorum({{}, make_nodes("abcdefg"), false}, nodes));
+}
+
+TEST(RecordSet, ListOfAnEarlierReleaseBecomesExclusiveOnlyThroughAChange) {
+  const MachineList members = make_nodes("abcdefg");
+  const RecordSet changing = begin_set_change({.members = members}, members);
+  EXPECT_EQ(changing, (RecordSet{{}, members, false, members}));
+  const RecordSet finished = finish_set_change(changing);
+  EXPECT_EQ(finished, (RecordSet{{}, members, true}));
+  EXPECT_EQ(begin_set_change(finished, members), finished);
+}
+
+TEST(RecordSet, SelectsTwelveWritableMachinesAndKeepsSevenMembers) {
+  const RecordSet set{{}, make_nodes("abcdefg"), true};
+  EXPECT_EQ(select_members(set, make_nodes("abcdefghijklmnop"), {"o", "p"}, FaultPolicy()),
+            make_nodes("abcdefghijop"));
+  EXPECT_EQ(select_members(set, make_nodes("defgh"), {}, FaultPolicy()), make_nodes("abdefgh"));
+}
+
+TEST(RecordSet, StoredRecordKeepsTheSetAndTheDataHolders) {
+  const RecordSet set{{2, 9, 1}, make_nodes("abcdefg"), true, make_nodes("defghij")};
+  const auto record = make_set_record({}, {2, 0, 9}, set, make_nodes("defghijk"));
+  EXPECT_EQ(parse_record_set(record), set);
+  EXPECT_EQ(list_data_holders(record), make_nodes("abcdefghijk"));
+}
+
+}  // namespace
+}  // namespace fidelis
