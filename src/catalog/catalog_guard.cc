@@ -221,21 +221,6 @@ Status CatalogGuard::settle_records(const std::set<uint32_t>& down_node_ids) {
   return audit_records(load_id, true, down_node_ids);
 }
 
-Status CatalogGuard::check_records_without(const MachineSet& unavailable_machines) const {
-  const std::shared_ptr<const RecordSet> set = lease_.get_record_set();
-  for (const MachineList* members : {&set->members, &set->successor}) {
-    MachineSet machines = unavailable_machines;
-    std::erase_if(machines, [&](const std::string& machine) {
-      return set->is_exclusive && !members->contains(machine);
-    });
-    if (machines.size() <= kToleratedLossCount) continue;
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "more than {} members of the record set would be down: machines=[{}]",
-                      kToleratedLossCount, fmt::join(machines, ", "));
-  }
-  return {};
-}
-
 Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced,
                                    const std::set<uint32_t>& down_node_ids) {
   const MutexLock lock(audit_mutex_);

@@ -50,9 +50,6 @@ class CatalogGuard {
 
   /// Thread-safe. Empty until a lease probe has found an exclusive set.
   MachineSet list_record_machines() const { return list_set_machines(*lease_.get_record_set()); }
-  /// Succeeds if the catalog serves without `unavailable_machines`, also after a cold start, as far
-  /// as the record set decides. Thread-safe. Errors: kFailedPrecondition, naming the members.
-  Status check_records_without(const MachineSet& unavailable_machines) const;
 
  private:
   void run_checks();

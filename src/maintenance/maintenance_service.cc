@@ -53,13 +53,15 @@ struct MaintenanceService::Leader {
     for (std::string& machine : supervisor.get_voter_machines())
       status.add_voter_machines(std::move(machine));
     status.set_healthy_voter_count(supervisor.count_healthy_voters());
-    status.set_rack_margin(compute_rack_margin(status));
     for (proto::CatalogSpace& space : space_monitor.list_voter_spaces()) {
       *status.add_catalog_spaces() = std::move(space);
     }
-    const Status catalog_status = request.waits_until_settled() ? settle_catalog(request.shortens_delays(), status) : Status();
+    const Status catalog_status = request.waits_until_settled()
+                                      ? settle_catalog(request.shortens_delays(), status)
+                                      : Status();
     for (const std::string& machine : guard.list_record_machines())
       status.add_record_machines(machine);
+    status.set_rack_margin(compute_rack_margin(status));
     if (catalog_status) return status;
     status.set_pending_catalog_work(catalog_status.get_error().message);
     // The client repeats its request at once.
@@ -99,8 +101,9 @@ struct MaintenanceService::Leader {
     for (std::string& obstacle : reconciler.list_stop_obstacles(machines)) {
       response.add_obstacles(std::move(obstacle));
     }
-    if (const Status voters = check_remaining_voters(machines, status); !voters) {
-      response.add_obstacles(voters.get_error().message);
+    for (const Status& quorum :
+         {check_remaining_voters(machines, status), check_remaining_members(machines, status)}) {
+      if (!quorum) response.add_obstacles(quorum.get_error().message);
     }
     return response;
   }

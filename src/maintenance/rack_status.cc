@@ -7,6 +7,33 @@
 #include "maintenance/placement/stripe_capacity.h"
 
 namespace fidelis {
+namespace {
+
+/// Returns the rack losses that leave 4 of `members` live.
+int compute_quorum_margin(const proto::ClusterStatus& status,
+                          const google::protobuf::RepeatedPtrField<std::string>& members) {
+  // By label, or by the name of a machine without one.
+  std::map<std::pair<std::string, std::string>, int> member_counts;
+  int remaining_count = 0;
+  for (const proto::MachineStatus& machine : status.machines()) {
+    if (std::ranges::none_of(machine.nodes(), &proto::NodeStatus::is_live) ||
+        std::ranges::count(members, machine.name()) == 0) {
+      continue;
+    }
+    ++member_counts[{machine.rack(), machine.rack().empty() ? machine.name() : ""}];
+    ++remaining_count;
+  }
+  int margin = 0;
+  for (; !member_counts.empty(); ++margin) {
+    const auto largest =
+        std::ranges::max_element(member_counts, {}, [](const auto& entry) { return entry.second; });
+    remaining_count -= member_counts.extract(largest).mapped();
+    if (remaining_count < kQuorumCount) break;
+  }
+  return margin;
+}
+
+}  // namespace
 
 void describe_racks(std::span<const PlacementNode> nodes, proto::ClusterStatus& status) {
   if (std::ranges::all_of(nodes, &std::string::empty, &PlacementNode::rack)) return;
@@ -36,23 +63,9 @@ void describe_racks(std::span<const PlacementNode> nodes, proto::ClusterStatus& 
 
 int compute_rack_margin(const proto::ClusterStatus& status) {
   if (status.racks().empty()) return status.stripe_rack_margin();
-  // By label, or by the name of a machine without one.
-  std::map<std::pair<std::string, std::string>, int> voter_counts;
-  int remaining_count = 0;
-  for (const proto::MachineStatus& machine : status.machines()) {
-    if (std::ranges::none_of(machine.nodes(), &proto::NodeStatus::is_live) ||
-        std::ranges::count(status.voter_machines(), machine.name()) == 0) {
-      continue;
-    }
-    ++voter_counts[{machine.rack(), machine.rack().empty() ? machine.name() : ""}];
-    ++remaining_count;
-  }
-  int margin = 0;
-  for (; !voter_counts.empty(); ++margin) {
-    const auto largest =
-        std::ranges::max_element(voter_counts, {}, [](const auto& entry) { return entry.second; });
-    remaining_count -= voter_counts.extract(largest).mapped();
-    if (remaining_count < kQuorumCount) break;
+  int margin = compute_quorum_margin(status, status.voter_machines());
+  if (!status.record_machines().empty()) {
+    margin = std::min(margin, compute_quorum_margin(status, status.record_machines()));
   }
   return std::min(margin, status.stripe_rack_margin());
 }

@@ -10,8 +10,8 @@ namespace fidelis {
 /// Fills in `racks`, and the rack of each of `status.machines()`.
 void describe_racks(std::span<const PlacementNode> nodes, proto::ClusterStatus& status);
 
-/// Returns `stripe_rack_margin`, or the rack losses that leave a quorum of the voters on live
-/// machines if they are fewer. Without labels, it is `stripe_rack_margin`.
+/// Returns `stripe_rack_margin`, or the rack losses that leave a quorum of the voters and of the
+/// record set on live machines if they are fewer. Without labels, it is `stripe_rack_margin`.
 int compute_rack_margin(const proto::ClusterStatus& status);
 
 }  // namespace fidelis

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "cluster/fault_policy.h"
 #include "etcd/etcd_config.h"
 
 namespace fidelis {
@@ -81,6 +82,20 @@ Status check_remaining_voters(const MachineSet& machines, const proto::ClusterSt
   return make_error(ErrorCode::kFailedPrecondition,
                     "the catalog would have {} healthy voters, and needs {}", remaining_count,
                     kQuorumCount);
+}
+
+Status check_remaining_members(const MachineSet& machines, const proto::ClusterStatus& status) {
+  const auto& members = status.record_machines();
+  const size_t remaining_count = std::ranges::count_if(status.machines(), [&](const auto& machine) {
+    // Before the first record set, any machine counts.
+    return (members.empty() || std::ranges::count(members, machine.name()) != 0) &&
+           !machines.contains(machine.name()) &&
+           std::ranges::any_of(machine.nodes(), &proto::NodeStatus::is_live);
+  });
+  if (remaining_count > kToleratedLossCount) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the record set would have {} live members, and needs {}", remaining_count,
+                    kToleratedLossCount + 1);
 }
 
 }  // namespace fidelis

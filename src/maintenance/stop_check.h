@@ -20,4 +20,7 @@ std::vector<std::string> list_storage_obstacles(const MachineSet& machines,
 /// Errors: kFailedPrecondition unless a quorum of healthy voters is outside `machines`.
 Status check_remaining_voters(const MachineSet& machines, const proto::ClusterStatus& status);
 
+/// Errors: kFailedPrecondition unless a write quorum of the record set is live outside `machines`.
+Status check_remaining_members(const MachineSet& machines, const proto::ClusterStatus& status);
+
 }  // namespace fidelis

@@ -85,6 +85,8 @@ def test_superseded_set_serves_only_after_a_forced_recovery(start_cluster):
     cluster.kill_machines(machines[4:7])
     cluster.wait_for_chunks()
     assert cluster.get_status()["record_machines"] == machines[:4] + machines[11:]
+    refusal = cluster.run_command("admin", "check-stop", machines[0], *machines[11:], check=False)
+    assert "the record set would have 3 live members" in refusal.stderr
     cluster.kill_machines(machines[1:4])
     cluster.run_command("freeze", "create", "hidden")
 
