@@ -1,7 +1,6 @@
-#include "maintenance/maintenance_service.h"
-
 #include <algorithm>
 
+#include "maintenance/maintenance_service.h"
 #include "maintenance/maintenance_settings.h"
 #include "maintenance/rack_status.h"
 #include "maintenance/scrubber.h"
@@ -19,9 +18,14 @@ Error make_no_leader_error() {
   return make_error(ErrorCode::kUnavailable, "a maintenance leader is being elected");
 }
 
-/// An election is a write, which etcd refuses under an alarm.
-Error add_alarm_context(const Error& error, const proto::CatalogSpace& space) {
-  if (space.alarms().empty() || !error.is_retryable()) return error;
+/// An election is a write, which is refused before the catalog's admission and under an alarm.
+Error explain_leader_error(const Error& error, const Catalog& catalog,
+                           const proto::CatalogSpace& space) {
+  if (!error.is_retryable()) return error;
+  if (space.alarms().empty()) {
+    const Result<uint64_t> admission = catalog.get_admitted_load_id();
+    return !admission && catalog.get_load_id() ? admission.get_error() : error;
+  }
   return error.add_context(
       fmt::format("etcd refuses writes under alarm {}: database_bytes={} quota_bytes={}",
                   space.alarms(0), space.database_bytes(), space.quota_bytes()));
@@ -201,7 +205,8 @@ void MaintenanceService::add_leader_method(Access access,
                 ->parse_value<proto::MaintenanceLeader>(kMaintenanceLeaderKey)
                 .address();
         if (request.is_forwarded() || address.empty()) {
-          return add_alarm_context(make_no_leader_error(), space_monitor_.get_own_space());
+          return explain_leader_error(make_no_leader_error(), context_.catalog,
+                                      space_monitor_.get_own_space());
         }
         request.set_is_forwarded(true);
         auto response = context_.session.get_rpc_client().call_method<Response>(
@@ -213,7 +218,7 @@ void MaintenanceService::add_leader_method(Access access,
         // As for a leader whose certificate has expired. Every coordinator would repeat this
         // refusal, so the client would take it for final.
         if (error.code == ErrorCode::kPermissionDenied) error.code = ErrorCode::kUnavailable;
-        return add_alarm_context(error, space_monitor_.get_own_space());
+        return explain_leader_error(error, context_.catalog, space_monitor_.get_own_space());
       });
 }
 
