@@ -120,7 +120,7 @@ What remains:
 - Three tests in `test_maintenance.py` fail if the leader changes in both of their two runs.
 - The timeout of a client's write, 30 s for most, includes its own stalls.
 - Some regression scripts show their bug by a duration, so a stall that long fails them. H69's limit is 10 s per scan; on one core
-  its slowest scan took 0.6 s. `repeated_part_keeps_earlier_expiry.py` has 8 s of slack, and `cancelled_arrow_reader_blocks_interpreter.py` a limit of 5 s.
+  its slowest scan took 0.6 s. `test_repeated_part_extends_expiry` has 8 s of slack, and `test_cancelled_arrow_reader_releases_gil` a limit of 5 s.
 - The failures of the end date test and the growth test have not recurred ([T7](bugs/T7-intermittent-tests.md)).
 - `test_expired_attempt_frees_its_samples_and_cannot_commit` failed once outside these runs, at a load
   of 450, and its message was lost. 160 repetitions of its steps did not fail.
@@ -177,3 +177,42 @@ could still be starting, and the status page showed a dead coordinator's error i
 | `make test-tsan` | | 177 |
 
 The sanitizer builds end with about a minute in which only `row_output.cc` compiles. The linters could run beside it.
+
+## One queue, and the regression scripts as tests
+
+The run of 94cd9eca took 2,074 s, about 15 minutes of it in 512 runs of 460 regression scripts, which followed the other suites.
+
+| Measured on a loaded machine | CPU seconds |
+|---|---|
+| A random sample of 42 script runs, 6 at once on 4 cores; they lasted 39 s on average | 27.5 each |
+| Starting a cluster of 7 machines, twice | 5.3 and 7.8 |
+| That cluster when idle, per second, about half of it in etcd | 0.5 |
+| The release build and wheel, without ccache | 3,110 |
+
+The scripts therefore need about 14,000 CPU seconds, and so 7 minutes of 32 cores in any order. With the build and the 3,230 s of the
+first table, which has since grown, `make test` needs over 20,000. That is the README's 3 hours on 2 cores.
+
+| Option | Result |
+|---|---|
+| One queue, longest first, with 3 workers per 4 cores and ctest beside it | Chosen. A module's tests stay together only if they share its cluster |
+| 6 workers on 4 cores | Rejected: 6 tests, most with over 10 machines, timed out or lost etcd's quorum |
+| One stage for the builds and linters, and one for both sanitizers' tests, with 7 workers each | Chosen |
+| `make test-install` with the paths of `make python` | Chosen. Its clone was outside ccache's base directory |
+| One cluster per module for the small tests without faults or withdrawals | Chosen. 72 such runs took 211 s instead of 560 s, once each under different loads |
+| Sharing a cluster between tests of withdrawals | Rejected: withdrawn names and pending erasures outlast a test |
+| A private network namespace for each stored cluster with fixed ports | Chosen for the moved tests, which waited for each other's lock |
+| Sanitizer builds without the benchmark programs | They were already excluded |
+| Precompiled headers | Not tried |
+
+A program converted the scripts into 69 modules by subject, and their 27 `common.py` files into the harness: 21,500 lines from 27,200.
+Each of the 512 runs is one test, whose verdict became an assertion. Branches for command-line flags that no run passed were removed.
+The controls remain, as `FIDELIS_TEST_MODE=control`. `tests/durations.tsv` is from a machine with a load of 150 to 1,100.
+
+| Hazard | Handling |
+|---|---|
+| Five scripts ran their query inside the success message, which `assert` does not evaluate | A message with a call or an index is evaluated first |
+| The Python client's threads stay in the network namespace of their start, so later tests of that worker reached no server | Such tests have `own_process` |
+| A child's `ru_maxrss` starts at its parent's, and some tests change signals, limits or affinity | The same |
+| On a shared cluster, a refusal for another reason could satisfy a test that accepts refusals | The exit code, stderr and row count of each command were compared with those on a new cluster |
+
+`test_recovery_keeps_node_id_on_its_machine` failed twice for lack of a quorum on overloaded cores, and passed alone on 4 cores.

@@ -9,13 +9,15 @@ import signal
 import pytest
 
 from harness import Cluster, run_program
+from harness.reused_cluster import ReusedCluster
 
 pytest_plugins = ["harness.isolation", "harness.scheduling"]
 
 SANITIZER_MARKERS = ("Sanitizer: ", "runtime error: ", "invariant violated")
 
 
-def pytest_configure():
+def pytest_configure(config):
+    config.addinivalue_line("markers", "shares_cluster: the test only ingests and queries")
     # A shell starts a background job with SIGINT ignored, which the tests' processes would inherit.
     signal.signal(signal.SIGINT, signal.default_int_handler)
 
@@ -40,8 +42,8 @@ def check_server_logs(directory):
 
 
 @contextlib.contextmanager
-def run_checked_cluster(directory, **options):
-    with Cluster(directory, **options) as cluster:
+def run_checked_cluster(directory, cluster_type=Cluster, **options):
+    with cluster_type(directory, **options) as cluster:
         yield cluster
     shutil.rmtree(directory / "machines", ignore_errors=True)
     check_server_logs(directory)
@@ -72,10 +74,19 @@ def start_module_cluster(tmp_path_factory):
         yield factory
 
 
+@pytest.fixture(scope="module")
+def reused_cluster(start_module_cluster):
+    return start_module_cluster(cluster_type=ReusedCluster)
+
+
 @pytest.fixture
-def cluster(start_cluster):
-    """An empty cluster of 7 machines."""
-    return start_cluster()
+def cluster(request, start_cluster):
+    """An empty cluster of 7 machines. A module's tests with the mark shares_cluster use one."""
+    if not request.node.get_closest_marker("shares_cluster"):
+        return start_cluster()
+    cluster = request.getfixturevalue("reused_cluster")
+    request.addfinalizer(cluster.withdraw_batches)
+    return cluster
 
 
 @pytest.fixture

@@ -5,5 +5,9 @@
 - **Cause.** nanobind exports `int64_t` with the buffer format `q`, which NumPy reads as `longlong`, and Zarr matches types
   by class.
 - **Fix.** `convert_numbers` returns a view of type `int64`.
-- **Test.** The script of D1 in `tests/regression`.
+- **Test.** The regression test below.
 - **Cost.** None.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_serialization.py::test_datasets_save_as_zarr`

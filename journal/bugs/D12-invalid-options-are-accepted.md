@@ -6,4 +6,8 @@
 - **Fix.** Addresses are parsed when a file is loaded, and the etcd quota has a minimum. `option_check.cc` also refuses keys
   that identify a server, one address or data directory for several servers of a host, a heartbeat interval that reaches the
   node timeout, and a local `etcd.program` that is not executable. Paths on other hosts cannot be checked.
-- **Test.** The script of D12 in `tests/regression`, and nine cases of `test_bad_option_does_not_reach_a_running_cluster`.
+- **Test.** The regression test below, and nine cases of `test_bad_option_does_not_reach_a_running_cluster`.
+
+**Regression tests.**
+
+- `tests/cluster/test_command_contracts.py::test_out_of_range_port_is_refused`

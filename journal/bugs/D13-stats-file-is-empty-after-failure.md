@@ -9,4 +9,8 @@
 **Fix.** `run_with_stats_file` wraps `view`, `count` and `calls`. It writes the error where a query wrote no statistics, and raises
 SIGPIPE only afterwards. Writing a placeholder first would not work for a pipe.
 
-**Test.** The regression test of D13. **Cost.** None.
+**Test.** The regression test below. **Cost.** None.
+
+**Regression tests.**
+
+- `tests/cluster/test_command_contracts.py::test_failed_query_writes_stats`

@@ -7,4 +7,8 @@
 - **Fix.** The version is 0.2.0. The SONAME changes with it, which is right because `ScanStats` lost a member. The CMake
   package now accepts a request for any earlier version of the same major number, so `find_package(fidelis 0.1)` keeps
   working.
-- **Test.** The script of D14 in `tests/regression`. `test_installed_api.py` builds the example, which asks for 0.1.
+- **Test.** The regression test below. `test_installed_api.py` builds the example, which asks for 0.1.
+
+**Regression tests.**
+
+- `tests/cluster/test_command_contracts.py::test_version_is_not_that_of_earlier_release`

@@ -15,4 +15,8 @@
   - The limit of 256 MiB for a cell is the tile format's, as docs/format/tile-chunk.md of 727122b stated.
   - A span that an earlier release did not store is not guessed, and the programs of 0.1.0 cannot be changed; docs/format.md has both.
   - A freeze cannot keep an answer that an upgrade corrects.
-- **Test.** The script of D15 in `tests/regression`. It covers the three points that concern the help text.
+- **Test.** The regression test below. It covers the three points that concern the help text.
+
+**Regression tests.**
+
+- `tests/cluster/test_command_contracts.py::test_help_agrees_with_manual`

@@ -6,4 +6,8 @@
 
 **Fix.** A part describes the range of each file on each contig, which is what one ingest compares.
 
-**Tests.** `commit_accepts_nested_part.py`.
+**Tests.** `test_commit_refuses_nested_part`.
+
+**Regression tests.**
+
+- `tests/cluster/test_input_files.py::test_commit_refuses_nested_part`

@@ -8,4 +8,8 @@
 
 **Fix.** It looks in the query's freeze, for `-S` and for `--groups`, in the CLI and in Python.
 
-**Test.** The regression test of D19. **Cost.** None.
+**Test.** The regression test below. **Cost.** None.
+
+**Regression tests.**
+
+- `tests/cluster/test_freeze_stability.py::test_freeze_accepts_table_after_later_batch`

@@ -8,4 +8,8 @@
 
 **Fix.** Both requests name the freeze.
 
-**Test.** The regression test of D2. **Cost.** None.
+**Test.** The regression test below. **Cost.** None.
+
+**Regression tests.**
+
+- `tests/cluster/test_freeze_stability.py::test_freeze_query_succeeds_after_later_batch`

@@ -6,4 +6,8 @@
 
 **Fix.** That of [D22](D22-split-local-field-needs-unselected-field.md).
 
-**Test.** `split_dataset_fails_after_withdrawal.py`.
+**Test.** `test_split_dataset_opens`.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_before_erasure.py::test_split_dataset_opens`

@@ -7,6 +7,10 @@ lower than the stored one, but only absent cells take the ploidy of their row.
 
 **Fix.** The scan marks those records, and a row fails only if it has absent cells.
 
-**Tests.** `haploid_dataset_fails_after_unselected_withdrawal.py` and `test_chunk_without_absent_cells_outlives_an_unselected_withdrawal`.
+**Tests.** `test_haploid_dataset_is_readable` and `test_chunk_without_absent_cells_outlives_an_unselected_withdrawal`.
 
 **Limit.** A row with absent cells of unknown ploidy (D29) still fails whatever the withdrawn sample's ploidy, because its values do change.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_after_withdrawal.py::test_haploid_dataset_is_readable`

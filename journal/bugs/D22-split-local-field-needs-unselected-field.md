@@ -6,4 +6,8 @@
 
 **Fix.** A scan of split rows reads them with any local field, and returns them only if they are selected.
 
-**Tests.** `split_local_field_needs_unselected_field.py`. `test_dragen_local_alleles_as_text` demanded the error, and now demands the cells.
+**Tests.** `test_split_local_field_needs_no_other_selection`. `test_dragen_local_alleles_as_text` demanded the error, and now demands the cells.
+
+**Regression tests.**
+
+- `tests/cluster/test_field_selection.py::test_split_local_field_needs_no_other_selection`

@@ -4,4 +4,8 @@
 - **How it shows.** Two hosts got the same ID.
 - **Cause.** A new ID was the number of nodes.
 - **Fix.** It is the greatest ID plus one.
-- **Test.** The script of D25 in `tests/regression`.
+- **Test.** The regression test below.
+
+**Regression tests.**
+
+- `tests/fault/test_machine_lists.py::test_configure_skips_corrected_node_id`

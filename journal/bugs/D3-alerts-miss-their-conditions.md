@@ -8,4 +8,8 @@
 - **Fix.** A voter confirms its catalog with a quorum before it exports or displays the status. `is_fresh` was not used,
   since it polls every node. The alert uses `absent()`, so it also fires without a series. `FidelisNodeReadOnly` also fires
   for an hour after `fidelis_disk_write_errors_total` grows, and a node exports that counter from its start.
-- **Test.** The script of D3 in `tests/regression`.
+- **Test.** The regression test below.
+
+**Regression tests.**
+
+- `tests/fault/test_failed_disks.py::test_alerts_fire_on_their_conditions`

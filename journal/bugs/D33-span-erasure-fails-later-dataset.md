@@ -9,5 +9,10 @@ Status: fixed.
 - **Fix.** Spans change at the withdrawal (S15), so that count identifies them.
 - **What failed.** Pinning the digests of the site chunks turned the mix into an error, also where only AC had changed, and
   did not help a query that began during the erasure. It is removed.
-- **Tests.** `redaction/span_erasure_fails_later_dataset.py`, `redaction/erasure_mixes_spans_of_running_query.py`,
+- **Tests.** `test_span_erasure_fails_no_later_dataset`, `test_running_query_has_spans_of_one_state`,
   `test_answers_equal_those_of_a_batch_without_the_sample`.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_before_erasure.py::test_running_query_has_spans_of_one_state`
+- `tests/python/test_dataset_before_erasure.py::test_span_erasure_fails_no_later_dataset`

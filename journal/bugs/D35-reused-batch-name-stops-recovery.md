@@ -5,5 +5,9 @@
   `recover-catalog` failed, because "week1.recovered-..." could not be restored.
 - **Cause.** `add_batch` gave the renamed batch a new commit sequence, which was not among the accepted losses.
 - **Fix.** The new sequence is accepted if the former one was.
-- **Test.** `restarts/reused_batch_name_stops_recovery.py`, with two later recoveries.
+- **Test.** `test_reused_batch_name_allows_recovery`, with two later recoveries.
 - **Cost.** None outside a recovery.
+
+**Regression tests.**
+
+- `tests/fault/test_incomplete_recoveries.py::test_reused_batch_name_allows_recovery`

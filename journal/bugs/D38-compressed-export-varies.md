@@ -6,7 +6,7 @@ Status: fixed.
 - **Symptom.** 12 BCF exports of a freeze of two batches had 12 digests.
 - **Cause.** Each row block was compressed by itself, and `cut_block` ends one at the rows that have arrived from every batch.
 - **Fix.** `SegmentCompressor` regroups the records by their sizes alone, and compresses the segments in parallel.
-- **Test.** `interfaces/compressed_freeze_export_varies.py`.
+- **Test.** `test_compressed_freeze_export_is_reproducible`.
 - **Rejected.** Waiting for full blocks: their target size follows the slabs, and so the read sizes, the threads and the limit.
 - **Cost.** `-Ob` of 120,000 samples with 4 threads, in 3 alternating runs on a loaded machine: 0.98–1.27 s before and 1.15–1.23 s after.
 
@@ -27,3 +27,7 @@ Status: fixed.
 | 4,000 samples | 2.5–3.2 | 3.8–5.0 | 0.91 |
 | 4,000 samples, GT | 0.41–0.54 | 1.7–2.0 | 0.78 |
 | 1 sample | 2.5–2.8 | 5.0–5.6 | 0.95 |
+
+**Regression tests.**
+
+- `tests/cluster/test_freeze_stability.py::test_compressed_freeze_export_is_reproducible`

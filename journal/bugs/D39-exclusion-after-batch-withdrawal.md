@@ -6,8 +6,12 @@ Status: fixed.
 - **How it showed.** The query failed with "unknown sample".
 - **Cause.** The check searched the manifests of committed batches.
 - **Fix.** It uses the hashes of withdrawn names, which outlive their batch.
-- **Tests.** `redaction/exclusion_fails_after_batch_withdrawal.py`, seen to fail without the fix.
+- **Tests.** `test_exclusion_survives_batch_withdrawal`, seen to fail without the fix.
 - **Not a bug: the batch's other names.** `-s ^Y` fails with "unknown sample" once Y's batch is withdrawn whole. That is the documented
   behavior: such a withdrawal undoes a mistaken batch and frees its names (`docs/withdrawal.md`), and an unknown name is an error
   unless `--force-samples` is given (`docs/querying.md`). The error precedes any output. Accepting Y would hide a stale or
   misspelled exclusion, and so return a sample that the user meant to leave out. A model checked `view`, `count` and the option on real processes.
+
+**Regression tests.**
+
+- `tests/cluster/test_sample_lists.py::test_exclusion_survives_batch_withdrawal`

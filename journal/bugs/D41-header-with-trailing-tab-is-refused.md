@@ -6,4 +6,8 @@ Status: fixed.
 - **How it shows.** `-S`, `-R` and `--groups` refuse such a table, which 727122b read.
 - **Cause.** The check of each row's cell count, from L3's fix, counted the empty name as a column.
 - **Fix.** Empty names at the header's end that the first row lacks are no columns. Every row is checked against that count.
-- **Test.** `interfaces/header_with_trailing_tab_is_refused.py`, which fails on 4bd8e9a.
+- **Test.** `test_header_with_trailing_tab_is_accepted`, which fails on 4bd8e9a.
+
+**Regression tests.**
+
+- `tests/cluster/test_table_forms.py::test_header_with_trailing_tab_is_accepted`

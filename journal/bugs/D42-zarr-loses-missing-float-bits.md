@@ -6,4 +6,8 @@ Status: fixed.
 - **How it shows.** QUAL `.` in all rows of a chunk is read back from `to_zarr` as 0x7FC00000, not 0x7F800001.
 - **Cause.** Zarr omits a chunk that equals its fill value, and takes all NaNs as equal.
 - **Fix.** Each Float variable has the encoding `write_empty_chunks`.
-- **Test.** `interfaces/zarr_loses_missing_float_bits.py`, which fails on 4bd8e9a.
+- **Test.** `test_zarr_keeps_missing_float_bits`, which fails on 4bd8e9a.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_serialization.py::test_zarr_keeps_missing_float_bits`

@@ -7,5 +7,9 @@ Status: fixed.
 - **Cause.** The issuer's files were read for each signature, and never otherwise.
 - **Fix.** `IssuerCache` checks them every second, keeps the last issuer that a trusted root has signed, and logs and counts each
   failure. It never caches the root key of a host of 0.1.0.
-- **Test.** `procedures/invalid_issuer_file_raises_no_alert.py`.
+- **Test.** `test_invalid_issuer_file_raises_alert`.
 - **Cost.** Each coordinator reads three small files every second. Deleting `issuer.key` stops its use only at a restart; revoking it still does at once.
+
+**Regression tests.**
+
+- `tests/cluster/test_host_keys.py::test_invalid_issuer_file_raises_alert`

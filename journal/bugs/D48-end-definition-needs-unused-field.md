@@ -6,5 +6,9 @@ Status: fixed.
 - **How it showed.** `--fields GT,DP --layout position` of two batches without a block was refused for MIN_DP.
 - **Cause.** Every batch that defines END read the fields that a monomorphic locus needs.
 - **Fix.** Where that would add a field without a position-major copy, the query first looks for such a locus in its regions.
-- **Test.** `redaction/end_definition_needs_unused_field.py`, seen to fail without the fix.
+- **Test.** `test_end_definition_needs_no_unused_field`, seen to fail without the fix.
 - **Cost.** Such a query reads the sites of each of those batches once more; not timed.
+
+**Regression tests.**
+
+- `tests/cluster/test_field_selection.py::test_end_definition_needs_no_unused_field`

@@ -14,3 +14,7 @@ or key that has become invalid as `ConflictError`. This needs [W8](W8-dataset-re
 **Test.** `test_dataset_keeps_its_values_until_a_withdrawal_changes_them`.
 
 **Cost.** Opening a dataset with `exclude_samples` looks the names up once more.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_after_withdrawal.py::test_unrelated_withdrawal_fails_no_chunk`

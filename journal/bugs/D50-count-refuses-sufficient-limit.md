@@ -18,5 +18,9 @@ Status: fixed.
   | 1,300,000 in 4 batches, `--unlisted reference` | | | | 89 (110M; it needs 100M) |
 
 - **Tried.** Charging per tile changed nothing: a piped ingest has tiles of 256 samples even with only GT.
-- **Tests.** `interfaces/count_refuses_sufficient_limit.py`, and `test_count_of_many_tiles` in `tests/python/test_memory_limit.py`.
+- **Tests.** `test_sufficient_limit_is_accepted`, and `test_count_of_many_tiles` in `tests/python/test_memory_limit.py`.
 - **Cost.** More round trips at low limits: the 500,000 samples take 1.3 to 2.1 s at 64M, and 0.6 to 0.8 s at the default limit.
+
+**Regression tests.**
+
+- `tests/cluster/test_count_memory.py::test_sufficient_limit_is_accepted`

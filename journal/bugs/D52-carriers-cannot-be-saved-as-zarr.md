@@ -10,8 +10,12 @@ Status: fixed.
   built from its variables is the caller's to convert.
 - **Rejected.** Text or a padded matrix in memory: programs that iterate over a row's names, or count them, would silently get
   other results. A matrix also takes the size of the commonest allele in every row.
-- **Test.** `interfaces/carriers_cannot_be_saved_as_zarr.py`, seen to fail without the fix.
+- **Test.** `test_carriers_save_as_zarr`, seen to fail without the fix.
 - **Other results.** `read`, `scan`, `open_dataset` and `count` were saved in Zarr formats 2 and 3 and compared, with keys of every
   Type, groups, split alleles, no samples and no rows. That found [D55](D55-zarr-saves-empty-strings-as-floats.md). A key with `/` in
   its name, which VCF does not allow, is saved in a subgroup.
 - **Cost.** None for other results.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_serialization.py::test_carriers_save_as_zarr`

@@ -7,4 +7,8 @@ Status: fixed.
 - **Cause.** The manual's sentence, which 727122b did not have, was wrong: only a batch that was left out stops no later recovery.
 - **Fix.** The sentence. The behavior stays, because the batch is still listed and its chunks may have returned or been repaired since.
   A recovery that accepted it silently would hide a second loss.
-- **Test.** `finals/accepted_unreadable_stripe_stops_later_recovery.py` checks the documented remedy. No code has changed, so it never failed.
+- **Test.** `test_unreadable_stripe_allows_later_recovery` checks the documented remedy. No code has changed, so it never failed.
+
+**Regression tests.**
+
+- `tests/fault/test_incomplete_recoveries.py::test_unreadable_stripe_allows_later_recovery`

@@ -6,5 +6,9 @@ Status: fixed.
 - **Symptom.** `variant_id` or `ALT` of a result without rows, and `sample_id` with `fields=[]`, were saved as float64.
 - **Cause.** xarray infers an object array's type from its elements.
 - **Fix.** An empty object array of a dataset has the metadata with which xarray marks strings.
-- **Test.** `interfaces/zarr_saves_empty_strings_as_floats.py`, seen to fail without the fix.
+- **Test.** `test_zarr_keeps_type_of_empty_strings`, seen to fail without the fix.
 - **Cost.** None.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_serialization.py::test_zarr_keeps_type_of_empty_strings`

@@ -8,5 +8,9 @@ Status: fixed.
 - **Cause.** `index_rows` reads the fields whose stored width may reveal a withdrawn sample. It read PL without GT, and the remapping
   then accepts only haploid and diploid vectors.
 - **Fix.** That scan also reads GT if the rows are split or merged and the view has GT.
-- **Test.** `interfaces/polyploid_dataset_fails_after_withdrawal.py`.
+- **Test.** `test_polyploid_dataset_opens`.
 - **Cost.** Opening such a dataset reads GT in addition to those fields.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_before_erasure.py::test_polyploid_dataset_opens`

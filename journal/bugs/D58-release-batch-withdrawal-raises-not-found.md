@@ -7,5 +7,9 @@ Status: fixed.
 - **Cause.** The corrections for batches of earlier releases open further scans by batch name, after the query's snapshot.
 - **Fix.** Those scans, and that of `check_block_spans`, use `open_dependent_scan`, which reports an unknown name as a conflict.
   So is a name that another batch has taken since, which the attempt IDs show. That case comes from reading the code.
-- **Test.** `finals/release_batch_withdrawal_raises_not_found.py`. It is a race of 32 threads, so it may miss the bug.
+- **Test.** `test_withdrawal_of_release_batch_raises_conflict`. It is a race of 32 threads, so it may miss the bug.
 - **Cost.** None.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_before_erasure.py::test_withdrawal_of_release_batch_raises_conflict`

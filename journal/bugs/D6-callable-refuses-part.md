@@ -7,5 +7,9 @@
 **Fix.** The commit makes that check for the whole batch. A part is refused only if the regions spell its contigs
 differently, so that the usual mistake still shows at once.
 
-**Tests.** `tests/regression/ingest/callable_refuses_part.py`;
+**Tests.** `test_callable_regions_apply_to_part`;
 `test_callable_regions_must_name_a_contig_of_some_part`.
+
+**Regression tests.**
+
+- `tests/cluster/test_input_files.py::test_callable_regions_apply_to_part`

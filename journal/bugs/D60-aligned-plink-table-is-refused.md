@@ -6,5 +6,9 @@ Status: fixed.
 - **Symptom.** `-S` failed with `unknown sample "FID  IID ..."`.
 - **Cause.** The `FID IID` header was recognized only at the start of the line, and PLINK aligns it to the right.
 - **Fix.** Leading spaces are skipped.
-- **Test.** `finals/aligned_plink_table_is_refused.py`.
+- **Test.** `test_aligned_plink_table_is_accepted`.
 - **Cost.** None.
+
+**Regression tests.**
+
+- `tests/cluster/test_sample_lists.py::test_aligned_plink_table_is_accepted`

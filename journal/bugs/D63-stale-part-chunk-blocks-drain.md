@@ -11,6 +11,10 @@ Status: fixed.
   names the batch. A new leader has no marks, so it repeats the job before it reports a settled cluster.
 - **Rejected.** Ignoring all due deletions of an uncommitted batch would let a drain succeed with chunks left. A mark in the
   stripe's record would change the stored format.
-- **Test.** `finals/stale_part_chunk_blocks_drain.py`. It first accepted any message that named the commit, and now requires the above.
+- **Test.** `test_stale_part_chunk_allows_drain`. It first accepted any message that named the commit, and now requires the above.
 - **Cost.** One job per stripe with a foreign copy, in each leader's term.
 - **Limit.** A transfer of the same slot could still overwrite a foreign copy ([L59](L59-repair-overwrites-forked-chunk.md)).
+
+**Regression tests.**
+
+- `tests/fault/test_reissued_identifiers.py::test_stale_part_chunk_allows_drain`

@@ -8,5 +8,9 @@ Status: fixed.
 - **Cause.** The opening ignored the stored widths for split rows, but a biallelic record's cells are returned unchanged.
 - **Fix.** It includes the stored widths of the biallelic records. After a withdrawal it takes those of the remaining cells.
 - **Rejected.** The widths of all records: any multiallelic record would pad a split AD or PL.
-- **Test.** `finals/split_dataset_fails_on_unsplit_vector.py`.
+- **Test.** `test_split_vector_of_unknown_number`.
 - **Cost.** The opening of a split dataset visits each biallelic site's FORMAT keys. It reads nothing more.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_equals_read.py::test_split_vector_of_unknown_number`

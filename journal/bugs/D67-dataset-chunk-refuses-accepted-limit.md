@@ -8,6 +8,10 @@ Status: fixed.
 - **Fix.** The snapshot pins each batch's mean site size, which caps that of a chunk. A chunk of a String INFO key keeps its own mean, as
   before M30's fix, because it reads the annotation. It can still name a greater limit than `read()`.
 - **Rejected.** No check in chunks: the opening's estimate omits the samples (D49).
-- **Test.** `finals/dataset_chunk_refuses_accepted_limit.py`.
+- **Test.** `test_chunk_accepts_limit_of_opening`.
 - **Cost.** One float per batch in a pickled dataset. A chunk of unusually long alleles or numeric INFO vectors is underestimated, as in
   `read()` ([M32](M32-uneven-site-sizes-exceed-limit.md)).
+
+**Regression tests.**
+
+- `tests/python/test_dataset_memory.py::test_chunk_accepts_limit_of_opening`

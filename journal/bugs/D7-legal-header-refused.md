@@ -12,9 +12,13 @@ htslib. The reservation has no header, and the commit (H48) and a part's descrip
 compress to 31 MiB, the size of a commit record, is refused by name before the first record. docs/format/catalog.md of 727122b
 already stated that limit for a manifest.
 
-**Tests.** `tests/regression/ingest/legal_header_refused.py`, `tests/cluster/test_unusual_headers.py` and
+**Tests.** `test_legal_header_is_accepted`, `tests/cluster/test_unusual_headers.py` and
 `test_description_may_look_like_an_attribute`.
 
 **What failed.** The first attempt also wrote `QD<2` to BCF. A model that tested it found that bcftools 1.16 then misreads the
 FILTER names of the output, and it was undone. BCF now has `QD%3C2`. VCF has the exact name, and bcftools fails on such a record as
 it does on the input.
+
+**Regression tests.**
+
+- `tests/cluster/test_input_files.py::test_legal_header_is_accepted`

@@ -8,4 +8,8 @@
   paths, groups and regions. Arrow and xarray cannot hold such text, so `calls`, `scan_counts` and `open_dataset` raise
   `InvalidArgumentError`, which names the column. The first test expected a dataset to work, but pandas 3 converts its names
   to Arrow strings.
-- **Test.** The script of D9 in `tests/regression`, and `tests/python/test_text_encoding.py`.
+- **Test.** The regression test below, and `tests/python/test_text_encoding.py`.
+
+**Regression tests.**
+
+- `tests/python/test_command_line_parity.py::test_latin1_sample_can_be_selected`

@@ -12,4 +12,8 @@ Status: open.
   - A random successor can be faulty too, and members that return together would no longer share one transfer.
   - The election after the stop could count as the new term. That needs a proof that its winner knows nothing of the member's log.
   - Reports could name a recent stop, and successors without one be preferred. Each faulty voter could still lead once.
-- **Test.** `finals/etcd_leadership_returns_to_faulty_voter.py`.
+- **Test.** `test_leadership_avoids_faulty_voters`.
+
+**Regression tests.**
+
+- `tests/fault/test_etcd_leader_faults.py::test_leadership_avoids_faulty_voters`

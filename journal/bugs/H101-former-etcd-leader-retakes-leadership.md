@@ -9,5 +9,9 @@ Status: fixed.
   so it had expired when a leader became a follower, and the successor's report had not yet arrived.
 - **Fix.** A former leader resets the timer in its first round as a follower.
 - **Options.** A reset in each of the leader's rounds was not built: behind a slow disk, one round can use up the 3 s.
-- **Test.** `finals/former_etcd_leader_retakes_leadership.py` transfers the leadership itself, so it needs no load.
+- **Test.** `test_previous_leader_does_not_retake_leadership` transfers the leadership itself, so it needs no load.
 - **Cost.** If the successor's supervisor is paused, a former leader waits 3 s to replace it, as every other voter does.
+
+**Regression tests.**
+
+- `tests/fault/test_etcd_leader_faults.py::test_previous_leader_does_not_retake_leadership`

@@ -12,6 +12,10 @@ cluster, and adopts their list. Until it has one it forms no cluster; `recover-c
 
 **Options.** Accepting the file unverified would let another cluster's file with a later epoch replace the membership.
 
-**Test.** The regression case H12.
+**Test.** The regression test below.
 
 **Cost.** None.
+
+**Regression tests.**
+
+- `tests/cluster/test_release_upgrade.py::test_upgrade_starts_one_catalog`

@@ -10,6 +10,10 @@
 **Fix.** A standby's refusal ends with `voter_addresses=...`, and the client's next round tries those first, in random order.
 TLS still verifies each of them. The session then prefers the one that answered.
 
-**Test.** The regression case H13.
+**Test.** The regression test below.
 
 **Cost.** A command with such a configuration first spends one round on its standbys.
+
+**Regression tests.**
+
+- `tests/fault/test_retired_hosts.py::test_standby_redirects_clients`

@@ -10,6 +10,10 @@
 
 **Options.** Refusing the drain at its start would also refuse it while a standby is starting.
 
-**Tests.** `tests/regression/operations/drained_voters_are_not_replaced.py`, `test_drained_voter_needs_a_standby`.
+**Tests.** `test_drained_voters_are_replaced`, `test_drained_voter_needs_a_standby`.
 
 **Cost.** Retiring a voter needs a standby.
+
+**Regression tests.**
+
+- `tests/fault/test_voter_replacement.py::test_drained_voters_are_replaced`

@@ -10,6 +10,10 @@
 
 **Options.** Waiting only for voters whose nodes are back would keep `wait` usable on 7 hosts with one lost, but would return while hosts are still rebooting.
 
-**Tests.** `tests/regression/operations/wait_returns_before_voters_rejoin.py`, `test_wait_needs_the_voters_of_rebooting_machines`.
+**Tests.** `test_wait_covers_rejoining_voters`, `test_wait_needs_the_voters_of_rebooting_machines`.
 
 **Cost.** With fewer than 7 running coordinators, `wait` no longer succeeds. It still starts the repairs, and `status` still shows when the chunks have settled.
+
+**Regression tests.**
+
+- `tests/fault/test_voter_replacement.py::test_wait_covers_rejoining_voters`

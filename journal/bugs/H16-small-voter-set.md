@@ -10,6 +10,10 @@ demanded 4 logs. Without a known leader nobody joined.
 **Fix.** Both thresholds follow the voter count. A learner also no longer takes the place of a voter in a start that needs
 every vote, as with 4 or 6 voters.
 
-**Tests.** The regression case H16; `ColdStart.QuorumFollowsTheVoterCount`.
+**Tests.** The regression test below; `ColdStart.QuorumFollowsTheVoterCount`.
 
 **Cost.** None.
+
+**Regression tests.**
+
+- `tests/fault/test_cold_starts.py::test_small_voter_set_grows`

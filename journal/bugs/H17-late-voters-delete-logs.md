@@ -14,6 +14,10 @@ if the member had stayed off.
 
 **Options.** Letting one member copy at a time still leaves 6 logs, and needs coordination.
 
-**Test.** The regression case H17, whose trigger depends on timing.
+**Test.** The regression test below, whose trigger depends on timing.
 
 **Cost.** Such a member briefly needs the space for two copies of the catalog. If etcd keeps exiting, it deletes both.
+
+**Regression tests.**
+
+- `tests/fault/test_cold_starts.py::test_returning_voters_keep_their_logs`

@@ -10,6 +10,10 @@
 to 7 other machines. The machine list then omits the drained ones. They are used again only while fewer than 4 other
 machines are writable, so that a drain does not block a withdrawal or a revocation.
 
-**Tests.** The regression case H18; `RecordPlacementTest.CopiesOnDrainedMachinesDoNotCount`.
+**Tests.** The regression test below; `RecordPlacementTest.CopiesOnDrainedMachinesDoNotCount`.
 
 **Cost.** A drain copies the machine's records.
+
+**Regression tests.**
+
+- `tests/fault/test_cold_starts.py::test_start_without_drained_machines`

@@ -11,6 +11,10 @@ absent at the next restart, while `wait` exited with 0.
 writes it again. The file is renamed and tried again at each start, because an I/O error can be temporary. A node that
 cannot list its records at all now fails the audit, which is logged.
 
-**Tests.** The regression case H19; `RecordStoreTest.UnreadableRecordDoesNotHideTheOthers`.
+**Tests.** The regression test below; `RecordStoreTest.UnreadableRecordDoesNotHideTheOthers`.
 
 **Cost.** None.
+
+**Regression tests.**
+
+- `tests/fault/test_failed_disks.py::test_unreadable_record_is_replaced`

@@ -8,6 +8,10 @@
 
 **Fix.** `MachineExclusions` excludes the machine for 10 s, doubling up to 160 s. It is a filter, and only when it leaves no candidate does the machine with the fewest failures get the transfer. In one run the commit then took 19 s.
 
-**Tests.** `tests/regression/history/repair_keeps_choosing_partitioned_target.py`, `RepairScheduler.RetryAvoidsEveryMachineThatHasFailed`.
+**Tests.** `test_repair_avoids_partitioned_target`, `RepairScheduler.RetryAvoidsEveryMachineThatHasFailed`.
 
 **Cost.** A chunk may go to a machine where it adds less margin, and need another move.
+
+**Regression tests.**
+
+- `tests/fault/test_commit_availability.py::test_repair_avoids_partitioned_target`

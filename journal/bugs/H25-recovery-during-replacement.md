@@ -10,7 +10,7 @@ an election that could not happen.
 **Fix.** The gossiped member list can be one change behind etcd's. So 4 logs still try to start, but after 8 s without a
 leader a recovery is allowed unless the logs are a majority both of the members and of the voters.
 
-**Tests.** The regression case H25; `ColdStart.FourLogsOfEightMembersAreNoCertainQuorum`.
+**Tests.** The regression tests below; `ColdStart.FourLogsOfEightMembersAreNoCertainQuorum`.
 
 **Cost.** None.
 
@@ -18,9 +18,14 @@ leader a recovery is allowed unless the logs are a majority both of the members 
 reports its last leader for good. Its supervisor passed that on, and while any member reports a leader, no recovery starts. That
 needs a learner that has heard from the leader and is not yet promoted.
 
-A learner now reports a leader only while another member does. `catalog/learner_keeps_reporting_lost_leader.py` delays the
+A learner now reports a leader only while another member does. `test_recovery_beside_orphaned_learner` delays the
 learner's etcd and pauses the voters' coordinators, so it needs no race. It showed the bug before this fix and passes after it
 (one run each).
 
 **A wrong guess.** The stale report should also have blocked a plain restart of the voters. It does not, because a supervisor
 asks its member only while 4 members run.
+
+**Regression tests.**
+
+- `tests/fault/test_recovery_availability.py::test_recovery_beside_orphaned_learner`
+- `tests/fault/test_recovery_availability.py::test_recovery_during_voter_replacement`

@@ -11,6 +11,10 @@ for 3 s, and otherwise returns a retryable error.
 
 **Options.** Moving the wait of 3.3 s before the takeover would have hidden the livelock only on small stores.
 
-**Test.** The regression case H27.
+**Test.** The regression test below.
 
 **Cost.** A recovery that follows a failed or interrupted one waits 3 s, which overlap its wait for the former leases.
+
+**Regression tests.**
+
+- `tests/fault/test_recovery_availability.py::test_concurrent_recoveries_finish`

@@ -11,10 +11,14 @@
 
 **Options.** Clearing etcd's alarm does not help while the database is over its quota.
 
-**Test.** The regression case H28.
+**Test.** The regression test below.
 
 **Cost.** Until the quota is raised, the holder of a node's disk can compute that key.
 
 **Is the key guessable?** No, from reading both releases. It is a SHA-512 of at least 4 IDs with 62 bits from `getentropy` each. The
 IDs are only in `identity.toml`, heartbeats, etcd and the nodes' record `nodes`: in no log line, metric or response to a user.
 `GetRecordRequest` needs the server role, so admins cannot read them either. A host's holder has the server role anyway.
+
+**Regression tests.**
+
+- `tests/cluster/test_release_upgrade.py::test_full_catalog_serves_scans`

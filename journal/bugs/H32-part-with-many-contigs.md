@@ -6,7 +6,7 @@
 
 **Fix.** Each list of counters is one zstd frame. The lists of earlier parts are still read.
 
-**Tests.** `tests/regression/review/part_with_many_contigs_is_refused.py`.
+**Tests.** `test_part_with_many_contigs_is_accepted`.
 
 **What failed.** The script and its control first ended every coordinator. The new estimate of a request's parsed
 size asked for the prototype of a map entry, which has none, and a description has a map. It now counts such an
@@ -16,5 +16,10 @@ entry without one.
 
 **Review.** Another model found that the ploidy runs of a chrX of unknown length were still uncompressed: 20,000
 samples in 300 files failed in the same way, and took 1,378 MiB. They are one zstd frame too, and that part now
-finishes in under 80 MiB (`review/part_with_many_chrx_files_is_refused.py`, and
+finishes in under 80 MiB (`test_part_with_many_chrx_files_is_accepted`, and
 `PloidyMerge.UncompressedRunsOfEarlierPartsAreRead`).
+
+**Regression tests.**
+
+- `tests/cluster/test_ingest_limits.py::test_part_with_many_chrx_files_is_accepted`
+- `tests/cluster/test_ingest_limits.py::test_part_with_many_contigs_is_accepted`

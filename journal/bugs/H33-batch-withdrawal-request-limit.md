@@ -12,7 +12,7 @@ whole cohort that the store is designed for. Only 100,000 were tested.
 
 **Options.** Paging the hashes removes the limit, but needs a second paged value in the record on the nodes.
 
-**Test.** The regression case H33.
+**Test.** The regression test below.
 
 **Cost.** None for other requests.
 
@@ -20,3 +20,7 @@ whole cohort that the store is designed for. Only 100,000 were tested.
 each as an event of its own. A page is the record of an aborted attempt, because recovery, header redaction and the check of reused
 names already read those. Ingest refuses over 1,500,000 samples in one batch, whose indexes would not fit either
 (`tests/cluster/test_wide_batches.py`). For a recovery that merges two histories, see H71.
+
+**Regression tests.**
+
+- `tests/cluster/test_withdrawal_limits.py::test_batch_with_many_withdrawn_samples_can_be_withdrawn`

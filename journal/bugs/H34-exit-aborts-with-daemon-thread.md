@@ -6,5 +6,9 @@
   `noexcept` destructor of nanobind's `gil_scoped_release`.
 - **Fix.** `GilRelease` stops the unwinding and blocks that thread until the process ends. Letting it unwind would release
   Python objects without the GIL.
-- **Test.** The script of H34 in `tests/regression`.
+- **Test.** The regression test below.
 - **Cost.** None.
+
+**Regression tests.**
+
+- `tests/python/test_process_events.py::test_exit_with_daemon_thread_is_clean`

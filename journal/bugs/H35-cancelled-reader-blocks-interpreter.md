@@ -7,4 +7,8 @@
 - **Fix.** A stop of a count or of `calls` cancels their tile tasks (`ScopedCancellation`), and so does any error, such as a
   closed pipe. `~BlockStream` releases the GIL while it joins. Releasing the GIL alone was rejected, since the interrupted
   thread would still wait for a minute.
-- **Test.** The script of H35 in `tests/regression`.
+- **Test.** The regression test below.
+
+**Regression tests.**
+
+- `tests/python/test_process_events.py::test_cancelled_arrow_reader_releases_gil`

@@ -7,4 +7,8 @@
   demand. That covers any depth, and two clients that call each other. An error was the other option, but the manual promises
   scans from any thread. Adding a thread to the pool for each waiting callback would have let `process` run on more threads
   than the pool's size.
-- **Test.** The script of H36 in `tests/regression`.
+- **Test.** The regression test below.
+
+**Regression tests.**
+
+- `tests/cluster/test_cpp_api_scans.py::test_lookup_in_callback_returns`

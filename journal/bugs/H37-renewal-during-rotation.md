@@ -6,11 +6,17 @@
   not lead to.
 - **Fix.** A coordinator with former roots asks all servers for their current one, and adds those that are still in use.
   Once all hosts have their files, a renewal writes the new root alone, as before.
-- **Test.** `access/renewal_during_rotation_stops_scans.py`.
+- **Test.** `test_renewal_during_rotation_can_scan`.
 - **Cost.** Until `--finish`, each of these commands calls every server, and waits up to 1 s for a silent one.
 - **Options.** Always writing all roots would leave clients trusting a root that was replaced because it was exposed.
   Not built.
 - **Review.** Another model found two bugs. The first version asked the servers inside the transaction, so with one silent node
-  34 of 60 concurrent renewals failed (`review/silent_node_fails_renewals_during_rotation.py`). Callers now share one round
+  34 of 60 concurrent renewals failed (`test_renewal_succeeds_beside_silent_node`). Callers now share one round
   before their queue. A second renewal through a host without its new files kept the new certificate and wrote only the former
-  root (`review/second_renewal_drops_new_root.py`). That host now signs under its own root, which `user list` then shows.
+  root (`test_second_renewal_keeps_new_root`). That host now signs under its own root, which `user list` then shows.
+
+**Regression tests.**
+
+- `tests/cluster/test_certificate_renewal.py::test_renewal_during_rotation_can_scan`
+- `tests/cluster/test_certificate_renewal.py::test_second_renewal_keeps_new_root`
+- `tests/cluster/test_certificate_renewal.py::test_renewal_succeeds_beside_silent_node`

@@ -33,9 +33,14 @@ withdrawals a second and 2 of 10 machines down, a read 50 ms from the coordinato
 `wait`. Under `wait`, the interval now starts at 0.3 s and doubles with each rewrite of the stripe, up to the same 5 s. So one
 `withdraw` and `wait` cost nothing more, and from the sixth on, a loop of them takes 5 s per turn.
 
-`history/wait_stalls_read_during_withdrawals.py` showed the bug only now and then, by a limit of 10 s. It now delays the client by
+`test_read_finishes_beside_wait_and_withdrawals` showed the bug only now and then, by a limit of 10 s. It now delays the client by
 200 ms each way, and requires that the read ends before a series of 30 s, which was 60 s until a review. The read outlasted the series in 2 of 2 runs before the
 fix, and took 11 s in 3 of 3 after it.
 
 **Limit.** Following a rewrite takes 4 coordinator calls. A client that needs over 5 s for those still waits for the series to end, as
 one did behind a proxy that delayed each packet by 500 ms. A longer interval would delay the erasures instead.
+
+**Regression tests.**
+
+- `tests/cluster/test_withdrawal_load.py::test_unrelated_remote_scans_succeed`
+- `tests/python/test_dataset_before_erasure.py::test_read_finishes_beside_wait_and_withdrawals`

@@ -5,5 +5,9 @@
 - **Cause.** The nodes stayed writable in their heartbeats, and each write waited for 120 s, which used up the stripe's 30 s of retries.
 - **Fix.** [The node fails its writes and stops its heartbeats](../hung-disks.md). The ingest avoids that machine for its other stripes too,
   and its retry timeout restarts for each of the first 3 machines that fail a stripe.
-- **Tests.** `history/three_stalled_disks_fail_ingest.py`, whose ingest now takes 10.5 s; `test_three_voters_have_hung_disks[writes]`, which fails on 727122b.
+- **Tests.** `test_ingest_beside_three_stalled_disks`, whose ingest now takes 10.5 s; `test_three_voters_have_hung_disks[writes]`, which fails on 727122b.
 - **Cost.** See the decision.
+
+**Regression tests.**
+
+- `tests/fault/test_ingest_availability.py::test_ingest_beside_three_stalled_disks`

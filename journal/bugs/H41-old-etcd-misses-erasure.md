@@ -10,6 +10,10 @@ record.
 **Fix.** Maintenance writes such a watermark before it deletes chunks of an erased stripe, so the copy stops and is
 recovered. Concurrent jobs share a write, and the periodic watermark takes the same path, so none replaces a later one.
 
-**Test.** The regression case H41.
+**Test.** The regression test below.
 
 **Cost.** Up to one write on 7 machines per erased stripe. That was not timed.
+
+**Regression tests.**
+
+- `tests/fault/test_outdated_catalogs.py::test_old_copy_learns_of_erasure`

@@ -8,6 +8,10 @@
 
 **Fix.** A lack of descriptors or memory fails the verification without marking the chunk; the scrub reports that node as skipped. The file check verifies marked chunks again at growing intervals, which also ends other transient errors.
 
-**Tests.** `tests/regression/disks/descriptor_shortage_marks_intact_chunks.py`, `ChunkScrubberTest.DamagedChunkThatIsReadableAgainBecomesIntact`.
+**Tests.** `test_descriptor_shortage_marks_no_chunk`, `ChunkScrubberTest.DamagedChunkThatIsReadableAgainBecomesIntact`.
 
 **Cost.** A damaged chunk that is not repaired is read up to its damage about every 11 minutes.
+
+**Regression tests.**
+
+- `tests/fault/test_failed_disks.py::test_descriptor_shortage_marks_no_chunk`

@@ -6,6 +6,10 @@
 - **Cause.** `PloidyZone.ploidies` has one byte for each sample if any differs, and `CommitBatchRequest` carries the
   manifest uncompressed.
 - **Fix.** The manifest travels compressed, as it is stored, and may decompress to 1 GiB. The client checks both limits and names them.
-- **Test.** `review/haploid_sample_on_all_contigs_is_refused.py`.
+- **Test.** `test_haploid_sample_on_all_contigs_is_accepted`.
 - **Cost.** The commit compresses the manifest twice. Coordinators and clients hold this batch's manifest as 67 MB.
 - **Options.** Sharing equal ploidies between zones would shrink it, but not a large header (D7).
+
+**Regression tests.**
+
+- `tests/cluster/test_ingest_limits.py::test_haploid_sample_on_all_contigs_is_accepted`

@@ -10,7 +10,11 @@
 again, in at most 3 rounds, and `--allow-incomplete` continues without them. A node that has failed a read is asked only where no
 other copy suffices, so a hung one does not cost a timeout for each record.
 
-**Tests.** The regression case H49; `RecordReplicasTest.AsksAnUnreadableNodeOnceIfOtherCopiesAreComplete` and
+**Tests.** The regression test below; `RecordReplicasTest.AsksAnUnreadableNodeOnceIfOtherCopiesAreComplete` and
 `SkipsACopyThatMayHaveTheContentOnlyIfAllowed`.
 
 **Cost.** The unread copies count as missing, so the recovery writes them again.
+
+**Regression tests.**
+
+- `tests/fault/test_recovery_availability.py::test_recovery_beside_intermittent_read_errors`

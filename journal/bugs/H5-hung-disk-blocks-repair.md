@@ -6,5 +6,9 @@
 - **Fix.** [The node fails its open calls](../hung-disks.md). That also ends erasures, scrubs and the reads of other nodes' transfers.
   The same wait was in `spread_record`, where 3 hung disks could cost 3 rounds of 10 s, a client's whole timeout. The round after a timeout now has 2 spare targets;
   no test forces that order of nodes.
-- **Tests.** `storage/hung_disk_blocks_repair.py`, which now ends in 15 s; `test_three_voters_have_hung_disks[writes]`.
+- **Tests.** `test_repair_beside_hung_disk`, which now ends in 15 s; `test_three_voters_have_hung_disks[writes]`.
 - **Cost.** A record may get 9 copies instead of 7.
+
+**Regression tests.**
+
+- `tests/fault/test_slow_disk_maintenance.py::test_repair_beside_hung_disk`

@@ -11,6 +11,10 @@ In a fork, too, an unchanged or since replaced date beat a changed one.
 **Fix.** Only a catalog's last write of a user is merged. End dates are compared with the last common one: a changed date applies. Of two
 changes the later one applies if their order is known, and otherwise the earlier date.
 
-**Tests.** The regression case H50; `HistoryMergeTest.ReturnedEndDateAppliesUnlessALaterEventChangedIt`; `MergePropertyTest`.
+**Tests.** The regression test below; `HistoryMergeTest.ReturnedEndDateAppliesUnlessALaterEventChangedIt`; `MergePropertyTest`.
 
 **Cost.** None.
+
+**Regression tests.**
+
+- `tests/fault/test_incomplete_recoveries.py::test_returned_record_keeps_later_end_date`

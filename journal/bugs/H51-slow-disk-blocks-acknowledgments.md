@@ -10,7 +10,11 @@
 survive 3 losses already, and a restarted catalog finds them. It adds their copies for 0.5 s, newest first, and the maintenance
 leader's audit adds the rest. Parallel writes were not tried, since the time would still grow with the number of events.
 
-**Tests.** The regression case H51, where `withdraw` now took 1.5 s (one run);
+**Tests.** The regression test below, where `withdraw` now took 1.5 s (one run);
 `RecordPlacementTest.TopUpTimeoutSkipsOnlyEarlierRecordsOnFourListedMachines`.
 
 **Cost.** An acknowledgment no longer implies 7 copies of earlier records; `fidelis wait` does.
+
+**Regression tests.**
+
+- `tests/fault/test_slow_disk_maintenance.py::test_acknowledgments_beside_slow_disk`

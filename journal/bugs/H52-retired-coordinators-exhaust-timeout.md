@@ -5,5 +5,9 @@
 - **Cause.** Configurations keep the retired addresses, and first. A request waited 1 s for each, and every round began with them.
 - **Fix.** Once a host has accepted no connection for that 1 s, the request connects to the remaining addresses 10 ms apart, and calls
   only those that accept. An overloaded coordinator's host still accepts, so this adds no hedges there, and a write is still sent to one coordinator at a time.
-- **Tests.** `procedures/retired_coordinators_exhaust_client_timeout.py`, and `RetryTest.ReadsAndWritesPassManyUnreachableHosts`.
+- **Tests.** `test_retired_coordinators_fit_client_timeout`, and `RetryTest.ReadsAndWritesPassManyUnreachableHosts`.
 - **Cost.** A new client whose first coordinators are switched off still waits 1 s, and 10 ms for each further one. Removing them from its configuration avoids that.
+
+**Regression tests.**
+
+- `tests/fault/test_retired_hosts.py::test_retired_coordinators_fit_client_timeout`

@@ -5,5 +5,9 @@
   unrelated cluster with those names.
 - **Cause.** The fix of S2 added bare names to a set that the whole process shares. Until then it held only fingerprints and serial numbers.
 - **Fix.** A server sends its roots' fingerprints with the names, and a client applies a name only to certificates under those roots.
-- **Test.** `procedures/revocation_applies_to_other_cluster.py`.
+- **Test.** `test_revocation_applies_to_one_cluster`.
 - **Cost.** None.
+
+**Regression tests.**
+
+- `tests/python/test_process_events.py::test_revocation_applies_to_one_cluster`

@@ -12,6 +12,10 @@ This replaces the former rule.
 
 **Rejected.** If both ends yield, two links exclude 4 members. If the shorter log always yields, one faulty machine with the longest log excludes all others in turn.
 
-**Tests.** The regression case H56, also with `--one-link`; `ColdStart.MemberWithMostFailedLinksAndThenTheShortestLogYields`.
+**Tests.** The regression test below, also with `--one-link`; `ColdStart.MemberWithMostFailedLinksAndThenTheShortestLogYields`.
 
 **Cost.** Two fields in a supervisor's report. Each member that must yield delays the restart by 15 s or more.
+
+**Regression tests.**
+
+- `tests/fault/test_cold_starts.py::test_start_beside_broken_links`

@@ -10,6 +10,10 @@
 a list that reached only a node that then went down; a revision alone can decrease at a restart from old disks. Full disks get the
 list too, and their failures are ignored. A sample of 15 copies prefers writable nodes of distinct machines.
 
-**Tests.** The regression case H57; `MachineListTest`; `RecordPlacementTest.LaterMachineListPrevailsOverMoreCopies`.
+**Tests.** The regression test below; `MachineListTest`; `RecordPlacementTest.LaterMachineListPrevailsOverMoreCopies`.
 
 **Cost.** Three added fields. When the set of disks has changed, the audit reads every copy before it writes.
+
+**Regression tests.**
+
+- `tests/fault/test_machine_lists.py::test_full_disks_update_machine_list`

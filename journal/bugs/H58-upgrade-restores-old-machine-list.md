@@ -10,6 +10,10 @@
 replaced, and ranks last. Otherwise machines are counted. Counting machines alone gives 8 against 7 here. Taking the list
 with the fewest such machines would let 3 old disks restore an early, short one.
 
-**Tests.** The regression case H58; the three tests of former lists in `MachineListTest`.
+**Tests.** The regression test below; the three tests of former lists in `MachineListTest`.
 
 **Cost.** None.
+
+**Regression tests.**
+
+- `tests/fault/test_machine_lists.py::test_upgrade_awaits_no_retired_machine`

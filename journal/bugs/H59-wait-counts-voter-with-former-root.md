@@ -23,8 +23,13 @@ and a replacement timeout of 4 s, no machine reported itself as isolated. A full
 **Rejected.** Reporting every failed call: a coordinator that stalls for 4 s fails those of all peers at once. A call to the own port: a
 firewall usually lets it pass.
 
-**Tests.** The regression case H59. `record/wait_counts_voter_with_closed_port.py`, also with `--drop --standby`;
+**Tests.** The regression tests below. `test_wait_excludes_voter_with_closed_port`, also with `--drop --standby`;
 `RpcTest.ConnectFailsAtAClosedPortButNotAtAStalledServer`; `RpcTest.BacklogIsCongestedUntilTheServerAccepts`.
 
 **Cost.** One small call per second between each coordinator and each voter, in both directions, on a connection of its own.
 Detection takes two failed connections, each of 4 s if the port drops packets.
+
+**Regression tests.**
+
+- `tests/cluster/test_host_keys.py::test_wait_excludes_voter_with_former_root`
+- `tests/fault/test_maintenance_partitions.py::test_wait_excludes_voter_with_closed_port`

@@ -7,6 +7,10 @@
 - **Fix.** The erasure reads the allele counts first, and then decodes, recounts and encodes one page at a time. The
   commit copies each page's position and allele columns as they are stored. No server or client calls
   `decode_site_chunk` any more.
-- **Test.** `review/site_chunk_is_decoded_whole.py`.
+- **Test.** `test_site_chunk_is_decoded_incrementally`.
 - **Cost.** The erasure decodes two columns twice. Both still hold the compressed chunk.
 - **Result.** In one run of the script, the largest node took 121 MiB and the commit 22 MiB.
+
+**Regression tests.**
+
+- `tests/cluster/test_server_memory.py::test_site_chunk_is_decoded_incrementally`

@@ -5,5 +5,9 @@
 - **Cause.** The root of 0.1.0 has the path length 0, so a host that knows no other root refuses a chain with an issuer.
 - **Fix.** A coordinator signs nothing with its issuer while a reachable server has that root as its current one, and names
   the remaining step. The user keeps the certificate that works.
-- **Test.** The script of H60 in `tests/regression`. The tester's version needed the programs of 0.1.0, so this one uses the
+- **Test.** The regression test below. The tester's version needed the programs of 0.1.0, so this one uses the
   stored cluster, and verifies the certificate under the host's roots.
+
+**Regression tests.**
+
+- `tests/cluster/test_host_keys.py::test_former_hosts_accept_new_issuer`

@@ -5,6 +5,10 @@
 - **Cause.** `wait` and `drain` judge the voters by the maintenance leader's probes. Only etcd's leader replaces voters, and by its probes all were healthy.
 - **Fix.** During a `wait`, the maintenance leader's supervisor reports each member that it has not reached for 8 s. Its peers repeat that list once,
   because the member may be etcd's leader. A listed machine is replaced like a drained one, and is not chosen as a standby during that `wait`.
-- **Tests.** The script; `test_wait_ends_without_a_link_between_the_two_leaders`.
+- **Tests.** The regression test below; `test_wait_ends_without_a_link_between_the_two_leaders`.
 - **Cost.** A healthy voter may be replaced when the fault is the maintenance leader's. `SupervisorReport` has two new fields.
 - **Not built.** Accepting the other voters' view. The maintenance leader reports that machine as down, so exit code 0 must mean that it can be switched off.
+
+**Regression tests.**
+
+- `tests/fault/test_maintenance_partitions.py::test_wait_returns_beside_broken_link`

@@ -6,4 +6,8 @@
 
 **Cause, fix and cost.** Those of [H57](H57-full-disks-keep-old-machine-list.md). Among lists without a version, a machine counts once.
 
-**Tests.** The regression case H63; `MachineListTest.ThreeMachinesWithManyOldDisksDoNotRestoreAFormerList`.
+**Tests.** The regression test below; `MachineListTest.ThreeMachinesWithManyOldDisksDoNotRestoreAFormerList`.
+
+**Regression tests.**
+
+- `tests/fault/test_machine_lists.py::test_returning_machine_does_not_outvote_list`

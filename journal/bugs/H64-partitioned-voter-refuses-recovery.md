@@ -12,6 +12,10 @@ client may have no link to 3.
 
 **Rejected.** Letting the client wait for 4 equal refusals: a real loss would take 4 whole runs, and standbys never give that refusal.
 
-**Tests.** The regression cases H64 and L31. The rule for `--allow-incomplete` has no test of its own.
+**Tests.** The regression test below and L31. The rule for `--allow-incomplete` has no test of its own.
 
 **Cost.** The method `CountReachableNodesRequest`. A refusal takes up to 15 s longer.
+
+**Regression tests.**
+
+- `tests/fault/test_recovery_availability.py::test_recovery_beside_partitioned_voter`

@@ -22,3 +22,8 @@ time, since the node computes the result again for each.
 |---|---|---|
 | `view` | 3.2, 3.3, 3.6 | 10.4, 11.6, 13.6 |
 | `calls` | 8.2, 7.6, 6.3 | 13.0, 12.9, 13.8 |
+
+**Regression tests.**
+
+- `tests/cluster/test_queries_before_erasure.py::test_wide_tile_is_readable`
+- `tests/cluster/test_queries_before_erasure.py::test_dense_region_is_readable`

@@ -6,8 +6,12 @@
 - **Cause.** The fix of H33 paged only the record that `withdraw --batch` writes. A merge collects the hashes in one record again, and so
   does the name tombstone of a batch that a recovery leaves out.
 - **Fix.** Wherever a recovery appends an event, a batch record of over 8 MiB keeps 262,144 hashes. The others precede it as pages.
-- **Tests.** The script of H71, and `WideHistoryMergeTest`. The name tombstone was run at this size only in that unit test.
+- **Tests.** The regression test below, and `WideHistoryMergeTest`. The name tombstone was run at this size only in that unit test.
 - **Cost.** A page may repeat hashes that the other history's pages have. Smaller records are written as before.
 - **Options.** Omitting the hashes that already have a page is not enough when one history withdraws the samples, and the other the batch.
 - **Limit.** A page has no commit sequence. As with the pages of a withdrawal, a recovery therefore does not compare its names with
   the plan of an uncommitted ingest in parts of the kept history.
+
+**Regression tests.**
+
+- `tests/fault/test_merged_withdrawals.py::test_merged_withdrawal_fits_request_limit`

@@ -12,6 +12,10 @@ Status: fixed.
   members see each other, so only a faulty one can yield.
 - **Rejected.** A flag "cannot start" on every member that sees too few logs. The first 3 healthy machines to boot would set it, and the
   other 4 could start before it is cleared, so that one old disk among them loses a key.
-- **Test.** `restarts/partly_partitioned_voter_blocks_restart.py`: a scan succeeded after 20 s. With `--one-way`, the one link
+- **Test.** `test_start_beside_partly_partitioned_voter`: a scan succeeded after 20 s. With `--one-way`, the one link
   carries only the peer's calls: after 14 s, and not in 80 s without the fix.
 - **Cost.** One field in a report. The member that yields copies its data again.
+
+**Regression tests.**
+
+- `tests/fault/test_cold_starts.py::test_start_beside_partly_partitioned_voter`

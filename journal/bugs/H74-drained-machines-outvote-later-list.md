@@ -10,5 +10,9 @@ Status: fixed.
   of the same version that passes it, and the current list never yields within those faults.
 - **Rejected.** Ranking every list that passes first. While machines boot, the current list fails the test, and one old disk could then
   restore an early list of 4 machines. So the list must also be on writable disks of 4 machines.
-- **Tests.** `procedures/upgrade_awaits_scrapped_machines.py --later-hosts`, which writes the lists as 727122b left them; `MachineListTest`.
+- **Tests.** `test_upgrade_awaits_no_retired_machine[later-hosts]`, which writes the lists as 727122b left them; `MachineListTest`.
 - **Cost.** None.
+
+**Regression tests.**
+
+- `tests/fault/test_machine_lists.py::test_upgrade_awaits_no_retired_machine`

@@ -10,5 +10,9 @@ Status: fixed.
   and reaches more than the leader reports as healthy. It uses Raft's transfer, so no entry can be lost.
 - **Rejected.** Moving the leadership whenever a voter has no leader: one with a closed peer port would move it forever. Without the
   leader's count, a faulty follower could take it from a healthy leader again and again.
-- **Tests.** `core/partly_partitioned_etcd_leader_stops_scans.py`; `Takeover.FollowerReplacesOnlyALeaderWithTooFewVotingCoordinators`.
+- **Tests.** `test_scans_survive_partly_partitioned_leader`; `Takeover.FollowerReplacesOnlyALeaderWithTooFewVotingCoordinators`.
 - **Cost.** One field in a report.
+
+**Regression tests.**
+
+- `tests/fault/test_etcd_leader_faults.py::test_scans_survive_partly_partitioned_leader`

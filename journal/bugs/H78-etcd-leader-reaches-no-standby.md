@@ -8,5 +8,9 @@ Status: fixed.
 - **Fix.** Each supervisor reports the standby that it would choose. A leader that needs one, and for 5 s has none, moves the leadership to
   a healthy voter whose standby it does not hear. `wait` and `drain` count that standby too.
 - **Rejected.** A flag without the address: it stays set for a moment after the last standby has joined.
-- **Test.** `record/etcd_leader_reaches_no_standby.py`.
+- **Test.** `test_replacement_while_leader_reaches_no_standby`.
 - **Cost.** One field in a report.
+
+**Regression tests.**
+
+- `tests/fault/test_voter_replacement.py::test_replacement_while_leader_reaches_no_standby`

@@ -7,5 +7,9 @@ Status: fixed.
 - **Cause.** The metric covered only `server.crt`. A rotation renews that, and not `etcd.crt`, which has another root.
 - **Fix.** A coordinator's `fidelis_certificate_expiry_timestamp_seconds` is the earlier of the two expiries.
 - **Rejected.** Renewing `etcd.crt` in a rotation would not help a cluster that has rotated already. A second metric would need new alert rules.
-- **Test.** `procedures/rotation_hides_etcd_certificate_expiry.py`.
+- **Test.** `test_etcd_certificate_expiry_is_reported_after_rotation`.
 - **Cost.** One more certificate is parsed for each scrape.
+
+**Regression tests.**
+
+- `tests/cluster/test_host_keys.py::test_etcd_certificate_expiry_is_reported_after_rotation`

@@ -10,4 +10,8 @@ decoded the pages after the same failure.
 **Fix.** A task takes at most 262,144 elements of evidence. The client counts the other derivations from the evidence's
 cells, as it does for those that span two tiles. Tasks share a request only up to half the message limit.
 
-**Test.** The regression test of H8. **Cost.** Those derivations use the client's CPU.
+**Test.** The regression test below. **Cost.** Those derivations use the client's CPU.
+
+**Regression tests.**
+
+- `tests/cluster/test_queries_before_erasure.py::test_count_request_fits_a_frame`

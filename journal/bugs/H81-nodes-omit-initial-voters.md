@@ -6,5 +6,9 @@ Status: fixed.
 - **Symptom.** After the loss of their 7 successors, `recover-catalog` waited for the nodes' first heartbeats until its timeout.
 - **Cause.** While no voter answered, a node added only `standby_coordinators` to the last known voters.
 - **Fix.** It adds `coordinators` too, as clients and supervisors already did.
-- **Test.** `procedures/nodes_omit_initial_voters_from_heartbeats.py`.
+- **Test.** `test_heartbeats_reach_initial_voters`.
 - **Cost.** Up to 7 more heartbeats for each interval while no voter answers.
+
+**Regression tests.**
+
+- `tests/fault/test_retired_hosts.py::test_heartbeats_reach_initial_voters`

@@ -10,5 +10,9 @@ Status: fixed.
   3 machines also compares before the fence.
 - **Options.** The standbys' own counts say nothing, because they get no heartbeats while the nodes reach a voter. For that reason, requiring 4 answers
   above 0 would turn the refusal after a real loss of 4 voters into a timeout.
-- **Test.** `record/voter_without_peers_refuses_recovery.py`, also with `--current --allow-incomplete`.
+- **Test.** `test_recovery_beside_voter_without_peers`, also with `--current --allow-incomplete`.
 - **Cost.** While a voter is silent, a refusal or a step with `--allow-incomplete` takes one more round of requests, of at most 30 s.
+
+**Regression tests.**
+
+- `tests/fault/test_recovery_availability.py::test_recovery_beside_voter_without_peers`

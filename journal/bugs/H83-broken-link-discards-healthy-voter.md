@@ -9,5 +9,9 @@ Status: fixed.
 - **Fix.** A check does not count while the member answers its supervisor that it has no leader. One that has a leader, or answers
   nothing, is still discarded.
 - **Not built.** Letting a discarded member join a start without a quorum. Its machine has a real fault, and counts as one of the 3.
-- **Test.** `core/broken_link_discards_healthy_voter.py`.
+- **Test.** `test_broken_link_keeps_healthy_voter`.
 - **Cost.** None.
+
+**Regression tests.**
+
+- `tests/fault/test_voter_replacement.py::test_broken_link_keeps_healthy_voter`

@@ -10,5 +10,9 @@ Status: fixed.
 - **Fix.** It succeeds once the removal is synced. The tombstones hold in memory, and each directory scan tries to store them. The node
   reports itself as unwritable. If it restarts first, a delayed write can leave a chunk that maintenance deletes again, as after a damaged log.
 - **Rejected.** Treating the disk as a read-only one: it would no longer get the deletions that free its space.
-- **Test.** `record/full_disk_blocks_deletions.py`, also with `--batch`.
+- **Test.** `test_deletions_finish_on_full_disk`, also with `--batch`.
 - **Cost.** None.
+
+**Regression tests.**
+
+- `tests/fault/test_failed_disks.py::test_deletions_finish_on_full_disk`

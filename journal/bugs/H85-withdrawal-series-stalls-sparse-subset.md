@@ -8,6 +8,10 @@ Status: fixed.
 - **Fix.** After the first conflict, `UsageReader` keeps its plan and lets withdrawn samples read as missing. Its tasks then
   select 32 samples, so a node refuses few of them (H39). Only if a key or a span stays undecided does it ask a coordinator
   whether the batch has lost a sample, and then it fails as before.
-- **Test.** `redaction/withdrawal_series_stalls_sparse_subset.py`, seen to fail without the fix.
+- **Test.** `test_distant_sparse_subset_finishes`, seen to fail without the fix.
 - **Cost.** That query took 4.7 to 4.9 s in 3 runs; the tester measured 2.0 s before the fix of S16. With one value among the
   1,500 samples of one tile, it took 8.2 and 14.7 s.
+
+**Regression tests.**
+
+- `tests/cluster/test_withdrawal_load.py::test_distant_sparse_subset_finishes`

@@ -7,5 +7,9 @@ Status: fixed.
 - **Cause.** `StripeWriter::write_stripe` sets its deadline when the set of failed machines grows. The set survived from the first
   call, so in the second one a known machine's error found the deadline unset.
 - **Fix.** Each call starts with an empty set. The failed nodes stay excluded from the placement.
-- **Test.** `core/drain_leaves_stripe_write_without_retries.py`.
+- **Test.** `test_ingest_beside_drain_and_unreachable_machine`.
 - **Cost.** None.
+
+**Regression tests.**
+
+- `tests/fault/test_ingest_availability.py::test_ingest_beside_drain_and_unreachable_machine`

@@ -7,7 +7,11 @@ Status: fixed.
 - **Cause.** A leader was replaced only if it missed more than 3 machines, although a full disk also takes a repair target away.
 - **Fix.** A follower also applies a second threshold: 3, minus the machines without a writable node, plus the retired ones, which
   every coordinator misses. It replaces a leader above that threshold if it is not above it itself.
-- **Test.** `core/partly_partitioned_maintenance_leader_blocks_commit.py`.
+- **Test.** `test_commit_with_partly_partitioned_leader`.
 - **Cost.** With full disks, fewer broken links cause an election. A successor always misses fewer machines, so elections end.
 - **Options.** Counting unwritable machines as unreachable was rejected by reading: with 4 full disks, it would keep a leader that
   reaches none of 7 machines.
+
+**Regression tests.**
+
+- `tests/fault/test_commit_availability.py::test_commit_with_partly_partitioned_leader`

@@ -7,5 +7,9 @@ Status: fixed.
 - **Cause.** The pending event had the former batch record, so the transaction held the withdrawn indexes three times instead of twice.
 - **Fix.** They are a prefix of the event's, so the pending event stores only their count.
 - **Rejected.** A higher request limit, which would apply to every write.
-- **Tests.** `record/repeated_withdrawal_exceeds_request_limit.py`. `test_pending_withdrawals_keep_the_published_ones` guards the fix itself.
+- **Tests.** `test_repeated_withdrawal_fits_request_limit`. `test_pending_withdrawals_keep_the_published_ones` guards the fix itself.
 - **Cost.** Reverting a pending withdrawal also parses its event.
+
+**Regression tests.**
+
+- `tests/cluster/test_withdrawal_limits.py::test_repeated_withdrawal_fits_request_limit`

@@ -9,4 +9,9 @@
 **Fix.** The delimited substrings of a line are looked up in a hash table, once per withdrawal, when the index is built. That lookup
 now took 1 s.
 
-**Test.** The two regression tests of H9. **Cost.** That of [S7](S7-header-names-withdrawn-sample.md).
+**Test.** The regression tests below. **Cost.** That of [S7](S7-header-names-withdrawn-sample.md).
+
+**Regression tests.**
+
+- `tests/cluster/test_withdrawal_limits.py::test_queries_succeed_after_large_withdrawal`
+- `tests/cluster/test_withdrawal_limits.py::test_sample_header_lines_do_not_time_out_scans`

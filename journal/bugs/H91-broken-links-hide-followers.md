@@ -9,5 +9,9 @@ Status: fixed.
   leader. A member joins only through a follower, and the leader's report disabled the yielding of H56.
 - **Fix.** A supervisor also asks if another member reports a leader. A transfer to a follower with too few links fails, but the
   re-election raises the term, which is all that a joining member needs.
-- **Test.** `restarts/two_broken_links_hide_followers.py`.
+- **Test.** `test_start_finds_followers_behind_broken_links`.
 - **Cost.** None known.
+
+**Regression tests.**
+
+- `tests/fault/test_cold_starts.py::test_start_finds_followers_behind_broken_links`

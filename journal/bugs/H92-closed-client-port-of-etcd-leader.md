@@ -13,5 +13,10 @@ Status: fixed.
   packets instead, the check of the voters' content ended that in 7 of 8 runs, by deleting the leader's intact database.
   Reports now name the leader's member ID, and a supervisor
   stops its member once others have followed it for 10 s in which it gave no status.
-- **Test.** `record/etcd_leader_with_closed_client_port.py`, also with `--reboot`, and `record/etcd_leader_refuses_own_machine.py`.
+- **Test.** `test_member_joins_while_leader_port_is_closed`, also with `--reboot`, and `test_member_joins_while_leader_refuses_own_machine`.
 - **Cost.** Two fields in a report. A leader that answers no status request for 10 s is restarted.
+
+**Regression tests.**
+
+- `tests/fault/test_etcd_leader_faults.py::test_member_joins_while_leader_refuses_own_machine`
+- `tests/fault/test_etcd_leader_faults.py::test_member_joins_while_leader_port_is_closed`

@@ -9,4 +9,8 @@ Status: fixed.
 - **Fix.** Those lines are removed again. The requests read no chunk and name no address, and their ingest's start and end are audited.
   Omitting only the leader's line would have left each stripe waiting for its own coordinator's disk.
   [S43](S43-stripes-without-audit-line.md) added a line for an ingest's first stripe.
-- **Test.** `storage/slow_audit_log_fails_ingest.py`, which fails on 545c86a.
+- **Test.** `test_ingest_beside_slow_audit_log`, which fails on 545c86a.
+
+**Regression tests.**
+
+- `tests/fault/test_ingest_availability.py::test_ingest_beside_slow_audit_log`

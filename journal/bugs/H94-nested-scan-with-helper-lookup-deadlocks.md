@@ -6,4 +6,8 @@ Status: fixed.
 - **Symptom.** H67 again, at depth 2.
 - **Cause.** A worker that ran a nested callback counted as blocked twice, so `is_stalled` was never true.
 - **Fix.** Only a thread's outermost `BlockingScope` counts.
-- **Test.** `values/nested_scan_with_helper_lookup_deadlocks.py`.
+- **Test.** `test_nested_scan_with_helper_lookup_returns`.
+
+**Regression tests.**
+
+- `tests/cluster/test_cpp_api_scans.py::test_nested_scan_with_helper_lookup_returns`

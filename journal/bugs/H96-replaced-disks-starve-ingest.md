@@ -9,5 +9,9 @@ Status: fixed.
   its snapshot and its compare-and-swap, and lost to any other writer.
 - **Fix.** The result is also cached if every batch is readable without the silent nodes' chunks, since no answer could then change it.
 - **Rejected.** One check per request, before the retry loop, would still delay every request by 4 s.
-- **Test.** `finals/replaced_disks_starve_ingest.py`, with and without `--freezes`.
+- **Test.** `test_ingest_after_disk_replacements`, with and without `--freezes`.
 - **Cost.** None. The check still repeats while a stripe has more than 3 slots that are lost or on silent nodes.
+
+**Regression tests.**
+
+- `tests/fault/test_ingest_availability.py::test_ingest_after_disk_replacements`

@@ -14,10 +14,10 @@ Status: fixed.
   leader does not apply it until no leader has reported an exclusion for 5 minutes, so lasting failures elect each process at most once.
   Coordinators that miss the same machines never replace each other. A successful transfer ends its target's exclusion.
 - **Tests.** In `core/`:
-  - `partitioned_repair_target_blocks_commit.py`, whose commit now took 28 to 37 s in 4 runs.
-  - `leader_with_unreachable_repair_source_blocks_commit.py`, where every coordinator misses 3 machines. The commit failed after 240 s,
+  - `test_commit_with_partitioned_repair_target`, whose commit now took 28 to 37 s in 4 runs.
+  - `test_commit_with_unreachable_repair_source`, where every coordinator misses 3 machines. The commit failed after 240 s,
     and now took 60 to 102 s in 4 runs.
-  - `failing_transfers_cause_endless_elections.py`, where no leader can repair. It saw 5 elections in 189 s and none in the next 120 s.
+  - `test_failing_transfers_end_elections`, where no leader can repair. It saw 5 elections in 189 s and none in the next 120 s.
     With the cooldown set to 0, it fails at the sixth. `--control` saw none.
 - **Cost.** While the leader is above the threshold, each follower calls one node per machine every 2 s. If broken links differ between
   voters and no leader can repair, each voter is elected once, which cancels the running transfers. A coordinator that led in the 5 minutes
@@ -25,3 +25,9 @@ Status: fixed.
 - **Options.**
   - Subtracting the exclusions from the threshold, or requiring a strictly lower count, needs no cooldown, but cannot fix the second script (by reading).
   - The first test of termination let each machine call its own node and the next. Some transfers succeeded there, so it passed without the cooldown too.
+
+**Regression tests.**
+
+- `tests/fault/test_commit_availability.py::test_commit_with_unreachable_repair_source`
+- `tests/fault/test_commit_availability.py::test_commit_with_partitioned_repair_target`
+- `tests/fault/test_maintenance_partitions.py::test_failing_transfers_end_elections`

@@ -13,8 +13,12 @@ Status: fixed.
   The voters whose messages arrive must be a majority without the leader, so the stop never ends the quorum.
 - **Options,** none of them built. A transfer needs a follower with the whole log. A periodic write with a timeout writes to an idle
   cluster, and cannot distinguish this fault from a stall of all machines. The supervisors' reports cannot count the followers, because the fault may drop them too.
-- **Tests.** `finals/etcd_leader_drops_large_packets.py`, where the first ingest now takes 15 s, and `commit_monitor_test.cc`. In one run
+- **Tests.** `test_writes_survive_leader_that_drops_large_packets`, where the first ingest now takes 15 s, and `commit_monitor_test.cc`. In one run
   each on an overloaded machine, it took 25 s with a limit of 600 bytes, and 25 s with losses in both directions. With losses of only
   the received packets it took 20 s, and the leader stayed.
 - **Cost.** One request for metrics per second on the leader. The member returns as a follower; if it is elected again, writes stall again until the next stop.
   With several such machines that is likely ([H100](H100-etcd-leadership-returns-to-faulty-voter.md)).
+
+**Regression tests.**
+
+- `tests/fault/test_etcd_leader_faults.py::test_writes_survive_leader_that_drops_large_packets`

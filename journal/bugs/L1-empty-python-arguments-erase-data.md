@@ -10,9 +10,14 @@
 - **Review.** A second model found that `confirm="no"` erased; it is now refused. It also noted that
   `withdraw $UNSET --keep-info CSQ --yes` decides for every pending batch. That stays: the program receives the documented
   command for that decision, and `"$UNSET"` in quotes is refused.
-- **Tests.** The two scripts of L1 in `tests/regression`, and `tests/python/test_destructive_calls.py`.
+- **Tests.** The regression tests below, and `tests/python/test_destructive_calls.py`.
 - **Cost.** `keep_info=[]`, which the docstring offered, is now an error: a computed list that happens to be empty must not
   erase every key. `test_ingest_freeze_genes_and_withdraw` passes `"none"` instead.
 
 A model that tested the fix found that `ingest(position_fields="")` still stored a batch without any position-major
 field. `complete_options` now refuses an empty list (`tests/python/test_ingest_arguments.py`).
+
+**Regression tests.**
+
+- `tests/python/test_command_line_parity.py::test_arguments_are_checked`
+- `tests/python/test_command_line_parity.py::test_empty_sample_list_withdraws_nothing`

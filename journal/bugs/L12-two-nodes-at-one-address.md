@@ -11,6 +11,10 @@ evidence. Another node refuses it, so the misaddressed node counts as down. The 
 
 **Options.** The certificate's name does not tell two nodes of one machine apart. One probe at registration would miss a DNS record that changes later.
 
-**Tests.** `tests/regression/operations/two_nodes_at_one_address.py`, `StorageNodeTest.RequestsForAnotherNodeAreRefused`.
+**Tests.** `test_two_nodes_at_one_address_count_once`, `StorageNodeTest.RequestsForAnotherNodeAreRefused`.
 
 **Cost.** Added protobuf fields.
+
+**Regression tests.**
+
+- `tests/fault/test_ingest_acknowledgment.py::test_two_nodes_at_one_address_count_once`

@@ -8,7 +8,7 @@ and `AD=0,35` as `0,3`.
 **Fix.** The guess is deleted, and every unterminated last line is refused with the command that adds the newline.
 No value is evidently complete: `.` begins `.,17`, and `0/1` begins `0/1/1`.
 
-**Tests.** `tests/regression/ingest/truncated_text_acknowledged.py`. `TextThatEndsAnywhereInsideALineIsRefused` cuts
+**Tests.** `test_truncated_text_is_refused`. `TextThatEndsAnywhereInsideALineIsRefused` cuts
 at every byte, as plain text, gzip and BGZF. It replaces a test that demanded the acceptance of an unterminated
 `0/1`.
 
@@ -16,3 +16,7 @@ at every byte, as plain text, gzip and BGZF. It replaces a test that demanded th
 `glow_joint_2535s_chr20.vcf.gz`, is such a file: it ends with `PL=0,7,270`. Its two tests now assert the refusal,
 apply the repair that the message names, and compare the records as before. Accepting BGZF alone would keep that
 file and pass the script, but `failed_producer | bgzip` writes the same kind of bytes.
+
+**Regression tests.**
+
+- `tests/cluster/test_input_files.py::test_truncated_text_is_refused`

@@ -11,7 +11,7 @@ committed contigs and keys, and `compare_declarations` names the first differenc
 of earlier versions. A part's digest now covers Numbers, lengths, and each BCF file's dictionary and phase encoding.
 A stored part may also match the former digest.
 
-**Tests.** `tests/regression/ingest/repeat_with_other_content_acknowledged.py`; the repeat tests in
+**Tests.** `test_repeat_with_other_content_is_refused`; the repeat tests in
 `tests/cluster/test_ingest_declarations.py`, one of them on a store that 727122b wrote.
 
 **Parts of 727122b.** Their digest lacks Numbers, lengths and dictionaries, so the first fix still took some changed repeats as equal.
@@ -24,3 +24,7 @@ must be ingested again. So is that of an earlier BCF part after a withdrawal fro
 
 **Options.** Adding Numbers to the content digest would refuse every repeat of a stored batch. It would also be
 unstable, because an undeclared key takes the store's Number, which a later batch can change.
+
+**Regression tests.**
+
+- `tests/cluster/test_input_files.py::test_repeat_with_other_content_is_refused`

@@ -11,6 +11,10 @@
 **What failed.** The first version required a listing from every node that sends heartbeats. A node with an unmounted directory sends them and refuses the listing, so `wait` never returned.
 The nodes that the leader has as down are now left out.
 
-**Test.** `tests/regression/operations/drain_leaves_commit_records.py`.
+**Test.** `test_drain_moves_commit_records`.
 
 **Cost.** One listing per node at the end of each `wait`.
+
+**Regression tests.**
+
+- `tests/fault/test_recovery_durability.py::test_drain_moves_commit_records`

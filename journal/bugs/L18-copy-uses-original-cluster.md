@@ -11,6 +11,10 @@ So a copy's machine cannot join the original either. After a rename of a running
 
 **Options.** Giving the copy new ports would change the addresses in etcd's membership, and so need a catalog recovery.
 
-**Tests.** `tests/regression/operations/restored_copy_uses_original_cluster.py`, `test_machine_of_a_copy_does_not_join_the_running_original`, `test_processes_of_a_renamed_directory_are_stopped`.
+**Tests.** `test_restored_copy_is_separate_from_original`, `test_machine_of_a_copy_does_not_join_the_running_original`, `test_processes_of_a_renamed_directory_are_stopped`.
 
 **Cost.** The refusal takes 5 s, since a process that was just killed may still hold its port.
+
+**Regression tests.**
+
+- `tests/fault/test_outdated_catalogs.py::test_restored_copy_is_separate_from_original`

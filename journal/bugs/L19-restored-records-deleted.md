@@ -14,7 +14,11 @@ under the nodes' present epoch number, and without `--allow-incomplete` starts n
 
 **Options.** Always accepting the former checksum would admit another cluster's records.
 
-**Tests.** The regression case L19; `RecordStoreTest.DamagedRecordIsKeptUntilItIsReplaced`;
+**Tests.** The regression test below; `RecordStoreTest.DamagedRecordIsKeptUntilItIsReplaced`;
 `test_recovery_keeps_an_event_that_only_a_fenced_catalog_has`.
 
 **Cost.** A recovery on a fenced catalog can also restore a change that it never acknowledged.
+
+**Regression tests.**
+
+- `tests/cluster/test_release_upgrade.py::test_restored_records_are_kept`

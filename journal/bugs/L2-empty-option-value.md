@@ -11,7 +11,7 @@ and an option that is followed by another option of the command. `--name=-H` sti
 --batch $UNSET chr*.vcf` leaves no trace for a parser, so `ingest` refuses a batch name that is an existing VCF or
 BCF file and not an input.
 
-**Tests.** `tests/regression/review/empty_option_value_consumes_next_argument.py`.
+**Tests.** `test_empty_option_value_consumes_no_argument`.
 `tests/cluster/test_option_values.py` tries the three forms on every option of every command.
 
 **What failed.** The first version exited with CLI11's code 105, but `view -r ""` had always exited with 1. It uses
@@ -20,3 +20,7 @@ BCF file and not an input.
 **What failed.** A model that tested the fix found that `--callable $UNSET` also took the first file, as did
 `--batch` for the suffix `.gvcf`, and that `-Ho` was not checked. Both options now refuse a file with genotypes by
 its content.
+
+**Regression tests.**
+
+- `tests/cluster/test_command_contracts.py::test_empty_option_value_consumes_no_argument`

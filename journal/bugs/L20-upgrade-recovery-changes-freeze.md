@@ -21,7 +21,11 @@ its withdrawals pass. Recoveries of earlier releases left no such list, so for t
 **Options.** An event that names the history would have to be written by a catalog that has already been stopped.
 Reading the former etcd cluster during the merge fails once the new epoch has replaced it.
 
-**Tests.** The regression case L20; `ReleaseHistoryTest.*`; `HistoryMergeTest.Returned*`;
+**Tests.** The regression test below; `ReleaseHistoryTest.*`; `HistoryMergeTest.Returned*`;
 `test_data_that_returns_after_an_incomplete_recovery_changes_nothing_later`.
 
 **Cost.** A recovery decompresses each manifest once more.
+
+**Regression tests.**
+
+- `tests/cluster/test_release_upgrade.py::test_recovery_keeps_freeze`

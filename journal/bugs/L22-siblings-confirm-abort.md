@@ -16,7 +16,7 @@ or returned since the list was written, so a write now puts its copies on listed
 **Options.** Requiring every *registered* node needs no new field, but 4 machines with one dead disk each would then block
 every restart. Writing a record to every node of a machine multiplies the fsyncs, and fails for a node that is down.
 
-**Tests.** The regression case L22; `RecordPlacementTest.MachineHasAnsweredOnlyWithAllOfItsListedNodes` and
+**Tests.** The regression tests below; `RecordPlacementTest.MachineHasAnsweredOnlyWithAllOfItsListedNodes` and
 `RecordAvoidsNodesThatTheMachineListLacks`.
 
 **Cost.** A restart waits for late nodes on 4 or more machines. Each acknowledged event and each watermark reads up to 15
@@ -28,5 +28,10 @@ or that it does not know. So at that one start, a late node with a record and no
 all registered nodes. Test: `test_repaired_disks_leave_three_losses_and_an_upgrade_possible`.
 
 **The first start after an upgrade.** That gap was then reproduced: with 7 late holders on which the restored catalog placed no chunk, `samples` exited with 0 and omitted an acknowledged batch
-(`records/upgrade_admits_catalog_without_record_holders.py`). Every release places a record by the same rendezvous hash, so the 7 nodes that would have received the next event can be computed. Nodes without chunks are
+(`test_upgrade_waits_for_record_replicas`). Every release places a record by the same rendezvous hash, so the 7 nodes that would have received the next event can be computed. Nodes without chunks are
 now disregarded only if one of those 7 has answered from its registered disk. Requiring 4 of them would also cover holders that were down at the write, but a start with 3 machines down and one dead disk could then never finish.
+
+**Regression tests.**
+
+- `tests/fault/test_outdated_catalogs.py::test_siblings_confirm_no_abort_of_committed_batch`
+- `tests/fault/test_outdated_catalogs.py::test_upgrade_waits_for_record_replicas`

@@ -8,4 +8,8 @@
 **Cause, fix and cost** are those of [L22](L22-siblings-confirm-abort.md). The refusal names the missing nodes in
 `unresponsive_node_ids`.
 
-**Test.** The regression case L23.
+**Test.** The regression test below.
+
+**Regression tests.**
+
+- `tests/fault/test_outdated_catalogs.py::test_sibling_node_does_not_answer_for_machine`

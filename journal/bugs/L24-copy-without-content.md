@@ -12,7 +12,11 @@ gone, even if the later event is never acknowledged. `read_events` read only the
 brings the complete ones back to 7. It repeats its listing if a holder does not return its copy. Two coordinators write
 one record to the same nodes, so a short copy could also overwrite a complete one; a node now keeps the longer one.
 
-**Tests.** The regression case L24; `RecordPlacementTest.TheOnlyCompleteCopyIsReadAndReplicated`;
+**Tests.** The regression test below; `RecordPlacementTest.TheOnlyCompleteCopyIsReadAndReplicated`;
 `RecordStoreTest.EventRecordIsNotReplacedByACopyWithoutContent`.
 
 **Cost.** A recovery transfers each record 7 times instead of once, in parallel.
+
+**Regression tests.**
+
+- `tests/fault/test_recovery_durability.py::test_recovery_skips_copy_without_content`

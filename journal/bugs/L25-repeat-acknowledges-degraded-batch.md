@@ -11,6 +11,11 @@ that batch's lost primaries at once, also during a pause, since the grace period
 
 **Options.** Suspending the grace period as `wait` does would start the repair of every batch, and of none during a pause.
 
-**Tests.** Both `repeated_ingest_acknowledges_degraded_batch.py` scripts, and `test_repeat_waits_for_the_repair_of_a_lost_primary`.
+**Tests.** Both `test_repeated_ingest_checks_chunks` scripts, and `test_repeat_waits_for_the_repair_of_a_lost_primary`.
 
 **Cost.** A repeat asks the batch's nodes, and exits with 1 if the repair takes more than 120 s.
+
+**Regression tests.**
+
+- `tests/fault/test_ingest_acknowledgment.py::test_repeated_ingest_restores_redundancy`
+- `tests/fault/test_ingest_acknowledgment.py::test_repeated_ingest_checks_chunks`

@@ -9,7 +9,11 @@
 **Fix.** Only a name that is not withdrawn there is a duplicate. If the batch's own history had not seen that withdrawal, the
 name is withdrawn from the merged batch, which is kept.
 
-**Tests.** The regression case L26; `HistoryMergeTest.BatchThatReusesAWithdrawnNameIsMergedWhole` and
+**Tests.** The regression test below; `HistoryMergeTest.BatchThatReusesAWithdrawnNameIsMergedWhole` and
 `KeptWithdrawalAppliesToAMergedBatchWithOtherContent`.
 
 **Cost.** None.
+
+**Regression tests.**
+
+- `tests/fault/test_merged_withdrawals.py::test_merge_keeps_batch_with_reused_name`

@@ -7,5 +7,9 @@
 - **Fix.** `base_revision` includes the epoch number, so a request of an earlier epoch precedes the horizon. It is refused with
   "may or may not have taken effect; run the command again".
 - **Options.** Outcomes as events would let the retry succeed, but would add a record on 7 machines for every refusal and dry run.
-- **Test.** The script of L29 in `tests/regression`.
+- **Test.** The regression test below.
 - **Cost.** Every write that spans a recovery fails, and must be repeated.
+
+**Regression tests.**
+
+- `tests/fault/test_recovery_durability.py::test_retry_across_recovery_keeps_later_write`

@@ -11,7 +11,7 @@ number, a date or one of R's constants. The cell that would be the sample withou
 store, so a table with two readings is refused. The same check now covers unnamed columns under a header, which ends
 the case of the title `Samples,`. A short row is refused if its missing cell could precede a column that is read.
 
-**Tests.** `tests/regression/ingest/withdraw_table_shifts_columns.py`; `SampleRowsThatMayBeShiftedAreRefused` and
+**Tests.** `test_withdrawal_table_columns_do_not_shift`; `SampleRowsThatMayBeShiftedAreRefused` and
 `SamplesOfAnotherReadingAreReported` in `tests/unit/tables`.
 
 **Options.** Refusing all row names is simpler, but they are the default of `write.table()`. Of 349 generated
@@ -24,3 +24,7 @@ names.
 **What failed.** A model that tested the fix found that an empty last column hid the row numbers of
 `write.table(sep=",")`. A quoted empty cell now counts, and for an unquoted one the other reading is checked against
 the store.
+
+**Regression tests.**
+
+- `tests/cluster/test_table_forms.py::test_withdrawal_table_columns_do_not_shift`

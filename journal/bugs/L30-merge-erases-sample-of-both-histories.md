@@ -21,7 +21,7 @@ The invariants are now in docs/catalog-protocol.md. Their property test found th
 
 Reading found another: the revocation of a machine was dropped if the kept history had revoked only its key.
 
-**Tests.** The regression case L30; `MergePropertyTest`, which passed 100,000 seeds once and keeps 2,000;
+**Tests.** The regression test below; `MergePropertyTest`, which passed 100,000 seeds once and keeps 2,000;
 `HistoryMergeTest.ReturnedWithdrawalSpares...`, `SupersededBatchSpares...` and `RevocationOfAMachineExtendsThatOfItsKey`.
 
 **Cost.** None outside a recovery. If the withdrawal's record is merged while every record of the later ingest is out of reach,
@@ -31,3 +31,7 @@ nothing shows the reuse, and the sample is withdrawn with the warning.
 simultaneous faults, after those that forked the catalog. The reachable records are then exactly those of a history that ended with the
 withdrawal, for which the merge must withdraw the sample. A model ran the regression case with copies of that record deleted before the
 merge, once each: with 1 copy left the sample stayed, and with none it was withdrawn with the warning. The later ingest's chunks are unlisted, and so kept.
+
+**Regression tests.**
+
+- `tests/fault/test_merged_withdrawals.py::test_merge_keeps_sample_of_both_histories`

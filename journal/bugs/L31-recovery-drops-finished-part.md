@@ -11,8 +11,12 @@ exited with 0 and a warning. With all machines back, the part was gone, and anot
 **Fix.** Both are losses, which need `--allow-incomplete`. The accepted loss is stored in `absent_sequences`, so that it stops no
 later recovery. If no part of a batch is restored, the plan's event is listed instead of the parts', which may then still return.
 
-**Tests.** The regression case L31, also with `--late`; `test_lost_part_needs_consent_once_and_a_lost_batch_keeps_its_withdrawn_names`.
+**Tests.** The regression test below, also with `--late`; `test_lost_part_needs_consent_once_and_a_lost_batch_keeps_its_withdrawn_names`.
 `test_part_that_a_recovery_left_out_stays_out` demanded the former behavior. It now requires the refusal first, and then makes
 its former assertions with the option. The annotation's case has no test of its own; it shares `omit_event` with the batches.
 
 **Cost.** A part that is really lost needs the option once, also if a recovery of an earlier release had already dropped it.
+
+**Regression tests.**
+
+- `tests/fault/test_recovery_durability.py::test_finished_part_is_restored`

@@ -26,10 +26,15 @@ That limit is outside the promised 3 faults:
 - No fix can cover it. A host whose configuration predates the present members has the same files and receives the same messages as at its
   first start, when it must form a cluster.
 
-`procedures/erased_hosts_acknowledge_before_notification.py` boots the 7 with 3 members down, and an ingest already waiting: the real
+`test_erased_hosts_acknowledge_no_batch` boots the 7 with 3 members down, and an ingest already waiting: the real
 cluster gets the batch. With `--unreachable`, all 7 members are down, as when the retired hosts boot first after a power cut, and the second
 cluster acknowledges it.
 
-**Tests.** The regression case L32, also with `--added-later`.
+**Tests.** The regression tests below, also with `--added-later`.
 
 **Cost.** One connection attempt per second from each member to each retired initial voter. A revoked host at its former address learns the members' addresses and log positions.
+
+**Regression tests.**
+
+- `tests/fault/test_retired_hosts.py::test_erased_hosts_acknowledge_no_batch`
+- `tests/fault/test_retired_hosts.py::test_erased_retired_hosts_start_no_second_catalog`

@@ -15,6 +15,10 @@ those too, until no node has started for 30 s. After that, a stripe with too few
 The first version refused a recovery without them. The script of W58 showed that this refuses one whose stripes are all readable.
 That script recognized a shorter list by the size of its file; it now counts the machines that are listed with both nodes.
 
-**Tests.** The regression case L33; `MachineListTest.OtherChunkHoldersAreNoRecordHolders`.
+**Tests.** The regression test below; `MachineListTest.OtherChunkHoldersAreNoRecordHolders`.
 
 **Cost.** While such a node exists, the records are audited every 30 s, and each audit parses stripes until it has found each of these nodes. Not measured.
+
+**Regression tests.**
+
+- `tests/fault/test_recovery_durability.py::test_part_survives_gradual_shutdown`

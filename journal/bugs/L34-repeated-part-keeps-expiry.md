@@ -5,4 +5,8 @@
   before `part_retention_seconds` had passed since then.
 - **Cause.** The retention counts from the last write of the allocation key, which a repeat did not write.
 - **Fix.** A repeat writes that key.
-- **Test.** The script of L34 in `tests/regression`.
+- **Test.** The regression test below.
+
+**Regression tests.**
+
+- `tests/fault/test_ingest_acknowledgment.py::test_repeated_part_extends_expiry`

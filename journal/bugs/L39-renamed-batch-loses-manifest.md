@@ -5,5 +5,9 @@
 - **Cause.** The rename's event has a new manifest digest, and an event record includes a manifest only if its batch is in the catalog.
 - **Fix.** A recovery rebuilds that manifest from the batch's earlier one, and uses it if the digest matches. That needs equal compressor output; otherwise the batch stays out as before.
 - **Options.** Storing the manifest with the event would not restore a batch that has already been renamed.
-- **Test.** `renamed_batch_loses_its_manifest.py`.
+- **Test.** `test_renamed_batch_keeps_manifest`.
 - **Cost.** One more pass over the events in a recovery.
+
+**Regression tests.**
+
+- `tests/fault/test_incomplete_recoveries.py::test_renamed_batch_keeps_manifest`

@@ -8,5 +8,9 @@ Status: fixed.
   recovery with `--allow-incomplete` restored the unreadable batch and left the parts out, and every `view` failed.
 - **Cause.** A batch stayed out only if a stripe had no chunk at all. A batch that returns takes its name back from the parts.
 - **Fix.** A batch that the previous recovery left out returns only once each of its stripes is readable.
-- **Test.** `followups/second_recovery_drops_finished_part.py`.
+- **Test.** `test_second_recovery_keeps_finished_part`.
 - **Cost.** The readable stripes of such a batch stay unlisted. Its chunks are kept.
+
+**Regression tests.**
+
+- `tests/fault/test_incomplete_recoveries.py::test_second_recovery_keeps_finished_part`

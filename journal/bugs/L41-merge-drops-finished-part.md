@@ -9,5 +9,9 @@ Status: fixed.
   no order, and parts with the same stripe index were restored together.
 - **Fix.** The other history's plan or part is left out if the kept one has finished a part of that batch name meanwhile. That is a loss,
   which needs `--allow-incomplete`. A kept part whose stripe index both have written is one too ([W82](W82-recoveries-reissue-stripe-index.md)).
-- **Test.** `followups/merge_drops_finished_part.py`, also with `--same-ingest`.
+- **Test.** `test_merge_keeps_finished_part`, also with `--same-ingest`.
 - **Cost.** The named parts must be ingested again.
+
+**Regression tests.**
+
+- `tests/fault/test_merged_parts.py::test_merge_keeps_finished_part`

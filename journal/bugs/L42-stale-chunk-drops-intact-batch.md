@@ -16,15 +16,15 @@ Status: fixed.
   | A gap that grows with each recovery | Two histories still issue one index, and about 10 recoveries use up the 1,048,576 indexes |
   | Stripe digests in the events | An erasure changes them |
 
-- **Tests.** `record/stale_chunk_makes_batch_unrecoverable.py`, `WriterIdSelectsTheContentOfAReissuedIndex`, and
-  `followups/merge_drops_finished_part.py --same-ingest`, which no longer accepts the loss of the kept history's part.
+- **Tests.** `test_batch_is_restored_beside_stale_chunk`, `WriterIdSelectsTheContentOfAReissuedIndex`, and
+  `test_merge_keeps_finished_part[same-ingest]`, which no longer accepts the loss of the kept history's part.
 - **Second fix,** for chunks and manifests of format 2, which have no writer IDs. A cluster that 727122b wrote showed the same loss after the upgrade.
   1. Each slot's intervals are copies of its site group's spans, so the manifest excludes a content of other sites.
   2. A content that was written completely, and so has chunks on 4 machines, a secondary or an erasure, wins over those that are neither that nor readable.
      With at most 3 machines absent, a recovery issues only the index of an incomplete stripe again. This choice is wrong only if both
      an earlier recovery and this one lack more than 3 machines.
 
-  Two records now also differ by their slots' kinds and group indexes, since equal cells can have another site group. `record/stale_chunk_without_writer_id.py`
+  Two records now also differ by their slots' kinds and group indexes, since equal cells can have another site group. `test_stale_chunk_without_writer_id_is_ignored`
   tests rule 1, and with `--same-sites --one-chunk` rule 2. `WriterIdSelectsTheContentOfAReissuedIndex` now needs a readable second content for an ambiguity.
 - **Third fix.** A stale stripe with at most 3 data slots can be readable from the 3 absent machines. If it also had the batch's sites, or the part was not committed,
   the recovery still reported a loss. `catalog/part_verification.h` now looks for proof:
@@ -33,10 +33,10 @@ Status: fixed.
   2. A part's event has its `file_digests`, which cover every record's site columns and cells. The recovery decodes the part with each combination
      of the readable contents, and takes the one that reproduces them. The manifest's `part_digests` cannot serve, since they cover the input's spelling.
 
-  `record/stale_chunk_without_writer_id.py --same-sites` and `finals/stale_tiles_make_part_unrecoverable.py` test it.
-  In `finals/erased_stripe_loses_to_stale_chunks.py --control`, the stale content has more readable slots, is decoded first, and is rejected.
+  `test_stale_chunk_without_writer_id_is_ignored[same-sites]` and `test_part_is_restored_beside_stale_tiles` test it.
+  In `test_erased_stripe_is_preferred_to_stale_chunks[control]`, the stale content has more readable slots, is decoded first, and is rejected.
 - **What remained.** A withdrawal has erased another stripe of the part, while the ambiguous one holds only tiles of other samples.
-  `finals/stale_tiles_make_part_unrecoverable.py --withdraw=D` showed it. With `--repeat`, it checks that the refusal changes no chunk file,
+  `test_part_is_restored_beside_stale_tiles[withdraw=D]` showed it. With `--repeat`, it checks that the refusal changes no chunk file,
   and that a recovery without the stale chunks' machines restores the right calls. After `--allow-incomplete` the chunks stayed too, but a repeat changed nothing.
   Nothing that was stored decided this case:
 
@@ -54,3 +54,10 @@ Status: fixed.
   the operator chooses with `--choose-content`, also after `--allow-incomplete` has left the batch out. `tests/cluster/test_stale_stripes.py` tests both.
 - **Cost.** 9 bytes in each stripe record of a part, and 8 bytes per part in the manifest. A recovery reads a part with an ambiguous stripe in one thread:
   with 26 stripes in a store of 0.9 GB, one run took 11 s, where those of small parts took 7 s.
+
+**Regression tests.**
+
+- `tests/fault/test_reissued_identifiers.py::test_batch_is_restored_beside_stale_chunk`
+- `tests/fault/test_stale_chunk_recoveries.py::test_part_is_restored_beside_stale_tiles`
+- `tests/fault/test_stale_chunk_recoveries.py::test_stale_chunk_without_writer_id_is_ignored`
+- `tests/fault/test_stale_chunk_recoveries.py::test_erased_stripe_is_preferred_to_stale_chunks`

@@ -10,5 +10,9 @@ Status: fixed.
 - **A second case.** A plan that the kept history had aborted hid the other history's parts of that name, because it had the higher sequence.
   Ended plans are now skipped before the latest is chosen, so those parts are restored.
 - **Rejected.** Renaming the committed batch would keep both, but an acknowledged batch would yield its name to an unacknowledged one.
-- **Test.** `finals/merged_batch_drops_parts_of_its_name.py`, also with `--swap` and `--aborted`.
+- **Test.** `test_merged_batch_keeps_parts_of_its_name`, also with `--swap` and `--aborted`.
 - **Cost.** Such a merge needs `--allow-incomplete`, also if the batch replaced those parts deliberately.
+
+**Regression tests.**
+
+- `tests/fault/test_merged_parts.py::test_merged_batch_keeps_parts_of_its_name`

@@ -8,5 +8,9 @@ Status: fixed.
 - **Fix.** Every table refuses a last row that has one cell and no line terminator, if its header or another row has several columns.
   A regions file cut inside a contig's name selected a whole other contig in the same way.
 - **Rejected.** Requiring the last newline: Excel and many editors omit it.
-- **Tests.** `finals/truncated_table_erases_unlisted_sample.py`, also with `--pipe`; `TableTruncatedInItsFirstColumnIsRefused`.
+- **Tests.** `test_truncated_table_erases_no_unlisted_sample`, also with `--pipe`; `TableTruncatedInItsFirstColumnIsRefused`.
 - **Limit.** A cut in the last column, as in a list of one column, leaves a valid file. `withdraw` lists the samples at its prompt.
+
+**Regression tests.**
+
+- `tests/cluster/test_sample_lists.py::test_truncated_table_erases_no_unlisted_sample`

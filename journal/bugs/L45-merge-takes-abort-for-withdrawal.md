@@ -7,4 +7,8 @@ Status: fixed.
   acknowledged batch, and said that it had been withdrawn.
 - **Cause.** The search for a repeated ingest matched the aborted record of the same attempt, and every state but committed counted as withdrawn.
 - **Fix.** It skips aborted records, so the commit wins whichever history is kept. If the abort has deleted the chunks, that is a reported loss.
-- **Test.** `finals/merge_takes_abort_for_withdrawal.py`, also with `--swap`.
+- **Test.** `test_abort_is_no_withdrawal`, also with `--swap`.
+
+**Regression tests.**
+
+- `tests/fault/test_merged_parts.py::test_abort_is_no_withdrawal`

@@ -9,5 +9,9 @@ Status: fixed.
 - **Fix.** If the kept commit is unreadable, the recovery takes the other one, and records that in an event. A catalog never deletes
   its own commit's stripes, so that of the last running one is intact.
 - **Rejected.** Checking a node's records before a deletion: only 7 machines have an event, and the others can return first.
-- **Test.** `finals/forked_catalog_deletes_kept_commit.py`, also with `--same-indexes`, whose failure was a race.
+- **Test.** `test_fork_keeps_chunks_of_kept_commit`, also with `--same-indexes`, whose failure was a race.
 - **Cost.** For such a batch, a recovery reads the chunks' descriptors up to three times.
+
+**Regression tests.**
+
+- `tests/fault/test_merged_parts.py::test_fork_keeps_chunks_of_kept_commit`

@@ -8,4 +8,8 @@ Status: fixed.
 - **Cause.** A part that both had written fell under the rule for any other key.
 - **Fix.** Different content digests are a loss, which names the part and needs `--allow-incomplete`.
 - **Limit.** Once that loss is accepted, maintenance deletes the other content's chunks.
-- **Test.** `finals/merge_drops_second_commit_of_attempt.py`.
+- **Test.** `test_merge_keeps_second_commit_of_attempt`.
+
+**Regression tests.**
+
+- `tests/fault/test_merged_parts.py::test_merge_keeps_second_commit_of_attempt`

@@ -8,5 +8,9 @@
   the kept ones stay hidden, as if the command had run at its dry run. The prompt also prints each sample's name.
 - **Options.** A digest of the whole scope would refuse the retry of a request that a coordinator had half executed, and one of
   two concurrent withdrawals from a batch. Checking `max_commit_sequence` alone misses an older batch's first withdrawal.
-- **Tests.** The script of L5 in `tests/regression`, and `tests/cluster/test_withdrawal_scope.py`.
+- **Tests.** The regression test below, and `tests/cluster/test_withdrawal_scope.py`.
 - **Cost.** Three added fields, in wire version 3.
+
+**Regression tests.**
+
+- `tests/cluster/test_sample_lists.py::test_keep_info_spares_unconfirmed_batch`

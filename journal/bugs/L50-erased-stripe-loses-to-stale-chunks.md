@@ -9,5 +9,9 @@ Status: fixed.
 - **Fix.** For a batch of parts without writer IDs, version 0 replaces a readable erased version only if a node holds one primary in both.
   An interrupted erasure leaves such a pair, so it is still discarded; [L52](L52-recovery-takes-erasure-without-parity.md) covers the loss of the pair. A finished one derives from the recorded stripe, and is readable after 3 losses.
 - **Options.** Always taking the newest readable version was rejected by reading: it would restore an interrupted erasure without its parity.
-- **Test.** `finals/erased_stripe_loses_to_stale_chunks.py`, and `ErasedVersionOfPartsReplacesAnUnlinkedIngestedVersion`.
+- **Test.** `test_erased_stripe_is_preferred_to_stale_chunks`, and `ErasedVersionOfPartsReplacesAnUnlinkedIngestedVersion`.
 - **Cost.** None measured. The stale content could still win in a recovery that lacked more than 3 machines ([L58](L58-stale-stripe-replaces-unreadable-one.md)).
+
+**Regression tests.**
+
+- `tests/fault/test_stale_chunk_recoveries.py::test_erased_stripe_is_preferred_to_stale_chunks`

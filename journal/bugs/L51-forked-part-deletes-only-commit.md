@@ -9,6 +9,10 @@ Status: fixed.
 - **Fix.** Until its batch is committed, a copy with another writer ID is not deleted. Afterwards L47's fix applies.
 - **Rejected.** Asking the nodes for a commit record: only 7 machines have it, and the others can return first. Deleting no
   surplus before the commit would block drains for the length of an ingest in parts.
-- **Test.** `finals/forked_part_deletes_only_commit.py`.
+- **Test.** `test_forked_part_keeps_only_commit`.
 - **Cost.** One call per surplus copy of an uncommitted part. Such a foreign copy fails the drain of its machine until the commit or abort
   ([D63](D63-stale-part-chunk-blocks-drain.md)).
+
+**Regression tests.**
+
+- `tests/fault/test_merged_parts.py::test_forked_part_keeps_only_commit`

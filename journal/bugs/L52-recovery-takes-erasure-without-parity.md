@@ -9,5 +9,9 @@ Status: fixed.
 - **Fix.** An erasure leaves each primary on its node, and its trailers name those nodes. Two ingested primaries on their named nodes also link the versions.
   One is not enough, because a repair can move a slot to the node of a stale chunk.
 - **Options.** Trusting any completely written version 0 was rejected by reading: a complete stale stripe would win against the erased one after 3 losses.
-- **Test.** `finals/recovery_takes_erasure_without_parity.py`, and `RecordedLocationsLinkAnInterruptedErasure`.
+- **Test.** `test_recovery_skips_erasure_without_parity`, and `RecordedLocationsLinkAnInterruptedErasure`.
 - **Cost.** None outside a recovery. By reading, stale chunks still count as linked if two of them are on the very nodes of their slots in the erased version.
+
+**Regression tests.**
+
+- `tests/fault/test_interrupted_erasures.py::test_recovery_skips_erasure_without_parity`

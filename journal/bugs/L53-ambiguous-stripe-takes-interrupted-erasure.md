@@ -10,5 +10,9 @@ Status: fixed.
   Otherwise the recovery refuses, and succeeds without the stale chunks' machines. That refusal is part of L42.
 - **Options.** Taking the ingested content whose chunks are on the erased version's nodes was rejected by reading:
   stale chunks can be on those nodes too ([L52](L52-recovery-takes-erasure-without-parity.md)), and a wrong choice restores other calls.
-- **Test.** `finals/ambiguous_stripe_takes_interrupted_erasure.py`, also with `--lost-machine`, and `ErasedCandidateNeedsTheMostReadableSlots`.
+- **Test.** `test_ambiguous_stripe_keeps_its_parity`, also with `--lost-machine`, and `ErasedCandidateNeedsTheMostReadableSlots`.
 - **Cost.** None outside a recovery. By reading, it also refuses if losses have left a finished erasure with fewer slots than the stale stripe.
+
+**Regression tests.**
+
+- `tests/fault/test_interrupted_erasures.py::test_ambiguous_stripe_keeps_its_parity`

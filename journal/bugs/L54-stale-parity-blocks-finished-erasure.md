@@ -9,5 +9,9 @@ Status: fixed.
 - **Tried.** Taking the erased version restores this case, but is L53: the recovery exits with 0 for a stripe without parity.
 - **Fix.** The erased version carries the [origin ID](../stripe-origins.md) that an event has recorded, so the stale content is no candidate.
   For an erasure of an earlier release whose catalog is lost before that event, the operator chooses with `--choose-content`, and stops no machine.
-- **Test.** `finals/stale_parity_blocks_finished_erasure.py`, and `test_finished_erasure_is_restored_beside_stale_parity`, which accepts no refusal.
+- **Test.** `test_finished_erasure_is_restored_beside_stale_parity`, and `test_finished_erasure_is_restored_beside_stale_parity`, which accepts no refusal.
 - **Cost.** That of the origin IDs.
+
+**Regression tests.**
+
+- `tests/fault/test_interrupted_erasures.py::test_finished_erasure_is_restored_beside_stale_parity`

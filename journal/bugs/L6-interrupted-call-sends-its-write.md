@@ -9,5 +9,9 @@
   frees a cancelled ingest's names has its own scope, so it is still sent.
 - **Options.** A stop token parameter on each function between the binding and the session would have to be remembered for
   every new call, which is how the bug arose.
-- **Tests.** The script of L6 in `tests/regression`, and `test_interrupted_writes_are_not_sent_when_the_servers_return`.
+- **Tests.** The regression test below, and `test_interrupted_writes_are_not_sent_when_the_servers_return`.
 - **Limit.** A request that a connection had accepted before the interrupt may still take effect.
+
+**Regression tests.**
+
+- `tests/python/test_process_events.py::test_interrupted_call_has_no_later_effect`

@@ -7,5 +7,9 @@
 **Fix.** `CLocaleScope` gives the thread the C locale while it inspects or parses lines or headers. The locale of
 the process does not change. Column names and contig names are converted to lower case with the classic locale.
 
-**Tests.** `tests/regression/clients/ingest_truncates_floats_in_comma_locale.py`; `tests/python/test_locale.py` has
+**Tests.** `test_ingest_keeps_floats_in_comma_locale`; `tests/python/test_locale.py` has
 FORMAT values, an undeclared AF and an overflow.
+
+**Regression tests.**
+
+- `tests/python/test_command_line_parity.py::test_ingest_keeps_floats_in_comma_locale`

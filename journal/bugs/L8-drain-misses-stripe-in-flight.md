@@ -14,15 +14,20 @@ If fewer machines remain than the stripe has slots, the ingest is refused by nam
 **Options.** Refusing at the commit would leave recorded stripes on machines that are already off, and fail the ingest where writing again succeeds. Making the drain wait for
 open ingests would hold it for days behind an uncommitted part.
 
-**Tests.** `tests/regression/operations/drain_misses_stripe_in_flight.py`; `test_stripe_in_flight_is_written_again_to_undrained_machines` and
+**Tests.** `test_drain_covers_stripe_in_flight`; `test_stripe_in_flight_is_written_again_to_undrained_machines` and
 `test_ingest_whose_stripes_no_longer_fit_is_refused_and_can_be_repeated`.
 
 **Cost.** One more comparison in each stripe's transaction.
 
 **The chunk that stayed behind.** A model that tested the fix found that the drain exited with 0 while the unrecorded stripe's chunk was still on the machine, where a later erasure missed it
-(`storage/drained_machine_keeps_stripe_in_flight.py`). Waiting would hold the drain behind a suspended ingest, so the drain now deletes such chunks. The leader's inventory request also tells a node that it is
+(`test_drained_machine_loses_stripe_in_flight`). Waiting would hold the drain behind a suspended ingest, so the drain now deletes such chunks. The leader's inventory request also tells a node that it is
 drained, and it then refuses ingests, so nothing arrives after the exit.
 
 The drain may be cancelled and the stripe recorded while the deletion is in flight. So the chunk is marked, the catalog is read again, and the nodes are asked for a commit record; the inventory request that precedes
 an acknowledgment removes the mark, or finds the chunk absent and awaits its repair. If more than 3 such drains are cancelled under one stripe, that ingest cannot commit and must be repeated.
 Tests: `test_drained_node_refuses_a_stripe_that_was_placed_before`, `test_chunk_that_a_cancelled_drain_deleted_is_rebuilt_before_the_commit`, `DeletionTest.ChunkThatACommitHasConfirmedSurvivesADelayedDeletion`.
+
+**Regression tests.**
+
+- `tests/fault/test_erasure_completeness.py::test_drained_machine_loses_stripe_in_flight`
+- `tests/fault/test_ingest_acknowledgment.py::test_drain_covers_stripe_in_flight`

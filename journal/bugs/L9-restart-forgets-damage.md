@@ -12,7 +12,7 @@ A chunk whose inode cannot be read no longer keeps the node from starting.
 
 **Options.** Renaming the chunk would change a path that concurrent reads use. Permanent marks would make a transient read error permanent, so a marked chunk is verified again in the background.
 
-**Tests.** `tests/regression/storage/restart_forgets_detected_damage.py`, `test_damage_outlives_a_restart`, `ChunkScrubberTest.HealthSurvivesARestartUntilTheChunkIsReplaced`.
+**Tests.** `test_restart_remembers_detected_damage`, `test_damage_outlives_a_restart`, `ChunkScrubberTest.HealthSurvivesARestartUntilTheChunkIsReplaced`.
 No test covers an election between the leader's mark and its repair.
 
 **Cost.** Two lookups per chunk at a start.
@@ -20,3 +20,7 @@ No test covers an election between the leader's mark and its repair.
 **A refused marker.** The finding was still lost if the disk refused the marker, and both the node and the leader restarted (the script's `--refused-marker`). The inventory now lists such chunks,
 `DamageRecorder` stores them in the catalog, and any leader passes them to the node's next process. `status` and `admin scrub` wait for that write. Above 4,096 chunks, the next process verifies all of its chunks.
 Removing the chunk's location instead would take its intact pages from scans, and storing every finding would rewrite the value at each repair. The value is not an event, so if etcd is lost as well, the next scrub finds the damage again.
+
+**Regression tests.**
+
+- `tests/fault/test_failed_disks.py::test_restart_remembers_detected_damage`

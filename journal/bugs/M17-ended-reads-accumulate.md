@@ -7,5 +7,9 @@ Status: fixed.
 - **Cause.** `FetchContext` removed ended reads from its list only in a check, which each listed read postponed by 50 µs. Past 20,000
   reads a second it never came, and a weak pointer keeps the memory of its object.
 - **Fix.** Ended reads are also removed whenever the list has grown by half, and by 4,096. The query then stayed near 190 MiB.
-- **Test.** `known/ended_reads_accumulate.py`: 123 MiB before and 64 after, at 64M.
+- **Test.** `test_ended_reads_are_released`: 123 MiB before and 64 after, at 64M.
 - **Cost.** At most 3 list steps per read. It was not timed.
+
+**Regression tests.**
+
+- `tests/cluster/test_count_memory.py::test_ended_reads_are_released`

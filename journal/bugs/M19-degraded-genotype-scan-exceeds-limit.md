@@ -6,7 +6,11 @@ Status: fixed.
 - **Symptom.** With 3 of 24 machines down, a PGEN of 500,000 samples took 815 MiB at 304M, and 1,053 at 600M.
 - **Cause.** A sample-major unit was sized by its selected fields. But one sample's GT, about 75 bytes, arrives in a page of its own.
 - **Fix.** A tile whose sample-major index has been read measures its first unit in pages. The same exports take 405 and 468 MiB, and are identical.
-- **Test.** `known/degraded_genotype_scan_exceeds_limit.py`.
+- **Test.** `test_degraded_genotype_scan_fits_limit`.
 - **Tried.** Measuring the ranges without their pages gained nothing: 874 MiB.
 - **Cost.** At a low limit the nodes decode more of those units. At 30G, 3 alternating runs took 1.71–3.04 s before and 1.43–2.47 s after.
 - **Limit.** A tile that changes to a sample-major source within a site group keeps the estimate.
+
+**Regression tests.**
+
+- `tests/cluster/test_view_memory.py::test_degraded_genotype_scan_fits_limit`

@@ -10,7 +10,7 @@
 - **Fix.** A tile reserves its units, or else reads them in parts with the Cells operator, which the client runs if a node
   declines. `ParityRead` works in parts. The fixed memory is subtracted first, and a stage gets a tenth, not an eighth.
   Retention follows the limit.
-- **Tests.** The script of M2, and `test_wide_view_of_sample_major_chunks_and_parity` in `tests/python/test_memory_limit.py`.
+- **Tests.** The regression test below, and `test_wide_view_of_sample_major_chunks_and_parity` in `tests/python/test_memory_limit.py`.
 - **Tried.** With an eighth per stage, the gene with 3 machines down still took 1.25 times the limit with 8 threads, and 1.33 with 32.
 - **Measured,** on a machine with a load of 90 to 400, so only the client's user CPU time is compared. The store of
   `bench/full_gene.py --sites 10000` (500,000 samples, 20 GB) was read with `view -Ou --memory-limit 1G`, once each, without the
@@ -28,3 +28,7 @@
   | … with 3 of 12 machines down | 2.85–3.14 | 3.04–3.24 |
   | 60,000 samples at 128M, one run | 5.2 | 9.1 |
   | 500,000 samples at 1G, one run | 113 | 166 |
+
+**Regression tests.**
+
+- `tests/cluster/test_view_memory.py::test_wide_scan_fits_limit`

@@ -6,4 +6,8 @@ Status: fixed.
 - **Symptom.** `view` of 300,000 names of 64 characters took 172 MiB at the 87M that it named.
 - **Cause.** The estimate had a constant size per name.
 - **Fix.** It adds each name's bytes past the eighth: 173 MiB at 204M.
-- **Test.** `interfaces/least_limit_omits_sample_names.py`.
+- **Test.** `test_minimum_limit_includes_sample_names`.
+
+**Regression tests.**
+
+- `tests/cluster/test_view_memory.py::test_minimum_limit_includes_sample_names`

@@ -6,5 +6,9 @@ Status: fixed.
 - **Symptom.** With 80 annotated batches, the query named a least limit of 85M, and took 158 MiB.
 - **Cause.** The estimate counted the stored site bytes only if every INFO key was read.
 - **Fix.** It counts them too if a selected key is a String, other than those of alleles and loci.
-- **Test.** `interfaces/selected_info_key_exceeds_limit.py`.
+- **Test.** `test_selected_info_key_fits_limit`.
 - **Cost.** A short text key beside a long annotation has the least limit of all of INFO, because keys have no stored sizes.
+
+**Regression tests.**
+
+- `tests/cluster/test_site_memory.py::test_selected_info_key_fits_limit`

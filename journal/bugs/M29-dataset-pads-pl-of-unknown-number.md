@@ -8,5 +8,9 @@ Status: fixed.
   tested only the merged header's Number.
 - **Fix.** `list_oversized_keys` tests the dependence too.
 - **Rejected.** Measuring every key over 65,536 values would also read those whose stored width is that large, for no gain.
-- **Test.** `finals/dataset_pads_pl_of_unknown_number.py`.
+- **Test.** `test_pl_of_unknown_number_is_not_padded`.
 - **Cost.** That of M26, for these keys too.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_equals_read.py::test_pl_of_unknown_number_is_not_padded`

@@ -15,6 +15,11 @@ Status: fixed.
 - **Fix.** It counts them for every query.
 - **Rejected.** A bound from each key's Number and Type: ingest accepts any vector length, and keys share stored columns. The columns' exact
   sizes are in the site chunks' indexes, which the plan does not read.
-- **Tests.** `finals/numeric_info_key_exceeds_limit.py` and `finals/long_alleles_exceed_limit.py`.
+- **Tests.** `test_numeric_info_key_fits_limit` and `test_long_alleles_fit_limit`.
 - **Cost.** A query that leaves out a large column has the least limit of one that reads it: at most 3.1 MiB per batch instead of 1.1. The
   default limit is never refused, and an accepted scan runs as before.
+
+**Regression tests.**
+
+- `tests/cluster/test_site_memory.py::test_long_alleles_fit_limit`
+- `tests/cluster/test_site_memory.py::test_numeric_info_key_fits_limit`

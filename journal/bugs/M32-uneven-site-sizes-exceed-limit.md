@@ -11,4 +11,8 @@ Status: open.
   - Assuming that the selected sites hold all of the chunk's bytes refuses ordinary queries of small regions in many batches.
   - The pages' exact sizes are in the site chunks' indexes, which the plan does not read. The check would need a read per batch first,
     and a page can mix sizes too.
-- **Test.** `finals/uneven_site_sizes_exceed_limit.py`.
+- **Test.** `test_uneven_site_sizes_fit_limit`.
+
+**Regression tests.**
+
+- `tests/cluster/test_site_memory.py::test_uneven_site_sizes_fit_limit`

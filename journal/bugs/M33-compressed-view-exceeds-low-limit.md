@@ -15,4 +15,8 @@ Status: open.
   With `-Ou`, limits of 64M to 70M were exceeded by up to a third.
 - **Cause** (from reading). The estimate has no term for compressed output, and its exemption for 64M omits the allowance for failed machines.
 - **No fix was built,** for lack of time to fit and review a new estimate.
-- **Test.** `finals/compressed_view_exceeds_low_limit.py`, which is expected to fail. The peak depends on timing.
+- **Test.** `test_compressed_view_fits_low_limit`, which is expected to fail. The peak depends on timing.
+
+**Regression tests.**
+
+- `tests/cluster/test_view_memory.py::test_compressed_view_fits_low_limit`

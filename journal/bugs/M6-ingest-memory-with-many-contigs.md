@@ -7,7 +7,11 @@
 **Fix.** Only the current zone has a tracker. The others keep the compressed counts of H32. The peak was 306 MiB in
 one run.
 
-**Tests.** `tests/regression/review/ingest_memory_grows_with_contigs.py`.
+**Tests.** `test_memory_is_independent_of_contig_count`.
 
 **Limit.** The manifest still has one byte per sample for each zone whose ploidies differ: 66 MB here, near its
 limit of 64 MiB.
+
+**Regression tests.**
+
+- `tests/cluster/test_ingest_limits.py::test_memory_is_independent_of_contig_count`

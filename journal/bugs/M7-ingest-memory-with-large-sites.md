@@ -7,6 +7,10 @@
 **Fix.** A group also ends when its decoded sites fill half of a segment's memory. The peak was 158 MiB in one run.
 The encoded size would be more exact, but other threads compute it, so the cut would depend on their timing.
 
-**Tests.** `tests/regression/review/ingest_memory_grows_with_site_columns.py`.
+**Tests.** `test_site_columns_fit_memory_limit`.
 
 **Cost.** A batch of few samples or long annotations gets shorter site groups at a low limit.
+
+**Regression tests.**
+
+- `tests/cluster/test_ingest_limits.py::test_site_columns_fit_memory_limit`

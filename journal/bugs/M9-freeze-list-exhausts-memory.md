@@ -6,5 +6,9 @@
   version. Scans of many freezes filled the same cache, and each index version also parsed and kept every site density.
 - **Fix.** The listing builds no batch set. Batch sets with equal contigs share one list. Site densities stay serialized,
   and successive indexes share them.
-- **Tests.** The script of M9, in which the peak is now 52 MiB, and `PlanningTest.FreezesShareEqualContigListsAndKeepNoParsedDensity`.
+- **Tests.** The regression test below, in which the peak is now 52 MiB, and `PlanningTest.FreezesShareEqualContigListsAndKeepNoParsedDensity`.
 - **Cost.** A request for a freeze's site density parses it.
+
+**Regression tests.**
+
+- `tests/cluster/test_server_memory.py::test_freeze_list_fits_coordinator_memory`

@@ -8,5 +8,11 @@
   handler again for the response, and the request guards refuse every transaction of that run. `freeze create` then returns the
   freeze's own batches, even if another batch has been committed since.
 - **Options.** A higher limit or compression only moves the failure, and 1,024 large outcomes would fill etcd.
-- **Tests.** The three scripts of S1 in `tests/regression`, and `RequestLogTest.EveryCopyGetsAResponseThatIsTooLargeToStore`.
+- **Tests.** The regression tests below, and `RequestLogTest.EveryCopyGetsAResponseThatIsTooLargeToStore`.
 - **Cost.** One added field in `RequestOutcome`. A response still has to fit a frame of 64 MiB, which is about 1.6 million keys.
+
+**Regression tests.**
+
+- `tests/cluster/test_withdrawal_limits.py::test_sample_of_annotated_batch_can_be_withdrawn`
+- `tests/cluster/test_ingest_limits.py::test_annotated_batch_allows_later_ingests`
+- `tests/cluster/test_ingest_limits.py::test_many_batches_allow_freeze_and_withdrawal`

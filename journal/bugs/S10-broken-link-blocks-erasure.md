@@ -9,6 +9,11 @@
 **Fix.** It runs on the stripe's machine with the fewest recent failures. The worker also reports which node it could not write to, and that node's primary moves elsewhere first.
 Otherwise a node that only the leader reaches would fail every worker in turn.
 
-**Tests.** `tests/regression/storage/partitioned_node_blocks_erasure.py`, `RepairScheduler.ErasureChangesItsWorkerAndMovesAChunkThatItCannotRewrite`.
+**Tests.** `test_erasure_beside_partitioned_node`, `RepairScheduler.ErasureChangesItsWorkerAndMovesAChunkThatItCannotRewrite`.
 
 **Cost.** One failed write moves that machine's primaries of the stripes that are erased during its exclusion.
+
+**Regression tests.**
+
+- `tests/fault/test_erasure_progress.py::test_erasure_beside_three_faulty_machines`
+- `tests/fault/test_erasure_progress.py::test_erasure_beside_partitioned_node`

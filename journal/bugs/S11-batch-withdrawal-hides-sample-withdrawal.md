@@ -7,5 +7,9 @@
 - **Fix.** It adds the names' hashes to the withdrawn batch's record, as an event, from the manifest in which it located them.
 - **Options.** Failing would leave the samples of earlier batches withdrawn, and the repeated command would refuse the name as
   unknown.
-- **Test.** The script of S11 in `tests/regression`.
+- **Test.** The regression test below.
 - **Cost.** None.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_before_erasure.py::test_concurrent_batch_withdrawal_records_sample`

@@ -11,6 +11,10 @@ without `--allow-reused-names`.
 record, and stores the hashes in an event. The leader's audit runs it, and so does each ingest before its check. If no live
 node holds the manifest, the names are unknown, and it is tried again later.
 
-**Test.** The regression case S12.
+**Test.** The regression test below.
 
 **Cost.** An ingest parses the events once more if the store has a withdrawn batch without hashes.
+
+**Regression tests.**
+
+- `tests/cluster/test_release_upgrade.py::test_withdrawn_names_are_remembered`

@@ -11,6 +11,10 @@ A tombstone of generation 0 covers no published chunk.
 
 **Options.** Removing an upload when its connection closes would miss a paused writer.
 
-**Tests.** `tests/regression/storage/partial_upload_outlives_erasure.py`, `StorageNodeTest.UnfinishedUploadIsListedAndDeletedByItsTombstone`.
+**Tests.** `test_erasure_covers_partial_upload`, `StorageNodeTest.UnfinishedUploadIsListedAndDeletedByItsTombstone`.
 
 **Cost.** None beyond the directory listing of S8.
+
+**Regression tests.**
+
+- `tests/fault/test_erasure_completeness.py::test_erasure_covers_partial_upload`

@@ -16,7 +16,7 @@ Status: fixed.
   Number=G keys; that was not timed.
 - **Options.** The keys cannot leave the table, because tiles are decoded with its shapes and are replaced at other times.
   Omitting every key that the selected samples lack would need no stored mark, but would change most rows of one sample.
-- **Tests.** `access/format_column_reveals_withdrawn_call.py`, `known/subset_keeps_withdrawn_keys_until_erasure.py`,
+- **Tests.** `test_format_column_omits_withdrawn_keys`, `test_subset_omits_withdrawn_keys`,
   `tests/python/test_pending_erasure.py`.
 - **Cost.** An erasure reads all fields of 2,048 samples, and sparse fields of all samples. It also rewrites the site chunks of
   batches without AC, unless they have only GT. Until the erasure, in 3 alternating runs on a loaded machine, one of 2,000
@@ -25,3 +25,8 @@ Status: fixed.
   down, 23.7 s and 71 MiB. Each output after the fix equaled that after the erasure.
 - **Limit.** A modified client can read the stored keys. They are the table of each record's field widths, which 727122b already listed
   as remaining, and without which the remaining samples' tiles cannot be decoded.
+
+**Regression tests.**
+
+- `tests/cluster/test_queries_before_erasure.py::test_format_column_omits_withdrawn_keys`
+- `tests/cluster/test_queries_before_erasure.py::test_subset_omits_withdrawn_keys`

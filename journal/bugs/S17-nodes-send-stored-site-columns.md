@@ -7,6 +7,10 @@
   pages nor their parity. A task gets AC, AN and AF as a missing value of the stored type, which the recount needs. One that
   asks for a hidden key is refused, because omitting it could change a running scan's rows. A grant from before a further
   withdrawal no longer covers unmasked INFO. A scan switches to tasks whenever its grant demands it.
-- **Tests.** `known/nodes_send_stored_site_columns.py`, and the first two of `tests/cluster/test_withdrawn_site_columns.py`.
+- **Tests.** `test_nodes_hide_stored_site_columns`, and the first two of `tests/cluster/test_withdrawn_site_columns.py`.
 - **Cost,** not measured. Until the values are erased, nodes select the site columns of the batch for every scan, and clients
   do not cache them.
+
+**Regression tests.**
+
+- `tests/cluster/test_withdrawn_allele_counts.py::test_nodes_hide_stored_site_columns`

@@ -10,7 +10,7 @@
   3. A coordinator replaces all three grant keys, and announces them. Running scans and ingests fetch new grants.
 
   `user revoke` waits for all of it through `ConfirmRevocationsRequest`.
-- **Tests.** `known/revoked_host_keeps_etcd_connection.py`; `known/revoked_voter_keeps_member_and_grant_keys.py`, also with
+- **Tests.** `test_revoked_host_loses_etcd_connection`; `test_revoked_voter_loses_member_and_grant_keys`, also with
   `--leader`, which scans and ingests during the revocation; and
   `Replacement.RevokedVoterIsRemovedWithoutAStandbyUnlessOnlyFourAreLeft`.
 - **Cost.** The revocation of a server's key restarts etcd's members. With 7 local machines on a busy host, it took 5.3 s for a
@@ -19,3 +19,8 @@
   and says that the connections are still open.
 - **Options.** `pidfd_getfd` could close the sockets without a restart, but needs the right to trace etcd. Restarting all members at
   once is simpler, but stops the catalog. Neither was built.
+
+**Regression tests.**
+
+- `tests/fault/test_revoked_voters.py::test_revoked_host_loses_etcd_connection`
+- `tests/fault/test_revoked_voters.py::test_revoked_voter_loses_member_and_grant_keys`

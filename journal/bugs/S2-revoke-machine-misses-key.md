@@ -8,7 +8,7 @@
 - **Fix.** Servers keep the keys of earlier lists, so those are revoked too, in etcd as well. The revocation also covers
   the name: servers and clients refuse any server key with it, except one that is listed beside a revoked key, as a
   replacement is.
-- **Tests.** `operations/revoke_machine_after_older_setup_directory.py`,
+- **Tests.** `test_revocation_covers_older_setup_directory`,
   `test_revoked_machine_has_no_unlisted_key_and_accepts_a_replacement`, and
   `RevokedMachineNeedsAKeyThatIsListedBesideARevokedOne`.
 - **Limit.** etcd revokes by serial number, so an `etcd.crt` that was in no list of the serving coordinator still needs
@@ -16,3 +16,7 @@
 - **Cost.** A host accepts a replacement key only once it has the new `listed_keys`.
 - **Options.** Refusing the name's certificates from before the revocation would depend on the clock of set-up, and on
   certificates that are backdated by a week. Not built.
+
+**Regression tests.**
+
+- `tests/fault/test_revoked_hosts.py::test_revocation_covers_older_setup_directory`

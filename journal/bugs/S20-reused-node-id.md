@@ -10,6 +10,11 @@
 
 **Options.** IDs derived from the host's name would prevent the reuse, but not in existing deployments, and would enlarge every stripe record.
 
-**Tests.** `reused_node_id_on_same_machine.py` and `recovery_gives_node_id_to_other_machine.py` in `tests/regression/disks`, `NodeRegistryTest.UnregisteredIdBelongsToTheNodeWithChunks`.
+**Tests.** `test_reused_node_id_disturbs_no_data` and `test_recovery_keeps_node_id_on_its_machine`, `NodeRegistryTest.UnregisteredIdBelongsToTheNodeWithChunks`.
 
 **Cost.** A node cannot change its address and its disk in one restart.
+
+**Regression tests.**
+
+- `tests/fault/test_machine_lists.py::test_recovery_keeps_node_id_on_its_machine`
+- `tests/fault/test_machine_lists.py::test_reused_node_id_disturbs_no_data`

@@ -13,3 +13,8 @@ of GT, DP, AD and PL would then be read twice.
 **Test.** `tests/python/test_dataset_shapes.py`, with one and two batches.
 
 **Cost.** Opening such a dataset reads those fields once.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_privacy.py::test_dimensions_omit_withdrawn_sample`
+- `tests/python/test_dataset_privacy.py::test_widths_omit_withdrawn_calls`

@@ -7,11 +7,16 @@
   failing a read. Before the leader records the deletion of an erased stripe's former chunks, it sends
   `DiscardDecodedChunksRequest` to all nodes of that stripe's primaries, which are its decoders. The deletion of an
   attempt clears the cache too.
-- **Test.** `administration/decoded_tile_outlives_erasure.py`.
+- **Test.** `test_sample_erasure_evicts_decoded_tile`.
 - **A gap of that fix.** It missed a decoder that did not answer within 2 s, or whose own chunk had moved since it decoded.
   The script's `--drain` showed the second case. An erasure is complete only once every node has reported its inventory, so that
   request now carries the revision of the latest withdrawal or rewrite, and a node clears its cache when that changes.
 - **Cost.** One more call to each node of an erased stripe. A degraded read on those nodes decodes again.
 - **Options.** Restarting the decoder would fail unrelated reads on all of a stripe's nodes at once. Not built.
 - **Review.** Another model found that after `withdraw --batch`, a decoder that had lost its own chunks got no deletion
-  (`review/decoded_tile_outlives_batch_erasure.py`). A node now also clears the cache when it learns of a withdrawal.
+  (`test_batch_erasure_evicts_decoded_tile`). A node now also clears the cache when it learns of a withdrawal.
+
+**Regression tests.**
+
+- `tests/fault/test_erasure_completeness.py::test_sample_erasure_evicts_decoded_tile`
+- `tests/fault/test_erasure_completeness.py::test_batch_erasure_evicts_decoded_tile`

@@ -5,6 +5,10 @@
 - **Cause.** The end date was compared with the serving coordinator's clock alone.
 - **Fix.** Every 10 s a coordinator takes the lower median of a majority of the voters' clocks, and advances it by its
   monotonic clock. Access ends by the later of that time and its own, for every request.
-- **Test.** `administration/slow_clock_admits_ended_admin.py`.
+- **Test.** `test_slow_clock_refuses_expired_admin`.
 - **Limit.** A node with a slow clock serves grants from before the end date until they expire.
 - **Cost.** One call from each coordinator to each voter every 10 s.
+
+**Regression tests.**
+
+- `tests/fault/test_clock_faults.py::test_slow_clock_refuses_expired_admin`

@@ -8,6 +8,10 @@
 
 **Fix.** The delay starts only when no erasure or deletion is pending.
 
-**Test.** `withdrawal_series_postpones_erasure.py`.
+**Test.** `test_series_does_not_postpone_erasure`.
 
 **Cost.** A series that lasts longer than the delay rewrites a stripe more than once.
+
+**Regression tests.**
+
+- `tests/cluster/test_withdrawal_load.py::test_series_does_not_postpone_erasure`

@@ -6,5 +6,9 @@
   and so also left the original's chunks hidden if the disk was mounted while the node was stopped.
 - **Fix.** The location file compares the device and inode instead. The node stays down until its mount returns.
 - **Options.** Deleting the hidden identity file after the move would cover only a running node.
-- **Test.** `storage/unmount_of_copied_directory_keeps_cells.py`, also with `--stopped-node`.
+- **Test.** `test_unmounted_copy_keeps_erasure_pending`, also with `--stopped-node`.
 - **Cost.** After moving a directory onto a new disk at the same path, the operator of an unprivileged node must delete its location file once. The error says so.
+
+**Regression tests.**
+
+- `tests/fault/test_unmounted_disks.py::test_unmounted_copy_keeps_erasure_pending`

@@ -25,11 +25,17 @@ Status: fixed.
   its machine's name and address, so hosts share none. A shared name needs a new certificate on every host first, and would lock
   out a host that was down meanwhile. etcd's users do not guard the peer port, and its JSON gateway, which the coordinators call,
   [does not authenticate by certificate](https://github.com/etcd-io/etcd/pull/10366).
-- **Tests.** `procedures/revoked_host_reaches_etcd.py`, also with `--restore` and `--reused-address`. The last now creates an etcd root
+- **Tests.** `test_revoked_host_cannot_reach_etcd`, also with `--restore` and `--reused-address`. The last now creates an etcd root
   like that of 0.1.0, and also requires that all members accept the successor before and after a renewal.
-  It signs the unlisted certificate with `openssl`; the tester used the programs of 0.1.0. `procedures/etcd_refuses_each_kind_of_address.py`
-  covers DNS names and IPv6, and `procedures/new_keys_rejoin_at_revoked_address.py` the end of an exclusion.
+  It signs the unlisted certificate with `openssl`; the tester used the programs of 0.1.0. `test_etcd_refuses_each_kind_of_address`
+  covers DNS names and IPv6, and `test_new_keys_rejoin_at_revoked_address` the end of an exclusion.
 - **Cost.** One call to each server for each revocation of a machine. The members restart in turn once more when a revoked address is reused.
   Under a root of 0.1.0 they do so for each renewal of the successor, which counts as down until then. With 1 or 4 successors among 7 healthy voters, no scan failed
   during a renewal. When 2 or 3 successors were renewed while another voter was being replaced, the 7 voters were back after 17 to 87 s, with a start without a quorum in the
   slowest of those runs; one more run was ended after 90 s. Other clusters lose nothing.
+
+**Regression tests.**
+
+- `tests/fault/test_revoked_hosts.py::test_etcd_refuses_each_kind_of_address`
+- `tests/fault/test_revoked_hosts.py::test_new_keys_rejoin_at_revoked_address`
+- `tests/fault/test_revoked_hosts.py::test_revoked_host_cannot_reach_etcd`

@@ -6,4 +6,8 @@ Status: fixed.
 - **How it showed.** `Source=<a,alice>` stayed after the withdrawal of alice, and `Source=<alice,b>,Number=R` lost its Number.
 - **Cause.** `HeaderLine` ended a value at its first comma, whereas htslib nests angle brackets.
 - **Fix.** `find_value_end` nests them too.
-- **Tests.** `redaction/redacted_definition_loses_number.py`, seen to fail without the fix.
+- **Tests.** `test_redacted_definition_keeps_number`, seen to fail without the fix.
+
+**Regression tests.**
+
+- `tests/cluster/test_header_redaction.py::test_redacted_definition_keeps_number`

@@ -14,7 +14,7 @@ Status: fixed.
   so they last no longer than the server lease.
 - **Outside the promises.**
   - If 3 other machines all miss the revocation and reach no voter, they and the revoked host are 4 machines that are lost or cut off, and the promises allow 3.
-    `access/revoked_hosts_fence_prevents_recovery.py` shows it. Those nodes get exactly the messages of a legitimate recovery by the last 4 machines, so they
+    `test_recovery_overcomes_revoked_fence` shows it. Those nodes get exactly the messages of a legitimate recovery by the last 4 machines, so they
     cannot refuse one without the other. The fence deletes and reveals nothing, and a recovery overcomes it.
   - Nodes that were configured by hand to share 2 or 3 certificates need a majority of the voters' coordinators running for a recovery. That majority exists
     with up to 3 machines down, and `cluster configure` and `cluster up` give each machine its own certificate. This case was not run.
@@ -27,7 +27,12 @@ Status: fixed.
   | Ignore a fence that fewer than 4 machines have | A replaced catalog would serve again once 3 of 4 fenced machines have old disks |
   | The node undoes the fence when it learns of the revocation | Fences must only increase, and the catalog can see this one first |
 
-- **Tests.** `access/revoked_hosts_fence_stops_catalog.py`, `access/revoked_host_reuses_endorsements.py`, `ServerSignatureTest`, and for availability
-  `test_four_machines_recover_whose_nodes_have_reached_no_majority`. `access/revoked_hosts_fence_prevents_recovery.py` needs an accepted false fence,
+- **Tests.** `test_isolated_node_refuses_revoked_fence`, `test_earlier_endorsements_are_refused`, `ServerSignatureTest`, and for availability
+  `test_four_machines_recover_whose_nodes_have_reached_no_majority`. `test_recovery_overcomes_revoked_fence` needs an accepted false fence,
   so it now uses the case of 3 other machines. It also tries the endorsements of 3 machines, of another caller and for another node.
 - **Cost.** Two more calls to each node per claim.
+
+**Regression tests.**
+
+- `tests/fault/test_missed_revocations.py::test_earlier_endorsements_are_refused`
+- `tests/fault/test_missed_revocations.py::test_isolated_node_refuses_revoked_fence`

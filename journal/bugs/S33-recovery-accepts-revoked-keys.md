@@ -12,5 +12,10 @@ Status: fixed.
 - **Limit.** A revoked host that no reachable voter knows to be revoked can report false revocations through its node, as it could
   through its coordinator. Block its address, as the procedure for a lost host says.
 - **Rejected.** Checking the caller against the recovered events comes too late: the former epoch is fenced by then.
-- **Tests.** `procedures/revoked_admin_recovers_catalog.py` (empty disks) and `procedures/revoked_host_joins_recovered_catalog.py` (old disks).
+- **Tests.** `test_revoked_admin_cannot_recover_catalog` (empty disks) and `test_revoked_host_stays_out_of_recovered_catalog` (old disks).
 - **Cost.** One more call to each node for each step of a recovery, which waits up to 1 s for a silent node.
+
+**Regression tests.**
+
+- `tests/fault/test_revoked_hosts.py::test_revoked_admin_cannot_recover_catalog`
+- `tests/fault/test_revoked_hosts.py::test_revoked_host_stays_out_of_recovered_catalog`

@@ -9,5 +9,9 @@ Status: fixed.
   revoked keys, which the members know and the catalog does not.
 - **Fix.** A report also lists a hash of each revoked server key that its sender knows. It must include each one of the catalog.
 - **Rejected.** Comparing the numbers of keys: any revoked key that only a member knows would hide a missed one again.
-- **Test.** `record/renewal_hides_missed_revocation.py`.
+- **Test.** `test_renewal_hides_no_missed_revocation`.
 - **Cost.** 8 bytes in a report for each revoked server key.
+
+**Regression tests.**
+
+- `tests/fault/test_missed_revocations.py::test_renewal_hides_no_missed_revocation`

@@ -18,6 +18,10 @@ Status: open.
   - Dividing the stripe into narrower ones keeps the redundancy. But the manifest fixes the number of a batch's stripes, and recovery
     restores only those, so this needs a new stored format.
 - **Avoid it** by adding a machine for each one that you retire.
-- **Tests.** `finals/erasure_without_spare_machine.py`, also with `--one-down`, is expected to fail.
+- **Tests.** `test_erasure_without_spare_machine`, also with `--one-down`, is expected to fail.
   `test_status_names_the_machines_that_an_erasure_lacks` covers the report.
 - **Cost.** While an erasure is pending on fewer than 20 usable machines, `status` parses the records of its stripes that lack a chunk.
+
+**Regression tests.**
+
+- `tests/fault/test_erasure_progress.py::test_erasure_without_spare_machine`

@@ -7,6 +7,10 @@
   credentials.
 - **Fix.** Only servers may call it. Of the other methods that users may call, only `RelayCallRequest` has an address,
   which is checked against the node list.
-- **Tests.** `access/verify_stripe_needs_no_grant.py`, and `OnlyServersDeleteBuildOrWriteRecords`. The verification in
+- **Tests.** `test_verify_stripe_needs_grant`, and `OnlyServersDeleteBuildOrWriteRecords`. The verification in
   chunk_recovery_test.cc now has the server role and the same assertions.
 - **Cost.** None.
+
+**Regression tests.**
+
+- `tests/cluster/test_node_authorization.py::test_verify_stripe_needs_grant`

@@ -7,4 +7,8 @@ Status: fixed.
   private key, and revoking either revoked both.
 - **Cause.** The command reuses a key so that it can be repeated after a timeout, and the coordinator did not check for another holder.
 - **Fix.** The coordinator refuses a key that is already listed.
-- **Test.** `finals/added_user_shares_former_key.py`.
+- **Test.** `test_added_user_gets_new_key`.
+
+**Regression tests.**
+
+- `tests/cluster/test_certificate_renewal.py::test_added_user_gets_new_key`

@@ -8,5 +8,9 @@ Status: fixed.
 - **Cause.** The nodes' reports had only revocations.
 - **Fix.** Each node also says whether the caller's end date has passed, and the recovery is refused if most of those that answer do.
 - **Rejected.** One such report is not enough, because an end date can be moved, and a node can have an old disk or a wrong clock.
-- **Test.** `finals/ended_admin_recovers_catalog.py`.
+- **Test.** `test_expired_admin_cannot_recover_catalog`.
 - **Cost.** One field in a request and one in its response.
+
+**Regression tests.**
+
+- `tests/fault/test_revoked_hosts.py::test_expired_admin_cannot_recover_catalog`

@@ -31,9 +31,9 @@ Status: open. It is fixed but for the three cases under "What remains".
 
 - **Workaround.** Run `wait` after a withdrawal. For a long block, export the remaining samples, withdraw the batch and ingest
   them again. Readers then get no former manifest; the nodes' commit records keep it.
-- **Tests.** `access/manifest_keeps_withdrawn_length.py` and `access/commit_records_keep_withdrawn_length.py`, also with `--parts`,
+- **Tests.** `test_manifest_loses_withdrawn_length` and `test_commit_records_lose_withdrawn_length`, also with `--parts`,
   fail without the fix. `PlanningTest.ExactStoredBlockEndIsRoundedInPlansAndManifestParts` covers an earlier manifest. The second
-  script with `--long-block` or `--earlier-store`, and `known/nodes_send_withdrawn_length_until_erasure.py`, are expected to fail.
+  script with `--long-block` or `--earlier-store`, and `test_nodes_hide_withdrawn_length_before_erasure`, are expected to fail.
   In one comparison, 4 queries of each of 111 regions, with blocks of up to 3,000,000 bases, gave the same output with and without
   the fix: before a withdrawal, before its erasure and after it.
 - **Cost.** In such a batch, with or without a withdrawal, a region also plans, is granted and searches the site groups that end up
@@ -44,3 +44,9 @@ Status: open. It is fixed but for the three cases under "What remains".
   |---|---|---|
   | 120,000 bases | 37, 38 and 42 ms | 37, 40 and 43 ms |
   | 6,000,000 bases | 38, 33 and 33 ms | 35, 40 and 41 ms |
+
+**Regression tests.**
+
+- `tests/cluster/test_withdrawn_lengths.py::test_commit_records_lose_withdrawn_length`
+- `tests/cluster/test_withdrawn_lengths.py::test_manifest_loses_withdrawn_length`
+- `tests/cluster/test_withdrawn_lengths.py::test_nodes_hide_withdrawn_length_before_erasure`

@@ -8,5 +8,9 @@ Status: fixed.
 - **Cause.** The commit listed as abandoned only the indexes that its catalog had issued. A higher one was neither deleted nor unlisted.
 - **Fix.** Every stripe past the end of a committed batch's manifest is abandoned too, and is deleted on the same evidence.
 - **Rejected.** Ending the record's last range at the greatest index would not cover the batches that are committed already.
-- **Test.** `finals/stripe_past_allocation_outlives_erasure.py`.
+- **Test.** `test_erasure_covers_stripe_past_allocation`.
 - **Cost.** One binary search per batch for each changed inventory, and for every node after a commit.
+
+**Regression tests.**
+
+- `tests/fault/test_erasure_completeness.py::test_erasure_covers_stripe_past_allocation`

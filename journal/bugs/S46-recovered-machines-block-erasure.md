@@ -10,5 +10,9 @@ Status: fixed.
 - **Fix.** The unwritable state has its own end time, which only a failed write to that machine extends.
 - **Rejected.** Using an unwritable machine when no other target exists: its own primaries are moved away for the same reason, so
   chunks could move back and forth.
-- **Test.** `finals/recovered_machines_block_erasure.py`, and `MachineExclusions.WorkerFailureDoesNotExtendTheUnwritableState`.
+- **Test.** `test_erasure_beside_recovered_machines`, and `MachineExclusions.WorkerFailureDoesNotExtendTheUnwritableState`.
 - **Cost.** None. The second erasure still waits for the first fault's exclusions, at most 160 s.
+
+**Regression tests.**
+
+- `tests/fault/test_erasure_progress.py::test_erasure_beside_recovered_machines`

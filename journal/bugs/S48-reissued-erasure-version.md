@@ -12,5 +12,9 @@ Status: fixed.
   recovery can record the first erasure's chunk, which has the second sample's cells.
 - **Fix.** The recovered generation is also at least the epoch number times 2^20. The earlier chunk then has another version, and is deleted as replaced.
 - **Options.** A random offset could fall below a tombstone of the lost catalog, whose node would then refuse the chunk.
-- **Test.** `followups/second_recovery_reissues_erasure_version.py`, and `LaterEpochIssuesHigherGenerationsFromTheSameCopies`.
+- **Test.** `test_erasure_version_is_unique_after_second_recovery`, and `LaterEpochIssuesHigherGenerationsFromTheSameCopies`.
 - **Cost.** None; no format changes. Versions have 32 bits, so epochs whose numbers differ by 4,096 share them.
+
+**Regression tests.**
+
+- `tests/fault/test_reissued_identifiers.py::test_erasure_version_is_unique_after_second_recovery`

@@ -10,5 +10,9 @@ Status: fixed.
 - **Fix.** A title's cells at the rows' separator are looked up too, and its first cell at each other separator.
   [S53](S53-plink-rows-before-header.md) completes that.
 - **Rejected.** Looking up every word would refuse the title "Samples of week 7" in a store with numeric names.
-- **Test.** `finals/rows_before_header_are_dropped.py`, also with `--plink` and `--one-column`.
+- **Test.** `test_rows_before_header_are_not_dropped`, also with `--plink` and `--one-column`.
 - **Cost.** A title whose first word is a stored sample's name is refused.
+
+**Regression tests.**
+
+- `tests/cluster/test_sample_lists.py::test_rows_before_header_are_not_dropped`

@@ -6,7 +6,7 @@
 - **Fix.** `estimate_parsed_size` walks the serialized request with its descriptor. It includes unknown fields, and the
   grants and derivations that handlers parse later. Users' requests over 2 MiB share 512 MiB on each server until they
   are answered, also when they are relayed.
-- **Tests.** `access/oversized_request_ends_server.py`, `test_request_is_refused_by_its_parsed_size`, and
+- **Tests.** `test_oversized_request_is_refused`, `test_request_is_refused_by_its_parsed_size`, and
   `ParsedSize.*`, which compares the estimate with protobuf's own measure.
 - **What handlers derive,** fixed later. A repeated gene name or stripe index multiplied the response; the first now counts
   once and the second is refused. The audit's JSON of large requests shares 512 MiB, and one above that runs alone
@@ -18,3 +18,7 @@
   field. Neither was built.
 - **A bug in the first version.** A map entry has no generated prototype, so a large `FinishPartRequest` crashed each
   coordinator. The model that fixed H32 found and fixed that. `ParsedSize.IncludesMapEntries` covers it.
+
+**Regression tests.**
+
+- `tests/cluster/test_server_memory.py::test_oversized_request_is_refused`

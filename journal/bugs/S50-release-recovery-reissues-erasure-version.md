@@ -9,5 +9,9 @@ Status: fixed.
 - **Fix.** A recovery considers each distinct record of a version, and locates a chunk only if its trailer has that record's digest for the slot.
   The recovered generation is a multiple of 2^20, plus 4,096 times the epoch number modulo 128.
 - **Options.** Adding 2^20 times the epoch number was rejected by reading: epochs 1 and 2 together reach the generation of an epoch 3 that saw neither.
-- **Test.** `finals/release_recovery_reissues_erasure_version.py`, `EpochsDifferWhenGenerationsAreAheadOfThem` and `ContentsOfOneVersionAreNotMixed`.
+- **Test.** `test_erasure_version_is_unique_after_release_recovery`, `EpochsDifferWhenGenerationsAreAheadOfThem` and `ContentsOfOneVersionAreNotMixed`.
 - **Cost.** None outside a recovery. A restored copy of etcd can still issue a version twice within one epoch. The digests then tell the contents apart.
+
+**Regression tests.**
+
+- `tests/fault/test_reissued_identifiers.py::test_erasure_version_is_unique_after_release_recovery`

@@ -9,5 +9,9 @@ Status: fixed.
   Without samples it ran no scan, and so redacted nothing.
 - **Fix.** The node then loads the manifest itself. Each span becomes that of REF, END and SVLEN, and each omissible key is marked.
 - **Rejected.** Sending the schema in the erasure request changes the protocol for one rare case.
-- **Test.** `finals/erasure_of_all_samples_keeps_lengths.py`.
+- **Test.** `test_erasure_of_all_samples_removes_lengths`.
 - **Cost.** Two calls to a coordinator per site chunk of a batch without samples.
+
+**Regression tests.**
+
+- `tests/cluster/test_withdrawn_lengths.py::test_erasure_of_all_samples_removes_lengths`

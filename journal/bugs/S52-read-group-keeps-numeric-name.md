@@ -6,5 +6,9 @@ Status: fixed.
 - **Symptom.** After `withdraw 4711`, a read group in another batch's header still named the sample.
 - **Cause.** A short number counts as a name only in a context that denotes a sample, and a colon did not link a key with its value.
 - **Fix.** It does, and any value of `SM:` counts.
-- **Test.** `finals/read_group_keeps_numeric_name.py`.
+- **Test.** `test_read_group_loses_numeric_name`.
 - **Cost.** A line such as `normal: 17`, where 17 is a count, is hidden once a sample 17 is withdrawn.
+
+**Regression tests.**
+
+- `tests/cluster/test_header_redaction.py::test_read_group_loses_numeric_name`

@@ -7,5 +7,9 @@ Status: fixed.
 - **Cause.** At another separator only the first cell was looked up, and a wide header used up the 256 lookups.
 - **Fix.** At every separator, a title's first cell and that of the sample column are looked up, whatever their number. Its other words no longer are,
   except the second ([S55](S55-plink-rows-before-iid-header.md)).
-- **Test.** `finals/plink_rows_before_tab_header_are_dropped.py`, also with `--wide`.
+- **Test.** `test_plink_rows_before_tab_header_are_not_dropped`, also with `--wide`.
 - **Cost.** A title that has a stored sample's name in one of those two positions is refused.
+
+**Regression tests.**
+
+- `tests/cluster/test_sample_lists.py::test_plink_rows_before_tab_header_are_not_dropped`

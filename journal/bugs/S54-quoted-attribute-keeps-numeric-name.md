@@ -7,5 +7,9 @@ Status: fixed.
 - **Cause.** Only one character could link a key with its value, and single quotes and parentheses ended no value.
 - **Fix.** Any run of spaces, quotes, colons and equal signs links them, and those characters end a value. A count "per sample" is no name.
 - **Review.** The first version no longer hid `4711(1).bam`, which is corrected. [S57](S57-json-list-keeps-numeric-name.md) remains.
-- **Test.** `finals/quoted_attribute_keeps_numeric_name.py`.
+- **Test.** `test_quoted_attribute_loses_numeric_name`.
 - **Cost.** As for S52.
+
+**Regression tests.**
+
+- `tests/cluster/test_header_redaction.py::test_quoted_attribute_loses_numeric_name`

@@ -7,6 +7,10 @@ Status: fixed.
 - **Cause.** The opening skipped a block whose records were all filtered, and block boundaries depend on timing. Its first scan could miss the long vector,
   so the second did not read that field's cells, and took its stored width.
 - **Fix.** Each scan measures the records of all blocks.
-- **Test.** `finals/split_dataset_reveals_filtered_width.py`.
+- **Test.** `test_split_dataset_omits_filtered_width`.
 - **Cost.** A remaining sample's long vector in a filtered record now always widens the dataset, as it did in some openings.
   In the review, a rejected record of 60 alleles widened PL from 3 to 1,830 values, also under `non_reference`. All 420 datasets equaled `read()`.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_privacy.py::test_split_dataset_omits_filtered_width`

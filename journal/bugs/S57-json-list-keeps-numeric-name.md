@@ -13,3 +13,7 @@ Status: fixed.
 - **Test.** `test_number_is_hidden_wherever_it_is_a_token`, and the former expected failure. Three tests that expected such numbers to stay
   no longer do.
 - **A second model** withdrew samples `1` and `2` from a store of the release. JSON lists were hidden, and `##fileformat`, `Number=1` and the BCF stayed valid.
+
+**Regression tests.**
+
+- `tests/cluster/test_header_redaction.py::test_quoted_attribute_loses_numeric_name`

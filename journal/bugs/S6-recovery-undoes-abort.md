@@ -17,7 +17,7 @@ lists as unknown.
 **Options.** Repeating the check of withdrawn names at the commit needs the reservation's `--allow-reused-names`, which
 stored plans lack, and would leave the cells on disk while the erasure counts as complete.
 
-**Tests.** The regression case S6; `test_expired_parts_stay_aborted`;
+**Tests.** The regression test below; `test_expired_parts_stay_aborted`;
 `test_data_that_returns_after_an_incomplete_recovery_changes_nothing_later`.
 
 **Cost.** `--abort` of finished parts needs 4 writable machines to exit with 0.
@@ -25,3 +25,7 @@ stored plans lack, and would leave the cells on disk while the erasure counts as
 **Review.** A model that reviewed the fix found that parts of another history were compared only with kept batches of a greater
 sequence, although the sequences of two histories say nothing about their order. They are now compared with every committed
 batch. Test: `HistoryMergeTest.MergedPartsConflictWithAKeptBatchOfAnySequence`.
+
+**Regression tests.**
+
+- `tests/fault/test_reissued_identifiers.py::test_aborted_part_is_not_restored`

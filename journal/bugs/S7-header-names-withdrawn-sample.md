@@ -13,7 +13,7 @@ ID stays, since records refer to it. The names of a batch that was withdrawn who
 
 **Test.** `tests/cluster/test_withdrawn_header_lines.py`.
 
-**Regressions of the first fix,** found by the model that tested headers, and fixed (`tests/regression/headers`):
+**Regressions of the first fix,** found by the model that tested headers, and fixed:
 
 - Each withdrawal hashed the substrings of all headers under the index's mutex, and lookups took up to 52 s. An index now
   evaluates only the lines that contain a name whose state changed since the previous index.
@@ -22,7 +22,7 @@ ID stays, since records refer to it. The names of a batch that was withdrawn who
 - The digest of a shard omitted the hidden lines.
 
 **Remainders, fixed later.** Only a definition's Description was searched, so `Source="NA1.bam"` stayed
-(`known/definition_source_names_withdrawn_sample.py`). All attributes but ID, Number, Type and length are now searched and removed.
+(`test_source_attribute_loses_name`). All attributes but ID, Number, Type and length are now searched and removed.
 A short number in another batch now counts as the name in `17.bam`, after `-s`, and in the contexts of [S42](S42-numeric-name-in-other-header.md).
 
 **Limits,** where a search cannot tell a name from other text. Elsewhere in another batch, a number of up to 6 digits stays.
@@ -33,3 +33,11 @@ batch is withdrawn whole, its name is found only if it has at most 128 bytes and
 **Cost.** A coordinator searches all headers in full for its first index, and after a withdrawal of more than 16 samples. With
 500,000 `##SAMPLE` lines, the slowest lookup of one run took 2.1 s. It took 5.4 s before that search was limited to possible sizes.
 The script that measured this is not kept, because it was a timed test.
+
+**Regression tests.**
+
+- `tests/cluster/test_header_redaction.py::test_header_omits_withdrawn_name`
+- `tests/cluster/test_header_redaction.py::test_reused_name_keeps_later_pedigree`
+- `tests/cluster/test_header_redaction.py::test_unrelated_lines_remain`
+- `tests/cluster/test_header_redaction.py::test_source_attribute_loses_name`
+- `tests/cluster/test_freeze_stability.py::test_shard_digest_covers_hidden_header_lines`

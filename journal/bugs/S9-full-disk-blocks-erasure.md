@@ -10,10 +10,17 @@
 
 **Options.** Choosing targets within the erasure would save one copy, but needs a second placement path.
 
-**Test.** `tests/regression/storage/full_disk_blocks_erasure.py`.
+**Test.** `test_erasure_beside_full_disk`.
 
 **Cost.** One move for each such primary of an affected batch.
 
-**A read-only disk** refuses its deletions, so `wait` and `admin drain` never returned (`storage/failed_disk_blocks_wait_and_drain.py --read-only`). Its node now reports that until a probe file can be deleted again.
+**A read-only disk** refuses its deletions, so `wait` and `admin drain` never returned (`test_wait_and_drain_end_beside_failed_disk[read-only]`). Its node now reports that until a probe file can be deleted again.
 Meanwhile its chunks count, and no deletion there is due or tried. `wait` succeeds if only surplus copies remain. It exits with 1 and names the machine if withdrawn cells do, and so does the drain of a machine that keeps any chunk.
-Counting the node as down would have discarded readable copies, and let a drain succeed with chunks on a running machine. Test: `storage/read_only_disk_blocks_wait_and_drain.py`, on a real read-only mount.
+Counting the node as down would have discarded readable copies, and let a drain succeed with chunks on a running machine. Test: `test_wait_and_drain_end_beside_read_only_disk`, on a real read-only mount.
+
+**Regression tests.**
+
+- `tests/fault/test_erasure_progress.py::test_erasure_beside_three_faulty_machines`
+- `tests/fault/test_erasure_progress.py::test_erasure_beside_full_disk`
+- `tests/fault/test_failed_disks.py::test_wait_and_drain_end_beside_failed_disk`
+- `tests/fault/test_failed_disks.py::test_wait_and_drain_end_beside_read_only_disk`

@@ -6,5 +6,5 @@ Status: fixed.
 - **Symptom.** `test_overloaded_coordinators_fail_no_scan` passed on code whose overload benchmark failed scans.
 - **Cause.** Its 720 sessions for 2 s never delayed a majority of the voters by 250 ms.
 - **Fix.** That test is unchanged. `test_scan_finishes_although_every_quorum_is_late` and
-  `stress/overloaded_nodes_fail_scans.py --servers=coordinator` produce the delay, and fail without
+  `test_overloaded_servers_fail_no_scan[servers=coordinator]` produce the delay, and fail without
   [H30's fix](H30-starved-coordinators-fail-scans.md).

@@ -22,7 +22,7 @@ The attempts ran at a load average of 70 to 500 on 32 cores. A pytest plugin sto
 ## The count
 
 A count rightly decodes a tile itself when its nodes do not answer for seconds, and the test then fails. A version that repeated the count
-after a fallback was less strict, and was withdrawn. `interfaces/count_test_fails_while_nodes_stall.py` shows the failure, and is expected to fail.
+after a fallback was less strict, and was withdrawn. `test_counts_equal_bcftools_while_nodes_stall` shows the failure, and is expected to fail.
 
 ## The totals
 
@@ -36,3 +36,7 @@ Two earlier fixes failed, and were removed:
 |---|---|
 | After the timeout, read the stripe's record linearizably, for up to 5 s, and count the transfers if it equals the written one | 0 of 2 chunks counted, in 3 runs |
 | Repeat the write, and compare the record after a conflict | 0 or 1 of 2 counted, in 3 runs |
+
+**Regression tests.**
+
+- `tests/cluster/test_stalled_counts.py::test_counts_equal_bcftools_while_nodes_stall`

@@ -45,3 +45,8 @@ generated batches of 1,000 samples and 40,000 sites, with equal output.
 **A find in the fix.** The model that reviewed it ran a `view` across two catalog recoveries with a withdrawal between them, and
 got missing cells with exit code 0. Both recoveries gave the batch's record the same revision, so the guard skipped its check.
 The responses now have a digest of the withdrawals in place of the revision (`PlanningTest.WithdrawalDigestDiffersAtEqualRevisions`).
+
+**Regression tests.**
+
+- `tests/cluster/test_queries_during_withdrawal.py::test_query_returns_whole_batch_or_none`
+- `tests/cluster/test_queries_during_withdrawal.py::test_withdrawal_of_all_batches_fails_query`

@@ -9,8 +9,12 @@ them for absent.
 also consult the batch's structural starts. One END block over the whole allele still gives calls, and a gap within the
 limit still gives missing cells.
 
-**Tests.** The script in `tests/regression`; `test_long_allele_beside_blocks` in
+**Tests.** The regression test below; `test_long_allele_beside_blocks` in
 `tests/cluster/test_allele_frequency.py`.
 
 **Cost.** With FORMAT/LEN and several samples, the site columns give only the longest block, so AF is undefined even if
 every block covers the allele. It is also undefined beside a gVCF batch of 0.1.0, which has no structural starts.
+
+**Regression tests.**
+
+- `tests/cluster/test_assumed_cells.py::test_long_allele_frequency_beside_blocks`

@@ -13,7 +13,7 @@ code for its own contigs and samples. They reach clients in a field of their own
 `./.` in 90% of its records still assumed `0/0`. The second probed each contig's leading records in every query, and missed a
 sample whose haploid calls follow them.
 
-**Tests.** Four scripts in `tests/regression/answers`; `test_no_calls_have_no_ploidy` in `tests/cluster/test_allele_frequency.py`;
+**Tests.** Four scripts; `test_no_calls_have_no_ploidy` in `tests/cluster/test_allele_frequency.py`;
 `tests/cluster/test_stored_profiles.py`, which compares the answers with and without the stored result, and checks its redaction.
 
 **Cost.** Ingest keeps 4 bytes per sample for each contig with a no-call, and such records leave the tracker's fast
@@ -34,3 +34,10 @@ earlier batches took 73, 98 and 51 ms at 6c3eb6f, and 172, 120 and 102 ms at 666
 **Measured, the stored result.** On a busy machine, with two batches of 727122b of 2,000 samples and 30,000 sites each, a `count` of 2 kb
 took 338 to 516 ms without the result (9 runs), and 37 to 85 ms with it (6 runs), in alternating groups of 3 and with equal output.
 The leader stored it within 1.7 s, and again after a restart and after a recovery.
+
+**Regression tests.**
+
+- `tests/cluster/test_assumed_cells.py::test_no_calls_keep_autosomal_ploidy`
+- `tests/cluster/test_format_2_batches.py::test_unknown_ploidy_is_not_assumed`
+- `tests/cluster/test_format_2_batches.py::test_no_calls_do_not_decide_ploidy`
+- `tests/python/test_dataset_equals_read.py::test_stored_triploid_fits_dataset`

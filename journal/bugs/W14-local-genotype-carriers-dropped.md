@@ -9,7 +9,7 @@ unreadable LGT became a missing call.
 operator and the count table) skip such batches. An unreadable LGT fails the query with the batch's name. Only the
 recount after a withdrawal takes it as missing, so that no stored value blocks an erasure.
 
-**Tests.** The script in `tests/regression`; `tests/cluster/test_call_fields.py`.
+**Tests.** The regression tests below; `tests/cluster/test_call_fields.py`.
 
 **Cost.** A batch that defines both fields loses the packed GT paths.
 
@@ -21,10 +21,15 @@ derived from an LGT whose LAA was not read. Calls are now derived only if the ou
 (`test_lgt_without_its_local_alleles_is_returned_across_batches`).
 
 **Review of `--layout position`.** The fix refused a batch with `--position-fields GT` whose header defines LGT, even if no record
-needs it (`tests/regression/answers/unused_local_genotype_refuses_position_layout.py`). Such a query now first reads the FORMAT keys of
+needs it (`test_unused_local_genotype_allows_position_layout`). Such a query now first reads the FORMAT keys of
 its sites, and is refused only if one has LGT without GT (`test_position_layout_needs_lgt_only_for_records_without_gt`). That costs a
 second read of the sites. Falling back to the other layout would hide an absent copy.
 
 **After a withdrawal.** A plain `view` of a batch with an unreadable LGT worked until a sample was withdrawn, and then failed, because
 it recomputed AC. A view of all remaining samples now counts as the recount does, so it equals `view -G`
 (`test_unreadable_local_genotype_blocks_no_erasure`). `count`, `calls`, `--non-reference` and other subsets still fail.
+
+**Regression tests.**
+
+- `tests/cluster/test_field_selection.py::test_local_genotype_carriers_are_counted`
+- `tests/cluster/test_field_selection.py::test_unused_local_genotype_allows_position_layout`

@@ -9,7 +9,12 @@ model that tested `operations` found the same after an upgrade.
 nor `.` fails the query with the batch's name. A tile task that two sources refuse as unsupported ends the query with
 that error, not with "no readable source". MIN_DP is reserved as an Integer.
 
-**Tests.** The script in `tests/regression`; `tests/cluster/test_call_fields.py`;
+**Tests.** The regression tests below; `tests/cluster/test_call_fields.py`;
 `tests/cluster/test_stored_profiles.py`.
 
 **Cost.** Masks parse a String field twice per cell. Numeric fields take the same path as before.
+
+**Regression tests.**
+
+- `tests/cluster/test_input_values.py::test_mask_applies_to_undeclared_key`
+- `tests/cluster/test_release_upgrade.py::test_mask_applies_to_undeclared_depth`

@@ -6,8 +6,12 @@
 
 **Fix.** That scan flags every empty value, and `rewrite_line` writes `.` for an empty Float before htslib sees it.
 
-**Tests.** `tests/regression/ingest/empty_float_stored_as_zero.py`; `EmptyNumbersAreMissing`.
+**Tests.** `test_empty_float_is_missing`; `EmptyNumbersAreMissing`.
 `UnusualValuesAreFoundAtEveryOffset` listed `1,,2` and the empty cell as ordinary, which was the bug, and now lists
 them as unusual.
 
 **Cost.** A line with an empty value is copied and checked value by value, as lines with an exponent are.
+
+**Regression tests.**
+
+- `tests/cluster/test_input_values.py::test_empty_float_is_missing`

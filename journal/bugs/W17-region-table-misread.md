@@ -12,7 +12,7 @@ thousands. The headers of NumPy with commas and of `bcftools query -H` are read,
 its rows. A comment such as `# chrom pos depth` may be a sentence, so each row is read both ways, and refused if the
 results differ.
 
-**Tests.** `tests/regression/ingest/region_table_misread.py`; `RegionRowsWithTwoReadingsAreRefused` and
+**Tests.** `test_region_table_is_exact_or_refused`; `RegionRowsWithTwoReadingsAreRefused` and
 `EachHeaderOfARegionTableApplies`. L3 has the check of ordinary tables.
 
 **Options.** Taking every such comment as a header would read `1 100 200` under `# chromosome position list` as one
@@ -21,3 +21,7 @@ position.
 **What failed.** The first fix took `#chr position ranges of the second panel` between two rows as a header, as a
 model that tested it found. A comment with spaces is now a header only before the rows, and if it has no more words
 than they have cells.
+
+**Regression tests.**
+
+- `tests/cluster/test_table_forms.py::test_region_table_is_exact_or_refused`

@@ -7,4 +7,8 @@
 **Fix.** A third non-empty cell is refused, and so are a spreadsheet error as a group, and a short row that could
 have shifted the group. Joining the cells instead would misread PLINK's `FID IID CLUSTER`.
 
-**Tests.** `tests/regression/ingest/groups_table_drops_cells.py`; `NoPartOfAGroupIsDropped`.
+**Tests.** `test_groups_table_keeps_all_cells`; `NoPartOfAGroupIsDropped`.
+
+**Regression tests.**
+
+- `tests/cluster/test_table_forms.py::test_groups_table_keeps_all_cells`

@@ -8,5 +8,9 @@ compared.
 **Fix.** Both are renamed, after the whole file is read. A chromosome's own feature also gives its length, for files
 without comments. The comparison uses the store's rule for contig spellings, so it includes MT.
 
-**Tests.** `tests/regression/ingest/refseq_annotation_of_other_assembly.py`;
+**Tests.** `test_refseq_annotation_of_other_assembly_is_refused`;
 `RefSeqLengthsHaveTheNamesOfTheirChromosomes`.
+
+**Regression tests.**
+
+- `tests/cluster/test_table_forms.py::test_refseq_annotation_of_other_assembly_is_refused`

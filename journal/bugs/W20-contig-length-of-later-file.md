@@ -9,5 +9,9 @@ were missing.
 counted its ploidies without the length of chrX. Its zones are cut at the borders of all known assemblies, so the
 commit adds them up by the zones of the final length.
 
-**Tests.** `tests/regression/ingest/contig_length_of_later_file_ignored.py`; `ContigTakesItsLengthFromAnyFile`;
+**Tests.** `test_contig_length_of_later_file_is_checked`; `ContigTakesItsLengthFromAnyFile`;
 `test_ploidy_follows_a_length_that_only_a_later_part_gives`.
+
+**Regression tests.**
+
+- `tests/cluster/test_input_files.py::test_contig_length_of_later_file_is_checked`

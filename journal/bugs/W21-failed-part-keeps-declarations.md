@@ -12,7 +12,7 @@ finished part and so survives a recovery. A part is compared only with listed li
 declarations from the finished parts' own headers. A contig or FORMAT key that only a failed writer declared keeps
 its index in the manifest, without a name.
 
-**Tests.** `tests/regression/ingest/failed_part_keeps_its_declarations.py`;
+**Tests.** `test_failed_part_leaves_no_declarations`;
 `test_failed_part_leaves_no_declaration`, with a fenced and a killed writer, and a part that allocates after it;
 `test_ingests_of_an_earlier_version_are_repeated_and_finished`.
 
@@ -25,3 +25,7 @@ for each writer would take up to 1,000 times its size in etcd.
 
 **What failed.** The first fix looked up the shared index of an unsorted contig in the part's own header, which
 could crash. A model that tested it found that (`test_unsorted_part_is_named_by_its_own_contig`).
+
+**Regression tests.**
+
+- `tests/cluster/test_input_files.py::test_failed_part_leaves_no_declarations`

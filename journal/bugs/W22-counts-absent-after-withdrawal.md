@@ -25,3 +25,7 @@ were consecutive, and the output bytes were equal.
 the values that bcftools computes for the remaining samples.
 
 The model that reviewed the fix found the keys absent where the header defines GT and the records have LGT. The recount now takes either.
+
+**Regression tests.**
+
+- `tests/cluster/test_withdrawn_allele_counts.py::test_all_queries_keep_allele_counts`

@@ -10,3 +10,7 @@
 AF cannot hold a frequency, so it becomes missing; a `view` with GT still computes it.
 
 **Test.** `tests/cluster/test_withdrawn_counts.py`, with Float, String and Integer keys. **Cost.** None measured.
+
+**Regression tests.**
+
+- `tests/cluster/test_withdrawn_allele_counts.py::test_erasure_keeps_counts_of_other_type`

@@ -8,7 +8,7 @@ AF.
 **Fix.** `may_be_same_event` also pairs a symbolic allele with one of at least 50 bases, or of half its length, and two
 alleles in bases if one has a REF of over 200. Ingest records alleles of 50 bases among the structural starts.
 
-**Tests.** The script in `tests/regression`; `test_carrier_of_a_deletion_in_bases_is_not_reference` in
+**Tests.** The regression test below; `test_carrier_of_a_deletion_in_bases_is_not_reference` in
 `tests/cluster/test_structural_alleles.py`.
 
 **Cost.** More contigs exceed 4,096 structural starts, so more long alleles have no AF.
@@ -21,3 +21,7 @@ beside every earlier batch.
 
 **Review.** A model that tested the fix found that the carrier of a 45-base insertion was `0/0` for `<INS>` with
 SVLEN=50, whose span gives no length. Its SVLEN now counts (`tests/cluster/test_structural_alleles.py`).
+
+**Regression tests.**
+
+- `tests/cluster/test_allele_identity.py::test_sequence_resolved_deletion_carrier_is_not_reference`

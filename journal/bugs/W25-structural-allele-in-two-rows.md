@@ -9,7 +9,7 @@ its SVLEN.
 **Fix.** `NormalizedAllele` ignores both. An allele is shortened only beside a longer one that spans the reference,
 which now holds for breakends and `*` too. SVLEN=0 is the same as none.
 
-**Tests.** The script in `tests/regression`; `test_spellings_of_one_allele_share_a_row` in
+**Tests.** The regression test below; `test_spellings_of_one_allele_share_a_row` in
 `tests/cluster/test_structural_alleles.py`.
 
 **Cost.** None known.
@@ -18,3 +18,7 @@ which now holds for breakends and `*` too. SVLEN=0 is the same as none.
 
 **Review.** A model that tested the fix found that `<del>` with only SVLEN spanned one base. `measure_span` now ignores
 the letter case too (`tests/cluster/test_structural_alleles.py`).
+
+**Regression tests.**
+
+- `tests/cluster/test_allele_identity.py::test_equal_structural_alleles_share_a_row`

@@ -9,3 +9,7 @@
 **Fix and cost.** Those of [W1](W1-query-returns-part-of-a-batch.md): the scan fails before it reads data of a later state.
 
 **Test.** `test_withdrawal_ends_the_assumed_calls_of_a_batch_without_further_sites`.
+
+**Regression tests.**
+
+- `tests/cluster/test_queries_during_withdrawal.py::test_withdrawn_sample_is_not_assumed_reference`

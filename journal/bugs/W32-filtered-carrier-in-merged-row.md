@@ -7,7 +7,7 @@ A>T was `0/0`.
 
 **Fix.** It includes them, so the row has no AF, as without `-f`, and `--max-af` asks for `--split-alleles`.
 
-**Tests.** The script in `tests/regression`; `test_filtered_record_of_a_merged_allele_leaves_the_frequency_undefined` in
+**Tests.** The regression test below; `test_filtered_record_of_a_merged_allele_leaves_the_frequency_undefined` in
 `tests/cluster/test_allele_frequency.py`.
 
 **Cost.** None known.
@@ -16,3 +16,7 @@ A>T was `0/0`.
 REF missing in such a carrier's call, and AN omits it (`test_carrier_of_a_filtered_record_is_not_reference_in_a_merged_row`).
 Making the whole batch missing would lose its passing carriers of G. Where both records pass, each has its own row with its
 stored calls, and the row that lacks carriers has no AF.
+
+**Regression tests.**
+
+- `tests/cluster/test_assumed_cells.py::test_filtered_carrier_is_not_reference`

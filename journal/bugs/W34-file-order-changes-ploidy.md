@@ -8,6 +8,10 @@
 **Fix.** Where runs are kept, each file has its own tracker. The commit already sorts and joins such counts for
 parts.
 
-**Tests.** `tests/regression/ingest/file_order_changes_ploidy.py`.
+**Tests.** `test_ploidy_is_independent_of_file_order`.
 
 **Cost.** Such a chrX takes the memory of its runs once per file.
+
+**Regression tests.**
+
+- `tests/cluster/test_input_values.py::test_ploidy_is_independent_of_file_order`

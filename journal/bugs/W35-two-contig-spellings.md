@@ -6,4 +6,8 @@
 
 **Fix.** Both use `normalize_contig_name`.
 
-**Tests.** `tests/regression/ingest/two_contig_spellings_in_one_batch.py`; `RefusesEverySecondSpellingOfAContig`.
+**Tests.** `test_batch_has_one_spelling_per_contig`; `RefusesEverySecondSpellingOfAContig`.
+
+**Regression tests.**
+
+- `tests/cluster/test_input_files.py::test_batch_has_one_spelling_per_contig`

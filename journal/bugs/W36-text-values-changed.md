@@ -8,6 +8,10 @@ byte 7 as `.`.
 **Fix.** `TextParser` refuses each by name.
 
 **Tests.** `RefusesValuesThatWouldChange`, and two cases of
-`tests/regression/ingest/text_values_changed_silently.py`.
+`test_text_values_are_exact_or_refused`.
 
 That script's third case, `--output`, is W41, and runs as a test of that bug.
+
+**Regression tests.**
+
+- `tests/cluster/test_input_values.py::test_text_values_are_exact_or_refused`

@@ -8,4 +8,8 @@
 
 **Fix.** It searches both.
 
-**Test.** The regression test of W37. **Cost.** A second search for an absent key.
+**Test.** The regression test below. **Cost.** A second search for an absent key.
+
+**Regression tests.**
+
+- `tests/cluster/test_cpp_api_scans.py::test_structural_info_is_selected`

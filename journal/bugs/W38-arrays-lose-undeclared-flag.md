@@ -10,3 +10,7 @@
 record may give the key a value.
 
 **Test.** `tests/python/test_valueless_info.py`, for `read` and Dask, with one and two batches. **Cost.** None measured.
+
+**Regression tests.**
+
+- `tests/python/test_command_line_parity.py::test_arrays_keep_undeclared_flag`

@@ -14,10 +14,14 @@ byte is written, which covers a signal, a full disk and a size limit. Linux cuts
 are sized so that no page ends a record. A socket gets writes of at most 4,096 bytes. A file that is opened for appending cannot be
 overwritten, and has only the first fix. Extending the file first was rejected, because a reader would take its zeros for values.
 
-**Tests.** The regression test of W39, and `tests/cluster/test_incomplete_bcf.py`.
+**Tests.** The regression test below, and `tests/cluster/test_incomplete_bcf.py`.
 
 **Cost.** One more `iovec` per block. For a pipe, a pass over the record sizes, and about two more writes per 4,096 records. The file
 of a running or killed `view -Ou` cannot be read.
 
 **Measured.** In 3 alternating runs on a busy machine, with 2,000 samples and 60,000 sites per batch, `view -Ou` into a pipe took 165, 252 and 183 ms
 at 6c3eb6f, and 192, 213 and 198 ms at 6669ce3. For one sample it took 124, 94 and 88 ms, and 113, 63 and 107 ms. The outputs were equal.
+
+**Regression tests.**
+
+- `tests/cluster/test_command_contracts.py::test_terminated_view_leaves_invalid_bcf`

@@ -9,3 +9,7 @@
 **Fix and cost.** Those of [W1](W1-query-returns-part-of-a-batch.md): the scan fails before it reads data of a later state.
 
 **Test.** The regression test, which runs 8 queries with different memory limits.
+
+**Regression tests.**
+
+- `tests/cluster/test_queries_during_withdrawal.py::test_view_returns_no_partial_cells`

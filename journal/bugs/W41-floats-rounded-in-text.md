@@ -8,7 +8,7 @@
 double. VCF, `.pvar` and `calls` share it. A computed AF is no stored value and stays as it was: six digits in text, as in `count` and
 bcftools, and the nearest Float in BCF and arrays. That includes the AF of a batch after a withdrawal.
 
-**Tests.** `tests/regression/answers/vcf_output_rounds_floats_to_six_digits.py`, `tests/cluster/test_float_text.py` and
+**Tests.** `test_vcf_floats_are_exact`, `tests/cluster/test_float_text.py` and
 `tests/unit/view/value_text_test.cc`.
 
 **Replaced tests.** Many tests took bcftools' six digits as the truth. `read_bcftools_records` now restores each Float from
@@ -22,3 +22,8 @@ there too would have lost precision in BCF and arrays, where nothing was wrong.
 
 **Measured.** In 3 alternating runs on a busy machine, with 2,000 samples and 60,000 sites per batch, `view -G` took 47, 43 and 35 ms at 6c3eb6f,
 and 38, 67 and 47 ms at 6669ce3. An earlier series had 55, 58 and 46 ms against 74, 89 and 92 ms.
+
+**Regression tests.**
+
+- `tests/cluster/test_input_values.py::test_text_values_are_exact_or_refused`
+- `tests/cluster/test_output_values.py::test_vcf_floats_are_exact`

@@ -7,4 +7,8 @@
 **Fix.** `parse_arguments` removes the leading zeros from the value of every integer option, sizes included, so no
 option can be forgotten.
 
-**Tests.** `tests/regression/known/leading_zero_is_octal.py`; `tests/cluster/test_option_values.py`.
+**Tests.** `test_leading_zero_is_not_octal`; `tests/cluster/test_option_values.py`.
+
+**Regression tests.**
+
+- `tests/cluster/test_command_contracts.py::test_leading_zero_is_not_octal`

@@ -15,3 +15,7 @@
 
 **A find in the fix.** The model that reviewed it saw the warning of `scan()` only once per process, because it named the wrapper's
 line. It names the caller's again (`tests/python/test_scan_warning.py`).
+
+**Regression tests.**
+
+- `tests/python/test_process_events.py::test_failed_arrow_reader_raises`

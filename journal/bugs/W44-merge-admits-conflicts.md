@@ -15,6 +15,10 @@ incomplete recovery.
 **Options.** The client could compare REF alleles with ordinary scans after the recovery, but the catalog would serve wrong
 answers until then.
 
-**Tests.** The regression case W44; `test_returned_batch_with_another_reference_is_left_out`.
+**Tests.** The regression test below; `test_returned_batch_with_another_reference_is_left_out`.
 
 **Cost.** A merge reads the site chunks of each such pair of batches about twice. That was not timed.
+
+**Regression tests.**
+
+- `tests/fault/test_merged_parts.py::test_merge_reports_conflicting_batches`

@@ -12,7 +12,11 @@ issued again. A batch that is still missing gives only a warning in later recove
 
 A dropped batch whose machines return stays absent until the next recovery, or until it is ingested again.
 
-**Tests.** The regression case W45; `test_data_that_returns_after_an_incomplete_recovery_changes_nothing_later`;
+**Tests.** The regression test below; `test_data_that_returns_after_an_incomplete_recovery_changes_nothing_later`;
 `test_part_that_a_recovery_left_out_stays_out`.
 
 **Cost.** None.
+
+**Regression tests.**
+
+- `tests/fault/test_incomplete_recoveries.py::test_dropped_batch_stays_dropped`

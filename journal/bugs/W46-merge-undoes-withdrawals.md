@@ -11,7 +11,7 @@ keep an INFO key was forgotten.
 counterpart but not a deliberate later ingest. Withdrawals, erased keys and the withdrawal of the batch pass to that
 counterpart. Optional INFO keys stay visible if a decision followed every withdrawal.
 
-**Tests.** The regression case W46; `HistoryMergeTest.BatchWithdrawalReachesTheRepeatedIngestButNoLaterOne` and
+**Tests.** The regression test below; `HistoryMergeTest.BatchWithdrawalReachesTheRepeatedIngestButNoLaterOne` and
 `InfoKeysStayVisibleOnlyIfEveryWithdrawalHasADecision`.
 
 **Cost.** None.
@@ -19,3 +19,7 @@ counterpart. Optional INFO keys stay visible if a decision followed every withdr
 **Review.** A model that reviewed the fix found that a sample's withdrawal was still lost if the other history had withdrawn its
 batch and ingested it again. It now reaches that later batch, whichever history is kept. Test:
 `HistoryMergeTest.WithdrawalReachesTheBatchThatReplacedItsOwn`.
+
+**Regression tests.**
+
+- `tests/fault/test_merged_withdrawals.py::test_merge_keeps_withdrawals`

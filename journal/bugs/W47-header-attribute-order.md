@@ -7,6 +7,10 @@ A model that tested the part `connectors` found it. `-f PASS,q10` dropped the q1
 **Fix.** It parses the candidate lines. As in htslib, a quote or a square bracket now encloses an attribute value only
 at its start.
 
-**Tests.** The script in `tests/regression`; `tests/unit/matrix/dictionary_index_test.cc`.
+**Tests.** The regression test below; `tests/unit/matrix/dictionary_index_test.cc`.
 
 **Cost.** None known.
+
+**Regression tests.**
+
+- `tests/python/test_command_line_parity.py::test_header_attribute_order_is_irrelevant`

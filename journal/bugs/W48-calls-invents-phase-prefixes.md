@@ -8,4 +8,8 @@
 
 **Fix.** It takes the batch's `has_phase_prefixes`, for both the TSV and Arrow.
 
-**Test.** The regression test of W48. **Cost.** None measured.
+**Test.** The regression test below. **Cost.** None measured.
+
+**Regression tests.**
+
+- `tests/python/test_command_line_parity.py::test_calls_add_no_phase_prefixes`

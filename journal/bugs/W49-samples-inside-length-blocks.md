@@ -9,7 +9,7 @@ for a no-call.
 `DerivationRule::kUncalledSamples` does the same in the batch's own split rows. Stored and merged rows keep the cells as
 ingested, and have no AF if a block covers such a sample.
 
-**Tests.** The script in `tests/regression`; `test_samples_inside_length_blocks_count_in_their_own_batch` in
+**Tests.** The regression test below; `test_samples_inside_length_blocks_count_in_their_own_batch` in
 `tests/cluster/test_allele_frequency.py`; `tests/cluster/test_respelled_batches.py`.
 
 **Cost.** Every row of a batch with LEN blocks needs a derivation, also in a query of that batch alone. `Derivation` has
@@ -30,3 +30,7 @@ earlier records, which an erasure of one site chunk does not read. `count` and `
   over 90 s. A derivation now names a range of one shared list of those records, and `LengthCoverage` reads each once per
   task or row block. That `count` takes 0.1 s (one run). On two random batches, 31 queries with 412,030 rows gave the same
   output before and after. Rule 3, for a batch that lacks the row, still reads every open record, as at 727122b.
+
+**Regression tests.**
+
+- `tests/cluster/test_length_block_counts.py::test_block_samples_count_in_an`

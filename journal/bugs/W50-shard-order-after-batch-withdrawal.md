@@ -10,4 +10,9 @@ batches, which changes with the withdrawal of the batch that set it.
 **Fix.** Every plan of a freeze has the density's order. Cutting in the current order would instead move the boundaries, which
 a withdrawal must not do.
 
-**Test.** The two regression tests of W50. **Cost.** None measured.
+**Test.** The regression tests below. **Cost.** None measured.
+
+**Regression tests.**
+
+- `tests/cluster/test_freeze_stability.py::test_shard_order_survives_withdrawal`
+- `tests/cluster/test_freeze_stability.py::test_shard_order_survives_withdrawal_of_first_batch`

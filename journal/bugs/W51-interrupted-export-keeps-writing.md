@@ -6,5 +6,9 @@
   records in one file.
 - **Fix.** `finish_file` stops between blocks of 1 MiB. An interrupted export to a file, in any format, raises only once its
   writer has returned. One to a pipe or a device still waits 2 s, because its reader may never read.
-- **Test.** The script of W51 in `tests/regression`.
+- **Test.** The regression test below.
 - **Cost.** Ctrl-C waits for a write to a file system that hangs.
+
+**Regression tests.**
+
+- `tests/python/test_process_events.py::test_interrupted_pgen_export_spares_its_repeat`

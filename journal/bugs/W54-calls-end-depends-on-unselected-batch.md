@@ -8,4 +8,8 @@
 
 **Fix.** It looks only in the selected batches.
 
-**Test.** The regression test of W54. **Cost.** None.
+**Test.** The regression test below. **Cost.** None.
+
+**Regression tests.**
+
+- `tests/cluster/test_output_values.py::test_calls_end_is_independent_of_unselected_batch`

@@ -8,4 +8,8 @@
 
 **Fix.** For a batch whose header has version 4.4 or later, the API converts GT with the functions of the BCF output.
 
-**Test.** The regression test of W55. **Cost.** One more pass over GT of such batches; not timed.
+**Test.** The regression test below. **Cost.** One more pass over GT of such batches; not timed.
+
+**Regression tests.**
+
+- `tests/cluster/test_cpp_api_scans.py::test_first_allele_keeps_its_phase`

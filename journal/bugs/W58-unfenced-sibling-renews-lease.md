@@ -16,7 +16,7 @@ listed the withdrawn sample for all 12 s. To the nodes, that looks like a dead d
 answering machines count only if all but 3 of the known voters and standbys answer without a later epoch. A recovery needs 4 of them.
 That costs one round of supervisor probes for each lease while fewer than 4 machines answer completely.
 
-**Test.** The regression case W58. The original script no longer reaches its trigger, because its recovery is refused. It now
+**Test.** The regression test below. The original script no longer reaches its trigger, because its recovery is refused. It now
 pauses the siblings first, and waits until the machine list lacks them. With only the fix of L22 it then shows the bug.
 
 **Cost.** The probe, once a second, calls each node of up to 12 machines instead of one.
@@ -25,3 +25,7 @@ pauses the siblings first, and waits until the machine list lacks them. With onl
 such disks and 3 machines down, fewer than half of 14 nodes answered, and scans failed. A probe that falls short now also
 succeeds if its nodes cover the machine list. A leader without a lease rewrites that list only if it covers it, or the cut-off side
 would grant itself one. Test: `test_repaired_disks_leave_three_losses_and_an_upgrade_possible`.
+
+**Regression tests.**
+
+- `tests/fault/test_outdated_catalogs.py::test_unfenced_sibling_renews_no_replaced_epoch`

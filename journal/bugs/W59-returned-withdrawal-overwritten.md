@@ -13,3 +13,7 @@ by the rules for another history. So withdrawals and revocations accumulate.
 **Test.** `HistoryMergeTest.ReturnedWithdrawalsAndRevocationsAreNotOverwritten`. The reviewer's script passed once on real processes.
 
 **Cost.** A recovery parses the batch records once more for each such write. That was not timed.
+
+**Regression tests.**
+
+- `tests/fault/test_incomplete_recoveries.py::test_returned_withdrawal_applies`

@@ -9,3 +9,7 @@
 **Fix and cost.** Those of [W1](W1-query-returns-part-of-a-batch.md): the scan fails before it reads data of a later state.
 
 **Test.** The `--max-af` cases of `tests/cluster/test_running_withdrawal.py`.
+
+**Regression tests.**
+
+- `tests/cluster/test_queries_during_withdrawal.py::test_max_af_survives_batch_withdrawal`

@@ -11,3 +11,7 @@
 **Test.** `HistoryMergeTest.MergedFreezeGainsNoLaterIngestOfItsContent`. The reviewer's script passed once on real processes.
 
 **Cost.** None.
+
+**Regression tests.**
+
+- `tests/fault/test_merged_withdrawals.py::test_merged_freeze_gains_no_batch`

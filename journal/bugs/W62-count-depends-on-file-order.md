@@ -9,9 +9,13 @@ site keys. Those follow the order of the input, not of the positions, so a range
 **Fix.** A range is now a pair of indexes into a list in row order. A derivation runs on a node only if all records of its
 range are in that node's task.
 
-**Tests.** `count_of_length_blocks_depends_on_file_order.py`, and `test_staggered_blocks_cross_site_groups_and_tiles` with
+**Tests.** `test_count_is_independent_of_file_order`, and `test_staggered_blocks_cross_site_groups_and_tiles` with
 shuffled files.
 
 **Cost.** One hash table entry per LEN record of a count. The fields of `LengthRange` have another meaning on the wire.
 
 The finder's oracle, which had shown the bug in 6 of 10 seeds, found no mismatch in seeds 1 to 9.
+
+**Regression tests.**
+
+- `tests/cluster/test_length_block_counts.py::test_count_is_independent_of_file_order`

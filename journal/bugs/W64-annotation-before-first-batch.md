@@ -6,4 +6,8 @@
 - **Fix.** The annotation keeps its lengths, and each lookup of a gene makes the same comparison. Refusing the ingest was
   rejected, since the annotation is what must be replaced. Earlier annotations have no lengths, so the changelog says to
   import them again.
-- **Test.** The script of W64 in `tests/regression`.
+- **Test.** The regression test below.
+
+**Regression tests.**
+
+- `tests/cluster/test_table_forms.py::test_annotation_before_first_batch_is_checked`

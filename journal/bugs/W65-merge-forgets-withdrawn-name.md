@@ -11,7 +11,11 @@ without `--allow-reused-names`, and the sample was back.
 for a withdrawn successor, or by an incomplete recovery. There the names go to a withdrawn record under a derived attempt ID.
 A tombstone under the batch's own ID would have its chunks deleted.
 
-**Tests.** The regression case W65; `MergePropertyTest`; `HistoryMergeTest.BatchWithAWithdrawnSuccessorLeavesItsWithdrawnNames`;
+**Tests.** The regression test below; `MergePropertyTest`; `HistoryMergeTest.BatchWithAWithdrawnSuccessorLeavesItsWithdrawnNames`;
 `test_lost_part_needs_consent_once_and_a_lost_batch_keeps_its_withdrawn_names`.
 
 **Cost.** One record for each such batch. While no record of its manifest is reachable, its names are unknown.
+
+**Regression tests.**
+
+- `tests/fault/test_merged_withdrawals.py::test_merge_remembers_withdrawn_name`

@@ -6,4 +6,8 @@
 
 **Fix.** It takes one per `<CNV:TR>`, unless a list is longer than that, and so padded for the other alleles.
 
-**Tests.** `tandem_repeat_gets_next_allele_count.py` and `test_tandem_repeats_without_rn_may_follow_another_allele`.
+**Tests.** `test_tandem_repeat_keeps_its_own_count` and `test_tandem_repeats_without_rn_may_follow_another_allele`.
+
+**Regression tests.**
+
+- `tests/cluster/test_allele_identity.py::test_tandem_repeat_keeps_its_own_count`

@@ -10,4 +10,8 @@
 - **Options and limits.** A locus without any of those keys cannot be told from a block, and follows the documented rule 4.
   Letting the declaration outrank all `ALT=.` blocks would make the uncovered parts of an exome gVCF reference. An undefined
   AF would make `--max-af` fail on true blocks.
-- **Test.** The script of W68 in `tests/regression`.
+- **Test.** The regression test below.
+
+**Regression tests.**
+
+- `tests/cluster/test_repeat_loci.py::test_repeat_record_keeps_unlisted_reference`

@@ -6,4 +6,8 @@
   ploidy.
 - **Fix.** The pinned snapshot has the ranges in which each batch has such a sample. A chunk of a contig on which they have
   changed raises `ConflictError`. Keeping the withdrawn sample's ploidy would have revealed its sex.
-- **Test.** The script of W69 in `tests/regression`.
+- **Test.** The regression test below.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_after_withdrawal.py::test_frequency_is_stable`

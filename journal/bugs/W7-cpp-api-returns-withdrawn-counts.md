@@ -17,3 +17,7 @@ erasure. The recounter has its own two threads, since all of the scan's may be w
 
 **Cost.** Until the erasure, such a scan counts all samples of the batch, even if it selects one.
 [W22](W22-counts-absent-after-withdrawal.md) has times.
+
+**Regression tests.**
+
+- `tests/cluster/test_cpp_api_scans.py::test_allele_counts_are_recomputed`

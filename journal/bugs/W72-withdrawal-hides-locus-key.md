@@ -6,4 +6,8 @@
 - **Fix.** They describe the locus and depend on no sample, so they stay, as RUS does. A batch from which an earlier
   `--keep-info` has erased them must be ingested again.
 - **Privacy.** RU, REPID, TRID, MOTIF, MOTIFS, PERIOD, REFLEN and CNVLEN say no more than the site list, which remains after a withdrawal.
-- **Test.** The script of W72 in `tests/regression`, on a store of 727122b.
+- **Test.** The regression test below, on a store of 727122b.
+
+**Regression tests.**
+
+- `tests/cluster/test_format_2_batches.py::test_withdrawal_keeps_repeat_locus`

@@ -5,5 +5,9 @@
   and `count` gave it 0/0 while another sample's block reached the row, and `./.` after that sample's erasure.
 - **Cause.** `add_length_blocks` enables rule 3 for the whole batch, and `derive_from_blocks` accepted a variant's REF alone.
 - **Fix.** Where the batch has a record at the position, the sample's own LEN must reach the row.
-- **Test.** `redaction/no_call_depends_on_other_block.py`.
+- **Test.** `test_no_call_is_independent_of_other_block`.
 - **Cost.** One comparison per uncalled sample; not timed.
+
+**Regression tests.**
+
+- `tests/cluster/test_length_block_counts.py::test_no_call_is_independent_of_other_block`

@@ -24,7 +24,7 @@ Status: fixed.
   | Keep the previous snapshot in memory | A restarted coordinator has none, and its chunk locations and grant keys grow stale |
   | Write the records before the transaction | Its guards must then hold in between. With full disks that blocks every catalog write, also those that free space |
 
-- **Tests.** `record/recovery_drops_visible_batch.py`, and `tests/fault/test_pending_events.py`, which fills every node's disk. Three of
+- **Tests.** `test_visible_batch_stays_visible`, and `tests/fault/test_pending_events.py`, which fills every node's disk. Three of
   its four tests fail without the fix; the one with a copy of etcd guards against a fault of the fix itself.
 - **Cost.** One more etcd transaction and one more round of votes for each such event. A change whose command was interrupted becomes visible
   with the maintenance leader's next audit, and not while fewer than 4 machines are writable. These are the medians of 15 small commands
@@ -39,3 +39,7 @@ Status: fixed.
 
 - **Not pending.** A revocation applies at once, which is the safe side, and a user gets no certificate before the records exist.
   A restarted or recovered catalog tries to complete the records of an event that has any, but shows it even if they stay fewer than 4.
+
+**Regression tests.**
+
+- `tests/fault/test_recovery_durability.py::test_visible_batch_stays_visible`

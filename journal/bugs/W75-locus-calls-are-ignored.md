@@ -5,5 +5,9 @@
   was missing with `--unlisted missing`.
 - **Cause.** The locus's evidence ended with its REF instead of at END.
 - **Fix.** It ends at END, and rule 3 applies to a row that the locus covers completely. A partial overlap still follows rule 5.
-- **Test.** `redaction/locus_calls_are_ignored_inside_its_span.py`.
+- **Test.** `test_locus_calls_apply_inside_its_span`.
 - **Cost.** One more test per overlapping record; not timed.
+
+**Regression tests.**
+
+- `tests/cluster/test_repeat_loci.py::test_locus_calls_apply_inside_its_span`

@@ -7,4 +7,9 @@ Status: fixed.
 - **Cause.** Ingest, derivation and erasure each read LEN only as integers.
 - **Fix.** All three use `find_max_block_length`, which reads any Type, as for END. Ingest refuses a block's LEN
   that is no exact integer. For an earlier batch, a query that needs the span of a block without END is refused.
-- **Tests.** `redaction/length_of_other_type_gives_no_span.py` and `answers/stored_text_length_has_no_span.py`, seen to fail without the fix.
+- **Tests.** `test_length_of_other_type_gives_span` and `test_text_length_has_span_or_is_refused`, seen to fail without the fix.
+
+**Regression tests.**
+
+- `tests/cluster/test_input_values.py::test_length_of_other_type_gives_span`
+- `tests/cluster/test_format_2_batches.py::test_text_length_has_span_or_is_refused`

@@ -7,4 +7,8 @@ Status: fixed.
 - **Cause.** A call that is not reference contradicted up to the record's span, which is the greatest LEN.
 - **Fix.** It does so up to the sample's own LEN, in `LengthCoverage` and in the evidence of a derivation
   (`is_length_only`), also for a record that fails the filters.
-- **Tests.** `redaction/non_reference_block_has_other_samples_length.py`, seen to fail without the fix.
+- **Tests.** `test_non_reference_block_has_own_length`, seen to fail without the fix.
+
+**Regression tests.**
+
+- `tests/cluster/test_length_block_counts.py::test_non_reference_block_has_own_length`

@@ -18,3 +18,7 @@ would end a dataset that the withdrawal does not affect.
 **A find in the fix.** The model that reviewed it withdrew an unselected diploid sample beside haploid ones. Absent cells of other
 batches take their row's ploidy, so they changed from `[-1, -1]` to `[-1, -2]`. Such a chunk now raises `ConflictError`
 (`test_chunk_fails_where_a_withdrawal_changes_the_ploidy_of_absent_cells`).
+
+**Regression tests.**
+
+- `tests/python/test_dataset_after_withdrawal.py::test_contig_indexes_are_stable`

@@ -7,5 +7,9 @@ Status: fixed.
   and a batch that was callable up to 60000 was missing in its row. AF was defined in both.
 - **Cause.** Absent cells used the record's span.
 - **Fix.** `has_partner_end` limits such a record to its REF in `AbsenceResolver`. That also corrects stored batches.
-- **Tests.** `redaction/partner_position_is_taken_for_allele_end.py`, seen to fail without the fix.
+- **Tests.** `test_partner_position_is_no_allele_end`, seen to fail without the fix.
 - **Not changed.** Regions still find the record up to END, as documented.
+
+**Regression tests.**
+
+- `tests/cluster/test_allele_identity.py::test_partner_position_is_no_allele_end`

@@ -10,5 +10,9 @@ Status: fixed.
 - **Fix.** They also continue above the indexes in the parts' events. A stripe that no event names can still get an index twice, so a recovery
   also compares the digests in the chunks' trailers. Different ingested content under one index is a loss, which needs `--allow-incomplete`.
 - **Options.** Stripe digests in each part's event would select the right chunks, but existing events and manifests have none.
-- **Tests.** `followups/second_recovery_reissues_stripe_index.py`; for the comparison, `followups/merge_drops_finished_part.py --same-ingest`.
+- **Tests.** `test_stripe_index_is_unique_after_second_recovery`; for the comparison, `test_merge_keeps_finished_part[same-ingest]`.
 - **Cost.** None outside a recovery.
+
+**Regression tests.**
+
+- `tests/fault/test_reissued_identifiers.py::test_stripe_index_is_unique_after_second_recovery`

@@ -7,4 +7,8 @@ Status: fixed.
 - **Cause.** Each chunk took the FORMAT keys of the current catalog, and an omitted key has no padding.
 - **Fix.** A chunk with a vector field has the keys of the dataset's opening (`KeyVersions`). If an erasure was pending then, a further
   withdrawal can leave them unknown; the chunk then fails, as a scan does (S16).
-- **Tests.** `redaction/dataset_padding_changes_after_withdrawal.py`, seen to fail without the fix.
+- **Tests.** `test_padding_is_stable`, seen to fail without the fix.
+
+**Regression tests.**
+
+- `tests/python/test_dataset_after_withdrawal.py::test_padding_is_stable`

@@ -11,4 +11,8 @@ Status: fixed.
 - **Fix.** In BCF of VCF 4.4 or later, a GT vector of one value is padded to two with the end-of-vector code. That is the same
   value, and plink2 reads it correctly.
 - **Cost.** One more byte per call of such a row, before compression.
-- **Test.** `interfaces/plink2_misreads_haploid_bcf.py`.
+- **Test.** `test_plink2_reads_haploid_bcf`.
+
+**Regression tests.**
+
+- `tests/cluster/test_output_values.py::test_plink2_reads_haploid_bcf`

@@ -9,6 +9,10 @@ Status: fixed.
   `22 C CGCC,A`. That insertion is not left-aligned, and the base that would align it is gone.
 - **Fix.** The page and the refusal name `bcftools norm -m- -f` for such records. The store cannot align them itself, because it has no reference genome.
 - **Rejected.** Refusing such indels in every ingest would also refuse the files of users who only read stored rows.
-- **Test.** `finals/documented_norm_splits_indel.py`, also with `--variants-only`, runs the page's command.
+- **Test.** `test_documented_normalization_gives_one_row`, also with `--variants-only`, runs the page's command.
 - **Cost.** With `-m-`, the freebayes batches had each allele once and every AC of the raw files, but a lower AN in 53 of 877 rows.
   bcftools 1.16 does not split LGT correctly, so the page advises `-m-` only for such callers.
+
+**Regression tests.**
+
+- `tests/cluster/test_allele_identity.py::test_documented_normalization_gives_one_row`

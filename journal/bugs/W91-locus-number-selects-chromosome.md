@@ -7,5 +7,9 @@ Status: fixed.
 - **Cause.** Without a known position column, `Locus` is the region. Only a position in the very next cell made that ambiguous.
 - **Fix.** Beside other named columns, a region that is only a number is refused.
 - **Rejected.** Comparing it with `Chr` fails if that column has an unknown name too, or if locus 1 is on chromosome 1.
-- **Test.** `finals/locus_number_selects_chromosome.py`.
+- **Test.** `test_locus_number_selects_no_chromosome`.
 - **Cost.** Such a table must write a whole numeric contig as `17:1-`.
+
+**Regression tests.**
+
+- `tests/cluster/test_table_forms.py::test_locus_number_selects_no_chromosome`

@@ -1,16 +1,12 @@
 """The README, the journal and the tests agree on which bugs are open."""
 
 import re
-import tomllib
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
-BUGS = tomllib.loads((ROOT / "tests/regression/bugs.toml").read_text())
-OPEN_BUG_IDS = {bug_id for bug_id, bug in BUGS.items() if "status" in bug} | {
-    bug_id
-    for path in ROOT.glob("tests/**/test_*.py")
-    for bug_id in re.findall(r'xfail\(\s*reason="([A-Z]\d+)"', path.read_text())
-}
+TEST_SOURCE = "".join(path.read_text() for path in ROOT.glob("tests/**/test_*.py"))
+TESTED_BUG_IDS = set(re.findall(r"Regression test for ([A-Z]\d+)", TEST_SOURCE))
+OPEN_BUG_IDS = set(re.findall(r'xfail\(\s*reason="([A-Z]\d+)"', TEST_SOURCE))
 
 
 def test_readme_lists_the_open_bugs():
@@ -20,6 +16,13 @@ def test_readme_lists_the_open_bugs():
 
 def test_journal_has_each_bug_with_its_status():
     texts = {path.name.split("-")[0]: path.read_text() for path in ROOT.glob("journal/bugs/*.md")}
-    bug_ids = BUGS.keys() | OPEN_BUG_IDS
+    bug_ids = TESTED_BUG_IDS | OPEN_BUG_IDS
     assert bug_ids - texts.keys() == set()
     assert {bug_id for bug_id in bug_ids if "Status: open." in texts[bug_id]} == OPEN_BUG_IDS
+
+
+def test_journal_names_existing_tests():
+    text = "".join(path.read_text() for path in ROOT.glob("journal/bugs/*.md"))
+    tests = re.findall(r"^- `(tests/\S+\.py)::(\w+)`$", text, re.MULTILINE)
+    assert tests
+    assert [name for path, name in tests if f"def {name}(" not in (ROOT / path).read_text()] == []

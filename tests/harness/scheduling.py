@@ -22,7 +22,7 @@ def read_expected_durations():
 
 def get_group_name(item):
     """The tests that share a module's cluster form one group, which runs on one worker."""
-    if "start_module_cluster" in item.fixturenames:
+    if "start_module_cluster" in item.fixturenames or item.get_closest_marker("shares_cluster"):
         return item.nodeid.partition("::")[0]
     return item.nodeid
 

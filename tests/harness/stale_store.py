@@ -1,6 +1,6 @@
 """Stores in which 727122b has issued one stripe index to two writers of a part.
 
-The scripts in tests/regression/finals/ that name the archives of format 2 have written them, and
+The tests in tests/fault that name the archives of format 2 have written them, and
 tests/fixtures/write_erased_stale_stores.py those of format 3.
 """
 
