@@ -9,7 +9,8 @@ FUZZ_SEED ?= 0
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 # The unit tests run beside pytest, on a quarter of the cores.
-CTEST := ctest --output-on-failure --no-tests=error --parallel $$(( ($$(nproc) + 3) / 4 ))
+CTEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+CTEST := ctest --output-on-failure --no-tests=error --parallel $(CTEST_JOBS)
 PYTHON := build/venv/bin/python
 PYTEST := $(PYTHON) -m pytest -q
 # Runs targets side by side, and each to its end, so that one run reports all failures.
@@ -38,7 +39,7 @@ python: build build/venv/test.stamp
 	$(PYTHON) -m pip install --quiet --force-reinstall --no-deps build/wheel/*.whl
 
 check: build build/venv/test.stamp
-	$(MAKE) $(PARALLEL) run-ctest-release run-check-tests
+	$(MAKE) $(PARALLEL) CTEST_JOBS=$$(nproc) run-ctest-release run-check-tests
 
 run-check-tests:
 	$(PYTEST) tests/docs tests/cluster/test_view.py

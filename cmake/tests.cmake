@@ -25,7 +25,8 @@ foreach(directory IN LISTS test_directories)
 endforeach()
 
 # ctest starts the tests with the highest cost first.
-set_tests_properties(catalog_simulation_test placement_test tile_codec_test PROPERTIES COST 100)
+set_tests_properties(catalog_simulation_test catalog_test placement_test rpc_test tile_codec_test
+                     PROPERTIES COST 100)
 
 file(GLOB cohort_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tools/cohort/*.cc)
 add_library(fidelis_cohort STATIC ${cohort_files})

@@ -191,6 +191,7 @@ The run of 94cd9eca took 2,074 s, about 15 minutes of it in 512 runs of 460 regr
 
 The scripts therefore need about 14,000 CPU seconds, and so 7 minutes of 32 cores in any order. With the build and the 3,230 s of the
 first table, which has since grown, `make test` needs over 20,000. That is the README's 3 hours on 2 cores.
+`make check` took 110 s on 4 cores with 3 unit test programs at once; the longest, `rpc_test`, took 61 s.
 
 | Option | Result |
 |---|---|
