@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "matrix/block_cells.h"
+#include "matrix/record.h"
 #include "matrix/shape_narrowing.h"
 
 namespace fidelis {
@@ -35,8 +37,10 @@ Status FieldUsage::scan_samples(ScanClient& client, ScanRequest request,
                         batch.manifest->attempt_id(), site_count, attempt_id_, site_count_);
     }
     request.field_names.emplace();
+    const std::vector<FieldId> span_field_ids =
+        schema_.fields.block_length ? schema_.fields.list_field_ids() : std::vector<FieldId>();
     for (const auto& [field_id, usages] : usages_) {
-      if (field_id == schema_.fields.block_length ||
+      if (std::ranges::binary_search(span_field_ids, field_id) ||
           std::ranges::count(usages, Usage::kUnused) > 0) {
         request.field_names->push_back(batch.manifest->format_keys(field_id).name());
       }
@@ -63,6 +67,11 @@ uint32_t FieldUsage::add_rows(const BatchRows& rows) {
                   {column.shapes[first_index + offset], column.rows[first_index + offset]},
                   rows.cells.sample_count);
       }
+    }
+    for (uint32_t offset = 0; offset < site_count; ++offset) {
+      uint32_t& max_length = max_reference_lengths_[run.first_site_index + offset];
+      max_length = std::max(
+          max_length, find_max_reference_length(rows.cells, first_index + offset, schema_.fields));
     }
     first_index += run.site_count;
     added_count += site_count;
@@ -106,6 +115,8 @@ void FieldUsage::redact_page(uint32_t first_site_index, SiteBlock& page) const {
     }
     page.format_indexes[index] = page.add_format(format);
     if (max_block_length < 0) continue;
+    if (!Record{page, index, schema_}.has_block_alleles())
+      max_block_length = max_reference_lengths_[site_index];
     const int64_t span =
         std::max<int64_t>(measure_span(page, index, schema_.span_keys), max_block_length);
     page.reference_lengths[index] = std::min<int64_t>(page.reference_lengths[index], span);

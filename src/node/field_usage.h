@@ -17,10 +17,11 @@ class FieldUsage {
       : attempt_id_(attempt_id),
         site_group_index_(site_group_index),
         site_count_(site_count),
-        max_block_lengths_(site_count, -1) {}
+        max_block_lengths_(site_count, -1),
+        max_reference_lengths_(site_count) {}
 
-  /// `request` selects one batch, and at least the group's records. A field other than LEN is read
-  /// only until each record has a value of it.
+  /// `request` selects one batch, and at least the group's records. Except for LEN and the calls
+  /// beside it, a field is read only until each record has a value of it.
   Status scan_samples(ScanClient& client, ScanRequest request,
                       std::span<const std::string> sample_names);
 
@@ -48,6 +49,8 @@ class FieldUsage {
   std::map<FieldId, std::vector<Usage>> usages_;
   /// -1 for a record without LEN.
   std::vector<int64_t> max_block_lengths_;
+  /// Among the calls without an ALT allele.
+  std::vector<uint32_t> max_reference_lengths_;
 };
 
 }  // namespace fidelis

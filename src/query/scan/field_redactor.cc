@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "matrix/record.h"
 #include "matrix/shape_narrowing.h"
 
 namespace fidelis {
@@ -60,6 +61,7 @@ Result<std::vector<uint32_t>> FieldRedactor::read_spans(size_t batch_index,
   const FieldId field_id = keys.block_length.value_or(0);
   std::vector<uint32_t> spans;
   std::vector<UsageQuery> queries;
+  std::vector<UsageQuery> variant_queries;
   visit_sites(slices, [&](const SelectedSites& page, uint32_t site) {
     const SiteBlock& sites = *page.sites;
     const SiteUsage usage{.site_index = page.site_indexes[site],
@@ -69,9 +71,15 @@ Result<std::vector<uint32_t>> FieldRedactor::read_spans(size_t batch_index,
     spans.push_back(usage.max_value);
     if (usage.value < usage.max_value &&
         find_field_shape(sites.get_format(site), field_id).value_count > 0) {
-      add_usage_site(field_id, page.site_group_index, usage, queries);
+      const Record record{sites, site, schemas_[batch_index]};
+      add_usage_site(field_id, page.site_group_index, usage,
+                     record.has_block_alleles() ? queries : variant_queries);
     }
   });
+  for (UsageQuery& query : variant_queries) {
+    query.call_fields = &schemas_[batch_index].fields;
+    queries.push_back(std::move(query));
+  }
   FIDELIS_TRY(
       reader_.read_usage(snapshot_.batches[batch_index], /*reads_block_lengths=*/true, queries));
   for (const UsageQuery& query : queries) {

@@ -7,6 +7,7 @@
 #include "executor/snapshot_guard.h"
 #include "executor/task_executor.h"
 #include "model/sample_runs.h"
+#include "operators/count_request.h"
 #include "operators/task_selection.h"
 
 namespace fidelis {
@@ -32,7 +33,12 @@ proto::TileTask make_task(const UsageQuery& query, bool reads_block_lengths) {
   std::ranges::transform(query.sites, site_indexes.begin(), &SiteUsage::site_index);
   proto::TileTask task;
   set_task_sites(site_indexes, task);
-  task.add_field_ids(query.field_id);
+  if (query.call_fields != nullptr) {
+    for (const FieldId field_id : query.call_fields->list_field_ids()) task.add_field_ids(field_id);
+    *task.mutable_usage()->mutable_call_fields() = encode_call_fields(*query.call_fields);
+  } else {
+    task.add_field_ids(query.field_id);
+  }
   task.mutable_usage()->set_reads_block_lengths(reads_block_lengths);
   return task;
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "matrix/record_schema.h"
 #include "query/scan/scan_client.h"
 
 namespace fidelis {
@@ -24,6 +25,8 @@ struct UsageQuery {
   uint32_t site_group_index = 0;
   /// Strictly ascending by `site_index`.
   std::vector<SiteUsage> sites;
+  /// Set for FORMAT/LEN in records where a carrier's value is no block.
+  const CallFields* call_fields = nullptr;
 };
 
 /// Appends `site` to the last of `queries`, or to a new one if one task cannot select both.
