@@ -14,6 +14,11 @@ Status: fixed.
 - **Decisions.** A change of length leaves the alignment open, so such an allele may contain any substitution whose bases its ALT
   has. A repeat or copy number locus serves rule 2 in a fixed site list too: its caller measures the count. Records that
   `--merge-alleles` joins keep their stored calls, as in bcftools.
+- **Second model.** It fixed three remainders, each with a test that failed before. A merged row had an AF for an allele that
+  an array did not test; AF is now undefined, because one GT cannot be missing for only one allele. A fixed list's `<DEL>`
+  excluded a `<DUP>`. A carrier of `AC>ATG` was reference for `A>AT`, which the normalized allele no longer overlaps.
+- **Limit.** Where the batch lists the row's allele, the stored call is split as by `bcftools norm -m-`, so a carrier of its MNP
+  has `0`. A complex record that starts after an insertion's padding base is not examined for that insertion.
 - **Cost.** Measured as for W92, with 5,000 rows of rule 2: `count` takes 0.08–0.10 s before and 0.12–0.14 s after, and `view`
   0.10–0.20 s and 0.07–0.16 s. The bytes are equal.
 - **Test.** `test_fixed_site_list_excludes_only_its_own_alleles` and the next two in `tests/cluster/test_derived_calls.py`, seen

@@ -11,6 +11,7 @@ Status: fixed.
   whatever else overlaps it.
 - **Options.** Treating all alleles with one span as different would make a carrier of `<DEL>` reference for another caller's
   `<CN0>`. Such carriers stay missing, and so do those of a `<DUP>` with another END.
+- **Second model.** It tried Python and Dask, and loci in fixed site lists (see W93).
 - **Cost.** Measured as for W92, on those five batches: `count` takes 0.05–0.09 s before and 0.07–0.09 s after, and `view`
   0.08–0.12 s and 0.08–0.10 s. AN is now 4,996.
 - **Test.** `test_only_alleles_that_may_remove_bases_stop_the_assumption` and the next two in

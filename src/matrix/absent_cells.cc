@@ -140,6 +140,16 @@ std::vector<Evidence> AbsenceResolver::list_filtered_alleles(uint32_t batch_inde
   return records;
 }
 
+bool AbsenceResolver::has_untested_allele(uint32_t batch_index, uint32_t site_index) {
+  const BatchRules& rules = plan_.batches[batch_index];
+  if (!plan_.has_context || !rules.has_fixed_sites || rules.has_reference_blocks) return false;
+  const Overlap source = describe_overlap(batch_index, site_index);
+  return source.has_alleles && !source.is_row_locus &&
+         std::ranges::any_of(alleles_, [&](const NormalizedAllele& allele) {
+           return std::ranges::count(record_alleles_, allele) == 0;
+         });
+}
+
 void AbsenceResolver::open_site(uint32_t batch_index, uint32_t site_index) {
   BatchCursor& cursor = cursors_[batch_index];
   const Record record = plan_.get_record(block_, batch_index, site_index);
@@ -194,6 +204,10 @@ AbsenceResolver::Overlap AbsenceResolver::describe_overlap(uint32_t batch_index,
   } else {
     overlap.passes_filters = rules.passes_filters(record.sites, site_index);
     compare_alleles(record, overlap);
+    if (overlap.is_row_locus && overlap.has_alleles && rules.has_fixed_sites &&
+        !rules.schema.has_locus_keys) {
+      overlap.is_row_locus = !std::ranges::all_of(record_alleles_, is_deletion_or_duplication);
+    }
   }
   // A variant record may start a block for its other samples.
   evidence.uses_length = record.has_block_length();
@@ -228,12 +242,12 @@ void AbsenceResolver::compare_alleles(const Record& record, Overlap& overlap) {
     };
     const bool may_match = relates_to_row(may_be_same_event);
     overlap.may_be_same_event |= may_match;
-    if (may_match || relates_to_row(may_contain_allele))
-      overlap.ambiguous_alleles |= get_allele_bit(index + 1);
+    const bool may_contain_row = relates_to_row(may_contain_allele);
+    if (may_match || may_contain_row) overlap.ambiguous_alleles |= get_allele_bit(index + 1);
     if (!may_match && allele.is_symbolic() && keeps_reference_bases(allele)) continue;
     // Nearly every sample has a small variant somewhere inside a structural one.
     const int64_t end = is_symbolic_ && !may_match ? reference_end_ : span_.end;
-    if (allele.position < end && span_.start < allele.end) {
+    if (may_contain_row || (allele.position < end && span_.start < allele.end)) {
       overlap.evidence.overlapping_alleles |= get_allele_bit(index + 1);
     }
   }

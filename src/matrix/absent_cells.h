@@ -94,6 +94,9 @@ class AbsenceResolver {
   /// After lists_allele_elsewhere(), returns those of such records that fail the filters, with the
   /// row's alleles that the source lacks as `overlapping_alleles`.
   std::vector<Evidence> list_filtered_alleles(uint32_t batch_index, uint32_t site_index);
+  /// Whether the batch is a fixed site list whose source `site_index` did not test one of the row's
+  /// alleles, so that its calls do not exclude that allele.
+  bool has_untested_allele(uint32_t batch_index, uint32_t site_index);
 
  private:
   struct OpenSite {

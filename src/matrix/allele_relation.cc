@@ -102,6 +102,11 @@ bool is_locus_allele(const NormalizedAllele& allele) {
   return type.is_loss() || type.is_gain() || type.has_count() || type.name == "CNV";
 }
 
+bool is_deletion_or_duplication(const NormalizedAllele& allele) {
+  const SymbolicType type(allele);
+  return type.name == "DEL" || type.name == "DUP";
+}
+
 bool is_same_locus(const NormalizedAllele& left, const NormalizedAllele& right) {
   return left.position == right.position && left.end == right.end && is_locus_allele(left) &&
          is_locus_allele(right);
@@ -116,11 +121,16 @@ bool is_compound_allele(const NormalizedAllele& allele) {
 
 bool may_contain_allele(const NormalizedAllele& whole, const NormalizedAllele& part) {
   if (!is_compound_allele(whole) || part.kind != AlleleKind::kSequence ||
-      part.end <= whole.position || whole.end <= part.position) {
+      part.end < whole.position || whole.end <= part.position) {
     return false;
   }
   const int64_t whole_change = get_length_change(whole);
   const int64_t part_change = get_length_change(part);
+  // Normalization removes the padding base from `whole`, but not from an insertion at its start.
+  if (part.end == whole.position) {
+    return whole_change > 0 && part_change > 0 && part.alternate.starts_with(part.reference) &&
+           whole.alternate.starts_with(part.alternate.substr(part.reference.size()));
+  }
   if (part_change != 0) return whole_change != 0 && (whole_change < 0) == (part_change < 0);
   return has_all_changes(part, [&](int64_t position, char base) {
     // A change of length leaves the alignment of the bases open.

@@ -15,7 +15,9 @@ bool keeps_reference_bases(const NormalizedAllele& allele);
 
 /// Whether it is a symbolic allele that states a copy number or a repeat count.
 bool is_locus_allele(const NormalizedAllele& allele);
-/// Whether both are such alleles with the same span.
+/// Whether it is a <DEL> or a <DUP>, which a genotyper may test without measuring the copy number.
+bool is_deletion_or_duplication(const NormalizedAllele& allele);
+/// Whether both are locus alleles with the same span.
 bool is_same_locus(const NormalizedAllele& left, const NormalizedAllele& right);
 
 /// Whether `whole` is an MNP or a complex allele of which `part` may be one change.

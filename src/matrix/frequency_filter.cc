@@ -29,7 +29,9 @@ Result<bool> passes_frequency_filter(const MatrixPlan& plan, const RowFrequency&
   }
   // A split row lacks calls only if a batch lists its allele twice, which no option resolves.
   if (!row.absent_samples.defines_frequency && plan.row_form != RowForm::kSplit) {
-    return make_undefined_error("a batch has its calls in another row; give --split-alleles");
+    return make_undefined_error(
+        "a batch has its calls in another row, or did not test one of its alleles; give "
+        "--split-alleles");
   }
   const auto frequency = compute_allele_frequency(row.copy_count, row.called_allele_count);
   return frequency && *frequency <= *plan.max_frequency;

@@ -60,11 +60,13 @@ bool BatchRules::is_reference_block(const Record& record) const {
 
 void BatchRules::select_coverage_fields(RowForm row_form) {
   CallFields& fields = schema.fields;
-  // A gVCF may have a record per base, without END. A joint call keeps the header of its gVCFs.
+  // A gVCF may have a record per base, without END. A joint call keeps the header of its gVCFs,
+  // to which GenotypeGVCFs adds RGQ.
   const auto has_line = [&](std::string_view prefix) {
     return manifest_->header_text().find(prefix) != std::string::npos;
   };
-  const bool is_gvcf = has_one_sample && (has_line("##ALT=<ID=NON_REF") || has_line("##ALT=<ID=*"));
+  const bool is_joint_call = !has_one_sample && find_field_id(*manifest_, "RGQ").has_value();
+  const bool is_gvcf = !is_joint_call && (has_line("##ALT=<ID=NON_REF") || has_line("##ALT=<ID=*"));
   if (!has_reference_blocks && !fields.block_length && !is_gvcf) return;
   fields.coverage_min_depth = find_field_id(*manifest_, kMinDepthFieldName);
   fields.coverage_depth = find_field_id(*manifest_, "DP");

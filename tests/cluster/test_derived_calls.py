@@ -60,19 +60,21 @@ def test_block_without_reads_gives_missing_cells(batches, value_type, options):
     assert get_calls(batches, "15 G") == "0/1 ./. ./. 0/0 0/0"
 
 
-def test_gvcf_with_a_record_per_base_gives_missing_cells_without_reads(batches, tmp_path):
+@pytest.mark.parametrize("sample_count", [1, 2])
+def test_gvcf_with_a_record_per_base_is_missing_without_reads(batches, tmp_path, sample_count):
     path = batches.add_batch(["10 A G . . GT 0/1", "11 A G . . GT 0/1"], keys=DEPTH_KEYS)
     header = path.read_text().split("#CHROM")[0] + '##ALT=<ID=NON_REF,Description="">\n'
+    samples = [f"per-base-{sample_count}-{index}" for index in range(sample_count)]
     lines = [
-        "#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT per-base",
-        "chr1 10 . A <NON_REF> . . . GT:DP 0/0:0",
-        "chr1 11 . A <NON_REF> . . . GT:DP 0/0:1\n",
+        "#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT " + " ".join(samples),
+        "chr1 10 . A <NON_REF> . . . GT:DP" + " 0/0:0" * sample_count,
+        "chr1 11 . A <NON_REF> . . . GT:DP" + " 0/0:1" * sample_count + "\n",
     ]
     (tmp_path / "per-base.vcf").write_text(header + "\n".join(lines).replace(" ", "\t"))
-    batches.cluster.ingest_batch("per-base", tmp_path / "per-base.vcf")
-    batches.names.append("per-base")
-    assert get_calls(batches, "10 G") == "0/1 ./."
-    assert get_calls(batches, "11 G") == "0/1 0/0"
+    batches.cluster.ingest_batch(samples[0], tmp_path / "per-base.vcf")
+    batches.names.append(samples[0])
+    assert get_calls(batches, "10 G") == "0/1" + " ./." * sample_count
+    assert get_calls(batches, "11 G") == "0/1" + " 0/0" * sample_count
 
 
 def test_length_block_without_reads_is_missing_in_its_own_batch(batches):
@@ -99,6 +101,31 @@ def test_fixed_site_list_excludes_only_its_own_alleles(batches):
 
 
 @pytest.mark.parametrize(
+    ("alternate", "keys", "expected"),
+    [
+        ("<DEL>", COMMON_KEYS, "./."),
+        ("<DEL>", [*COMMON_KEYS, "INFO REFLEN 1 Integer"], "0/0"),
+        ("<CN0>", COMMON_KEYS, "0/0"),
+    ],
+)
+def test_fixed_site_list_excludes_a_gain_only_by_a_copy_number(batches, alternate, keys, expected):
+    batches.add_batch(["100 A <DUP> . END=900 GT 0/1"], REFERENCE)
+    batches.add_batch([f"100 A {alternate} . END=900 GT 0/0"], MISSING, keys=keys)
+    assert get_calls(batches, "100 <DUP>") == f"0/1 {expected}"
+
+
+def test_merged_row_has_no_frequency_if_a_fixed_site_list_lacks_an_allele(batches):
+    sites = [("G T", "G C"), ("G T", "G C,T"), ("G T", "G ."), ("GA TA", "G T"), ("G C,T", "G C")]
+    for column, declaration in enumerate([REFERENCE, MISSING]):
+        records = [f"{index}0 {pair[column]} . . GT 0/0" for index, pair in enumerate(sites, 1)]
+        batches.add_batch(records, declaration)
+    has_frequencies = ["AF=" in info for info in batches.view_info("--merge-alleles")]
+    assert has_frequencies == [False, True, True, True, False]
+    with pytest.raises(RuntimeError, match=r"chr1:10, .* did not test .* --split-alleles"):
+        batches.view_cells("--merge-alleles", "--max-af=0.3")
+
+
+@pytest.mark.parametrize(
     ("site", "other_sites", "expected"),
     [
         ("100 A G", ["100 AC GT"], "./."),
@@ -109,6 +136,9 @@ def test_fixed_site_list_excludes_only_its_own_alleles(batches):
         ("100 AC GT", ["100 A G", "101 C T"], "./."),
         ("100 AC GT", ["100 A G", "101 C A"], "0/0"),
         ("100 A AT", ["100 A ATT"], "0/0"),
+        ("100 A AT", ["100 AC ATG"], "./."),
+        ("100 A AT", ["99 GAC GATG"], "./."),
+        ("100 A AT", ["100 AC AGG"], "0/0"),
         ("100 A G", ["100 ACG A"], "0/0"),
     ],
 )
@@ -175,6 +205,28 @@ def test_length_of_a_reference_call_in_a_variant_record_is_its_block(batches, fi
     assert get_calls(batches, "149 G") == "./. 0/0 ./. ./. 0/1"
     assert get_calls(batches, "149 G", REFERENCE) == "0/0 0/0 0/0 ./. 0/1"
     assert get_calls(batches, "150 G") == "./. ./. ./. ./. 0/1"
+
+
+@pytest.mark.parametrize("field", ["GT", "LGT"])
+def test_carrier_length_does_not_keep_the_span_of_a_withdrawn_block(batches, field):
+    # An erasure scans 2,048 samples at a time, so the last two are in its second scan.
+    padding = " ./." * 2048
+    records = [
+        f"100 T G . . {field}:LEN:LAA 0/0:50{padding} 0/1:80:1 0/0:10",
+        f"200 T G,<*> . . {field}:LEN:LAA 0/0:50{padding} 0/1:30:1 0/0:10",
+        f"300 T G . . {field}:LEN:LAA 0/0:50{padding} 0/1:30:1 0/0",
+    ]
+    batches.add_batch(records, keys=[*LENGTH_KEYS, "FORMAT LGT 1 String", "FORMAT LAA . Integer"])
+
+    def list_positions(*positions):
+        regions = ",".join(f"chr1:{position}" for position in positions)
+        return [row[1] for row in batches.run_query("view", "-r", regions)[0]]
+
+    assert list_positions(149, 249, 349) == ["100", "200", "300"]
+    for command in (["withdraw", "--yes", f"{batches.names[0]}-0"], ["wait"]):
+        batches.cluster.run_command(*command)
+        assert list_positions(109, 229, 300) == ["100", "200", "300"]
+        assert list_positions(110, 230, 301) == []
 
 
 def test_stored_batch_without_the_spans_of_its_variant_records_is_refused(tmp_path):

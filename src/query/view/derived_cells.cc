@@ -64,6 +64,8 @@ Status DerivedCells::derive_cells(const MatrixRow& row) {
       samples_.defines_frequency = false;
       if (plan_.options.reads_genotypes()) FIDELIS_TRY(mask_filtered_carriers(source));
     }
+    if (is_remapped && resolver_.has_untested_allele(source.batch_index, source.site_index))
+      samples_.defines_frequency = false;
     if (resolver_.resolves_sources() && plan_.options.reads_genotypes())
       FIDELIS_TRY(add_uncalled_samples(source));
   }
