@@ -40,6 +40,7 @@ class RowCells:
         self.alt_counts = [allele_counts[str(index + 1)] for index in range(len(row.alts))]
         self.allele_number = allele_counts.total() - allele_counts["."]
         self.unlisted_count = self.origin_counts["unlisted"] + self.origin_counts["undefined"]
+        self.defines_frequency = self.origin_counts.keys().isdisjoint({"undefined", "untested"})
 
     def is_selected(self, query: Query) -> bool:
         """Raises UndefinedFrequencyError."""
@@ -48,13 +49,13 @@ class RowCells:
             return False
         if not query.max_af:
             return True
-        if self.origin_counts["undefined"]:
+        if not self.defines_frequency:
             raise UndefinedFrequencyError(f"{self.row.span.contig}:{self.row.span.start}")
         return self.allele_number > 0 and alt_count / self.allele_number <= query.max_af
 
     def get_tallies(self) -> dict[str, str]:
         tallies = {"AC": ",".join(map(str, self.alt_counts)), "AN": str(self.allele_number)}
-        if self.allele_number and not self.origin_counts["undefined"]:
+        if self.allele_number and self.defines_frequency:
             tallies["AF"] = CONSISTENT_AF
         return {**tallies, "N_UNLISTED": str(self.unlisted_count)}
 

@@ -9,7 +9,7 @@ from promises.rows import MatrixRow, normalize_allele, passes_filters
 from promises.selection import SelectedBatch
 
 # The origin and the FORMAT values. The origin is "stored", "derived", "assumed", "missing",
-# "unlisted", or "undefined" for an unlisted cell that leaves AF undefined.
+# "unlisted", or "undefined" and "untested" for an unlisted and a stored cell without an AF.
 Cell = tuple[str, dict[str, str]]
 
 NO_CALL = {"GT": "./."}
@@ -180,8 +180,11 @@ def list_cells(
     """Returns the cells of the selected samples of one batch."""
     if batch_index in row.sources:
         record, row_indexes = row.sources[batch_index]
+        has_fixed_sites = selected.state.unlisted == "missing" and not selected.batch.has_blocks
+        lacks_allele = query.form == "merge" and not set(row.alts) <= set(record.alts)
+        origin = "untested" if has_fixed_sites and lacks_allele else "stored"
         cells = [
-            ("stored", remap_fields(get_masked_fields(record, index, query), row_indexes, row))
+            (origin, remap_fields(get_masked_fields(record, index, query), row_indexes, row))
             for index in selected.sample_indexes
         ]
     else:
