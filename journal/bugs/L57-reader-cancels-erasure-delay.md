@@ -16,3 +16,7 @@ Status: fixed.
   Both need the chunk, and neither starts an erasure or removes a last copy. Python and the C++ API have no `wait`.
 - **Test.** `tests/cluster/test_wait_roles.py`.
 - **Cost.** A non-admin's `wait` lasts as long as the delays.
+- **Remainder,** reproduced by a second model and fixed. A later withdrawal of samples joined a pending erasure, and got 4 s of a delay of 8 s.
+  An erasure now takes only the prefix of the batch's withdrawals whose delay has ended (`tests/cluster/test_erasure_delay.py`). Restarting the delay would bring back
+  [S25](S25-withdrawals-postpone-erasure.md). Each separate withdrawal can now cost a rewrite, at most one per stripe every 5 s.
+  The stored AC, AN, AF and spans are still recomputed without all withdrawn samples.

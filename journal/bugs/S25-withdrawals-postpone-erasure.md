@@ -15,3 +15,5 @@
 **Regression tests.**
 
 - `tests/cluster/test_withdrawal_load.py::test_series_does_not_postpone_erasure`
+
+Since [L57](L57-reader-cancels-erasure-delay.md), each withdrawal has its own delay.

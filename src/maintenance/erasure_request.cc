@@ -29,10 +29,25 @@ void add_tile_samples(const proto::Manifest& manifest, uint32_t sample_group_ind
   }
 }
 
+/// Returns `record` with the withdrawals that are within `limit`, or already erased from `stripe`.
+proto::BatchRecord select_due_withdrawals(proto::BatchRecord record, const proto::Stripe& stripe,
+                                          ErasureLimit limit) {
+  const auto truncate_values = [](auto& values, uint32_t max_count) {
+    while (std::cmp_greater(values.size(), max_count)) values.RemoveLast();
+  };
+  truncate_values(*record.mutable_withdrawn_sample_indexes(),
+                  std::max(limit.sample_count, stripe.erased_sample_count()));
+  truncate_values(*record.mutable_erased_info_keys(),
+                  std::max(limit.info_key_count, stripe.erased_info_key_count()));
+  return record;
+}
+
 }  // namespace
 
-proto::EraseStripeRequest make_erasure_request(const Batch& batch, proto::Stripe stripe) {
-  const auto& withdrawn = batch.record.withdrawn_sample_indexes();
+proto::EraseStripeRequest make_erasure_request(const Batch& batch, proto::Stripe stripe,
+                                               ErasureLimit limit) {
+  const proto::BatchRecord record = select_due_withdrawals(batch.record, stripe, limit);
+  const auto& withdrawn = record.withdrawn_sample_indexes();
   const int erased_count = std::min<int>(stripe.erased_sample_count(), withdrawn.size());
   std::vector<uint32_t> sample_indexes(withdrawn.begin() + erased_count, withdrawn.end());
   std::ranges::sort(sample_indexes);
@@ -42,10 +57,10 @@ proto::EraseStripeRequest make_erasure_request(const Batch& batch, proto::Stripe
       batch.manifest->format_keys(),
       [](const auto& key) { return !key.name().empty() && key.name() != "GT"; });
   const bool erases_info_keys =
-      std::cmp_less(stripe.erased_info_key_count(), batch.record.erased_info_keys_size());
+      std::cmp_less(stripe.erased_info_key_count(), record.erased_info_keys_size());
 
   proto::EraseStripeRequest request;
-  for (const int32_t index : find_erased_key_indexes(*batch.manifest, batch.record)) {
+  for (const int32_t index : find_erased_key_indexes(*batch.manifest, record)) {
     request.add_erased_info_key_indexes(index);
   }
   for (uint32_t slot_index = 0; slot_index < get_data_slot_count(stripe); ++slot_index) {
@@ -61,10 +76,10 @@ proto::EraseStripeRequest make_erasure_request(const Batch& batch, proto::Stripe
       *request.add_slots() = std::move(erasure);
     }
   }
-  stripe.set_erased_info_key_count(batch.record.erased_info_keys_size());
+  stripe.set_erased_info_key_count(record.erased_info_keys_size());
   *request.mutable_stripe() = std::move(stripe);
   *request.mutable_count_keys() = keys;
-  request.set_batch_name(batch.record.batch_name());
+  request.set_batch_name(record.batch_name());
   request.set_erased_sample_count(withdrawn.size());
   return request;
 }

@@ -133,7 +133,8 @@ class JobExecution {
     if (const Status status = deleter_.confirm_record(batch->record); !status) {
       return log_failure("cannot erase", status.get_error());
     }
-    proto::EraseStripeRequest request = make_erasure_request(*batch, make_readable_stripe());
+    proto::EraseStripeRequest request =
+        make_erasure_request(*batch, make_readable_stripe(), job_.erasure_limit);
     if (!request.slots().empty()) {
       if (const Status status = prepare_rewrite(*batch, *request.mutable_stripe()); !status) {
         return log_failure("cannot erase", status.get_error());

@@ -136,7 +136,7 @@ std::vector<std::string> Reconciler::list_stop_obstacles(const MachineSet& machi
 
 bool Reconciler::is_settled() const {
   return scheduler_.is_settled() && !collector_.has_due_deletion() &&
-         (withdrawal_revision_ == 0 || !poller_.has_undecided_retirement());
+         (!poller_.has_undecided_retirement() || find_withdrawal_revision(*snapshot_) == 0);
 }
 
 bool Reconciler::wait_for_rounds(Duration timeout, const std::function<bool()>& condition) {
@@ -204,14 +204,7 @@ void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {
 void Reconciler::apply_catalog_changes() {
   const SnapshotPointer previous = std::exchange(snapshot_, context_.catalog.get_snapshot());
   if (previous == snapshot_) return;
-  if (const int64_t revision = find_withdrawal_revision(*snapshot_);
-      revision != withdrawal_revision_) {
-    withdrawal_revision_ = revision;
-    // A later withdrawal of samples joins a pending erasure, and does not postpone it.
-    if (scheduler_.get_table().get_totals()[Total::kUnerasedStripeCount] == 0) {
-      erasure_start_time_ = Clock::now() + erasure_delay_;
-    }
-  }
+  erasure_delays_.add_withdrawals(*snapshot_, Clock::now() + erasure_delay_);
   collector_.update_attempts(*snapshot_, erasure_delay_);
   StripeTable& table = scheduler_.get_table();
   apply_batch_policies();
@@ -254,7 +247,8 @@ void Reconciler::start_due_work(bool is_paused) {
   const bool is_awaited = !is_paused && grace_suspension_.is_active(now);
   const SchedulingPolicy policy{
       .skips_grace_period = is_awaited,
-      .starts_erasures = is_awaited || (!is_paused && now >= erasure_start_time_),
+      .erasure_limits =
+          is_awaited ? std::nullopt : std::optional(erasure_delays_.update_limits(now)),
       .is_paused = is_paused};
   std::vector<ChunkDemand> demands;
   for (const ChunkDemand& demand : list_chunk_demands(nodes_)) {

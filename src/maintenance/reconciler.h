@@ -7,6 +7,7 @@
 #include "catalog/node_list.h"
 #include "cluster/topology.h"
 #include "maintenance/attempt_collector.h"
+#include "maintenance/erasure_delays.h"
 #include "maintenance/grace_suspension.h"
 #include "maintenance/job_executor.h"
 #include "maintenance/maintenance_config.h"
@@ -81,8 +82,7 @@ class Reconciler {
   GraceSuspension grace_suspension_ FIDELIS_GUARDED_BY(mutex_);
   /// By attempt ID: until when a client awaits the acknowledgment of that committed batch.
   std::map<uint64_t, TimePoint> expedited_batches_ FIDELIS_GUARDED_BY(mutex_);
-  int64_t withdrawal_revision_ FIDELIS_GUARDED_BY(mutex_) = 0;
-  TimePoint erasure_start_time_ FIDELIS_GUARDED_BY(mutex_);
+  ErasureDelays erasure_delays_ FIDELIS_GUARDED_BY(mutex_);
 
   NodeListWriter node_list_writer_;
   ByteBudget write_budget_;

@@ -6,6 +6,14 @@
 
 namespace fidelis {
 
+/// How many of a batch's withdrawn samples and erased INFO keys, in their order, may be erased.
+struct ErasureLimit {
+  uint32_t sample_count = UINT32_MAX;
+  uint32_t info_key_count = UINT32_MAX;
+
+  bool operator==(const ErasureLimit&) const = default;
+};
+
 /// The work on one stripe that starts together. A stripe has one job at a time.
 struct StripeJob {
   proto::Stripe stripe;
@@ -15,6 +23,7 @@ struct StripeJob {
   /// At most one per slot. Any subset may be published.
   std::vector<Transfer> transfers;
   std::vector<proto::Tombstone> tombstones;
+  ErasureLimit erasure_limit;
 };
 
 /// Builds one StripeJob. Each transfer that it adds counts in `limiter`, and moves its chunk in

@@ -28,6 +28,18 @@ void keep_commit_repairs(StripeAssessment& assessment) {
   assessment.totals[Total::kUnerasedStripeCount] = 0;
 }
 
+ErasureLimit get_erasure_limit(const SchedulingPolicy& policy, uint64_t attempt_id) {
+  if (!policy.erasure_limits) return {};
+  const auto limit = policy.erasure_limits->find(attempt_id);
+  return limit == policy.erasure_limits->end() ? ErasureLimit{0, 0} : limit->second;
+}
+
+bool has_due_erasure(const proto::Stripe& stripe, ErasureLimit limit) {
+  // An earlier release's erasure is repeated.
+  const uint32_t erased_count = stripe.has_redacted_fields() ? stripe.erased_sample_count() : 0;
+  return erased_count < limit.sample_count || stripe.erased_info_key_count() < limit.info_key_count;
+}
+
 }  // namespace
 
 std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolicy policy,
@@ -194,10 +206,12 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
     // The end of the pause changes the policy, which requeues the stripe.
     if (!assessment.has_work()) return defer_unplanned_stripe(TimePoint::max());
   }
+  const ErasureLimit erasure_limit = get_erasure_limit(policy_, stripe_id.attempt_id);
+  bool starts_erasure =
+      assessment.needs_erasure() && !policy_.is_paused && has_due_erasure(stripe, erasure_limit);
   JobPlanner planner(std::move(stripe), record.revision, assessment, table_.get_mutable_load(),
                      limiter_, exclusions_);
   TimePoint retry_time = now + kBlockedRetryInterval;
-  bool starts_erasure = assessment.needs_erasure() && policy_.starts_erasures;
   if (const auto found = erasure_series_.find(stripe_id);
       starts_erasure && found != erasure_series_.end()) {
     const ErasureSeries& series = found->second;
@@ -222,6 +236,7 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
   }
   if (starts_erasure) planner.add_erasure();
   if (start_job(planner, jobs)) {
+    jobs.back().erasure_limit = erasure_limit;
     table_.dequeue_stripe(priority);
     return true;
   }

@@ -26,7 +26,8 @@ struct SchedulerOptions {
 
 struct SchedulingPolicy {
   bool skips_grace_period = false;
-  bool starts_erasures = true;
+  /// By attempt ID; nothing is due in a batch without an entry. Unset while no delay applies.
+  std::optional<std::map<uint64_t, ErasureLimit>> erasure_limits;
   /// Plans only the repairs that an ingest's commit waits for.
   bool is_paused = false;
 
