@@ -31,7 +31,8 @@ The earlier proofs remain for a catalog that is lost before the upgraded servers
 `--choose-content` supplies what the event would have. A choice never overrides an event.
 
 `recover-catalog` on a current catalog used to change nothing, so `--allow-incomplete` was final unless a returning machine had an unknown record.
-It now checks the omitted batches without writing. It starts an epoch only if one is readable and no other batch would stop the run, because that fences a serving catalog.
+It now checks the omitted batches without writing. It starts an epoch only if one is readable and a dry run neither stops nor drops a batch, because that fences a serving catalog
+([L61](bugs/L61-restoration-drops-finished-parts.md), [H105](bugs/H105-restoration-stops-serving-catalog.md)).
 Adding the batch to the running catalog was rejected: names, withdrawals and freezes since the omission would need a second copy of the merge's rules.
 
 ## Cost

@@ -11,4 +11,7 @@ Status: fixed.
 - **Options.** Verifying every part's file digests would decode the whole store in one thread. Verifying only while machines are absent would miss empty disks.
 - **Test.** `test_stale_content_does_not_replace_an_absent_stripe`, `test_stale_content_does_not_replace_an_unreadable_erasure`.
 - **Cost.** Without the event, a recovery can now ask for a choice after 3 losses, if such a stripe has at most 3 data slots and no secondary, and another stripe of its part is erased.
-- **Limit.** By reading, a stale stripe that was written completely still wins if the event is missing, and both the earlier recovery and this one lacked a whole stripe.
+- **Remainder,** reproduced by a second model and fixed. Without the event, a stale stripe on 4 machines counted as complete, and replaced an absent one with exit code 0.
+  From the third epoch on, every unerased stripe whose index follows a recovery now needs the same proof (`test_complete_stale_stripe_needs_a_choice_without_the_origin_event`).
+  A store with two earlier recoveries that loses its catalog before the event therefore decodes those parts, and asks for a choice if another of their stripes is erased.
+  The error lists up to 100 stripes at once.

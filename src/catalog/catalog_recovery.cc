@@ -173,6 +173,7 @@ class CatalogRecovery {
   /// Errors: kFailedPrecondition if that run would stop at a loss, or a chosen content is in vain.
   Result<bool> can_restore_omitted_batch(CatalogPosition watermark,
                                          proto::RecoverCatalogResponse& response) {
+    is_dry_run_ = true;
     FIDELIS_TRY(read_history(watermark));
     bool is_restorable = false;
     for (const proto::BatchRecord& record : list_omitted_batches(history_.values, snapshot_)) {
@@ -187,13 +188,20 @@ class CatalogRecovery {
     if (!is_restorable && !response.warnings().empty() && !chosen_origin_ids_.empty()) {
       return make_error(ErrorCode::kFailedPrecondition, "{}", fmt::join(response.warnings(), "; "));
     }
-    if (!is_restorable || allows_incomplete_) return is_restorable;
-    // The run fences a catalog that is serving, so it must not stop afterwards.
+    if (!is_restorable) return false;
+    // The run fences a catalog that is serving, so it must neither stop nor drop a batch.
     FIDELIS_TRY(report_history_losses());
-    for (const Batch* batch : snapshot_.list_committed_batches()) {
-      const Status status = check_content(batch->record);
-      FIDELIS_TRY(status.has_code(ErrorCode::kNotFound) ? tolerate_loss(status.get_error())
-                                                        : status);
+    FIDELIS_TRY(restore_values());
+    for (const auto& [attempt_id, batch] : snapshot_.get_batches()) {
+      const bool has_content = batch->is_committed() ||
+                               !snapshot_.list_values(PartKeys(attempt_id).finished_prefix).empty();
+      if (!has_content || restored_attempt_ids_.contains(attempt_id)) continue;
+      response.add_warnings(fmt::format(
+          "no omitted batch is restored, because that would drop batch \"{}\"; first {}",
+          batch->record.batch_name(),
+          batch->is_committed() ? "start its machines or withdraw it"
+                                : "commit or abort its parts"));
+      return false;
     }
     return true;
   }
@@ -211,8 +219,7 @@ class CatalogRecovery {
          recover_node_list(context_.session.get_rpc_client(), replicas_.get_nodes())) {
       FIDELIS_TRY(put_value(make_node_key(node_id), node.SerializeAsString()));
     }
-    for (const auto& [key, value] : history_.values) FIDELIS_TRY(restore_value(key, value));
-    for (const auto& plan : list_uncommitted_plans(history_)) FIDELIS_TRY(restore_parts(plan));
+    FIDELIS_TRY(restore_values());
     for (const auto& event : std::span(history_.events).first(history_.events.size() - 1)) {
       FIDELIS_TRY(put_value(make_event_key(event.sequence()), event.SerializeAsString()));
     }
@@ -245,6 +252,10 @@ class CatalogRecovery {
     fence_revision_ = FIDELIS_TRY(commit_transaction(transaction));
     log_warning("recovering the catalog from machine_count={}", replicas_.list_machines().size());
     return {};
+  }
+
+  uint32_t get_restored_epoch_number() const {
+    return get_epoch_number(snapshot_.get_epoch()) + (is_dry_run_ ? 1 : 0);
   }
 
   Status tolerate_loss(const Error& error) {
@@ -281,9 +292,8 @@ class CatalogRecovery {
       }
       return {};
     };
-    history_ =
-        merge_histories(std::move(records), watermark, get_epoch_number(snapshot_.get_epoch()),
-                        FIDELIS_TRY(replicas_.read_history_names()), compare_batches);
+    history_ = merge_histories(std::move(records), watermark, get_restored_epoch_number(),
+                               FIDELIS_TRY(replicas_.read_history_names()), compare_batches);
     return read_status;
   }
 
@@ -293,6 +303,12 @@ class CatalogRecovery {
     }
     for (const std::string& warning : history_.warnings) response_.add_warnings(warning);
     response_.set_event_count(history_.events.size() - 1);
+    return {};
+  }
+
+  Status restore_values() {
+    for (const auto& [key, value] : history_.values) FIDELIS_TRY(restore_value(key, value));
+    for (const auto& plan : list_uncommitted_plans(history_)) FIDELIS_TRY(restore_parts(plan));
     return {};
   }
 
@@ -320,6 +336,7 @@ class CatalogRecovery {
     }
     for (const std::string& warning : parts.warnings) response_.add_warnings(warning);
     history_.absent_sequences.merge(parts.absent_sequences);
+    if (!parts.writes.empty()) restored_attempt_ids_.insert(attempt_id);
     return put_values(std::move(parts.writes));
   }
 
@@ -411,15 +428,17 @@ class CatalogRecovery {
     const proto::Manifest manifest = FIDELIS_TRY(decompress_manifest(frame->second));
     StripeRecords stripes = FIDELIS_TRY(recover_stripes(manifest));
     FIDELIS_TRY(resolve_stripes(record, stripes));
-    StripeRecords committed_stripes;
+    std::vector<uint32_t> indexes;
     for (uint32_t index = 0; index < manifest.stripe_count(); ++index) {
       if (is_stripe_abandoned(record, index)) continue;
       if (!stripes.contains(index)) {
         return make_error(ErrorCode::kNotFound, "no live node holds stripe_index={}", index);
       }
-      FIDELIS_TRY(check_unambiguous_stripe(stripes, index));
-      committed_stripes.insert(stripes.extract(index));
+      indexes.push_back(index);
     }
+    FIDELIS_TRY(check_unambiguous_stripes(stripes, indexes));
+    StripeRecords committed_stripes;
+    for (const uint32_t index : indexes) committed_stripes.insert(stripes.extract(index));
     return committed_stripes;
   }
 
@@ -460,6 +479,7 @@ class CatalogRecovery {
       writes.push_back({make_stripe_key(attempt_id, index), recovered.stripe.SerializeAsString()});
     }
     FIDELIS_TRY(put_values(std::move(writes)));
+    restored_attempt_ids_.insert(attempt_id);
     response_.set_batch_count(response_.batch_count() + 1);
     response_.set_stripe_count(response_.stripe_count() + stripes.size());
     return put_value(make_batch_key(attempt_id), record.SerializeAsString());
@@ -511,7 +531,7 @@ class CatalogRecovery {
   /// Reads the descriptors in ranges of stripes, because each repeats its whole stripe.
   Result<StripeRecords> recover_stripes(uint64_t attempt_id, const std::set<uint64_t>& writer_ids,
                                         const proto::Manifest* manifest = nullptr) const {
-    const uint32_t epoch_number = get_epoch_number(snapshot_.get_epoch());
+    const uint32_t epoch_number = get_restored_epoch_number();
     const StripeOriginIds origin_ids = list_origin_ids(history_, attempt_id, writer_ids, manifest);
     StripeRecords stripes;
     for (std::optional<uint32_t> first_index = 0; first_index;) {
@@ -584,7 +604,8 @@ class CatalogRecovery {
 
   Status flush_writes() {
     pending_bytes_ = 0;
-    FIDELIS_TRY(commit_fenced_transaction(std::exchange(pending_, {})));
+    Transaction transaction = std::exchange(pending_, {});
+    if (!is_dry_run_) FIDELIS_TRY(commit_fenced_transaction(std::move(transaction)));
     return {};
   }
 
@@ -606,6 +627,9 @@ class CatalogRecovery {
   const bool allows_incomplete_;
   const std::set<uint64_t> chosen_origin_ids_;
   int64_t fence_revision_ = 0;
+  /// `snapshot_` is the current catalog, and flush_writes() discards the writes.
+  bool is_dry_run_ = false;
+  std::set<uint64_t> restored_attempt_ids_;
 
   MergedHistory history_;
   /// By attempt ID.

@@ -34,8 +34,9 @@ Result<proto::PartDescription> restore_part(const MergedHistory& history, uint64
   const std::string frame =
       FIDELIS_TRY(restore_pages(history, keys.page_prefix, part.description(), writes));
   proto::PartDescription description = FIDELIS_TRY(decompress_description(frame));
+  FIDELIS_TRY(check_unambiguous_stripes(
+      stripes, {part.writer().stripe_indexes().begin(), part.writer().stripe_indexes().end()}));
   for (const uint32_t index : part.writer().stripe_indexes()) {
-    FIDELIS_TRY(check_unambiguous_stripe(stripes, index));
     const auto stripe = stripes.find(index);
     if (stripe == stripes.end() || !stripe->second.is_readable) {
       return make_error(ErrorCode::kNotFound, "stripe_index={} has too few chunks", index);

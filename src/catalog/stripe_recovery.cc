@@ -194,11 +194,19 @@ bool may_have_stale_origin(const std::vector<DescribedChunk>& copies,
 }
 
 /// Whether `copies`, which have one content, can be a killed part writer's. Only an index that
-/// follows one recovery is issued again by the next.
-bool may_be_abandoned(const std::vector<DescribedChunk>& copies, const proto::Manifest* manifest) {
+/// follows one recovery is issued again by the next, which can have lacked even a whole stripe.
+bool may_be_abandoned(const std::vector<DescribedChunk>& copies, const proto::Manifest* manifest,
+                      uint32_t epoch_number) {
   const proto::Stripe& stripe = copies.front().descriptor.stripe();
-  return (manifest == nullptr || !manifest->part_digests().empty()) && stripe.writer_id() == 0 &&
-         stripe.stripe_index() >= kStripeIndexGap && !was_written_completely(copies);
+  if ((manifest != nullptr && manifest->part_digests().empty()) || stripe.writer_id() != 0 ||
+      stripe.stripe_index() < kStripeIndexGap) {
+    return false;
+  }
+  const bool follows_two_recoveries = epoch_number > 2;
+  const bool has_erasure = std::ranges::any_of(copies, [](const DescribedChunk& copy) {
+    return copy.descriptor.stripe().erased_sample_count() != 0;
+  });
+  return !was_written_completely(copies) || (follows_two_recoveries && !has_erasure);
 }
 
 /// Returns SerializedStripe::candidates.
@@ -334,14 +342,23 @@ RecoveredStripe SerializedStripe::parse_stripe() const {
   return recovered;
 }
 
-Status check_unambiguous_stripe(const StripeRecords& stripes, uint32_t stripe_index) {
-  const auto stripe = stripes.find(stripe_index);
-  if (stripe == stripes.end() || !stripe->second.is_ambiguous) return {};
+Status check_unambiguous_stripes(const StripeRecords& stripes,
+                                 const std::vector<uint32_t>& stripe_indexes) {
+  constexpr size_t kMaxListedStripeCount = 100;
+  std::vector<std::string> conflicts;
+  for (const uint32_t index : stripe_indexes) {
+    const auto stripe = stripes.find(index);
+    if (stripe == stripes.end() || !stripe->second.is_ambiguous) continue;
+    conflicts.push_back(
+        fmt::format("stripe_index={}: {}", index, stripe->second.conflict_description));
+    if (conflicts.size() == kMaxListedStripeCount) break;
+  }
+  if (conflicts.empty()) return {};
   return make_error(ErrorCode::kNotFound,
-                    "two histories may have written different chunks of stripe_index={}: {}. "
+                    "two histories may have written different chunks of {}. "
                     "Repeat the recovery with --choose-content and the batch's content, which is "
                     "not the one on the machines that missed an earlier recovery",
-                    stripe_index, stripe->second.conflict_description);
+                    fmt::join(conflicts, "; "));
 }
 
 RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies, uint32_t epoch_number,
@@ -386,7 +403,7 @@ SerializedStripe recover_writer_stripe(std::vector<DescribedChunk> copies,
   const auto [stripe, is_readable] = recover_stripe(content, epoch_number, prefers_erased_version);
   const bool replaces_unlinked_erasure =
       prefers_erased_version && stripe.version() == 0 && list_origin_machines(content).size() > 1;
-  if (replaces_unlinked_erasure || may_be_abandoned(content, manifest)) {
+  if (replaces_unlinked_erasure || may_be_abandoned(content, manifest, epoch_number)) {
     return make_ambiguous_stripe(copies, std::vector(is_readable ? 1 : 0, stripe));
   }
   return {stripe.SerializeAsString(), is_readable};

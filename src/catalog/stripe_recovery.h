@@ -47,8 +47,9 @@ struct SerializedStripe {
 /// Of one attempt, by stripe index.
 using StripeRecords = std::map<uint32_t, SerializedStripe>;
 
-/// Errors: kNotFound if `stripes` has an ambiguous one at `stripe_index`.
-Status check_unambiguous_stripe(const StripeRecords& stripes, uint32_t stripe_index);
+/// Errors: kNotFound if `stripes` has an ambiguous one at any of `stripe_indexes`.
+Status check_unambiguous_stripes(const StripeRecords& stripes,
+                                 const std::vector<uint32_t>& stripe_indexes);
 
 /// Rebuilds a stripe record from the valid, non-empty `copies` of its chunks.
 ///

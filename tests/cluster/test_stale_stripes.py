@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import shutil
 
 import pytest
 
@@ -88,4 +89,17 @@ def test_stale_content_does_not_replace_an_unreadable_erasure(restore_store):
         path.unlink()
     store.start_cluster("--no-wait")
     with pytest.raises(RuntimeError, match="erased_sample_count=1 is_readable=false"):
+        store.recover_catalog()
+
+
+def test_complete_stale_stripe_needs_a_choice_without_the_origin_event(restore_store):
+    store = restore_store("three_stale_chunks", stored_format=3)
+    for path in store.list_own_chunks("*"):
+        path.unlink()
+    # Chunks on 4 machines count as a completely written stripe.
+    directories = set(store.directory.glob("machines/*/chunks/*/"))
+    stale_path = store.stale_paths[0]
+    shutil.copy(stale_path, min(directories - {path.parent for path in store.stale_paths}))
+    store.start_cluster("--no-wait")
+    with pytest.raises(RuntimeError, match="--choose-content"):
         store.recover_catalog()

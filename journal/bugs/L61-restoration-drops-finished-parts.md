@@ -1,0 +1,12 @@
+# L61: restoring an omitted batch dropped the finished parts of its name
+
+Status: fixed. No release had it.
+
+- **Found by** a model that tested the [restoration of omitted batches](../stripe-origins.md).
+- **Symptom.** An ingest in parts had reused an omitted batch's name, for other samples. `recover-catalog` on the serving catalog left those parts out, and exited with 0.
+- **Cause.** A returning batch takes its name back ([L38](L38-parts-named-as-lost-batch.md)), and the check before the fence read only committed batches.
+- **Fix.** That check is now the whole recovery, with its writes discarded. If the result lacks a committed batch or an ingest with finished parts, the command changes nothing and names it.
+- **Options,** not built. Renaming the returning batch would keep both, but the parts usually have its samples, and could then not be committed.
+- **Test.** `test_restoration_drops_no_finished_part`.
+- **Cost.** The check also reads the trailers of uncommitted parts.
+- **Limit.** By reading, an ingest of that name whose first part finishes during the command is still left out, with a warning.
