@@ -1,6 +1,5 @@
 """The values that the client returns."""
 
-import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
@@ -18,8 +17,6 @@ if TYPE_CHECKING:
 NamedArray = tuple[str, list[str], NDArray[Any]]
 # In call_genotype, it follows the last allele of a call of lower ploidy.
 PADDING_ALLELE = -2
-MAX_ZARR_CHUNK_LENGTH = 10_000
-MAX_ZARR_CHUNK_BYTES = 64 << 20
 
 
 class Arrays(DeferredArrayDict):
@@ -44,9 +41,12 @@ class Arrays(DeferredArrayDict):
         import xarray
 
         from fidelis.carrier_dataset import CarrierDataset
+        from fidelis.zarr_chunks import RechunkableVariable, set_zarr_chunks
 
         dataset_type = CarrierDataset if "CARRIERS" in self else xarray.Dataset
-        dataset = dataset_type({name: (self.dimensions[name], self[name]) for name in self})
+        dataset = dataset_type(
+            {name: RechunkableVariable(self.dimensions[name], self[name]) for name in self}
+        )
         if "call_genotype" in dataset:
             genotypes = dataset["call_genotype"]
             genotypes.attrs["mixed_ploidy"] = has_mixed_ploidy(genotypes.values)
@@ -57,21 +57,6 @@ class Arrays(DeferredArrayDict):
 
 def has_mixed_ploidy(genotypes: NDArray[Any]) -> bool:
     return bool(genotypes.min(initial=0) == PADDING_ALLELE)
-
-
-def set_zarr_chunks(dataset: "xarray.Dataset") -> None:
-    """VCF Zarr requires one chunk length for `variants`, and one for `samples`, in all arrays."""
-    lengths = {name: max(size, 1) for name, size in dataset.sizes.items()}
-    lengths["samples"] = min(lengths.get("samples", 1), MAX_ZARR_CHUNK_LENGTH)
-    row_size_bytes = max(
-        variable.dtype.itemsize * math.prod(lengths[name] for name in variable.dims[1:])
-        for variable in dataset.variables.values()
-    )
-    lengths["variants"] = min(
-        lengths["variants"], MAX_ZARR_CHUNK_LENGTH, max(MAX_ZARR_CHUNK_BYTES // row_size_bytes, 1)
-    )
-    for variable in dataset.variables.values():
-        variable.encoding["chunks"] = tuple(lengths[name] for name in variable.dims)
 
 
 def set_zarr_encodings(dataset: "xarray.Dataset") -> "xarray.Dataset":
