@@ -103,14 +103,14 @@ class ChunkReader:
             raise ConflictError(f"{error}; {REMEDY}") from None
         return {name: values for name, _, values in named_arrays}, has_undeclared_cells
 
-    def read_whole_array(
-        self, connection: _native.Connection, group: ArrayGroup, chunks: list[RowChunk], name: str
+    def read_unpadded_array(
+        self,
+        connection: _native.Connection,
+        group: ArrayGroup,
+        regions: "_native.Ranges",
+        name: str,
     ) -> NDArray[Any]:
-        """Returns the array of all `chunks` in the shape that read() gives it."""
-        regions: _native.Ranges = {}
-        for chunk in chunks:
-            for contig, ranges in chunk.regions.items():
-                regions.setdefault(contig, []).extend(ranges)
+        """Returns the array of `regions` in the shape that read() gives it."""
         return self._read_arrays(connection, group, regions, (1, {}))[0][name]
 
     def read_chunk(self, group: ArrayGroup, chunk: RowChunk) -> dict[str, NDArray[Any]]:

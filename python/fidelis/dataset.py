@@ -83,9 +83,10 @@ def measure_ploidy(
     groups: list[ArrayGroup],
     chunks: list[RowChunk],
 ) -> bool | None:
-    """Reads a small GT, gives `reader` and `groups` its ploidy, and returns whether that is mixed.
+    """Reads GT, gives `reader` and `groups` its ploidy, and returns whether that is mixed.
 
-    Returns None without GT, and for more than MAX_MEASURED_CALL_COUNT calls.
+    Returns None without GT. With more than MAX_MEASURED_CALL_COUNT calls, it also returns None at
+    the first part that is not haploid, which is usually the first position.
     """
     group = next((group for group in groups if "call_genotype" in group.empty_arrays), None)
     if group is None:
@@ -93,19 +94,36 @@ def measure_ploidy(
     if not chunks:
         return False
     sample_count = group.empty_arrays["call_genotype"].shape[1]
-    if (
-        sum(chunk.row_count for chunk in chunks) * (sample_count + ROW_OVERHEAD_CALL_COUNT)
-        > MAX_MEASURED_CALL_COUNT
-    ):
-        return None
-    genotypes = reader.read_whole_array(connection, group, chunks, "call_genotype")
-    ploidy = genotypes.shape[2]
+    row_count = sum(chunk.row_count for chunk in chunks)
+    is_large = row_count * (sample_count + ROW_OVERHEAD_CALL_COUNT) > MAX_MEASURED_CALL_COUNT
+    ploidy, is_mixed = 1, False
+    for regions in list_probe_regions(chunks) if is_large else [merge_regions(chunks)]:
+        genotypes = reader.read_unpadded_array(connection, group, regions, "call_genotype")
+        ploidy = genotypes.shape[2]
+        if is_large and ploidy > 1:
+            return None
+        is_mixed |= has_mixed_ploidy(genotypes)
     key_extents = reader.extents[1]
     value_type, _, needs_mask = key_extents["call_genotype"]
     key_extents["call_genotype"] = (value_type, ploidy, needs_mask)
     for name in ("call_genotype", "call_genotype_mask"):
         group.empty_arrays[name] = group.empty_arrays[name][:, :, :ploidy]
-    return has_mixed_ploidy(genotypes)
+    return is_mixed
+
+
+def list_probe_regions(chunks: list[RowChunk]) -> list["_native.Ranges"]:
+    """Returns the first position, and then the regions of each chunk."""
+    contig, ranges = next(iter(chunks[0].regions.items()))
+    start = ranges[0][0]
+    return [{contig: [(start, start + 1)]}, *(chunk.regions for chunk in chunks)]
+
+
+def merge_regions(chunks: list[RowChunk]) -> "_native.Ranges":
+    regions: _native.Ranges = {}
+    for chunk in chunks:
+        for contig, ranges in chunk.regions.items():
+            regions.setdefault(contig, []).extend(ranges)
+    return regions
 
 
 def make_variable(name: str, dimensions: list[str], values: NDArray[Any]) -> xarray.Variable:

@@ -49,6 +49,16 @@ def test_large_dataset_computes_the_attribute_on_first_use(
     assert xarray.open_zarr(tmp_path / "x.zarr")["call_genotype"].attrs["mixed_ploidy"] is expected
 
 
+@pytest.mark.parametrize("regions", ["chr1:60", "chr1:60,chr2", "chr1:40-60"])
+def test_large_dataset_has_the_ploidy_of_read(client, monkeypatch, regions):
+    monkeypatch.setattr("fidelis.dataset.MAX_MEASURED_CALL_COUNT", 0)
+    options = {"regions": regions, "fields": "GT", "info": False}
+    actual = client.open_dataset(chunk_row_count=1, **options)["call_genotype"]
+    expected = client.read(**options).to_xarray()["call_genotype"]
+    xarray.testing.assert_equal(actual, expected)
+    assert bool(actual.attrs["mixed_ploidy"]) is expected.attrs["mixed_ploidy"]
+
+
 @pytest.mark.parametrize("mask", [{}, {"min_gq": 20, "absent_mask_field": "keep"}], ids=str)
 @pytest.mark.parametrize("batches", ["a", "a,b"])
 def test_named_counts_need_no_genotype_array(client, batches, mask):
@@ -78,3 +88,12 @@ def test_zarr_arrays_share_their_chunk_lengths(client, tmp_path):
     client.read(batches="a").to_xarray().to_zarr(tmp_path / "x.zarr")
     # This property raises if two arrays differ in the chunks of a dimension.
     assert xarray.open_zarr(tmp_path / "x.zarr").chunksizes["variants"] == (len(RECORDS),)
+
+
+def test_dask_chunks_replace_the_default_zarr_chunks(client, tmp_path):
+    dataset = pickle.loads(pickle.dumps(client.read("chr1", batches="a").to_xarray()))
+    dataset.copy(deep=True).isel(variants=slice(20)).chunk(variants=7).to_zarr(tmp_path / "x.zarr")
+    assert xarray.open_zarr(tmp_path / "x.zarr").chunksizes["variants"] == (7, 7, 6)
+    assert dataset["variant_position"].encoding["chunks"] == (42,)
+    dataset["variant_position"].encoding["chunks"] = (7,)
+    assert dataset.chunk(variants=14)["variant_position"].encoding["chunks"] == (7,)
