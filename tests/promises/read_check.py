@@ -45,6 +45,16 @@ def list_dependencies(query: Query, selection: Selection) -> set[tuple[str, str]
     }
 
 
+def list_hidden_key_errors(query: Query, selection: Selection) -> list[str]:
+    """A query must fail with one of these messages, if there is any."""
+    return [
+        f'hidden INFO key "{key}" of batch "{selected.state.name}"'
+        for key in query.info_keys or []
+        for selected in selection
+        if not is_key_visible(key, selected)
+    ]
+
+
 def find_shard_digests(output: str) -> list[str]:
     return re.findall("##fidelis_snapshot_digest=(.+)", output)
 
@@ -153,12 +163,11 @@ class ReadCheck:
     def is_key_refusal(self) -> bool:
         """Whether the query names a hidden INFO key or an absent field, and says so."""
         fields = set(self.query.fields)
-        absent_keys: set[str] = set()
+        expected_texts: set[str] = set()
         for selection in (c for c in self.candidates if not isinstance(c, Refusal)):
-            absent_keys |= fields.difference(*(s.batch.field_names for s in selection))
-            keys = self.query.info_keys or []
-            absent_keys |= {k for k in keys if not all(is_key_visible(k, s) for s in selection)}
-        return any(key in self.operation.stderr for key in absent_keys)
+            expected_texts |= fields.difference(*(s.batch.field_names for s in selection))
+            expected_texts.update(list_hidden_key_errors(self.query, selection))
+        return any(text in self.operation.stderr for text in expected_texts)
 
     def is_frequency_refusal(self) -> bool:
         for candidate in self.candidates:
@@ -188,6 +197,9 @@ class ReadCheck:
             if self.query.command == "view" and (
                 list_view_columns(self.query, candidate) != actual.columns
             ):
+                continue
+            if errors := list_hidden_key_errors(self.query, candidate):
+                differences.append(f"state={states[0]}: no refusal of the {errors[0]}")
                 continue
             try:
                 expected = self.compute_expected_answer(actual, candidate)
