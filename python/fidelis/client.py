@@ -118,11 +118,13 @@ class Client:
         *,
         output_type: str = "",
         half_call: HalfCall | None = None,
+        allow_ploidy_conflicts: bool = False,
         **options: Unpack[QueryOptions],
     ) -> None:
         """Writes VCF, BCF or PGEN, as `fidelis view -o path -O output_type` does.
 
         `half_call` decides what a call such as 0/. becomes in PGEN; by default it is an error.
+        So are calls on chrX or chrY that contradict SEX, without `allow_ploidy_conflicts`.
         """
         input_files = SelectionOptions(
             samples_file=options.get("samples_file"), regions_file=options.get("regions_file")
@@ -133,7 +135,7 @@ class Client:
         query = make_query(regions, samples, fields, options)
         query.configure_export(get_path_text(path), output_type, half_call)
         cursor = _native.open_cursor(self._get_connection(), query)
-        cursor.write_file(get_path_text(path), output_type)
+        cursor.write_file(get_path_text(path), output_type, allow_ploidy_conflicts)
         _finish_scan(cursor)
 
     def count(

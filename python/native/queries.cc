@@ -50,7 +50,8 @@ void configure_export(Query& query, const std::string& path, const std::string& 
   options.half_call_mode = take_value(pgen::parse_half_call_mode(half_call));
 }
 
-void write_file(const Cursor& cursor, const std::string& path, const std::string& output_type) {
+void write_file(const Cursor& cursor, const std::string& path, const std::string& output_type,
+                bool allows_ploidy_conflicts) {
   const OutputFormat format = take_value(choose_output_format(output_type, path));
   std::error_code error;
   // A writer that outlived the call would damage the next export to the same file. The writer of a
@@ -59,7 +60,10 @@ void write_file(const Cursor& cursor, const std::string& path, const std::string
   call_cancellable(
       [=](const std::stop_token& stop_token) {
         cursor.view->scan->set_stop_token(stop_token);
-        return write_view(*cursor.view, {.path = path, .format = format, .stop_token = stop_token});
+        return write_view(*cursor.view, {.path = path,
+                                         .format = format,
+                                         .allows_ploidy_conflicts = allows_ploidy_conflicts,
+                                         .stop_token = stop_token});
       },
       is_stream ? std::optional(kStopTimeout) : std::nullopt);
 }

@@ -137,6 +137,8 @@ void add_output_options(CLI::App& command, ViewArguments& arguments) {
       .add_option("--half-call", arguments.half_call,
                   "What a call such as 0/. becomes in PGEN; default: error")
       ->type_name("error|haploid|missing|reference");
+  command.add_flag("--allow-ploidy-conflicts", output.allows_ploidy_conflicts,
+                   "Write PGEN even if calls on chrX or chrY contradict a sample's SEX");
   command.add_option("--stats", arguments.stats_path, "Write times and bytes read to a JSON file");
 }
 

@@ -5,8 +5,12 @@
 namespace fidelis {
 
 Error UndecidedMask::make_record_error(const MatrixPlan& plan) const {
+  const bool is_defined = std::ranges::any_of(plan.batches, [&](const BatchRules& batch) {
+    return rule->has_matching_field(batch.schema.fields, [](FieldId) { return true; });
+  });
   return plan.batches[batch_index].add_batch_name(rule->make_absence_error(
-      fmt::format("the record at {}:{} lacks", plan.contigs[contig_index].name(), position + 1)));
+      fmt::format("{}the record at {}:{} lacks", is_defined ? "" : "no selected batch defines and ",
+                  plan.contigs[contig_index].name(), position + 1)));
 }
 
 std::optional<UndecidedMask> find_undecided_mask(const MatrixPlan& plan, const RowBlock& block,

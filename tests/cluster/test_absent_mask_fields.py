@@ -54,6 +54,13 @@ def test_absent_field_needs_a_decision(batches, option, keys):
     assert count_first_allele(batches, option, "--absent-mask-field=mask") == (1, 2)
 
 
+def test_field_that_no_batch_defines_is_refused_with_the_position(batches):
+    batches.add_batch(["100 A G . . GT 0/1 0/0"])
+    for command in ("view", "count", "calls"):
+        message = get_refusal(batches, command, "--min-gq=20")
+        assert f'"{batches.names[0]}"' in message and "chr1:100" in message
+
+
 def test_block_without_the_field_needs_a_decision(batches):
     batches.add_batch([GRADED_RECORD], keys=KEYS)
     batches.add_batch(["90 A <*> . END=120 GT:DP 0/0:30 0/0:3"], keys=KEYS)
@@ -76,6 +83,17 @@ def test_withdrawal_of_the_only_value_changes_no_other_call(batches):
         for options in ([], ["--absent-mask-field=keep"], ["-s", f"{batches.names[0]}-1"]):
             assert count_first_allele(batches, "--min-gq=20", *options) == (0, 0)
         batches.cluster.wait_for_chunks()
+
+
+@pytest.mark.xfail(reason="S61", strict=True, raises=AssertionError)
+def test_mask_does_not_reveal_the_field_of_a_withdrawn_sample(batches):
+    batches.add_batch(["100 A G . . GT:GQ 0/1:50 0/1:.", "200 A G . . GT 0/1 0/1"], keys=KEYS)
+    batches.cluster.run_command("withdraw", "--yes", f"{batches.names[0]}-0")
+    exit_codes = {
+        batches.cluster.run_command("count", "--min-gq=20", "-r", region, check=False).returncode
+        for region in ("chr1:100", "chr1:200")
+    }
+    assert len(exit_codes) == 1
 
 
 def test_unused_substitute_needs_no_position_major_copy(batches):
@@ -104,6 +122,13 @@ def test_decisions_change_the_shard_digest(batches, tmp_path):
         "--absent-mask-field=keep",
         "--absent-mask-field=mask",
         "--half-call=haploid",
+        "--min-gq=20",
+        "--min-gq=30",
+        "--min-dp=20",
+        "--unlisted=missing",
+        "--unlisted=reference",
+        "--apply-filters=.",
+        "--max-af=0.5",
     ):
         batches.cluster.run_command(
             "view", "--freeze=release", "--shard=1/2", option, "-o", tmp_path / "x.pgen"
@@ -111,4 +136,4 @@ def test_decisions_change_the_shard_digest(batches, tmp_path):
         digests |= {
             line for line in (tmp_path / "x.pvar").read_text().split() if "_digest=" in line
         }
-    assert len(digests) == 4
+    assert len(digests) == 11

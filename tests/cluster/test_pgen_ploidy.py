@@ -63,7 +63,20 @@ def test_batch_with_diploid_males_shows_no_sex_on_chromosome_x(batches):
     add_batch(batches, ["chrX:50000000 A G . . GT 1/1 0/1", "chrY:5000000 A G . . GT 1 ."])
     assert check_counts_and_list_sexes(batches, "-rchrX") == ["NA", "NA"]
     assert check_counts_and_list_sexes(batches, "-rchrY") == ["1", "NA"]
-    assert "sample_count=1" in export_pgen(batches).stderr
+
+
+@pytest.mark.parametrize(
+    "record", ["chrY:5000000 A G . . GT . 1", "chrX:50000001 A G . . GT 0/0 1"]
+)
+def test_ploidies_that_no_sex_describes_need_a_decision(batches, record):
+    samples = add_batch(batches, ["chrX:50000000 A G . . GT 0/1 1/1", record])
+    result = export_pgen(batches, check=False)
+    assert result.returncode == 1 and "--allow-ploidy-conflicts" in result.stderr
+    assert f'sample_count=1, such as "{samples[1]}"' in result.stderr
+    assert not (batches.directory / "x.pgen").read_bytes().startswith(b"\x6c\x1b")
+    assert check_counts_and_list_sexes(batches, "-s", samples[0]) in (["NA"], ["2"])
+    assert export_pgen(batches, "--allow-ploidy-conflicts").stderr == ""
+    run_plink2(batches, "--validate")
 
 
 def test_half_call_needs_a_decision(batches):

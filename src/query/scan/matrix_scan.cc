@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "query/scan/block_span_check.h"
 #include "query/scan/local_genotype_layout.h"
@@ -38,17 +39,22 @@ bool needs_context(const MatrixPlan& plan, const MatrixOptions& options, MatrixU
   return use == MatrixUse::kCalls && std::ranges::any_of(plan.batches, resolves_absent_cells);
 }
 
-/// Refuses a minimum that applies to no record, before the output is opened.
-Status check_mask_definitions(const MatrixPlan& plan, const CallMask& mask) {
-  if (plan.batches.empty() || mask.absent_field != AbsentMaskField::kError) return {};
-  for (const MaskRule& rule : kMaskRules) {
-    const auto defines_field = [&](const BatchRules& batch) {
-      return rule.has_matching_field(batch.schema.fields, [](FieldId) { return true; });
-    };
-    if (mask.*rule.minimum && std::ranges::none_of(plan.batches, defines_field))
-      return plan.batches[0].add_batch_name(rule.make_absence_error("no selected batch defines"));
+/// Shards with different calls or rows must not be concatenated. A default changes no digest.
+void add_shard_options(const MatrixOptions& options, ScanRequest& request) {
+  const auto add_option = [&](std::string_view name, const auto& value) {
+    add_shard_option(name, fmt::format("{}", value), request);
+  };
+  if (options.unlisted) add_option("unlisted", static_cast<int>(*options.unlisted));
+  if (options.mask.min_quality) add_option("min_gq", *options.mask.min_quality);
+  if (options.mask.min_depth) add_option("min_dp", *options.mask.min_depth);
+  if (options.mask.absent_field != AbsentMaskField::kError)
+    add_option("absent_mask_field", static_cast<int>(options.mask.absent_field));
+  if (options.max_frequency) add_option("max_af", *options.max_frequency);
+  if (!options.filter_names) return;
+  for (const std::string& name :
+       std::set(options.filter_names->begin(), options.filter_names->end())) {
+    add_option("filter", name);
   }
-  return {};
 }
 
 Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
@@ -69,7 +75,6 @@ Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
                       "case-sensitive, as in \"PASS,.\"",
                       fmt::join(*options.filter_names, ","));
   }
-  FIDELIS_TRY(check_mask_definitions(*plan, options.mask));
   plan->has_context = needs_context(*plan, options, use,
                                     converts_genotypes && snapshot.batches.size() == 1 &&
                                         converts_genotypes(*snapshot.batches[0].manifest));
@@ -332,9 +337,7 @@ Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
       std::isnan(frequency) || frequency < 0 || frequency > 1) {
     return make_error(ErrorCode::kInvalidArgument, "--max-af={} is not from 0 to 1", frequency);
   }
-  if (options.mask.absent_field != AbsentMaskField::kError)
-    add_shard_option("absent_mask_field", static_cast<uint32_t>(options.mask.absent_field),
-                     request);
+  add_shard_options(options, request);
   if (options.filter_names) request.site_columns |= kSiteFilters;
   if (row_form == RowForm::kSplit || options.max_frequency) {
     request.site_columns |= kSiteAlleles | kSiteStructuralInfo;

@@ -84,7 +84,7 @@ Status select_shard(Session& session, std::string_view text, ScanRequest& reques
   return {};
 }
 
-void add_shard_option(std::string_view name, uint32_t value, ScanRequest& request) {
+void add_shard_option(std::string_view name, std::string_view value, ScanRequest& request) {
   if (!request.shard) return;
   const std::string text = fmt::format("{} {}={}", request.shard->digest, name, value);
   request.shard->digest = compute_digest(view_as_bytes(text)).format_hex();

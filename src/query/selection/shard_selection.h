@@ -14,7 +14,7 @@ namespace fidelis {
 Status select_shard(Session& session, std::string_view text, ScanRequest& request);
 
 /// Makes the digest of the request's shard, if it has one, depend on an option's value.
-void add_shard_option(std::string_view name, uint32_t value, ScanRequest& request);
+void add_shard_option(std::string_view name, std::string_view value, ScanRequest& request);
 
 /// Call it once the scan of `request` has its snapshot. Errors: kConflict if a withdrawal since
 /// select_shard() may have made the shard's digest that of another snapshot.

@@ -63,19 +63,21 @@ std::string format_psam(std::span<const std::string> sample_names, std::span<con
   return text;
 }
 
-void report_miscounted_calls(const View& view, const SexChromosomeCalls& calls,
-                             std::span<const Sex> sexes) {
+Status check_ploidy_conflicts(const View& view, const SexChromosomeCalls& calls,
+                              std::span<const Sex> sexes) {
   std::vector<std::string_view> names;
   for (size_t index = 0; index < sexes.size(); ++index) {
     if (has_miscounted_call(calls, index, sexes[index]))
       names.push_back(view.plan.header.sample_names[index]);
   }
-  if (names.empty()) return;
-  view.warnings.push_back(fmt::format(
+  if (names.empty()) return {};
+  return make_error(
+      ErrorCode::kUnsupported,
       "PLINK 2 takes the ploidy on chrX and chrY from SEX, which contradicts some calls of "
-      "sample_count={}, such as \"{}\"; its allele counts there differ from those of `fidelis "
-      "count`",
-      names.size(), names[0]));
+      "sample_count={}, such as \"{}\", so its allele counts there would differ from those of "
+      "`fidelis count`; export chrY by itself if males are diploid on chrX, exclude such samples, "
+      "or give --allow-ploidy-conflicts",
+      names.size(), names[0]);
 }
 
 /// Returns null for a region whose ploidy does not depend on the sex.
@@ -159,7 +161,8 @@ Result<PgenBlock> encode_block(const ViewPlan& plan, const OutputHeader& pvar_he
 Status prepare_pgen_view(ScanClient& client, ScanRequest& request, ViewOptions& options) {
   request.contig_order = list_chromosome_names();
   if (options.half_call_mode != pgen::HalfCallMode::kError)
-    add_shard_option("half_call", static_cast<uint32_t>(options.half_call_mode), request);
+    add_shard_option("half_call", std::to_string(static_cast<int>(options.half_call_mode)),
+                     request);
   if (options.includes_field(kGenotypeFieldName)) return {};
   // GT gives the ploidy of DS, but a request may name only a field that the store has.
   ScanRequest site_request = request;
@@ -206,7 +209,7 @@ Status write_pgen_files(const View& view, const OutputOptions& options,
       },
       progress));
   const std::vector<Sex> sexes = sample_sexes.choose_sexes(calls);
-  report_miscounted_calls(view, calls, sexes);
+  if (!options.allows_ploidy_conflicts) FIDELIS_TRY(check_ploidy_conflicts(view, calls, sexes));
   FIDELIS_TRY(psam_file.write_text(format_psam(sample_names, sexes)));
   FIDELIS_TRY(psam_file.finish_output());
   FIDELIS_TRY(pvar_file.finish_output());

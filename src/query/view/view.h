@@ -18,8 +18,8 @@ struct View {
   uint64_t memory_limit_bytes = 0;
   /// That of the scan's client.
   ThreadPool* thread_pool = nullptr;
-  /// From planning and from write_view().
-  mutable std::vector<std::string> warnings = {};
+  /// From planning.
+  std::vector<std::string> warnings = {};
 
   /// Returns `warnings` and those of the rows. Call it after the scan.
   std::vector<std::string> list_warnings() const;
@@ -41,6 +41,8 @@ struct OutputOptions {
   /// BCF always has its header.
   bool includes_header = true;
   bool includes_records = true;
+  /// Writes PGEN even if a sample's calls on chrX or chrY contradict its SEX.
+  bool allows_ploidy_conflicts = false;
   /// Cancels the work that follows the scan.
   std::stop_token stop_token;
 };
