@@ -103,7 +103,7 @@ def count_pgen_calls(calls, samples, male_sample):
     )
 
 
-def read_store_rows(batches, samples, male_sample):
+def read_store_rows(batches, samples, male_sample, pgen_options):
     """Returns the split rows, after comparing the other queries with them."""
     batches.cluster.wait_for_chunks()
     prefix = batches.directory / "store"
@@ -121,7 +121,7 @@ def read_store_rows(batches, samples, male_sample):
         copy_counts[int(row[1]), *row[2:4]] += row[5].count("1")
     assert copy_counts == {row[:3]: row[3] for row in expected if row[3] > 0}
 
-    batches.cluster.run_command(*view, "--half-call=missing", "-o", f"{prefix}.pgen")
+    batches.cluster.run_command(*view, "--half-call=missing", *pgen_options, "-o", f"{prefix}.pgen")
     options = ["--freq", "counts", "cols=+pos", "--memory", 1024, "--threads", 1]
     run_program("plink2", "--pfile", prefix, *options, "--out", prefix)
     with prefix.with_suffix(".acount").open() as file:
@@ -135,8 +135,8 @@ def read_store_rows(batches, samples, male_sample):
     return rows
 
 
-def list_differences(batches, joint, male_sample=None):
-    rows = read_store_rows(batches, joint.samples, male_sample)
+def list_differences(batches, joint, male_sample=None, pgen_options=()):
+    rows = read_store_rows(batches, joint.samples, male_sample, pgen_options)
     differences = []
     for allele in sorted(rows.keys() | joint.rows.keys()):
         if rows.get(allele) == joint.rows.get(allele):
@@ -240,7 +240,7 @@ def test_sparse_export_beside_the_dense_one(batches, tmp_path):
     prefix = GVCF_DIRECTORY / "joint" / "gatk_reblocked_chrx"
     joint = JointCall(f"{prefix}.hail_dense.vcf.gz", tmp_path)
     ingest_file(batches, f"{prefix}.hail_svcr.vcf.gz")
-    differences = list_differences(batches, joint)
+    differences = list_differences(batches, joint, pgen_options=["--allow-ploidy-conflicts"])
     # The sparse export has GT=0/0 in the haploid blocks of the male.
     others = [item for item in differences if item[1:] != ("NA12891", (0, 1), REFERENCE)]
     assert len(differences) - len(others) == 673

@@ -1,11 +1,14 @@
 """A smoke test of tests/promises, without faults. `make check-promises` runs the whole check."""
 
+from dataclasses import replace
+
 from promises.alterations import check_alterations
+from promises.batches import load_batch
 from promises.client import RecordingClient
 from promises.comparison import FIRST_BOUNDARY, match_consecutive_rows
 from promises.ingester import Ingester
 from promises.inputs import Genome
-from promises.operations import RecordDirectory
+from promises.operations import Change, RecordDirectory
 from promises.queries import Query, draw_query
 from promises.record_check import check_record
 from promises.tables import Table
@@ -28,6 +31,27 @@ def test_correct_record_passes_and_altered_ones_fail(cluster, tmp_path):
     outcomes = check_alterations(record, operations)
     assert outcomes["undetected"] == []
     assert {"wrong call (text)", "stale read", "uncommitted batch"} <= set(outcomes["reported"])
+
+
+def test_only_the_refusal_of_a_hidden_key_passes(cluster, tmp_path):
+    record = RecordDirectory(tmp_path)
+    client = RecordingClient(cluster, record, seed="smoke")
+    ingester = Ingester(client, Genome(seed=1), prefix="a")
+    change, paths, options = ingester.write_input("first", file_count=1)
+    client.run_write(change, "ingest", *options, *paths)
+    sample = load_batch(record.input_directory / change.input_id).sample_names[0]
+    withdrawal = Change("withdraw-samples", "first", change.input_id, [sample])
+    client.run_write(withdrawal, "withdraw", "--yes", sample)
+    for keys in (["AC"], ["DP"]):
+        client.run_read(Query("view", regions=["chr1:1-2000"], info_keys=keys))
+
+    *writes, answer, refusal = record.read_operations()
+    assert check_record(record, [*writes, answer, refusal]).violations == []
+    for altered in (
+        replace(answer, query=replace(answer.query, info_keys=["AC", "DP"])),
+        replace(refusal, stderr='unknown INFO key "DP"'),
+    ):
+        assert check_record(record, [*writes, altered]).violations
 
 
 def test_failed_read_has_the_first_rows_of_its_last_position():

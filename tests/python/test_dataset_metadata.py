@@ -93,7 +93,11 @@ def test_zarr_arrays_share_their_chunk_lengths(client, tmp_path):
 def test_dask_chunks_replace_the_default_zarr_chunks(client, tmp_path):
     dataset = pickle.loads(pickle.dumps(client.read("chr1", batches="a").to_xarray()))
     dataset.copy(deep=True).isel(variants=slice(20)).chunk(variants=7).to_zarr(tmp_path / "x.zarr")
-    assert xarray.open_zarr(tmp_path / "x.zarr").chunksizes["variants"] == (7, 7, 6)
+    assert xarray.open_zarr(tmp_path / "x.zarr")["call_genotype"].chunksizes["variants"] == (
+        7,
+        7,
+        6,
+    )
     assert dataset["variant_position"].encoding["chunks"] == (42,)
     dataset["variant_position"].encoding["chunks"] = (7,)
     assert dataset.chunk(variants=14)["variant_position"].encoding["chunks"] == (7,)
