@@ -9,6 +9,7 @@ Status: fixed.
 | vcztools: one chunk length per dimension | `to_xarray()` sets each array's `encoding["chunks"]` |
 
 - **Options.** A subclass of `Dataset` could choose the chunks in `to_zarr()`, but xarray's assertions compare types.
-- **Cost.** As for a dataset from `open_zarr()`, `chunk()` with other lengths now needs that encoding removed before `to_zarr()`.
+- **Regression.** That encoding made `chunk(...).to_zarr()` fail for other lengths. A second model fixed it with a subclass of `Variable`,
+  whose `chunk()` removes the default lengths.
 - **Test.** `test_files_have_the_columns_and_the_order_that_regenie_needs`, `test_zarr_arrays_share_their_chunk_lengths`.
   Neither runs regenie or vcztools.

@@ -8,6 +8,8 @@ Status: fixed.
   makes sgkit refuse diploid data. Always reading GT at the opening would move a cohort's scan into one process.
 - **Fix.** A small dataset reads GT when it is opened, and gets the shape and the attribute of `read()`. In a large one, the
   attribute is a Dask reduction that runs on first use.
-- **Limit.** A large dataset of only haploid calls keeps two values per call, so its ploidy is mixed, and sgkit refuses it.
+- **Remainder.** A large dataset of only haploid calls kept two values per call, so sgkit refused it. Opening now reads the first
+  position, and continues chunk by chunk while all calls are haploid.
 - **Cost.** One more scan of GT.
 - **Test.** `tests/python/test_dataset_metadata.py`.
+- **A second model** ran `sgkit.sample_stats()` and `to_zarr()` on 7.4 million diploid calls, with the deferred attribute.

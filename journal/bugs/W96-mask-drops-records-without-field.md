@@ -13,5 +13,10 @@ Status: fixed.
   otherwise a withdrawal would make a freeze's query fail, and nodes and clients would disagree under `keep`. So a mask can
   show that a withdrawn sample had some value there, which the stored FORMAT shows too.
 - **Cost.** Where GQ has a position-major copy and a defined RGQ has none, the sites are read once more to find out whether RGQ
-  is used. Not timed.
+  is used. That case was not timed. On 15 million masked calls and a saturated machine, three alternating runs took
+  these milliseconds of CPU, against 94cd9eca's: `count` 139, 148, 143 (176, 160, 141), with its nodes; the client of `view -Ou`
+  226, 201, 312 (167, 211, 221).
 - **Test.** `tests/cluster/test_absent_mask_fields.py`.
+- **A second model** tried masks in the CLI, Python and Dask. If no batch defined the field, the error had no position; that check is
+  gone, so the first record with a call raises it. Shard digests covered `--absent-mask-field` but not the masks, `--unlisted`, `-f` or
+  `--max-af`, and now do. The removed key is [S61](S61-mask-reveals-withdrawn-format-key.md).
