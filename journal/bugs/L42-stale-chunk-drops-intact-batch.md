@@ -61,3 +61,5 @@ Status: fixed.
 - `tests/fault/test_stale_chunk_recoveries.py::test_part_is_restored_beside_stale_tiles`
 - `tests/fault/test_stale_chunk_recoveries.py::test_stale_chunk_without_writer_id_is_ignored`
 - `tests/fault/test_stale_chunk_recoveries.py::test_erased_stripe_is_preferred_to_stale_chunks`
+
+A second model restored an omitted batch after a freeze, a reused sample name and concurrent withdrawals (`tests/cluster/test_omitted_batches.py`), and found [L61](L61-restoration-drops-finished-parts.md) and [H105](H105-restoration-stops-serving-catalog.md).

@@ -15,3 +15,5 @@ Status: fixed.
 **Regression tests.**
 
 - `tests/fault/test_interrupted_erasures.py::test_finished_erasure_is_restored_beside_stale_parity`
+
+A second model read the fix and repeated its tests, without a finding.

@@ -11,3 +11,5 @@ Status: fixed.
 - **Options.** A refusal by the node would save the call, but needs the batch's state in the request, and a second copy of the check.
 - **Test.** `test_repair_keeps_the_chunks_of_another_history`.
 - **Cost.** One call per transfer of an uncommitted part. A repair waits while every possible target has such a copy.
+
+A second model read the fix and repeated its tests, without a finding.

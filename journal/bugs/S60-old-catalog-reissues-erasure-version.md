@@ -10,3 +10,5 @@ Status: fixed.
 - **Options.** A random increment would only make the collision rare, and would use up the 4,096 generations that separate two epochs.
 - **Test.** `test_old_catalog_does_not_reissue_an_erasure_version`.
 - **Cost.** At most one more watermark per rewritten stripe; concurrent jobs share one.
+- **Measured** by a second model. `withdraw` and `wait` for 301 tiny stripes on 7 machines took 11.6, 11.6 and 11.9 s (39 ms per stripe), alternating with 8.9, 13.1 and 16.6 s at 94cd9eca.
+  Other tests shared the 4 cores, so the cost is below that noise. With 3 of 7 machines down and a grace period of 1 s, the erasure finished on the others.
