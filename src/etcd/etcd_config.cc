@@ -63,6 +63,7 @@ Result<EtcdConfig> EtcdConfig::parse_config(const ConfigFile& file) {
       FIDELIS_TRY(get_timeout(file, "etcd.election_timeout_seconds", 0.5, 0.1, 50));
   config.replacement_timeout =
       FIDELIS_TRY(get_timeout(file, "etcd.replacement_timeout_seconds", 60, 1, 1e9));
+  config.history_duration = FIDELIS_TRY(get_timeout(file, "etcd.history_seconds", 600, 1, 86400));
   config.quota_bytes = FIDELIS_TRY(file.get_unsigned("etcd.quota_bytes", uint64_t{8} << 30));
   constexpr uint64_t kMinQuotaBytes = 64 << 10;
   if (config.quota_bytes < kMinQuotaBytes) {

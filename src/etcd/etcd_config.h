@@ -40,6 +40,8 @@ struct EtcdConfig {
   Duration election_timeout{};
   /// A voter that is unresponsive for this long is replaced by a standby.
   Duration replacement_timeout{};
+  /// How long etcd keeps deleted and replaced values.
+  Duration history_duration{};
   uint64_t quota_bytes = 0;
 
   static Result<EtcdConfig> parse_config(const ConfigFile& file);

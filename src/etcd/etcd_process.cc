@@ -62,7 +62,7 @@ std::vector<std::string> build_arguments(const EtcdConfig& config, uint64_t epoc
       // A host's source address need not be the one in its certificate.
       "--experimental-peer-skip-client-san-verification",
       "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=10m",
+      fmt::format("--auto-compaction-retention={}s", config.history_duration / 1s),
       "--snapshot-count=10000",
       "--logger=zap",
       "--log-level=error",

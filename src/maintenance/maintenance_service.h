@@ -6,6 +6,7 @@
 #include "catalog/catalog_guard.h"
 #include "etcd/etcd_supervisor.h"
 #include "maintenance/catalog_space_monitor.h"
+#include "maintenance/etcd_defragmenter.h"
 #include "maintenance/leader_election.h"
 #include "maintenance/maintenance_config.h"
 #include "maintenance/ploidy_migration.h"
@@ -37,6 +38,7 @@ class MaintenanceService {
   std::atomic<bool>& is_leader_;
   CatalogSpaceMonitor space_monitor_;
   const MaintenanceConfig config_;
+  EtcdDefragmenter defragmenter_{context_.catalog, config_.etcd, supervisor_};
   mutable Mutex mutex_;
   /// Null unless this coordinator leads.
   std::shared_ptr<Leader> leader_ FIDELIS_GUARDED_BY(mutex_);
