@@ -127,6 +127,21 @@ std::optional<proto::BatchRecord> add_withdrawn_names(const Batch& withdrawn, Ba
   return record;
 }
 
+Status check_unterminated_name(const CatalogSnapshot& snapshot, const std::string& name) {
+  if (name.empty()) return {};
+  for (const Batch* batch : snapshot.list_committed_batches()) {
+    for (const std::string& stored_name : batch->manifest->sample_names()) {
+      if (stored_name == name || !stored_name.starts_with(name)) continue;
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "the sample list may be truncated: its last line has no terminator, and \"{}\" is a "
+          "prefix of \"{}\"; add a line terminator if the line is complete",
+          name, stored_name);
+    }
+  }
+  return {};
+}
+
 using SamplesByAttempt = std::map<uint64_t, std::set<uint32_t>>;
 
 /// A batch without sample indexes is affected only by the request's decision on INFO keys.
@@ -134,6 +149,7 @@ Result<SamplesByAttempt> locate_withdrawal(const CatalogSnapshot& snapshot,
                                            const MatrixIndex& index,
                                            const proto::WithdrawRequest& request,
                                            proto::WithdrawResponse& response) {
+  FIDELIS_TRY(check_unterminated_name(snapshot, request.unterminated_name()));
   SamplesByAttempt samples;
   const WithdrawnNames withdrawn_names(snapshot);
   for (int name_index = 0; name_index < request.sample_names_size(); ++name_index) {

@@ -118,7 +118,9 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
   const auto table = FIDELIS_TRY(get_table(*snapshot));
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
   const BatchSet& batches = *FIDELIS_TRY(index->get_batch_set(request.freeze_name()));
-  if (const Status status = check_assembly(table->assembly, batches.contigs); !status)
+  if (const Status status =
+          check_assembly(table->assembly, batches.contigs, list_assembly_names(batches));
+      !status)
     return status.get_error().add_context("the gene annotation");
   FIDELIS_TRY(check_gene_starts(table->last_gene_starts, batches));
   proto::FindGenesResponse response;

@@ -5,6 +5,7 @@
 #include "executor/catalog_queries.h"
 #include "formats/tables/region_table.h"
 #include "model/declaration_lines.h"
+#include "query/selection/store_assembly.h"
 
 namespace fidelis {
 namespace {
@@ -92,12 +93,13 @@ Status BatchDeclaration::read_callable_ranges(const std::string& path) {
 Status BatchDeclaration::check_callable_assembly(const BatchHeader& header,
                                                  Session& session) const {
   if (callable_assembly_.is_empty()) return {};
-  std::vector<proto::Contig> contigs = FIDELIS_TRY(list_contigs(session));
+  std::vector<proto::Contig> contigs;
   for (const HeaderContig& contig : header.get_contigs()) {
     contigs.emplace_back().set_name(contig.name);
     contigs.back().set_length(contig.length);
   }
-  const Status status = check_assembly(callable_assembly_, contigs);
+  const Status status =
+      check_store_assembly(session, callable_assembly_, std::move(contigs), header.format_text());
   if (status) return {};
   return status.get_error().add_context("the --callable file");
 }

@@ -223,6 +223,7 @@ proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const Str
   status.mutable_unlisted_attempt_ids()->Assign(attempt_ids.begin(), attempt_ids.end());
   const int64_t revision = find_erasure_revision(snapshot, table);
   if (revision == 0) {
+    status.set_has_erased_cells(true);
     status.set_is_complete(true);
     return status;
   }
@@ -260,9 +261,10 @@ proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const Str
     }
     status.mutable_pending_machines()->Assign(machines.begin(), machines.end());
   }
-  status.set_is_complete(
+  status.set_has_erased_cells(
       status.pending_stripe_count() == 0 && status.pending_deletion_count() == 0 &&
       status.unconfirmed_node_count() == 0 && status.unlisted_attempt_ids().empty());
+  status.set_is_complete(status.has_erased_cells() && undecided_keys.empty());
   return status;
 }
 

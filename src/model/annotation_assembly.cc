@@ -1,5 +1,8 @@
 #include "model/annotation_assembly.h"
 
+#include <algorithm>
+
+#include "model/assembly_names.h"
 #include "model/contig_name.h"
 #include "model/refseq_chromosomes.h"
 
@@ -49,10 +52,42 @@ Status check_assembly_name(const std::string& name, std::span<const proto::Conti
   return {};
 }
 
+Status check_header_assembly(const StatedAssembly& assembly, const std::string& store_name) {
+  if (!assembly.contig_lengths.empty()) {
+    std::vector<proto::Contig> contigs;
+    for (const Chromosome& chromosome : list_chromosomes(store_name)) {
+      contigs.emplace_back().set_name(std::string(chromosome.name));
+      contigs.back().set_length(chromosome.length);
+    }
+    return check_contig_lengths(assembly.contig_lengths, contigs);
+  }
+  for (const std::string& name : assembly.names) {
+    if (name == store_name) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "its text or file name states the assembly {}, but the batches' headers "
+                      "state {}; convert the coordinates, or correct that name",
+                      name, store_name);
+  }
+  return {};
+}
+
 }  // namespace
 
-Status check_assembly(const StatedAssembly& assembly,
-                      std::span<const proto::Contig> store_contigs) {
+std::set<std::string> find_header_assemblies(std::string_view header_text) {
+  std::set<std::string> names;
+  for (const std::string_view prefix : {"\n##reference=", "\n##contig="}) {
+    const size_t offset = header_text.find(prefix);
+    if (offset == header_text.npos) continue;
+    const std::string_view rest = header_text.substr(offset + prefix.size());
+    names.merge(find_assembly_names(rest.substr(0, rest.find('\n'))));
+  }
+  return names;
+}
+
+Status check_assembly(const StatedAssembly& assembly, std::span<const proto::Contig> store_contigs,
+                      const std::set<std::string>& store_names) {
+  if (store_names.size() == 1 && std::ranges::none_of(store_contigs, &proto::Contig::length))
+    return check_header_assembly(assembly, *store_names.begin());
   if (!assembly.contig_lengths.empty())
     return check_contig_lengths(assembly.contig_lengths, store_contigs);
   for (const std::string& name : assembly.names)

@@ -19,7 +19,12 @@ struct StatedAssembly {
   bool is_empty() const { return contig_lengths.empty() && names.empty(); }
 };
 
-/// Errors: kFailedPrecondition if the lengths of `store_contigs` show another assembly.
-Status check_assembly(const StatedAssembly& assembly, std::span<const proto::Contig> store_contigs);
+/// Returns the assemblies that a VCF header names in its first `##reference` and `##contig` lines.
+std::set<std::string> find_header_assemblies(std::string_view header_text);
+
+/// `store_names` are of find_header_assemblies(), and count only if no contig has a length.
+/// Errors: kFailedPrecondition if the store has another assembly.
+Status check_assembly(const StatedAssembly& assembly, std::span<const proto::Contig> store_contigs,
+                      const std::set<std::string>& store_names);
 
 }  // namespace fidelis

@@ -60,7 +60,7 @@ def test_unreadable_local_genotype_blocks_no_erasure(batches, store):
     with pytest.raises(RuntimeError, match="FORMAT/LGT"):
         batches.view_info("--non-reference")
     store.wait_for_chunks()
-    assert store.get_status()["erasure"]["is_complete"]
+    assert store.get_status()["erasure"]["has_erased_cells"]
     assert batches.view_info("-G") == batches.view_info() == ["AC=1"]
 
 

@@ -99,7 +99,7 @@ def test_total_loss_of_etcd_is_refused_and_then_recovered(start_cluster, add_bat
     former_config = f"--config={tmp_path / 'client.toml'}"
     assert "revoked" in cluster.run_command("samples", former_config, check=False).stderr
     cluster.wait_for_chunks()
-    assert cluster.get_status()["erasure"]["is_complete"]
+    assert cluster.get_status()["erasure"]["has_erased_cells"]
     assert read_visible_state(cluster) == expected
     add_batch(cluster, "mistake")
 
@@ -387,13 +387,13 @@ def test_chunks_of_a_forgotten_ingest_keep_an_erasure_pending(start_cluster, add
 
     cluster.run_command("withdraw", "--yes", "only_0")
     cluster.wait_for_chunks()
-    assert not cluster.get_status()["erasure"]["is_complete"]
+    assert not cluster.get_status()["erasure"]["has_erased_cells"]
     assert f"{attempt_id}-*.chunk" in cluster.run_command("status").stdout
     # Listed only now: the nodes finish writes that they had received when the client died.
     for path in cluster.directory.glob(f"machines/*/chunks/*/{attempt_id}-*.chunk"):
         path.unlink()
     cluster.run_command("admin", "scrub")
-    wait_until(lambda: cluster.get_status()["erasure"]["is_complete"])
+    wait_until(lambda: cluster.get_status()["erasure"]["has_erased_cells"])
 
 
 def test_lost_part_needs_consent_once_and_a_lost_batch_keeps_its_withdrawn_names(
@@ -425,4 +425,4 @@ def test_lost_part_needs_consent_once_and_a_lost_batch_keeps_its_withdrawn_names
     result = cluster.run_command("ingest", "--batch=week", tmp_path / "week.vcf", check=False)
     assert 'sample "week_1" was withdrawn' in result.stderr
     cluster.wait_for_chunks()
-    assert cluster.get_status()["erasure"]["is_complete"]
+    assert cluster.get_status()["erasure"]["has_erased_cells"]

@@ -140,4 +140,4 @@ def test_status_names_the_machines_that_an_erasure_lacks(start_cluster, tmp_path
     wait_until(lambda: cluster.get_status()["erasure"]["required_machine_count"] == 0)
     cluster.start_cluster()
     cluster.wait_for_chunks()
-    assert cluster.get_status()["erasure"]["is_complete"]
+    assert cluster.get_status()["erasure"]["has_erased_cells"]

@@ -84,7 +84,7 @@ def test_remaining_bytes_do_not_depend_on_the_erased_cells(store, tmp_path):
     store.run_command("withdraw", "--yes", "--keep-info", "MQ")
     store.wait_for_chunks()
     status = store.get_status()
-    assert status["erasure"]["is_complete"]
+    assert status["erasure"]["has_erased_cells"]
     # Equal bytes from different cells: no decoder can tell which cells were there.
     first_payloads, second_payloads = read_data_payloads(store)
     assert first_payloads == second_payloads
@@ -109,11 +109,11 @@ def test_erasure_is_complete_only_after_a_machine_has_returned(store, tmp_path):
     store.run_command("withdraw", "--yes", "--batch", "b")
     store.wait_for_chunks()
     erasure = store.get_status()["erasure"]
-    assert (erasure["pending_stripe_count"], erasure["is_complete"]) == (0, False)
+    assert (erasure["pending_stripe_count"], erasure["has_erased_cells"]) == (0, False)
     assert erasure["pending_deletion_count"] > 0
 
     store.start_cluster()
-    wait_until(lambda: store.get_status()["erasure"]["is_complete"])
+    wait_until(lambda: store.get_status()["erasure"]["has_erased_cells"])
     store.wait_for_chunks()
     files = list_chunk_files(store)
     assert len(files) == store.get_status()["chunk_count"]
@@ -134,7 +134,7 @@ def test_scans_of_other_samples_succeed_during_erasures(store, tmp_path):
         while not is_complete:
             assert store.view_records("--no-info", *selection) == expected_records
             assert store.run_command("count", *selection).stdout == expected_counts
-            is_complete = store.get_status()["erasure"]["is_complete"]
+            is_complete = store.get_status()["erasure"]["has_erased_cells"]
 
 
 def test_erasure_waits_for_the_delay_unless_awaited(start_cluster, tmp_path):
@@ -148,4 +148,4 @@ def test_erasure_waits_for_the_delay_unless_awaited(start_cluster, tmp_path):
     assert cluster.get_status()["erasure"]["pending_stripe_count"] > 0
     assert old_files < set(list_chunk_files(cluster))
     cluster.wait_for_chunks()
-    assert cluster.get_status()["erasure"]["is_complete"]
+    assert cluster.get_status()["erasure"]["has_erased_cells"]

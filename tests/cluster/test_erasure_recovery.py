@@ -42,7 +42,7 @@ def test_stripe_survives_an_erasure_that_wrote_no_parity(start_cluster, tmp_path
     cluster.start_cluster("--node-option=reserved_bytes=")
     assert cluster.view_records() == expected
     cluster.wait_for_chunks()
-    assert cluster.get_status()["erasure"]["is_complete"]
+    assert cluster.get_status()["erasure"]["has_erased_cells"]
     assert cluster.view_records() == expected
 
 
@@ -60,10 +60,10 @@ def test_recovered_erasure_waits_for_a_machine_that_is_down(start_cluster, tmp_p
     cluster.wait_for_chunks()
     erasure = cluster.get_status()["erasure"]
     assert old_chunk_path.exists()
-    assert (erasure["is_complete"], erasure["unconfirmed_node_count"]) == (False, 1)
+    assert (erasure["has_erased_cells"], erasure["unconfirmed_node_count"]) == (False, 1)
 
     cluster.start_cluster()
-    wait_until(lambda: cluster.get_status()["erasure"]["is_complete"])
+    wait_until(lambda: cluster.get_status()["erasure"]["has_erased_cells"])
     assert not old_chunk_path.exists()
 
 

@@ -107,5 +107,5 @@ def test_old_catalog_does_not_reissue_an_erasure_version(start_cluster, tmp_path
     cluster.run_command("withdraw", "--yes", "B")
     cluster.wait_for_chunks()
     assert not list_chunk_files(cluster, erased_path.stem.rpartition("-")[0] + "-*")
-    assert cluster.get_status()["erasure"]["is_complete"]
+    assert cluster.get_status()["erasure"]["has_erased_cells"]
     assert cluster.view_records("-H")[0].split()[9:] == ["0/1"]

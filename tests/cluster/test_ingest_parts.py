@@ -219,7 +219,7 @@ def test_stale_writer_is_fenced_and_its_chunks_are_deleted(store, batch, whole_p
 
     expected = store.view_records("-s", "^withdrawn")
     store.run_command("withdraw", "--yes", "withdrawn")
-    wait_until(lambda: store.get_status()["erasure"]["is_complete"])
+    wait_until(lambda: store.get_status()["erasure"]["has_erased_cells"])
     assert store.view_records() == expected
 
 

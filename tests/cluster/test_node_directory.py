@@ -29,7 +29,7 @@ def test_node_without_its_directory_keeps_the_erasure_pending(
     cluster.run_command("withdraw", "--yes", "--batch=batch")
     cluster.wait_for_chunks()
     status = cluster.get_status()
-    assert (status["live_machine_count"], status["erasure"]["is_complete"]) == (6, False)
+    assert (status["live_machine_count"], status["erasure"]["has_erased_cells"]) == (6, False)
     assert status["erasure"]["pending_machines"] == [MACHINE]
 
     restore_directory(detached_directory, tmp_path / "restored")
@@ -37,7 +37,7 @@ def test_node_without_its_directory_keeps_the_erasure_pending(
     (tmp_path / "restored").rename(node_directory)
     wait_until(lambda: cluster.get_status()["live_machine_count"] == 7)
     cluster.wait_for_chunks()
-    assert cluster.get_status()["erasure"]["is_complete"]
+    assert cluster.get_status()["erasure"]["has_erased_cells"]
     assert not list(node_directory.glob("*.chunk"))
 
 

@@ -105,7 +105,6 @@ def test_family_name_beside_a_withdrawn_individual_is_not_withdrawn(store, run_w
     assert "Withdrew 1 sample" in result.stderr
 
 
-@pytest.mark.xfail(reason="L60", strict=True)
 def test_name_cut_from_a_withdrawn_one_withdraws_nobody(store, run_with_table):
     store.run_command("withdraw", "--yes", "T12")
     run_with_table("withdraw", "--yes", "-S", text="T12\n"[:2])

@@ -39,7 +39,7 @@ def test_finished_erasure_is_restored_beside_stale_parity(restore_store):
     store.start_cluster()
     store.wait_for_chunks()
     assert store.list_calls("C") == ["1/0"] * 8
-    assert store.get_status()["erasure"]["is_complete"]
+    assert store.get_status()["erasure"]["has_erased_cells"]
 
 
 def test_stale_content_does_not_replace_an_absent_stripe(restore_store):

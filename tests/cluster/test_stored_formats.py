@@ -123,7 +123,7 @@ def test_stored_deployment_is_read_repaired_and_recovered(
     cluster.start_cluster()
     cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks()
-    assert cluster.get_status()["erasure"]["is_complete"]
+    assert cluster.get_status()["erasure"]["has_erased_cells"]
     assert_store_is_whole()
     # These scans need the repaired chunks. The position-major layout has no parity.
     cluster.kill_machines(machines[3:6])

@@ -61,7 +61,7 @@ def test_store_opens_whole_is_repaired_and_takes_a_batch(
     cluster.start_cluster()
     cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks()
-    assert cluster.get_status()["erasure"]["is_complete"]
+    assert cluster.get_status()["erasure"]["has_erased_cells"]
     # These scans need the repaired chunks and the rebuilt voters.
     cluster.kill_machines(machines[3:6])
     assert_store_is_whole()

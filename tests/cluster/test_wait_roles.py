@@ -63,7 +63,7 @@ def test_aborted_ingest_does_not_cancel_erasure_delay(cluster, tmp_path):
     cluster.run_command("withdraw", "--yes", "--batch=withdrawn")
     cluster.run_command("admin", "resume-maintenance")
     wait_until(lambda: not aborted_paths & list_chunk_files(cluster))
-    assert not cluster.get_status()["erasure"]["is_complete"]
+    assert not cluster.get_status()["erasure"]["has_erased_cells"]
     assert withdrawn_paths <= list_chunk_files(cluster)
 
 

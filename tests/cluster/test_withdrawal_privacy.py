@@ -94,7 +94,7 @@ def test_answers_do_not_depend_on_the_withdrawn_calls(start_cluster, tmp_path):
         before_erasure = run_queries()
         assert cluster.get_status()["erasure"]["pending_stripe_count"] > 0
         cluster.wait_for_chunks()
-        assert cluster.get_status()["erasure"]["is_complete"]
+        assert cluster.get_status()["erasure"]["has_erased_cells"]
         answers.append((original, before_erasure, run_queries()))
         cluster.stop_cluster()
 
@@ -119,6 +119,8 @@ def test_info_keys_are_hidden_until_a_decision_keeps_or_erases_them(store, tmp_p
     assert erasure["undecided_batch_names"] == ["family"]
     assert erasure["undecided_info_keys"] == ["AC_Het", "AC_Hom", "DP", "GENE", "MAF"]
     assert "pending: AC_Het" in store.run_command("status").stdout
+    assert (erasure["has_erased_cells"], erasure["is_complete"]) == (True, False)
+    assert "complete" not in store.run_command("status").stdout
 
     assert 'mean "GENE"' in get_refusal(store, "withdraw", "--yes", "--keep-info", "GENES")
     assert "is empty" in get_refusal(store, "withdraw", "--yes", "--keep-info", ",")
@@ -127,6 +129,7 @@ def test_info_keys_are_hidden_until_a_decision_keeps_or_erases_them(store, tmp_p
     assert list_info_keys(store, "family") == required_keys | {"GENE", "DP"}
     store.wait_for_chunks()
     assert store.get_status()["erasure"]["undecided_batch_names"] == []
+    assert store.get_status()["erasure"]["is_complete"]
     assert not all(path.exists() for path in old_files)
     assert list_info_keys(store, "family") == required_keys | {"GENE", "DP"}
 

@@ -64,7 +64,9 @@ def test_all_queries_keep_allele_counts(directory):
         if not IS_CONTROL:
             cluster.run_command("withdraw", "--yes", "global2", "local2")
         cluster.wait_for_chunks(60)
-        require_condition(cluster.get_status()["erasure"]["is_complete"], "the erasure is pending")
+        require_condition(
+            cluster.get_status()["erasure"]["has_erased_cells"], "the erasure is pending"
+        )
         for options in ("--batch global -G", "--batch global --fields DP", "--batch local"):
             result = cluster.run_command("view", "-H", *options.split())
             if (info := result.stdout.split()[7]) != EXPECTED_INFO:

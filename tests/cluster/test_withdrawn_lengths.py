@@ -107,7 +107,9 @@ def test_commit_records_lose_withdrawn_length(directory, variant):
             length = 3_000_000 if "long-block" in variant else 900
             ingest_and_withdraw(cluster, directory, 7 if IS_CONTROL else length, variant)
         cluster.wait_for_chunks()
-        require_condition(cluster.get_status()["erasure"]["is_complete"], "the erasure is pending")
+        require_condition(
+            cluster.get_status()["erasure"]["has_erased_cells"], "the erasure is pending"
+        )
         ends = read_stored_ends(cluster_directory)
     require_condition(ends, "no commit record has a SiteSpan")
     violations = [f"a commit record has max_end={end}" for end in sorted(ends - EXPECTED_ENDS)]
@@ -150,7 +152,9 @@ def test_manifest_loses_withdrawn_length(directory):
         cluster.ingest_batch("first", path)
         cluster.run_command("withdraw", "--yes", "A1", "--keep-info", "none")
         cluster.wait_for_chunks(60)
-        require_condition(cluster.get_status()["erasure"]["is_complete"], "the erasure is pending")
+        require_condition(
+            cluster.get_status()["erasure"]["has_erased_cells"], "the erasure is pending"
+        )
         length = fetch_span_length(RawReader(cluster, "reader"))
     assert length != withdrawn_length, f"the manifest gives the erased LEN={length}"
 
@@ -234,7 +238,7 @@ def test_erasure_of_all_samples_removes_lengths(directory):
         sample_names = ["first"] if IS_CONTROL else ["first", "second"]
         cluster.run_command("withdraw", "--yes", *sample_names)
         cluster.wait_for_chunks()
-        assert cluster.get_status()["erasure"]["is_complete"]
+        assert cluster.get_status()["erasure"]["has_erased_cells"]
         kept_length_counts = [
             sum(span == length for span, length in zip(spans, lengths, strict=True))
             for spans in read_stored_spans(cluster)

@@ -87,7 +87,9 @@ def test_sample_erasure_evicts_decoded_tile(directory, variant):
             drain_decoders(cluster, tile_content)
         cluster.run_command("admin", "resume-maintenance")
         cluster.wait_for_chunks(60)
-        require_condition(cluster.get_status()["erasure"]["is_complete"], "the erasure is pending")
+        require_condition(
+            cluster.get_status()["erasure"]["has_erased_cells"], "the erasure is pending"
+        )
         violations = [
             f"the erasure is complete, and the former tile is in the open file {target}"
             for target in list_open_files_with_content(cluster, tile_content)
@@ -121,7 +123,7 @@ def test_batch_erasure_evicts_decoded_tile(directory, start_cluster):
     cluster.run_command("withdraw", "--yes", "--batch=week")
     cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks(60)
-    assert cluster.get_status()["erasure"]["is_complete"], "the erasure is pending"
+    assert cluster.get_status()["erasure"]["has_erased_cells"], "the erasure is pending"
     targets = list_open_files_with_content(cluster, tile_content)
     assert not targets, f"the erasure is complete, and the tile is in {targets}"
 
@@ -147,7 +149,7 @@ def test_erasure_covers_drained_node(directory, exit_stack):
     cluster.run_command("wait")
     erasure = cluster.get_status()["erasure"]
     file_count = len(faults.get_chunk_files([victim]))
-    assert erasure["is_complete"] == (file_count == 0), f"file_count={file_count} {erasure}"
+    assert erasure["has_erased_cells"] == (file_count == 0), f"file_count={file_count} {erasure}"
 
 
 def test_erasure_covers_stripe_past_allocation(directory):
@@ -198,7 +200,7 @@ def test_erasure_covers_stripe_past_allocation(directory):
         cluster.run_command("wait", "--timeout=60", check=False)
         erasure = cluster.get_status()["erasure"]
         names = sorted(path.name for path in killed_paths & list_chunk_paths())
-    if names and erasure["is_complete"]:
+    if names and erasure["has_erased_cells"]:
         pytest.fail(f"the erasure is complete, but a killed writer's chunks remain: {names}")
 
 
@@ -223,10 +225,10 @@ def test_drained_machine_loses_stripe_in_flight(directory):
                 assert resume_process(ingest)[0] == 0
         cluster.run_command("withdraw", "A", "--yes")
         cluster.run_command("wait", "--timeout=20", check=False)
-        is_complete = summarize_status(cluster)["erasure_is_complete"]
+        is_complete = summarize_status(cluster)["has_erased_cells"]
         names = [chunk.path.name for chunk in list_chunks(cluster) if chunk.machine == machine]
     assert not is_complete or not names, (
-        f"erasure_is_complete={is_complete}; the drained {machine} holds {names}"
+        f"has_erased_cells={is_complete}; the drained {machine} holds {names}"
     )
 
 
@@ -266,8 +268,8 @@ def test_erasure_covers_partial_upload(directory):
         cluster.ingest_batch("batch", *OPTIONS, path)
         cluster.run_command("withdraw", "--yes", "--batch", "batch")
         cluster.run_command("wait", "--timeout", 100, check=False)
-        is_complete = cluster.get_status()["erasure"]["is_complete"]
+        is_complete = cluster.get_status()["erasure"]["has_erased_cells"]
         sizes = list_partial_files(cluster)
     assert not is_complete or not sizes, (
-        f"erasure.is_complete={is_complete}; unfinished uploads of the batch: {sizes}"
+        f"has_erased_cells={is_complete}; unfinished uploads of the batch: {sizes}"
     )

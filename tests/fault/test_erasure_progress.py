@@ -120,7 +120,7 @@ def test_erasure_beside_recovered_machines(directory):
         set_read_only([])
         wait_until(lambda: count_writable_machines() == len(MACHINES))
         cluster.wait_for_chunks()
-        assert cluster.get_status()["erasure"]["is_complete"]
+        assert cluster.get_status()["erasure"]["has_erased_cells"]
 
         set_read_only(MACHINES[4:7])
         stripe_count = erase_samples(sample_names[1::4])
@@ -197,7 +197,7 @@ def test_erasure_beside_three_faulty_machines(directory, variant):
         erasure = cluster.get_status()["erasure"]
         holders = sorted({chunk.machine for chunk in old_chunks if chunk.path.exists()})
     expected = [] if fault in (None, "full") else FAULTY_MACHINES
-    outcome = (result.returncode, holders, erasure["pending_machines"], erasure["is_complete"])
+    outcome = (result.returncode, holders, erasure["pending_machines"], erasure["has_erased_cells"])
     assert outcome == (int(fault == "read-only"), expected, expected, not expected), (
         f"{outcome=} {result.stderr.strip()}"
     )

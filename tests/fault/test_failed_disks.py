@@ -342,11 +342,11 @@ def check_commands(cluster: Cluster) -> list[str]:
         check_command(f"cannot finish on machines=[{READ_ONLY_MACHINE}]", "wait")
         holders = sorted({chunk.machine for chunk in old_chunks if chunk.path.exists()})
         erasure = cluster.get_status()["erasure"]
-        if holders != erasure["pending_machines"] or erasure["is_complete"] != IS_CONTROL:
+        if holders != erasure["pending_machines"] or erasure["has_erased_cells"] != IS_CONTROL:
             violations.append(f"{holders=} {erasure=}")
     remount_disk("rw")
     check_command("", "admin", "drain", READ_ONLY_MACHINE)
-    if list_chunks(cluster) or not cluster.get_status()["erasure"]["is_complete"]:
+    if list_chunks(cluster) or not cluster.get_status()["erasure"]["has_erased_cells"]:
         violations.append("the erasure has not finished on the writable disk")
     return violations
 

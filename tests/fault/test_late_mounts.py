@@ -130,8 +130,8 @@ def test_late_mount_keeps_no_withdrawn_chunks(directory, exit_stack, variant):
     cluster.stop_cluster()
     run_program("umount", mount_point)
     hidden_file_count = count_chunk_files(mount_point)
-    assert not status["erasure_is_complete"] or not (disk_file_count + hidden_file_count), (
-        f"erasure_is_complete={status['erasure_is_complete']} with {disk_file_count} "
+    assert not status["has_erased_cells"] or not (disk_file_count + hidden_file_count), (
+        f"has_erased_cells={status['has_erased_cells']} with {disk_file_count} "
         "chunk files of "
         f"the withdrawn batch on the mounted disk, and {hidden_file_count} below the mount point"
     )
@@ -179,12 +179,12 @@ def test_node_resumes_on_half_full_disk(directory):
 
         cluster.run_command("withdraw", "--batch=batch", "--yes")
         cluster.run_command("wait", "--timeout=30", check=False)
-        is_complete = summarize_status(cluster)["erasure_is_complete"]
+        is_complete = summarize_status(cluster)["has_erased_cells"]
         cluster.stop_cluster()
         run_program("umount", mount_point)
         hidden_file_count = len(list(mount_point.rglob("*.chunk")))
     assert has_resumed and (not is_complete or not hidden_file_count), (
-        f"has_resumed={has_resumed}; erasure_is_complete={is_complete} with "
+        f"has_resumed={has_resumed}; has_erased_cells={is_complete} with "
         f"{hidden_file_count} chunk files of the withdrawn batch below the mount point"
     )
 
@@ -352,6 +352,6 @@ def test_outer_mount_hides_no_withdrawn_chunks(directory):
             return
         cluster.run_command("withdraw", "--yes", "--batch=batch")
         cluster.wait_for_chunks(60)
-        is_complete = cluster.get_status()["erasure"]["is_complete"]
+        is_complete = cluster.get_status()["erasure"]["has_erased_cells"]
         chunk_count = len(list(disk_directory.rglob("*.chunk")))
     assert not is_complete or chunk_count == 0, f"erasure: {is_complete=}, disk: {chunk_count=}"

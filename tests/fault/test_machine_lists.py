@@ -97,10 +97,10 @@ def test_recovery_keeps_node_id_on_its_machine(directory, exit_stack):
     print("after the recovery:", summarize_status(deployment), count_chunk_files())
     deployment.run_command("withdraw", "--batch=batch", "--yes", check=False)
     deployment.run_command("wait", "--timeout=20", check=False)
-    is_complete = summarize_status(deployment)["erasure_is_complete"]
+    is_complete = summarize_status(deployment)["has_erased_cells"]
     remaining_count = sum(count_chunk_files().values())
     assert is_correct and (not is_complete or not remaining_count), (
-        f"{summary}; after a withdrawal erasure_is_complete={is_complete} with "
+        f"{summary}; after a withdrawal has_erased_cells={is_complete} with "
         f"{remaining_count} chunk files"
     )
 
@@ -205,7 +205,7 @@ def test_reused_node_id_disturbs_no_data(directory, exit_stack):
     remaining_counts = []
     deadline = time.monotonic() + 20
     while time.monotonic() < deadline:
-        if summarize_status(deployment)["erasure_is_complete"]:
+        if summarize_status(deployment)["has_erased_cells"]:
             remaining_counts.append(sum(count_chunk_files().values()))
         time.sleep(0.2)
     log_text = "".join(path.read_text() for path in (directory / "logs").glob("*.log"))

@@ -135,7 +135,7 @@ def test_changes_become_visible_once_their_records_exist(cluster, shims, tmp_pat
     cluster.wait_for_chunks()
     assert list_samples(cluster) == ["a2", "c1"]
     assert len(cluster.view_records("-H", "--freeze=release", "--gene=GENE")) == 2
-    assert cluster.get_status()["erasure"]["is_complete"]
+    assert cluster.get_status()["erasure"]["has_erased_cells"]
 
 
 def test_pending_withdrawals_keep_the_published_ones(cluster, shims, tmp_path):

@@ -428,7 +428,7 @@ def test_aborted_part_is_not_restored(directory):
         cluster.wait_for_chunks(60)
 
         file_count = sum(path.exists() for path in part_files)
-        if file_count and cluster.get_status()["erasure"]["is_complete"]:
+        if file_count and cluster.get_status()["erasure"]["has_erased_cells"]:
             violations.append(
                 f"the erasure is complete, but the aborted part has {file_count=} with A1"
             )

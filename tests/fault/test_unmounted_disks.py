@@ -85,9 +85,9 @@ def test_remounted_disk_is_erased(directory):
                 print("remains:", path.relative_to(cluster.directory), path.stat().st_size)
     finally:
         run_program("umount", "--lazy", mount_point, check=False)
-    assert not status["erasure_is_complete"] or not remaining_paths, (
+    assert not status["has_erased_cells"] or not remaining_paths, (
         f"wait exit_code={wait_result.returncode} "
-        f"erasure.is_complete={status['erasure_is_complete']}, "
+        f"has_erased_cells={status['has_erased_cells']}, "
         f"and {len(remaining_paths)} chunk files from before the withdrawals are on a "
         "live node's disk"
     )
@@ -124,7 +124,7 @@ def check_erasure(cluster: Cluster, disk_directory: Path, mount_point: Path) -> 
     wait_until(lambda: not list_chunks(cluster), description="the other machines' erasure")
     status = summarize_status(cluster)
     message = f"{count_disk_files()} chunk files on the unmounted disk; {status}"
-    if status["erasure_is_complete"] or status["live_machine_count"] == cluster.machine_count:
+    if status["has_erased_cells"] or status["live_machine_count"] == cluster.machine_count:
         return True, message
     wait_until(
         lambda: cluster.get_status()["erasure"]["pending_machines"] == [UNMOUNTED_MACHINE],
@@ -135,7 +135,7 @@ def check_erasure(cluster: Cluster, disk_directory: Path, mount_point: Path) -> 
     cluster.start_cluster()
     assert wait_for_live_machines(cluster, timeout=60)
     cluster.wait_for_chunks(timeout=120)
-    is_complete, file_count = summarize_status(cluster)["erasure_is_complete"], count_disk_files()
+    is_complete, file_count = summarize_status(cluster)["has_erased_cells"], count_disk_files()
     return not is_complete or file_count > 0, (
         f"{message}; after the next mount, {is_complete=} {file_count=}"
     )
@@ -231,6 +231,6 @@ def test_node_does_not_restart_on_mount_point(directory):
         cluster.run_command("wait", "--timeout=20", check=False)
         status = summarize_status(cluster)
         file_count = len(list(disk_directory.rglob("*.chunk")))
-    assert not status["erasure_is_complete"] or not file_count, (
+    assert not status["has_erased_cells"] or not file_count, (
         f"{file_count} chunk files of the withdrawn batch on the unmounted disk; {status}"
     )

@@ -94,4 +94,4 @@ def summarize_status(cluster: Cluster) -> dict[str, object]:
         "lagging_chunk_count",
     )
     summary = {key: status.get(key) for key in keys}
-    return {**summary, "erasure_is_complete": status["erasure"].get("is_complete")}
+    return {**summary, "has_erased_cells": status["erasure"].get("has_erased_cells")}

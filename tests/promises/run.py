@@ -56,7 +56,7 @@ def verify_final_state(injector: FaultInjector) -> None:
     injector.wait_for_health()
     read_whole_store(client, ["sample", "position"])
     status = cluster.get_status()
-    if not status["erasure"]["is_complete"] or status["missing_chunk_count"]:
+    if not status["erasure"]["has_erased_cells"] or status["missing_chunk_count"]:
         raise RuntimeError(f"the settled cluster has erasure={status['erasure']}")
     victims = injector.choose_victims()
     injector.log_fault(",".join(victims), "all machines killed, and 3 lost")

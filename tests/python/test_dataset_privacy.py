@@ -42,7 +42,9 @@ def test_block_span_omits_withdrawn_length(directory):
         cluster.ingest_batch("first", path)
         cluster.run_command("withdraw", "--yes", "A1", "--keep-info", "none")
         cluster.wait_for_chunks(60)
-        require_condition(cluster.get_status()["erasure"]["is_complete"], "the erasure is pending")
+        require_condition(
+            cluster.get_status()["erasure"]["has_erased_cells"], "the erasure is pending"
+        )
         lengths = fidelis.connect(cluster.config_path).read()["variant_length"].tolist()
         rows = cluster.view_records("-r", "chr1:4000")[1:]
     violations = []
@@ -71,7 +73,7 @@ def read_dimensions(cluster, path, withdrawn_cell):
     if not IS_CONTROL:
         cluster.run_command("withdraw", "--yes", path.stem)
     cluster.wait_for_chunks(60)
-    require_condition(cluster.get_status()["erasure"]["is_complete"], "the erasure is pending")
+    require_condition(cluster.get_status()["erasure"]["has_erased_cells"], "the erasure is pending")
     with fidelis.connect(cluster.config_path) as client:
         dimensions = {
             "read": dict(client.read(fields=["GT", "XV"]).to_xarray().sizes),

@@ -102,7 +102,7 @@ def test_answers_equal_those_of_a_batch_without_the_sample(cluster, tmp_path):
 
     def check_answers():
         """Returns whether the erasure was complete before the queries."""
-        is_complete = cluster.get_status()["erasure"]["is_complete"]
+        is_complete = cluster.get_status()["erasure"]["has_erased_cells"]
         assert [name for name, run_query in queries.items() if run_query() != expected[name]] == []
         return is_complete
 

@@ -99,7 +99,6 @@ def test_annotation_of_an_earlier_release_is_refused_where_it_is_wrong(store):
     assert "another assembly" in get_refusal(store, "view", "--gene=SHORT")
 
 
-@pytest.mark.xfail(reason="W103", strict=True)
 def test_regions_are_compared_with_the_assembly_that_a_batch_names(cluster, tmp_path):
     path = write_small_vcf(tmp_path / "a.vcf", ["A"])
     path.write_text(path.read_text().replace("length=1000000", "assembly=GRCh38"))

@@ -52,10 +52,10 @@ def test_answers_do_not_depend_on_the_withdrawn_sample(cluster, tmp_path):
         ingest_records(cluster, tmp_path / "family.vcf", [sex, "mother", "sister"], records)
         cluster.run_command("withdraw", "--yes", sex)
         answers.append(read_answers(cluster))
-        assert not cluster.get_status()["erasure"]["is_complete"]
+        assert not cluster.get_status()["erasure"]["has_erased_cells"]
         cluster.run_command("admin", "resume-maintenance")
         cluster.wait_for_chunks()
-        assert cluster.get_status()["erasure"]["is_complete"]
+        assert cluster.get_status()["erasure"]["has_erased_cells"]
         answers[-1] |= {f"erased: {key}": value for key, value in read_answers(cluster).items()}
         cluster.run_command("withdraw", "--yes", "--batch=family")
     first, second = answers

@@ -81,6 +81,8 @@ std::string format_erasure(const proto::ErasureStatus& erasure) {
   if (erasure.is_complete()) {
     return fmt::format("complete ({} withdrawn samples)", erasure.withdrawn_sample_count());
   }
+  if (erasure.has_erased_cells())
+    return "pending: the cells are erased, but INFO awaits a decision";
   return fmt::format("pending: {} stripes to rewrite, {} chunks to delete, {} nodes to confirm{}{}",
                      erasure.pending_stripe_count(), erasure.pending_deletion_count(),
                      erasure.unconfirmed_node_count(),
@@ -149,6 +151,10 @@ std::string format_status_text(const proto::ClusterStatus& status) {
   append_line("  parity repaired", format_transfers(status.repair().repaired_parity()));
   append_line("  moved", format_transfers(status.repair().moved()));
   append_line("erasure", format_erasure(status.erasure()));
+  if (status.erasure().withdrawn_sample_count() != 0) {
+    append_line("  never erased",
+                "their names and ploidies, and their batches' headers and site lists");
+  }
   if (status.erasure().required_machine_count() != 0) {
     append_line("  blocked", format_machine_shortage(status.erasure()));
   }

@@ -52,7 +52,7 @@ void export_cluster_metrics(const proto::ClusterStatus* status) {
   set_gauge("misplaced_chunks", "Intact chunks that have to move.",
             status->misplaced_chunk_count());
   set_gauge("maintenance_paused", "Whether maintenance is paused.", status->is_paused());
-  set_gauge("erasure_complete", "Whether all withdrawn cells are erased.",
+  set_gauge("erasure_complete", "Whether all withdrawn cells and hidden INFO keys are erased.",
             status->erasure().is_complete());
   set_gauge("batches", "Committed batches.", status->batch_count());
   const proto::StorageStatus& storage = status->storage();

@@ -7,6 +7,7 @@
 #include "base/near_match.h"
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
+#include "model/annotation_assembly.h"
 #include "proto/coordinator.pb.h"
 
 namespace fidelis {
@@ -290,6 +291,13 @@ Result<std::shared_ptr<const MatrixIndex>> MatrixIndexCache::get_index(
   auto index = FIDELIS_TRY(MatrixIndex::build_index(snapshot, latest_.index.get()));
   previous_ = std::exchange(latest_, {std::string(last_event), ploidy_revision, index});
   return index;
+}
+
+std::set<std::string> list_assembly_names(const BatchSet& set) {
+  std::set<std::string> names;
+  for (const IndexedBatch* batch : set.batches)
+    names.merge(find_header_assemblies(batch->manifest->header_text()));
+  return names;
 }
 
 }  // namespace fidelis

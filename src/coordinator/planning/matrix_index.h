@@ -3,6 +3,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <unordered_set>
@@ -132,5 +133,8 @@ class MatrixIndexCache {
   Entry latest_ FIDELIS_GUARDED_BY(mutex_);
   Entry previous_ FIDELIS_GUARDED_BY(mutex_);
 };
+
+/// Returns the assemblies that the headers of `set` name.
+std::set<std::string> list_assembly_names(const BatchSet& set);
 
 }  // namespace fidelis

@@ -198,6 +198,7 @@ Result<proto::ListContigsResponse> QueryService::list_contigs(
   const BatchSet& set = *FIDELIS_TRY(index->get_batch_set(request.freeze_name()));
   proto::ListContigsResponse response;
   response.mutable_contigs()->Assign(set.contigs.begin(), set.contigs.end());
+  for (const std::string& name : list_assembly_names(set)) response.add_assembly_names(name);
   return response;
 }
 

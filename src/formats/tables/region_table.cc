@@ -6,8 +6,8 @@
 #include <array>
 
 #include "base/text.h"
-#include "formats/tables/assembly_names.h"
 #include "formats/tables/text_lines.h"
+#include "model/assembly_names.h"
 #include "model/header_line.h"
 
 namespace fidelis {

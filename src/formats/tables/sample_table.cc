@@ -183,6 +183,20 @@ class SampleParser final : public TableParser {
   SampleList table_;
 };
 
+/// The last of `labels` is from a line without a terminator.
+Status check_unterminated_label(const std::filesystem::path& path,
+                                std::span<const std::string> labels) {
+  for (const std::string& label : labels) {
+    if (label == labels.back() || !label.starts_with(labels.back())) continue;
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} may be truncated: its last line has no terminator, and \"{}\" is a prefix "
+        "of \"{}\"; add a line terminator if the line is complete",
+        path.string(), labels.back(), label);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<SampleList> read_sample_table(const std::filesystem::path& path, SampleColumns columns) {
@@ -191,22 +205,9 @@ Result<SampleList> read_sample_table(const std::filesystem::path& path, SampleCo
   SampleList table = parser.take_table();
   if (table.has_unterminated_row && !table.groups.empty() &&
       std::ranges::count(table.groups, table.groups.back()) == 1) {
-    FIDELIS_TRY(check_unterminated_name(path, table.groups.back(), table.groups));
+    FIDELIS_TRY(check_unterminated_label(path, table.groups));
   }
   return table;
-}
-
-Status check_unterminated_name(const std::filesystem::path& path, std::string_view name,
-                               std::span<const std::string> known_names) {
-  for (const std::string& known_name : known_names) {
-    if (known_name == name || !known_name.starts_with(name)) continue;
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "{} may be truncated: its last line has no terminator, and \"{}\" is a prefix "
-        "of \"{}\"; add a line terminator if the line is complete",
-        path.string(), name, known_name);
-  }
-  return {};
 }
 
 }  // namespace fidelis

@@ -34,9 +34,4 @@ struct SampleList {
 /// load_sample_table() also checks `ignored_names`, so commands call that.
 Result<SampleList> read_sample_table(const std::filesystem::path& path, SampleColumns columns);
 
-/// `name` is from the last line of `path`, which has no terminator.
-/// Errors: kInvalidArgument if it is a proper prefix of one of `known_names`.
-Status check_unterminated_name(const std::filesystem::path& path, std::string_view name,
-                               std::span<const std::string> known_names);
-
 }  // namespace fidelis

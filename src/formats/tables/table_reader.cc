@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/text.h"
-#include "formats/tables/assembly_names.h"
 #include "formats/tables/text_lines.h"
+#include "model/assembly_names.h"
 
 namespace fidelis {
 namespace {

@@ -2,13 +2,13 @@
 
 #include "executor/catalog_queries.h"
 #include "formats/tables/gene_table.h"
-#include "model/annotation_assembly.h"
+#include "query/selection/store_assembly.h"
 
 namespace fidelis {
 
 Result<size_t> import_genes(Session& session, const std::filesystem::path& path) {
   GeneTable table = FIDELIS_TRY(read_gene_file(path));
-  const Status status = check_assembly(table.assembly, FIDELIS_TRY(list_contigs(session)));
+  const Status status = check_store_assembly(session, table.assembly);
   if (!status) return status.get_error().add_context(path.string());
   proto::ImportGenesRequest& request = table.request;
   request.set_has_separate_copies(true);

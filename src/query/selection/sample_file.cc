@@ -93,8 +93,13 @@ Result<std::vector<std::string>> load_withdrawal_list(Session& session,
   if (may_have_families)
     FIDELIS_TRY(check_no_withdrawn_individual(session, path, table.ignored_names));
   if (table.has_unterminated_row) {
-    FIDELIS_TRY(
-        check_unterminated_name(path, table.names.back(), FIDELIS_TRY(list_samples(session))));
+    // Only a coordinator knows the names of withdrawn samples.
+    proto::WithdrawRequest request;
+    request.set_is_dry_run(true);
+    request.set_allows_reused_names(true);
+    request.add_sample_names(table.names.back());
+    request.set_unterminated_name(table.names.back());
+    FIDELIS_TRY(session.call_coordinator<proto::WithdrawResponse>(request));
   }
   return std::move(table.names);
 }

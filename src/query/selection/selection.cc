@@ -9,6 +9,7 @@
 #include "formats/tables/region_table.h"
 #include "proto/genes.pb.h"
 #include "query/selection/shard_selection.h"
+#include "query/selection/store_assembly.h"
 
 namespace fidelis {
 namespace {
@@ -64,7 +65,7 @@ Result<std::optional<RegionSet>> resolve_rows(Session& session, const Selection&
     const StatedAssembly assembly =
         FIDELIS_TRY(visit_regions_file(*selection.regions_file, format, add_interval));
     if (!assembly.is_empty()) {
-      const Status status = check_assembly(assembly, FIDELIS_TRY(list_contigs(session)));
+      const Status status = check_store_assembly(session, assembly);
       if (!status) return status.get_error().add_context(*selection.regions_file);
     }
   } else {

@@ -1,9 +1,7 @@
-#include "formats/tables/assembly_names.h"
+#include "model/assembly_names.h"
 
 #include <algorithm>
 #include <cctype>
-
-#include "formats/tables/text_lines.h"
 
 namespace fidelis {
 namespace {
@@ -29,7 +27,9 @@ constexpr AssemblyAlias kAliases[] = {
 /// Returns the words of `text` in lower case, with a space before and after each. "hg19ToHg38" and
 /// "hg19 -> hg38" give " hg19 to hg38 ".
 std::string normalize_words(std::string_view text) {
-  const std::string lower_text = convert_to_lower_case(text) + ' ';
+  std::string lower_text = std::string(text) + ' ';
+  std::ranges::transform(text, lower_text.begin(),
+                         [](unsigned char byte) { return std::tolower(byte); });
   std::string words = " ";
   for (size_t offset = 0; offset < lower_text.size(); ++offset) {
     const std::string_view rest = std::string_view(lower_text).substr(offset);
