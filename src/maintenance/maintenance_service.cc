@@ -1,6 +1,7 @@
+#include "maintenance/maintenance_service.h"
+
 #include <algorithm>
 
-#include "maintenance/maintenance_service.h"
 #include "maintenance/maintenance_settings.h"
 #include "maintenance/rack_status.h"
 #include "maintenance/scrubber.h"
