@@ -1,7 +1,6 @@
 """Programs that scan through the installed C++ API."""
 
 import random
-import subprocess
 
 import pytest
 
@@ -103,11 +102,8 @@ def test_lookup_in_callback_returns(directory, cluster):
         compile_program(directory, CALLBACK_SOURCE_TEXT),
         *(["control"] if IS_CONTROL else []),
     ]
-    try:
-        print(run_program(*command, env=cluster.environment, timeout=timeout_seconds).stdout)
-        return
-    except subprocess.TimeoutExpired:
-        pytest.fail(f"the scan had not ended after {timeout_seconds} s")
+    result = run_program(*command, env=cluster.environment, timeout=timeout_seconds)
+    assert result.stdout == "the scan finished"
 
 
 # Prints the INFO keys that the first batch's sites have.
@@ -305,11 +301,8 @@ def test_lookup_on_helper_thread_returns(directory, cluster):
     run_program(generator, "--samples=500", "--sites=10000", "--threads=2", "-l1", "-o", path)
     cluster.ingest_batch("a", path, "--threads=2")
     command = [compile_program(directory, THREAD_SOURCE_TEXT), *(["control"] if IS_CONTROL else [])]
-    try:
-        print(run_program(*command, env=cluster.environment, timeout=timeout_seconds).stdout)
-        return
-    except subprocess.TimeoutExpired:
-        pytest.fail(f"the scan had not ended after {timeout_seconds} s")
+    result = run_program(*command, env=cluster.environment, timeout=timeout_seconds)
+    assert result.stdout == "the scan finished"
 
 
 NESTED_SOURCE_TEXT = """
@@ -370,8 +363,5 @@ def test_nested_scan_with_helper_lookup_returns(directory, cluster):
     run_program(generator, "--samples=500", "--sites=10000", "--threads=2", "-l1", "-o", path)
     cluster.ingest_batch("a", path, "--threads=2")
     command = [compile_program(directory, NESTED_SOURCE_TEXT), *(["control"] if IS_CONTROL else [])]
-    try:
-        print(run_program(*command, env=cluster.environment, timeout=timeout_seconds).stdout)
-        return
-    except subprocess.TimeoutExpired:
-        pytest.fail(f"the scan had not ended after {timeout_seconds} s")
+    result = run_program(*command, env=cluster.environment, timeout=timeout_seconds)
+    assert result.stdout == "the scan finished"

@@ -256,8 +256,4 @@ def test_length_dataset_is_readable(directory, cluster):
     client = fidelis.connect(cluster.config_path)
     dataset = client.open_dataset(samples=["kept"], fields=["GT"], info=False, split_alleles=True)
     cluster.run_command("withdraw", "--yes", "withdrawn")
-    try:
-        print(f"call_genotype={dataset['call_genotype'].values.tolist()}")
-        return
-    except fidelis.ConflictError as error:
-        pytest.fail(f"the dataset raises {error!r}")
+    assert dataset["call_genotype"].values.tolist() == [[[0, 1]]]

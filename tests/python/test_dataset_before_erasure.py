@@ -186,11 +186,7 @@ def test_span_erasure_fails_no_later_dataset(directory, cluster):
     dataset = fidelis.connect(cluster.config_path).open_dataset("chr1:400-700", fields=["GT"])
     cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks()
-    try:
-        print(f"call_genotype={dataset['call_genotype'].values.tolist()}")
-        return
-    except fidelis.ConflictError as error:
-        pytest.fail(f"without a withdrawal since it was opened, the dataset raises {error!r}")
+    assert dataset["call_genotype"].values.tolist() == [[[0, 1]]]
 
 
 SERIES_SECONDS = 30
