@@ -3,15 +3,12 @@
 #include <algorithm>
 #include <list>
 #include <map>
-#include <numeric>
+#include <optional>
 #include <tuple>
 
 #include "base/allocation_failure.h"
 #include "base/mutex.h"
-#include "executor/slot_read.h"
-#include "executor/tuning.h"
-#include "operators/task_selection.h"
-#include "rpc/message.h"
+#include "executor/task_read.h"
 
 namespace fidelis {
 namespace {
@@ -19,18 +16,9 @@ namespace {
 struct PendingTask {
   /// The indexes of the batch, the site group and the sample group.
   std::tuple<size_t, uint32_t, uint32_t> tile_key;
-  std::shared_ptr<const proto::TileTask> task;
-  TileReadShape shape;
-  uint64_t estimated_result_bytes;
+  PreparedTask prepared;
   std::promise<Result<Buffer>> promise;
 };
-
-/// Tallies take about 2 bytes a site, and other results grow with the cells.
-uint64_t estimate_result_size(const proto::TileTask& task, const TileReadShape& shape) {
-  const uint64_t site_count = shape.selected_site_count;
-  if (task.has_counts()) return 2 * site_count;
-  return site_count * shape.selected_sample_count * task.field_ids_size() / 16;
-}
 
 }  // namespace
 
@@ -120,17 +108,12 @@ class TaskExecutor::State {
     }
     const proto::LocatedSlot& located = *tile->second.located;
     SlotSources sources{share_slot_state(batch, located, tile->second.state),
-                        rank_tile_sources(located.slot(), pending->shape, request_.layout),
+                        rank_tile_sources(located.slot(), pending->prepared.shape, request_.layout),
                         std::move(description)};
-    for (RankedSource& ranked : sources.ranking) ranked.runs_on_node = true;
-    auto read = SlotRead::start_read(
-        fetch, std::make_shared<const SlotSources>(std::move(sources)),
-        {.make_task = [task = pending->task] { return task; },
-         .estimated_result_bytes = pending->estimated_result_bytes,
-         .end_callback =
-             [this, &fetch, &reads, pending] {
-               finish_task(fetch, pending, reads.extract(&*pending).mapped()->get_data().get());
-             }});
+    auto read = start_task_read(
+        fetch, pending->prepared, std::move(sources), [this, &fetch, &reads, pending] {
+          finish_task(fetch, pending, reads.extract(&*pending).mapped()->get_data().get());
+        });
     read->mark_blocking_output();
     reads.emplace(&*pending, std::move(read));
     return {};
@@ -177,23 +160,11 @@ TaskExecutor::~TaskExecutor() { state_->stop_control_thread(); }
 
 TaskFuture TaskExecutor::submit_task(size_t batch_index, uint32_t site_group_index,
                                      const TileSamples& samples, proto::TileTask task,
-                                     std::optional<uint64_t> estimated_result_bytes) {
-  set_task_samples(samples.sample_indexes, samples.tile_sample_count, task);
-  TileReadShape shape =
-      make_read_shape(*state_->snapshot.batches[batch_index].manifest, site_group_index, samples,
-                      std::vector<FieldId>(task.field_ids().begin(), task.field_ids().end()));
-  shape.selected_site_count = std::reduce(task.site_counts().begin(), task.site_counts().end());
-  shape.site_run_count = task.site_counts_size();
-  // Tasks share a request by this size, so it must also keep large tasks within one message.
-  constexpr uint64_t kRequestBytesPerResultByte =
-      kMaxMessageBytes / 2 / tuning::kMaxTaskResponseBytes;
-  const uint64_t result_bytes =
-      std::max(estimated_result_bytes.value_or(estimate_result_size(task, shape)),
-               task.ByteSizeLong() / kRequestBytesPerResultByte);
-  return state_->queue_task({{batch_index, site_group_index, samples.sample_group_index},
-                             std::make_shared<const proto::TileTask>(std::move(task)),
-                             shape,
-                             result_bytes});
+                                     uint64_t estimated_result_bytes) {
+  return state_->queue_task(
+      {{batch_index, site_group_index, samples.sample_group_index},
+       prepare_task(*state_->snapshot.batches[batch_index].manifest, site_group_index, samples,
+                    std::move(task), estimated_result_bytes)});
 }
 
 const TaskStats& TaskExecutor::finish_tasks() { return state_->stop_control_thread(); }

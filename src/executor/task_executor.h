@@ -2,7 +2,6 @@
 
 #include <future>
 #include <memory>
-#include <optional>
 
 #include "executor/batch_tiles.h"
 #include "executor/scan_request.h"
@@ -34,9 +33,8 @@ class TaskExecutor {
 
   /// Runs `task` on `samples`, an element of list_tile_samples(), which the task need not list.
   /// Tasks are sent in the order of the calls. The caller bounds the results that it has not taken.
-  /// Without `estimated_result_bytes`, it is estimated from the selection.
   TaskFuture submit_task(size_t batch_index, uint32_t site_group_index, const TileSamples& samples,
-                         proto::TileTask task, std::optional<uint64_t> estimated_result_bytes = {});
+                         proto::TileTask task, uint64_t estimated_result_bytes);
 
   /// Fails the pending and all later tasks with kCancelled, and returns the figures of the others.
   const TaskStats& finish_tasks();

@@ -5,7 +5,8 @@
 
 #include "base/byte_io.h"
 #include "model/page_format.h"
-#include "operators/cells_operator.h"
+#include "operators/tile_operator.h"
+#include "proto/tile_task.pb.h"
 #include "rpc/message.h"
 
 namespace fidelis {
@@ -37,8 +38,10 @@ uint64_t TaskParts::get_part_size() const {
 
 bool TaskParts::split_next_part(size_t part_count) {
   const Part part = parts_.front();
-  if (!part.task->has_cells() || part.task->result_offset() != 0) return false;
-  std::vector<proto::TileTask> tasks = split_cells_task(*part.task, part_count);
+  const Result<const TileOperator*> tile_operator = find_tile_operator(*part.task);
+  const auto split_task = tile_operator ? (*tile_operator)->split_task : nullptr;
+  if (split_task == nullptr || part.task->result_offset() != 0) return false;
+  std::vector<proto::TileTask> tasks = split_task(*part.task, part_count);
   if (tasks.size() == 1) return false;
   parts_.pop_front();
   for (proto::TileTask& task : std::views::reverse(tasks)) {

@@ -6,7 +6,7 @@
 #include "executor/page_request.h"
 #include "node/read_service.h"
 #include "operators/site_request.h"
-#include "operators/tile_task.h"
+#include "operators/tile_operator.h"
 #include "proto/tile_task.pb.h"
 
 namespace fidelis {
@@ -132,16 +132,21 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
 
   const proto::TileTask& get_task() const { return masked_task_ ? *masked_task_ : request_.task(); }
 
+  ComputeQueue& get_compute_queue() const {
+    return operator_->is_selection ? service_.selection_queue_ : service_.analysis_queue_;
+  }
+
   Status authorize_task() {
     const auto& samples = request_.task().sample_indexes();
     const ChunkRedaction redaction = FIDELIS_TRY(
         context_.grants.authorize_task(batch_->call->get_peer(), key_, request_.access(),
                                        std::span(samples.data(), samples.size())));
+    operator_ = FIDELIS_TRY(find_tile_operator(request_.task()));
     if (redaction.allows_pages) return {};
     masked_task_.emplace(request_.task())
         .mutable_hidden_sample_indexes()
         ->Assign(redaction.sample_indexes.begin(), redaction.sample_indexes.end());
-    if (!masked_task_->has_sites()) return {};
+    if (!operator_->reads_site_chunk) return {};
     proto::SitesOperator& sites = *masked_task_->mutable_sites();
     sites.mutable_masked_key_indexes()->Assign(redaction.masked_key_indexes.begin(),
                                                redaction.masked_key_indexes.end());
@@ -158,7 +163,7 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
   Dispatch choose_dispatch(Duration cpu_time) const {
     if (cpu_time <= kMaxInlineTime) return Dispatch::kInline;
     // A masked task always waits, because the user cannot read its pages.
-    if (masked_task_ || !compute_queue_.is_congested(batch_->flow.user_name, cpu_time)) {
+    if (masked_task_ || !get_compute_queue().is_congested(batch_->flow.user_name, cpu_time)) {
       return Dispatch::kQueue;
     }
     // Work that costs less than its pages does not wait behind a full queue, as they would not.
@@ -171,8 +176,8 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
     const Dispatch dispatch = choose_dispatch(cpu_time);
     if (dispatch == Dispatch::kInline) run_step(step);
     if (dispatch != Dispatch::kQueue) return;
-    compute_queue_.submit_work(batch_->flow.user_name, cpu_time,
-                               std::bind_front(&TaskRun::run_step, shared_from_this(), step));
+    get_compute_queue().submit_work(batch_->flow.user_name, cpu_time,
+                                    std::bind_front(&TaskRun::run_step, shared_from_this(), step));
   }
 
   void run_step(Step step) {
@@ -234,7 +239,7 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
 
   Status open_index() {
     const ChunkFragments fragments = FIDELIS_TRY(take_fragments());
-    index_ = FIDELIS_TRY(OpenedIndex::open_index(request_.task().has_sites(), fragments,
+    index_ = FIDELIS_TRY(OpenedIndex::open_index(operator_->reads_site_chunk, fragments,
                                                  request_.index_size_bytes()));
     context_.indexes.insert_value({key_, file_id_}, index_, index_.get_memory_size());
     return read_input();
@@ -255,9 +260,8 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
   TaskService& service_ = batch_->service;
   const NodeContext& context_ = service_.context_;
   const proto::ChunkTask& request_;
-  ComputeQueue& compute_queue_ = request_.task().has_cells() || request_.task().has_sites()
-                                     ? service_.selection_queue_
-                                     : service_.analysis_queue_;
+  /// Set by authorize_task().
+  const TileOperator* operator_ = nullptr;
   Result<std::optional<TaskResult>>& outcome_;
   const ChunkKey key_ = make_chunk_key(request_.chunk_id());
   /// Replaces the request's task for a chunk with a ChunkRedaction.

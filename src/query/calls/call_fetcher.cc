@@ -97,8 +97,7 @@ struct CallFetcher::SiteGroupCalls {
   std::vector<RequestedCalls> calls;
   /// Of the cells in BCF's layout, which are about twice their compressed size.
   uint64_t cell_bytes = 0;
-  /// These two have one element per tile.
-  std::vector<TaskFuture> futures;
+  /// By tile.
   std::vector<Buffer> results;
 };
 
@@ -139,18 +138,17 @@ Result<FetchedCalls> CallFetcher::fetch_calls(std::vector<AlleleCount> rows) {
         {static_cast<uint32_t>(calls.record->site_key), calls.record->allele_index, &calls});
     group.cell_bytes += calls.record->carrier_count * calls.record->cell_size_bytes;
   }
-  for (SiteGroupCalls& group : groups) FIDELIS_TRY(submit_tasks(group));
-  for (SiteGroupCalls& group : groups) {
-    for (TaskFuture& future : group.futures) group.results.push_back(FIDELIS_TRY(future.get()));
-  }
   fetched.storage.resize(groups.size());
-  FIDELIS_TRY(thread_pool_.run_parallel(groups.size(), [&](size_t index) {
-    return join_results(groups[index], fetched.storage[index]);
-  }));
+  // The caller bounds the results through `rows`.
+  TileTaskStream stream(thread_pool_);
+  for (size_t index = 0; index < groups.size(); ++index)
+    FIDELIS_TRY(submit_tasks(groups[index], fetched.storage[index], index, stream));
+  FIDELIS_TRY(stream.merge_results());
   return fetched;
 }
 
-Status CallFetcher::submit_tasks(SiteGroupCalls& group) {
+Status CallFetcher::submit_tasks(SiteGroupCalls& group, CallStorage& storage,
+                                 size_t partition_index, TileTaskStream& stream) {
   const Result<std::vector<TileSamples>>& tiles = tiles_[group.batch_index];
   if (!tiles) return tiles.get_error();
   if (!std::ranges::is_sorted(group.calls)) std::ranges::sort(group.calls);
@@ -184,9 +182,14 @@ Status CallFetcher::submit_tasks(SiteGroupCalls& group) {
   std::ranges::set_union(returned_ids, call_fields.list_field_ids(), std::back_inserter(field_ids));
   task.mutable_field_ids()->Assign(field_ids.begin(), field_ids.end());
   const uint64_t result_bytes = (group.cell_bytes / 2 / tiles->size()) + group.calls.size();
+  const auto merge_result = [this, &group, &storage, &tiles](Buffer result) {
+    group.results.push_back(std::move(result));
+    return group.results.size() == tiles->size() ? join_results(group, storage) : Status();
+  };
   for (const TileSamples& samples : *tiles) {
-    group.futures.push_back(executor_.submit_task(group.batch_index, group.site_group_index,
-                                                  samples, task, result_bytes));
+    FIDELIS_TRY(stream.add_task(executor_.submit_task(group.batch_index, group.site_group_index,
+                                                      samples, task, result_bytes),
+                                partition_index, result_bytes, merge_result));
   }
   return {};
 }

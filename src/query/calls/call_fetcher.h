@@ -6,6 +6,7 @@
 #include "executor/task_executor.h"
 #include "query/calls/call_schema.h"
 #include "query/count/count.h"
+#include "query/exec/tile_task_stream.h"
 
 namespace fidelis {
 
@@ -56,7 +57,8 @@ class CallFetcher {
  private:
   struct SiteGroupCalls;
 
-  Status submit_tasks(SiteGroupCalls& group);
+  Status submit_tasks(SiteGroupCalls& group, CallStorage& storage, size_t partition_index,
+                      TileTaskStream& stream);
   Status join_results(SiteGroupCalls& group, CallStorage& storage) const;
 
   const CountScan& scan_;

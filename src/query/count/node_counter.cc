@@ -19,6 +19,10 @@ constexpr uint64_t kMinPendingBytes = 1 << 20;
 /// The state of a task in flight, and a site's share of its request and of its tallies.
 constexpr uint64_t kTaskBytes = 4 << 10;
 constexpr uint64_t kTaskSiteBytes = 8;
+/// A site's tallies in a Counts result.
+constexpr uint64_t kResultSiteBytes = 2;
+/// The usual number of field values in a byte of a Cells result.
+constexpr uint64_t kValuesPerResultByte = 16;
 /// A compressed cell of a Cells result.
 constexpr uint64_t kResultCellBytes = 2;
 
@@ -38,37 +42,69 @@ Status add_task_counts(const CountTask& task, const proto::TileCounts& encoded,
   return {};
 }
 
-}  // namespace
-
-struct NodeCounter::TileCall {
-  const CountTask* task = nullptr;
+/// What one Counts result covers.
+struct CountedTile {
   CountedRectangle rectangle;
-  TaskFuture future;
   /// The index and the rectangle of each group of the task.
   std::vector<std::pair<uint32_t, CountedRectangle>> groups;
-  Buffer result;
+};
 
-  Status add_result(BatchCounts& counts) const {
-    const proto::TileCounts encoded = FIDELIS_TRY(parse_counts_result(result.get_span()));
-    FIDELIS_TRY(add_task_counts(*task, encoded, rectangle, counts));
-    if (encoded.groups_size() != std::ssize(groups)) {
-      return make_error(ErrorCode::kCorruption, "a tile's counts have groups_size={}, expected {}",
-                        encoded.groups_size(), groups.size());
-    }
-    for (int index = 0; index < encoded.groups_size(); ++index) {
-      const auto [group_index, group_rectangle] = groups[index];
-      FIDELIS_TRY(add_task_counts(*task, encoded.groups(index), group_rectangle,
-                                  counts.groups[group_index]));
-    }
-    return {};
+CountedTile make_counted_tile(CountedRectangle rectangle, const TileGroups& groups) {
+  CountedTile tile{rectangle};
+  for (size_t index = 0; index < groups.samples.size(); ++index) {
+    rectangle.first_sample_index = groups.preceding_sample_counts[index];
+    rectangle.sample_count = groups.samples[index].size();
+    tile.groups.emplace_back(groups.group_indexes[index], rectangle);
   }
-};
+  return tile;
+}
 
-struct NodeCounter::PendingCalls {
-  /// By batch, in sample order for each task, which is the order of the carriers.
-  std::vector<std::vector<TileCall>> calls;
-  uint64_t size_bytes = 0;
-};
+Status merge_counts(const CountTask& task, const CountedTile& tile, ByteSpan result,
+                    BatchCounts& counts) {
+  const proto::TileCounts encoded = FIDELIS_TRY(parse_counts_result(result));
+  FIDELIS_TRY(add_task_counts(task, encoded, tile.rectangle, counts));
+  if (encoded.groups_size() != std::ssize(tile.groups)) {
+    return make_error(ErrorCode::kCorruption, "a tile's counts have groups_size={}, expected {}",
+                      encoded.groups_size(), tile.groups.size());
+  }
+  for (int index = 0; index < encoded.groups_size(); ++index) {
+    const auto [group_index, rectangle] = tile.groups[index];
+    FIDELIS_TRY(
+        add_task_counts(task, encoded.groups(index), rectangle, counts.groups[group_index]));
+  }
+  return {};
+}
+
+/// Adds the Cells result of `sites` and `samples` to `counter`.
+Status merge_evidence(const GroupSites& sites, const TileSamples& samples,
+                      std::span<const FieldId> field_ids, Buffer bytes,
+                      DerivationCounter& counter) {
+  const auto result = FIDELIS_TRY(
+      CellsResult::open_result(sites.site_indexes, kMaxFrameSiteCount, std::move(bytes)));
+  const CellBlock cells =
+      FIDELIS_TRY(result.decode_block({sites.site_indexes, samples.sample_indexes, field_ids}));
+  for (uint32_t site = 0; site < cells.site_count; ++site) {
+    FIDELIS_TRY(counter.add_site(make_site_key(sites.site_group_index, sites.site_indexes[site]),
+                                 cells, site));
+  }
+  return {};
+}
+
+/// `counter` has all evidence of `task` for `samples`.
+void add_derived_tallies(const CountTask& task, const TileSamples& samples,
+                         const SampleSubsets& batch_groups, DerivationCounter& counter,
+                         BatchCounts& counts) {
+  const auto sample_count = static_cast<uint32_t>(samples.sample_indexes.size());
+  const TileGroups groups = slice_groups(batch_groups, samples.first_output_sample, sample_count);
+  const auto tallies =
+      counter.compute_tallies(samples.first_output_sample, sample_count, groups.samples);
+  task.add_tallies(tallies.total, counts);
+  for (size_t index = 0; index < tallies.groups.size(); ++index) {
+    task.add_tallies(tallies.groups[index], counts.groups[groups.group_indexes[index]]);
+  }
+}
+
+}  // namespace
 
 NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
                          const ScanSnapshot& snapshot, bool lists_carriers,
@@ -107,7 +143,9 @@ void NodeCounter::skip_unreadable_calls() {
 Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const BatchQuery> queries) {
   std::vector<BatchCounts> counts;
   std::vector<CountTasks> tasks(queries.size());
-  PendingCalls pending{std::vector<std::vector<TileCall>>(queries.size())};
+  // The stream refers to the elements.
+  counts.reserve(queries.size());
+  TileTaskStream stream(thread_pool_, max_pending_bytes_);
   for (size_t batch_index = 0; batch_index < queries.size(); ++batch_index) {
     const BatchQuery& query = queries[batch_index];
     std::vector<uint16_t> allele_counts(query.sites.size());
@@ -120,30 +158,15 @@ Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const Batc
     if (!tiles.fields.has_genotypes()) continue;
     tasks[batch_index] = divide_query(query, tally_limit_);
     for (const CountTask& task : tasks[batch_index].tile_tasks) {
-      FIDELIS_TRY(add_tile_calls(batch_index, task, pending, counts));
+      FIDELIS_TRY(submit_count_tasks(batch_index, task, counts.back(), stream));
     }
   }
   for (size_t batch_index = 0; batch_index < queries.size(); ++batch_index) {
     FIDELIS_TRY(
         count_spanning_task(batch_index, tasks[batch_index].spanning_task, counts[batch_index]));
   }
-  FIDELIS_TRY(finish_calls(pending, counts));
+  FIDELIS_TRY(stream.merge_results());
   return counts;
-}
-
-Status NodeCounter::finish_calls(PendingCalls& pending, std::span<BatchCounts> counts) {
-  std::vector<std::vector<TileCall>>& calls = pending.calls;
-  for (std::vector<TileCall>& batch_calls : calls) {
-    for (TileCall& call : batch_calls) call.result = FIDELIS_TRY(call.future.get());
-  }
-  FIDELIS_TRY(thread_pool_.run_parallel(calls.size(), [&](size_t batch_index) -> Status {
-    for (const TileCall& call : calls[batch_index])
-      FIDELIS_TRY(call.add_result(counts[batch_index]));
-    return {};
-  }));
-  for (std::vector<TileCall>& batch_calls : calls) batch_calls = std::vector<TileCall>();
-  pending.size_bytes = 0;
-  return {};
 }
 
 CountStats NodeCounter::finish_counting() {
@@ -165,9 +188,8 @@ proto::TileTask NodeCounter::make_task(size_t batch_index, const GroupSites& gro
   return task;
 }
 
-Status NodeCounter::add_tile_calls(size_t batch_index, const CountTask& task, PendingCalls& pending,
-                                   std::span<BatchCounts> counts) {
-  std::vector<TileCall>& calls = pending.calls[batch_index];
+Status NodeCounter::submit_count_tasks(size_t batch_index, const CountTask& task,
+                                       BatchCounts& counts, TileTaskStream& stream) {
   const BatchTiles& tiles = batches_[batch_index];
   const GroupSites& group_sites = task.site_groups[0];
   const auto site_count = static_cast<uint32_t>(group_sites.site_indexes.size());
@@ -176,32 +198,29 @@ Status NodeCounter::add_tile_calls(size_t batch_index, const CountTask& task, Pe
   *request.mutable_call_fields() = encode_call_fields(tiles.fields);
   const auto reference_calls = encode_derivations(task.derivations, task.length_records, request);
   request.set_lists_carriers(lists_carriers_);
-  const auto add_call = [&](const TileSamples& samples) {
+  const auto submit_task = [&](const TileSamples& samples) {
     const auto sample_count = static_cast<uint32_t>(samples.sample_indexes.size());
     proto::TileTask tile_task = common_task;
     encode_ploidies(reference_calls, samples.first_output_sample, sample_count,
                     *tile_task.mutable_counts());
     const TileGroups groups = slice_groups(tiles.groups, samples.first_output_sample, sample_count);
     encode_groups(groups.samples, *tile_task.mutable_counts());
-    calls.push_back(
-        {&task,
-         {group_sites.first_output_index, site_count, samples.first_output_sample, sample_count},
-         executor_.submit_task(batch_index, group_sites.site_group_index, samples,
-                               std::move(tile_task))});
-    for (size_t index = 0; index < groups.samples.size(); ++index) {
-      CountedRectangle rectangle = calls.back().rectangle;
-      rectangle.first_sample_index = groups.preceding_sample_counts[index];
-      rectangle.sample_count = groups.samples[index].size();
-      calls.back().groups.emplace_back(groups.group_indexes[index], rectangle);
-    }
+    CountedTile tile = make_counted_tile(
+        {group_sites.first_output_index, site_count, samples.first_output_sample, sample_count},
+        groups);
+    return stream.add_task(
+        executor_.submit_task(batch_index, group_sites.site_group_index, samples,
+                              std::move(tile_task), site_count * kResultSiteBytes),
+        batch_index, kTaskBytes + (site_count * kTaskSiteBytes),
+        [&task, &counts, tile = std::move(tile)](const Buffer& result) {
+          return merge_counts(task, tile, result.get_span(), counts);
+        });
   };
   const uint64_t evidence_site_count = task.derivations.empty() ? 0 : site_count;
   // One tile at a time, because a split copies the sample indexes.
   for (const TileSamples& tile : *tiles.samples) {
     for (const TileSamples& samples : split_for_evidence({&tile, 1}, evidence_site_count)) {
-      add_call(samples);
-      pending.size_bytes += kTaskBytes + (site_count * kTaskSiteBytes);
-      if (pending.size_bytes >= max_pending_bytes_) FIDELIS_TRY(finish_calls(pending, counts));
+      FIDELIS_TRY(submit_task(samples));
     }
   }
   return {};
@@ -215,48 +234,30 @@ Status NodeCounter::count_spanning_task(size_t batch_index, const CountTask& tas
   if (site_count == 0) return {};
   const BatchTiles& tiles = batches_[batch_index];
   const std::vector<TileSamples> parts = split_for_evidence(*tiles.samples, site_count);
-  const auto estimate_size = [&](const TileSamples& samples) {
-    return (task.site_groups.size() * kTaskBytes) +
-           (site_count * samples.sample_indexes.size() * kResultCellBytes);
-  };
-  std::vector<TaskFuture> results;
-  size_t result_index = 0;
-  auto next_part = parts.begin();
-  uint64_t pending_bytes = 0;
+  // Of the part whose results are being merged.
+  std::optional<DerivationCounter> counter;
+  TileTaskStream stream(thread_pool_, max_pending_bytes_);
   for (const TileSamples& samples : parts) {
-    for (; next_part != parts.end() && pending_bytes < max_pending_bytes_; ++next_part) {
-      pending_bytes += estimate_size(*next_part);
-      for (const GroupSites& group_sites : task.site_groups) {
-        proto::TileTask tile_task = make_task(batch_index, group_sites);
-        tile_task.mutable_cells()->set_frame_site_count(kMaxFrameSiteCount);
-        results.push_back(executor_.submit_task(batch_index, group_sites.site_group_index,
-                                                *next_part, std::move(tile_task)));
-      }
-    }
-    pending_bytes -= estimate_size(samples);
-    DerivationCounter counter(task.derivations, task.length_records, tiles.fields);
-    for (const auto& [site_group_index, site_indexes, first_output_index] : task.site_groups) {
-      const Buffer bytes = FIDELIS_TRY(results[result_index++].get());
-      boundary_bytes_ += bytes.size();
-      const auto result =
-          FIDELIS_TRY(CellsResult::open_result(site_indexes, kMaxFrameSiteCount, bytes));
-      const CellBlock cells =
-          FIDELIS_TRY(result.decode_block({site_indexes, samples.sample_indexes, tiles.field_ids}));
-      for (uint32_t site = 0; site < cells.site_count; ++site) {
-        FIDELIS_TRY(
-            counter.add_site(make_site_key(site_group_index, site_indexes[site]), cells, site));
-      }
-    }
-    const auto sample_count = static_cast<uint32_t>(samples.sample_indexes.size());
-    const TileGroups groups = slice_groups(tiles.groups, samples.first_output_sample, sample_count);
-    const auto tallies =
-        counter.compute_tallies(samples.first_output_sample, sample_count, groups.samples);
-    task.add_tallies(tallies.total, counts);
-    for (size_t index = 0; index < tallies.groups.size(); ++index) {
-      task.add_tallies(tallies.groups[index], counts.groups[groups.group_indexes[index]]);
+    for (const GroupSites& sites : task.site_groups) {
+      const auto merge_result = [&](Buffer result) -> Status {
+        boundary_bytes_ += result.size();
+        if (!counter) counter.emplace(task.derivations, task.length_records, tiles.fields);
+        FIDELIS_TRY(merge_evidence(sites, samples, tiles.field_ids, std::move(result), *counter));
+        if (&sites != &task.site_groups.back()) return {};
+        add_derived_tallies(task, samples, tiles.groups, *counter, counts);
+        counter.reset();
+        return {};
+      };
+      proto::TileTask tile_task = make_task(batch_index, sites);
+      tile_task.mutable_cells()->set_frame_site_count(kMaxFrameSiteCount);
+      const uint64_t cell_count = sites.site_indexes.size() * samples.sample_indexes.size();
+      FIDELIS_TRY(stream.add_task(
+          executor_.submit_task(batch_index, sites.site_group_index, samples, std::move(tile_task),
+                                cell_count * tiles.field_ids.size() / kValuesPerResultByte),
+          /*partition_index=*/0, kTaskBytes + (cell_count * kResultCellBytes), merge_result));
     }
   }
-  return {};
+  return stream.merge_results();
 }
 
 }  // namespace fidelis

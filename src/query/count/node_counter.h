@@ -7,6 +7,7 @@
 #include "query/count/allele_count.h"
 #include "query/count/batch_query.h"
 #include "query/count/sample_groups.h"
+#include "query/exec/tile_task_stream.h"
 #include "query/scan/scan_client.h"
 
 namespace fidelis {
@@ -40,15 +41,11 @@ class NodeCounter {
     Result<std::vector<TileSamples>> samples;
     SampleSubsets groups;
   };
-  struct TileCall;
-  struct PendingCalls;
 
   proto::TileTask make_task(size_t batch_index, const GroupSites& group_sites) const;
-  /// Calls finish_calls() whenever `pending` reaches `max_pending_bytes_`.
-  Status add_tile_calls(size_t batch_index, const CountTask& task, PendingCalls& pending,
-                        std::span<BatchCounts> counts);
-  /// Waits for the calls, adds their results to `counts`, and empties `pending`.
-  Status finish_calls(PendingCalls& pending, std::span<BatchCounts> counts);
+  /// The stream adds the results to `counts` in sample order, which is the order of the carriers.
+  Status submit_count_tasks(size_t batch_index, const CountTask& task, BatchCounts& counts,
+                            TileTaskStream& stream);
   /// Fetches the evidence of `task`, which no single tile has, and counts its derivations here.
   Status count_spanning_task(size_t batch_index, const CountTask& task, BatchCounts& counts);
 

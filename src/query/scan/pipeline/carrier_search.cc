@@ -1,8 +1,8 @@
 #include "query/scan/pipeline/carrier_search.h"
 
 #include <bit>
-#include <numeric>
 
+#include "executor/task_read.h"
 #include "matrix/record_schema.h"
 #include "operators/carriers_operator.h"
 #include "operators/count_request.h"
@@ -61,35 +61,27 @@ CarrierSearch::CarrierSearch(BatchContext& context, const GroupPlan& group,
       end_index = first_index + range.count;
     }
     if (site_count < tuning::kCarrierTaskSiteCount) continue;
-    start_tasks(std::exchange(sites, {}));
-    site_count = 0;
+    start_tasks(std::exchange(sites, {}), std::exchange(site_count, 0));
   }
-  if (site_count > 0) start_tasks(sites);
+  if (site_count > 0) start_tasks(std::move(sites), site_count);
   site_bits_.resize((end_index + 63) / 64);
 }
 
-void CarrierSearch::start_tasks(const proto::TileTask& sites) {
+void CarrierSearch::start_tasks(proto::TileTask task, uint32_t site_count) {
   const proto::Manifest& manifest = *context_.plan.batch->manifest;
   const CallFields fields{.genotype = find_field_id(manifest, kGenotypeFieldName)};
-  const std::vector<FieldId> field_ids = fields.list_field_ids();
+  for (const FieldId field_id : fields.list_field_ids()) task.add_field_ids(field_id);
+  *task.mutable_carriers()->mutable_call_fields() = encode_call_fields(fields);
   for (size_t index = 0; index < group_.tile_slots.size(); ++index) {
-    const TileSamples& samples = context_.plan.tiles[index];
     const proto::LocatedSlot& located = *group_.tile_slots[index];
-    const auto task = std::make_shared<proto::TileTask>(sites);
-    set_task_samples(samples.sample_indexes, samples.tile_sample_count, *task);
-    task->mutable_field_ids()->Assign(field_ids.begin(), field_ids.end());
-    *task->mutable_carriers()->mutable_call_fields() = encode_call_fields(fields);
-    TileReadShape shape =
-        make_read_shape(manifest, located.slot().site_group_index(), samples, field_ids);
-    shape.selected_site_count = std::reduce(sites.site_counts().begin(), sites.site_counts().end());
-    shape.site_run_count = sites.site_counts_size();
-    SlotSources sources{context_.get_slot_state(located),
-                        rank_tile_sources(located.slot(), shape, context_.request.layout),
-                        description_};
-    reads_.push_back(SlotRead::start_read(
-        context_.fetch, make_task_sources(std::move(sources)),
-        {.make_task = [task] { return task; },
-         .estimated_result_bytes = shape.selected_site_count / tuning::kEstimatedSitesPerCarrier}));
+    const PreparedTask prepared =
+        prepare_task(manifest, located.slot().site_group_index(), context_.plan.tiles[index], task,
+                     site_count / tuning::kEstimatedSitesPerCarrier);
+    reads_.push_back(
+        start_task_read(context_.fetch, prepared,
+                        {context_.get_slot_state(located),
+                         rank_tile_sources(located.slot(), prepared.shape, context_.request.layout),
+                         description_}));
   }
 }
 

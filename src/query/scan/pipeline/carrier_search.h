@@ -27,7 +27,8 @@ class CarrierSearch {
   void narrow_pages(std::vector<SitePageLoad>& pages) const;
 
  private:
-  void start_tasks(const proto::TileTask& sites);
+  /// `task` has only its `site_count` sites.
+  void start_tasks(proto::TileTask task, uint32_t site_count);
 
   BatchContext& context_;
   const GroupPlan& group_;

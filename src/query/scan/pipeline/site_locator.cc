@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "executor/task_read.h"
 #include "operators/site_search.h"
 #include "proto/tile_task.pb.h"
 #include "query/scan/pipeline/tuning.h"

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "executor/task_read.h"
 #include "operators/sites_operator.h"
 #include "proto/tile_task.pb.h"
 #include "query/scan/pipeline/tuning.h"
@@ -69,11 +70,6 @@ Result<StoredPage> view_task_result(const SitePageTask& task,
 }
 
 }  // namespace
-
-std::shared_ptr<const SlotSources> make_task_sources(SlotSources sources) {
-  for (RankedSource& ranked : sources.ranking) ranked.runs_on_node = true;
-  return std::make_shared<const SlotSources>(std::move(sources));
-}
 
 void start_page_loads(FetchContext& context, const std::shared_ptr<const SlotSources>& sources,
                       const std::shared_ptr<const SiteRequest>& request,

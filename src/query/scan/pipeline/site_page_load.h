@@ -38,9 +38,6 @@ void start_page_loads(FetchContext& context, const std::shared_ptr<const SlotSou
                       const std::shared_ptr<const SiteRequest>& request,
                       std::span<SitePageLoad* const> pages, double output_fraction = 0);
 
-/// Returns `sources` with each of them running tasks on a node.
-std::shared_ptr<const SlotSources> make_task_sources(SlotSources sources);
-
 /// What a worker needs to decode a page that has arrived. It may outlive the scan.
 struct SitePageTask {
   explicit SitePageTask(const SitePageLoad& load);
