@@ -9,32 +9,31 @@
 #include "proto/manifest_parts.pb.h"
 
 namespace fidelis {
-namespace {
-
-size_t estimate_parsed_bytes(const proto::Manifest& part) {
-  constexpr size_t kStringOverheadBytes = 40;
-  constexpr size_t kMessageOverheadBytes = 80;
-  return part.ByteSizeLong() + kStringOverheadBytes * part.sample_names().size() +
-         kMessageOverheadBytes * (part.contigs().size() + part.site_groups().size());
-}
-
-}  // namespace
 
 struct ManifestCache::PartLoad {
   const ManifestQuery* query = nullptr;
   uint32_t part_index = kDescriptionPartIndex;
   /// Those of the query whose names are in this part.
   std::span<const uint32_t> sample_indexes;
-  std::shared_ptr<const proto::Manifest> part;
+  Part part;
 
   auto get_key() const { return std::pair(query->manifest_digest, part_index); }
 
+  void set_part(proto::Manifest message, ContigInterner& interner) {
+    if (part_index == kDescriptionPartIndex) {
+      part.description = std::make_shared<BatchDescription>(std::move(message), interner);
+    } else {
+      part.names = std::make_shared<proto::Manifest>(std::move(message));
+    }
+  }
+
   /// Takes a part that may be of a later digest, and so must not be cached under this one.
-  Status use_later_part(std::string_view frame) {
-    part = std::make_shared<proto::Manifest>(FIDELIS_TRY(decompress_manifest(frame)));
+  Status use_later_part(std::string_view frame, ContigInterner& interner) {
+    set_part(FIDELIS_TRY(decompress_manifest(frame)), interner);
     for (const uint32_t sample_index : sample_indexes) {
       const auto name_index = static_cast<int>(sample_index % kSampleNamesPerPart);
-      if (name_index < part->sample_names_size() && part->sample_names(name_index).empty()) {
+      if (name_index < part.names->sample_names_size() &&
+          part.names->sample_names(name_index).empty()) {
         return make_error(ErrorCode::kConflict,
                           "sample_index={} of attempt_id={:016x} was withdrawn after the plan",
                           sample_index, query->attempt_id);
@@ -44,14 +43,14 @@ struct ManifestCache::PartLoad {
   }
 
   Status add_content(ManifestContent& content) const {
-    if (part_index == kDescriptionPartIndex) content.description = part;
+    if (part_index == kDescriptionPartIndex) content.description = part.description;
     for (const uint32_t sample_index : sample_indexes) {
       const auto name_index = static_cast<int>(sample_index % kSampleNamesPerPart);
-      if (name_index >= part->sample_names_size()) {
+      if (name_index >= part.names->sample_names_size()) {
         return make_error(ErrorCode::kCorruption, "attempt_id={:016x} lacks sample_index={}",
                           query->attempt_id, sample_index);
       }
-      content.sample_names.append_name(part, name_index);
+      content.sample_names.append_name(part.names, name_index);
     }
     return {};
   }
@@ -74,10 +73,11 @@ Result<std::vector<ManifestContent>> ManifestCache::load_manifests(
   std::vector<PartLoad*> misses;
   std::vector<PartLoad*> included_loads;
   for (PartLoad& load : loads) {
-    load.part = parts_.find_value(load.get_key()).value_or(nullptr);
+    load.part = parts_.find_value(load.get_key()).value_or(Part());
     const bool is_included =
         load.part_index == kDescriptionPartIndex && !load.query->description_frame.empty();
-    if (!load.part) (is_included ? included_loads : misses).push_back(&load);
+    if (!load.part.description && !load.part.names)
+      (is_included ? included_loads : misses).push_back(&load);
   }
   FIDELIS_TRY(thread_pool.run_parallel(included_loads.size(), [&](size_t index) {
     return insert_part(*included_loads[index], included_loads[index]->query->description_frame);
@@ -111,15 +111,18 @@ Result<size_t> ManifestCache::fetch_parts(Session& session, std::span<PartLoad* 
   }
   FIDELIS_TRY(thread_pool.run_parallel(frame_count, [&](size_t index) {
     const std::string& frame = response.frames(static_cast<int>(index));
-    return response.has_outdated_digest() ? loads[index]->use_later_part(frame)
+    return response.has_outdated_digest() ? loads[index]->use_later_part(frame, interner_)
                                           : insert_part(*loads[index], frame);
   }));
   return frame_count;
 }
 
 Status ManifestCache::insert_part(PartLoad& load, std::string_view frame) {
-  load.part = std::make_shared<proto::Manifest>(FIDELIS_TRY(decompress_manifest(frame)));
-  parts_.insert_value(load.get_key(), load.part, estimate_parsed_bytes(*load.part));
+  proto::Manifest message = FIDELIS_TRY(decompress_manifest(frame));
+  // It includes the contigs, of which this part may become the only user.
+  const size_t size_bytes = estimate_parsed_bytes(message);
+  load.set_part(std::move(message), interner_);
+  parts_.insert_value(load.get_key(), load.part, size_bytes);
   is_empty_ = false;
   if (load.part_index == kDescriptionPartIndex) consecutive_hit_count_ = 0;
   return {};

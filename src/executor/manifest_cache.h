@@ -11,6 +11,7 @@
 #include "base/lru_cache.h"
 #include "base/mutex.h"
 #include "base/thread_pool.h"
+#include "executor/batch_description.h"
 #include "executor/sample_names.h"
 #include "proto/manifest.pb.h"
 
@@ -30,8 +31,8 @@ struct ManifestQuery {
 };
 
 struct ManifestContent {
-  /// The manifest without its sample names. Null unless requested.
-  std::shared_ptr<const proto::Manifest> description;
+  /// Null unless requested.
+  std::shared_ptr<const BatchDescription> description;
   SampleNames sample_names;
 };
 
@@ -62,6 +63,11 @@ class ManifestCache {
   void set_contigs(std::shared_ptr<const ContigList> contigs);
 
  private:
+  /// One member is set, which depends on the part index.
+  struct Part {
+    std::shared_ptr<const BatchDescription> description;
+    std::shared_ptr<const proto::Manifest> names;
+  };
   struct PartLoad;
 
   /// Completes the first of `loads`, at least one, and returns their number.
@@ -71,7 +77,8 @@ class ManifestCache {
   Status insert_part(PartLoad& load, std::string_view frame);
 
   /// By manifest digest and part index.
-  LruCache<std::pair<std::string, uint32_t>, std::shared_ptr<const proto::Manifest>> parts_;
+  LruCache<std::pair<std::string, uint32_t>, Part> parts_;
+  ContigInterner interner_;
   std::atomic<bool> is_empty_ = true;
   /// The calls of load_manifests() since a description was missing.
   std::atomic<uint64_t> consecutive_hit_count_ = 0;

@@ -11,11 +11,12 @@
 
 namespace fidelis {
 
+class BatchDescription;
 class SnapshotGuard;
 
 /// A batch with a selected sample.
 struct ScanBatch {
-  /// Its `sample_names` is empty.
+  /// BatchDescription::get_manifest(), so without sample names and most contig lines.
   std::shared_ptr<const proto::Manifest> manifest;
   /// Ascending indexes among the stored samples. Sample j of this batch's CellBlocks is
   /// sample_indexes[j].
@@ -48,6 +49,7 @@ struct ScanBatch {
   bool needs_key_redaction = false;
   /// It is among ScanRequest::stored_ploidy_batch_names.
   bool requires_stored_ploidy = false;
+  std::shared_ptr<const BatchDescription> description = {};
 
   /// Includes withdrawn samples.
   uint32_t get_stored_sample_count() const {

@@ -163,7 +163,8 @@ class StripeErasure {
     ManifestCache manifests(SIZE_MAX);
     const auto contents =
         FIDELIS_TRY(manifests.load_manifests(*session_, {&query, 1}, thread_pool));
-    usage.mark_all_samples_withdrawn(*contents[0].description, batch->withdrawn_sample_count());
+    usage.mark_all_samples_withdrawn(contents[0].description->get_manifest(),
+                                     batch->withdrawn_sample_count());
     return {};
   }
 

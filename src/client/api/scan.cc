@@ -1,4 +1,5 @@
 #include "client/api/api_states.h"
+#include "executor/batch_description.h"
 #include "formats/vcf/genotype_phase.h"
 #include "matrix/record_schema.h"
 #include "model/header_line.h"
@@ -12,7 +13,7 @@ ScanSnapshot convert_snapshot(const fidelis::ScanSnapshot& snapshot) {
   for (const fidelis::ScanBatch& batch : snapshot.batches) {
     const proto::Manifest& manifest = *batch.manifest;
     result.batches.push_back({manifest.batch_name(),
-                              manifest.header_text(),
+                              batch.description->get_header_text(),
                               {batch.sample_names.begin(), batch.sample_names.end()}});
     result.batches.back().hidden_info_key_names.assign(manifest.hidden_info_keys().begin(),
                                                        manifest.hidden_info_keys().end());

@@ -1,7 +1,9 @@
 #include "query/scan/memory_limit_check.h"
 
 #include <algorithm>
+#include <set>
 
+#include "executor/batch_description.h"
 #include "executor/scan_request.h"
 
 namespace fidelis {
@@ -19,6 +21,8 @@ constexpr uint64_t kListedRegionBytes = 36;
 constexpr uint64_t kShardedRegionBytes = 100;
 /// Reads from other sources take more per sample, and a machine may fail at any time.
 constexpr double kDegradedFactor = 1.2;
+/// For the allocations of the names, and the compressed lists in the plan.
+constexpr double kContigOverheadFactor = 1.5;
 
 /// The sites from which a scan takes all of SampleMemory::long_scan_bytes and field_bytes.
 constexpr double kLongScanSiteCount = 2560;
@@ -65,6 +69,17 @@ uint64_t estimate_site_column_size(double site_count, double stored_site_bytes) 
                kMaxDecodedBytes));
 }
 
+/// kProcessBytes includes the first contig list.
+uint64_t estimate_contig_list_bytes(const ScanSnapshot& snapshot) {
+  std::set<const SharedContigs*> lists;
+  uint64_t size_bytes = 0;
+  for (const ScanBatch& batch : snapshot.batches) {
+    const SharedContigs& contigs = batch.description->get_contigs();
+    if (lists.insert(&contigs).second && lists.size() > 1) size_bytes += contigs.size_bytes;
+  }
+  return static_cast<uint64_t>(size_bytes * kContigOverheadFactor);
+}
+
 }  // namespace
 
 Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMemory& memory,
@@ -101,18 +116,20 @@ Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMe
       request.listed_region_count * (request.shard ? kShardedRegionBytes : kListedRegionBytes));
   const uint64_t region_count = std::max(scan.count_regions(), request.listed_region_count);
   site_column_bytes -= std::min(site_column_bytes, kIncludedSiteColumnBytes);
-  const uint64_t fixed_bytes = kProcessBytes + region_bytes + site_column_bytes;
+  const uint64_t contig_bytes = estimate_contig_list_bytes(scan.get_snapshot());
+  const uint64_t fixed_bytes = kProcessBytes + region_bytes + site_column_bytes + contig_bytes;
   const uint64_t size_bytes = fixed_bytes + static_cast<uint64_t>(degraded_bytes * kDegradedFactor);
   if (size_bytes <= limit_bytes || fixed_bytes + sample_bytes <= kMinProcessLimitBytes ||
       limit_bytes == ScanRequest().memory_limit_bytes) {
     return {};
   }
   const uint64_t min_limit_mebibytes = (size_bytes >> 20) + 1;
-  const SelectionSize largest =
-      std::ranges::max({SelectionSize{sample_bytes, sample_count, "sample_count", "samples"},
-                        SelectionSize{region_bytes, region_count, "region_count", "regions"},
-                        SelectionSize{site_column_bytes, batch_count, "batch_count", "batches"}},
-                       {}, &SelectionSize::size_bytes);
+  const SelectionSize largest = std::ranges::max(
+      {SelectionSize{sample_bytes, sample_count, "sample_count", "samples"},
+       SelectionSize{region_bytes, region_count, "region_count", "regions"},
+       SelectionSize{site_column_bytes, batch_count, "batch_count", "batches"},
+       SelectionSize{contig_bytes, scan.get_snapshot().batches.size(), "batch_count", "batches"}},
+      {}, &SelectionSize::size_bytes);
   return make_error(ErrorCode::kInvalidArgument,
                     "the memory limit of {} bytes is too low for {}={}; use at least "
                     "--memory-limit {}M (memory_limit_bytes={}), or select fewer {}",

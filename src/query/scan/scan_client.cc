@@ -133,7 +133,8 @@ Result<std::vector<ScanBatch>> load_batches(
       *resources.session, queries, *resources.options.thread_pool));
   for (size_t index = 0; index < batches.size(); ++index) {
     ScanBatch& batch = batches[index];
-    batch.manifest = std::move(contents[index].description);
+    batch.description = std::move(contents[index].description);
+    batch.manifest = {batch.description, &batch.description->get_manifest()};
     if (batch.sample_names.empty()) batch.sample_names = std::move(contents[index].sample_names);
     batch.field_ids = FIDELIS_TRY(select_fields(request, *batch.manifest));
     choose_count_source(request, batches.size(), batch);

@@ -23,36 +23,14 @@ void reconcile_lines(HeaderLine& existing, const HeaderLine& added) {
   }
 }
 
-constexpr std::string_view kContigLineStart = "\n##contig=";
-
-/// Returns the first run of contig lines, from the newline before it to the one after it.
-std::string_view find_contig_run(std::string_view header_text) {
-  const size_t start = std::min(header_text.find(kContigLineStart), header_text.size());
-  size_t end = start;
-  while (header_text.substr(end).starts_with(kContigLineStart)) {
-    end = std::min(header_text.find('\n', end + 1), header_text.size());
-  }
-  return header_text.substr(start, end - start);
-}
-
 }  // namespace
-
-std::string HeaderMerger::remove_repeated_contigs(std::string_view header_text) {
-  const std::string_view run = find_contig_run(header_text);
-  if (run != contig_run_) {
-    contig_run_ = run;
-    return std::string(header_text);
-  }
-  const size_t offset = run.data() - header_text.data();
-  return std::string(header_text.substr(0, offset)).append(header_text.substr(offset + run.size()));
-}
 
 std::vector<int32_t> HeaderMerger::add_header(std::string_view header_text) {
   const auto has_length = [](const HeaderLine& line) {
     return line.find_attribute("length").find_first_of("123456789") != std::string_view::npos;
   };
   std::vector<int32_t> output_indexes = {0};
-  for (HeaderLine& line : parse_header_lines(remove_repeated_contigs(header_text))) {
+  for (HeaderLine& line : parse_header_lines(header_text)) {
     const std::string name(line.find_attribute("ID"));
     if (line.get_kind() == "contig") {
       if (contig_lines_.empty()) lines_.emplace_back();

@@ -30,8 +30,6 @@ class HeaderMerger {
   OutputHeader build_header(const std::vector<std::string>& contig_order) const;
 
  private:
-  /// Batches usually repeat the previous one's thousands of contig lines, which add nothing.
-  std::string remove_repeated_contigs(std::string_view header_text);
   int32_t assign_key_index(const std::string& name, int32_t preferred_index);
   void add_line(HeaderLine line);
 
@@ -40,8 +38,6 @@ class HeaderMerger {
   /// Structured lines by kind and ID, and other lines by their text.
   std::map<std::string, size_t> line_indexes_;
   std::unordered_map<std::string, std::string> contig_lines_;
-  /// The first consecutive contig lines of the previous header.
-  std::string contig_run_;
   std::unordered_map<std::string, int32_t> key_indexes_ = {{"PASS", 0}};
   std::vector<std::string> key_names_ = {"PASS"};
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "executor/batch_description.h"
 #include "model/info_keys.h"
 #include "query/selection/shard_selection.h"
 #include "query/view/header_merger.h"
@@ -10,10 +11,18 @@
 namespace fidelis {
 namespace {
 
+/// Omits the thousands of contig lines that an earlier batch has too, which would add nothing.
+std::string format_batch_header(const ScanSnapshot& snapshot, const ScanBatch& batch) {
+  const auto get_contigs = [](const ScanBatch& other) { return &other.description->get_contigs(); };
+  const bool is_first =
+      &*std::ranges::find(snapshot.batches, get_contigs(batch), get_contigs) == &batch;
+  return is_first ? batch.description->format_header_text() : batch.manifest->header_text();
+}
+
 BatchMapping map_batch(const ScanSnapshot& snapshot, const ScanBatch& batch,
                        const ViewOptions& options, HeaderMerger& merger) {
   const proto::Manifest& manifest = *batch.manifest;
-  BatchMapping mapping{.key_indexes = merger.add_header(manifest.header_text()),
+  BatchMapping mapping{.key_indexes = merger.add_header(format_batch_header(snapshot, batch)),
                        .depth_field_id = find_field_id(manifest, "DP"),
                        .min_depth_field_id = find_field_id(manifest, kMinDepthFieldName),
                        .quality_field_id = find_field_id(manifest, "GQ"),
