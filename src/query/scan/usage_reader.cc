@@ -9,6 +9,7 @@
 #include "model/sample_runs.h"
 #include "operators/count_request.h"
 #include "operators/task_selection.h"
+#include "query/exec/tile_task_stream.h"
 
 namespace fidelis {
 namespace {
@@ -77,6 +78,7 @@ struct UsageReader::TaskSource {
              std::shared_ptr<const ScanSnapshot> usage_snapshot, bool tolerates_withdrawals)
       : is_tolerant(tolerates_withdrawals),
         snapshot(std::move(usage_snapshot)),
+        thread_pool(*resources.options.thread_pool),
         executor(resources, request, *snapshot) {}
 
   /// The first tile usually decides most sites, so the number of concurrent tiles starts at 1.
@@ -89,18 +91,18 @@ struct UsageReader::TaskSource {
       const auto tiles = remaining.first(std::min(tile_count, remaining.size()));
       remaining = remaining.subspan(tiles.size());
       tile_count = std::min(2 * tile_count, kMaxConcurrentTileCount);
-      std::vector<std::pair<UsageQuery*, TaskFuture>> calls;
+      TileTaskStream stream(thread_pool);
       for (UsageQuery& query : queries) {
         const proto::TileTask task = make_task(query, reads_block_lengths);
+        const uint64_t result_bytes = 2 * query.sites.size();
         for (const TileSamples& tile : tiles) {
-          calls.emplace_back(&query, executor.submit_task(batch_index, query.site_group_index, tile,
-                                                          task, 2 * query.sites.size()));
+          FIDELIS_TRY(stream.add_task(
+              executor.submit_task(batch_index, query.site_group_index, tile, task, result_bytes),
+              /*partition_index=*/0, result_bytes,
+              [&query](const Buffer& result) { return add_result(result.get_span(), query); }));
         }
       }
-      for (auto& [query, future] : calls) {
-        const Buffer result = FIDELIS_TRY(future.get());
-        FIDELIS_TRY(add_result(result.get_span(), *query));
-      }
+      FIDELIS_TRY(stream.merge_results());
       for (UsageQuery& query : queries)
         std::erase_if(query.sites, [](SiteUsage site) { return site.value == site.max_value; });
       std::erase_if(queries, [](const UsageQuery& query) { return query.sites.empty(); });
@@ -112,6 +114,7 @@ struct UsageReader::TaskSource {
   /// tasks.
   const bool is_tolerant;
   const std::shared_ptr<const ScanSnapshot> snapshot;
+  ThreadPool& thread_pool;
   TaskExecutor executor;
 };
 
