@@ -42,6 +42,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [A gene of 500,000 samples](dense-gene.md)
 - [Allele counts on the nodes](count.md)
 - [Finding carriers on the nodes](sparse-calls.md)
+- [The query plan](query-plan.md)
 - [Shards](shards.md)
 - [Arrays for Python](python-arrays.md)
 - [A lazy dataset on Dask](python-dataset.md)
