@@ -3,6 +3,7 @@
 import pytest
 
 import fidelis
+from harness.errors import PromiseViolationError
 from harness.rpc import encode_message, fetch_final_response, open_connection
 from harness.small_vcf import write_small_vcf
 
@@ -107,8 +108,10 @@ def test_regions_are_compared_with_the_assembly_that_a_batch_names(cluster, tmp_
     assert "GRCh37" in get_refusal(cluster, "view", "-R", "-", input=text)
 
 
-@pytest.mark.xfail(reason="W103", strict=True)
+@pytest.mark.xfail(reason="W103", raises=PromiseViolationError, strict=True)
 def test_nearby_copies_that_an_earlier_release_joined_are_refused(store):
     # Of copies at 91-110 and 900,001-900,020.
     import_as_earlier_release(store, {"JOINED": (90, 900_020)})
+    if store.run_command("view", "--gene=JOINED", check=False).returncode == 0:
+        raise PromiseViolationError("view accepts --gene=JOINED")
     assert "genes import" in get_refusal(store, "view", "--gene=JOINED")
