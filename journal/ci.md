@@ -217,3 +217,37 @@ The controls remain, as `FIDELIS_TEST_MODE=control`. `tests/durations.tsv` is fr
 | On a shared cluster, a refusal for another reason could satisfy a test that accepts refusals | The exit code, stderr and row count of each command were compared with those on a new cluster |
 
 `test_recovery_keeps_node_id_on_its_machine` failed twice for lack of a quorum on overloaded cores, and passed alone on 4 cores.
+
+## Independent check of the move
+
+A model that had not moved the tests compared 05a859a0 with its parent, and found none dropped or weakened.
+
+| Check | Result |
+|---|---|
+| `bugs.toml` against pytest's collection | All 512 runs are collected, with their variants, expected failures and timeout of 900 s |
+| Syntax trees of the 460 scripts and their tests, with renames applied and verdicts in negation normal form | 198 are equal. The differences of the other 262 were read: set-up, messages, inlined defaults and branches that no run took |
+| Each definition that a script used from a `common.py`, against the one that its test uses | Names, messages and shared helpers differ, and `delete_etcd_data` |
+| `delete_etcd_data` kills twice | 4 of its 6 copies already did. The second pass only finds an etcd member that a coordinator started during the first, so the fault is the same |
+| `--allow-reused-names` on a shared cluster | It skips one check of an ingest, that for withdrawn names, which no test with `shares_cluster` examines |
+| 10 probes with `own_process` | A kill, an early exit with 0, a failure at exit and a timeout fail the test. Under an xfail mark, so do `TriggerError`, an assertion and a pass |
+| A build whose nodes violate an invariant when they stop | 5 of 5 moved tests fail: with their own, a shared and a stored cluster, with `mount_namespace`, and with an xfail mark |
+| The other tests of 94cd9eca | All unit tests remain, and the sanitizers' lists are equal. Of 1,140 pytest IDs, 5 changed in earlier commits: 3 digests of the generator, a benchmark's message, and S57's rule |
+| `.ci/run` and the Makefile with stub commands | Exit code 0 without a failure, and 1 for each of 14 single failures, a sanitizer report included |
+
+Reverts covered 18 bugs, with one test each. They were not a uniform sample: 15 commits were chosen among those that change only `.cc` files
+in `src/` and still revert, so as to cover each mechanism, and L14 and W80 were reverted by hand. All 18 tests pass without the reverts.
+
+| Mechanism | Failed by its own assertion |
+|---|---|
+| `shares_cluster` | D26, L14, W80, W87 |
+| `own_process` | M15, M16 |
+| `mount_namespace` | S30, L35 |
+| Variants | L43, S57 |
+| Stored clusters | D40, W85, L52, W63 |
+| Others | D25, L39, S40, S55 |
+
+L35, L52 and W63 passed at first, as did their former scripts on the same build, because other code also prevents those bugs. Their tests failed
+once both checks of a mounted copy were removed, a recovery always preferred an erased version, and no earlier batch was recounted.
+
+Six tests were too weak regardless of the move. The three C++ lookup tests accepted a failed scan, and those of D33 and D34 any genotypes;
+they now assert their results. W103's xfail mark accepted any error.
