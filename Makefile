@@ -1,6 +1,6 @@
-# Most tests wait for timeouts, and take about one core. Under a sanitizer they take two, and
+# Most tests take about one core, and those with large clusters two. A sanitizer doubles that, and
 # .ci/run runs both sanitizers at once (journal/ci.md).
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) * 3 + 2) / 4 )))
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 SANITIZED_TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 4) / 5 )))
 FUZZ_SECONDS ?= 20
 # 0 draws a new seed for each run.

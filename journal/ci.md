@@ -195,7 +195,9 @@ first table, which has since grown, `make test` needs over 20,000. That is the R
 
 | Option | Result |
 |---|---|
-| One queue, longest first, with 3 workers per 4 cores and ctest beside it | Chosen. A module's tests stay together only if they share its cluster |
+| 24 workers on 32 cores | Rejected: 9 of 1,843 tests failed beside other work, and 24,000 of 32,768 thread IDs were in use |
+| A kernel session for each worker, and for each server of a `Deployment` | Chosen. With automatic scheduling groups, all of them together had the CPU share of one server of `cluster up`. 7 of those 9 tests used a `Deployment` |
+| One queue, longest first, with one worker per 2 cores and ctest beside it | Chosen. A module's tests stay together only if they share its cluster |
 | 6 workers on 4 cores | Rejected: 6 tests, most with over 10 machines, timed out or lost etcd's quorum |
 | One stage for the builds and linters, and one for both sanitizers' tests, with 7 workers each | Chosen |
 | `make test-install` with the paths of `make python` | Chosen. Its clone was outside ccache's base directory |

@@ -20,6 +20,10 @@ def pytest_configure(config):
     config.addinivalue_line("markers", "shares_cluster: the test only ingests and queries")
     # A shell starts a background job with SIGINT ignored, which the tests' processes would inherit.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+    # With automatic scheduling groups, all workers and their clients would otherwise share the CPU
+    # time of one server.
+    if hasattr(config, "workerinput"):
+        os.setsid()
 
 
 @pytest.hookimpl(wrapper=True)

@@ -87,6 +87,8 @@ class Deployment:
                         [*command_prefix, *command, "--config", path],
                         stdout=log_file,
                         stderr=log_file,
+                        # As for `cluster up`: the kernel divides the CPUs equally between sessions.
+                        start_new_session=True,
                     )
 
     def stop_hosts(self, hosts, prefix="", signal_number=signal.SIGTERM):
