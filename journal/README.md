@@ -115,6 +115,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 
 ## Measurements
 
+- [The main benchmark](main-benchmark.md)
 - [Against the baseline](baseline.md)
 - [The cost of the fixes since 727122b](cost-of-fixes.md)
 - [Runs on 24, 400 and 963 real machines](scale-runs.md)
