@@ -77,9 +77,20 @@ Status configure_cluster(const ConfigureArguments& arguments) {
   if (arguments.metrics_host) deployment.set_metrics_host(*arguments.metrics_host);
   FIDELIS_TRY(directory.apply_overrides(arguments.overrides));
   FIDELIS_TRY(merge_inventory(arguments.inventory_file, arguments.inventory, deployment));
+  const std::filesystem::path client_path = directory.get_path() / "client.toml";
+  const Result<SessionConfig> previous = SessionConfig::load_file(client_path);
   FIDELIS_TRY(directory.write_files());
   print_diagnostic("configured {} machines; copy {}/config/NAME/ to /etc/fidelis/ on each\n",
                    deployment.machines_size(), arguments.output_directory);
+  const Result<SessionConfig> current = SessionConfig::load_file(client_path);
+  if (previous && current &&
+      (previous->coordinator_addresses != current->coordinator_addresses ||
+       previous->standby_addresses != current->standby_addresses)) {
+    print_diagnostic(
+        "`coordinators` and `standby_coordinators` have changed; copy them from {} to each user's "
+        "client.toml\n",
+        client_path.string());
+  }
   return {};
 }
 

@@ -50,6 +50,19 @@ def test_labels_keep_initial_voters_and_add_standbys(tmp_path):
     assert "name=new has no rack" in process.stderr
 
 
+def test_labels_spread_the_coordinators_that_clients_call_first(tmp_path):
+    unlabelled_hosts = "".join(f"h{index} h{index}.invalid /a\n" for index in range(49))
+    assert "client.toml" not in configure_cluster(tmp_path, unlabelled_hosts).stderr
+    for is_changed in (True, False):
+        process = configure_cluster(tmp_path, HEADER + format_hosts(49, 7))
+        assert ("to each user's client.toml" in process.stderr) == is_changed
+        config = tomllib.loads((tmp_path / "site/client.toml").read_text())
+        assert config["coordinators"] == [f"h{index}.invalid:7400" for index in range(0, 49, 7)]
+        assert sorted(config["coordinators"] + config["standby_coordinators"]) == sorted(
+            server["advertise_address"] for server in read_configs(tmp_path, "coordinator.toml")
+        )
+
+
 @pytest.mark.parametrize(
     ("header", "line", "expected_message"),
     [

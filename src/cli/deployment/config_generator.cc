@@ -8,6 +8,7 @@
 #include "cli/deployment/credential_generator.h"
 #include "cli/deployment/option_check.h"
 #include "cli/deployment/toml_writer.h"
+#include "cluster/fault_policy.h"
 #include "etcd/etcd_config.h"
 #include "rpc/host_port.h"
 
@@ -30,6 +31,25 @@ void set_session_keys(const SessionConfig& config, TomlWriter& writer) {
   writer.set_tls_files("tls", config.tls);
 }
 
+/// A client calls the coordinators in the listed order, and waits up to 1 s for each that is
+/// silent. So they are taken from the racks in turn, although the initial voters may all be in one.
+SessionConfig list_client_coordinators(const proto::Deployment& deployment) {
+  Topology topology;
+  std::vector<std::string> addresses;
+  for (const auto& machine : deployment.machines()) {
+    if (!machine.has_coordinator()) continue;
+    addresses.push_back(format_machine_address(machine, machine.coordinator().port()));
+    topology.set_rack(addresses.back(), machine.rack());
+  }
+  SessionConfig session;
+  for (std::string& address : FaultPolicy(topology).select_replicas(addresses, addresses.size())) {
+    (session.coordinator_addresses.size() < kVoterCount ? session.coordinator_addresses
+                                                        : session.standby_addresses)
+        .push_back(std::move(address));
+  }
+  return session;
+}
+
 class ConfigGenerator {
  public:
   ConfigGenerator(const DeploymentDirectory& directory, bool rewrites_configs)
@@ -47,7 +67,7 @@ class ConfigGenerator {
   }
 
   Status write_administrator_files() const {
-    SessionConfig session = session_;
+    SessionConfig session = list_client_coordinators(deployment_);
     session.tls = make_tls_files(directory_.get_path(), "admin");
     return write_config(directory_.get_path() / "client.toml", format_client_config(session));
   }
