@@ -76,3 +76,24 @@ for three racks, alternately on 0.2.0 and on this version, and with maintenance 
 
 With 2 racks every stripe survives either one, but one of them has 4 of the 7 voters. A margin of 1 would promise scans that fail. So
 `rack_margin` is the lesser of the two, and `stripe_rack_margin` has the stripes alone.
+
+## What a second model tried
+
+Real processes were labelled in rack order under the fault suite's workload, and its checker examined each history.
+
+| Rack sizes | Rack failures | Slowest `view` without `--layout` | Slowest ingest |
+|---|---|---|---|
+| 6, 5, 4, 3, 2, 2, 2 | 8 kinds: power cut, pause, wipe, 4 partitions, and unreachable only for clients | 3.3 s | 17.5 s |
+| 10 racks of 5 to 1, with 2 nodes per machine | The same | 1.9 s | 17.0 s |
+| 25 racks of 5 to 1 | The same | 2.7 s | 13.1 s |
+| 5, 4, 2, 2, 1, 1, 1 | 2 of 4 kinds at each of 15 failpoints of ingest, transposition and erasure | 2.7 s | 18.0 s |
+
+The failed rack was the largest, a leader's, or that of the process at the failpoint. No promise was violated, and all 281 ingests and 141
+withdrawals succeeded. 22 scans with `--layout position` failed, as they may. These runs preceded the fix of
+[H106](bugs/H106-client-coordinators-in-one-rack.md), which their slow scans revealed. It does not explain the 3.1 s above, where a rack had one initial voter.
+`tests/fault/test_rack_faults.py` keeps three of the steps.
+
+- **3 machines cannot refuse an ingest.** Each takes at most one from a stripe's capacity, and k leaves 3 spare.
+- **`check-stop` claimed no more than held.** Three random sets were extended while it allowed them, to 6, 9 and 8 of 28 machines. A scan and an
+  ingest succeeded without each. The two sets that were paused, not killed, delayed the scan to 24 and 27 s: they exceed 3 machines besides one rack.
+- **Also passed:** labelling while 3 machines were down, and a rack wiped between the two parts of an ingest.

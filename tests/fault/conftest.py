@@ -44,7 +44,14 @@ def start_scenario(has_private_network, start_cluster, matrix, tmp_path):
     history = History(matrix)
     print(f"replay with FIDELIS_FAULT_SEED={SEED}; history: {tmp_path / 'history.jsonl'}")
 
-    def start(machine_count=10, nodes_per_machine=1, coordinator_options=None, **workload_options):
+    def start(
+        machine_count=10,
+        nodes_per_machine=1,
+        coordinator_options=None,
+        rack_sizes=(),
+        **workload_options,
+    ):
+        machine_count = sum(rack_sizes) or machine_count
         group_ids = range(FIRST_GROUP_ID, FIRST_GROUP_ID + machine_count)
         packet_filter = PacketFilter(group_ids) if has_private_network else None
         shims = {
@@ -67,6 +74,9 @@ def start_scenario(has_private_network, start_cluster, matrix, tmp_path):
             },
         )
         print(f"logs: {cluster.directory / 'logs'}")
+        if rack_sizes:
+            cluster.label_racks(rack_sizes)
+            cluster.wait_for_chunks()
         client = RecordingClient(
             history,
             get_program_path(),

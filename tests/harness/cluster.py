@@ -123,6 +123,20 @@ class Cluster:
                 racks.setdefault(machine["rack"], []).append(machine["name"])
         return racks
 
+    def label_racks(self, rack_sizes: Iterable[int]) -> None:
+        """Fills rack-0, rack-1, ... with the machines in order, and runs start_cluster()."""
+        path = self.directory / "deployment.json"
+        deployment = json.loads(path.read_text())
+        racks = [f"rack-{index}" for index, size in enumerate(rack_sizes) for _ in range(size)]
+        for machine, rack in zip(deployment["machines"], racks, strict=True):
+            machine["rack"] = rack
+            # `cluster up` keeps an existing file, and generates a missing one.
+            for config_path in (self.directory / "config" / machine["name"]).glob("*.toml"):
+                config_path.unlink()
+        path.write_text(json.dumps(deployment))
+        self.config_path.unlink()
+        self.start_cluster()
+
     def get_rack_machines(self, *racks: str) -> list[str]:
         return [machine for rack in racks for machine in self.get_racks()[rack]]
 
