@@ -77,7 +77,9 @@ struct MaintenanceService::Leader {
 
   /// Succeeds once the catalog depends on no machine that is down or drained.
   Status settle_catalog(bool shortens_delays, proto::ClusterStatus& status) {
-    const Status voter_status = supervisor.check_voters(shortens_delays);
+    Status voter_status = supervisor.check_voters(shortens_delays);
+    // The supervisor may not have learned of the latest labels.
+    if (voter_status) voter_status = check_voter_racks(status);
     status.set_lacks_standby(voter_status.has_code(ErrorCode::kFailedPrecondition));
     FIDELIS_TRY(voter_status);
     std::set<uint32_t> down_node_ids;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "cluster/fault_policy.h"
 #include "etcd/etcd_config.h"
 #include "maintenance/placement/stripe_capacity.h"
 
@@ -68,6 +69,21 @@ int compute_rack_margin(const proto::ClusterStatus& status) {
     margin = std::min(margin, compute_quorum_margin(status, status.record_machines()));
   }
   return std::min(margin, status.stripe_rack_margin());
+}
+
+Status check_voter_racks(const proto::ClusterStatus& status) {
+  if (status.rack_count() < kMinTolerantRackCount) return {};
+  std::map<std::string_view, size_t> voter_counts;
+  for (const proto::MachineStatus& machine : status.machines()) {
+    if (!machine.rack().empty() &&
+        std::ranges::count(status.voter_machines(), machine.name()) != 0 &&
+        ++voter_counts[machine.rack()] > kToleratedLossCount) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "rack={} has over {} voters; start or add coordinators in other racks",
+                        machine.rack(), kToleratedLossCount);
+    }
+  }
+  return {};
 }
 
 }  // namespace fidelis

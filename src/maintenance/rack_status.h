@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "base/result.h"
 #include "maintenance/placement/placement_node.h"
 #include "proto/maintenance.pb.h"
 
@@ -13,5 +14,8 @@ void describe_racks(std::span<const PlacementNode> nodes, proto::ClusterStatus& 
 /// Returns `stripe_rack_margin`, or the rack losses that leave a quorum of the voters and of the
 /// record set on live machines if they are fewer. Without labels, it is `stripe_rack_margin`.
 int compute_rack_margin(const proto::ClusterStatus& status);
+
+/// Errors: kFailedPrecondition if the voters' quorum depends on one of 7 or more racks.
+Status check_voter_racks(const proto::ClusterStatus& status);
 
 }  // namespace fidelis

@@ -60,6 +60,7 @@ def test_racks_fail_during_an_ingest_a_transposition_and_an_erasure(
     scenario = start_scenario(rack_sizes=RACK_SIZES, withdraws_samples=True, forces_layouts=False)
     cluster = scenario.cluster
     racks = cluster.get_racks()
+    assert cluster.get_status()["rack_margin"] > 0
     for failpoint_name, fail_machines in (
         ("ingest.before_commit", cut_power),
         ("build_after_transposition", partition_machines if has_private_network else cut_power),
@@ -81,3 +82,13 @@ def test_racks_fail_during_an_ingest_a_transposition_and_an_erasure(
     scenario.faults.wipe_machines(cluster.get_rack_machines("rack-0", "rack-1"))
     assert scenario.client.scan_cells().succeeded
     scenario.assert_promises()
+
+
+def test_wait_does_not_end_before_the_coordinators_have_their_labels(start_cluster):
+    cluster = start_cluster(machine_count=10)
+    for index, machine in enumerate(cluster.get_machine_names()):
+        path = cluster.directory / "config" / machine / "node-0.toml"
+        path.write_text(f'rack = "r{max(index, 3)}"\n{path.read_text()}')
+    cluster.start_cluster()
+    wait_until(lambda: cluster.get_status()["rack_count"] == 7)
+    assert cluster.run_command("wait", "--timeout=4", check=False).returncode != 0
