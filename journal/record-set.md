@@ -32,7 +32,8 @@ The simulation got racks, drains and the three steps of a change, in 150,000 sch
 - **A set must not shrink below 7.** The first version kept former members only in a set that was already exclusive. A released list then shrank to 6,
   kept the rule of any 4 machines, and a recovery missed two acknowledged changes.
 - **Versions rely on etcd's revision.** When the model reset the leader's term at each cold start, a leader that had been paused through two of them
-  restored a superseded set. Real revisions go back only if 4 voters have old disks, so the model now assumes that they do not. The product has no further guard.
+  restored a superseded set. Real revisions decrease only if 4 voters are absent, old or empty, and the model resets the term only then.
+  None of its 150,000 schedules reaches the violation that way, but **the product has no guard, and the fault is open**.
 
 | Removed rule | First seed with a violation |
 |---|---|
@@ -57,3 +58,15 @@ The check of the read quorums ends in a schedule once a recovery is forced, or a
 - Each acknowledgment still lists the records of all live nodes, which finds other histories.
 - An abort is recorded on all live nodes, and is not copied to a later member that was down.
 - The 4 endorsements of an epoch claim may come from one rack, because a node does not know the signers' racks.
+
+## A second model's tests
+
+Each ran once on real processes, and passed:
+
+- 13 hosts were labelled so that all 7 coordinators shared a rack. `rack_margin` was 0 until the added standbys were started, and 3 after `wait` (55 s).
+  After a power cut without that rack, a scan and a withdrawal succeeded.
+- On 14 machines with 2 nodes each, the leader was paused at `record_set_after_successor` across a freeze and another change of the set.
+  It restored no set when it resumed, and a cold start without 5 members of the first set had every freeze.
+
+Two guards against a decreased revision were considered, and neither was built. A count of set changes ahead of the revision in the version leaves
+a conflict between two concurrent successors. A watermark on a write quorum before each list makes a lower revision need a new epoch, but fails on full disks and before the first event.

@@ -279,7 +279,7 @@ class SimulatedCluster {
   std::deque<RecordSet> sets_;
   std::vector<PendingWrite> writes_;
   std::vector<PendingChange> changes_;
-  /// Terms increase across logs, as revisions do unless 4 voters have old disks.
+  /// Like a revision, it decreases only at a start with 4 voters absent, old or empty.
   int64_t last_term_ = 0;
   /// A recovery was forced, or a step succeeded with more than 3 members absent, old or empty.
   bool has_excess_faults_ = false;
