@@ -70,3 +70,6 @@ Each ran once on real processes, and passed:
 
 Two guards against a decreased revision were considered, and neither was built. A count of set changes ahead of the revision in the version leaves
 a conflict between two concurrent successors. A watermark on a write quorum before each list makes a lower revision need a new epoch, but fails on full disks and before the first event.
+
+With ENOSPC on 4 of 7 members, among 14 machines, a withdrawal did not return within 22 s. `admin recover-catalog --allow-incomplete` replaced the set,
+and the withdrawal then applied. Neither `wait` nor a recovery without that option named the remedy.
