@@ -55,11 +55,15 @@ Status check_assembly_name(const std::string& name, std::span<const proto::Conti
 Status check_header_assembly(const StatedAssembly& assembly, const std::string& store_name) {
   if (!assembly.contig_lengths.empty()) {
     std::vector<proto::Contig> contigs;
-    for (const Chromosome& chromosome : list_chromosomes(store_name)) {
-      contigs.emplace_back().set_name(std::string(chromosome.name));
-      contigs.back().set_length(chromosome.length);
+    for (const auto& [name, length] : assembly.contig_lengths) {
+      contigs.emplace_back().set_name(name);
+      contigs.back().set_length(length);
     }
-    return check_contig_lengths(assembly.contig_lengths, contigs);
+    if (check_assembly_name(store_name, contigs)) return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "its contig lengths are of another assembly than {}, which the batches' "
+                      "headers state",
+                      store_name);
   }
   for (const std::string& name : assembly.names) {
     if (name == store_name) continue;

@@ -108,6 +108,17 @@ def test_regions_are_compared_with_the_assembly_that_a_batch_names(cluster, tmp_
     assert "GRCh37" in get_refusal(cluster, "view", "-R", "-", input=text)
 
 
+def test_contig_lengths_are_compared_with_a_named_assembly_other_than_grch(cluster, tmp_path):
+    path = write_small_vcf(tmp_path / "a.vcf", ["A"])
+    text = path.read_text()
+    path.write_text(text.replace("length=1000000", "assembly=CHM13"))
+    cluster.ingest_batch("a", path)
+    path.write_text(text.replace("length=1000000", "length=248387328"))
+    assert cluster.view_records("-R", path) == cluster.view_records()
+    path.write_text(text.replace("length=1000000", "length=249250621"))
+    assert "another assembly" in get_refusal(cluster, "view", "-R", path)
+
+
 @pytest.mark.xfail(reason="W103", raises=PromiseViolationError, strict=True)
 def test_nearby_copies_that_an_earlier_release_joined_are_refused(store):
     # Of copies at 91-110 and 900,001-900,020.

@@ -295,6 +295,8 @@ Result<std::shared_ptr<const MatrixIndex>> MatrixIndexCache::get_index(
 
 std::set<std::string> list_assembly_names(const BatchSet& set) {
   std::set<std::string> names;
+  // check_assembly() then ignores the names, so a query need not search every header.
+  if (std::ranges::any_of(set.contigs, &proto::Contig::length)) return names;
   for (const IndexedBatch* batch : set.batches)
     names.merge(find_header_assemblies(batch->manifest->header_text()));
   return names;
