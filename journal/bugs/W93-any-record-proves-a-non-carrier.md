@@ -17,8 +17,13 @@ Status: fixed.
 - **Second model.** It fixed three remainders, each with a test that failed before. A merged row had an AF for an allele that
   an array did not test; AF is now undefined, because one GT cannot be missing for only one allele. A fixed list's `<DEL>`
   excluded a `<DUP>`. A carrier of `AC>ATG` was reference for `A>AT`, which the normalized allele no longer overlaps.
-- **Limit.** Where the batch lists the row's allele, the stored call is split as by `bcftools norm -m-`, so a carrier of its MNP
-  has `0`. A complex record that starts after an insertion's padding base is not examined for that insertion.
+- **Third model.** A carrier of `101 C>TG` was reference for `100 A>AT`, though missing if the allele was spelled `100 AC>ATG`.
+  The context of an insertion now includes the next position, whose records count only for the carriers of such an allele.
+  `test_containing_allele_may_start_after_the_padding_base` failed before under rules 2, 3 and 5. The converse is
+  [W104](W104-insertion-before-complex-allele.md).
+- **Stored calls.** Where the batch lists the row's allele, the stored call is split as by `bcftools norm -m-`, so a carrier of its MNP
+  has `0`. That is the contract: making it missing would change a stored cell, and AN would differ from that of the joint call.
+  `test_stored_call_outranks_a_containing_allele_of_its_batch` checks it.
 - **Cost.** Measured as for W92, with 5,000 rows of rule 2: `count` takes 0.08–0.10 s before and 0.12–0.14 s after, and `view`
   0.10–0.20 s and 0.07–0.16 s. The bytes are equal.
 - **Test.** `test_fixed_site_list_excludes_only_its_own_alleles` and the next two in `tests/cluster/test_derived_calls.py`, seen

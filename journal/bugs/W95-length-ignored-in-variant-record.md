@@ -19,3 +19,5 @@ Status: fixed.
   0.28–0.33 s after, and `view` 0.05–0.09 s and 0.23–0.34 s. The check of an earlier batch was not measured.
 - **Test.** The last two in `tests/cluster/test_derived_calls.py`, seen to fail without the fix.
 - **Changed tests.** `SpanFollowsEndSvlenAndLen` expected the span of REF for such a record.
+- **Third model.** Through the C++ API, the spans of 7 records (half, haploid and missing calls, no GT, an invalid LGT) equaled those of a
+  batch without the withdrawn sample, before and after the erasure.

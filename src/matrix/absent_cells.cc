@@ -7,6 +7,20 @@
 #include "matrix/symbolic_allele.h"
 
 namespace fidelis {
+namespace {
+
+/// Returns the get_allele_bit() of each of `alleles` that may contain one of `parts`.
+uint64_t find_containing_alleles(std::span<const NormalizedAllele> alleles,
+                                 std::span<const NormalizedAllele> parts) {
+  uint64_t allele_bits = 0;
+  for (size_t index = 0; index < alleles.size(); ++index) {
+    if (std::ranges::any_of(parts, std::bind_front(may_contain_allele, std::cref(alleles[index]))))
+      allele_bits |= get_allele_bit(index + 1);
+  }
+  return allele_bits;
+}
+
+}  // namespace
 
 void AbsentSamples::add_batch(Absence absence, uint32_t sample_count, SiteTally calls) {
   const bool biases_frequency = absence == Absence::kOtherRow || absence == Absence::kUndeclared ||
@@ -188,6 +202,18 @@ void AbsenceResolver::find_overlaps(uint32_t batch_index, bool includes_length_o
   const int64_t context_end = get_context_end(span_.start, span_.end);
   for (; index < sites.get_site_count() && sites.positions[index] < context_end; ++index) {
     overlaps_.push_back(describe_overlap(batch_index, index));
+  }
+  // Inserted bases follow the row's span, so a complex allele that starts there may contain them.
+  const auto is_final_insertion = [&](const NormalizedAllele& allele) {
+    return allele.end == context_end && allele.alternate.size() > allele.reference.size();
+  };
+  if (context_end < span_.end || std::ranges::none_of(alleles_, is_final_insertion)) return;
+  for (; index < sites.get_site_count() && sites.positions[index] == context_end; ++index) {
+    plan_.get_record(block_, batch_index, index).normalize_alleles(record_alleles_);
+    const uint64_t allele_bits = find_containing_alleles(record_alleles_, alleles_);
+    if (allele_bits == 0) continue;
+    overlaps_.push_back({.evidence = {.site_key = index, .overlapping_alleles = allele_bits},
+                         .ambiguous_alleles = allele_bits});
   }
 }
 

@@ -21,6 +21,36 @@ bool has_specified_allele(const SiteBlock& sites, uint32_t site_index) {
   return false;
 }
 
+/// Whether an ALT allele has more bases than REF.
+bool has_longer_allele(const SiteBlock& sites, uint32_t site_index) {
+  ByteReader reader(sites.alleles.get_value(site_index));
+  const size_t reference_length = read_allele(reader).size();
+  for (uint32_t index = 1; index < sites.allele_counts[site_index]; ++index) {
+    const std::string_view alternate = read_allele(reader);
+    if (alternate.size() > reference_length && get_allele_kind(alternate) == AlleleKind::kSequence)
+      return true;
+  }
+  return false;
+}
+
+int64_t get_allele_context_end(const SiteBlock& sites, uint32_t site_index) {
+  const int64_t position = sites.positions[site_index];
+  const int64_t end = sites.get_end(site_index);
+  if (end == position + 1) return end;
+  ByteReader reader(sites.alleles.get_value(site_index));
+  const std::string_view reference = read_allele(reader);
+  if (!has_specified_allele(sites, site_index)) {
+    return get_context_end(position, position + std::ssize(reference));
+  }
+  int64_t context_end = get_context_end(position, end);
+  if (std::ssize(reference) <= context_end - position) return context_end;
+  for (uint32_t index = 1; index < sites.allele_counts[site_index]; ++index) {
+    const NormalizedAllele allele = normalize_allele(position, end, reference, read_allele(reader));
+    context_end = std::max(context_end, get_context_end(allele.position, allele.end));
+  }
+  return context_end;
+}
+
 /// Whether END may be that of a sample's block, as VCF 4.5 computes it, and no allele needs it.
 bool has_block_end(const Record& record) {
   if (!record.has_block_length()) return false;
@@ -145,21 +175,8 @@ bool Record::has_same_row_key(const Record& other) const {
 }
 
 int64_t get_context_end(const SiteBlock& sites, uint32_t site_index) {
-  const int64_t position = sites.positions[site_index];
-  const int64_t end = sites.get_end(site_index);
-  if (end == position + 1) return end;
-  ByteReader reader(sites.alleles.get_value(site_index));
-  const std::string_view reference = read_allele(reader);
-  if (!has_specified_allele(sites, site_index)) {
-    return get_context_end(position, position + std::ssize(reference));
-  }
-  int64_t context_end = get_context_end(position, end);
-  if (std::ssize(reference) <= context_end - position) return context_end;
-  for (uint32_t index = 1; index < sites.allele_counts[site_index]; ++index) {
-    const NormalizedAllele allele = normalize_allele(position, end, reference, read_allele(reader));
-    context_end = std::max(context_end, get_context_end(allele.position, allele.end));
-  }
-  return context_end;
+  // A complex allele at the next position may contain an insertion.
+  return get_allele_context_end(sites, site_index) + (has_longer_allele(sites, site_index) ? 1 : 0);
 }
 
 }  // namespace fidelis

@@ -3,6 +3,7 @@
 import pytest
 
 from harness import REPOSITORY_DIRECTORY, Cluster
+from harness.errors import require_condition
 from harness.literal_batches import COMMON_KEYS
 from harness.stored_deployment import lock_fixed_ports, restore_deployment
 
@@ -146,6 +147,59 @@ def test_carrier_of_a_containing_allele_is_not_reference(batches, site, other_si
     batches.add_batch([f"{site} . . GT 0/1"], REFERENCE)
     batches.add_batch([f"{other} . . GT 1/1 0/0" for other in other_sites], REFERENCE)
     assert get_calls(batches, f"100 {site.split()[2]}") == f"0/1 {expected} 0/0"
+
+
+@pytest.mark.parametrize(
+    "earlier_records",
+    [[], ["100 A C . . GT 0/0 0/0 0/0"], ["90 C <*> . END=100 GT 0/0 0/0 0/0"]],
+    ids=["assumed", "other_record", "block"],
+)
+def test_containing_allele_may_start_after_the_padding_base(batches, earlier_records):
+    batches.add_batch(["100 A AT,AG . . GT 1/2"], REFERENCE)
+    batches.add_batch([*earlier_records, "101 C TG,T . . GT 0/1 0/2 ./."], REFERENCE)
+    assert get_calls(batches, "100 AT") == "1/0 ./. 0/0 0/0"
+    assert get_calls(batches, "100 AG") == "0/1 0/0 0/0 0/0"
+    for options in ([], ["--merge-alleles"]):
+        rows = [row.split() for row in batches.view_cells("-rchr1:100", *options)]
+        assert [row[3] for row in rows if "AT" in row[1]] == ["./."]
+        assert rows[-1][0] == "100"
+
+
+@pytest.mark.xfail(reason="W104", strict=True, raises=AssertionError)
+def test_carrier_of_an_insertion_and_a_snp_is_not_reference_for_their_complex_allele(batches):
+    batches.add_batch(["101 C TG . . GT 0/1"], REFERENCE)
+    batches.add_batch(["100 A AT . . GT 1/1 0/0", "101 C G . . GT 1/1 0/0"], REFERENCE)
+    assert "101 TG 0/1 ./. 0/0" in batches.view_cells("--split-alleles")
+
+
+@pytest.mark.parametrize(
+    "records",
+    [["100 AC GC,GT . . GT 0/1 2/2"], ["100 A G . . GT 0/1 0/0", "100 AC GT . . GT 0/0 1/1"]],
+)
+def test_stored_call_outranks_a_containing_allele_of_its_batch(batches, records):
+    batches.add_batch(records, REFERENCE)
+    batches.add_batch(["100 A G . . GT 0/1"], REFERENCE)
+    assert get_calls(batches, "100 G") == "0/1 0/0 0/1"
+
+
+@pytest.mark.xfail(reason="D70", strict=True, raises=AssertionError)
+def test_long_deletion_that_a_batch_lacks_has_a_frequency(batches):
+    batches.add_batch([f"100 A{'C' * 300} A . . GT 0/1"], REFERENCE)
+    batches.add_batch(["900 A G . . GT 0/1"], REFERENCE)
+    options = ["-H", "--max-af=0.3", "--batch", ",".join(batches.names)]
+    result = batches.cluster.run_command("count", *options, check=False)
+    require_condition(result.returncode == 0 or "200 bases" in result.stderr, result.stderr)
+    assert [row.split()[6] for row in result.stdout.splitlines()] == ["0.25", "0.25"]
+
+
+@pytest.mark.xfail(reason="S58", strict=True, raises=AssertionError)
+def test_private_allele_of_a_withdrawn_sample_forms_no_row(batches):
+    batches.add_batch(["100 A G . . GT 0/1 0/0", "200 A G . . GT 0/1 0/1"], REFERENCE)
+    batches.cluster.run_command("withdraw", "--yes", f"{batches.names[0]}-0")
+    batches.cluster.wait_for_chunks()
+    erasure = batches.cluster.get_status()["erasure"]
+    require_condition(erasure["has_erased_cells"], f"{erasure=}")
+    assert batches.view_cells() == ["200 G 0/1"]
 
 
 def test_containing_allele_may_start_earlier_and_be_filtered(batches):

@@ -5,7 +5,9 @@ import signal
 
 import pytest
 
+from harness import wait_until
 from harness.deployment import end_servers
+from harness.errors import require_condition
 from harness.small_vcf import write_small_vcf
 
 
@@ -37,3 +39,18 @@ def test_batch_that_was_lost_with_its_disks_is_withdrawn_before_the_next_ingest(
     cluster.run_command("withdraw", "--yes", "--batch=batch")
     cluster.ingest_batch("batch", "--allow-reused-names", path)
     assert len(cluster.view_records()) == 21
+
+
+@pytest.mark.xfail(reason="H103", strict=True, raises=AssertionError)
+def test_unreadable_stripe_does_not_prevent_the_ingest_of_another_batch(cluster, tmp_path):
+    cluster.ingest_batch("lost", write_small_vcf(tmp_path / "lost.vcf", ["A"]), wait=True)
+    destroy_disks(cluster, cluster.get_machine_names())
+    cluster.start_cluster()
+    path = write_small_vcf(tmp_path / "next.vcf", ["B"])
+    wait_until(lambda: cluster.get_status()["unreadable_stripe_count"] > 0)
+    result = cluster.run_command("ingest", "--batch=next", path, check=False)
+    require_condition(
+        result.returncode == 0 or 'batch "lost" is unreadable' in result.stderr, result.stderr
+    )
+    assert result.returncode == 0, result.stderr
+    assert len(cluster.view_records("--batch=next")) == 21
