@@ -48,9 +48,9 @@ void restore_contig_order(const proto::SiteDensity& density,
 }
 
 /// `density` is that of a freeze, or empty.
-SharedContigs merge_contigs(std::span<const IndexedBatch* const> batches,
+MergedContigs merge_contigs(std::span<const IndexedBatch* const> batches,
                             const proto::SiteDensity& density) {
-  SharedContigs list;
+  MergedContigs list;
   std::unordered_map<std::string_view, size_t> contig_indexes;
   std::set<Digest> merged_contig_digests;
   for (const IndexedBatch* batch : batches) {
@@ -76,7 +76,7 @@ SharedContigs merge_contigs(std::span<const IndexedBatch* const> batches,
   return list;
 }
 
-BatchSet make_batch_set(std::vector<const IndexedBatch*> batches, const SharedContigs& list,
+BatchSet make_batch_set(std::vector<const IndexedBatch*> batches, const MergedContigs& list,
                         const std::string& contigs_digest) {
   BatchSet set{std::move(batches), list.contigs, list.names, list.serialized_contigs,
                contigs_digest};
@@ -205,10 +205,10 @@ Result<const BatchSet*> MatrixIndex::get_batch_set(const std::string& freeze_nam
                       suggest_near_match(freeze_name, names));
   }
   const auto batches = list_batches(freeze_name.empty() ? nullptr : &*freeze);
-  SharedContigs list = merge_contigs(batches, parse_freeze(freeze_name).site_density());
+  MergedContigs list = merge_contigs(batches, parse_freeze(freeze_name).site_density());
   const std::string digest =
       compute_digest(view_as_bytes(list.serialized_contigs)).serialize_bytes();
-  const SharedContigs& shared_list =
+  const MergedContigs& shared_list =
       contig_lists_.try_emplace(digest, std::move(list)).first->second;
   return &batch_sets_.emplace(freeze_name, make_batch_set(batches, shared_list, digest))
               .first->second;

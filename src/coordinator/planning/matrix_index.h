@@ -33,7 +33,7 @@ struct IndexedBatch {
 };
 
 /// The contigs of some batches. Batch sets with equal contigs share one list.
-struct SharedContigs {
+struct MergedContigs {
   /// In the order of first appearance.
   std::vector<proto::Contig> contigs;
   std::unordered_set<std::string_view> names;
@@ -45,7 +45,7 @@ struct SharedContigs {
 struct BatchSet {
   /// In commit order.
   std::vector<const IndexedBatch*> batches;
-  /// The members of a SharedContigs of the MatrixIndex, and the digest of `serialized_contigs`.
+  /// The members of a MergedContigs of the MatrixIndex, and the digest of `serialized_contigs`.
   const std::vector<proto::Contig>& contigs;
   const std::unordered_set<std::string_view>& contig_names;
   const std::string& serialized_contigs;
@@ -111,7 +111,7 @@ class MatrixIndex {
   mutable std::once_flag sample_table_flag_;
   mutable Mutex mutex_;
   /// By digest.
-  mutable std::map<std::string, SharedContigs> contig_lists_ FIDELIS_GUARDED_BY(mutex_);
+  mutable std::map<std::string, MergedContigs> contig_lists_ FIDELIS_GUARDED_BY(mutex_);
   mutable std::map<std::string, BatchSet> batch_sets_ FIDELIS_GUARDED_BY(mutex_);
 };
 
