@@ -13,7 +13,7 @@ protocols in the scan's input, and no checked locking.
 | Locking | `Mutex`, `FIDELIS_GUARDED_BY` | Every mutex; `test_source_layout.py` refuses `std::mutex` | Comments |
 | Public API | `include/fidelis/` | The codec takes its value types from `data_types.h` | Second definitions of six types, and their conversions |
 | Test seam | `Transport` and `TimeSource` | The executor's simulation; the node registry | |
-| Tuning | `executor/tuning.h`, `query/scan/pipeline/tuning.h` | The read path | Constants at the top of each file |
+| Tuning | `executor/tuning.h`, `query/exec/pipeline/tuning.h` | The read path | Constants at the top of each file |
 | Repeated writes | `RequestLog` ([request IDs](request-ids.md)) | Every write method of a coordinator | |
 | Format versions | `model/format_version.h` | Catalog, chunk file, data directory, manifest | |
 

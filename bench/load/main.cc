@@ -7,7 +7,7 @@
 #include "base/files.h"
 #include "base/mutex.h"
 #include "bench/load/answer.h"
-#include "query/scan/scan_client.h"
+#include "query/plan/scan_client.h"
 
 namespace fidelis::bench {
 namespace {

@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
-#include "query/arrays/array_scan.h"
+#include "query/output/arrays/array_scan.h"
 #include "query/selection/selection.h"
 
 namespace fidelis {

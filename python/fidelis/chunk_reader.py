@@ -43,7 +43,7 @@ _connections: dict[tuple[int, ClusterAddress], tuple[int | None, _native.Connect
 
 @dataclass(frozen=True)
 class RowChunk:
-    """As RowChunk in src/query/arrays/row_index.h."""
+    """As RowChunk in src/query/output/arrays/row_index.h."""
 
     regions: "_native.Ranges"
     contig_index: int

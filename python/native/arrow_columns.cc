@@ -1,7 +1,7 @@
 #include "arrow_columns.h"
 
 #include "formats/vcf/output_record.h"
-#include "query/calls/call_format.h"
+#include "query/output/calls/call_format.h"
 
 namespace fidelis::python {
 namespace {

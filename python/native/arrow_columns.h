@@ -2,8 +2,8 @@
 
 #include <span>
 
-#include "query/arrays/array.h"
-#include "query/calls/call_scan.h"
+#include "query/output/arrays/array.h"
+#include "query/output/calls/call_scan.h"
 
 namespace fidelis::python {
 

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "base/mutex.h"
-#include "query/arrays/array_scan.h"
+#include "query/output/arrays/array_scan.h"
 
 namespace fidelis::python {
 

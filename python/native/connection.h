@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "query/scan/scan_client.h"
+#include "query/plan/scan_client.h"
 
 namespace fidelis::python {
 

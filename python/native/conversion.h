@@ -4,7 +4,7 @@
 
 #include <string_view>
 
-#include "query/arrays/array.h"
+#include "query/output/arrays/array.h"
 
 /// Python objects from library values. The caller holds the GIL.
 namespace fidelis::python {

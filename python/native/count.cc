@@ -1,4 +1,4 @@
-#include "query/count/count.h"
+#include "query/output/count/count.h"
 
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/vector.h>
@@ -9,7 +9,7 @@
 #include "connection.h"
 #include "conversion.h"
 #include "query.h"
-#include "query/arrays/result_size_check.h"
+#include "query/output/arrays/result_size_check.h"
 #include "query/selection/selection.h"
 #include "string_caster.h"
 #include "table_stream.h"

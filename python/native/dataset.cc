@@ -9,8 +9,8 @@
 #include "conversion.h"
 #include "executor/catalog_queries.h"
 #include "query.h"
-#include "query/arrays/array_scan.h"
-#include "query/arrays/row_index.h"
+#include "query/output/arrays/array_scan.h"
+#include "query/output/arrays/row_index.h"
 #include "string_caster.h"
 
 /// The reads of fidelis.dataset. What its tasks hold consists of built-in types, so it pickles.

@@ -7,8 +7,8 @@
 #include "connection.h"
 #include "conversion.h"
 #include "query.h"
-#include "query/arrays/array_layout.h"
-#include "query/view/stats_json.h"
+#include "query/output/arrays/array_layout.h"
+#include "query/output/view/stats_json.h"
 #include "string_caster.h"
 
 namespace fidelis::python {

@@ -3,8 +3,8 @@
 #include <optional>
 #include <string>
 
+#include "query/output/view/view_options.h"
 #include "query/selection/selection.h"
-#include "query/view/view_options.h"
 
 namespace fidelis::python {
 

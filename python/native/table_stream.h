@@ -8,7 +8,7 @@
 
 #include "block_stream.h"
 #include "model/shard.h"
-#include "query/count/allele_count.h"
+#include "query/output/count/allele_count.h"
 
 namespace fidelis::python {
 

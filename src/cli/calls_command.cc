@@ -5,7 +5,7 @@
 #include "cli/query_process.h"
 #include "cli/table_arguments.h"
 #include "formats/text_output.h"
-#include "query/calls/call_format.h"
+#include "query/output/calls/call_format.h"
 #include "query/selection/shard_selection.h"
 
 namespace fidelis {

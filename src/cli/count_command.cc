@@ -3,8 +3,8 @@
 #include "cli/query_process.h"
 #include "cli/table_arguments.h"
 #include "formats/text_output.h"
-#include "query/count/count.h"
-#include "query/count/count_format.h"
+#include "query/output/count/count.h"
+#include "query/output/count/count_format.h"
 #include "query/selection/shard_selection.h"
 
 namespace fidelis {

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/progress.h"
-#include "query/count/allele_count.h"
+#include "query/output/count/allele_count.h"
 #include "query/selection/selection.h"
 
 namespace fidelis {

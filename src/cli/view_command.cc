@@ -6,8 +6,8 @@
 #include "cli/query_process.h"
 #include "cli/selection_options.h"
 #include "cli/standard_streams.h"
-#include "query/view/stats_json.h"
-#include "query/view/view.h"
+#include "query/output/view/stats_json.h"
+#include "query/output/view/view.h"
 
 namespace fidelis {
 namespace {

@@ -7,7 +7,7 @@
 #include "ingest/ingest_options.h"
 #include "ingest/input_records.h"
 #include "proto/ingest_part.pb.h"
-#include "query/scan/scan_client.h"
+#include "query/plan/scan_client.h"
 
 namespace fidelis {
 

@@ -9,7 +9,7 @@
 #include "codec/site_chunk.h"
 #include "codec/spill_store.h"
 #include "executor/catalog_queries.h"
-#include "query/scan/scan_client.h"
+#include "query/plan/scan_client.h"
 
 namespace fidelis {
 

@@ -5,7 +5,7 @@
 #include "maintenance/maintenance_keys.h"
 #include "model/manifest_encoding.h"
 #include "model/profile_version.h"
-#include "query/scan/profile_correction.h"
+#include "query/plan/profile_correction.h"
 
 namespace fidelis {
 namespace {

@@ -6,7 +6,7 @@
 #include "executor/manifest_cache.h"
 #include "node/field_usage.h"
 #include "operators/info_recount.h"
-#include "query/count/node_counter.h"
+#include "query/exec/node_counter.h"
 
 namespace fidelis {
 namespace {

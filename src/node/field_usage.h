@@ -5,7 +5,7 @@
 
 #include "matrix/field_cells.h"
 #include "matrix/record_schema.h"
-#include "query/scan/scan_client.h"
+#include "query/plan/scan_client.h"
 
 namespace fidelis {
 

@@ -5,7 +5,7 @@
 #include <stop_token>
 
 #include "fidelis/scan_client.h"
-#include "query/scan/scan_client.h"
+#include "query/plan/scan_client.h"
 
 /// What the classes of include/fidelis wrap. Here `fidelis::` names the internal type.
 namespace fidelis::api {

@@ -1,5 +1,5 @@
 #include "client/api/api_states.h"
-#include "query/scan/memory_limit_check.h"
+#include "query/exec/memory_limit_check.h"
 
 namespace fidelis::api {
 namespace {

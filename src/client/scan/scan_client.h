@@ -1,4 +1,4 @@
 #pragma once
 
 // The header of the C++ API; see docs/cpp-api.md.
-#include "query/scan/scan_client.h"  // IWYU pragma: export
+#include "query/plan/scan_client.h"  // IWYU pragma: export

@@ -1,8 +1,8 @@
-#include "query/scan/pipeline/block_splitter.h"
+#include "query/exec/pipeline/block_splitter.h"
 
 #include <gtest/gtest.h>
 
-#include "query/scan/pipeline/batch_slab.h"
+#include "query/exec/pipeline/batch_slab.h"
 
 namespace fidelis {
 namespace {

@@ -1,4 +1,4 @@
-#include "query/scan/pipeline/block_window.h"
+#include "query/exec/pipeline/block_window.h"
 
 #include <gtest/gtest.h>
 

@@ -5,8 +5,8 @@
 
 #include "executor/read_sizer.h"
 #include "executor/source_choice.h"
-#include "query/scan/pipeline/batch_plan.h"
-#include "query/scan/pipeline/scan_limits.h"
+#include "query/exec/pipeline/batch_plan.h"
+#include "query/exec/pipeline/scan_limits.h"
 
 namespace fidelis {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "query/scan/pipeline/batch_plan.h"
+#include "query/exec/pipeline/batch_plan.h"
 
 namespace fidelis {
 namespace {

@@ -1,9 +1,9 @@
-#include "query/scan/pipeline/row_queue.h"
+#include "query/exec/pipeline/row_queue.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "query/scan/pipeline/merged_rows.h"
+#include "query/exec/pipeline/merged_rows.h"
 #include "tests/unit/scan/test_sites.h"
 
 namespace fidelis {

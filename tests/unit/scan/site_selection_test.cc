@@ -1,9 +1,9 @@
-#include "query/scan/pipeline/site_selection.h"
+#include "query/exec/pipeline/site_selection.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "query/scan/pipeline/selected_sites.h"
+#include "query/exec/pipeline/selected_sites.h"
 #include "tests/unit/scan/test_sites.h"
 
 namespace fidelis {

@@ -3,9 +3,9 @@
 
 #include "formats/output_format.h"
 #include "matrix/allele_list.h"
-#include "query/view/allele_remap.h"
-#include "query/view/header_merger.h"
-#include "query/view/local_allele_remap.h"
+#include "query/rows/allele_remap.h"
+#include "query/rows/header_merger.h"
+#include "query/rows/local_allele_remap.h"
 
 namespace fidelis {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/random.h"
 #include "formats/vcf/sample_text.h"
-#include "query/view/cell_conversion.h"
+#include "query/rows/cell_conversion.h"
 
 namespace fidelis {
 namespace {

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "query/exec/scan.h"
+
+namespace fidelis {
+
+/// Any process takes about this much, so a lower limit only asks for the smallest buffers.
+inline constexpr uint64_t kMinProcessLimitBytes = 64 << 20;
+
+/// The part of a memory limit that each selected sample needs, which no stage can reduce.
+struct SampleMemory {
+  /// Its name, its ploidy and its cell in one row.
+  double base_bytes;
+  /// The open tiles of a scan of many sites.
+  double long_scan_bytes;
+  /// The compressed units of each field after the first.
+  double field_bytes = 0;
+  /// The consumer reads the tiles although the scan has no fields.
+  bool runs_tasks = false;
+  /// The copies of each byte of its name past the eighth.
+  double name_copy_count = 3;
+  /// What failed machines add to `field_bytes`, beyond their usual factor.
+  double degraded_field_bytes = 0;
+};
+
+// Fitted to the peaks in journal/bugs/M14-low-limit-is-exceeded.md, and those of D50 and M23.
+inline constexpr SampleMemory kBlockSampleMemory = {70, 240, 170};
+inline constexpr SampleMemory kRecordSampleMemory = {190, 380, 190, false, 5.5, 110};
+inline constexpr SampleMemory kArraySampleMemory = {320, 300, 200, false, 5.5};
+inline constexpr SampleMemory kCountSampleMemory = {20, 30, 0, true};
+inline constexpr SampleMemory kGroupedSampleMemory = {350, 30, 0, true, 5.5};
+inline constexpr SampleMemory kCarrierSampleMemory = {210, 70, 0, true};
+inline constexpr SampleMemory kCallSampleMemory = {200, 400, 0, true};
+
+/// Checks a user's limit before `scan` runs. The default limit passes, because the process has 4
+/// times as much. `max_site_sizes` caps Scan::estimate_stored_site_size() by batch index.
+/// Errors: kInvalidArgument, which names the least limit.
+Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMemory& memory,
+                          std::span<const double> max_site_sizes = {});
+
+}  // namespace fidelis

@@ -1,0 +1,263 @@
+#include "query/exec/node_counter.h"
+
+#include <algorithm>
+
+#include "executor/scan_resources.h"
+#include "operators/cells_operator.h"
+#include "operators/count_request.h"
+#include "operators/counts_operator.h"
+#include "operators/derivation_counter.h"
+#include "operators/tile_counts.h"
+#include "query/plan/local_genotype_layout.h"
+
+namespace fidelis {
+namespace {
+
+/// A count runs up to 8 count_batches() at once, whose tasks so take an eighth of the memory limit.
+constexpr uint64_t kPendingLimitDivisor = 64;
+constexpr uint64_t kMinPendingBytes = 1 << 20;
+/// The state of a task in flight, and a site's share of its request and of its tallies.
+constexpr uint64_t kTaskBytes = 4 << 10;
+constexpr uint64_t kTaskSiteBytes = 8;
+/// A site's tallies in a Counts result.
+constexpr uint64_t kResultSiteBytes = 2;
+/// The usual number of field values in a byte of a Cells result.
+constexpr uint64_t kValuesPerResultByte = 16;
+/// A compressed cell of a Cells result.
+constexpr uint64_t kResultCellBytes = 2;
+
+/// Splits `tiles` so that the cells of `evidence_site_count` sites fit in a DerivationCounter.
+std::vector<TileSamples> split_for_evidence(std::span<const TileSamples> tiles,
+                                            uint64_t evidence_site_count) {
+  const size_t step =
+      std::max<size_t>(1, kMaxEvidenceCellCount / std::max<uint64_t>(1, evidence_site_count));
+  return split_tile_samples(tiles, step);
+}
+
+Status add_task_counts(const CountTask& task, const proto::TileCounts& encoded,
+                       CountedRectangle rectangle, BatchCounts& counts) {
+  FIDELIS_TRY(add_tile_counts(encoded, rectangle, counts.sites));
+  task.add_tallies(FIDELIS_TRY(read_derived_counts(encoded, rectangle, task.derivations.size())),
+                   counts);
+  return {};
+}
+
+/// What one Counts result covers.
+struct CountedTile {
+  CountedRectangle rectangle;
+  /// The index and the rectangle of each group of the task.
+  std::vector<std::pair<uint32_t, CountedRectangle>> groups;
+};
+
+CountedTile make_counted_tile(CountedRectangle rectangle, const TileGroups& groups) {
+  CountedTile tile{rectangle};
+  for (size_t index = 0; index < groups.samples.size(); ++index) {
+    rectangle.first_sample_index = groups.preceding_sample_counts[index];
+    rectangle.sample_count = groups.samples[index].size();
+    tile.groups.emplace_back(groups.group_indexes[index], rectangle);
+  }
+  return tile;
+}
+
+Status merge_counts(const CountTask& task, const CountedTile& tile, ByteSpan result,
+                    BatchCounts& counts) {
+  const proto::TileCounts encoded = FIDELIS_TRY(parse_counts_result(result));
+  FIDELIS_TRY(add_task_counts(task, encoded, tile.rectangle, counts));
+  if (encoded.groups_size() != std::ssize(tile.groups)) {
+    return make_error(ErrorCode::kCorruption, "a tile's counts have groups_size={}, expected {}",
+                      encoded.groups_size(), tile.groups.size());
+  }
+  for (int index = 0; index < encoded.groups_size(); ++index) {
+    const auto [group_index, rectangle] = tile.groups[index];
+    FIDELIS_TRY(
+        add_task_counts(task, encoded.groups(index), rectangle, counts.groups[group_index]));
+  }
+  return {};
+}
+
+/// Adds the Cells result of `sites` and `samples` to `counter`.
+Status merge_evidence(const GroupSites& sites, const TileSamples& samples,
+                      std::span<const FieldId> field_ids, Buffer bytes,
+                      DerivationCounter& counter) {
+  const auto result = FIDELIS_TRY(
+      CellsResult::open_result(sites.site_indexes, kMaxFrameSiteCount, std::move(bytes)));
+  const CellBlock cells =
+      FIDELIS_TRY(result.decode_block({sites.site_indexes, samples.sample_indexes, field_ids}));
+  for (uint32_t site = 0; site < cells.site_count; ++site) {
+    FIDELIS_TRY(counter.add_site(make_site_key(sites.site_group_index, sites.site_indexes[site]),
+                                 cells, site));
+  }
+  return {};
+}
+
+/// `counter` has all evidence of `task` for `samples`.
+void add_derived_tallies(const CountTask& task, const TileSamples& samples,
+                         const SampleSubsets& batch_groups, DerivationCounter& counter,
+                         BatchCounts& counts) {
+  const auto sample_count = static_cast<uint32_t>(samples.sample_indexes.size());
+  const TileGroups groups = slice_groups(batch_groups, samples.first_output_sample, sample_count);
+  const auto tallies =
+      counter.compute_tallies(samples.first_output_sample, sample_count, groups.samples);
+  task.add_tallies(tallies.total, counts);
+  for (size_t index = 0; index < tallies.groups.size(); ++index) {
+    task.add_tallies(tallies.groups[index], counts.groups[groups.group_indexes[index]]);
+  }
+}
+
+}  // namespace
+
+NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
+                         const ScanSnapshot& snapshot, bool lists_carriers,
+                         const CountedGroups& groups)
+    : lists_carriers_(lists_carriers),
+      max_pending_bytes_(
+          std::max(kMinPendingBytes, request.memory_limit_bytes / kPendingLimitDivisor)),
+      thread_pool_(*scan_client.get_resources().options.thread_pool),
+      executor_(scan_client.get_resources(), request, snapshot) {
+  for (const ScanBatch& batch : snapshot.batches) {
+    CallFields fields = make_record_schema(*batch.manifest).fields;
+    // A query that needs them was refused when its scan was opened.
+    omit_unavailable_local_fields(request, *batch.manifest, fields);
+    batches_.push_back({fields, fields.list_field_ids(), list_tile_samples(batch)});
+    BatchTiles& tiles = batches_.back();
+    if (groups.names.empty() || !tiles.samples) continue;
+    tiles.groups = groups.batches[batches_.size() - 1];
+    for (const TileSamples& tile : *tiles.samples) {
+      tally_limit_.merge_limit(
+          {slice_groups(tiles.groups, tile.first_output_sample, tile.sample_indexes.size()).samples,
+           lists_carriers});
+    }
+  }
+  if (request.traffic_class == proto::TRAFFIC_CLASS_MAINTENANCE) skip_unreadable_calls();
+}
+
+void NodeCounter::set_call_fields(size_t batch_index, const CallFields& fields) {
+  batches_[batch_index].fields = fields;
+  batches_[batch_index].field_ids = fields.list_field_ids();
+}
+
+void NodeCounter::skip_unreadable_calls() {
+  for (BatchTiles& tiles : batches_) tiles.fields.skips_unreadable_calls = true;
+}
+
+Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const BatchQuery> queries) {
+  std::vector<BatchCounts> counts;
+  std::vector<CountTasks> tasks(queries.size());
+  // The stream refers to the elements.
+  counts.reserve(queries.size());
+  TileTaskStream stream(thread_pool_, max_pending_bytes_);
+  for (size_t batch_index = 0; batch_index < queries.size(); ++batch_index) {
+    const BatchQuery& query = queries[batch_index];
+    std::vector<uint16_t> allele_counts(query.sites.size());
+    std::ranges::transform(query.sites, allele_counts.begin(), &CountedSite::allele_count);
+    counts.push_back({GenotypeCounts(allele_counts, lists_carriers_),
+                      std::vector<SiteTally>(query.derivations.size())});
+    counts.back().groups = std::vector(batches_[batch_index].groups.size(), counts.back());
+    const BatchTiles& tiles = batches_[batch_index];
+    if (!tiles.samples) return tiles.samples.get_error();
+    if (!tiles.fields.has_genotypes()) continue;
+    tasks[batch_index] = divide_query(query, tally_limit_);
+    for (const CountTask& task : tasks[batch_index].tile_tasks) {
+      FIDELIS_TRY(submit_count_tasks(batch_index, task, counts.back(), stream));
+    }
+  }
+  for (size_t batch_index = 0; batch_index < queries.size(); ++batch_index) {
+    FIDELIS_TRY(
+        count_spanning_task(batch_index, tasks[batch_index].spanning_task, counts[batch_index]));
+  }
+  FIDELIS_TRY(stream.merge_results());
+  return counts;
+}
+
+CountStats NodeCounter::finish_counting() {
+  const auto& [reads, fallback_task_count] = executor_.finish_tasks();
+  const uint64_t boundary_bytes = std::min(boundary_bytes_.load(), reads.task_result_bytes);
+  return {.tile_request_count = reads.node_task_count,
+          .count_bytes = reads.task_result_bytes - boundary_bytes,
+          .fallback_tile_count = fallback_task_count,
+          .fallback_bytes = reads.bytes_read.get_total() - reads.task_result_bytes,
+          .boundary_bytes = boundary_bytes,
+          .has_corrupt_reads = reads.corrupt_read_count > 0};
+}
+
+proto::TileTask NodeCounter::make_task(size_t batch_index, const GroupSites& group_sites) const {
+  const std::vector<FieldId>& field_ids = batches_[batch_index].field_ids;
+  proto::TileTask task;
+  set_task_sites(group_sites.site_indexes, task);
+  task.mutable_field_ids()->Assign(field_ids.begin(), field_ids.end());
+  return task;
+}
+
+Status NodeCounter::submit_count_tasks(size_t batch_index, const CountTask& task,
+                                       BatchCounts& counts, TileTaskStream& stream) {
+  const BatchTiles& tiles = batches_[batch_index];
+  const GroupSites& group_sites = task.site_groups[0];
+  const auto site_count = static_cast<uint32_t>(group_sites.site_indexes.size());
+  proto::TileTask common_task = make_task(batch_index, group_sites);
+  proto::CountsOperator& request = *common_task.mutable_counts();
+  *request.mutable_call_fields() = encode_call_fields(tiles.fields);
+  const auto reference_calls = encode_derivations(task.derivations, task.length_records, request);
+  request.set_lists_carriers(lists_carriers_);
+  const auto submit_task = [&](const TileSamples& samples) {
+    const auto sample_count = static_cast<uint32_t>(samples.sample_indexes.size());
+    proto::TileTask tile_task = common_task;
+    encode_ploidies(reference_calls, samples.first_output_sample, sample_count,
+                    *tile_task.mutable_counts());
+    const TileGroups groups = slice_groups(tiles.groups, samples.first_output_sample, sample_count);
+    encode_groups(groups.samples, *tile_task.mutable_counts());
+    CountedTile tile = make_counted_tile(
+        {group_sites.first_output_index, site_count, samples.first_output_sample, sample_count},
+        groups);
+    return stream.add_task(
+        executor_.submit_task(batch_index, group_sites.site_group_index, samples,
+                              std::move(tile_task), site_count * kResultSiteBytes),
+        batch_index, kTaskBytes + (site_count * kTaskSiteBytes),
+        [&task, &counts, tile = std::move(tile)](const Buffer& result) {
+          return merge_counts(task, tile, result.get_span(), counts);
+        });
+  };
+  const uint64_t evidence_site_count = task.derivations.empty() ? 0 : site_count;
+  // One tile at a time, because a split copies the sample indexes.
+  for (const TileSamples& tile : *tiles.samples) {
+    for (const TileSamples& samples : split_for_evidence({&tile, 1}, evidence_site_count)) {
+      FIDELIS_TRY(submit_task(samples));
+    }
+  }
+  return {};
+}
+
+Status NodeCounter::count_spanning_task(size_t batch_index, const CountTask& task,
+                                        BatchCounts& counts) {
+  uint64_t site_count = 0;
+  for (const GroupSites& group_sites : task.site_groups)
+    site_count += group_sites.site_indexes.size();
+  if (site_count == 0) return {};
+  const BatchTiles& tiles = batches_[batch_index];
+  const std::vector<TileSamples> parts = split_for_evidence(*tiles.samples, site_count);
+  // Of the part whose results are being merged.
+  std::optional<DerivationCounter> counter;
+  TileTaskStream stream(thread_pool_, max_pending_bytes_);
+  for (const TileSamples& samples : parts) {
+    for (const GroupSites& sites : task.site_groups) {
+      const auto merge_result = [&](Buffer result) -> Status {
+        boundary_bytes_ += result.size();
+        if (!counter) counter.emplace(task.derivations, task.length_records, tiles.fields);
+        FIDELIS_TRY(merge_evidence(sites, samples, tiles.field_ids, std::move(result), *counter));
+        if (&sites != &task.site_groups.back()) return {};
+        add_derived_tallies(task, samples, tiles.groups, *counter, counts);
+        counter.reset();
+        return {};
+      };
+      proto::TileTask tile_task = make_task(batch_index, sites);
+      tile_task.mutable_cells()->set_frame_site_count(kMaxFrameSiteCount);
+      const uint64_t cell_count = sites.site_indexes.size() * samples.sample_indexes.size();
+      FIDELIS_TRY(stream.add_task(
+          executor_.submit_task(batch_index, sites.site_group_index, samples, std::move(tile_task),
+                                cell_count * tiles.field_ids.size() / kValuesPerResultByte),
+          /*partition_index=*/0, kTaskBytes + (cell_count * kResultCellBytes), merge_result));
+    }
+  }
+  return stream.merge_results();
+}
+
+}  // namespace fidelis

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "executor/task_executor.h"
+#include "query/exec/batch_query.h"
+#include "query/exec/tile_task_stream.h"
+#include "query/output/count/allele_count.h"
+#include "query/output/count/sample_groups.h"
+#include "query/plan/scan_client.h"
+
+namespace fidelis {
+
+/// Counts sites and derivations with one Counts task per tile, and sums the results. Thread-safe.
+class NodeCounter {
+ public:
+  /// `snapshot` is that of `request`, and lists the tile slots.
+  /// The first three arguments must outlive the counter.
+  NodeCounter(ScanClient& scan_client, const ScanRequest& request, const ScanSnapshot& snapshot,
+              bool lists_carriers, const CountedGroups& groups = {});
+
+  /// Returns the most rows that one count_batches() may have derivations for.
+  uint64_t get_max_row_count() const { return tally_limit_.get_max_row_count(); }
+
+  /// Takes and returns one element per batch. Blocks.
+  Result<std::vector<BatchCounts>> count_batches(std::span<const BatchQuery> queries);
+
+  /// Call it after the last count_batches().
+  CountStats finish_counting();
+
+  /// Replaces the unmasked fields of the batch's header. Call it before counting.
+  void set_call_fields(size_t batch_index, const CallFields& fields);
+  /// For the recount after a withdrawal, which no stored value may block. Call it before counting.
+  void skip_unreadable_calls();
+
+ private:
+  struct BatchTiles {
+    CallFields fields;
+    std::vector<FieldId> field_ids;
+    Result<std::vector<TileSamples>> samples;
+    SampleSubsets groups;
+  };
+
+  proto::TileTask make_task(size_t batch_index, const GroupSites& group_sites) const;
+  /// The stream adds the results to `counts` in sample order, which is the order of the carriers.
+  Status submit_count_tasks(size_t batch_index, const CountTask& task, BatchCounts& counts,
+                            TileTaskStream& stream);
+  /// Fetches the evidence of `task`, which no single tile has, and counts its derivations here.
+  Status count_spanning_task(size_t batch_index, const CountTask& task, BatchCounts& counts);
+
+  const bool lists_carriers_;
+  /// Bounds the tasks of one count_batches() that are in flight, and their results.
+  const uint64_t max_pending_bytes_;
+  ThreadPool& thread_pool_;
+  std::vector<BatchTiles> batches_;
+  /// Holds for every tile.
+  GroupTallyLimit tally_limit_;
+  std::atomic<uint64_t> boundary_bytes_ = 0;
+  TaskExecutor executor_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/random.h"
+#include "executor/slot_read.h"
+#include "operators/site_request.h"
+#include "query/exec/pipeline/scan_limits.h"
+
+namespace fidelis {
+
+/// What the readers of one batch share. Use it on the scan's control thread.
+class BatchContext {
+ public:
+  BatchContext(FetchContext& fetch_context, const ScanRequest& scan_request,
+               const BatchPlan& batch_plan, const BatchLimits& batch_limits);
+
+  /// The GroupPlans of a site group share its slots, and a pending read of an index.
+  std::shared_ptr<SlotState> get_slot_state(const proto::LocatedSlot& located);
+  std::shared_ptr<SlotRead> start_index_read(const std::shared_ptr<const SlotSources>& sources);
+
+  /// A random choice that is the same for every read of a site group.
+  bool prefers_site_replica(uint32_t site_group_index) const {
+    return (mix_bits(seed_ + site_group_index) & 1) != 0;
+  }
+
+  FetchContext& fetch;
+  const ScanRequest& request;
+  const BatchPlan& plan;
+  const BatchLimits& limits;
+  const std::shared_ptr<const SiteRequest> site_request;
+  /// By the plan, of all its groups.
+  const uint64_t estimated_site_count;
+  /// False when the scan's site pages would only flush the client's cache.
+  const bool caches_site_pages;
+  /// For the compressed sample-major units of the tiles that hold them.
+  ByteBudget long_unit_budget{limits.max_stage_size_bytes};
+
+ private:
+  const uint64_t seed_ = Clock::now().time_since_epoch().count();
+  std::map<const proto::LocatedSlot*, std::weak_ptr<SlotState>> slot_states_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,49 @@
+#include "query/exec/scan.h"
+
+#include "query/exec/scan_execution.h"
+
+namespace fidelis {
+
+Scan::Scan(std::unique_ptr<ScanExecution> execution) : execution_(std::move(execution)) {}
+
+Scan::~Scan() = default;
+
+const ScanSnapshot& Scan::get_snapshot() const { return execution_->get_snapshot(); }
+
+double Scan::estimate_stored_site_size(size_t batch_index) const {
+  return execution_->estimate_stored_site_size(batch_index);
+}
+
+uint64_t Scan::count_regions() const { return execution_->count_regions(); }
+
+const ScanRequest& Scan::get_request() const { return execution_->get_request(); }
+
+uint64_t Scan::estimate_site_count(size_t batch_index) const {
+  return execution_->estimate_site_count(batch_index);
+}
+
+const ScanStats& Scan::get_stats() const { return execution_->get_stats(); }
+
+void Scan::include_context() { execution_->include_context(); }
+
+void Scan::expect_split_rows() { execution_->expect_split_rows(); }
+
+void Scan::pack_genotypes() { execution_->pack_genotypes(); }
+
+void Scan::omit_cell_columns() { execution_->omit_cell_columns(); }
+
+void Scan::add_preceding_reads(const ScanStats& stats, TimePoint start_time) {
+  execution_->add_preceding_reads(stats, start_time);
+}
+
+void Scan::set_stop_token(const std::stop_token& stop_token) {
+  cancellation_.emplace(stop_token, [this] {
+    execution_->stop_scan({ErrorCode::kCancelled, "the scan was cancelled"});
+  });
+}
+
+Status Scan::run_pipeline(const ProcessFunction& process, const ProgressCallback& progress) {
+  return execution_->run_pipeline(process, progress);
+}
+
+}  // namespace fidelis

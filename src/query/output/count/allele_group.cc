@@ -1,0 +1,367 @@
+#include "query/output/count/allele_group.h"
+
+#include <algorithm>
+
+namespace fidelis {
+namespace {
+
+std::vector<uint64_t> list_site_keys(const BatchRows& rows) {
+  std::vector<uint64_t> keys;
+  keys.reserve(rows.sites->get_site_count());
+  for (const SiteRun& run : rows.site_runs) {
+    for (uint32_t offset = 0; offset < run.site_count; ++offset) {
+      keys.push_back(make_site_key(run.site_group_index, run.first_site_index + offset));
+    }
+  }
+  return keys;
+}
+
+/// Keeps `site_indexes` of `counts` and of its groups, and no derivation.
+void select_counts(std::span<const size_t> site_indexes, BatchCounts& counts) {
+  GenotypeCounts source = std::exchange(counts.sites, GenotypeCounts({}, false));
+  GenotypeCounts& selected = counts.sites;
+  for (const size_t site : site_indexes) {
+    selected.sites.push_back(source.sites[site]);
+    for (size_t allele = source.allele_offsets[site]; allele < source.allele_offsets[site + 1];
+         ++allele) {
+      selected.alleles.push_back(source.alleles[allele]);
+      if (!source.carriers.empty()) selected.carriers.push_back(std::move(source.carriers[allele]));
+    }
+    selected.allele_offsets.push_back(selected.alleles.size());
+  }
+  counts.derivations = std::vector<SiteTally>();
+  for (BatchCounts& group : counts.groups) select_counts(site_indexes, group);
+}
+
+}  // namespace
+
+AlleleGroup::AlleleGroup(const ScanSnapshot& snapshot, const CountedGroups& groups, Options options)
+    : groups_(&groups),
+      snapshot_(&snapshot),
+      options_(options),
+      queries_(snapshot.batches.size()),
+      derivation_indexes_(snapshot.batches.size()),
+      length_record_indexes_(snapshot.batches.size()) {}
+
+Result<std::vector<AlleleGroup>> AlleleGroup::count_alleles(const MatrixPlan& plan,
+                                                            const ScanSnapshot& snapshot,
+                                                            const CountedGroups& groups,
+                                                            NodeCounter& counter, Options options,
+                                                            std::vector<BlockAlleles> parts) {
+  std::vector<AlleleGroup> counted_groups;
+  for (auto part = parts.begin(); part != parts.end();) {
+    AlleleGroup group(snapshot, groups, options);
+    while (part != parts.end() && !group.is_full()) {
+      BlockAlleles& added = group.parts_.emplace_back(std::exchange(*part, {}));
+      *part = group.add_alleles(plan, added);
+      if (part->rows.empty()) (part++)->block.reset();
+    }
+    FIDELIS_TRY(group.count_rows(plan, counter));
+    counted_groups.push_back(std::move(group));
+  }
+  return counted_groups;
+}
+
+Status AlleleGroup::count_rows(const MatrixPlan& plan, NodeCounter& counter) {
+  finish_queries();
+  counts_ = FIDELIS_TRY(counter.count_batches(queries_));
+  for (const auto& [site, undecided] : std::exchange(undecided_masks_, {})) {
+    const size_t site_index = queries_[site.first].find_site_index(site.second);
+    if (counts_[site.first].sites.sites[site_index].called_allele_count > 0)
+      return undecided.make_record_error(plan);
+  }
+  std::vector<SiteTally> group_calls;
+  for (const DerivedTerm& term : derived_terms_) {
+    const BatchCounts& counts = counts_[term.batch_index];
+    group_calls.clear();
+    for (const BatchCounts& subset : counts.groups) {
+      group_calls.push_back(subset.derivations[*term.derivation_index]);
+    }
+    add_absent_samples(term.row_index, term.batch_index, term.absence,
+                       plan.batches[term.batch_index].sample_count,
+                       counts.derivations[*term.derivation_index], group_calls);
+  }
+  sum_totals();
+  release_queries();
+  return {};
+}
+
+void AlleleGroup::release_queries() {
+  queries_.clear();
+  derivation_indexes_.clear();
+  length_record_indexes_.clear();
+  // Without a derivation, every counted site is a source.
+  if (std::exchange(derived_terms_, {}).empty()) return;
+  std::vector<std::vector<size_t>> site_indexes(counts_.size());
+  for (const auto& [record, site_index] : sources_)
+    site_indexes[record.batch_index].push_back(site_index);
+  for (size_t batch_index = 0; batch_index < counts_.size(); ++batch_index) {
+    std::vector<size_t>& indexes = site_indexes[batch_index];
+    std::ranges::sort(indexes);
+    indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+    select_counts(indexes, counts_[batch_index]);
+  }
+  for (auto& [record, site_index] : sources_) {
+    const std::vector<size_t>& indexes = site_indexes[record.batch_index];
+    site_index = std::ranges::lower_bound(indexes, site_index) - indexes.begin();
+  }
+}
+
+uint64_t AlleleGroup::measure_derivation(uint32_t batch_index, const Derivation& derivation) const {
+  constexpr uint64_t kCopyCount = 4;
+  constexpr uint64_t kEncodedEvidenceBytes = 32;
+  const ScanBatch& batch = snapshot_->batches[batch_index];
+  const uint64_t tile_count =
+      std::min<uint64_t>(batch.sample_indexes.size(), batch.manifest->sample_group_starts_size());
+  const uint64_t evidence_count = derivation.evidence.size();
+  return (kCopyCount * (sizeof(Derivation) + (evidence_count * sizeof(Evidence)))) +
+         (tile_count * (evidence_count + 1) * kEncodedEvidenceBytes);
+}
+
+BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
+  // A CountedSite, or the tallies of an allele.
+  constexpr uint64_t kAlleleBytes = 24;
+  const RowBlock& block = *part.block;
+  std::vector<std::vector<uint64_t>> site_keys;
+  std::ranges::transform(block.batches, std::back_inserter(site_keys), list_site_keys);
+  const auto request_site = [&](uint32_t batch_index, size_t site_index) {
+    const SiteBlock& sites = *block.batches[batch_index].sites;
+    const uint64_t key = site_keys[batch_index][site_index];
+    queries_[batch_index].sites.push_back({key, sites.allele_counts[site_index]});
+    if (const auto undecided = find_undecided_mask(plan, block, batch_index, site_index))
+      undecided_masks_.try_emplace({batch_index, key}, *undecided);
+    query_bytes_ += kAlleleBytes * sites.allele_counts[site_index] * (groups_->names.size() + 1);
+    return key;
+  };
+  AbsenceResolver resolver(plan, block);
+  // By batch, the resolver's length records before this index are already in the query.
+  std::vector<size_t> next_length_indexes(plan.batches.size());
+  const auto request_length_records = [&](uint32_t batch_index, LengthRange& range) {
+    const std::span<const Evidence> records = resolver.get_length_records(batch_index);
+    std::vector<Evidence>& requested = queries_[batch_index].length_records;
+    // The context of a block repeats records of the earlier blocks.
+    const auto request_record = [&](Evidence record) {
+      const auto [entry, is_new] = length_record_indexes_[batch_index].try_emplace(
+          site_keys[batch_index][record.site_key], requested.size());
+      if (is_new) {
+        record.site_key = request_site(batch_index, record.site_key);
+        requested.push_back(record);
+        query_bytes_ += measure_derivation(batch_index, {});
+      }
+      return entry->second;
+    };
+    size_t& index = next_length_indexes[batch_index];
+    for (index = std::max(index, range.first_index); index < range.end_index; ++index)
+      request_record(records[index]);
+    range.first_index = request_record(records[range.first_index]);
+    range.end_index = request_record(records[range.end_index - 1]) + 1;
+  };
+  const auto add_derived_term = [&](uint32_t batch_index, Absence absence) {
+    Derivation derivation = resolver.get_derivation();
+    if (derivation.length_range) request_length_records(batch_index, *derivation.length_range);
+    for (Evidence& evidence : derivation.evidence) {
+      evidence.site_key = request_site(batch_index, evidence.site_key);
+    }
+    const auto [entry, is_new] =
+        derivation_indexes_[batch_index].try_emplace(std::move(derivation));
+    derived_terms_.push_back(
+        {static_cast<uint32_t>(rows_.size() - 1), batch_index, absence, &entry->second});
+    query_bytes_ +=
+        sizeof(DerivedTerm) + (is_new ? measure_derivation(batch_index, entry->first) : 0);
+  };
+  const auto add_absent_batch = [&](uint32_t batch_index) {
+    const Absence absence = resolver.resolve_batch(batch_index);
+    const uint32_t sample_count = plan.batches[batch_index].sample_count;
+    const size_t row_index = rows_.size() - 1;
+    if (!has_derivation(absence)) {
+      return add_absent_samples(row_index, batch_index, absence, sample_count);
+    }
+    if (absence == Absence::kAssumed) report_unknown_ploidies(resolver, batch_index);
+    if (resolver.get_derivation().evidence.empty()) {
+      const auto& calls = resolver.get_derivation().reference_calls;
+      return add_absent_samples(row_index, batch_index, absence, sample_count, calls->tally,
+                                tally_reference_groups(batch_index, calls));
+    }
+    add_derived_term(batch_index, absence);
+  };
+  const size_t first_row_index = rows_.size();
+  for (AlleleRow& row : part.rows) {
+    if (is_full()) break;
+    for (const auto [batch_index, site_index, allele_index] : row.sources) {
+      const SiteBlock& sites = *block.batches[batch_index].sites;
+      CarrierRecord record{batch_index, request_site(batch_index, site_index), allele_index,
+                           sites.allele_counts[site_index], sites.reference_lengths[site_index]};
+      for (const RecordField& field : sites.get_format(site_index)) {
+        record.cell_size_bytes += field.shape.get_cell_size();
+      }
+      sources_.push_back({record});
+    }
+    group_absent_samples_.resize(group_absent_samples_.size() + groups_->names.size());
+    rows_.push_back(
+        {plan.contigs[block.contig_index].name(), &row, sources_.size() - row.sources.size()});
+    if (!options_.counts_absent_samples) continue;
+    if (row.sources.size() == plan.batches.size() && !resolver.resolves_sources()) continue;
+    resolver.start_row(row.sources, &row.allele);
+    plan.visit_absent_batches(row.sources, add_absent_batch);
+    for (const AlleleSource& source : row.sources) {
+      const auto absence = resolver.resolve_source(source.batch_index, source.site_index);
+      if (absence == Absence::kInsideBlocks)
+        add_derived_term(source.batch_index, Absence::kInsideBlocks);
+      if (absence == Absence::kUnknownOverlap) report_unknown_overlap(source.batch_index);
+    }
+  }
+  const std::span added_rows = std::span(rows_).subspan(first_row_index);
+  const std::span other_rows = std::span(part.rows).subspan(added_rows.size());
+  BlockAlleles remainder{
+      std::move(part.block),
+      {std::make_move_iterator(other_rows.begin()), std::make_move_iterator(other_rows.end())}};
+  part.rows.resize(added_rows.size());
+  part.rows.shrink_to_fit();
+  for (size_t index = 0; index < added_rows.size(); ++index)
+    added_rows[index].listed = &part.rows[index];
+  return remainder;
+}
+
+void AlleleGroup::report_unknown_ploidies(const AbsenceResolver& resolver, uint32_t batch_index) {
+  const auto& calls = resolver.get_derivation().reference_calls;
+  if (!resolver.lacks_ploidies(batch_index, calls->calls.size(), calls->tally)) return;
+  rows_.back().absent_samples.add_batch(Absence::kUnknownPloidy, 0);
+  const std::span<const SiteTally> tallies = tally_reference_groups(batch_index, calls);
+  const std::span groups = std::span(group_absent_samples_).last(tallies.size());
+  for (size_t index = 0; index < groups.size(); ++index) {
+    const size_t sample_count = groups_->batches[batch_index][index].size();
+    if (resolver.lacks_ploidies(batch_index, sample_count, tallies[index]))
+      groups[index].add_batch(Absence::kUnknownPloidy, 0);
+  }
+}
+
+void AlleleGroup::report_unknown_overlap(uint32_t batch_index) {
+  rows_.back().absent_samples.add_batch(Absence::kUnknownOverlap, 0);
+  const std::span groups = std::span(group_absent_samples_).last(groups_->names.size());
+  for (size_t index = 0; index < groups.size(); ++index) {
+    if (!groups_->batches[batch_index][index].empty())
+      groups[index].add_batch(Absence::kUnknownOverlap, 0);
+  }
+}
+
+void AlleleGroup::finish_queries() {
+  for (size_t batch_index = 0; batch_index < queries_.size(); ++batch_index) {
+    auto& [sites, derivations, length_records] = queries_[batch_index];
+    if (!std::ranges::is_sorted(sites, {}, &CountedSite::key)) {
+      std::ranges::sort(sites, {}, &CountedSite::key);
+    }
+    sites.erase(std::ranges::unique(sites, {}, &CountedSite::key).begin(), sites.end());
+    for (auto& [derivation, index] : derivation_indexes_[batch_index]) {
+      index = derivations.size();
+      derivations.push_back(derivation);
+    }
+  }
+}
+
+void AlleleGroup::add_absent_samples(size_t row_index, uint32_t batch_index, Absence absence,
+                                     uint32_t sample_count, SiteTally calls,
+                                     std::span<const SiteTally> group_calls) {
+  rows_[row_index].absent_samples.add_batch(absence, sample_count, calls);
+  const SampleSubsets& subsets = groups_->batches[batch_index];
+  for (size_t index = 0; index < subsets.size(); ++index) {
+    if (subsets[index].empty()) continue;
+    group_absent_samples_[(row_index * subsets.size()) + index].add_batch(
+        absence, subsets[index].size(), group_calls.empty() ? SiteTally() : group_calls[index]);
+  }
+}
+
+std::span<const SiteTally> AlleleGroup::tally_reference_groups(
+    uint32_t batch_index, const std::shared_ptr<const ReferenceCalls>& calls) {
+  if (groups_->names.empty()) return {};
+  const auto [entry, is_new] = reference_group_tallies_.try_emplace(calls);
+  if (!is_new) return entry->second;
+  for (const std::vector<uint32_t>& samples : groups_->batches[batch_index]) {
+    entry->second.push_back(tally_calls(calls->calls, samples));
+  }
+  return entry->second;
+}
+
+void AlleleGroup::sum_totals() {
+  std::vector<size_t> latest_site_indexes(queries_.size());
+  for (auto& [record, site_index] : sources_) {
+    size_t& latest_index = latest_site_indexes[record.batch_index];
+    latest_index = queries_[record.batch_index].find_site_index(record.site_key, latest_index + 1);
+    site_index = latest_index;
+  }
+  totals_.reserve(rows_.size());
+  for (size_t row_index = 0; row_index < rows_.size(); ++row_index)
+    totals_.push_back(sum_counts(row_index, std::nullopt));
+}
+
+std::span<const AlleleGroup::Source> AlleleGroup::get_sources(size_t row_index) const {
+  const Row& row = rows_[row_index];
+  return std::span(sources_).subspan(row.first_source_index, row.listed->sources.size());
+}
+
+const GenotypeCounts& AlleleGroup::get_counts(uint32_t batch_index,
+                                              std::optional<size_t> group_index) const {
+  const BatchCounts& total = counts_[batch_index];
+  return group_index ? total.groups[*group_index].sites : total.sites;
+}
+
+AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> group_index) const {
+  const Row& row = rows_[row_index];
+  const AbsentSamples& absent =
+      group_index ? group_absent_samples_[(row_index * groups_->names.size()) + *group_index]
+                  : row.absent_samples;
+  AlleleCount count{.contig = row.contig,
+                    .allele = row.listed->allele,
+                    .called_allele_count = absent.called_allele_count,
+                    .non_carrier_count = absent.derived_count + absent.assumed_count,
+                    .missing_count = absent.missing_count,
+                    .unlisted_count = absent.unlisted_count,
+                    .absent_samples = absent};
+  if (group_index) count.group = groups_->names[*group_index];
+  if (options_.locates_calls) count.records.reserve(row.listed->sources.size());
+  for (const auto& [record, site_index] : get_sources(row_index)) {
+    const GenotypeCounts& counts = get_counts(record.batch_index, group_index);
+    const size_t sample_count = group_index
+                                    ? groups_->batches[record.batch_index][*group_index].size()
+                                    : snapshot_->batches[record.batch_index].sample_indexes.size();
+    const SiteTally& site = counts.sites[site_index];
+    const AlleleTally& tally =
+        counts.alleles[counts.allele_offsets[site_index] + record.allele_index - 1];
+    count.tally.add_tally(tally);
+    count.called_allele_count += site.called_allele_count;
+    count.non_carrier_count += site.called_sample_count - tally.count_carriers();
+    count.missing_count += sample_count - site.called_sample_count;
+    if (options_.locates_calls && tally.count_carriers() > 0)
+      count.records.emplace_back(record).carrier_count = tally.count_carriers();
+  }
+  count.missing_count -= absent.inside_block_count;
+  return count;
+}
+
+void AlleleGroup::name_carriers(size_t row_index, std::optional<size_t> group_index,
+                                AlleleCount& count) const {
+  for (const auto& [record, site_index] : get_sources(row_index)) {
+    const GenotypeCounts& counts = get_counts(record.batch_index, group_index);
+    if (counts.carriers.empty()) return;
+    const SampleNames& names = snapshot_->batches[record.batch_index].sample_names;
+    for (const uint32_t carrier :
+         counts.carriers[counts.allele_offsets[site_index] + record.allele_index - 1]) {
+      count.carriers.push_back(
+          names[group_index ? groups_->batches[record.batch_index][*group_index][carrier]
+                            : carrier]);
+    }
+  }
+}
+
+AlleleCount AlleleGroup::take_total_count() {
+  AlleleCount count = std::move(totals_[next_allele_index_ - 1]);
+  name_carriers(next_allele_index_ - 1, std::nullopt, count);
+  return count;
+}
+
+AlleleCount AlleleGroup::make_group_count(size_t group_index) const {
+  AlleleCount count = sum_counts(next_allele_index_ - 1, group_index);
+  name_carriers(next_allele_index_ - 1, group_index, count);
+  return count;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "matrix/allele_split.h"
+#include "matrix/undecided_mask.h"
+#include "query/exec/node_counter.h"
+#include "query/output/count/allele_count.h"
+
+namespace fidelis {
+
+/// Consecutive alleles of one block.
+struct BlockAlleles {
+  std::shared_ptr<const RowBlock> block;
+  std::vector<AlleleRow> rows;
+};
+
+/// Consecutive alleles that are counted with one request per tile. Not thread-safe.
+class AlleleGroup {
+ public:
+  struct Options {
+    bool counts_absent_samples = true;
+    /// Sets AlleleCount::records.
+    bool locates_calls = false;
+    /// A group ends with the row at which its queries and their counts exceed this size.
+    uint64_t max_query_bytes = UINT64_MAX;
+  };
+
+  /// Counts `parts` as one or more groups, one at a time. `snapshot` and `groups` must outlive the
+  /// result. Errors: those of NodeCounter::count_batches().
+  static Result<std::vector<AlleleGroup>> count_alleles(const MatrixPlan& plan,
+                                                        const ScanSnapshot& snapshot,
+                                                        const CountedGroups& groups,
+                                                        NodeCounter& counter, Options options,
+                                                        std::vector<BlockAlleles> parts);
+
+  /// A copy would point into the original.
+  AlleleGroup(AlleleGroup&&) = default;
+
+  bool has_alleles() const { return next_allele_index_ < rows_.size(); }
+  /// Advances to the next allele, which the following functions describe.
+  void advance_allele() { ++next_allele_index_; }
+  /// Returns the counts of all samples, once. The carriers get their names only now, since those
+  /// are large.
+  AlleleCount take_total_count();
+  AlleleCount make_group_count(size_t group_index) const;
+
+ private:
+  struct Row {
+    std::string_view contig;
+    /// In `parts_`.
+    AlleleRow* listed;
+    /// Into `sources_`.
+    size_t first_source_index;
+    AbsentSamples absent_samples;
+  };
+  struct Source {
+    /// Without its carrier count.
+    CarrierRecord record;
+    /// Into the batch's GenotypeCounts; set by sum_totals().
+    size_t site_index = 0;
+  };
+  /// A batch whose calls of an allele come from a Derivation.
+  struct DerivedTerm {
+    uint32_t row_index;
+    uint32_t batch_index;
+    Absence absence;
+    /// Into BatchQuery::derivations.
+    const uint32_t* derivation_index;
+  };
+
+  AlleleGroup(const ScanSnapshot& snapshot, const CountedGroups& groups, Options options);
+
+  bool is_full() const { return query_bytes_ > options_.max_query_bytes; }
+  /// Adds the rows of `part` until the group is full, and moves the others to the result.
+  BlockAlleles add_alleles(const MatrixPlan& plan, BlockAlleles& part);
+  /// Returns the bytes of `derivation` in the query, in its tasks and in their requests.
+  uint64_t measure_derivation(uint32_t batch_index, const Derivation& derivation) const;
+  Status count_rows(const MatrixPlan& plan, NodeCounter& counter);
+  /// Keeps only what the delivery of the rows needs: the counts of their sources.
+  void release_queries();
+  /// These two make AF undefined in the last row, and in its groups with an affected sample.
+  void report_unknown_ploidies(const AbsenceResolver& resolver, uint32_t batch_index);
+  void report_unknown_overlap(uint32_t batch_index);
+  void finish_queries();
+  /// Fills `totals_` on the counting thread, so that the one that delivers has little to do.
+  void sum_totals();
+  std::span<const Source> get_sources(size_t row_index) const;
+  /// Returns the counts of one group, or of all samples, without the carriers.
+  AlleleCount sum_counts(size_t row_index, std::optional<size_t> group_index) const;
+  void name_carriers(size_t row_index, std::optional<size_t> group_index, AlleleCount& count) const;
+  const GenotypeCounts& get_counts(uint32_t batch_index, std::optional<size_t> group_index) const;
+  /// `group_calls` has one element per group, or none if `absence` has no derivation.
+  void add_absent_samples(size_t row_index, uint32_t batch_index, Absence absence,
+                          uint32_t sample_count, SiteTally calls = {},
+                          std::span<const SiteTally> group_calls = {});
+  std::span<const SiteTally> tally_reference_groups(
+      uint32_t batch_index, const std::shared_ptr<const ReferenceCalls>& calls);
+
+  const CountedGroups* groups_ = nullptr;
+  const ScanSnapshot* snapshot_ = nullptr;
+  Options options_;
+  std::vector<BlockAlleles> parts_;
+  std::vector<Row> rows_;
+  /// One per source of each row.
+  std::vector<Source> sources_;
+  /// One per row.
+  std::vector<AlleleCount> totals_;
+  /// One per group of each row.
+  std::vector<AbsentSamples> group_absent_samples_;
+  std::map<std::shared_ptr<const ReferenceCalls>, std::vector<SiteTally>> reference_group_tallies_;
+  std::vector<DerivedTerm> derived_terms_;
+  /// By batch index and site key.
+  std::map<std::pair<uint32_t, uint64_t>, UndecidedMask> undecided_masks_;
+  /// These three are by batch.
+  std::vector<BatchQuery> queries_;
+  std::vector<std::map<Derivation, uint32_t>> derivation_indexes_;
+  std::vector<BatchCounts> counts_;
+  /// Into BatchQuery::length_records, by batch and site key.
+  std::vector<std::unordered_map<uint64_t, size_t>> length_record_indexes_;
+  uint64_t query_bytes_ = 0;
+  size_t next_allele_index_ = 0;
+};
+
+}  // namespace fidelis

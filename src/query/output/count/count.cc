@@ -1,0 +1,271 @@
+#include "query/output/count/count.h"
+
+#include <algorithm>
+
+#include "base/allocation_failure.h"
+#include "base/scoped_cancellation.h"
+#include "base/task_window.h"
+#include "matrix/frequency_filter.h"
+#include "query/exec/memory_limit_check.h"
+#include "query/output/count/allele_group.h"
+#include "query/plan/matrix_scan.h"
+
+namespace fidelis {
+namespace {
+
+/// Several groups are in flight, so that the nodes work while this thread delivers.
+constexpr unsigned kMaxPendingGroupCount = 8;
+constexpr uint64_t kMaxGroupRowCount = 16384;
+/// The calls of a short first group are fetched while the next ones are counted.
+constexpr uint64_t kFirstCallGroupRowCount = 1024;
+/// This many alleles stay in the CPU's cache until they are formatted.
+constexpr size_t kMaxDeliveredRowCount = 1024;
+/// Bounds the memory of a group's counts.
+constexpr uint64_t kMaxGroupTileSiteCount = 1U << 23;
+/// The share of the memory limit that a carrier takes: as an index in each of the pending groups,
+/// which get half of the limit, and with its name when it is delivered.
+constexpr uint64_t kPendingCarrierBytes = uint64_t{2} * 8 * kMaxPendingGroupCount;
+constexpr uint64_t kDeliveredCarrierBytes = 1024;
+/// The same for the tallies of one row in one batch's part of a sample group. A tile's compressed
+/// result takes less than a sixteenth of it.
+constexpr uint64_t kPendingSubsetBytes = uint64_t{2} * 64 * kMaxPendingGroupCount;
+/// The rows and blocks of the pending groups get an eighth of the limit, and so do their queries.
+constexpr uint64_t kGroupLimitDivisor = uint64_t{8} * kMaxPendingGroupCount;
+constexpr uint64_t kMinGroupBytes = 1 << 20;
+
+/// Returns the bytes that `row` takes until it is delivered, without sample groups and carriers.
+uint64_t measure_row(const AlleleRow& row) {
+  // An AlleleSource, two copies of a CarrierRecord, and the tallies.
+  constexpr uint64_t kSourceBytes = 160;
+  return (2 * (sizeof(AlleleCount) + row.allele.reference.size() + row.allele.alternate.size())) +
+         (row.sources.size() * kSourceBytes);
+}
+
+uint64_t measure_sites(const RowBlock& block) {
+  uint64_t size_bytes = 0;
+  for (const BatchRows& rows : block.batches)
+    size_bytes +=
+        sizeof(rows) + rows.sites->get_memory_size() + std::span(rows.site_indexes).size_bytes();
+  return size_bytes;
+}
+
+bool needs_exact_counts(const CountOptions& options) {
+  return !options.locates_calls || options.matrix.max_frequency;
+}
+
+SampleMemory get_sample_memory(const CountOptions& options) {
+  if (options.locates_calls) return kCallSampleMemory;
+  if (options.groups) return kGroupedSampleMemory;
+  return options.lists_carriers ? kCarrierSampleMemory : kCountSampleMemory;
+}
+
+uint64_t choose_group_row_count(const ScanSnapshot& snapshot, const CountedGroups& groups,
+                                bool lists_carriers, uint64_t memory_limit_bytes) {
+  uint64_t sample_count = 1;
+  uint64_t sample_group_count = 1;
+  for (const ScanBatch& batch : snapshot.batches) {
+    sample_count += batch.sample_indexes.size();
+    sample_group_count += batch.manifest->sample_group_starts_size();
+  }
+  uint64_t row_count = kMaxGroupTileSiteCount / sample_group_count;
+  uint64_t subset_count = 0;
+  for (const SampleSubsets& subsets : groups.batches) {
+    subset_count += subsets.size();
+    for (const std::vector<uint32_t>& samples : subsets) sample_count += samples.size();
+  }
+  if (subset_count > 0) {
+    row_count =
+        std::min(row_count, memory_limit_bytes / kPendingSubsetBytes /
+                                (subset_count + (groups.names.size() * sample_group_count / 16)));
+  }
+  if (lists_carriers) {
+    row_count = std::min(row_count, memory_limit_bytes / kPendingCarrierBytes / sample_count);
+  }
+  return std::clamp<uint64_t>(row_count, 1, kMaxGroupRowCount);
+}
+
+class CountPipeline {
+ public:
+  CountPipeline(const MatrixScan& matrix, const CountedGroups& sample_groups, NodeCounter& counter,
+                const CountOptions& options, uint64_t memory_limit_bytes,
+                const AlleleConsumer& consume)
+      : plan_(*matrix.plan),
+        snapshot_(matrix.scan->get_snapshot()),
+        counter_(counter),
+        sample_groups_(sample_groups),
+        options_(options),
+        max_group_bytes_(std::max(kMinGroupBytes, memory_limit_bytes / kGroupLimitDivisor)),
+        max_group_row_count_(
+            std::min(counter.get_max_row_count(),
+                     choose_group_row_count(snapshot_, sample_groups, options.lists_carriers,
+                                            memory_limit_bytes))),
+        group_row_count_(options.locates_calls
+                             ? std::min(kFirstCallGroupRowCount, max_group_row_count_)
+                             : max_group_row_count_),
+        max_delivered_carrier_count_(memory_limit_bytes / kDeliveredCarrierBytes),
+        consume_(consume) {}
+
+  Status add_alleles(BlockAlleles alleles) {
+    // The rows keep their block, which may have far more reference blocks than alleles.
+    const uint64_t row_site_bytes =
+        measure_sites(*alleles.block) / std::max<size_t>(alleles.rows.size(), 1);
+    for (std::span<AlleleRow> remaining = alleles.rows; !remaining.empty();) {
+      const size_t max_row_count =
+          std::min<size_t>(remaining.size(), group_row_count_ - open_row_count_);
+      size_t row_count = 0;
+      do {
+        open_bytes_ += measure_row(remaining[row_count++]) + row_site_bytes;
+      } while (row_count < max_row_count && open_bytes_ < max_group_bytes_);
+      const auto rows = remaining.first(row_count);
+      remaining = remaining.subspan(rows.size());
+      open_parts_.push_back(
+          {alleles.block,
+           {std::make_move_iterator(rows.begin()), std::make_move_iterator(rows.end())}});
+      open_row_count_ += rows.size();
+      if (open_row_count_ < group_row_count_ && open_bytes_ < max_group_bytes_) break;
+      FIDELIS_TRY(start_group());
+    }
+    return {};
+  }
+
+  /// Returns the number of alleles delivered in all.
+  Result<uint64_t> finish_groups() {
+    FIDELIS_TRY(start_group());
+    FIDELIS_TRY(groups_.consume_all());
+    return allele_count_;
+  }
+
+ private:
+  Status start_group() {
+    open_row_count_ = open_bytes_ = 0;
+    group_row_count_ = std::min(2 * group_row_count_, max_group_row_count_);
+    return groups_.submit_task(1, [this, parts = std::exchange(open_parts_, {})]() mutable {
+      return AlleleGroup::count_alleles(
+          plan_, snapshot_, sample_groups_, counter_,
+          {needs_exact_counts(options_), options_.locates_calls, max_group_bytes_},
+          std::move(parts));
+    });
+  }
+
+  Status deliver_groups(std::vector<AlleleGroup> groups) {
+    if (groups.empty()) return consume_({});
+    for (AlleleGroup& group : groups) FIDELIS_TRY(deliver_group(std::move(group)));
+    return {};
+  }
+
+  Status deliver_group(AlleleGroup group) {
+    do {
+      alleles_.clear();
+      uint64_t carrier_count = 0;
+      while (group.has_alleles() && alleles_.size() < kMaxDeliveredRowCount &&
+             carrier_count <= max_delivered_carrier_count_) {
+        const size_t first_index = alleles_.size();
+        FIDELIS_TRY(take_allele(group));
+        for (const AlleleCount& count : std::span(alleles_).subspan(first_index)) {
+          carrier_count += count.carriers.size();
+        }
+      }
+      FIDELIS_TRY(consume_(alleles_));
+    } while (group.has_alleles());
+    return {};
+  }
+
+  Status take_allele(AlleleGroup& group) {
+    group.advance_allele();
+    AlleleCount total = group.take_total_count();
+    if (options_.is_non_reference_only && total.tally.copy_count == 0) return {};
+    const RowFrequency frequency{total.contig, total.allele.position, total.tally.copy_count,
+                                 total.called_allele_count, total.absent_samples};
+    if (!FIDELIS_TRY(passes_frequency_filter(plan_, frequency))) return {};
+    ++allele_count_;
+    if (sample_groups_.names.empty()) alleles_.push_back(std::move(total));
+    for (size_t index = 0; index < sample_groups_.names.size(); ++index) {
+      alleles_.push_back(group.make_group_count(index));
+    }
+    return {};
+  }
+
+  const MatrixPlan& plan_;
+  const ScanSnapshot& snapshot_;
+  NodeCounter& counter_;
+  const CountedGroups& sample_groups_;
+  const CountOptions& options_;
+  const uint64_t max_group_bytes_;
+  const uint64_t max_group_row_count_;
+  uint64_t group_row_count_;
+  const uint64_t max_delivered_carrier_count_;
+  const AlleleConsumer& consume_;
+  std::vector<BlockAlleles> open_parts_;
+  uint64_t open_row_count_ = 0;
+  uint64_t open_bytes_ = 0;
+  std::vector<AlleleCount> alleles_;
+  uint64_t allele_count_ = 0;
+  ThreadPool pool_{kMaxPendingGroupCount};
+  TaskWindow<std::vector<AlleleGroup>> groups_{
+      pool_, kMaxPendingGroupCount, std::bind_front(&CountPipeline::deliver_groups, this)};
+};
+
+}  // namespace
+
+Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
+                                       CountOptions options) {
+  request.field_names.emplace();
+  request.site_columns = kSiteCore;
+  request.lists_tile_slots = true;
+  request.loads_sample_names = options.lists_carriers || options.groups || options.locates_calls;
+  request.is_ordered = true;
+  CountScan scan;
+  scan.client_ = &client;
+  scan.matrix_ = FIDELIS_TRY(
+      open_matrix_scan(client, request, options.matrix, RowForm::kSplit,
+                       needs_exact_counts(options) ? MatrixUse::kCalls : MatrixUse::kSites));
+  for (size_t index = 0; index < scan.get_plan().batches.size(); ++index) {
+    CallFields fields = scan.get_plan().batches[index].schema.fields;
+    // A forced layout does not apply to them.
+    fields.coverage_min_depth = fields.coverage_depth = std::nullopt;
+    FIDELIS_TRY(check_field_layout(request, *scan.get_snapshot().batches[index].manifest,
+                                   fields.list_field_ids()));
+  }
+  FIDELIS_TRY(check_memory_limit(*scan.matrix_.scan, request.memory_limit_bytes,
+                                 get_sample_memory(options)));
+  scan.groups_ = FIDELIS_TRY(locate_groups(scan.get_snapshot(), options.groups));
+  scan.request_ = std::move(request);
+  scan.options_ = std::move(options);
+  return scan;
+}
+
+Result<CountStats> CountScan::run_scan(const AlleleConsumer& consume,
+                                       const ProgressCallback& progress) {
+  const std::unique_ptr<Scan>& scan = matrix_.scan;
+  NodeCounter counter(*client_, request_, get_snapshot(), options_.lists_carriers, groups_);
+  if (needs_exact_counts(options_)) {
+    for (size_t index = 0; const BatchRules& rules : get_plan().batches)
+      counter.set_call_fields(index++, rules.schema.fields);
+  }
+  CountPipeline pipeline(matrix_, groups_, counter, options_, request_.memory_limit_bytes, consume);
+  const ScopedCancellation cancellation(stop_token_, [&] { counter.finish_counting(); });
+  const auto split_block = [&](RowBlock& block) -> Result<BlockAlleles> {
+    std::vector<AlleleRow> rows = split_alleles(get_plan(), block);
+    return BlockAlleles{std::make_shared<RowBlock>(std::move(block)), std::move(rows)};
+  };
+  FIDELIS_TRY(scan->run_scan<BlockAlleles>(
+      split_block, std::bind_front(&CountPipeline::add_alleles, &pipeline), progress));
+  const uint64_t allele_count =
+      FIDELIS_TRY(catch_allocation_failure([&] { return pipeline.finish_groups(); }));
+
+  CountStats stats = counter.finish_counting();
+  stats.site_bytes = scan->get_stats().bytes_read.get_total();
+  stats.allele_count = allele_count;
+  stats.has_corrupt_reads |= scan->get_stats().corrupt_read_count > 0;
+  stats.has_undeclared_cells = get_plan().has_undeclared_cells;
+  return stats;
+}
+
+Result<CountStats> count_alleles(Session& /*session*/, ScanClient& client, ScanRequest request,
+                                 const CountOptions& options, const AlleleConsumer& consume,
+                                 const ProgressCallback& progress) {
+  return FIDELIS_TRY(CountScan::open_scan(client, std::move(request), options))
+      .run_scan(consume, progress);
+}
+
+}  // namespace fidelis

@@ -1,0 +1,219 @@
+#include "query/output/view/pgen_output.h"
+
+#include <algorithm>
+
+#include "formats/output_file.h"
+#include "formats/pgen/pgen_file.h"
+#include "formats/vcf/vcf_formatter.h"
+#include "query/output/view/sample_sexes.h"
+#include "query/rows/record_builder.h"
+#include "query/selection/shard_selection.h"
+
+namespace fidelis {
+namespace {
+
+/// PLINK 2's names of PloidyRegion::kPar1 and kPar2.
+constexpr std::array kParNames = {"PAR1", "PAR2"};
+
+struct PgenBlock {
+  pgen::EncodedRecords records;
+  OutputBuffer variant_lines;
+  SexChromosomeCalls calls;
+};
+
+/// Returns the contig names that PLINK 2 knows, in its order, which regenie requires.
+std::vector<std::string> list_chromosome_names() {
+  constexpr int kMaxAutosomeNumber = 95;
+  std::vector<std::string> names;
+  const auto add_spellings = [&](const auto& code) {
+    for (const char* prefix : {"", "chr", "Chr", "CHR"})
+      names.push_back(fmt::format("{}{}", prefix, code));
+  };
+  for (int number = 0; number <= kMaxAutosomeNumber; ++number) {
+    add_spellings(number);
+    if (number < 10) add_spellings(fmt::format("0{}", number));
+  }
+  for (const char* code : {"PAR1", "X", "PAR2", "Y", "XY", "M", "MT"}) add_spellings(code);
+  return names;
+}
+
+Status check_sample_names(std::span<const std::string> sample_names) {
+  if (sample_names.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "PGEN needs at least one sample");
+  }
+  for (const std::string& name : sample_names) {
+    if (name == "0" || name.starts_with('#') || name.find(' ') != std::string::npos) {
+      return make_error(ErrorCode::kUnsupported,
+                        "PLINK 2 cannot read the sample name \"{}\": it is 0, starts with # or has "
+                        "a space; exclude the sample, or write BCF",
+                        name);
+    }
+  }
+  return {};
+}
+
+/// regenie needs the column FID, and PLINK 2 reads an absent one as 0.
+std::string format_psam(std::span<const std::string> sample_names, std::span<const Sex> sexes) {
+  constexpr std::array kSexCodes = {"NA", "1", "2"};
+  std::string text = "#FID\tIID\tSEX\n";
+  for (size_t index = 0; index < sexes.size(); ++index) {
+    fmt::format_to(std::back_inserter(text), "0\t{}\t{}\n", sample_names[index],
+                   kSexCodes[static_cast<size_t>(sexes[index])]);
+  }
+  return text;
+}
+
+Status check_ploidy_conflicts(const View& view, const SexChromosomeCalls& calls,
+                              std::span<const Sex> sexes) {
+  std::vector<std::string_view> names;
+  for (size_t index = 0; index < sexes.size(); ++index) {
+    if (has_miscounted_call(calls, index, sexes[index]))
+      names.push_back(view.plan.header.sample_names[index]);
+  }
+  if (names.empty()) return {};
+  return make_error(
+      ErrorCode::kUnsupported,
+      "PLINK 2 takes the ploidy on chrX and chrY from SEX, which contradicts some calls of "
+      "sample_count={}, such as \"{}\", so its allele counts there would differ from those of "
+      "`fidelis count`; export chrY by itself if males are diploid on chrX, exclude such samples, "
+      "or give --allow-ploidy-conflicts",
+      names.size(), names[0]);
+}
+
+/// Returns null for a region whose ploidy does not depend on the sex.
+pgen::ObservedPloidies* find_region_calls(SexChromosomeCalls& calls, PloidyRegion region,
+                                          size_t sample_count) {
+  if (region > PloidyRegion::kY) return nullptr;
+  auto& ploidies = calls[static_cast<size_t>(region)];
+  return ploidies ? &*ploidies : &ploidies.emplace(sample_count);
+}
+
+/// A .pvar file is VCF without samples. Its last two contigs are the PARs.
+OutputHeader make_pvar_header(const OutputHeader& header) {
+  OutputHeader result{header.lines, header.key_names, header.contig_names};
+  result.contig_names.insert(result.contig_names.end(), kParNames.begin(), kParNames.end());
+  result.rounded_info_key_index = header.rounded_info_key_index;
+  std::erase_if(result.lines, [](const HeaderLine& line) { return line.get_kind() == "FORMAT"; });
+  return result;
+}
+
+/// Makes the scan of `view` return packed GT, unless calls are masked, remapped or reordered, or
+/// need another field. Returns the plan for the scan's blocks.
+ViewPlan choose_genotype_form(const View& view) {
+  ViewPlan plan = view.plan;
+  const auto needs_cells = [&](const BatchRules& batch) {
+    return batch.schema.fields.computes_genotypes() ||
+           (batch.schema.fields.block_length && plan.site_mode == SiteMode::kSubset);
+  };
+  if (plan.matrix->row_form != RowForm::kStored || !plan.sample_order.empty() ||
+      !plan.options.includes_field(kGenotypeFieldName) ||
+      std::ranges::any_of(plan.matrix->batches, needs_cells) ||
+      !std::ranges::all_of(view.scan->get_snapshot().batches, &ScanBatch::selects_only_genotypes)) {
+    return plan;
+  }
+  view.scan->pack_genotypes();
+  for (BatchMapping& batch : plan.batches) {
+    for (FieldMapping& field : batch.fields) field.column_index = kNoColumn;
+  }
+  return plan;
+}
+
+/// A space ends a column of a .pvar file, but VCF allows it in INFO.
+OutputBuffer encode_spaces(OutputBuffer lines) {
+  const std::vector<ByteSpan> spans = lines.list_spans();
+  const auto has_space = [](ByteSpan span) {
+    return view_as_text(span).find(' ') != std::string_view::npos;
+  };
+  if (std::ranges::none_of(spans, has_space)) return lines;
+  OutputBuffer result;
+  for (const ByteSpan span : spans) {
+    for (const char& character : view_as_text(span))
+      result.append_text(character == ' ' ? "%20" : std::string_view(&character, 1));
+  }
+  return result;
+}
+
+Result<PgenBlock> encode_block(const ViewPlan& plan, const OutputHeader& pvar_header,
+                               const SampleSexes& sexes, const RowBlock& block) {
+  PgenBlock result;
+  VcfFormatter formatter(pvar_header, result.variant_lines);
+  pgen::RecordEncoder encoder(plan.header, plan.options.half_call_mode);
+  OutputRecord variant;
+  FIDELIS_TRY(visit_block_records(plan, block, [&](const OutputRecord& record) -> Status {
+    const PloidyRegion region = sexes.find_region(block.contig_index, record.site.position);
+    variant.site = record.site;
+    if (region == PloidyRegion::kPar1 || region == PloidyRegion::kPar2) {
+      variant.site.contig_index = static_cast<int32_t>(plan.header.contig_names.size()) +
+                                  (region == PloidyRegion::kPar2 ? 1 : 0);
+    }
+    const Status status = encoder.append_record(
+        record, result.records, find_region_calls(result.calls, region, plan.sample_count));
+    if (status) return formatter.append_record(variant);
+    return status.get_error().add_context(fmt::format(
+        "{}:{}", pvar_header.contig_names[record.site.contig_index], record.site.position + 1));
+  }));
+  result.variant_lines = encode_spaces(std::move(result.variant_lines));
+  return result;
+}
+
+}  // namespace
+
+Status prepare_pgen_view(ScanClient& client, ScanRequest& request, ViewOptions& options) {
+  request.contig_order = list_chromosome_names();
+  if (options.half_call_mode != pgen::HalfCallMode::kError)
+    add_shard_option("half_call", std::to_string(static_cast<int>(options.half_call_mode)),
+                     request);
+  if (options.includes_field(kGenotypeFieldName)) return {};
+  // GT gives the ploidy of DS, but a request may name only a field that the store has.
+  ScanRequest site_request = request;
+  site_request.field_names.emplace();
+  site_request.site_columns = kSiteCore;
+  site_request.loads_sample_names = false;
+  const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(std::move(site_request)));
+  const auto has_genotypes = [](const ScanBatch& batch) {
+    return make_record_schema(*batch.manifest).fields.has_genotypes();
+  };
+  if (std::ranges::any_of(scan->get_snapshot().batches, has_genotypes))
+    options.field_names->emplace_back(kGenotypeFieldName);
+  return {};
+}
+
+Status write_pgen_files(const View& view, const OutputOptions& options,
+                        const ProgressCallback& progress) {
+  if (!options.includes_header || !options.includes_records) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "PGEN output cannot omit the header or the records");
+  }
+  const std::vector<std::string>& sample_names = view.plan.header.sample_names;
+  FIDELIS_TRY(check_sample_names(sample_names));
+  const std::vector<std::filesystem::path> paths = list_output_paths(options.format, options.path);
+  auto pgen_file = FIDELIS_TRY(pgen::PgenFile::create_file(paths[0], sample_names.size()));
+  const OutputFile pvar_file = FIDELIS_TRY(OutputFile::open_path(paths[1]));
+  const OutputFile psam_file = FIDELIS_TRY(OutputFile::open_path(paths[2]));
+  const OutputHeader pvar_header = make_pvar_header(view.plan.header);
+  OutputBuffer header_text;
+  append_vcf_header(pvar_header, header_text);
+  FIDELIS_TRY(pvar_file.write_buffer(header_text));
+  const ViewPlan plan = choose_genotype_form(view);
+  const SampleSexes sample_sexes(plan, view.scan->get_snapshot());
+  SexChromosomeCalls calls;
+  FIDELIS_TRY(view.scan->run_scan<PgenBlock>(
+      [&](RowBlock& block) { return encode_block(plan, pvar_header, sample_sexes, block); },
+      [&](const PgenBlock& block) -> Status {
+        for (const PloidyRegion region : {PloidyRegion::kX, PloidyRegion::kY}) {
+          if (const auto& ploidies = block.calls[static_cast<size_t>(region)])
+            find_region_calls(calls, region, plan.sample_count)->merge_ploidies(*ploidies);
+        }
+        FIDELIS_TRY(pgen_file.append_records(block.records));
+        return pvar_file.write_buffer(block.variant_lines);
+      },
+      progress));
+  const std::vector<Sex> sexes = sample_sexes.choose_sexes(calls);
+  if (!options.allows_ploidy_conflicts) FIDELIS_TRY(check_ploidy_conflicts(view, calls, sexes));
+  FIDELIS_TRY(psam_file.write_text(format_psam(sample_names, sexes)));
+  FIDELIS_TRY(psam_file.finish_output());
+  FIDELIS_TRY(pvar_file.finish_output());
+  return pgen_file.finish_file(options.stop_token);
+}
+
+}  // namespace fidelis

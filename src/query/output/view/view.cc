@@ -1,0 +1,166 @@
+#include "query/output/view/view.h"
+
+#include <atomic>
+
+#include "executor/scan_resources.h"
+#include "formats/vcf/bgzf_compressor.h"
+#include "formats/vcf/record_writer.h"
+#include "formats/vcf/segment_compressor.h"
+#include "model/declaration_lines.h"
+#include "query/exec/memory_limit_check.h"
+#include "query/output/view/bcf_block.h"
+#include "query/output/view/pgen_output.h"
+#include "query/output/view/vcf_block.h"
+#include "query/plan/matrix_scan.h"
+#include "query/rows/absent_info.h"
+
+namespace fidelis {
+namespace {
+
+constexpr size_t kMaxInitialBytes = 64 << 20;
+
+OutputBuffer format_header(const OutputHeader& header, const OutputFormat& format) {
+  OutputBuffer buffer;
+  format.is_bcf ? append_bcf_header(header, buffer) : append_vcf_header(header, buffer);
+  if (!format.compression_level) return buffer;
+  return compress_bgzf(buffer, *format.compression_level);
+}
+
+/// `row_size_estimate` passes from block to block, and saves the copies of a growing buffer.
+Result<OutputBuffer> format_block(const ViewPlan& plan, const RowBlock& block,
+                                  const OutputFormat& format,
+                                  std::atomic<size_t>& row_size_estimate) {
+  OutputBuffer buffer;
+  buffer.reserve_bytes(std::min(kMaxInitialBytes, row_size_estimate * block.row_count * 5 / 4));
+  FIDELIS_TRY((format.is_bcf ? append_bcf_block : append_vcf_block)(plan, block, buffer));
+  row_size_estimate = buffer.get_copied_size() / block.row_count;
+  return buffer;
+}
+
+Status write_records(const View& view, const OutputFormat& format, RecordWriter& writer,
+                     const ProgressCallback& progress) {
+  std::optional<SegmentCompressor> compressor;
+  if (format.compression_level) {
+    // Two segments, or a record.
+    const size_t thread_bytes =
+        std::max<size_t>(2 << 20, 32 * view.plan.header.sample_names.size());
+    compressor.emplace(
+        format, *view.thread_pool,
+        std::min(view.memory_limit_bytes / 20,
+                 thread_bytes * view.thread_pool->get_max_thread_count()),
+        [&](OutputBuffer buffer) { return writer.write_records({std::move(buffer)}); });
+  }
+  std::atomic<size_t> row_size_estimate = 0;
+  const Status status = view.scan->run_scan<RecordWriter::Records>(
+      [&](RowBlock& block) -> Result<RecordWriter::Records> {
+        return writer.prepare_records(
+            FIDELIS_TRY(format_block(view.plan, block, format, row_size_estimate)));
+      },
+      [&](RecordWriter::Records records) {
+        return compressor ? compressor->add_records(std::move(records))
+                          : writer.write_records(records);
+      },
+      progress);
+  const Status flush_status = compressor ? compressor->flush_records() : Status();
+  return status ? flush_status : status;
+}
+
+/// Whether a mask can change the output.
+bool uses_calls(const ViewOptions& options) {
+  const auto is_named = [&](std::string_view name) {
+    return options.info_key_names && options.includes_info_key(name);
+  };
+  return options.reads_genotypes() || options.includes_field(kDosageFieldName) ||
+         std::ranges::any_of(kComputedInfoKeyNames, is_named);
+}
+
+Result<View> plan_rows(ScanClient& client, ScanRequest request, const ViewOptions& options) {
+  options.configure_request(request);
+  const std::vector<std::string> sample_order =
+      request.excludes_samples ? std::vector<std::string>() : request.sample_names;
+  MatrixUse use = options.reads_cells() ? MatrixUse::kCalls : MatrixUse::kSites;
+  if (!options.reads_records) use = MatrixUse::kHeader;
+  const auto converts_genotypes = [&](const proto::Manifest& manifest) {
+    return options.forces_computed_keys || converts_local_genotypes(manifest, options);
+  };
+  const uint64_t memory_limit_bytes = request.memory_limit_bytes;
+  const bool has_regions = request.regions.has_value();
+  auto [scan, matrix] = FIDELIS_TRY(open_matrix_scan(client, std::move(request), options.matrix,
+                                                     options.row_form, use, converts_genotypes));
+  if (!options.is_dataset_part) FIDELIS_TRY(check_view_info_keys(scan->get_snapshot(), options));
+  ViewPlan plan = make_view_plan(scan->get_snapshot(), std::move(matrix), options, sample_order);
+  if (const std::vector<ScanBatch>& batches = scan->get_snapshot().batches; batches.size() == 1) {
+    const bool is_whole_batch = !has_regions && batches[0].selects_remaining_samples();
+    std::ranges::move(format_declaration_lines(*batches[0].manifest, is_whole_batch),
+                      std::back_inserter(plan.header.lines));
+  }
+  // make_column_batch() needs columns only to convert LGT, and to find the no-calls beside LEN.
+  if (plan.site_mode != SiteMode::kMerged && !plan.batches.empty() &&
+      !plan.matrix->batches[0].schema.fields.computes_genotypes() &&
+      !plan.matrix->batches[0].schema.fields.block_length) {
+    scan->omit_cell_columns();
+  }
+  std::vector<std::string> warnings = describe_omitted_info_keys(scan->get_snapshot(), plan);
+  return View{std::move(scan), std::move(plan), memory_limit_bytes,
+              client.get_resources().options.thread_pool.get(), std::move(warnings)};
+}
+
+}  // namespace
+
+std::vector<std::string> View::list_warnings() const {
+  std::vector<std::string> messages = warnings;
+  if (plan.matrix->has_undeclared_cells) messages.emplace_back(kUndeclaredBatchWarning);
+  return messages;
+}
+
+Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOptions& options) {
+  View view = FIDELIS_TRY(plan_view(client, std::move(request), options));
+  FIDELIS_TRY(check_view_memory(view, options));
+  return view;
+}
+
+Status check_view_memory(const View& view, const ViewOptions& options,
+                         std::span<const double> max_site_sizes) {
+  if (!options.reads_records) return {};
+  if (!options.reads_cells())
+    return check_memory_limit(*view.scan, view.memory_limit_bytes, {0, 0}, max_site_sizes);
+  return check_memory_limit(*view.scan, view.memory_limit_bytes,
+                            options.returns_arrays ? kArraySampleMemory : kRecordSampleMemory,
+                            max_site_sizes);
+}
+
+Result<View> plan_view(ScanClient& client, ScanRequest request, ViewOptions options) {
+  if (options.writes_pgen) {
+    FIDELIS_TRY(prepare_pgen_view(client, request, options));
+  } else if (options.half_call_mode != pgen::HalfCallMode::kError) {
+    return make_error(ErrorCode::kInvalidArgument, "--half-call applies only to PGEN output");
+  }
+  if (options.matrix.mask.has_minimum() && !uses_calls(options) && !options.is_dataset_part) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--min-gq and --min-dp change only GT and DS, which are not among the fields");
+  }
+  if (!options.info_key_names) return plan_rows(client, std::move(request), options);
+  {
+    View view = FIDELIS_TRY(plan_rows(client, request, options));
+    if (!FIDELIS_TRY(lacks_named_computed_key(view.scan->get_snapshot(), view.plan))) return view;
+  }
+  options.forces_computed_keys = true;
+  return plan_rows(client, std::move(request), options);
+}
+
+Status write_view(const View& view, const OutputOptions& options,
+                  const ProgressCallback& progress) {
+  if (options.format.is_pgen) return write_pgen_files(view, options, progress);
+  if (options.format.is_bcf && !options.includes_header) {
+    return make_error(ErrorCode::kInvalidArgument, "BCF output cannot omit the header");
+  }
+  RecordWriter writer(FIDELIS_TRY(OutputFile::open_path(options.path)), options.format);
+  if (options.includes_header) {
+    FIDELIS_TRY(writer.write_header(format_header(view.plan.header, options.format)));
+  }
+  return writer.finish_output(
+      options.includes_records ? write_records(view, options.format, writer, progress) : Status());
+}
+
+}  // namespace fidelis

@@ -1,0 +1,318 @@
+#include "query/plan/profile_correction.h"
+
+#include <algorithm>
+
+#include "matrix/ploidy_tracker.h"
+#include "model/locus_keys.h"
+#include "model/profile_version.h"
+#include "query/plan/dependent_scan.h"
+#include "query/plan/region_context.h"
+
+namespace fidelis {
+namespace {
+
+/// Nearly every other record of a gVCF is a block.
+constexpr uint64_t kProbedSiteCount = 4096;
+
+bool is_autosome(const std::string& contig) { return PloidyZones(contig, 0).is_autosome(); }
+
+/// Returns the whole of each autosome in `regions` that has records and is not in `zones`.
+RegionSet select_unmeasured_autosomes(const proto::Manifest& manifest,
+                                      const std::optional<RegionSet>& regions,
+                                      const AutosomalZones& zones) {
+  std::set<uint32_t> contig_indexes;
+  for (const proto::SiteGroup& group : manifest.site_groups()) {
+    for (const proto::SiteSpan& span : group.spans()) contig_indexes.insert(span.contig_index());
+  }
+  RegionSet::RangesByContig ranges;
+  for (const uint32_t contig_index : contig_indexes) {
+    const std::string& contig = manifest.contigs().at(static_cast<int>(contig_index)).name();
+    if (!is_autosome(contig) || zones.contains(contig)) continue;
+    if (!regions || !regions->get_ranges(contig).empty()) ranges[contig].emplace_back();
+  }
+  return RegionSet(std::move(ranges));
+}
+
+/// Returns null if both `manifest` and `measured` have only diploid autosomes.
+std::shared_ptr<proto::Manifest> replace_autosomal_zones(const proto::Manifest& manifest,
+                                                         const proto::MeasuredPloidies& measured) {
+  if (measured.zones().empty() &&
+      std::ranges::none_of(manifest.ploidy_zones(), is_autosome, &proto::PloidyZone::contig)) {
+    return nullptr;
+  }
+  auto corrected = std::make_shared<proto::Manifest>(manifest);
+  *corrected->mutable_ploidy_zones() = measured.zones();
+  for (const proto::PloidyZone& zone : manifest.ploidy_zones()) {
+    if (!is_autosome(zone.contig())) *corrected->add_ploidy_zones() = zone;
+  }
+  return corrected;
+}
+
+class ProfileCorrector {
+ public:
+  ProfileCorrector(ScanClient& client, const ScanRequest& request, const ScanBatch& batch)
+      : client_(client),
+        request_(request),
+        batch_(batch),
+        manifest_(*batch.manifest),
+        schema_(make_record_schema(manifest_)) {}
+
+  Result<bool> has_reference_blocks() const {
+    if (manifest_.site_groups().empty()) return false;
+    RegionSet::RangesByContig ranges;
+    for (const proto::SiteSpan& span : manifest_.site_groups(0).spans()) {
+      ranges[manifest_.contigs(static_cast<int>(span.contig_index())).name()].push_back(
+          {span.first_position(), span.last_position() + 1});
+    }
+    if (!ranges.empty() && FIDELIS_TRY(find_block(RegionSet(std::move(ranges)), kProbedSiteCount)))
+      return true;
+    // Only all of the records refute a stored flag.
+    if (!manifest_.has_reference_blocks()) return false;
+    return find_block(std::nullopt, UINT64_MAX);
+  }
+
+  Status measure_ploidies(const std::stop_token& stop_token, AutosomalZones& zones) const {
+    const RegionSet regions = select_unmeasured_autosomes(manifest_, request_.regions, zones);
+    if (!schema_.fields.has_genotypes() || regions.get_contigs().empty()) return {};
+    const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_genotype_scan(regions));
+    scan->set_stop_token(stop_token);
+    const ScanSnapshot& snapshot = scan->get_snapshot();
+    std::optional<PloidyTracker> tracker;
+    std::string contig;
+    const auto finish_contig = [&] {
+      if (tracker) zones[contig] = describe_zone(contig, *tracker);
+    };
+    ScratchArena arena;
+    FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
+      const BatchRows& rows = block.batches[0];
+      if (contig != snapshot.contigs[block.contig_index].name()) {
+        finish_contig();
+        contig = snapshot.contigs[block.contig_index].name();
+        const PloidyZones borders(contig, 0);
+        tracker.emplace(borders, borders.find_zone(0), batch_.sample_indexes.size());
+      }
+      for (uint32_t site = 0; site < block.row_count; ++site)
+        tracker->add_record(rows.sites->positions[site], rows.cells, site, schema_.fields, arena);
+      return Status();
+    }));
+    finish_contig();
+    return {};
+  }
+
+ private:
+  Result<std::unique_ptr<Scan>> open_scan(ScanRequest request) const {
+    request.batch_names = {manifest_.batch_name()};
+    request.freeze_name = request_.freeze_name;
+    request.memory_limit_bytes = request_.memory_limit_bytes;
+    request.traffic_class = request_.traffic_class;
+    return open_dependent_scan(client_, {manifest_.attempt_id()}, std::move(request));
+  }
+
+  Result<bool> find_block(std::optional<RegionSet> regions, uint64_t max_site_count) const {
+    std::vector<int32_t> locus_key_indexes;
+    for (const std::string_view name : kLocusKeyNames) {
+      if (const auto index = find_dictionary_index(manifest_, "INFO", name))
+        locus_key_indexes.push_back(*index);
+    }
+    ScanRequest request{.regions = std::move(regions),
+                        .field_names = std::vector<std::string>(),
+                        .site_columns = kSiteAlleles | kSiteStructuralInfo,
+                        .loads_sample_names = false};
+    if (!locus_key_indexes.empty()) request.add_info_keys(kLocusKeyNames);
+    const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan(std::move(request)));
+    uint64_t site_count = 0;
+    bool has_block = false;
+    const Status status = scan->consume_blocks([&](const RowBlock& block) -> Status {
+      for (uint32_t index = 0; index < block.row_count; ++index) {
+        has_block =
+            Record{*block.batches[0].sites, index, schema_}.is_coverage_block(locus_key_indexes);
+        if (has_block || ++site_count == max_site_count) {
+          return make_error(ErrorCode::kCancelled, "the probe is complete");
+        }
+      }
+      return {};
+    });
+    if (!has_block && site_count < max_site_count) FIDELIS_TRY(status);
+    return has_block;
+  }
+
+  /// Returns the names of the selected samples that are not withdrawn.
+  Result<std::vector<std::string>> list_sample_names(const RegionSet& regions) const {
+    const std::unique_ptr<Scan> scan =
+        FIDELIS_TRY(open_scan({.regions = regions,
+                               .field_names = std::vector<std::string>(),
+                               .site_columns = kSiteCore}));
+    std::vector<std::string> names;
+    for (const ScanBatch& batch : scan->get_snapshot().batches) {
+      for (size_t index = 0; index < batch.sample_indexes.size(); ++index) {
+        if (std::ranges::binary_search(batch_.sample_indexes, batch.sample_indexes[index]))
+          names.emplace_back(batch.sample_names[index]);
+      }
+    }
+    return names;
+  }
+
+  /// The scan has exactly the samples of `batch_`.
+  Result<std::unique_ptr<Scan>> open_genotype_scan(const RegionSet& regions) const {
+    ScanRequest request{.regions = regions,
+                        .field_names = std::vector<std::string>(),
+                        .site_columns = kSiteCore,
+                        .loads_sample_names = false};
+    if (!batch_.selects_remaining_samples())
+      request.sample_names = FIDELIS_TRY(list_sample_names(regions));
+    for (const FieldId field_id : schema_.fields.list_field_ids())
+      request.field_names->push_back(manifest_.format_keys(field_id).name());
+    std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan(std::move(request)));
+    const std::vector<ScanBatch>& batches = scan->get_snapshot().batches;
+    if (batches.empty() || batches[0].sample_indexes != batch_.sample_indexes) {
+      return make_error(ErrorCode::kConflict,
+                        "a selected sample of batch \"{}\" has been withdrawn; repeat the query",
+                        manifest_.batch_name());
+    }
+    return scan;
+  }
+
+  /// `tracker` has the selected samples. The others get the ploidy of the first one.
+  std::optional<proto::PloidyZone> describe_zone(const std::string& contig,
+                                                 const PloidyTracker& tracker) const {
+    const uint8_t default_ploidy = PloidyZones(contig, 0).get_default_ploidy(tracker.get_zone());
+    proto::PloidyZone zone;
+    zone.set_contig(contig);
+    zone.set_start(tracker.get_zone().start);
+    std::string& ploidies = *zone.mutable_ploidies();
+    ploidies.assign(batch_.get_stored_sample_count(), static_cast<char>(tracker.choose_ploidy(0)));
+    for (uint32_t index = 0; const uint32_t sample_index : batch_.sample_indexes)
+      ploidies.at(sample_index) = static_cast<char>(tracker.choose_ploidy(index++));
+    return compact_zone(std::move(zone), default_ploidy);
+  }
+
+  ScanClient& client_;
+  const ScanRequest& request_;
+  const ScanBatch& batch_;
+  const proto::Manifest& manifest_;
+  /// Without the query's masks.
+  const RecordSchema schema_;
+};
+
+/// Returns the ranges of `regions` that may hold an allele that is longer than its context.
+RegionSet select_long_ranges(const RegionSet& regions) {
+  RegionSet::RangesByContig selected;
+  for (const auto& [contig, ranges] : regions.get_contigs()) {
+    for (const PositionRange range : ranges) {
+      if (get_context_end(range.start, range.end) < range.end) selected[contig].push_back(range);
+    }
+  }
+  return RegionSet(std::move(selected));
+}
+
+void add_structural_starts(const SiteBlock& sites, const std::string& contig, BatchRules& rules) {
+  std::vector<NormalizedAllele> alleles;
+  for (uint32_t index = 0; index < sites.get_site_count(); ++index) {
+    if (std::ssize(sites.alleles.get_value(index)) <= kMinStructuralLength) continue;
+    Record{sites, index, rules.schema}.normalize_alleles(alleles);
+    if (std::ranges::any_of(alleles, &NormalizedAllele::is_structural))
+      rules.scanned_structural_starts[contig].insert(sites.positions[index]);
+  }
+}
+
+}  // namespace
+
+Status find_structural_starts(ScanClient& client, const ScanRequest& request,
+                              const RegionSet& long_spans, const ScanSnapshot& snapshot,
+                              MatrixPlan& plan) {
+  ScanRequest site_request{.freeze_name = request.freeze_name,
+                           .field_names = std::vector<std::string>(),
+                           .site_columns = kSiteAlleles | kSiteStructuralInfo,
+                           .loads_sample_names = false,
+                           .memory_limit_bytes = request.memory_limit_bytes};
+  std::map<std::string, BatchRules*> rules_by_name;
+  std::vector<uint64_t> attempt_ids;
+  for (size_t index = 0; index < snapshot.batches.size(); ++index) {
+    const proto::Manifest& manifest = *snapshot.batches[index].manifest;
+    if (manifest.profile_version() >= kExactProfileVersion) continue;
+    site_request.batch_names.push_back(manifest.batch_name());
+    attempt_ids.push_back(manifest.attempt_id());
+    rules_by_name[manifest.batch_name()] = &plan.batches[index];
+  }
+  if (rules_by_name.empty()) return {};
+  if (request.regions) {
+    site_request.regions = select_long_ranges(unite_regions(*request.regions, long_spans));
+    if (site_request.regions->get_contigs().empty()) return {};
+  }
+  const std::unique_ptr<Scan> scan =
+      FIDELIS_TRY(open_dependent_scan(client, attempt_ids, std::move(site_request)));
+  const ScanSnapshot& scanned = scan->get_snapshot();
+  return scan->consume_blocks([&](const RowBlock& block) {
+    for (size_t index = 0; index < scanned.batches.size(); ++index) {
+      add_structural_starts(*block.batches[index].sites, scanned.contigs[block.contig_index].name(),
+                            *rules_by_name.at(scanned.batches[index].manifest->batch_name()));
+    }
+    return Status();
+  });
+}
+
+Status measure_autosomal_ploidies(ScanClient& client, const ScanRequest& request,
+                                  uint64_t attempt_id, const std::string& batch_name,
+                                  const std::stop_token& stop_token, AutosomalZones& zones) {
+  Status status;
+  std::optional<uint32_t> withdrawn_sample_count;
+  while (true) {
+    const std::unique_ptr<Scan> scan =
+        FIDELIS_TRY(open_dependent_scan(client, {attempt_id},
+                                        {.batch_names = {batch_name},
+                                         .freeze_name = request.freeze_name,
+                                         .field_names = std::vector<std::string>(),
+                                         .site_columns = kSiteCore,
+                                         .loads_sample_names = false}));
+    // The scan lacks the batch if all of its samples are withdrawn.
+    if (scan->get_snapshot().batches.empty()) return {};
+    const ScanBatch& batch = scan->get_snapshot().batches[0];
+    // Each retry needs a new withdrawal, which bounds their number.
+    if (withdrawn_sample_count >= batch.withdrawn_sample_count) return status;
+    withdrawn_sample_count = batch.withdrawn_sample_count;
+    status = ProfileCorrector(client, request, batch).measure_ploidies(stop_token, zones);
+    if (!status.has_code(ErrorCode::kConflict)) return status;
+  }
+}
+
+proto::MeasuredPloidies collect_measured_ploidies(const AutosomalZones& zones) {
+  proto::MeasuredPloidies measured;
+  for (const auto& [contig, zone] : zones) {
+    if (zone) *measured.add_zones() = *zone;
+  }
+  return measured;
+}
+
+Status correct_batch_profile(ScanClient& client, const ScanRequest& request, const ScanBatch& batch,
+                             BatchRules& rules) {
+  if (batch.manifest->profile_version() >= kExactProfileVersion) return {};
+  const ProfileCorrector corrector(client, request, batch);
+  // The flag decides what a batch's variant records and the gaps between its blocks cover.
+  const bool lacks_flag = !has_batch_profile(*batch.manifest) && rules.may_have_reference_blocks;
+  if (lacks_flag || rules.has_reference_blocks)
+    rules.has_reference_blocks = FIDELIS_TRY(corrector.has_reference_blocks());
+  if (!rules.assumption || rules.has_reference_blocks) return {};
+  std::shared_ptr<proto::Manifest> manifest;
+  if (batch.manifest->has_measured_ploidies()) {
+    manifest = replace_autosomal_zones(*batch.manifest, batch.manifest->measured_ploidies());
+  } else {
+    AutosomalZones zones;
+    FIDELIS_TRY(corrector.measure_ploidies({}, zones));
+    // An absent cell also depends on whether any unselected sample has a known ploidy.
+    const auto is_unknown = [](const AutosomalZones::value_type& entry) {
+      return entry.second && entry.second->ploidies() == std::string(1, kUnknownPloidy);
+    };
+    if (!batch.selects_remaining_samples() && std::erase_if(zones, is_unknown) > 0) {
+      FIDELIS_TRY(measure_autosomal_ploidies(client, request, batch.manifest->attempt_id(),
+                                             batch.manifest->batch_name(), {}, zones));
+    }
+    manifest = replace_autosomal_zones(*batch.manifest, collect_measured_ploidies(zones));
+  }
+  if (manifest) {
+    rules.assumption =
+        std::make_shared<ReferenceAssumption>(std::move(manifest), batch.sample_indexes);
+  }
+  return {};
+}
+
+}  // namespace fidelis

@@ -1,0 +1,379 @@
+#include "query/plan/scan_client.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "base/text.h"
+#include "executor/catalog_queries.h"
+#include "executor/snapshot_guard.h"
+#include "matrix/record_schema.h"
+#include "matrix/shape_narrowing.h"
+#include "model/info_keys.h"
+#include "model/sample_runs.h"
+#include "query/exec/scan_execution.h"
+#include "query/plan/block_span_check.h"
+
+namespace fidelis {
+namespace {
+
+/// Gaps between regions that the coordinator is told about. It only selects site groups by them.
+constexpr size_t kMaxPlanGapCount = 4096;
+
+Result<proto::PlanScanRequest> make_plan_request(Session& session, const ScanRequest& request) {
+  proto::PlanScanRequest message;
+  if (request.regions) {
+    const auto intervals = request.regions->make_coarse_intervals(kMaxPlanGapCount);
+    message.mutable_regions()->Add(intervals.begin(), intervals.end());
+  }
+  message.set_excludes_samples(request.excludes_samples);
+  FIDELIS_TRY(add_sample_selection(session, request.sample_names, message));
+  message.mutable_batch_names()->Add(request.batch_names.begin(), request.batch_names.end());
+  message.set_freeze_name(request.freeze_name);
+  if (request.field_names) {
+    message.mutable_field_names()->Add(request.field_names->begin(), request.field_names->end());
+  }
+  message.set_omits_tiles(request.field_names && request.field_names->empty() &&
+                          !request.lists_tile_slots);
+  return message;
+}
+
+Result<std::vector<FieldId>> select_fields(const ScanRequest& request,
+                                           const proto::Manifest& manifest) {
+  if (request.returns_alternate_counts && find_field_id(manifest, "LGT") &&
+      !find_field_id(manifest, kGenotypeFieldName)) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "returns_alternate_counts needs a stored GT, and batch \"{}\" has LGT instead",
+        manifest.batch_name());
+  }
+  std::vector<FieldId> field_ids;
+  for (int field_id = 0; field_id < manifest.format_keys_size(); ++field_id) {
+    const proto::KeyDefinition& key = manifest.format_keys(field_id);
+    if (key.name().empty()) continue;
+    if (request.field_names && std::ranges::count(*request.field_names, key.name()) == 0) continue;
+    field_ids.push_back(static_cast<FieldId>(field_id));
+  }
+  FIDELIS_TRY(check_field_layout(request, manifest, field_ids));
+  return field_ids;
+}
+
+SampleNames take_sample_names(proto::BatchPlan& plan) {
+  proto::Manifest manifest;
+  manifest.mutable_sample_names()->Swap(plan.mutable_sample_names());
+  const auto part = std::make_shared<const proto::Manifest>(std::move(manifest));
+  SampleNames names;
+  for (int index = 0; index < part->sample_names_size(); ++index) names.append_name(part, index);
+  return names;
+}
+
+void choose_count_source(const ScanRequest& request, size_t batch_count, ScanBatch& batch) {
+  using enum StoredCounts;
+  const StoredCounts use = request.stored_counts;
+  const bool is_whole_batch = (use == kForRemainingSamples && batch.selects_remaining_samples()) ||
+                              (use == kForAllSamples && batch.selects_all_samples());
+  batch.reads_stored_counts = use == kAlways || (batch_count == 1 && is_whole_batch);
+  // An earlier version's erasure stored an AF without the samples inside their FORMAT/LEN blocks.
+  const bool may_have_biased_frequency =
+      batch.withdrawn_sample_count > 0 && batch.manifest->profile_version() == 0 &&
+      request.reads_info_key("AF") && find_field_id(*batch.manifest, "LEN");
+  batch.needs_recount =
+      batch.reads_stored_counts && (batch.has_unerased_samples || may_have_biased_frequency) &&
+      std::ranges::any_of(batch.manifest->info_keys(), [&](const proto::KeyDefinition& key) {
+        return is_recomputed_info_key(key.name()) && request.reads_info_key(key.name());
+      });
+}
+
+void choose_redactions(const ScanRequest& request, ScanBatch& batch) {
+  batch.key_withdrawal_count = batch.withdrawn_sample_count;
+  // Ingest and erasure select records by POS alone, and return nothing to a user.
+  if (batch.withdrawn_sample_count == 0 || request.traffic_class != proto::TRAFFIC_CLASS_SCAN)
+    return;
+  const CallFields fields = make_record_schema(*batch.manifest).fields;
+  batch.needs_span_redaction = batch.has_unerased_samples && fields.block_length;
+  bool has_omissible_field = false;
+  bool has_omissible_vector = false;
+  for (const FieldId field_id : batch.field_ids) {
+    if (!is_omissible_field(fields, field_id)) continue;
+    has_omissible_field = true;
+    has_omissible_vector |= batch.manifest->format_keys(field_id).number() != "1";
+  }
+  bool has_unmarked_keys = batch.has_unerased_samples;
+  // In an array, only the padding of a vector tells an omitted key from missing values.
+  if (const auto version = request.key_versions.find(batch.manifest->batch_name());
+      version != request.key_versions.end() && has_omissible_vector &&
+      version->second.first != batch.withdrawn_sample_count) {
+    std::tie(batch.key_withdrawal_count, has_unmarked_keys) = version->second;
+  }
+  batch.needs_key_redaction =
+      has_unmarked_keys && has_omissible_field && !batch.decides_unused_keys();
+}
+
+Result<std::vector<ScanBatch>> load_batches(
+    ScanResources& resources, const ScanRequest& request,
+    google::protobuf::RepeatedPtrField<proto::BatchPlan>& plans) {
+  std::vector<ScanBatch> batches(plans.size());
+  std::vector<ManifestQuery> queries;
+  for (proto::BatchPlan& plan : plans) {
+    ScanBatch& batch = batches[queries.size()];
+    batch.sample_indexes = FIDELIS_TRY(decode_sample_runs(plan.sample_runs()));
+    batch.has_alternate_counts = request.returns_alternate_counts;
+    batch.slots.assign(std::make_move_iterator(plan.mutable_slots()->begin()),
+                       std::make_move_iterator(plan.mutable_slots()->end()));
+    batch.has_unerased_samples = plan.has_unerased_samples();
+    batch.withdrawn_sample_count = plan.withdrawn_sample_count();
+    queries.push_back({.attempt_id = plan.attempt_id(),
+                       .manifest_digest = plan.manifest_digest(),
+                       .loads_description = true,
+                       .description_frame = plan.description_frame()});
+    if (!request.loads_sample_names) continue;
+    batch.sample_names = take_sample_names(plan);
+    if (batch.sample_names.empty()) queries.back().sample_indexes = batch.sample_indexes;
+  }
+  std::vector<ManifestContent> contents = FIDELIS_TRY(resources.manifests.load_manifests(
+      *resources.session, queries, *resources.options.thread_pool));
+  for (size_t index = 0; index < batches.size(); ++index) {
+    ScanBatch& batch = batches[index];
+    batch.description = std::move(contents[index].description);
+    batch.manifest = {batch.description, &batch.description->get_manifest()};
+    if (batch.sample_names.empty()) batch.sample_names = std::move(contents[index].sample_names);
+    batch.field_ids = FIDELIS_TRY(select_fields(request, *batch.manifest));
+    choose_count_source(request, batches.size(), batch);
+    choose_redactions(request, batch);
+    batch.requires_stored_ploidy =
+        std::ranges::count(request.stored_ploidy_batch_names, batch.manifest->batch_name()) > 0;
+  }
+  return batches;
+}
+
+proto::BatchDependencies list_dependencies(const ScanRequest& request, const ScanBatch& batch,
+                                           const proto::BatchPlan& plan) {
+  proto::BatchDependencies dependencies;
+  dependencies.set_attempt_id(plan.attempt_id());
+  dependencies.set_batch_name(batch.manifest->batch_name());
+  *dependencies.mutable_sample_runs() = plan.sample_runs();
+  dependencies.set_withdrawn_sample_count(plan.withdrawn_sample_count());
+  dependencies.set_reads_cells(!batch.grants->get_request()->omits_tiles());
+  dependencies.set_ignores_spans(request.traffic_class != proto::TRAFFIC_CLASS_SCAN);
+  for (const proto::KeyDefinition& key : batch.manifest->info_keys()) {
+    if (request.reads_info_key(key.name()) &&
+        (batch.reads_stored_counts || !is_recomputed_info_key(key.name()))) {
+      dependencies.add_info_keys(key.name());
+    }
+  }
+  return dependencies;
+}
+
+/// Errors: kConflict when a withdrawal that affects the scan came before its deferred slots.
+Status guard_snapshot(Transport& transport, const ScanRequest& request,
+                      const proto::PlanScanResponse& response, ScanSnapshot& snapshot) {
+  proto::CheckSnapshotRequest dependencies;
+  uint64_t withdrawal_digest = 0;
+  for (size_t index = 0; const proto::BatchPlan& plan : response.batches()) {
+    *dependencies.add_batches() = list_dependencies(request, snapshot.batches[index++], plan);
+    withdrawal_digest = std::max(withdrawal_digest, plan.withdrawal_digest());
+  }
+  const auto guard = std::make_shared<SnapshotGuard>(std::move(dependencies));
+  for (ScanBatch& batch : snapshot.batches) batch.guard = guard;
+  return guard->check_withdrawals(transport, withdrawal_digest);
+}
+
+void order_contigs(std::span<const std::string> first_names, std::vector<proto::Contig>& contigs) {
+  if (first_names.empty()) return;
+  std::unordered_map<std::string, size_t> ranks;
+  for (const std::string& name : first_names) ranks.emplace(name, ranks.size());
+  for (const proto::Contig& contig : contigs) ranks.emplace(contig.name(), ranks.size());
+  std::ranges::sort(contigs, {}, [&](const proto::Contig& contig) { return ranks[contig.name()]; });
+}
+
+/// With `is_repeated` the plan includes the descriptions, which a series of withdrawals would
+/// replace before every separate call.
+Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest& request,
+                                    bool is_repeated) {
+  proto::PlanScanRequest message = FIDELIS_TRY(make_plan_request(*resources.session, request));
+  std::shared_ptr<const ContigList> contig_list = resources.manifests.get_contigs();
+  message.set_cached_contigs_digest(contig_list->digest);
+  message.set_max_description_bytes(is_repeated ? UINT32_MAX
+                                                : resources.manifests.choose_max_description_bytes(
+                                                      !message.sample_names().empty()));
+  proto::PlanScanResponse response = FIDELIS_TRY(
+      request_scan_plan(*resources.session, message, resources.options.thread_pool.get()));
+  size_t slot_count = 0;
+  for (const proto::BatchPlan& plan : response.batches()) slot_count += plan.slots_size();
+  // Handshakes with nodes then overlap with the loading of the manifests.
+  resources.transport->update_nodes(response.nodes(), slot_count);
+  if (response.contigs_digest() != contig_list->digest) {
+    contig_list = std::make_shared<ContigList>(
+        ContigList{response.contigs_digest(),
+                   {std::make_move_iterator(response.mutable_contigs()->begin()),
+                    std::make_move_iterator(response.mutable_contigs()->end())}});
+    resources.manifests.set_contigs(contig_list);
+  }
+  ScanSnapshot snapshot{
+      .revision = response.revision(),
+      .contigs = contig_list->contigs,
+      .format_keys = {response.format_keys().begin(), response.format_keys().end()},
+      .nodes = std::move(*response.mutable_nodes())};
+  FIDELIS_TRY(check_field_names(request, snapshot.format_keys));
+  snapshot.batches = FIDELIS_TRY(load_batches(resources, request, *response.mutable_batches()));
+  const auto plan_request = std::make_shared<const proto::PlanScanRequest>(std::move(message));
+  for (int index = 0; ScanBatch & batch : snapshot.batches) {
+    batch.grants = FIDELIS_TRY(BatchGrants::parse_grants(
+        std::move(*response.mutable_batches(index++)->mutable_grants()), plan_request));
+  }
+  FIDELIS_TRY(guard_snapshot(*resources.transport, request, response, snapshot));
+  order_contigs(request.contig_order, snapshot.contigs);
+  return snapshot;
+}
+
+Error make_plan_conflict() {
+  return {ErrorCode::kConflict, "a withdrawal came between the two plans of a scan"};
+}
+
+/// Plans all remaining samples of the batches for which `is_selected` holds; null for none.
+/// Errors: kConflict when one of them has been withdrawn.
+Result<std::shared_ptr<const ScanSnapshot>> plan_remaining_samples(
+    ScanResources& resources, const ScanRequest& request, const ScanSnapshot& snapshot,
+    const std::function<bool(const ScanBatch&)>& is_selected, bool is_repeated) {
+  ScanRequest tile_request;
+  for (const ScanBatch& batch : snapshot.batches) {
+    if (!is_selected(batch)) continue;
+    if (tile_request.batch_names.empty()) tile_request = request.make_tile_request();
+    tile_request.batch_names.push_back(batch.manifest->batch_name());
+  }
+  if (tile_request.batch_names.empty()) return std::shared_ptr<const ScanSnapshot>();
+  Result<ScanSnapshot> planned = fetch_snapshot(resources, tile_request, is_repeated);
+  if (planned.has_code(ErrorCode::kNotFound)) return make_plan_conflict();
+  return std::make_shared<const ScanSnapshot>(FIDELIS_TRY(std::move(planned)));
+}
+
+/// Sets `recount_snapshot`. Errors: kConflict when a withdrawal has changed one of its batches.
+Status plan_recount(ScanResources& resources, const ScanRequest& request, ScanSnapshot& snapshot) {
+  snapshot.recount_snapshot = FIDELIS_TRY(plan_remaining_samples(
+      resources, request, snapshot, &ScanBatch::needs_recount, /*is_repeated=*/false));
+  if (!snapshot.recount_snapshot) return {};
+  const auto get_version = [](const ScanBatch& batch) {
+    return std::pair(batch.manifest->attempt_id(), batch.withdrawn_sample_count);
+  };
+  std::vector<std::pair<uint64_t, uint32_t>> versions;
+  for (const ScanBatch& batch : snapshot.batches) {
+    if (batch.needs_recount) versions.push_back(get_version(batch));
+  }
+  if (std::ranges::equal(snapshot.recount_snapshot->batches, versions, {}, get_version)) return {};
+  return make_plan_conflict();
+}
+
+/// Sets `usage_snapshot`, which may follow a further withdrawal; UsageReader allows for that.
+Status plan_usage(ScanResources& resources, const ScanRequest& request, bool is_repeated,
+                  ScanSnapshot& snapshot) {
+  const auto needs_redaction = [](const ScanBatch& batch) {
+    return batch.needs_span_redaction || batch.needs_key_redaction;
+  };
+  snapshot.usage_snapshot = FIDELIS_TRY(
+      plan_remaining_samples(resources, request, snapshot, needs_redaction, is_repeated));
+  return {};
+}
+
+Status check_hidden_info_keys(const proto::Manifest& manifest, std::span<const std::string> names) {
+  const auto name = std::ranges::find_first_of(names, manifest.hidden_info_keys());
+  if (name == names.end()) return {};
+  const std::string remedy =
+      std::ranges::count(manifest.undecided_info_keys(), *name) > 0
+          ? fmt::format(
+                "if it depends on no sample, an admin can restore it with `fidelis withdraw "
+                "--keep-info {}`, "
+                "which erases the hidden keys that it does not list. Otherwise",
+                *name)
+          : "it was not among the keys of --keep-info, and cannot be restored, so";
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "a withdrawal has hidden INFO key \"{}\" of batch \"{}\"; {} do not name the key, or "
+      "select other batches",
+      *name, manifest.batch_name(), remedy);
+}
+
+Result<std::unique_ptr<Scan>> create_scan(ScanResources& resources, ScanRequest request,
+                                          ScanSnapshot snapshot, TimePoint start_time) {
+  return std::make_unique<Scan>(FIDELIS_TRY(ScanExecution::create_execution(
+      resources, std::move(request), std::move(snapshot), start_time)));
+}
+
+}  // namespace
+
+Status check_field_layout(const ScanRequest& request, const proto::Manifest& manifest,
+                          std::span<const FieldId> field_ids) {
+  for (const FieldId field_id : field_ids) {
+    const proto::KeyDefinition& key = manifest.format_keys(field_id);
+    if (request.layout == Layout::kPositionMajor && !key.is_position_major()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "batch \"{}\" has no position-major copy of field \"{}\"; select other "
+                        "fields, or use layout auto",
+                        manifest.batch_name(), key.name());
+    }
+  }
+  return {};
+}
+
+Status check_field_names(const ScanRequest& request, std::span<const proto::KeyDefinition> keys) {
+  if (request.returns_alternate_counts && request.field_names != std::vector<std::string>{"GT"}) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "returns_alternate_counts needs field_names to be only GT");
+  }
+  if (!request.field_names) return {};
+  std::vector<std::string> known_names;
+  for (const proto::KeyDefinition& key : keys) known_names.push_back(key.name());
+  if (std::ranges::count(known_names, "LGT") > 0) known_names.emplace_back(kGenotypeFieldName);
+  for (const std::string& name : *request.field_names) {
+    if (std::ranges::count(known_names, name) == 0) {
+      return make_error(ErrorCode::kInvalidArgument, "unknown FORMAT field \"{}\"{}", name,
+                        suggest_near_match(name, known_names));
+    }
+  }
+  return {};
+}
+
+Status check_info_key_names(const ScanSnapshot& snapshot, std::span<const std::string> names) {
+  if (names.empty() || snapshot.batches.empty()) return {};
+  std::vector<std::string> known_names;
+  for (const ScanBatch& batch : snapshot.batches) {
+    FIDELIS_TRY(check_hidden_info_keys(*batch.manifest, names));
+    for (const proto::KeyDefinition& key : batch.manifest->info_keys())
+      known_names.push_back(key.name());
+  }
+  for (const std::string& name : names) {
+    if (std::ranges::count(known_names, name) > 0) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "unknown INFO key \"{}\" in the selected batches{}", name,
+                      suggest_near_match(name, known_names));
+  }
+  return {};
+}
+
+ScanClient::ScanClient(std::shared_ptr<Session> session, ScanClientOptions options) {
+  if (!options.thread_pool) options.thread_pool = std::make_shared<ThreadPool>(get_cpu_count());
+  resources_ = std::make_unique<ScanResources>(std::move(session), std::move(options));
+}
+
+ScanClient::~ScanClient() = default;
+
+Session& ScanClient::get_session() const { return *resources_->session; }
+
+Result<std::unique_ptr<Scan>> ScanClient::open_scan(ScanRequest request) {
+  const TimePoint start_time = Clock::now();
+  uint32_t attempt_count = 0;
+  ScanSnapshot snapshot = FIDELIS_TRY(repeat_on_conflict([&]() -> Result<ScanSnapshot> {
+    const bool is_repeated = attempt_count++ > 0;
+    ScanSnapshot planned = FIDELIS_TRY(fetch_snapshot(*resources_, request, is_repeated));
+    FIDELIS_TRY(plan_recount(*resources_, request, planned));
+    FIDELIS_TRY(plan_usage(*resources_, request, is_repeated, planned));
+    return planned;
+  }));
+  FIDELIS_TRY(check_block_spans(*this, request, snapshot));
+  return create_scan(*resources_, std::move(request), std::move(snapshot), start_time);
+}
+
+Result<std::unique_ptr<Scan>> ScanClient::open_pinned_scan(ScanRequest request,
+                                                           ScanSnapshot snapshot) {
+  return create_scan(*resources_, std::move(request), std::move(snapshot), Clock::now());
+}
+
+}  // namespace fidelis

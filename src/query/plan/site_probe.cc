@@ -1,0 +1,35 @@
+#include "query/plan/site_probe.h"
+
+namespace fidelis {
+
+Result<bool> has_matching_record(ScanClient& client, const ScanRequest& request,
+                                 const ScanSnapshot& snapshot, size_t batch_index,
+                                 SiteColumnMask columns,
+                                 const std::function<bool(const Record&)>& is_match) {
+  ScanSnapshot site_snapshot{.revision = snapshot.revision,
+                             .batches = {snapshot.batches[batch_index]},
+                             .contigs = snapshot.contigs,
+                             .nodes = snapshot.nodes};
+  ScanBatch& batch = site_snapshot.batches[0];
+  batch.field_ids.clear();
+  batch.needs_recount = false;
+  const RecordSchema schema = make_record_schema(*batch.manifest);
+  const std::unique_ptr<Scan> scan =
+      FIDELIS_TRY(client.open_pinned_scan({.regions = request.regions,
+                                           .field_names = std::vector<std::string>(),
+                                           .site_columns = columns,
+                                           .memory_limit_bytes = request.memory_limit_bytes},
+                                          std::move(site_snapshot)));
+  bool has_match = false;
+  const Status status = scan->consume_blocks([&](const RowBlock& block) -> Status {
+    for (uint32_t index = 0; index < block.row_count; ++index) {
+      has_match = is_match({*block.batches[0].sites, index, schema});
+      if (has_match) return make_error(ErrorCode::kCancelled, "the probe is complete");
+    }
+    return {};
+  });
+  if (!has_match) FIDELIS_TRY(status);
+  return has_match;
+}
+
+}  // namespace fidelis

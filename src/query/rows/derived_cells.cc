@@ -1,0 +1,247 @@
+#include "query/rows/derived_cells.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "formats/vcf/output_record.h"
+#include "matrix/genotype_code.h"
+#include "matrix/undecided_mask.h"
+#include "matrix/value_list.h"
+
+namespace fidelis {
+namespace {
+
+/// `value` fits the numeric `type`. Only the low bytes of the result are the BCF value.
+uint32_t encode_number(double value, ValueType type) {
+  if (type == ValueType::kFloat) {
+    return std::isnan(value) ? kMissingFloatBits
+                             : std::bit_cast<uint32_t>(static_cast<float>(value));
+  }
+  return std::isnan(value) ? 1U << ((8 * get_value_size(type)) - 1)
+                           : static_cast<int32_t>(std::clamp<double>(value, INT32_MIN, INT32_MAX));
+}
+
+FieldCells unpack_cells(const PackedRow& row, ScratchArena& arena) {
+  if (row.words.empty()) return {};
+  std::vector<int32_t> codes;
+  const TypedValue cells = unpack_genotypes(row, codes);
+  uint8_t* const copy = arena.allocate_bytes(cells.data.size());
+  std::ranges::copy(cells.data, copy);
+  return {cells.shape, copy};
+}
+
+bool is_string_field(const OutputHeader& header, int32_t key_index) {
+  return std::ranges::any_of(header.lines, [&](const HeaderLine& line) {
+    return line.dictionary_index == key_index && line.get_kind() == "FORMAT" &&
+           line.find_attribute("Type") == "String";
+  });
+}
+
+FieldCells write_number_texts(std::span<const double> values, ScratchArena& arena) {
+  std::vector<ValueList> lists(values.size());
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (!std::isnan(values[index])) lists[index] = {fmt::format("{}", values[index])};
+  }
+  return write_value_lists(lists, ValueType::kChar, arena);
+}
+
+}  // namespace
+
+Status DerivedCells::derive_cells(const MatrixRow& row) {
+  const MatrixPlan& matrix = *plan_.matrix;
+  fields_.clear();
+  samples_ = {};
+  removed_reference_count_ = 0;
+  const bool is_remapped = matrix.row_form == RowForm::kMerged && !row.alleles.empty();
+  if (row.sources.size() == matrix.batches.size() && !is_remapped && !resolver_.resolves_sources())
+    return {};
+  arena_.release_bytes();
+  resolver_.start_row(row.sources, row.split_allele);
+  for (const SiteSource& source : row.sources) {
+    if (is_remapped && !source.allele_map.empty() &&
+        resolver_.lists_allele_elsewhere(source.batch_index, source.site_index)) {
+      samples_.defines_frequency = false;
+      if (plan_.options.reads_genotypes()) FIDELIS_TRY(mask_filtered_carriers(source));
+    }
+    if (is_remapped && resolver_.has_untested_allele(source.batch_index, source.site_index))
+      samples_.defines_frequency = false;
+    if (resolver_.resolves_sources() && plan_.options.reads_genotypes())
+      FIDELIS_TRY(add_uncalled_samples(source));
+  }
+  Status status;
+  matrix.visit_absent_batches(row.sources, [&](uint32_t batch_index) {
+    if (status) status = add_absent_batch(batch_index);
+  });
+  return status;
+}
+
+Status DerivedCells::add_absent_batch(uint32_t batch_index) {
+  const BatchMapping& batch = plan_.batches[batch_index];
+  const Absence absence = resolver_.resolve_batch(batch_index);
+  if (!has_derivation(absence)) {
+    samples_.add_batch(absence, batch.sample_count);
+    return {};
+  }
+  const Derivation& derivation = resolver_.get_derivation();
+  const bool derives_values =
+      derivation.rule == DerivationRule::kReferenceBlocks &&
+      (plan_.depth_key_index != kNoKey || plan_.quality_key_index != kNoKey);
+  // Nothing then depends on the calls, and the scan may have read LGT without LAA.
+  if (!derives_values && !plan_.options.reads_genotypes()) return {};
+  const SiteTally tally =
+      FIDELIS_TRY(add_genotypes(batch_index, derivation, plan_.genotype_key_index));
+  samples_.add_batch(absence, batch.sample_count, tally);
+  if (absence == Absence::kAssumed && resolver_.lacks_ploidies(batch_index, batch.sample_count,
+                                                               derivation.reference_calls->tally)) {
+    samples_.add_batch(Absence::kUnknownPloidy, 0);
+  }
+  if (!derives_values || tally.called_sample_count == 0) return {};
+  add_least_values(batch_index, derivation, plan_.depth_key_index,
+                   {batch.min_depth_field_id, batch.depth_field_id});
+  add_least_values(batch_index, derivation, plan_.quality_key_index, {batch.quality_field_id});
+  return {};
+}
+
+Status DerivedCells::add_uncalled_samples(const SiteSource& source) {
+  const auto absence = resolver_.resolve_source(source.batch_index, source.site_index);
+  if (absence == Absence::kUnknownOverlap) samples_.add_batch(Absence::kUnknownOverlap, 0);
+  if (absence != Absence::kInsideBlocks) return {};
+  // In the other forms the cells stay as ingested, and the blocks have rows of their own.
+  const bool is_split = plan_.matrix->row_form == RowForm::kSplit;
+  const SiteTally tally = FIDELIS_TRY(add_genotypes(source.batch_index, resolver_.get_derivation(),
+                                                    is_split ? plan_.genotype_key_index : kNoKey));
+  if (is_split) {
+    samples_.add_batch(Absence::kInsideBlocks, 0, tally);
+  } else if (tally.called_sample_count > 0) {
+    samples_.defines_frequency = false;
+  }
+  return {};
+}
+
+Status DerivedCells::mask_filtered_carriers(const SiteSource& source) {
+  const std::vector<Evidence> records =
+      resolver_.list_filtered_alleles(source.batch_index, source.site_index);
+  if (records.empty()) return {};
+  const BatchRules& rules = plan_.matrix->batches[source.batch_index];
+  const FieldCells stored = FIDELIS_TRY(
+      rules.read_genotypes(block_.batches[source.batch_index].cells, source.site_index, arena_));
+  if (!stored.has_integers()) return {};
+  const ByteSpan stored_codes = stored.get_cells(rules.sample_count).data;
+  uint8_t* const codes = arena_.allocate_bytes(stored_codes.size());
+  std::ranges::copy(stored_codes, codes);
+  const FieldCells masked{stored.shape, codes};
+  for (const Evidence& evidence : records) {
+    const EvidenceCells cells = FIDELIS_TRY(read_evidence(source.batch_index, evidence, arena_));
+    for (size_t sample = 0; sample < rules.sample_count; ++sample) {
+      if (!has_overlapping_allele(evidence, cells, sample)) continue;
+      for (size_t index = 0; index < masked.shape.value_count; ++index) {
+        if (decode_allele(masked.get_cell(sample).get_integer(index)) != 0) continue;
+        // Only the phase bit remains of the code, which fits its first byte.
+        codes[(sample * masked.shape.get_cell_size()) +
+              (index * get_value_size(masked.shape.type))] &= 1;
+        ++removed_reference_count_;
+      }
+    }
+  }
+  if (plan_.genotype_key_index != kNoKey)
+    fields_.push_back(
+        {source.batch_index, plan_.genotype_key_index, masked, true, nullptr, &source});
+  return {};
+}
+
+Result<EvidenceCells> DerivedCells::read_evidence(uint32_t batch_index, const Evidence& evidence,
+                                                  ScratchArena& arena) const {
+  const BatchRows& rows = block_.batches[batch_index];
+  if (!rows.packed_rows.empty())
+    return EvidenceCells{unpack_cells(rows.packed_rows[evidence.site_key], arena)};
+  FIDELIS_TRY(check_mask_fields(*plan_.matrix, block_, batch_index, evidence.site_key, arena));
+  return plan_.matrix->batches[batch_index].read_evidence_cells(rows.cells, evidence.site_key,
+                                                                arena);
+}
+
+Result<SiteTally> DerivedCells::add_genotypes(uint32_t batch_index, const Derivation& derivation,
+                                              int32_t key_index) {
+  const BatchRules& rules = plan_.matrix->batches[batch_index];
+  if (derivation.evidence.empty()) {
+    const ReferenceCalls& calls = *derivation.reference_calls;
+    if (key_index != kNoKey) {
+      fields_.push_back({batch_index,
+                         key_index,
+                         {calls.genotype_shape, calls.genotypes.data()},
+                         !rules.assumption->owns_calls(calls),
+                         calls.calls.data()});
+    }
+    return calls.tally;
+  }
+  evidence_cells_.clear();
+  for (const Evidence& evidence : derivation.evidence)
+    evidence_cells_.push_back(FIDELIS_TRY(read_evidence(batch_index, evidence, arena_)));
+  LengthCoverage& coverage = coverages_[batch_index];
+  if (const std::optional<LengthRange>& range = derivation.length_range) {
+    for (const Evidence& record :
+         coverage.advance_range(*range, resolver_.get_length_records(batch_index))) {
+      length_arena_.release_bytes();
+      const EvidenceCells cells = FIDELIS_TRY(read_evidence(batch_index, record, length_arena_));
+      coverage.add_record(record, cells, rules.sample_count);
+    }
+  }
+  calls_.resize(rules.sample_count);
+  derive_calls(derivation, evidence_cells_, coverage, 0, calls_);
+  if (key_index != kNoKey) {
+    const FieldShape shape = choose_genotype_shape(calls_);
+    uint8_t* const cells = arena_.allocate_bytes(calls_.size() * shape.get_cell_size());
+    write_genotypes(calls_, shape, cells);
+    auto* const calls =
+        reinterpret_cast<DerivedCall*>(arena_.allocate_bytes(std::span(calls_).size_bytes()));
+    std::ranges::copy(calls_, calls);
+    fields_.push_back({batch_index, key_index, {shape, cells}, true, calls});
+  }
+  return tally_calls(calls_);
+}
+
+void DerivedCells::add_least_values(uint32_t batch_index, const Derivation& derivation,
+                                    int32_t key_index,
+                                    std::initializer_list<std::optional<FieldId>> field_ids) {
+  if (key_index == kNoKey) return;
+  ValueType type = ValueType::kAbsent;
+  bool has_text = false;
+  std::vector<double> least_values(calls_.size(), std::nan(""));
+  std::vector<FieldCells> candidates;
+  for (size_t index = 0; index < derivation.evidence.size(); ++index) {
+    const Evidence& evidence = derivation.evidence[index];
+    candidates.clear();
+    for (const std::optional<FieldId> field_id : field_ids) {
+      const FieldCells cells =
+          find_field_cells(block_.batches[batch_index].cells, evidence.site_key, field_id);
+      if (cells.shape.get_cell_size() == 0) continue;
+      const bool is_text = cells.shape.type == ValueType::kChar;
+      has_text |= is_text;
+      type = std::max(type, is_text ? ValueType::kInt32 : cells.shape.type);
+      candidates.push_back(cells);
+    }
+    for (size_t sample = 0; sample < calls_.size() && !candidates.empty(); ++sample) {
+      if (calls_[sample].called_count == 0 ||
+          !covers_sample(evidence, evidence_cells_[index], sample)) {
+        continue;
+      }
+      const double value = candidates.front().read_number(sample);
+      least_values[sample] = std::fmin(
+          least_values[sample], std::isnan(value) ? candidates.back().read_number(sample) : value);
+    }
+  }
+  if (type == ValueType::kAbsent) return;
+  if (has_text && is_string_field(plan_.header, key_index)) {
+    return fields_.push_back(
+        {batch_index, key_index, write_number_texts(least_values, arena_), true});
+  }
+  const size_t value_size = get_value_size(type);
+  uint8_t* const cells = arena_.allocate_bytes(calls_.size() * value_size);
+  for (size_t sample = 0; sample < calls_.size(); ++sample) {
+    // The next cell, or the arena's padding, takes the excess bytes.
+    store_unaligned(cells + (sample * value_size), encode_number(least_values[sample], type));
+  }
+  fields_.push_back({batch_index, key_index, {{type, 1}, cells}, true});
+}
+
+}  // namespace fidelis

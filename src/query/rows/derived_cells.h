@@ -1,0 +1,78 @@
+#pragma once
+
+#include <vector>
+
+#include "matrix/absent_cells.h"
+#include "matrix/matrix_row.h"
+#include "matrix/scratch_arena.h"
+#include "query/output/view/view_plan.h"
+
+namespace fidelis {
+
+/// One field of one batch in a row.
+struct BatchField {
+  uint32_t batch_index;
+  int32_t key_index;
+  FieldCells cells;
+  /// As in CellRun.
+  bool is_temporary;
+  /// For a derived GT, the call of each sample. One of unknown ploidy takes that of the row.
+  const DerivedCall* calls = nullptr;
+  /// Set for a GT that replaces all of this source's, and has the allele indexes of its record.
+  const SiteSource* replaced_source = nullptr;
+};
+
+/// Computes the cells of the batches that do not list a row. Not thread-safe.
+class DerivedCells {
+ public:
+  /// Both arguments must outlive this.
+  DerivedCells(const ViewPlan& plan, const RowBlock& block)
+      : plan_(plan),
+        block_(block),
+        resolver_(*plan.matrix, block),
+        coverages_(plan.batches.size()) {}
+
+  /// `row` is not before the previous one. The results are valid until the next call.
+  /// Errors: those of read_genotypes().
+  Status derive_cells(const MatrixRow& row);
+
+  /// A field that is not among these is missing. For a source of the row, only the called cells of
+  /// GT count, and replace the stored ones, unless BatchField::replaced_source is set.
+  const std::vector<BatchField>& get_fields() const { return fields_; }
+  const AbsentSamples& get_samples() const { return samples_; }
+  /// The number of REF alleles in the sources' calls that get_fields() makes missing.
+  uint32_t get_removed_reference_count() const { return removed_reference_count_; }
+
+ private:
+  Status add_absent_batch(uint32_t batch_index);
+  /// Handles the samples of `source` that have no call in it, because they are inside blocks.
+  Status add_uncalled_samples(const SiteSource& source);
+  /// Makes REF missing in the calls of the samples that carry an allele of the row in a filtered
+  /// record, since the source's 0 stands for that allele too.
+  Status mask_filtered_carriers(const SiteSource& source);
+  Result<EvidenceCells> read_evidence(uint32_t batch_index, const Evidence& evidence,
+                                      ScratchArena& arena) const;
+  /// Adds the field `key_index`, unless that is kNoKey.
+  Result<SiteTally> add_genotypes(uint32_t batch_index, const Derivation& derivation,
+                                  int32_t key_index);
+  /// Adds the field `key_index` with each sample's least value among the records that cover it. A
+  /// record's value is that of the first of `field_ids` that it has.
+  void add_least_values(uint32_t batch_index, const Derivation& derivation, int32_t key_index,
+                        std::initializer_list<std::optional<FieldId>> field_ids);
+
+  const ViewPlan& plan_;
+  const RowBlock& block_;
+  AbsenceResolver resolver_;
+  /// One per batch.
+  std::vector<LengthCoverage> coverages_;
+  /// For the cells of one length record at a time.
+  ScratchArena length_arena_;
+  ScratchArena arena_;
+  std::vector<BatchField> fields_;
+  AbsentSamples samples_;
+  uint32_t removed_reference_count_ = 0;
+  std::vector<EvidenceCells> evidence_cells_;
+  std::vector<DerivedCall> calls_;
+};
+
+}  // namespace fidelis

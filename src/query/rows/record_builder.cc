@@ -1,0 +1,159 @@
+#include "query/rows/record_builder.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "matrix/allele_counts.h"
+#include "matrix/frequency_filter.h"
+#include "matrix/matrix_rows.h"
+#include "matrix/undecided_mask.h"
+#include "query/rows/cell_merger.h"
+#include "query/rows/info_merger.h"
+#include "query/rows/site_merger.h"
+
+namespace fidelis {
+namespace {
+
+/// Builds the records of SiteMode::kMerged.
+class RecordBuilder {
+ public:
+  RecordBuilder(const ViewPlan& plan, const RowBlock& block,
+                const std::function<Status(const OutputRecord&)>& visit_record)
+      : plan_(plan),
+        block_(block),
+        visit_record_(visit_record),
+        site_merger_(plan, block),
+        info_merger_(plan, block),
+        derived_cells_(plan, block),
+        cell_merger_(plan, block),
+        reads_cells_(plan.options.reads_cells()),
+        checks_mask_fields_(plan.options.matrix.mask.has_minimum()) {}
+
+  Status visit_row(const MatrixRow& row) {
+    arena_.release_bytes();
+    if (checks_mask_fields_) {
+      for (const SiteSource& source : row.sources)
+        FIDELIS_TRY(check_mask_fields(*plan_.matrix, block_, source.batch_index, source.site_index,
+                                      arena_));
+    }
+    const bool filters_frequency = plan_.matrix->max_frequency.has_value();
+    const bool needs_counts = plan_.counts_alleles || filters_frequency;
+    if (needs_counts || plan_.options.is_non_reference_only) {
+      const bool has_all_genotypes =
+          FIDELIS_TRY(count_row_alleles(*plan_.matrix, block_, row, allele_counts_, arena_));
+      if (plan_.options.is_non_reference_only &&
+          !may_have_carrier(row.allele_count, allele_counts_, has_all_genotypes)) {
+        return {};
+      }
+    }
+    if (reads_cells_) FIDELIS_TRY(derived_cells_.derive_cells(row));
+    const AbsentSamples& absent_samples = derived_cells_.get_samples();
+    if (needs_counts && absent_samples.called_allele_count > 0) {
+      allele_counts_.resize(row.allele_count);
+      allele_counts_[0] += absent_samples.called_allele_count;
+    }
+    if (needs_counts && !allele_counts_.empty())
+      allele_counts_[0] -= derived_cells_.get_removed_reference_count();
+    if (filters_frequency && !FIDELIS_TRY(is_rare_row(row, absent_samples))) return {};
+    site_merger_.merge_site(row, record_.site);
+    info_merger_.merge_info(row, allele_counts_, absent_samples, record_.site);
+    if (const Status status = cell_merger_.merge_cells(row, derived_cells_.get_fields(), record_);
+        !status) {
+      return status.get_error().add_context(fmt::format(
+          "{}:{}", plan_.header.contig_names[record_.site.contig_index], row.position + 1));
+    }
+    set_packed_rows(row);
+    return visit_record_(record_);
+  }
+
+ private:
+  void set_packed_rows(const MatrixRow& row) {
+    if (block_.batches[row.sources[0].batch_index].packed_rows.empty()) return;
+    record_.packed_rows.assign(block_.batches.size(), nullptr);
+    for (const SiteSource& source : row.sources) {
+      record_.packed_rows[source.batch_index] =
+          &block_.batches[source.batch_index].packed_rows[source.site_index];
+    }
+  }
+
+  Result<bool> is_rare_row(const MatrixRow& row, const AbsentSamples& absent_samples) const {
+    const SiteSource& source = row.sources[0];
+    if (allele_counts_.empty() || row.allele_count < 2 ||
+        plan_.matrix->get_record(block_, source.batch_index, source.site_index)
+            .is_reference_block()) {
+      return false;
+    }
+    const uint32_t total = std::reduce(allele_counts_.begin(), allele_counts_.end());
+    return passes_frequency_filter(*plan_.matrix,
+                                   {plan_.matrix->contigs[block_.contig_index].name(), row.position,
+                                    total - allele_counts_[0], total, absent_samples});
+  }
+
+  const ViewPlan& plan_;
+  const RowBlock& block_;
+  const std::function<Status(const OutputRecord&)>& visit_record_;
+  SiteMerger site_merger_;
+  InfoMerger info_merger_;
+  DerivedCells derived_cells_;
+  CellMerger cell_merger_;
+  const bool reads_cells_;
+  const bool checks_mask_fields_;
+  ScratchArena arena_;
+  std::vector<uint32_t> allele_counts_;
+  OutputRecord record_;
+};
+
+}  // namespace
+
+Status visit_column_records(const ViewPlan& plan, const ColumnBatch& batch, ColumnJoiner& info,
+                            const std::function<Status(const OutputRecord&)>& visit_record) {
+  const SiteBlock& sites = *batch.sites;
+  // One per format, which changes every few rows.
+  std::vector<OutputRecord> records(batch.formats.size());
+  ScratchArena arena;
+  JoinedRows info_rows{};
+  for (size_t row = 0; row < batch.get_row_count(); ++row) {
+    const std::vector<StoredField>& fields = batch.formats[sites.format_indexes[row]];
+    OutputRecord& record = records[sites.format_indexes[row]];
+    if (record.run_sample_counts.empty()) {
+      record.run_sample_counts = {plan.sample_count};
+      for (const StoredField& stored : fields) record.fields.push_back(stored.field);
+      record.runs.resize(fields.size());
+    }
+    CellRun* run = record.runs.data();
+    for (const StoredField& stored : fields) *run++ = {stored.rows[row] + stored.offset, false};
+    if (!plan.sample_order.empty()) {
+      arena.release_bytes();
+      reorder_samples(plan.sample_order, arena, record);
+    }
+    if (!batch.packed_rows.empty()) record.packed_rows.assign(1, &batch.packed_rows[row]);
+    constexpr size_t kTileRowCount = ColumnJoiner::kTileRowCount;
+    if (row % kTileRowCount == 0)
+      info_rows = info.join_tile(row, std::min(kTileRowCount, batch.get_row_count() - row));
+    // Filled in place: a copy of a struct that was just written member by member stalls.
+    OutputSite& site = record.site;
+    batch.set_site_numbers(row, site);
+    site.id = sites.ids.get_value(row);
+    site.alleles = sites.alleles.get_value(row);
+    site.filters = sites.filters.get_value(row);
+    site.info = info_rows.get_row(row % kTileRowCount);
+    FIDELIS_TRY(visit_record(record));
+  }
+  return {};
+}
+
+Status visit_block_records(const ViewPlan& plan, const RowBlock& block,
+                           const std::function<Status(const OutputRecord&)>& visit_record) {
+  if (plan.site_mode != SiteMode::kMerged) {
+    const ColumnBatch batch = FIDELIS_TRY(make_column_batch(plan, block));
+    ColumnJoiner info;
+    for (const InfoPart& part : batch.info) info.add_column(*part.pairs, part.entry_indexes);
+    return visit_column_records(plan, batch, info, visit_record);
+  }
+  FIDELIS_TRY(plan.check_contig_index(block.contig_index));
+  RecordBuilder builder(plan, block, visit_record);
+  return visit_matrix_rows(*plan.matrix, block,
+                           [&](const MatrixRow& row) { return builder.visit_row(row); });
+}
+
+}  // namespace fidelis

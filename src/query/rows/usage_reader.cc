@@ -1,0 +1,191 @@
+#include "query/rows/usage_reader.h"
+
+#include <algorithm>
+
+#include "base/byte_io.h"
+#include "executor/scan_resources.h"
+#include "executor/snapshot_guard.h"
+#include "executor/task_executor.h"
+#include "model/sample_runs.h"
+#include "operators/count_request.h"
+#include "operators/task_selection.h"
+#include "query/exec/tile_task_stream.h"
+
+namespace fidelis {
+namespace {
+
+constexpr size_t kThreadCount = 2;
+/// These two bound the input of a task, and the results that one call holds.
+constexpr size_t kMaxQuerySiteCount = 8192;
+constexpr size_t kMaxConcurrentTileCount = 8;
+/// A node refuses a task that selects a sample withdrawn since its grant. So this bounds how often
+/// a series of withdrawals can make it do so.
+constexpr size_t kMaxTolerantSampleCount = 32;
+
+Error make_withdrawal_error(const ScanBatch& batch) {
+  return make_error(ErrorCode::kConflict,
+                    "a sample of batch \"{}\" was withdrawn during the scan, which may change the "
+                    "FORMAT keys or the span of a record; run the query again",
+                    batch.manifest->batch_name());
+}
+
+proto::TileTask make_task(const UsageQuery& query, bool reads_block_lengths) {
+  std::vector<uint32_t> site_indexes(query.sites.size());
+  std::ranges::transform(query.sites, site_indexes.begin(), &SiteUsage::site_index);
+  proto::TileTask task;
+  set_task_sites(site_indexes, task);
+  if (query.call_fields != nullptr) {
+    for (const FieldId field_id : query.call_fields->list_field_ids()) task.add_field_ids(field_id);
+    *task.mutable_usage()->mutable_call_fields() = encode_call_fields(*query.call_fields);
+  } else {
+    task.add_field_ids(query.field_id);
+  }
+  task.mutable_usage()->set_reads_block_lengths(reads_block_lengths);
+  return task;
+}
+
+Status add_result(ByteSpan result, UsageQuery& query) {
+  ByteReader reader(result);
+  for (SiteUsage& site : query.sites)
+    site.value = std::clamp<uint64_t>(reader.read_varint(), site.value, site.max_value);
+  if (!reader.has_failed() && reader.get_remaining().empty()) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "a Usage result of size_bytes={} does not fit site_count={}", result.size(),
+                    query.sites.size());
+}
+
+/// Without `reads_cells`, a check passes as long as `batch` has a sample.
+proto::CheckSnapshotRequest make_check_request(const ScanBatch& batch, bool reads_cells) {
+  proto::CheckSnapshotRequest request;
+  proto::BatchDependencies& dependencies = *request.add_batches();
+  dependencies.set_attempt_id(batch.manifest->attempt_id());
+  dependencies.set_batch_name(batch.manifest->batch_name());
+  *dependencies.mutable_sample_runs() = encode_sample_runs(batch.sample_indexes);
+  dependencies.set_reads_cells(reads_cells);
+  dependencies.set_ignores_spans(true);
+  return request;
+}
+
+auto find_batch(const ScanSnapshot& snapshot, const ScanBatch& batch) {
+  return std::ranges::find(snapshot.batches, batch.manifest->attempt_id(),
+                           [](const ScanBatch& other) { return other.manifest->attempt_id(); });
+}
+
+}  // namespace
+
+struct UsageReader::TaskSource {
+  TaskSource(ScanResources& resources, const ScanRequest& request,
+             std::shared_ptr<const ScanSnapshot> usage_snapshot, bool tolerates_withdrawals)
+      : is_tolerant(tolerates_withdrawals),
+        snapshot(std::move(usage_snapshot)),
+        thread_pool(*resources.options.thread_pool),
+        executor(resources, request, *snapshot) {}
+
+  /// The first tile usually decides most sites, so the number of concurrent tiles starts at 1.
+  Status read_tiles(size_t batch_index, bool reads_block_lengths,
+                    std::vector<UsageQuery>& queries) {
+    auto all_tiles = FIDELIS_TRY(list_tile_samples(snapshot->batches[batch_index]));
+    if (is_tolerant) all_tiles = split_tile_samples(all_tiles, kMaxTolerantSampleCount);
+    size_t tile_count = 1;
+    for (std::span remaining = all_tiles; !remaining.empty() && !queries.empty();) {
+      const auto tiles = remaining.first(std::min(tile_count, remaining.size()));
+      remaining = remaining.subspan(tiles.size());
+      tile_count = std::min(2 * tile_count, kMaxConcurrentTileCount);
+      TileTaskStream stream(thread_pool);
+      for (UsageQuery& query : queries) {
+        const proto::TileTask task = make_task(query, reads_block_lengths);
+        const uint64_t result_bytes = 2 * query.sites.size();
+        for (const TileSamples& tile : tiles) {
+          FIDELIS_TRY(stream.add_task(
+              executor.submit_task(batch_index, query.site_group_index, tile, task, result_bytes),
+              /*partition_index=*/0, result_bytes,
+              [&query](const Buffer& result) { return add_result(result.get_span(), query); }));
+        }
+      }
+      FIDELIS_TRY(stream.merge_results());
+      for (UsageQuery& query : queries)
+        std::erase_if(query.sites, [](SiteUsage site) { return site.value == site.max_value; });
+      std::erase_if(queries, [](const UsageQuery& query) { return query.sites.empty(); });
+    }
+    return {};
+  }
+
+  /// Whether a sample that is withdrawn after `snapshot` reads as missing, instead of failing all
+  /// tasks.
+  const bool is_tolerant;
+  const std::shared_ptr<const ScanSnapshot> snapshot;
+  ThreadPool& thread_pool;
+  TaskExecutor executor;
+};
+
+void add_usage_site(FieldId field_id, uint32_t site_group_index, SiteUsage site,
+                    std::vector<UsageQuery>& queries) {
+  if (queries.empty() || queries.back().field_id != field_id ||
+      queries.back().site_group_index != site_group_index ||
+      queries.back().sites.back().site_index >= site.site_index ||
+      queries.back().sites.size() == kMaxQuerySiteCount) {
+    queries.push_back({field_id, site_group_index});
+  }
+  queries.back().sites.push_back(site);
+}
+
+UsageReader::UsageReader(const ScanResources& resources, const ScanRequest& request,
+                         std::shared_ptr<const ScanSnapshot> snapshot)
+    : client_(resources.session, {.thread_pool = std::make_shared<ThreadPool>(kThreadCount),
+                                  .index_cache_bytes = 0,
+                                  .site_cache_bytes = 0,
+                                  .retry_timeout = resources.options.retry_timeout}),
+      request_(request.make_tile_request()),
+      source_(std::make_shared<TaskSource>(client_.get_resources(), request_, std::move(snapshot),
+                                           /*tolerates_withdrawals=*/false)) {}
+
+Status UsageReader::read_usage(const ScanBatch& batch, bool reads_block_lengths,
+                               std::vector<UsageQuery>& queries) {
+  if (queries.empty()) return {};
+  std::shared_ptr<TaskSource> source = get_source();
+  const size_t batch_index =
+      find_batch(*source->snapshot, batch) - source->snapshot->batches.begin();
+  if (batch_index == source->snapshot->batches.size()) return make_withdrawal_error(batch);
+  Status status = source->read_tiles(batch_index, reads_block_lengths, queries);
+  if (status.has_code(ErrorCode::kConflict) && !source->is_tolerant) {
+    source = FIDELIS_TRY(switch_source());
+    status = source->read_tiles(batch_index, reads_block_lengths, queries);
+  }
+  if (!status || queries.empty()) return status;
+  // The remaining values are exact only if every sample of the scan's snapshot was read.
+  const ScanBatch& planned = source->snapshot->batches[batch_index];
+  if (planned.withdrawn_sample_count !=
+      (reads_block_lengths ? batch.withdrawn_sample_count : batch.key_withdrawal_count)) {
+    return make_withdrawal_error(batch);
+  }
+  if (!source->is_tolerant) return {};
+  const auto reply = client_.get_resources().transport->check_snapshot(
+      make_check_request(planned, /*reads_cells=*/true));
+  if (reply) return {};
+  return reply.has_code(ErrorCode::kConflict) ? make_withdrawal_error(batch) : reply.get_error();
+}
+
+void UsageReader::cancel_reads() {
+  const MutexLock lock(mutex_);
+  is_cancelled_ = true;
+  source_->executor.finish_tasks();
+}
+
+std::shared_ptr<UsageReader::TaskSource> UsageReader::get_source() {
+  const MutexLock lock(mutex_);
+  return source_;
+}
+
+Result<std::shared_ptr<UsageReader::TaskSource>> UsageReader::switch_source() {
+  const MutexLock lock(mutex_);
+  if (is_cancelled_) return Error{ErrorCode::kCancelled, "the query has ended"};
+  if (source_->is_tolerant) return source_;
+  const auto snapshot = std::make_shared<ScanSnapshot>(*source_->snapshot);
+  for (ScanBatch& batch : snapshot->batches)
+    batch.guard = std::make_shared<SnapshotGuard>(make_check_request(batch, /*reads_cells=*/false));
+  source_ = std::make_shared<TaskSource>(client_.get_resources(), request_, snapshot,
+                                         /*tolerates_withdrawals=*/true);
+  return source_;
+}
+
+}  // namespace fidelis
