@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/clock.h"
 #include "base/mutex.h"
 #include "base/periodic_task.h"
 
@@ -8,12 +9,12 @@ namespace fidelis {
 /// A monotonic clock that stops while this process is paused or gets no processor time. A process
 /// receives nothing meanwhile, so that time says nothing about its peers. Its time points compare
 /// only with each other. Thread-safe.
-class RunningClock {
+class RunningClock final : public MonotonicClock {
  public:
   /// One stall advances the clock by this much at most.
   static constexpr Duration kMaxStep = 500ms;
 
-  TimePoint get_time() const;
+  TimePoint get_time() const override;
 
  private:
   TimePoint convert_time(TimePoint now) const FIDELIS_REQUIRES(mutex_);

@@ -1,25 +1,13 @@
 #pragma once
 
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "etcd/peer_directory.h"
 
 namespace fidelis {
-
-/// Measures for how long a condition has held at every update.
-class ConditionTimer {
- public:
-  Duration update_condition(bool holds, TimePoint now) {
-    start_time_ = holds ? std::optional(start_time_.value_or(now)) : std::nullopt;
-    return now - start_time_.value_or(now);
-  }
-
- private:
-  std::optional<TimePoint> start_time_;
-};
 
 /// Finds out whether this machine blocks a start without a quorum, in which the other voters wait
 /// for exactly the selected members. Use it on the supervisor's thread.
