@@ -64,13 +64,6 @@ Status check_single_copy(const std::string& name, const proto::Interval& interva
                     name, interval.contig(), interval.start() + 1, interval.end());
 }
 
-/// Ensembl gives each copy its own gene_id.
-bool spans_several_copies(const proto::Gene& gene) {
-  return gene.interval().end() - gene.interval().start() > kMaxGeneLengthBases &&
-         std::ranges::none_of(gene.names(),
-                              [](const std::string& name) { return name.starts_with("ENS"); });
-}
-
 }  // namespace
 
 GeneService::GeneService(const CoordinatorContext& context, MatrixIndexCache& indexes)
@@ -124,6 +117,13 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
     return status.get_error().add_context("the gene annotation");
   FIDELIS_TRY(check_gene_starts(table->last_gene_starts, batches));
   proto::FindGenesResponse response;
+  if (table->is_of_earlier_release && table->assembly.is_empty() &&
+      !FIDELIS_TRY(
+          table->landmarks.verify_assembly(batches.contigs, list_assembly_names(batches)))) {
+    response.set_warning(
+        "an earlier release imported the gene annotation without checking its assembly; run "
+        "`fidelis genes import FILE` again");
+  }
   std::unordered_set<std::string_view> listed_names;
   for (const std::string& name : request.names()) {
     auto found = table->intervals.find(name);
@@ -137,6 +137,12 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
     }
     // Without repetitions, the annotation bounds the response.
     if (!listed_names.insert(found->first).second) continue;
+    if (response.warning().empty() && table->possibly_joined_names.contains(found->first)) {
+      response.set_warning(
+          "an earlier release imported the gene annotation, and from a GTF file, gene \"" + name +
+          "\" includes the positions between its copies, if it has several; run `fidelis genes "
+          "import FILE` again");
+    }
     const int previous_count = response.intervals_size();
     for (proto::Interval interval : found->second) {
       if (table->has_joined_copies) FIDELIS_TRY(check_single_copy(name, interval));
@@ -171,8 +177,15 @@ Result<std::shared_ptr<const GeneService::GeneTable>> GeneService::get_table(
     table->assembly.contig_lengths[contig.name()] = contig.length();
   }
   table->assembly.names = {annotation.assembly_names().begin(), annotation.assembly_names().end()};
+  table->is_of_earlier_release = !annotation.has_separate_copies();
   for (const proto::Gene& gene : annotation.genes()) {
-    if (!annotation.has_separate_copies()) {
+    if (table->is_of_earlier_release) {
+      table->landmarks.add_gene(gene);
+      // Only GFF3 and RefSeq files gave contig lengths, and both list each copy separately.
+      if (annotation.contig_lengths().empty() && !has_ensembl_identifier(gene) &&
+          gene.interval().end() - gene.interval().start() > kMaxTranscriptGapBases) {
+        table->possibly_joined_names.insert(gene.names().begin(), gene.names().end());
+      }
       table->has_joined_copies |= spans_several_copies(gene);
       uint64_t& last_start = table->last_gene_starts[gene.interval().contig()];
       last_start = std::max(last_start, gene.interval().start());

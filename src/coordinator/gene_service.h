@@ -2,11 +2,13 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/mutex.h"
 #include "catalog/coordinator_context.h"
 #include "coordinator/planning/matrix_index.h"
 #include "model/annotation_assembly.h"
+#include "model/landmark_genes.h"
 #include "proto/genes.pb.h"
 
 namespace fidelis {
@@ -21,9 +23,13 @@ class GeneService {
   struct GeneTable {
     std::map<std::string, std::vector<proto::Interval>> intervals;
     StatedAssembly assembly;
-    /// These two are set only for an annotation that an earlier release imported.
+    bool is_of_earlier_release = false;
+    /// The rest is set only with `is_of_earlier_release`.
     bool has_joined_copies = false;
     std::map<std::string, uint64_t> last_gene_starts;
+    LandmarkGenes landmarks;
+    /// Of the genes that are long enough to be joined copies, unless the format rules that out.
+    std::set<std::string> possibly_joined_names;
   };
 
   Result<proto::Empty> import_genes(const proto::ImportGenesRequest& request);

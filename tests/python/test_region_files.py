@@ -3,7 +3,6 @@
 import pytest
 
 import fidelis
-from harness.errors import PromiseViolationError
 from harness.rpc import encode_message, fetch_final_response, open_connection
 from harness.small_vcf import write_small_vcf
 
@@ -119,10 +118,30 @@ def test_contig_lengths_are_compared_with_a_named_assembly_other_than_grch(clust
     assert "another assembly" in get_refusal(cluster, "view", "-R", path)
 
 
-@pytest.mark.xfail(reason="W103", raises=PromiseViolationError, strict=True)
 def test_nearby_copies_that_an_earlier_release_joined_are_refused(store):
-    # Of copies at 91-110 and 900,001-900,020.
-    import_as_earlier_release(store, {"JOINED": (90, 900_020)})
-    if store.run_command("view", "--gene=JOINED", check=False).returncode == 0:
-        raise PromiseViolationError("view accepts --gene=JOINED")
-    assert "genes import" in get_refusal(store, "view", "--gene=JOINED")
+    import_as_earlier_release(store, {"JOINED": (90, 900_020), "SMN1": (1_000_000, 1_903_000)})
+    for name in ("JOINED", "SMN1"):
+        assert "genes import" in get_refusal(store, "view", "--gene", name)
+
+
+def test_assembly_of_an_earlier_annotation_is_identified_by_its_genes(store):
+    import_as_earlier_release(store, {"SHORT": (90, 110), "PCSK9": (55_505_220, 55_530_525)})
+    message = get_refusal(store, "view", "--gene=SHORT")
+    assert "PCSK9 has its position of GRCh37" in message and "genes import" in message
+    # The gene, with flanks of 100 kb, and with flanks that contain its position of GRCh37.
+    for flank_bases, has_warning in [(0, False), (100_000, False), (500_000, True)]:
+        interval = (55_039_547 - flank_bases, 55_064_852 + flank_bases)
+        import_as_earlier_release(store, {"SHORT": (90, 110), "PCSK9": interval})
+        result = store.run_command("view", "-H", "--gene=SHORT")
+        assert [line.split("\t")[1] for line in result.stdout.splitlines()] == ["100"]
+        assert ("without checking its assembly" in result.stderr) == has_warning
+
+
+def test_gene_that_may_be_joined_copies_has_a_warning(store):
+    # A GTF file with copies at 91-110 and 900,001-900,020 and this BED line stored the same bytes.
+    ranges = {"LONG": (90, 900_020), "SHORT": (90, 110), "PCSK9": (55_039_547, 55_064_852)}
+    import_as_earlier_release(store, ranges)
+    assert "between its copies" in store.run_command("view", "--gene=LONG").stderr
+    assert "genes import" not in store.run_command("view", "--gene=SHORT").stderr
+    store.run_command("genes", "import", "-", input="1\t90\t900020\tLONG\n")
+    assert "genes import" not in store.run_command("view", "--gene=LONG").stderr
