@@ -117,6 +117,7 @@ void InventoryPoller::start_poll(const NodeStatus& node, NodeState& state, int64
   state.is_polling = true;
   state.poll_time = Clock::now();
   state.poll_revision = revision;
+  state.heartbeat_time = state.poll_time - std::min(node.inactivity_duration, kHeartbeatTimeout);
   proto::GetInventoryRequest request;
   request.set_node_id(node.record.node_id());
   request.set_erasure_revision(erasure_revision);
@@ -161,7 +162,11 @@ void InventoryPoller::apply_inventory(uint32_t node_id,
   if (!response) {
     if (was_unreachable) return;
     log_warning("node is unreachable: node_id={}: {}", node_id, response.get_error().message);
-    table_.mark_unreachable(node_id, Clock::now());
+    // A grace period does not begin again with each leader. Only a first poll qualifies: no job
+    // starts before all of those have ended, so a rack's outage is recognized in time.
+    const bool is_first_poll = table_.get_inventories().find_node(node_id)->revision < 0;
+    table_.mark_unreachable(node_id,
+                            is_first_poll ? states_[node_id].heartbeat_time : Clock::now());
     for (const uint32_t peer_id : list_rack_peers(node_id)) {
       states_[peer_id].is_poll_requested = states_[peer_id].has_short_timeout = true;
     }

@@ -67,6 +67,9 @@ class InventoryPoller {
     uint64_t inventory_version = 0;
     uint64_t completed_refresh = 0;
     TimePoint poll_time;
+    /// Of the last heartbeat before that poll, with a bounded age: this process may have been cut
+    /// off.
+    TimePoint heartbeat_time;
     int64_t poll_revision = 0;
     /// Set while the node's latest answer is that its disk is stalled.
     std::optional<TimePoint> disk_stall_time;

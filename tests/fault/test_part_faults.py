@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import re
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -26,6 +27,21 @@ WRITER_FAILPOINTS = [
 ]
 # The stopped writers must not delay each other.
 WIDE_WINDOW = "--write-window=64"
+UNBUILT_CHUNK_ERROR = 'batch "parted".* the position-major chunk does not exist yet'
+
+
+def scan_layout(cluster, layout):
+    """A commit does not await the second layout, so the scan may have to."""
+
+    def try_scan():
+        try:
+            return cluster.view_records("--layout", layout)
+        except RuntimeError as error:
+            if layout == "position" and re.search(UNBUILT_CHUNK_ERROR, str(error)):
+                return None
+            raise
+
+    return wait_until(try_scan, 30, "the position-major chunks of the new batch")
 
 
 @contextlib.contextmanager
@@ -36,7 +52,7 @@ def record_scans(cluster):
 
     def scan_repeatedly():
         while not is_stopping.wait(0.05):
-            scans.append(cluster.view_records("--layout", ("position", "sample")[len(scans) % 2]))
+            scans.append(scan_layout(cluster, ("position", "sample")[len(scans) % 2]))
 
     with ThreadPoolExecutor(1) as pool:
         future = pool.submit(scan_repeatedly)
