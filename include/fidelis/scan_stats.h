@@ -14,8 +14,10 @@ struct ChunkKindBytes {
   uint64_t position_major = 0;
   uint64_t site = 0;
   uint64_t parity = 0;
+  /// Sparse chunks and counts chunks.
+  uint64_t sparse = 0;
 
-  uint64_t get_total() const { return sample_major + position_major + site + parity; }
+  uint64_t get_total() const { return sample_major + position_major + site + parity + sparse; }
 };
 
 struct NodeReadStats {

@@ -19,6 +19,9 @@ Result<std::shared_ptr<const BatchGrants>> BatchGrants::parse_grants(
   for (std::string& bytes : signed_grants) {
     const proto::Grant grant = FIDELIS_TRY(parse_signed_grant(bytes));
     const auto signed_grant = std::make_shared<const std::string>(std::move(bytes));
+    for (const proto::GrantedSparseChunk& chunk : grant.sparse_chunks()) {
+      grants->sparse_grants_[{chunk.stripe_index(), chunk.slot_index()}] = signed_grant;
+    }
     for (int index = 0; index < grant.stripe_indexes_size(); ++index) {
       Entry& entry = grants->entries_.emplace_back(
           Entry{grant.stripe_indexes(index), grant.slot_masks(index), 0, signed_grant});
@@ -41,7 +44,8 @@ SlotGrant BatchGrants::find_grant(uint32_t stripe_index, uint32_t slot_index) co
     if ((entry.slot_mask & slot_bit) == 0) continue;
     return {entry.signed_grant, (entry.hidden_slot_mask & slot_bit) == 0, entry.slot_mask};
   }
-  return {};
+  const auto sparse = sparse_grants_.find({stripe_index, slot_index});
+  return sparse != sparse_grants_.end() ? SlotGrant{sparse->second} : SlotGrant();
 }
 
 }  // namespace fidelis

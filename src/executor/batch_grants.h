@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -32,6 +33,7 @@ class BatchGrants {
       google::protobuf::RepeatedPtrField<std::string> signed_grants,
       std::shared_ptr<const proto::PlanScanRequest> request);
 
+  /// `slot_index` may be that of a sparse slot.
   SlotGrant find_grant(uint32_t stripe_index, uint32_t slot_index) const;
   const std::shared_ptr<const proto::PlanScanRequest>& get_request() const { return request_; }
 
@@ -45,6 +47,8 @@ class BatchGrants {
 
   /// By stripe index, which several may have.
   std::vector<Entry> entries_;
+  /// By stripe index and slot index.
+  std::map<std::pair<uint32_t, uint32_t>, std::shared_ptr<const std::string>> sparse_grants_;
   std::shared_ptr<const proto::PlanScanRequest> request_;
 };
 

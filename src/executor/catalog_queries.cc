@@ -21,6 +21,7 @@ Status fetch_deferred_slots(Session& session, const proto::PlanScanRequest& plan
     request.set_skipped_slot_count(plan.slots_size());
     auto page = FIDELIS_TRY(session.call_coordinator<proto::BatchPlan>(request));
     for (proto::LocatedSlot& slot : *page.mutable_slots()) *plan.add_slots() = std::move(slot);
+    plan.mutable_sparse_slots()->MergeFrom(page.sparse_slots());
     plan.mutable_grants()->MergeFrom(page.grants());
     plan.set_has_deferred_slots(page.has_deferred_slots());
     plan.set_withdrawal_digest(page.withdrawal_digest());

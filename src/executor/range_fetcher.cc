@@ -17,6 +17,8 @@ uint64_t& get_kind_bytes(ChunkKindBytes& bytes, ChunkKind kind) {
       return bytes.position_major;
     case ChunkKind::kSite:
       return bytes.site;
+    case ChunkKind::kSparse:
+      return bytes.sparse;
     case ChunkKind::kParity:
       break;
   }

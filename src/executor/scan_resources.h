@@ -46,6 +46,7 @@ struct ScanResources {
   const ScanClientOptions options;
   ManifestCache manifests{options.manifest_cache_bytes};
   LruCache<Digest, OpenedIndex> indexes{options.index_cache_bytes};
+  LruCache<Digest, Buffer> sparse_indexes{options.index_cache_bytes / 4};
   LruCache<SitePageKey, std::shared_ptr<const SiteBlock>> site_pages{options.site_cache_bytes};
   /// The recent searches that a node has run, with a hash of their positions as the page index.
   /// Each counts as 1 byte.

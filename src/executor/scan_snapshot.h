@@ -50,6 +50,8 @@ struct ScanBatch {
   /// It is among ScanRequest::stored_ploidy_batch_names.
   bool requires_stored_ploidy = false;
   std::shared_ptr<const BatchDescription> description = {};
+  /// As in proto::BatchPlan. executor/sparse_read.h finds and reads them.
+  std::vector<proto::LocatedSparseSlot> sparse_slots = {};
 
   /// Includes withdrawn samples.
   uint32_t get_stored_sample_count() const {

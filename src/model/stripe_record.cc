@@ -2,6 +2,7 @@
 
 #include "base/byte_io.h"
 #include "model/page_format.h"
+#include "model/sparse_slot.h"
 
 namespace fidelis {
 
@@ -56,11 +57,17 @@ const proto::Chunk& get_chunk(const proto::Slot& slot, bool is_secondary) {
 }
 
 const proto::Chunk& get_chunk(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary) {
+  if (const proto::SparseSlot* slot = find_sparse_slot(stripe, slot_index)) {
+    return get_chunk(*slot, is_secondary);
+  }
   FIDELIS_CHECK(slot_index < get_slot_count(stripe));
   return get_chunk(stripe.slots(static_cast<int>(slot_index)), is_secondary);
 }
 
 proto::Chunk& get_mutable_chunk(proto::Stripe& stripe, uint32_t slot_index, bool is_secondary) {
+  if (proto::SparseSlot* slot = find_mutable_sparse_slot(stripe, slot_index)) {
+    return is_secondary ? *slot->mutable_secondary() : *slot->mutable_primary();
+  }
   FIDELIS_CHECK(slot_index < get_slot_count(stripe));
   proto::Slot& slot = *stripe.mutable_slots(static_cast<int>(slot_index));
   return is_secondary ? *slot.mutable_secondary() : *slot.mutable_primary();
@@ -118,8 +125,8 @@ ChunkKind get_chunk_kind(const proto::Slot& slot, bool is_secondary) {
 }
 
 std::string_view get_chunk_kind_name(ChunkKind kind) {
-  static constexpr std::array<std::string_view, kChunkKindCount> kNames = {
-      "sample_major", "position_major", "site", "parity"};
+  static constexpr std::array<std::string_view, kChunkKindCount + 1> kNames = {
+      "sample_major", "position_major", "site", "parity", "sparse"};
   return kNames[static_cast<size_t>(kind)];
 }
 

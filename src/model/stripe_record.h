@@ -40,6 +40,7 @@ ChunkKey decode_chunk_key(std::span<const uint8_t, kEncodedChunkKeyBytes> bytes)
 std::string format_chunk_key(const ChunkKey& key);
 
 const proto::Chunk& get_chunk(const proto::Slot& slot, bool is_secondary);
+/// These two also accept the index of a sparse slot that the stripe has (model/sparse_slot.h).
 const proto::Chunk& get_chunk(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary);
 proto::Chunk& get_mutable_chunk(proto::Stripe& stripe, uint32_t slot_index, bool is_secondary);
 
@@ -70,11 +71,12 @@ Status validate_stripe(const proto::Stripe& stripe);
 /// As validate_stripe(), and checks that the stripe has the chunk.
 Status validate_stripe_chunk(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary);
 
-enum class ChunkKind : uint8_t { kSampleMajor, kPositionMajor, kSite, kParity };
+enum class ChunkKind : uint8_t { kSampleMajor, kPositionMajor, kSite, kParity, kSparse };
+/// Without kSparse, which is in no slot.
 inline constexpr size_t kChunkKindCount = 4;
 
 ChunkKind get_chunk_kind(const proto::Slot& slot, bool is_secondary);
-/// Returns "sample_major", "position_major", "site" or "parity".
+/// Returns "sample_major", "position_major", "site", "parity" or "sparse".
 std::string_view get_chunk_kind_name(ChunkKind kind);
 
 }  // namespace fidelis

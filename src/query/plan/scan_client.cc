@@ -119,6 +119,10 @@ Result<std::vector<ScanBatch>> load_batches(
     batch.has_alternate_counts = request.returns_alternate_counts;
     batch.slots.assign(std::make_move_iterator(plan.mutable_slots()->begin()),
                        std::make_move_iterator(plan.mutable_slots()->end()));
+    if (!request.layout) {
+      batch.sparse_slots.assign(std::make_move_iterator(plan.mutable_sparse_slots()->begin()),
+                                std::make_move_iterator(plan.mutable_sparse_slots()->end()));
+    }
     batch.has_unerased_samples = plan.has_unerased_samples();
     batch.withdrawn_sample_count = plan.withdrawn_sample_count();
     queries.push_back({.attempt_id = plan.attempt_id(),

@@ -26,6 +26,7 @@ std::string format_stats_json(const ScanStats& stats) {
                      {"bytes_read",
                       {{"sample_major", stats.bytes_read.sample_major},
                        {"position_major", stats.bytes_read.position_major},
+                       {"sparse", stats.bytes_read.sparse},
                        {"site", stats.bytes_read.site},
                        {"parity", stats.bytes_read.parity},
                        {"total", stats.bytes_read.get_total()}}},
