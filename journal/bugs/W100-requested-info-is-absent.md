@@ -10,5 +10,7 @@ Status: fixed.
 - **Options.** Computing the counts under every `-G`, as bcftools does, would turn each site listing into a scan of GT.
 - **Cost.** A second plan, and GT, only for a query that lacked a named key.
 - **Test.** `tests/cluster/test_absent_info.py`, `tests/python/test_dataset_metadata.py`.
-- **A second model** got the error and the hidden keys' names from the C++ API, and made the promise check require that error. A record
-  of one whole batch that defines AC but does not store it there has none, as for any other key. Computing it would replace the stored values.
+- **A second model** got the error and the hidden keys' names from the C++ API, and made the promise check require that error.
+- **Remainder.** A record of one batch that defined AC but did not store it there had none. Such a record now gets the named keys from GT,
+  after its stored pairs. A query without GT first probes which sites have the keys, and reads GT only if one lacks them. Recomputing
+  all records in that case was rejected, because a record's value would depend on the query's regions.

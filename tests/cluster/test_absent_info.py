@@ -27,6 +27,32 @@ def test_named_counts_are_computed_without_the_genotype_column(batches):
     assert rows[0][7:] == ["AN=8;N_UNLISTED=0", "GQ", "50", "5", "50", "5"] and stderr == ""
 
 
+def test_named_counts_are_computed_in_records_that_lack_them(batches):
+    records = [
+        "100 A G . AC=7;AN=9 GT:GQ 0/1:50 1/1:5",
+        "200 A G,T . AN=9;CSQ=stop GT:GQ 0/1:50 2/2:5",
+        "300 A G . . GT:GQ ./1:50 0/0:5",
+        "400 A . . . GT:GQ 0/0:50 0/0:5",
+        "500 A G . . GQ 50 5",
+    ]
+    batches.add_batch(records, keys=KEYS)
+    expected = ["AC=7;AN=9", "AN=9;AC=1,2", "AC=1;AN=3", "AN=4", "."]
+    for options in ([], ["-G"], ["--fields=GQ"]):
+        assert batches.view_info(*options, "--info=AC,AN") == expected
+    assert batches.view_info("-G", "-rchr1:300", "--info=AC") == ["AC=1"]
+    assert batches.view_info("-G") == ["AC=7;AN=9", "AN=9;CSQ=stop", ".", ".", "."]
+    expected = ["AC=1;AN=2", "AN=2;AC=1,0", "AC=1;AN=1", "AN=2", "."]
+    assert batches.view_info("-s", f"{batches.names[0]}-0", "--info=AC,AN") == expected
+    batches.cluster.run_command("withdraw", "--yes", f"{batches.names[0]}-1")
+    assert batches.view_info("-G", "--info=AC,AN") == expected
+
+    batches.add_batch(["300 A G . . GT 0/1 0/0"], keys=[*COMMON_KEYS, "INFO AF A String"])
+    options = ["--batch", batches.names[1], "--info=AF"]
+    result = batches.cluster.run_command("view", *options, check=False)
+    assert result.returncode == 1 and "--split-alleles" in result.stderr
+    assert batches.view_info(*options, "--split-alleles") == ["AF=0.25"]
+
+
 @pytest.mark.parametrize(
     ("decision", "remedy"), [([], "--keep-info CSQ"), (["--keep-info=none"], "cannot be restored")]
 )

@@ -12,12 +12,13 @@ Result<bool> has_matching_record(ScanClient& client, const ScanRequest& request,
                              .nodes = snapshot.nodes};
   ScanBatch& batch = site_snapshot.batches[0];
   batch.field_ids.clear();
-  batch.needs_recount = false;
+  batch.needs_recount = batch.reads_stored_counts = false;
   const RecordSchema schema = make_record_schema(*batch.manifest);
   const std::unique_ptr<Scan> scan =
       FIDELIS_TRY(client.open_pinned_scan({.regions = request.regions,
                                            .field_names = std::vector<std::string>(),
                                            .site_columns = columns,
+                                           .info_key_names = request.info_key_names,
                                            .memory_limit_bytes = request.memory_limit_bytes},
                                           std::move(site_snapshot)));
   bool has_match = false;

@@ -6,6 +6,7 @@
 #include "codec/simd/dispatch.h"
 #include "matrix/allele_count_table.h"
 #include "query/rows/computed_info.h"
+#include "query/rows/count_completion.h"
 
 namespace fidelis {
 namespace {
@@ -197,7 +198,9 @@ Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& bloc
                     .packed_rows = rows.packed_rows,
                     .has_site_slots = !rows.site_slots.empty()};
   AlleleCountTable counts;
-  if (plan.counts_alleles || plan.options.is_non_reference_only) {
+  const bool completes_counts =
+      plan.options.reads_genotypes() && lacks_named_count(plan, *rows.sites);
+  if (plan.counts_alleles || plan.options.is_non_reference_only || completes_counts) {
     const BatchRules& rules = plan.matrix->batches[0];
     CallFields fields = rules.schema.fields;
     fields.skips_unreadable_calls = plan.recounts_batch && !plan.options.is_non_reference_only;
@@ -206,6 +209,8 @@ Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& bloc
     counts = table.take_value();
   }
   if (const auto selected = select_rows(plan, block, counts)) keep_rows(*selected, batch, counts);
+  if (completes_counts)
+    batch.sites = FIDELIS_TRY(complete_named_counts(plan, *batch.sites, counts));
   add_info(plan, std::move(counts), parts, batch);
   add_formats(plan.batches[0], batch);
   return batch;

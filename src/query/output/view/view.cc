@@ -12,7 +12,9 @@
 #include "query/output/view/pgen_output.h"
 #include "query/output/view/vcf_block.h"
 #include "query/plan/matrix_scan.h"
+#include "query/plan/site_probe.h"
 #include "query/rows/absent_info.h"
+#include "query/rows/count_completion.h"
 
 namespace fidelis {
 namespace {
@@ -105,6 +107,22 @@ Result<View> plan_rows(ScanClient& client, ScanRequest request, const ViewOption
               client.get_resources().options.thread_pool.get(), std::move(warnings)};
 }
 
+/// Whether `view` reads no GT, and a record lacks one of its named count keys.
+Result<bool> needs_genotypes_for_counts(ScanClient& client, ScanRequest request, const View& view) {
+  const ViewPlan& plan = view.plan;
+  if (plan.named_count_keys.empty() || plan.options.reads_genotypes() ||
+      !plan.options.reads_records || !plan.matrix->batches[0].schema.fields.has_genotypes()) {
+    return false;
+  }
+  request.info_key_names.emplace();
+  for (const NamedCountKey& key : plan.named_count_keys)
+    request.info_key_names->push_back(plan.header.key_names[key.key_index]);
+  return has_matching_record(client, request, view.scan->get_snapshot(), 0, kSiteInfo,
+                             [&](const Record& record) {
+                               return lacks_named_count(plan, record.sites, record.site_index);
+                             });
+}
+
 }  // namespace
 
 std::vector<std::string> View::list_warnings() const {
@@ -143,9 +161,14 @@ Result<View> plan_view(ScanClient& client, ScanRequest request, ViewOptions opti
   if (!options.info_key_names) return plan_rows(client, std::move(request), options);
   {
     View view = FIDELIS_TRY(plan_rows(client, request, options));
-    if (!FIDELIS_TRY(lacks_named_computed_key(view.scan->get_snapshot(), view.plan))) return view;
+    if (FIDELIS_TRY(lacks_named_computed_key(view.scan->get_snapshot(), view.plan))) {
+      options.forces_computed_keys = true;
+    } else if (FIDELIS_TRY(needs_genotypes_for_counts(client, request, view))) {
+      options.completes_named_counts = true;
+    } else {
+      return view;
+    }
   }
-  options.forces_computed_keys = true;
   return plan_rows(client, std::move(request), options);
 }
 

@@ -42,14 +42,16 @@ struct ViewOptions {
   /// Set by plan_view() if the rows would otherwise lack a computed key of `info_key_names`. Every
   /// row then gets these keys from GT, whether or not GT is returned.
   bool forces_computed_keys = false;
+  /// Set by plan_view() if a record needs GT for one of ViewPlan::named_count_keys.
+  bool completes_named_counts = false;
   /// The view returns some arrays of a dataset, whose options were checked as a whole.
   bool is_dataset_part = false;
 
   bool includes_field(std::string_view name) const;
   bool includes_info_key(std::string_view name) const;
   bool reads_genotypes() const {
-    return forces_computed_keys || is_non_reference_only || matrix.max_frequency ||
-           includes_field("GT");
+    return forces_computed_keys || completes_named_counts || is_non_reference_only ||
+           matrix.max_frequency || includes_field("GT");
   }
   bool changes_stored_rows() const {
     return forces_computed_keys || row_form == RowForm::kSplit || matrix.depends_on_calls();

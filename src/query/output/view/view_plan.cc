@@ -53,14 +53,18 @@ SiteMode choose_site_mode(const ScanSnapshot& snapshot, const ViewOptions& optio
   return batch.reads_stored_counts || !has_counts ? SiteMode::kUnchanged : SiteMode::kSubset;
 }
 
+/// `name` satisfies is_recomputed_info_key().
+InfoAction get_count_action(std::string_view name) {
+  if (name == "AC") return InfoAction::kAlleleCounts;
+  return name == "AN" ? InfoAction::kAlleleNumber : InfoAction::kAlleleFrequencies;
+}
+
 InfoAction choose_info_action(const HeaderLine& line, const ViewPlan& plan) {
   const std::string_view name = line.find_attribute("ID");
   if (std::ranges::count(kRequiredInfoKeyNames, name) > 0) return InfoAction::kCopy;
   if (!plan.options.includes_info_key(name)) return InfoAction::kDrop;
   if (plan.site_mode == SiteMode::kUnchanged) return InfoAction::kCopy;
-  if (name == "AC") return InfoAction::kAlleleCounts;
-  if (name == "AN") return InfoAction::kAlleleNumber;
-  if (name == "AF") return InfoAction::kAlleleFrequencies;
+  if (is_recomputed_info_key(name)) return get_count_action(name);
   return plan.site_mode == SiteMode::kSubset ? InfoAction::kCopy : InfoAction::kCopyIfAgreed;
 }
 
@@ -124,6 +128,19 @@ void select_header_keys(ViewPlan& plan) {
     plan.info_actions[line.dictionary_index] = action;
     return action == InfoAction::kDrop;
   });
+}
+
+std::vector<NamedCountKey> list_named_count_keys(const ViewPlan& plan) {
+  std::vector<NamedCountKey> keys;
+  if (plan.site_mode == SiteMode::kMerged || !plan.options.info_key_names) return keys;
+  for (const HeaderLine& line : plan.header.lines) {
+    if (line.get_kind() != "INFO" || line.dictionary_index == kNoKey) continue;
+    const std::string_view name = line.find_attribute("ID");
+    if (!is_recomputed_info_key(name)) continue;
+    keys.push_back({line.dictionary_index, get_count_action(name),
+                    line.find_attribute("Type") == (name == "AF" ? "Float" : "Integer")});
+  }
+  return keys;
 }
 
 void order_samples(ViewPlan& plan, const ScanSnapshot& snapshot,
@@ -231,6 +248,7 @@ ViewPlan make_view_plan(const ScanSnapshot& snapshot, std::shared_ptr<const Matr
   if (plan.counts_alleles) define_computed_keys(plan, merger);
   build_header(plan, snapshot, merger);
   select_header_keys(plan);
+  plan.named_count_keys = list_named_count_keys(plan);
   plan.recounts_batch = snapshot.batches.size() == 1 &&
                         snapshot.batches[0].withdrawn_sample_count > 0 &&
                         snapshot.batches[0].selects_remaining_samples();

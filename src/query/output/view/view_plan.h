@@ -42,6 +42,14 @@ inline InfoAction find_info_action(std::span<const InfoAction> actions, int32_t 
   return static_cast<size_t>(key_index) < actions.size() ? actions[key_index] : InfoAction::kDrop;
 }
 
+/// AC, AN or AF.
+struct NamedCountKey {
+  int32_t key_index = kNoKey;
+  InfoAction action = InfoAction::kDrop;
+  /// Whether the output header declares the Type of a computed value.
+  bool has_computed_type = false;
+};
+
 inline constexpr uint32_t kNoColumn = std::numeric_limits<uint32_t>::max();
 
 struct FieldMapping {
@@ -95,6 +103,9 @@ struct ViewPlan {
   /// Whether the samples are all that a withdrawal has left of one batch. The stored AC, AN and AF
   /// are then replaced as by recount_info().
   bool recounts_batch = false;
+  /// Unless the mode is kMerged, the keys of `options.info_key_names` that are computed in the
+  /// records that do not store them.
+  std::vector<NamedCountKey> named_count_keys;
   /// Set when the mode is kMerged, `counts_alleles` holds and the key is returned.
   int32_t allele_counts_key_index = kNoKey;
   int32_t allele_number_key_index = kNoKey;
