@@ -47,8 +47,7 @@ FieldCells mask_zero_depths(const FieldCells& genotypes, const CellBlock& cells,
   Bytes failures;
   for (size_t sample = 0; sample < cells.sample_count; ++sample) {
     if (!checks_all && read_block_length(lengths, sample) <= 0) continue;
-    const double min_depth = min_depths.read_number(sample);
-    if ((std::isnan(min_depth) ? depths.read_number(sample) : min_depth) != 0) continue;
+    if (!has_zero_depth(min_depths, depths, sample)) continue;
     failures.resize(cells.sample_count);
     failures[sample] = checks_all || !has_alternate_allele(genotypes, sample);
   }

@@ -17,6 +17,13 @@ inline int64_t read_block_length(const FieldCells& lengths, size_t sample_index)
 /// Returns the greatest FORMAT/LEN among the calls without an ALT allele, or 0.
 uint32_t find_max_reference_length(const CellBlock& cells, uint32_t site_index, CallFields fields);
 
+/// Whether the sample's MIN_DP, or else its DP, is 0.
+inline bool has_zero_depth(const FieldCells& min_depths, const FieldCells& depths,
+                           size_t sample_index) {
+  const double min_depth = min_depths.read_number(sample_index);
+  return (std::isnan(min_depth) ? depths.read_number(sample_index) : min_depth) == 0;
+}
+
 enum class DepthScope : uint8_t {
   kAllCalls,
   /// The calls without an ALT allele that have a FORMAT/LEN.

@@ -113,21 +113,6 @@ bool contradicts_reference(const Evidence& evidence, const EvidenceCells& cells,
          (!call.is_complete() && get_sample_end(evidence, cells, sample_index) > 0);
 }
 
-DerivedCall derive_call(const Derivation& derivation, std::span<const EvidenceCells> cells,
-                        const LengthCoverage& coverage, size_t sample_index,
-                        uint32_t first_sample_index) {
-  if (derivation.rule == DerivationRule::kReferenceBlocks)
-    return derive_from_blocks(derivation, cells, coverage, sample_index);
-  if (derivation.rule != DerivationRule::kAssumedReference)
-    return derive_from_records(derivation, cells, coverage, sample_index);
-  DerivedCall call = derivation.reference_calls->calls[first_sample_index + sample_index];
-  for (size_t index = 0; index < cells.size(); ++index) {
-    if (contradicts_reference(derivation.evidence[index], cells[index], sample_index))
-      call.called_count = 0;
-  }
-  return call;
-}
-
 /// Returns, per sample, whether each of its `cells` is known to be 0/0 without a LEN. Nearly all
 /// are, and they differ only in their assumed ploidy.
 Bytes flag_reference_samples(std::span<const EvidenceCells> cells, size_t sample_count) {
@@ -228,6 +213,20 @@ void LengthCoverage::add_record(const Evidence& record, const EvidenceCells& cel
   }
 }
 
+DerivedCall derive_call(const Derivation& derivation, std::span<const EvidenceCells> cells,
+                        const LengthCoverage& coverage, size_t sample_index,
+                        DerivedCall assumed_call) {
+  if (derivation.rule == DerivationRule::kReferenceBlocks)
+    return derive_from_blocks(derivation, cells, coverage, sample_index);
+  if (derivation.rule != DerivationRule::kAssumedReference)
+    return derive_from_records(derivation, cells, coverage, sample_index);
+  for (size_t index = 0; index < cells.size(); ++index) {
+    if (contradicts_reference(derivation.evidence[index], cells[index], sample_index))
+      assumed_call.called_count = 0;
+  }
+  return assumed_call;
+}
+
 void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> cells,
                   const LengthCoverage& coverage, uint32_t first_sample_index,
                   std::span<DerivedCall> calls) {
@@ -245,7 +244,8 @@ void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> c
       calls[sample] = reference_call;
       continue;
     }
-    calls[sample] = derive_call(derivation, cells, coverage, sample, first_sample_index);
+    calls[sample] = derive_call(derivation, cells, coverage, sample,
+                                assumed_calls != nullptr ? assumed_calls[sample] : DerivedCall());
     if (is_reference[sample] == 0) continue;
     reference_call = calls[sample];
     reference_ploidy = ploidy;

@@ -35,6 +35,10 @@ void write_genotypes(std::span<const DerivedCall> calls, FieldShape shape, uint8
 struct ReferenceCalls {
   explicit ReferenceCalls(std::span<const uint8_t> ploidies);
 
+  bool has_one_ploidy() const {
+    return tally.called_allele_count == calls.size() * genotype_shape.value_count;
+  }
+
   std::vector<DerivedCall> calls;
   SiteTally tally;
   FieldShape genotype_shape;
@@ -154,6 +158,11 @@ class LengthCoverage {
 void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> cells,
                   const LengthCoverage& coverage, uint32_t first_sample_index,
                   std::span<DerivedCall> calls);
+
+/// The same for one sample, whose element of `reference_calls` is `assumed_call`.
+DerivedCall derive_call(const Derivation& derivation, std::span<const EvidenceCells> cells,
+                        const LengthCoverage& coverage, size_t sample_index,
+                        DerivedCall assumed_call);
 
 bool has_overlapping_allele(const Evidence& evidence, const EvidenceCells& cells,
                             size_t sample_index);

@@ -32,33 +32,36 @@ class SiteCounter {
                              tally.homozygous_count, tally.hemizygous_count});
     }
     for (std::span<const ListedCode> codes = row.listed_codes; !codes.empty();)
-      add_listed_cell(take_listed_cell(codes));
+      add_cell(
+          take_listed_cell(codes), [](ListedCode value) { return decode_allele(value.code); }, 1);
     if (carriers_ == nullptr) return;
     for (uint32_t index = 0; index < alleles_.size(); ++index)
       append_carriers(row, index + 1, first_sample_index_, carriers_[index]);
   }
 
- private:
-  void add_listed_cell(std::span<const ListedCode> cell) {
-    const auto get_allele = [this](const ListedCode& value) {
-      const int32_t allele = decode_allele(value.code);
+  /// Adds `call_count` copies of `cell`. `read_allele` returns the allele index of its elements.
+  void add_cell(const auto& cell, const auto& read_allele, uint32_t call_count) {
+    const auto get_allele = [&](const auto& value) {
+      const int32_t allele = read_allele(value);
       return allele <= std::ssize(alleles_) ? allele : -1;
     };
     const auto called_count = static_cast<uint32_t>(
         std::ranges::count_if(cell, [](int32_t allele) { return allele >= 0; }, get_allele));
-    site_.add_tally({called_count != 0, called_count});
+    const auto count_calls_if = [=](bool condition) { return condition ? call_count : 0; };
+    site_.add_tally({count_calls_if(called_count != 0), call_count * called_count});
     for (auto value = cell.begin(); value != cell.end(); ++value) {
       const int32_t allele = get_allele(*value);
       if (allele <= 0 || std::ranges::find(cell, allele, get_allele) != value) continue;
       const auto copy_count = static_cast<uint32_t>(std::ranges::count(cell, allele, get_allele));
       alleles_[allele - 1].add_tally(
-          {.copy_count = copy_count,
-           .heterozygous_count = copy_count < called_count,
-           .homozygous_count = copy_count == called_count && called_count > 1,
-           .hemizygous_count = called_count == 1});
+          {.copy_count = call_count * copy_count,
+           .heterozygous_count = count_calls_if(copy_count < called_count),
+           .homozygous_count = count_calls_if(copy_count == called_count && called_count > 1),
+           .hemizygous_count = count_calls_if(called_count == 1)});
     }
   }
 
+ private:
   SiteTally& site_;
   const std::span<AlleleTally> alleles_;
   /// Null unless carriers are listed.
@@ -89,6 +92,11 @@ void GenotypeCounts::add_genotypes(uint32_t site_index, const FieldCells& genoty
 
 void GenotypeCounts::add_genotypes(uint32_t site_index, const PackedRow& row) {
   SiteCounter(*this, site_index, 0).add_row(row);
+}
+
+void GenotypeCounts::add_equal_calls(uint32_t site_index, std::span<const int32_t> allele_indexes,
+                                     uint32_t call_count) {
+  SiteCounter(*this, site_index, 0).add_cell(allele_indexes, std::identity(), call_count);
 }
 
 void append_carriers(const PackedRow& row, uint32_t allele_index, uint32_t first_sample_index,

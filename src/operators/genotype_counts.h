@@ -46,6 +46,9 @@ struct GenotypeCounts {
                      uint32_t first_sample_index);
   /// The same for packed cells, numbered from 0.
   void add_genotypes(uint32_t site_index, const PackedRow& row);
+  /// Adds `call_count` calls of `allele_indexes`, which are negative where missing, but no carrier.
+  void add_equal_calls(uint32_t site_index, std::span<const int32_t> allele_indexes,
+                       uint32_t call_count);
 
   bool operator==(const GenotypeCounts&) const = default;
 

@@ -11,6 +11,7 @@ foreach(fuzzer_file IN LISTS fuzzer_files)
     add_library(${name} OBJECT ${fuzzer_file})
   endif()
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
-  target_link_libraries(${name} PRIVATE fidelis_codec fidelis_formats fidelis_rpc fidelis_storage)
+  target_link_libraries(${name} PRIVATE fidelis_codec fidelis_formats fidelis_operators fidelis_rpc
+                                        fidelis_storage)
   add_dependencies(fuzzers ${name})
 endforeach()
