@@ -46,11 +46,12 @@ def test_named_counts_are_computed_in_records_that_lack_them(batches):
     batches.cluster.run_command("withdraw", "--yes", f"{batches.names[0]}-1")
     assert batches.view_info("-G", "--info=AC,AN") == expected
 
+
+def test_lacking_count_of_another_type_is_refused(batches):
     batches.add_batch(["300 A G . . GT 0/1 0/0"], keys=[*COMMON_KEYS, "INFO AF A String"])
-    options = ["--batch", batches.names[1], "--info=AF"]
-    result = batches.cluster.run_command("view", *options, check=False)
+    result = batches.cluster.run_command("view", "--info=AF", check=False)
     assert result.returncode == 1 and "--split-alleles" in result.stderr
-    assert batches.view_info(*options, "--split-alleles") == ["AF=0.25"]
+    assert batches.view_info("--info=AF", "--split-alleles") == ["AF=0.25"]
 
 
 @pytest.mark.parametrize(
