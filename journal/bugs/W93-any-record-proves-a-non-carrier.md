@@ -23,7 +23,11 @@ Status: fixed.
   [W104](W104-insertion-before-complex-allele.md).
 - **Stored calls.** Where the batch lists the row's allele, the stored call is split as by `bcftools norm -m-`, so a carrier of its MNP
   has `0`. That is the contract: making it missing would change a stored cell, and AN would differ from that of the joint call.
-  `test_stored_call_outranks_a_containing_allele_of_its_batch` checks it.
+  `test_stored_call_outranks_a_containing_allele_of_its_batch` checks it. A fourth model reviewed this against "a carrier of an
+  allele that contains the variant is never reference", and kept it. That rule limits what the store infers. In two records,
+  the `0/0` is the caller's own cell, which every output must return. In one record, the split is that of bcftools, and a
+  store with one joint call must give the same AC and AN as that tool. A missing call would also lower AN without raising AC,
+  so AF would still not be that of the atomized call.
 - **Cost.** Measured as for W92, with 5,000 rows of rule 2: `count` takes 0.08–0.10 s before and 0.12–0.14 s after, and `view`
   0.10–0.20 s and 0.07–0.16 s. The bytes are equal.
 - **Test.** `test_fixed_site_list_excludes_only_its_own_alleles` and the next two in `tests/cluster/test_derived_calls.py`, seen

@@ -307,14 +307,31 @@ void AbsenceResolver::flag_composing_alleles(uint32_t batch_index) {
       allele_bits.emplace_back(&overlap, get_allele_bit(index + 1));
     }
   }
-  // The alleles of one record exclude each other.
-  if (allele_bits.empty() || allele_bits.front().first == allele_bits.back().first) return;
+  if (allele_bits.empty()) return;
   for (const NormalizedAllele& whole : alleles_) {
-    if (!may_compose_allele(whole, alleles)) continue;
-    for (size_t index = 0; index < alleles.size(); ++index) {
+    alleles.resize(allele_bits.size());
+    // A carrier of `whole` also has an overlapping part, so the calls of these are not needed.
+    if (is_complex_allele(whole)) add_preceding_parts(batch_index, whole, alleles);
+    // The alleles of one record exclude each other.
+    const bool has_one_record = alleles.size() == allele_bits.size() &&
+                                allele_bits.front().first == allele_bits.back().first;
+    if (has_one_record || !may_compose_allele(whole, alleles)) continue;
+    for (size_t index = 0; index < allele_bits.size(); ++index) {
       const auto [overlap, allele_bit] = allele_bits[index];
       if (may_contain_allele(whole, alleles[index])) overlap->ambiguous_alleles |= allele_bit;
     }
+  }
+}
+
+void AbsenceResolver::add_preceding_parts(uint32_t batch_index, const NormalizedAllele& whole,
+                                          std::vector<NormalizedAllele>& parts) {
+  const SiteBlock& sites = *block_.batches[batch_index].sites;
+  for (uint32_t index = 0; index < cursors_[batch_index].next_site_index; ++index) {
+    const int64_t end = sites.get_end(index);
+    if (end > span_.start || end <= span_.start - kPrecedingContextLength) continue;
+    plan_.get_record(block_, batch_index, index).normalize_alleles(record_alleles_);
+    std::ranges::copy_if(record_alleles_, std::back_inserter(parts),
+                         std::bind_front(may_shift_into_allele, std::cref(whole)));
   }
 }
 

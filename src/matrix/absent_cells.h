@@ -147,6 +147,9 @@ class AbsenceResolver {
   /// Adds the parts of a compound allele of the row to Overlap::ambiguous_alleles, if the batch
   /// lists all of them.
   void flag_composing_alleles(uint32_t batch_index);
+  /// Appends the indels that may be parts of `whole`, from the records that end before the row.
+  void add_preceding_parts(uint32_t batch_index, const NormalizedAllele& whole,
+                           std::vector<NormalizedAllele>& parts);
   /// Whether a structural record of the batch may start in the part of the row beyond its context.
   bool may_have_later_overlap(uint32_t batch_index) const;
   /// Whether a sample's blocks may cover the row's context, and records beyond it decide its call.

@@ -119,6 +119,10 @@ bool is_compound_allele(const NormalizedAllele& allele) {
   return !has_padding_base || std::min(allele.reference.size(), allele.alternate.size()) > 1;
 }
 
+bool is_complex_allele(const NormalizedAllele& allele) {
+  return get_length_change(allele) != 0 && is_compound_allele(allele);
+}
+
 bool may_contain_allele(const NormalizedAllele& whole, const NormalizedAllele& part) {
   if (!is_compound_allele(whole) || part.kind != AlleleKind::kSequence ||
       part.end < whole.position || whole.end <= part.position) {
@@ -139,14 +143,33 @@ bool may_contain_allele(const NormalizedAllele& whole, const NormalizedAllele& p
   });
 }
 
+bool may_shift_into_allele(const NormalizedAllele& whole, const NormalizedAllele& indel) {
+  const int64_t change = get_length_change(indel);
+  if (indel.kind != AlleleKind::kSequence || change * get_length_change(whole) <= 0 ||
+      indel.end > whole.position || indel.end <= whole.position - kPrecedingContextLength) {
+    return false;
+  }
+  const std::string& padding = change > 0 ? indel.reference : indel.alternate;
+  std::string bases = change > 0 ? indel.alternate : indel.reference;
+  if (padding.size() != 1 || !bases.starts_with(padding)) return false;
+  bases.erase(0, 1);
+  // A shift by one base moves the first base to the end.
+  const int64_t shift = whole.position - indel.position - 1;
+  std::ranges::rotate(bases, bases.begin() + (shift % std::ssize(bases)));
+  return (change > 0 ? whole.alternate : whole.reference).starts_with(bases);
+}
+
 bool may_compose_allele(const NormalizedAllele& whole, std::span<const NormalizedAllele> alleles) {
   const auto is_part = [&](const NormalizedAllele& part) {
     return may_contain_allele(whole, part);
   };
   if (get_length_change(whole) != 0) {
-    return std::ranges::count_if(alleles, is_part) > 1 &&
+    const auto is_any_part = [&](const NormalizedAllele& part) {
+      return is_part(part) || may_shift_into_allele(whole, part);
+    };
+    return is_compound_allele(whole) && std::ranges::count_if(alleles, is_any_part) > 1 &&
            std::ranges::any_of(alleles, [&](const NormalizedAllele& part) {
-             return is_part(part) && get_length_change(part) != 0;
+             return is_any_part(part) && get_length_change(part) != 0;
            });
   }
   return is_compound_allele(whole) && has_all_changes(whole, [&](int64_t position, char base) {

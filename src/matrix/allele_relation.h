@@ -22,9 +22,14 @@ bool is_same_locus(const NormalizedAllele& left, const NormalizedAllele& right);
 
 /// Whether `whole` is an MNP or a complex allele of which `part` may be one change.
 bool may_contain_allele(const NormalizedAllele& whole, const NormalizedAllele& part);
+/// Whether `indel` ends in the kPrecedingContextLength bases before the complex allele `whole`, and
+/// may be the left-aligned form of its first bases.
+bool may_shift_into_allele(const NormalizedAllele& whole, const NormalizedAllele& indel);
 /// Whether one haplotype with several of `alleles` may have all changes of `whole`.
 bool may_compose_allele(const NormalizedAllele& whole, std::span<const NormalizedAllele> alleles);
 /// Whether it is a sequence, and neither a SNP nor a pure insertion or deletion.
 bool is_compound_allele(const NormalizedAllele& allele);
+/// Whether it is a compound allele that changes the length.
+bool is_complex_allele(const NormalizedAllele& allele);
 
 }  // namespace fidelis

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "codec/typed_value.h"
+#include "matrix/allele_relation.h"
 #include "matrix/symbolic_allele.h"
 
 namespace fidelis {
@@ -21,13 +22,14 @@ bool has_specified_allele(const SiteBlock& sites, uint32_t site_index) {
   return false;
 }
 
-/// Whether an ALT allele has more bases than REF.
-bool has_longer_allele(const SiteBlock& sites, uint32_t site_index) {
+/// Whether `is_match` holds for REF and an ALT allele that is a sequence of another length.
+bool has_length_change(const SiteBlock& sites, uint32_t site_index, const auto& is_match) {
   ByteReader reader(sites.alleles.get_value(site_index));
-  const size_t reference_length = read_allele(reader).size();
+  const std::string_view reference = read_allele(reader);
   for (uint32_t index = 1; index < sites.allele_counts[site_index]; ++index) {
     const std::string_view alternate = read_allele(reader);
-    if (alternate.size() > reference_length && get_allele_kind(alternate) == AlleleKind::kSequence)
+    if (alternate.size() != reference.size() &&
+        get_allele_kind(alternate) == AlleleKind::kSequence && is_match(reference, alternate))
       return true;
   }
   return false;
@@ -176,7 +178,29 @@ bool Record::has_same_row_key(const Record& other) const {
 
 int64_t get_context_end(const SiteBlock& sites, uint32_t site_index) {
   // A complex allele at the next position may contain an insertion.
-  return get_allele_context_end(sites, site_index) + (has_longer_allele(sites, site_index) ? 1 : 0);
+  const auto is_longer = [](std::string_view reference, std::string_view alternate) {
+    return alternate.size() > reference.size();
+  };
+  return get_allele_context_end(sites, site_index) +
+         (has_length_change(sites, site_index, is_longer) ? 1 : 0);
+}
+
+int64_t get_context_start(const SiteBlock& sites, uint32_t site_index) {
+  const int64_t position = sites.positions[site_index];
+  // A type byte and one base for each of REF and ALT.
+  constexpr size_t kSnpSizeBytes = 4;
+  if (sites.alleles.get_value(site_index).size() <= kSnpSizeBytes) return position;
+  const auto is_complex = [&](std::string_view reference, std::string_view alternate) {
+    return is_complex_allele(
+        normalize_allele(position, sites.get_end(site_index), reference, alternate));
+  };
+  return position -
+         (has_length_change(sites, site_index, is_complex) ? kPrecedingContextLength : 0);
+}
+
+int64_t get_evidence_end(const SiteBlock& sites, uint32_t site_index) {
+  const bool has_indel = has_length_change(sites, site_index, [](auto, auto) { return true; });
+  return sites.get_end(site_index) + (has_indel ? kPrecedingContextLength : 0);
 }
 
 }  // namespace fidelis

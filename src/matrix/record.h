@@ -64,4 +64,13 @@ inline int64_t get_context_end(int64_t position, int64_t end) {
 /// Returns a bound of get_context_end() for the record and for each of its normalized alleles.
 int64_t get_context_end(const SiteBlock& sites, uint32_t site_index);
 
+/// The indels that end in this many bases before a complex allele may be left-aligned parts of it.
+inline constexpr int64_t kPrecedingContextLength = 32;
+
+/// Only the records that end after the result decide the absent cells of the record's rows.
+int64_t get_context_start(const SiteBlock& sites, uint32_t site_index);
+
+/// The record decides no absent cell of a row that starts at the result or later.
+int64_t get_evidence_end(const SiteBlock& sites, uint32_t site_index);
+
 }  // namespace fidelis

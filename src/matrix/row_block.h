@@ -53,7 +53,8 @@ struct BatchRows {
 /// of batch and input. A block owns its data, and may outlive the scan.
 ///
 /// After Scan::include_context(), a block also has rows of its neighbors, as **context**: the
-/// earlier ones that reach into its positions, and the later ones before get_context_end() of any.
+/// earlier ones that end after get_context_start() of any, and the later ones before
+/// get_context_end() of any.
 struct RowBlock {
   /// Counts the scan's blocks from 0, in row order.
   uint64_t sequence_number = 0;

@@ -165,11 +165,38 @@ def test_containing_allele_may_start_after_the_padding_base(batches, earlier_rec
         assert rows[-1][0] == "100"
 
 
-@pytest.mark.xfail(reason="W104", strict=True, raises=AssertionError)
 def test_carrier_of_an_insertion_and_a_snp_is_not_reference_for_their_complex_allele(batches):
-    batches.add_batch(["101 C TG . . GT 0/1"], REFERENCE)
-    batches.add_batch(["100 A AT . . GT 1/1 0/0", "101 C G . . GT 1/1 0/0"], REFERENCE)
-    assert "101 TG 0/1 ./. 0/0" in batches.view_cells("--split-alleles")
+    batches.add_batch(["101 C TG . . GT 0/1", "101 CAAA C . . GT 0/1"], REFERENCE)
+    batches.add_batch(["100 A AT . . GT 1/1 0/0 0/1", "101 C G . . GT 1/1 0/0 0/0"], REFERENCE)
+    assert get_calls(batches, "101 TG") == "0/1 ./. 0/0 0/0"
+    for max_frequency, row_count in (("0.15", 0), ("0.17", 1)):
+        rows = batches.run_query("calls", f"--max-af={max_frequency}", "-rchr1:101")[0]
+        assert sum("TG" in row for row in rows) == row_count
+    merged_rows = batches.view_cells("--merge-alleles")
+    assert set(batches.view_cells("--merge-alleles", "-rchr1:103")) <= set(merged_rows)
+
+
+@pytest.mark.parametrize(
+    ("site", "other_sites", "expected"),
+    [
+        ("100 AC ATG", ["100 A AT", "101 C G"], "./."),
+        ("101 C TG", ["99 GA G,GAT", "101 C G"], "./."),
+        ("101 C TG", ["69 A AT", "101 C G"], "./."),
+        ("101 C TG", ["68 A AT", "101 C G"], "0/0"),
+        ("101 C TAG", ["97 C CAT", "101 C G"], "./."),
+        ("101 C TAG", ["98 C CAT", "101 C G"], "0/0"),
+        ("101 TCA GG", ["97 AT A", "101 TCA TGG"], "./."),
+        ("101 C TG", ["100 A AC", "101 C G"], "0/0"),
+        ("101 C TG", ["100 A AT", "101 C A"], "0/0"),
+        ("101 C TG", ["101 C G"], "0/0"),
+    ],
+)
+def test_part_of_a_complex_allele_may_be_left_aligned(batches, site, other_sites, expected):
+    batches.add_batch([f"{site} . . GT 0/1"], REFERENCE)
+    batches.add_batch([f"{other} . . GT 1/1 0/0" for other in other_sites], REFERENCE)
+    allele = f"101 {site.split()[2].removeprefix('A')}"
+    assert get_calls(batches, allele) == f"0/1 {expected} 0/0"
+    assert f"{allele} 0/1 {expected} 0/0" in batches.view_cells("--split-alleles", "-rchr1:70-200")
 
 
 @pytest.mark.parametrize(

@@ -184,7 +184,8 @@ class MatrixScanOpener {
   /// have new batches with a context of their own.
   Result<bool> cover_context() {
     if (!derives_cells() || !request_.regions) return true;
-    context_ = FIDELIS_TRY(find_region_context(client_, request_, scan_->get_snapshot()));
+    context_ =
+        FIDELIS_TRY(find_region_context(client_, request_, scan_->get_snapshot(), plan_->row_form));
     if (!has_context_ranges() || covers_regions(scan_->get_snapshot(), context_.ranges))
       return true;
     scan_ = FIDELIS_TRY(client_.open_scan(make_extended_request()));

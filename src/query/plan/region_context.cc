@@ -12,7 +12,8 @@ RegionSet::RangesByContig list_edges(const RegionSet& regions) {
   for (const auto& [contig, ranges] : regions.get_contigs()) {
     if (ranges.size() > 1) edges[contig].reserve(2 * ranges.size());
     for (const auto [start, end] : ranges) {
-      if (start > 0) edges[contig].push_back({start, start + 1});
+      if (start > 0)
+        edges[contig].push_back({start, start + std::min(end - start, kPrecedingContextLength)});
       if (end != PositionRange().end) edges[contig].push_back({end - 1, end});
     }
   }
@@ -25,17 +26,25 @@ ScanSnapshot make_site_snapshot(const ScanSnapshot& snapshot) {
   return result;
 }
 
-void add_context_ranges(const SiteBlock& sites, const RecordSchema& schema,
+bool contains_range(std::span<const PositionRange> regions, PositionRange range) {
+  const auto overlapping = find_overlapping_ranges(regions, range);
+  return !overlapping.empty() && overlapping[0].start <= range.start &&
+         range.end <= overlapping[0].end;
+}
+
+void add_context_ranges(const SiteBlock& sites, const RecordSchema& schema, RowForm row_form,
                         std::span<const PositionRange> regions, std::vector<PositionRange>& ranges,
                         std::vector<PositionRange>& long_spans) {
   for (uint32_t index = 0; index < sites.get_site_count(); ++index) {
     if (Record{sites, index, schema}.is_reference_block()) continue;
-    const PositionRange range{sites.positions[index], get_context_end(sites, index)};
-    if (sites.get_end(index) - range.start > kMaxContextLength)
-      long_spans.push_back({range.start, sites.get_end(index)});
-    const auto overlapping = find_overlapping_ranges(regions, range);
-    if (overlapping.empty() || range.start < overlapping[0].start ||
-        range.end > overlapping[0].end) {
+    const PositionRange span{sites.positions[index], sites.get_end(index)};
+    if (span.end - span.start > kMaxContextLength) long_spans.push_back(span);
+    PositionRange range{get_context_start(sites, index), get_context_end(sites, index)};
+    // A complex allele that ends before the regions may join this record's row.
+    if (row_form == RowForm::kMerged && !contains_range(regions, {span.start, span.start + 1}))
+      range.start = span.start - kPrecedingContextLength;
+    range.start = std::max(range.start, std::min<int64_t>(span.start, 0));
+    if (!contains_range(regions, range)) {
       ranges.push_back(range);
     }
   }
@@ -67,7 +76,7 @@ bool covers_regions(const ScanBatch& batch, const RegionSet& regions) {
 }  // namespace
 
 Result<RegionContext> find_region_context(ScanClient& client, const ScanRequest& request,
-                                          const ScanSnapshot& snapshot) {
+                                          const ScanSnapshot& snapshot, RowForm row_form) {
   RegionSet::RangesByContig edges = list_edges(*request.regions);
   if (edges.empty()) return RegionContext();
   ScanRequest edge_request = request;
@@ -85,7 +94,7 @@ Result<RegionContext> find_region_context(ScanClient& client, const ScanRequest&
   FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
     const std::string& contig = snapshot.contigs[block.contig_index].name();
     for (size_t index = 0; index < schemas.size(); ++index) {
-      add_context_ranges(*block.batches[index].sites, schemas[index],
+      add_context_ranges(*block.batches[index].sites, schemas[index], row_form,
                          request.regions->get_ranges(contig), ranges[contig], long_spans[contig]);
     }
     return Status();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "matrix/matrix_options.h"
 #include "query/plan/scan_client.h"
 
 namespace fidelis {
@@ -16,7 +17,7 @@ struct RegionContext {
 /// Reads the sites on the edges of the regions of `request`, which `snapshot` covers.
 /// Errors: those of Scan::run_scan().
 Result<RegionContext> find_region_context(ScanClient& client, const ScanRequest& request,
-                                          const ScanSnapshot& snapshot);
+                                          const ScanSnapshot& snapshot, RowForm row_form);
 
 /// Whether `snapshot` lists the slots of every site group that overlaps `regions`.
 bool covers_regions(const ScanSnapshot& snapshot, const RegionSet& regions);

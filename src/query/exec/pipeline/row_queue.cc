@@ -15,6 +15,10 @@ uint32_t count_sites_before(const SiteSlice& slice, RowPosition end) {
   return std::lower_bound(first, first + slice.range.count, end.position) - first;
 }
 
+int64_t get_first_end(const RowSlice& slice) {
+  return slice.sites.page->sites->get_end(slice.sites.range.first);
+}
+
 /// Returns `site_count` sites of `slice`, from its site `offset` on, as context.
 RowSlice make_context_slice(const RowSlice& slice, uint32_t offset, uint32_t site_count) {
   return {{slice.sites.page, {slice.sites.range.first + offset, site_count}},
@@ -26,17 +30,16 @@ RowSlice make_context_slice(const RowSlice& slice, uint32_t offset, uint32_t sit
 /// Returns nothing until every queue has the rows of the block's context.
 std::optional<BlockSlices> take_block_with_context(std::span<RowQueue* const> queues,
                                                    RowPosition start, RowPosition end) {
-  RowPosition context_end = start;
-  for (RowQueue* queue : queues) {
-    context_end.position = std::max(context_end.position, queue->find_context_end(start, end));
-  }
+  PositionRange context{start.position, start.position};
+  for (RowQueue* queue : queues) queue->extend_context(start, end, context);
+  const RowPosition context_end{start.contig_index, context.end};
   bool has_context = true;
   for (RowQueue* queue : queues) has_context &= queue->demand_rows(context_end);
   if (!has_context) return std::nullopt;
   BlockSlices block{start.contig_index};
   RowPosition next{start.contig_index, std::numeric_limits<int64_t>::max()};
   for (RowQueue* queue : queues) {
-    block.batches.push_back(queue->take_rows_with_context(end, context_end));
+    block.batches.push_back(queue->take_rows_with_context(end, context));
     next = std::min(next, queue->get_next_position());
   }
   block.own_positions = {start.position, next.position};
@@ -119,10 +122,11 @@ bool RowQueue::demand_rows(RowPosition end) {
   return false;
 }
 
-int64_t RowQueue::find_context_end(RowPosition start, RowPosition end) {
+void RowQueue::extend_context(RowPosition start, RowPosition end, PositionRange& context) {
   std::erase_if(open_rows_, [&](const RowSlice& row) {
     const SelectedSites& page = *row.sites.page;
-    return RowPosition{page.contig_index, page.sites->get_end(row.sites.range.first)} <= start;
+    return RowPosition{page.contig_index, get_evidence_end(*page.sites, row.sites.range.first)} <=
+           start;
   });
   // A long record would otherwise keep its whole slab and page until its end.
   for (RowSlice& row : open_rows_) {
@@ -132,35 +136,41 @@ int64_t RowQueue::find_context_end(RowPosition start, RowPosition end) {
     const std::shared_ptr<BatchSlab> copy = row.slab->copy_site(row.sites, row.first_slab_site);
     row = {copy->get_sites()[0], copy, 0, true};
   }
-  int64_t context_end = start.position;
   const auto add_sites = [&](const SiteSlice& slice) {
+    const SiteBlock& sites = *slice.page->sites;
     const uint32_t site_count = count_sites_before(slice, end);
-    for (uint32_t offset = 0; offset < site_count; ++offset) {
-      context_end =
-          std::max(context_end, get_context_end(*slice.page->sites, slice.range.first + offset));
+    for (uint32_t index = slice.range.first; index < slice.range.first + site_count; ++index) {
+      context.end = std::max(context.end, get_context_end(sites, index));
+      const int64_t min_start = sites.positions[index] - kPrecedingContextLength;
+      if (min_start < context.start && get_context_start(sites, index) == min_start)
+        context.start = min_start;
     }
     return site_count == slice.range.count;
   };
-  for (const RowSlice& row : open_rows_) add_sites(row.sites);
+  for (const RowSlice& row : open_rows_) {
+    if (get_first_end(row) > start.position) add_sites(row.sites);
+  }
   for (const RowSlice& slice : slices_) {
     if (!add_sites(slice.sites)) break;
   }
-  return context_end;
 }
 
-std::vector<RowSlice> RowQueue::take_rows_with_context(RowPosition end, RowPosition context_end) {
-  std::vector<RowSlice> rows = open_rows_;
+std::vector<RowSlice> RowQueue::take_rows_with_context(RowPosition end, PositionRange context) {
+  std::vector<RowSlice> rows;
+  std::ranges::copy_if(open_rows_, std::back_inserter(rows),
+                       [&](const RowSlice& row) { return get_first_end(row) > context.start; });
   for (RowSlice& slice : take_rows(end)) {
     const auto& [page, range] = slice.sites;
     for (uint32_t offset = 0; offset < range.count; ++offset) {
-      if (page->sites->get_end(range.first + offset) > end.position) {
+      if (page->sites->get_end(range.first + offset) + kPrecedingContextLength > end.position &&
+          get_evidence_end(*page->sites, range.first + offset) > end.position) {
         open_rows_.push_back(make_context_slice(slice, offset, 1));
       }
     }
     rows.push_back(std::move(slice));
   }
   for (const RowSlice& slice : slices_) {
-    const uint32_t site_count = count_sites_before(slice.sites, context_end);
+    const uint32_t site_count = count_sites_before(slice.sites, {end.contig_index, context.end});
     if (site_count == 0) break;
     rows.push_back(make_context_slice(slice, 0, site_count));
   }

@@ -59,11 +59,11 @@ class RowQueue {
   bool take_new_demand() { return std::exchange(has_new_demand_, false); }
   /// No row that is yet to be taken is before the result.
   RowPosition get_next_position() const { return std::min(get_first_position(), frontier_); }
-  /// Returns the largest get_context_end() of the rows of a block from `start` to `end`.
-  int64_t find_context_end(RowPosition start, RowPosition end);
-  /// As take_rows(), between the earlier rows that reach the latest `start`, and copies of the
-  /// later rows before `context_end`.
-  std::vector<RowSlice> take_rows_with_context(RowPosition end, RowPosition context_end);
+  /// Extends `context` to get_context_start() and get_context_end() of each row of a block from
+  /// `start` to `end`.
+  void extend_context(RowPosition start, RowPosition end, PositionRange& context);
+  /// As take_rows(), between the earlier and copies of the later rows that overlap `context`.
+  std::vector<RowSlice> take_rows_with_context(RowPosition end, PositionRange context);
 
  private:
   /// Returns the position of the first row past `size_bytes`, or the frontier.
@@ -75,7 +75,7 @@ class RowQueue {
   std::deque<RowSlice> slices_;
   uint64_t size_bytes_ = 0;
   RowPosition frontier_;
-  /// Single sites that have been taken, and may reach into the next block.
+  /// Single sites that have been taken, and whose get_evidence_end() may be in the next block.
   std::vector<RowSlice> open_rows_;
   RowPosition demanded_end_;
   bool has_new_demand_ = false;
