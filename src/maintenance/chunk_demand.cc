@@ -5,7 +5,7 @@
 namespace fidelis {
 
 std::vector<ChunkDemand> list_chunk_demands(std::span<const NodeStatus> nodes) {
-  constexpr size_t kMaxDemandCount = 64;
+  constexpr size_t kMaxDemandCount = 256;
   std::vector<std::pair<const proto::DegradedChunk*, uint32_t>> reports;
   for (const NodeStatus& node : nodes) {
     if (!node.is_live) continue;

@@ -21,10 +21,10 @@ Status parse_fraction(const ConfigFile& file, std::string_view key, double& frac
 }
 
 Status parse_limit(const ConfigFile& file, std::string_view key, uint32_t& limit) {
-  constexpr uint64_t kMaxLimit = 1000;
   const uint64_t value = FIDELIS_TRY(file.get_unsigned(key, limit));
-  if (value > kMaxLimit) {
-    return make_error(ErrorCode::kInvalidArgument, "{}={} exceeds {}", key, value, kMaxLimit);
+  if (value > kMaxTransferCount && value != limit) {
+    return make_error(ErrorCode::kInvalidArgument, "{}={} exceeds {}", key, value,
+                      kMaxTransferCount);
   }
   limit = value;
   return {};
@@ -35,7 +35,9 @@ Status parse_limit(const ConfigFile& file, std::string_view key, uint32_t& limit
 Result<MaintenanceConfig> MaintenanceConfig::parse_config(const ConfigFile& file) {
   MaintenanceConfig config;
   SchedulerOptions& scheduler = config.scheduler;
-  FIDELIS_TRY(parse_limit(file, "maintenance.max_transfers", scheduler.limits.max_transfer_count));
+  uint32_t max_transfer_count = UINT32_MAX;
+  FIDELIS_TRY(parse_limit(file, "maintenance.max_transfers", max_transfer_count));
+  if (max_transfer_count != UINT32_MAX) scheduler.limits.max_transfer_count = max_transfer_count;
   FIDELIS_TRY(parse_limit(file, "maintenance.max_transfers_per_node",
                           scheduler.limits.max_node_transfer_count));
   FIDELIS_TRY(parse_duration(file, "maintenance.grace_period_seconds", scheduler.grace_period));

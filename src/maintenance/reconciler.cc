@@ -105,6 +105,7 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
   }
   *status.mutable_repair() = repair_totals_;
   describe_cluster(*snapshot_, nodes_, scheduler_, status);
+  describe_progress(repair_progress_, status);
   *status.mutable_erasure() = describe_erasure(*snapshot_, scheduler_.get_table(), collector_,
                                                context_.registry.list_displaced_nodes());
   const int64_t revision = snapshot_->get_revision();
@@ -192,6 +193,10 @@ void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {
   if (is_leader && poller_.get_completed_refresh() != 0) {
     start_due_work(settings.is_paused() || poller_.has_common_disk_stall());
   }
+  const Totals& totals = scheduler_.get_table().get_totals();
+  repair_progress_.record_sample(Clock::now(),
+                                 totals[Total::kMissingBytes] + totals[Total::kLaggingBytes],
+                                 scheduler_.get_limiter().get_transfer_count() != 0);
   excluded_machine_count_ = scheduler_.count_excluded_machines();
   request_missing_inventories();
   const uint64_t completed_refresh = poller_.get_completed_refresh();

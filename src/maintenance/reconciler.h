@@ -11,6 +11,7 @@
 #include "maintenance/grace_suspension.h"
 #include "maintenance/job_executor.h"
 #include "maintenance/maintenance_config.h"
+#include "maintenance/placement/repair_progress.h"
 
 namespace fidelis {
 
@@ -77,6 +78,7 @@ class Reconciler {
   InventoryPoller poller_ FIDELIS_GUARDED_BY(mutex_);
   AttemptCollector collector_ FIDELIS_GUARDED_BY(mutex_);
   proto::RepairStatus repair_totals_ FIDELIS_GUARDED_BY(mutex_);
+  RepairProgress repair_progress_ FIDELIS_GUARDED_BY(mutex_);
   /// Jobs whose last write has failed, until their stripe's record changes.
   std::vector<std::pair<StripeJob, JobReport>> unconfirmed_jobs_ FIDELIS_GUARDED_BY(mutex_);
   GraceSuspension grace_suspension_ FIDELIS_GUARDED_BY(mutex_);

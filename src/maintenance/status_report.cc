@@ -180,6 +180,15 @@ void describe_cluster(const CatalogSnapshot& snapshot, std::span<const NodeStatu
   repair.set_peak_target_machine_count(limiter.get_peaks().target_count);
 }
 
+void describe_progress(const RepairProgress& progress, proto::ClusterStatus& status) {
+  proto::RepairStatus& repair = *status.mutable_repair();
+  repair.set_restored_bytes(progress.get_restored_bytes());
+  repair.set_remaining_bytes(status.missing_bytes() + status.lagging_bytes());
+  if (repair.active_transfer_count() == 0 || progress.get_bytes_per_second() == 0) return;
+  repair.set_bytes_per_second(progress.get_bytes_per_second());
+  repair.set_remaining_seconds(repair.remaining_bytes() / repair.bytes_per_second());
+}
+
 int64_t find_withdrawal_revision(const CatalogSnapshot& snapshot) {
   int64_t revision = 0;
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {

@@ -4,6 +4,7 @@
 
 #include "maintenance/attempt_collector.h"
 #include "maintenance/job_executor.h"
+#include "maintenance/placement/repair_progress.h"
 
 namespace fidelis {
 
@@ -13,6 +14,8 @@ void add_job_report(const StripeJob& job, const JobReport& report, proto::Repair
 /// Fills in the machines, chunks, margin, storage and running transfers.
 void describe_cluster(const CatalogSnapshot& snapshot, std::span<const NodeStatus> nodes,
                       const RepairScheduler& scheduler, proto::ClusterStatus& status);
+/// Call it after describe_cluster().
+void describe_progress(const RepairProgress& progress, proto::ClusterStatus& status);
 
 /// Returns the revision of the latest withdrawal of a sample or batch, or 0.
 int64_t find_withdrawal_revision(const CatalogSnapshot& snapshot);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
@@ -96,6 +97,18 @@ std::string format_machine_shortage(const proto::ErasureStatus& erasure) {
       erasure.required_machine_count());
 }
 
+std::string format_progress(const proto::RepairStatus& repair) {
+  std::string text =
+      fmt::format("{} of {} built", format_byte_count(repair.restored_bytes()),
+                  format_byte_count(repair.restored_bytes() + repair.remaining_bytes()));
+  if (repair.remaining_seconds() == 0) return text;
+  const bool uses_minutes = repair.remaining_seconds() > 120;
+  return fmt::format("{}; {:.0f} {} remaining at {}/s", text,
+                     std::ceil(repair.remaining_seconds() / (uses_minutes ? 60 : 1)),
+                     uses_minutes ? "min" : "s",
+                     format_byte_count(static_cast<uint64_t>(repair.bytes_per_second())));
+}
+
 std::string format_activity(const proto::ClusterStatus& status) {
   if (status.is_paused()) return "paused";
   if (status.is_settled()) return "settled";
@@ -146,6 +159,8 @@ std::string format_status_text(const proto::ClusterStatus& status) {
   append_line("  parity", format_byte_count(storage.parity_bytes()));
   append_line("maintenance",
               fmt::format("{}; leader {}", format_activity(status), status.leader_address()));
+  if (status.repair().remaining_bytes() != 0)
+    append_line("  progress", format_progress(status.repair()));
   append_line("  transposed", format_transfers(status.repair().transposed()));
   append_line("  data repaired", format_transfers(status.repair().repaired_data()));
   append_line("  parity repaired", format_transfers(status.repair().repaired_parity()));

@@ -45,7 +45,8 @@ void JobPlanner::add_transfer(const ChunkNeed& need, const NodePenalty& penalty)
     if (!job_.transfers.empty()) return;
     --rack_limit.max_cost;
   }
-  if (limiter_.is_cluster_busy() || limiter_.is_source_busy(*source_node_id)) {
+  if (limiter_.is_cluster_busy(need.reason) ||
+      limiter_.is_source_busy(need.reason, *source_node_id)) {
     is_limited_ = true;
     return;
   }
@@ -86,8 +87,10 @@ void JobPlanner::add_erasure() {
   const unsigned min_failure_count =
       get_failure_count(*std::ranges::min_element(job_.stripe.slots(), {}, get_failure_count));
   for (const proto::Slot& slot : job_.stripe.slots()) {
-    if (get_failure_count(slot) != min_failure_count || limiter_.is_cluster_busy() ||
-        limiter_.is_source_busy(0) || limiter_.is_target_busy(slot.primary().node_id()))
+    if (get_failure_count(slot) != min_failure_count ||
+        limiter_.is_cluster_busy(TransferReason::kErasure) ||
+        limiter_.is_source_busy(TransferReason::kErasure, 0) ||
+        limiter_.is_target_busy(slot.primary().node_id()))
       continue;
     job_.transfers.push_back(
         {.reason = TransferReason::kErasure, .target_node_id = slot.primary().node_id()});

@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kMaxLimitedStripeCount = 64;
 constexpr size_t kMaxRebalancedStripeCount = 1024;
 
+/// Jobs without a transfer, which only delete.
+constexpr size_t kMaxDeletionJobCount = 64;
+
 /// A distant client needs several round trips to follow a stripe to its new version, so a series of
 /// withdrawals must leave each version in place for longer.
 constexpr Duration kMinErasureInterval = 5s;
@@ -51,13 +54,14 @@ std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolic
   const bool has_new_policy = std::exchange(policy_, policy) != policy;
   if (has_new_topology) rebalancer_.allow_next_run();
   exclusions_.set_time(now);
+  limiter_.set_node_count(table_.get_nodes().size());
   rack_outages_.update_state(table_.get_load(), table_.get_inventories(), now);
   requeue_deferred_stripes(now, has_new_topology || has_new_policy);
 
   std::vector<StripeJob> jobs;
   if (!policy.is_paused && !demands.empty()) {
     plan_queued_stripes(kUrgentMargin, now, jobs);
-    for (const ChunkDemand& demand : demands) plan_demand(demand, now, jobs);
+    plan_demands(demands, now, jobs);
   }
   plan_queued_stripes(std::numeric_limits<int>::max(), now, jobs);
   if (!policy.is_paused && !has_incomplete_stripe()) plan_rebalancing(jobs);
@@ -141,8 +145,10 @@ void RepairScheduler::requeue_deferred_stripes(TimePoint now, bool requeues_all)
   table_.assess_changes();
 }
 
-bool RepairScheduler::has_job_capacity() const {
-  return get_job_count() < options_.get_max_job_count() && !limiter_.is_cluster_busy();
+bool RepairScheduler::has_job_capacity(TransferReason reason) const {
+  return get_job_count() < options_.get_max_job_count() && !limiter_.is_cluster_busy(reason) &&
+         (reason == TransferReason::kRepair ||
+          get_job_count() < limiter_.get_transfer_count() + kMaxDeletionJobCount);
 }
 
 void RepairScheduler::plan_queued_stripes(int max_margin, TimePoint now,
@@ -150,31 +156,53 @@ void RepairScheduler::plan_queued_stripes(int max_margin, TimePoint now,
   size_t limited_count = 0;
   const std::set<StripePriority>& queue = table_.get_queue();
   for (auto next = queue.begin(); next != queue.end() && next->margin <= max_margin &&
-                                  limited_count < kMaxLimitedStripeCount && has_job_capacity();) {
-    if (!plan_stripe(*next++, now, jobs)) ++limited_count;
+                                  limited_count < kMaxLimitedStripeCount;) {
+    if (!has_job_capacity(next->reason)) {
+      // The repairs of the next margin may have a limit of their own.
+      next = queue.lower_bound({.margin = next->margin + 1});
+    } else if (!plan_stripe(*next++, now, jobs)) {
+      ++limited_count;
+    }
   }
 }
 
-void RepairScheduler::plan_demand(ChunkDemand demand, TimePoint now, std::vector<StripeJob>& jobs) {
-  const StripeRecord* const record = table_.find_record(demand.stripe_id);
-  const auto backoff = backoffs_.find(demand.stripe_id);
-  if (record == nullptr || !has_job_capacity() || running_stripe_ids_.contains(demand.stripe_id) ||
+void RepairScheduler::plan_demands(std::span<const ChunkDemand> demands, TimePoint now,
+                                   std::vector<StripeJob>& jobs) {
+  // A stripe has one job at a time, so that job takes all of its demands.
+  std::map<StripeId, std::vector<ChunkPosition>> positions;
+  for (const ChunkDemand& demand : demands) positions[demand.stripe_id].push_back(demand.position);
+  for (const ChunkDemand& demand : demands) {
+    if (const auto entry = positions.extract(demand.stripe_id))
+      plan_stripe_demands(entry.key(), entry.mapped(), now, jobs);
+  }
+}
+
+void RepairScheduler::plan_stripe_demands(StripeId stripe_id,
+                                          std::span<const ChunkPosition> positions, TimePoint now,
+                                          std::vector<StripeJob>& jobs) {
+  const StripeRecord* const record = table_.find_record(stripe_id);
+  const auto backoff = backoffs_.find(stripe_id);
+  if (record == nullptr || !has_job_capacity(TransferReason::kRepair) ||
+      running_stripe_ids_.contains(stripe_id) ||
       (backoff != backoffs_.end() && backoff->second.end_time > now)) {
     return;
   }
-  proto::Stripe stripe = record->parse_stripe();
+  const proto::Stripe stripe = record->parse_stripe();
   const StripeAssessment assessment = table_.assess_record(stripe, record->revision);
-  const bool is_missing = assessment.substitute_node_ids.contains(demand.position);
-  if (!is_missing || !assessment.unconfirmed_node_ids.empty()) return;
-  const uint32_t node_id = get_chunk(stripe, demand.position).node_id();
-  const uint64_t size_bytes = get_chunk(stripe, demand.position).size_bytes();
-  const bool is_decoded =
-      assessment.substitute_node_ids.contains(demand.position.get_counterpart());
-  if (!is_decoded && !rack_outages_.allows_demand(node_id, size_bytes, now)) return;
-  JobPlanner planner(std::move(stripe), record->revision, assessment, table_.get_mutable_load(),
-                     limiter_, exclusions_);
-  planner.add_transfer(*std::ranges::find(assessment.needs, demand.position, &ChunkNeed::position));
-  if (!planner.get_job().transfers.empty()) rack_outages_.record_demand(node_id, size_bytes);
+  if (!assessment.unconfirmed_node_ids.empty()) return;
+  JobPlanner planner(stripe, record->revision, assessment, table_.get_mutable_load(), limiter_,
+                     exclusions_);
+  for (const ChunkPosition position : positions) {
+    if (!assessment.substitute_node_ids.contains(position)) continue;
+    const uint32_t node_id = get_chunk(stripe, position).node_id();
+    const uint64_t size_bytes = get_chunk(stripe, position).size_bytes();
+    const bool is_decoded = assessment.substitute_node_ids.contains(position.get_counterpart());
+    if (!is_decoded && !rack_outages_.allows_demand(node_id, size_bytes, now)) continue;
+    const size_t transfer_count = planner.get_job().transfers.size();
+    planner.add_transfer(*std::ranges::find(assessment.needs, position, &ChunkNeed::position));
+    if (planner.get_job().transfers.size() > transfer_count)
+      rack_outages_.record_demand(node_id, size_bytes);
+  }
   start_job(planner, jobs);
 }
 

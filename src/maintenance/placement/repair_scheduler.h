@@ -20,7 +20,8 @@ struct SchedulerOptions {
 
   /// A job without a transfer only deletes, so there may be more jobs than transfers.
   unsigned get_max_job_count() const {
-    return limits.max_transfer_count == 0 ? 1024 : limits.max_transfer_count + 24;
+    const uint32_t count = limits.max_transfer_count.value_or(0);
+    return (count == 0 ? kMaxTransferCount : count) + 24;
   }
 };
 
@@ -94,9 +95,12 @@ class RepairScheduler {
 
   void update_exclusions(const StripeJob& job, const JobOutcome& outcome, TimePoint now);
   void requeue_deferred_stripes(TimePoint now, bool requeues_all);
-  bool has_job_capacity() const;
+  bool has_job_capacity(TransferReason reason) const;
   void plan_queued_stripes(int max_margin, TimePoint now, std::vector<StripeJob>& jobs);
-  void plan_demand(ChunkDemand demand, TimePoint now, std::vector<StripeJob>& jobs);
+  void plan_demands(std::span<const ChunkDemand> demands, TimePoint now,
+                    std::vector<StripeJob>& jobs);
+  void plan_stripe_demands(StripeId stripe_id, std::span<const ChunkPosition> positions,
+                           TimePoint now, std::vector<StripeJob>& jobs);
   /// Returns false when the stripe stays in the queue because of the transfer limits.
   bool plan_stripe(StripePriority priority, TimePoint now, std::vector<StripeJob>& jobs);
   /// `need` must have `unreachable_since`.

@@ -5,19 +5,40 @@
 namespace fidelis {
 namespace {
 
+/// With an ingest's 40 machines, at most 80 of 400 are being written for a new batch.
+constexpr size_t kMinDefaultTransferCount = 40;
+constexpr size_t kNodesPerTransfer = 10;
+
 uint32_t count_reads(uint32_t source_node_id) {
   return source_node_id == 0 ? kDecodeSourceConcurrency : 1;
 }
 
 }  // namespace
 
-bool TransferLimiter::is_cluster_busy() const {
-  return limits_.max_transfer_count != 0 && transfer_count_ >= limits_.max_transfer_count;
+size_t TransferLimiter::get_group_index(TransferReason reason) const {
+  return !limits_.max_transfer_count && reason == TransferReason::kRepair ? 1 : 0;
 }
 
-bool TransferLimiter::is_source_busy(uint32_t node_id) const {
-  const size_t max_read_count = std::max(2 * limits_.max_transfer_count, kDecodeSourceConcurrency);
-  if (limits_.max_transfer_count != 0 && read_count_ + count_reads(node_id) > max_read_count)
+size_t TransferLimiter::get_max_transfer_count(TransferReason reason) const {
+  if (get_group_index(reason) == 1) return kMaxTransferCount;
+  if (!limits_.max_transfer_count)
+    return std::max(kMinDefaultTransferCount, node_count_ / kNodesPerTransfer);
+  return *limits_.max_transfer_count == 0 ? UINT32_MAX : *limits_.max_transfer_count;
+}
+
+bool TransferLimiter::is_cluster_busy(TransferReason reason) const {
+  return groups_[get_group_index(reason)].transfer_count >= get_max_transfer_count(reason);
+}
+
+bool TransferLimiter::is_source_busy(TransferReason reason, uint32_t node_id) const {
+  size_t max_read_count =
+      std::max<size_t>(2 * get_max_transfer_count(reason), kDecodeSourceConcurrency);
+  // The sources of a decode are unknown, so the nodes' limit holds for their mean.
+  if (get_group_index(reason) == 1 && limits_.max_node_transfer_count != 0) {
+    max_read_count =
+        std::max(2 * kMinDefaultTransferCount, node_count_ * limits_.max_node_transfer_count);
+  }
+  if (groups_[get_group_index(reason)].read_count + count_reads(node_id) > max_read_count)
     return true;
   return node_id != 0 && is_node_busy(source_counts_, node_id);
 }
@@ -27,8 +48,9 @@ bool TransferLimiter::is_target_busy(uint32_t node_id) const {
 }
 
 void TransferLimiter::add_transfer(const Transfer& transfer) {
-  ++transfer_count_;
-  read_count_ += count_reads(transfer.source_node_id);
+  Group& group = groups_[get_group_index(transfer.reason)];
+  ++group.transfer_count;
+  group.read_count += count_reads(transfer.source_node_id);
   ++source_counts_[transfer.source_node_id];
   ++target_counts_[transfer.target_node_id];
   // An upper bound: the decodes may all be reading different nodes.
@@ -36,14 +58,15 @@ void TransferLimiter::add_transfer(const Transfer& transfer) {
   const size_t source_count =
       source_counts_.size() +
       (unfixed == source_counts_.end() ? 0 : (unfixed->second * kDecodeSourceConcurrency) - 1);
-  peaks_.transfer_count = std::max(peaks_.transfer_count, transfer_count_);
+  peaks_.transfer_count = std::max(peaks_.transfer_count, get_transfer_count());
   peaks_.source_count = std::max(peaks_.source_count, source_count);
   peaks_.target_count = std::max(peaks_.target_count, target_counts_.size());
 }
 
 void TransferLimiter::remove_transfer(const Transfer& transfer) {
-  --transfer_count_;
-  read_count_ -= count_reads(transfer.source_node_id);
+  Group& group = groups_[get_group_index(transfer.reason)];
+  --group.transfer_count;
+  group.read_count -= count_reads(transfer.source_node_id);
   if (--source_counts_.at(transfer.source_node_id) == 0) {
     source_counts_.erase(transfer.source_node_id);
   }

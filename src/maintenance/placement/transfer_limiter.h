@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <map>
+#include <optional>
 
 #include "maintenance/placement/stripe_assessment.h"
 
@@ -9,6 +11,9 @@ namespace fidelis {
 /// How many nodes a transfer without a single source reads at once. Reading 17 chunks one by one
 /// made the parity decodes the tail of every rebuild (journal/repair-scheduling.md).
 inline constexpr uint32_t kDecodeSourceConcurrency = 4;
+
+/// Each running job takes a thread of the leader.
+inline constexpr uint32_t kMaxTransferCount = 1000;
 
 /// Builds one chunk on `target_node_id`; for kErasure, that node rewrites the stripe.
 struct Transfer {
@@ -24,9 +29,9 @@ struct Transfer {
 /// Zero removes a limit. That shortens an idle rebuild, but lets it occupy every disk at once;
 /// use it only for measurements (journal/repair-scheduling.md).
 struct TransferLimits {
-  /// Each transfer writes to one machine, so with an ingest's 40 at most 80 are being written.
-  /// Twice this number bounds the machines being read.
-  uint32_t max_transfer_count = 40;
+  /// Of the whole cluster. Twice this number bounds the machines being read. If it is unset, only
+  /// the limits of the nodes apply to repairs, and other transfers write to a tenth of the nodes.
+  std::optional<uint32_t> max_transfer_count;
   /// Applies to a node's reads and to its writes separately.
   uint32_t max_node_transfer_count = 2;
 };
@@ -42,25 +47,38 @@ class TransferLimiter {
  public:
   explicit TransferLimiter(TransferLimits limits) : limits_(limits) {}
 
-  bool is_cluster_busy() const;
+  void set_node_count(size_t node_count) { node_count_ = node_count; }
+
+  bool is_cluster_busy(TransferReason reason) const;
   /// `node_id` is as Transfer::source_node_id.
-  bool is_source_busy(uint32_t node_id) const;
+  bool is_source_busy(TransferReason reason, uint32_t node_id) const;
   bool is_target_busy(uint32_t node_id) const;
 
   void add_transfer(const Transfer& transfer);
   void remove_transfer(const Transfer& transfer);
 
-  size_t get_transfer_count() const { return transfer_count_; }
+  size_t get_transfer_count() const {
+    return groups_[0].transfer_count + groups_[1].transfer_count;
+  }
   const TransferPeaks& get_peaks() const { return peaks_; }
 
  private:
+  /// The transfers that share a limit of the cluster.
+  struct Group {
+    size_t transfer_count = 0;
+    size_t read_count = 0;
+  };
+  /// Returns the index in `groups_`, which is 1 for the repairs that have a limit of their own.
+  size_t get_group_index(TransferReason reason) const;
+  size_t get_max_transfer_count(TransferReason reason) const;
+
   /// Holds no zeros.
   using NodeCounts = std::map<uint32_t, uint32_t>;
   bool is_node_busy(const NodeCounts& counts, uint32_t node_id) const;
 
   const TransferLimits limits_;
-  size_t transfer_count_ = 0;
-  size_t read_count_ = 0;
+  size_t node_count_ = 0;
+  std::array<Group, 2> groups_;
   NodeCounts source_counts_;
   NodeCounts target_counts_;
   TransferPeaks peaks_;

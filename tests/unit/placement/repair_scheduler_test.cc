@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "bench/simulate-maintenance/balance.h"
+#include "maintenance/placement/repair_progress.h"
 
 namespace fidelis {
 namespace {
@@ -217,6 +218,45 @@ TEST(MachineExclusions, WorkerFailureDoesNotExtendTheUnwritableState) {
   EXPECT_EQ(exclusions.get_failure_count(1), 2);
 }
 
+TEST(RepairScheduler, RepairsHaveAShareOfEachNodeAndANewBatchATenthOfTheNodes) {
+  SimulatedCluster cluster(100, 1, {}, 1);
+  cluster.ingest_batch({.sample_group_count = 60, .site_group_count = 50},
+                       /*builds_secondaries=*/true);
+  for (const uint32_t machine : {0, 1, 2})
+    cluster.set_machine_state(machine, false, /*is_drained=*/true);
+  cluster.ingest_batch({.sample_group_count = 17, .site_group_count = 20});
+  cluster.poll_nodes();
+  std::map<TransferReason, int> transfer_counts;
+  std::map<uint32_t, int> source_counts;
+  std::map<uint32_t, int> target_counts;
+  for (const StripeJob& job : cluster.scheduler.plan_jobs(cluster.now, {})) {
+    for (const Transfer& transfer : job.transfers) {
+      ++transfer_counts[transfer.reason];
+      EXPECT_TRUE(transfer.source_node_id == 0 || ++source_counts[transfer.source_node_id] <= 2);
+      EXPECT_LE(++target_counts[transfer.target_node_id], 2);
+    }
+  }
+  EXPECT_GT(transfer_counts[TransferReason::kRepair], 80);
+  EXPECT_LE(transfer_counts[TransferReason::kTransposition], 40);
+}
+
+TEST(RepairProgress, RateOmitsGracePeriodsAndFollowsTheLastMinute) {
+  RepairProgress progress;
+  TimePoint now;
+  uint64_t remaining_bytes = 10'000;
+  progress.record_sample(now, remaining_bytes, /*has_running_transfer=*/false);
+  progress.record_sample(now += 300s, remaining_bytes, /*has_running_transfer=*/true);
+  EXPECT_EQ(progress.get_bytes_per_second(), 0);
+  for (const uint64_t rate : {100, 10}) {
+    for (int second = 0; second < 70; ++second)
+      progress.record_sample(now += 1s, remaining_bytes -= rate, /*has_running_transfer=*/true);
+    EXPECT_EQ(progress.get_bytes_per_second(), rate);
+  }
+  EXPECT_EQ(progress.get_restored_bytes(), 7700);
+  progress.record_sample(now, 0, /*has_running_transfer=*/false);
+  EXPECT_EQ(progress.get_restored_bytes(), 0);
+}
+
 class ChunkDemandTest : public testing::Test {
  protected:
   void fail_chunk_machine(uint32_t slot_index, bool is_secondary) {
@@ -362,7 +402,7 @@ TEST(RepairScheduler, BoundsTheMachinesThatTransfersOccupy) {
 }
 
 TEST(RepairScheduler, CountsEachSourceOfAParityDecode) {
-  SimulatedCluster cluster(400, 1, {}, 1);
+  SimulatedCluster cluster(400, 1, {.limits = {.max_transfer_count = 40}}, 1);
   cluster.ingest_batch({.sample_group_count = 78, .site_group_count = 100});
   for (uint32_t machine = 0; machine < 3; ++machine) cluster.set_machine_state(machine, false);
   size_t read_count = 0;
