@@ -3,10 +3,11 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <ctime>
 #include <numeric>
 
 #include "bench/codec/input_cells.h"
+#include "bench/codec/sparse_costs.h"
+#include "bench/codec/thread_time.h"
 #include "codec/chunk/chunk_index.h"
 #include "codec/simd/dispatch.h"
 
@@ -20,6 +21,7 @@ using codec::ChunkIndex;
 struct Options {
   std::string path;
   uint32_t samples_per_tile = 256;
+  uint32_t tiles_per_sparse_chunk = 17;
   std::vector<std::string> position_fields;
   double min_seconds = 0.2;
   std::string repeated;
@@ -40,12 +42,6 @@ struct Tile {
   /// Indexed by Layout.
   std::array<Chunk, 2> chunks;
 };
-
-double get_thread_seconds() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
-}
 
 std::vector<uint32_t> list_indexes(uint32_t first, uint32_t count) {
   std::vector<uint32_t> indexes(count);
@@ -90,7 +86,9 @@ class CodecBenchmark {
     FIDELIS_TRY(print_fields("all", field_ids));
     FIDELIS_TRY(print_alternate_counts());
     print_totals(bcf_size_bytes);
-    return {};
+    std::vector<ByteSource> tiles;
+    for (const Tile& tile : tiles_) tiles.push_back(tile.encoded.sample_major_chunk);
+    return print_sparse_costs(input_.schema, tiles, options_.tiles_per_sparse_chunk);
   }
 
  private:
@@ -324,6 +322,9 @@ int main(int argument_count, char** arguments) {
       "Prints the tile codec's size and single-core speed for a file that fits in memory");
   application.add_option("FILE", options.path, "VCF or BCF")->required()->check(CLI::ExistingFile);
   application.add_option("--samples-per-tile", options.samples_per_tile)
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  application.add_option("--tiles-per-sparse-chunk", options.tiles_per_sparse_chunk)
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   application

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "codec/chunk/tile_source.h"
+#include "operators/carrier_section_builder.h"
 #include "proto/manifest.pb.h"
 
 namespace fidelis {
@@ -20,7 +21,9 @@ struct SectionBuilder {
 };
 
 std::vector<SectionBuilder> select_builders(std::span<const SparseSectionKind> sections) {
-  std::vector<SectionBuilder> builders = {};
+  std::vector<SectionBuilder> builders = {
+      {SparseSectionKind::kCarriers, create_carrier_encoder, merge_carrier_sections},
+  };
   std::erase_if(builders, [&](const SectionBuilder& builder) {
     return std::ranges::find(sections, builder.kind) == sections.end();
   });

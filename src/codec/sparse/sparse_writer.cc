@@ -31,6 +31,12 @@ Status SparseSectionWriter::add_page(size_t extent_index, uint32_t first_site_in
   return {};
 }
 
+void SparseSectionWriter::clear_extent(size_t extent_index) {
+  const Extent extent = std::exchange(extents_[extent_index], {});
+  page_bytes_ -= extent.pending_pages.size();
+  for (const ByteSource& stored : extent.stored_pages) page_bytes_ -= stored.get_size();
+}
+
 void SparseSectionWriter::append_index(Bytes& index) const {
   append_varint(index, static_cast<uint8_t>(kind_));
   append_varint(index, version_);

@@ -21,6 +21,8 @@ class SparseSectionWriter {
   /// Errors: kResourceExhausted for a payload of 2 GiB; those of `storage`.
   Status add_page(size_t extent_index, uint32_t first_site_index, uint32_t site_count,
                   ByteSpan payload);
+  /// Removes the pages of an extent.
+  void clear_extent(size_t extent_index);
 
   /// As SparseSection::count_bytes().
   uint64_t count_bytes() const { return header_.size() + page_bytes_; }
