@@ -1,4 +1,5 @@
-// Prints the CPU time and size of each BGZF encoder for files of uncompressed BCF or VCF.
+// Prints the CPU time and size of each BGZF encoder for files of uncompressed BCF, or of VCF
+// without a header.
 
 #include <fmt/format.h>
 
@@ -15,7 +16,7 @@
 namespace fidelis {
 namespace {
 
-constexpr int kBcfDefault = -1;
+constexpr int kDefaultEncoder = -1;
 constexpr int kReferenceLevel = 6;
 constexpr int kRunCount = 3;
 
@@ -29,17 +30,17 @@ void measure_file(const std::string& path) {
   const std::string content(std::istreambuf_iterator<char>(file), {});
   ByteSpan bytes = view_as_bytes(content);
   std::map<int, Measurement> measurements = {{1, {}}, {2, {}}, {4, {}}, {5, {}}, {6, {}}};
-  if (content.starts_with("BCF")) {
-    bytes = bytes.subspan(9 + load_unaligned<uint32_t>(&bytes[5]));
-    measurements[kBcfDefault] = {};
-  }
+  measurements[kDefaultEncoder] = {};
+  const bool is_bcf = content.starts_with("BCF");
+  if (is_bcf) bytes = bytes.subspan(9 + load_unaligned<uint32_t>(&bytes[5]));
+  const auto compress_records = is_bcf ? compress_bcf_records : compress_vcf_records;
   OutputBuffer input;
   input.append_reference(bytes);
   for (int run_index = 0; run_index < kRunCount; ++run_index) {
     for (auto& [level, measurement] : measurements) {
       const std::clock_t start_time = std::clock();
       const OutputBuffer output =
-          level == kBcfDefault ? compress_bcf_records(input) : compress_bgzf(input, level);
+          level == kDefaultEncoder ? compress_records(input) : compress_bgzf(input, level);
       measurement.seconds.push_back(static_cast<double>(std::clock() - start_time) /
                                     CLOCKS_PER_SEC);
       std::ranges::sort(measurement.seconds);
@@ -51,8 +52,9 @@ void measure_file(const std::string& path) {
   for (const auto& [level, measurement] : measurements) {
     const auto& [size_bytes, seconds] = measurement;
     fmt::print("{} level={} ns_per_byte={:.2f}-{:.2f} speedup={:.1f} relative_size={:.3f}\n", path,
-               level == kBcfDefault ? "default" : std::to_string(level), seconds.front() * scale,
-               seconds.back() * scale, reference.seconds[kRunCount / 2] / seconds[kRunCount / 2],
+               level == kDefaultEncoder ? "default" : std::to_string(level),
+               seconds.front() * scale, seconds.back() * scale,
+               reference.seconds[kRunCount / 2] / seconds[kRunCount / 2],
                static_cast<double>(size_bytes) / static_cast<double>(reference.size_bytes));
   }
 }

@@ -15,7 +15,7 @@ struct OutputFormat {
   bool is_bcf = false;
   /// The BGZF level; absent for uncompressed output.
   std::optional<int> compression_level;
-  /// False leaves the choice of the encoder for BCF records to compress_bcf_records().
+  /// False leaves the choice of the encoder to compress_bcf_records() or compress_vcf_records().
   bool has_explicit_level = false;
   /// PLINK 2's format, to which the other members do not apply.
   bool is_pgen = false;

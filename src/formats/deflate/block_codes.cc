@@ -59,7 +59,10 @@ BlockCodes build_codes(TokenRange tokens) {
     literals[symbol] += second[symbol] + third[symbol] + fourth[symbol];
   if (step > 1) {
     // A symbol that the sample lacks may occur too.
-    for (uint32_t& count : literals) count = std::max(2 * count, 1U);
+    // That is unlikely in text, whose sample has few symbols.
+    constexpr ptrdiff_t kMinUnusedTextSymbolCount = 224;
+    const uint32_t weight = std::ranges::count(literals, 0) >= kMinUnusedTextSymbolCount ? 8 : 2;
+    for (uint32_t& count : literals) count = std::max(weight * count, 1U);
     for (uint32_t& count : counts.distances) count = std::max(2 * count, 1U);
   }
   literals[kEndOfBlockSymbol] = 1;

@@ -24,6 +24,17 @@ size_t count_equal_bytes(const uint8_t* first, const uint8_t* second, size_t max
   return max_count;
 }
 
+/// As count_equal_bytes() for kInputPaddingBytes, without a branch.
+size_t count_equal_prefix_bytes(const uint8_t* first, const uint8_t* second) {
+  using Prefix = uint8_t __attribute__((ext_vector_type(kInputPaddingBytes)));
+  using PrefixMask = bool __attribute__((ext_vector_type(kInputPaddingBytes)));
+  std::array<Prefix, 2> prefixes;
+  std::memcpy(prefixes.data(), first, sizeof(Prefix));
+  std::memcpy(&prefixes[1], second, sizeof(Prefix));
+  return std::countr_zero(
+      std::bit_cast<uint32_t>(__builtin_convertvector(prefixes[0] != prefixes[1], PrefixMask)));
+}
+
 /// The latest offset of each hash value.
 class OffsetTable {
  public:
@@ -167,9 +178,66 @@ Match* match_sequences(ByteSpan cells, size_t cell_size, Match* matches) {
   return matches;
 }
 
+/// Writes the offsets of the tabs in the whole 64-byte groups of `text`, and returns their number.
+/// It may overwrite 4 more.
+size_t find_tabs(ByteSpan text, uint16_t* offsets) {
+  constexpr size_t kGroupBytes = 64;
+  using Group = uint8_t __attribute__((ext_vector_type(kGroupBytes)));
+  using GroupMask = bool __attribute__((ext_vector_type(kGroupBytes)));
+  size_t tab_count = 0;
+  for (size_t start = 0; start + kGroupBytes <= text.size(); start += kGroupBytes) {
+    Group group;
+    std::memcpy(&group, &text[start], kGroupBytes);
+    auto mask = std::bit_cast<uint64_t>(__builtin_convertvector(group == '\t', GroupMask));
+    uint16_t* next = offsets + tab_count;
+    tab_count += std::popcount(mask);
+    // One round nearly always suffices, so its branch is predictable.
+    while (mask != 0) {
+      for (size_t index = 0; index < 4; ++index, mask &= mask - 1)
+        *next++ = start + std::countr_zero(mask);
+    }
+  }
+  return tab_count;
+}
+
+/// For VCF text: at most one match per cell, with the latest cell that has the same first 16 bytes,
+/// or else the same first 8.
+Match* match_text_cells(ByteSpan text, Match* matches) {
+  // Fewer literals take fewer bits than a match.
+  constexpr size_t kMinTextMatchBytes = 5;
+  const uint8_t* const bytes = text.data();
+  thread_local std::vector<uint16_t> tab_storage(0x10000 + 4);
+  uint16_t* const tab_offsets = tab_storage.data();
+  const size_t tab_count = find_tabs(text, tab_offsets);
+  OffsetTable word_table(4 * tab_count);
+  OffsetTable pair_table(4 * tab_count);
+  for (size_t index = 1; index + 1 < tab_count;) {
+    const size_t offset = tab_offsets[index++];
+    const uint64_t word = load_word(bytes + offset);
+    const uint64_t second_word = load_word(bytes + offset + kWordBytes);
+    const size_t word_source = word_table.exchange_offset(word, offset);
+    const size_t pair_source =
+        pair_table.exchange_offset(word ^ std::rotl(second_word * kHashMultiplier, 32), offset);
+    const bool has_pair = (load_word(bytes + pair_source + kWordBytes) == second_word) &
+                          (offset - pair_source <= kMaxDistance);
+    const size_t source = __builtin_unpredictable(has_pair) ? pair_source : word_source;
+    Match match = make_match(offset, count_equal_prefix_bytes(bytes + source, bytes + offset),
+                             offset - source);
+    if (match.length < kMinTextMatchBytes || offset - source > kMaxDistance) continue;
+    if (match.length == kInputPaddingBytes) match = measure_match(text, source, offset);
+    // A match that enters another cell ends with the last whole one.
+    while (index + 1 < tab_count && tab_offsets[index + 1] <= offset + match.length) ++index;
+    match.length = std::min<size_t>(match.length, tab_offsets[index] - offset);
+    *matches = match;
+    matches += match.length >= kMinMatchBytes ? 1 : 0;
+  }
+  return matches;
+}
+
 }  // namespace
 
 Match* find_cell_matches(ByteSpan cells, size_t cell_size, Match* matches) {
+  if (cell_size == kTextCellSize) return match_text_cells(cells, matches);
   return cell_size >= kMinMatchBytes && cell_size <= kWordBytes
              ? match_single_cells(cells, cell_size, matches)
              : match_sequences(cells, cell_size, matches);

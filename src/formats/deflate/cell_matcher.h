@@ -9,6 +9,8 @@ namespace fidelis::cell_deflate {
 inline constexpr size_t kMinMatchBytes = 3;
 inline constexpr size_t kMaxMatchBytes = 258;
 inline constexpr size_t kMaxDistance = 32768;
+/// As a `cell_size`, stands for the tab-separated cells of VCF text.
+inline constexpr size_t kTextCellSize = SIZE_MAX;
 /// This many initialized bytes must follow the input of find_cell_matches().
 inline constexpr size_t kInputPaddingBytes = 32;
 

@@ -51,6 +51,31 @@ class TokenWriter {
     return {cursor, tokens.end, {}, tokens.cells};
   }
 
+  /// As write_cell_tokens(), for gaps of a few literals, whose number is unpredictable.
+  [[gnu::always_inline]] TokenRange write_text_tokens(const TokenRange tokens) {
+    constexpr ptrdiff_t kCount = kLiteralsPerWrite / 2;
+    const uint8_t* cursor = tokens.start;
+    for (const Match match : tokens.matches) {
+      const uint8_t* const start = tokens.cells + match.offset;
+      const BitString match_string = encode_match(match);
+#pragma clang loop unroll(disable)
+      for (; start - cursor > kCount; cursor += kCount)
+        write_string(encode_literals<kCount>(cursor));
+      BitString string;
+      uint64_t prefix_bit_counts = 0;
+#pragma unroll
+      for (ptrdiff_t index = 0; index < kCount; ++index) {
+        string.append_codeword(codes_.literals[cursor[index]]);
+        prefix_bit_counts |= uint64_t{string.bit_count} << (8 * (index + 1));
+      }
+      const auto bit_count = static_cast<uint8_t>(prefix_bit_counts >> (8 * (start - cursor)));
+      writer_.write_bits(string.bits & ((uint64_t{1} << bit_count) - 1), bit_count);
+      write_string(match_string);
+      cursor = start + match.length;
+    }
+    return {cursor, tokens.end, {}, tokens.cells};
+  }
+
   [[gnu::always_inline]] BitWriter finish_block() {
     const Codeword end_of_block = codes_.literals[kEndOfBlockSymbol];
     writer_.write_bits(end_of_block.bits, end_of_block.bit_count);
@@ -117,6 +142,7 @@ void write_tokens(TokenRange tokens, size_t cell_size, const BlockCodes& codes, 
     if (cell_size == 3) remaining = token_writer.write_cell_tokens<3>(tokens);
     if (cell_size == 6) remaining = token_writer.write_cell_tokens<6>(tokens);
     if (cell_size == 4) remaining = token_writer.write_cell_tokens<4>(tokens);
+    if (cell_size == kTextCellSize) remaining = token_writer.write_text_tokens(tokens);
     token_writer.write_any_tokens(remaining);
     return token_writer.finish_block();
   });

@@ -48,32 +48,41 @@ void append_genotypes(const OutputHeader& header, const OutputRecord& record, Fi
   output.commit_bytes(is_padded ? end + size_bytes : end);
 }
 
+/// Adjacent runs of one repeated cell, such as those of batches that lack the row, become one.
+void append_field_runs(const OutputRecord& record, size_t field_index, OutputBuffer& output) {
+  const std::span<const uint32_t> sample_counts = record.run_sample_counts;
+  const size_t cell_size = record.fields[field_index].shape.get_cell_size();
+  for (size_t index = 0; index < sample_counts.size();) {
+    const CellRun run = record.get_run(field_index, index);
+    size_t repetition_count = 0;
+    for (const size_t first_index = index;
+         index < sample_counts.size() && record.repeats_first_cell(field_index, first_index, index);
+         ++index) {
+      repetition_count += sample_counts[index];
+    }
+    if (repetition_count > 0) {
+      output.append_repetitions({run.data, cell_size}, repetition_count);
+      continue;
+    }
+    const ByteSpan cells(run.data, sample_counts[index++] * cell_size);
+    run.is_temporary ? output.append_bytes(cells) : output.append_reference(cells);
+  }
+}
+
 /// Serves rows of many samples, whose cells may stay where they are, and rows whose GT changes.
 void append_large_fields(const OutputHeader& header, const OutputRecord& record,
                          OutputBuffer& output) {
-  const CellRun* run = record.runs.data();
-  for (const OutputField& field : record.fields) {
+  for (size_t index = 0; index < record.fields.size(); ++index) {
+    const OutputField& field = record.fields[index];
     const FieldShape shape = choose_output_shape(header, field);
     output.commit_bytes(
         write_bcf_field_prefix(output.reserve_bytes(kMaxKeyPrefixBytes), {field.key_index, shape}));
     if (needs_first_phases(header, field)) {
-      append_genotypes(header, record, field.shape, shape != field.shape, run, output);
-      run += record.run_sample_counts.size();
-      continue;
+      append_genotypes(header, record, field.shape, shape != field.shape, &record.get_run(index, 0),
+                       output);
+    } else {
+      append_field_runs(record, index, output);
     }
-    const std::span<const uint32_t> sample_counts = record.run_sample_counts;
-    const size_t cell_size = field.shape.get_cell_size();
-    for (size_t index = 0; index < sample_counts.size();) {
-      const CellRun first = run[index];
-      size_t sample_count = sample_counts[index++];
-      while (index < sample_counts.size() && run[index].data == first.data &&
-             sample_count + sample_counts[index] <= first.equal_cell_count) {
-        sample_count += sample_counts[index++];
-      }
-      const ByteSpan cells(first.data, sample_count * cell_size);
-      first.is_temporary ? output.append_bytes(cells) : output.append_reference(cells);
-    }
-    run += sample_counts.size();
   }
 }
 

@@ -14,6 +14,8 @@ OutputBuffer compress_bgzf(const OutputBuffer& input, int level);
 /// As compress_bgzf() for whole, valid BCF records, with the encoder that suits their samples and
 /// fields. Thread-safe.
 OutputBuffer compress_bcf_records(const OutputBuffer& records);
+/// The same for whole lines of VCF.
+OutputBuffer compress_vcf_records(const OutputBuffer& records);
 
 /// Returns the empty block that marks a BGZF file as complete.
 ByteSpan get_bgzf_eof_block();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstring>
+#include <map>
 #include <string_view>
 #include <vector>
 
@@ -16,6 +17,16 @@ class OutputBuffer {
  public:
   /// Below this size a copy costs less than another iovec.
   static constexpr size_t kMinReferenceBytes = 1024;
+  /// Below this size, repeated bytes are not worth a BGZF block of their own.
+  static constexpr size_t kMinRepetitionBytes = 16 << 10;
+  /// Of a Piece with a period, which then fits a BGZF block.
+  static constexpr size_t kMaxPeriodicBytes = 0xff00;
+
+  struct Piece {
+    ByteSpan bytes;
+    /// If not zero, `bytes` are repetitions of a pattern of this size.
+    size_t period = 0;
+  };
 
   /// Returns the address of at least `size_bytes` writable bytes at the end. They join the
   /// sequence with commit_bytes(). Invalidates earlier addresses.
@@ -37,28 +48,39 @@ class OutputBuffer {
   /// retain_buffer() can ensure.
   void append_reference(ByteSpan bytes) {
     if (bytes.size() < kMinReferenceBytes) return append_bytes(bytes);
-    references_.push_back({copied_size_, bytes});
+    references_.push_back({copied_size_, {bytes}});
   }
+  /// Appends `count` copies of `pattern`, in memory that does not grow with `count`. Which bytes
+  /// become pieces with a period depends only on the arguments.
+  void append_repetitions(ByteSpan pattern, size_t count);
+  /// Appends a piece of another buffer, with its period. Without `copies_bytes`, it is a reference.
+  void append_piece(Piece piece, bool copies_bytes);
   void retain_buffer(Buffer buffer) { retained_buffers_.push_back(std::move(buffer)); }
 
   bool has_references() const { return !references_.empty(); }
   size_t get_copied_size() const { return copied_size_; }
   /// Returns the sequence as non-empty pieces, valid until the next change.
+  std::vector<Piece> list_pieces() const;
+  /// The bytes of list_pieces().
   std::vector<ByteSpan> list_spans() const;
 
  private:
   struct Reference {
     /// The number of copied bytes that precede it.
     size_t copied_offset;
-    ByteSpan bytes;
+    Piece piece;
   };
 
   void grow_storage(size_t extra_bytes);
+  /// Returns up to kMaxPeriodicBytes of repetitions of `pattern`, which this object retains.
+  ByteSpan share_repetitions(ByteSpan pattern, size_t size_bytes);
 
   Buffer storage_;
   size_t copied_size_ = 0;
   std::vector<Reference> references_;
   std::vector<Buffer> retained_buffers_;
+  /// The longest repetition of each pattern. Keys and values point into `retained_buffers_`.
+  std::map<std::string_view, ByteSpan> repetitions_;
 };
 
 }  // namespace fidelis

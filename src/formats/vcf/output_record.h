@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -40,8 +41,8 @@ struct CellRun {
   const uint8_t* data = nullptr;
   /// Whether `data` is overwritten by the next record, and so must be copied.
   bool is_temporary = false;
-  /// If not zero, `data` has this many equal cells, so adjacent runs with that address can be one.
-  uint32_t equal_cell_count = 0;
+  /// Whether the cells are known to be equal, which saves comparing them.
+  bool is_uniform = false;
 };
 
 /// One row of the output. It owns none of the bytes.
@@ -59,6 +60,18 @@ struct OutputRecord {
 
   const CellRun& get_run(size_t field_index, size_t run_index) const {
     return runs[(field_index * run_sample_counts.size()) + run_index];
+  }
+  /// Whether all cells of the field in the run equal the first one in run `first_run_index`.
+  bool repeats_first_cell(size_t field_index, size_t first_run_index, size_t run_index) const {
+    const size_t cell_size = fields[field_index].shape.get_cell_size();
+    const CellRun& run = get_run(field_index, run_index);
+    // A longer cell gains nothing from OutputBuffer::append_repetitions().
+    constexpr size_t kMaxCellBytes = 2000;
+    return run_sample_counts[run_index] > 0 && cell_size <= kMaxCellBytes &&
+           std::equal(run.data, run.data + cell_size, get_run(field_index, first_run_index).data) &&
+           (run.is_uniform ||
+            std::equal(run.data + cell_size, run.data + (run_sample_counts[run_index] * cell_size),
+                       run.data));
   }
 };
 

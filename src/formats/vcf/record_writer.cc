@@ -29,12 +29,13 @@ std::vector<size_t> list_record_offsets(std::span<const ByteSpan> spans, size_t 
   return offsets;
 }
 
-std::vector<size_t> list_line_offsets(std::span<const ByteSpan> spans) {
+std::vector<size_t> list_line_offsets(std::span<const OutputBuffer::Piece> pieces) {
   std::vector<size_t> offsets;
   size_t line_offset = 0;
   size_t span_offset = 0;
-  for (const ByteSpan span : spans) {
-    const std::string_view text = view_as_text(span);
+  for (const auto [span, period] : pieces) {
+    // Only the text of a sample is repeated.
+    const std::string_view text = period == 0 ? view_as_text(span) : "";
     for (size_t end = text.find('\n'); end != std::string_view::npos;
          end = text.find('\n', end + 1))
       offsets.push_back(std::exchange(line_offset, span_offset + end + 1));
@@ -70,8 +71,8 @@ RecordWriter::Records RecordWriter::prepare_records(OutputBuffer buffer) const {
   if (is_uncompressed_bcf_ && file_.is_pipe())
     records.start_offsets = list_record_offsets(records.buffer.list_spans(), 1);
   if (is_compressed_) {
-    const std::vector<ByteSpan> spans = records.buffer.list_spans();
-    records.start_offsets = is_bcf_ ? list_record_offsets(spans, 0) : list_line_offsets(spans);
+    records.start_offsets = is_bcf_ ? list_record_offsets(records.buffer.list_spans(), 0)
+                                    : list_line_offsets(records.buffer.list_pieces());
   }
   return records;
 }

@@ -20,11 +20,11 @@ SegmentCompressor::SegmentCompressor(const OutputFormat& format, ThreadPool& thr
 
 Status SegmentCompressor::add_records(RecordWriter::Records records) {
   const auto source = std::make_shared<const OutputBuffer>(std::move(records.buffer));
-  std::vector<ByteSpan> spans = source->list_spans();
+  std::vector<OutputBuffer::Piece> pieces = source->list_pieces();
   std::vector<size_t>& boundaries = records.start_offsets;
   boundaries.push_back(0);
-  for (const ByteSpan span : spans) boundaries.back() += span.size();
-  auto span = spans.begin();
+  for (const OutputBuffer::Piece& piece : pieces) boundaries.back() += piece.bytes.size();
+  auto piece = pieces.begin();
   for (size_t offset = 0; offset < boundaries.back();) {
     const auto boundary =
         std::ranges::lower_bound(boundaries, offset + kMinSegmentBytes - segment_.size_bytes);
@@ -35,13 +35,13 @@ Status SegmentCompressor::add_records(RecordWriter::Records records) {
     status_ = make_allocation_error();
     if (!copies_bytes) segment_.sources.push_back(source);
     for (const size_t end = is_full ? *boundary : boundaries.back(); offset < end;) {
-      const ByteSpan bytes = span->first(std::min(span->size(), end - offset));
-      copies_bytes ? segment_.records.append_bytes(bytes)
-                   : segment_.records.append_reference(bytes);
+      const ByteSpan bytes = piece->bytes.first(std::min(piece->bytes.size(), end - offset));
+      segment_.records.append_piece({bytes, piece->period}, copies_bytes);
       segment_.size_bytes += bytes.size();
+      if (piece->period != 0) segment_.periodic_size_bytes += bytes.size();
       offset += bytes.size();
-      *span = span->subspan(bytes.size());
-      if (span->empty()) ++span;
+      piece->bytes = piece->bytes.subspan(bytes.size());
+      if (piece->bytes.empty()) ++piece;
     }
     status_ = is_full ? submit_segment() : Status();
     if (status_) status_ = window_.consume_finished();
@@ -59,12 +59,14 @@ Status SegmentCompressor::flush_records() {
 }
 
 Status SegmentCompressor::submit_segment() {
-  const size_t size_bytes = segment_.size_bytes;
+  // Repetitions take next to no memory, but a segment keeps all of its sources.
+  const size_t size_bytes =
+      std::max(segment_.size_bytes - segment_.periodic_size_bytes, kMinSegmentBytes);
   return window_.submit_task(
       size_bytes, [this, segment = std::exchange(segment_, {})]() -> Result<OutputBuffer> {
-        if (format_.is_bcf && !format_.has_explicit_level)
-          return compress_bcf_records(segment.records);
-        return compress_bgzf(segment.records, format_.compression_level.value_or(0));
+        if (format_.has_explicit_level)
+          return compress_bgzf(segment.records, format_.compression_level.value_or(0));
+        return (format_.is_bcf ? compress_bcf_records : compress_vcf_records)(segment.records);
       });
 }
 

@@ -30,6 +30,7 @@ class SegmentCompressor {
     /// What `records` refers to.
     std::vector<std::shared_ptr<const OutputBuffer>> sources;
     size_t size_bytes = 0;
+    size_t periodic_size_bytes = 0;
   };
 
   Status submit_segment();

@@ -1,6 +1,7 @@
 #include "formats/vcf/vcf_formatter.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "formats/vcf/genotype_phase.h"
 #include "formats/vcf/typed_output.h"
@@ -108,7 +109,12 @@ void VcfFormatter::append_samples(const OutputRecord& record) {
   const bool has_prefixes = !header_.has_phase_prefixes.empty();
   const size_t step_sample_count = has_prefixes ? 1 : kStepSampleCount;
   size_t sample_index = 0;
-  for (size_t run = 0; run < record.run_sample_counts.size(); ++run) {
+  const bool finds_repetitions = !has_prefixes && header_.sample_names.size() >= kStepSampleCount;
+  for (size_t run = 0; run < record.run_sample_counts.size();) {
+    if (const size_t run_count = finds_repetitions ? append_repeated_samples(record, run) : 0) {
+      run += run_count;
+      continue;
+    }
     const size_t sample_count = record.run_sample_counts[run];
     for (size_t first = 0; first < sample_count; first += step_sample_count) {
       for (size_t index = 0; index < cursors_.size(); ++index) {
@@ -122,7 +128,30 @@ void VcfFormatter::append_samples(const OutputRecord& record) {
                                ? write_prefixed_sample(text)
                                : sample_writer_.write_samples(text, cursors_, count));
     }
+    ++run;
   }
+}
+
+size_t VcfFormatter::append_repeated_samples(const OutputRecord& record, size_t first_run_index) {
+  const auto field_indexes = std::views::iota(size_t{0}, cursors_.size());
+  size_t run_index = first_run_index;
+  const auto repeats_first_cell = [&](size_t field_index) {
+    return record.repeats_first_cell(field_index, first_run_index, run_index);
+  };
+  size_t sample_count = 0;
+  // The cells of GT differ least often, so it is compared last.
+  while (run_index < record.run_sample_counts.size() &&
+         std::ranges::all_of(std::views::reverse(field_indexes), repeats_first_cell)) {
+    sample_count += record.run_sample_counts[run_index++];
+  }
+  if (sample_count == 0) return 0;
+  for (const size_t index : field_indexes)
+    cursors_[index].cells = record.get_run(index, first_run_index).data;
+  sample_text_.resize(max_sample_text_size_ + kMaxNumberTextBytes + 1);
+  output_.append_repetitions(
+      {sample_text_.data(), sample_writer_.write_samples(sample_text_.data(), cursors_, 1)},
+      sample_count);
+  return run_index - first_run_index;
 }
 
 uint8_t* VcfFormatter::write_prefixed_sample(uint8_t* text) {

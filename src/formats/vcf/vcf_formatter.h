@@ -29,6 +29,8 @@ class VcfFormatter {
 
   void update_format(std::span<const OutputField> fields);
   void append_samples(const OutputRecord& record);
+  /// Appends the runs from `first_run_index` on whose samples are all equal. Returns their number.
+  size_t append_repeated_samples(const OutputRecord& record, size_t first_run_index);
   /// Writes the one sample at `cursors_`, with the phase prefix of its call if it has one.
   uint8_t* write_prefixed_sample(uint8_t* text);
 
@@ -43,6 +45,7 @@ class VcfFormatter {
   std::string format_text_;
   std::vector<FieldCursor> cursors_;
   size_t max_sample_text_size_ = 0;
+  Bytes sample_text_;
 };
 
 }  // namespace fidelis

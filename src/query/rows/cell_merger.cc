@@ -343,7 +343,7 @@ void CellMerger::convert_runs(OutputRecord& record) {
     CellRun missing;
     for (const BatchMapping& batch : plan_.batches) {
       if (run->data == nullptr) {
-        if (missing.equal_cell_count == 0) missing = get_missing_cells(field, batch.sample_count);
+        if (!missing.is_uniform) missing = get_missing_cells(field, batch.sample_count);
         *run = missing;
       }
       ++run;
@@ -359,8 +359,7 @@ CellRun CellMerger::get_missing_cells(const OutputField& field, uint32_t sample_
       latest.field.shape != field.shape) {
     latest = {field, plan_.missing_cells->find_cells(field.shape, is_genotype)};
   }
-  if (latest.cells != nullptr)
-    return {latest.cells, false, plan_.missing_cells->get_sample_count()};
+  if (latest.cells != nullptr) return {.data = latest.cells, .is_uniform = true};
   uint8_t* const cells = arena_.allocate_bytes(sample_count * field.shape.get_cell_size());
   fill_missing_cells(field.shape, is_genotype, sample_count, cells);
   return {cells, true};

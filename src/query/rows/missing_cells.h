@@ -14,8 +14,6 @@ class MissingCells {
  public:
   explicit MissingCells(uint32_t sample_count) : sample_count_(sample_count) {}
 
-  uint32_t get_sample_count() const { return sample_count_; }
-
   /// Returns the cells of fill_missing_cells(), which live as long as this object; or nullptr when
   /// a new shape would exceed the memory that it may take.
   const uint8_t* find_cells(FieldShape shape, bool is_genotype);

@@ -182,6 +182,59 @@ TEST(BcfCompression, SmallRecordsThatRepeatKeepTheirMatches) {
             compress_bgzf(input, kDefaultCompressionLevel).get_copied_size());
 }
 
+/// Returns sample columns. Some are empty, and some longer than a match.
+std::string draw_sample_text(std::mt19937& random, size_t size_bytes) {
+  std::string text;
+  while (text.size() < size_bytes) {
+    const uint32_t depth = random() % 40;
+    text += fmt::format("\t0/0:{0},0:{0}:{1}:0,{1},{2}", depth, 3 * depth, random() % 2000);
+    if (random() % 200 == 0) text.append(draw_size(random, 10), random() % 2 == 0 ? '\t' : '7');
+  }
+  return text;
+}
+
+TEST(CellDeflater, ZlibRestoresText) {
+  cell_deflate::CellDeflater deflater;
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    std::mt19937 random(seed);
+    const size_t size_bytes = std::clamp<size_t>(draw_size(random, 17), 1, 0xffff);
+    std::string text = draw_sample_text(random, size_bytes + cell_deflate::kInputPaddingBytes);
+    if (seed % 3 == 0)
+      std::ranges::generate(text, [&] { return '\t' + (random() % (1 + seed % 4)); });
+    const ByteSpan input = view_as_bytes(text).first(size_bytes);
+    const cell_deflate::Section section{size_bytes, 0, cell_deflate::kTextCellSize};
+    ASSERT_EQ(
+        inflate_with_zlib(deflater.deflate_sections(input.data(), {&section, 1}), kRawWindowBits),
+        Bytes(input.begin(), input.end()))
+        << "seed=" << seed;
+  }
+}
+
+TEST(Repetitions, KeepTheirBytesThroughCopiesAndCompression) {
+  for (unsigned seed = 0; seed < 40; ++seed) {
+    std::mt19937 random(seed);
+    OutputBuffer input;
+    Bytes expected;
+    for (int index = 0; index < 8; ++index) {
+      const std::string text = draw_sample_text(random, draw_size(random, 17));
+      input.append_text(text);
+      append_bytes(expected, view_as_bytes(text));
+      Bytes pattern(seed % 2 == 0 ? 2 : draw_size(random, 13));
+      std::ranges::generate(pattern, [&] { return random() % 2; });
+      const size_t count = (random() % 200'000) / std::max<size_t>(pattern.size(), 1);
+      input.append_repetitions(pattern, count);
+      for (size_t repetition = 0; repetition < count; ++repetition) append_bytes(expected, pattern);
+    }
+    ASSERT_EQ(join_spans(input), expected) << "seed=" << seed;
+    ASSERT_EQ(inflate_bgzf(compress_vcf_records(input)), expected) << "seed=" << seed;
+    ASSERT_EQ(inflate_bgzf(compress_bgzf(input, seed % 3)), expected) << "seed=" << seed;
+    OutputBuffer copy;
+    for (const OutputBuffer::Piece& piece : input.list_pieces())
+      copy.append_piece(piece, /*copies_bytes=*/true);
+    ASSERT_EQ(join_spans(compress_vcf_records(copy)), join_spans(compress_vcf_records(input)));
+  }
+}
+
 /// ISA-L's igzip hashes the address of its state in place of the bytes at offset 2 of a block. That
 /// changes the output if those bytes recur, and the address selects their entry of the hash table.
 TEST(Bgzf, CompressesEqualInputToEqualBytesInEveryThread) {
