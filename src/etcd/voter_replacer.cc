@@ -106,8 +106,12 @@ bool VoterReplacer::is_takeover_needed() const {
 
 Status VoterReplacer::take_leadership(EtcdAdmin& admin) const {
   const MemberStatus status = FIDELIS_TRY(admin.get_status(config_.client_address));
+  // The membership of a new cluster has no member IDs until a leader's supervisor publishes them.
+  const auto listed_members = FIDELIS_TRY(admin.list_members(config_.client_address));
+  const auto leader = std::ranges::find(listed_members, status.leader_id, &ListedMember::member_id);
+  if (leader == listed_members.end()) return {};
   for (const MemberHealth& health : assess_candidates().members) {
-    if (status.leader_id == 0 || health.member.member_id() != status.leader_id) continue;
+    if (health.member.candidate().peer_address() != leader->peer_address) continue;
     log_info("taking the etcd leadership from machine={}", health.member.candidate().machine());
     return admin.move_leader(health.member.candidate().client_address(), status.member_id);
   }

@@ -1,6 +1,7 @@
 """The catalog after etcd has lost acknowledged keys."""
 
 import contextlib
+import os
 import shutil
 import signal
 import subprocess
@@ -8,6 +9,7 @@ import subprocess
 import pytest
 
 from harness import run_program, wait_until
+from harness.etcd_gateway import call_etcd, find_etcd_leader
 from harness.literal_batches import write_literal_batch
 from harness.small_vcf import write_small_vcf
 
@@ -215,6 +217,54 @@ def test_delayed_copy_of_a_recovery_changes_nothing(start_cluster, add_batch, tm
         cluster.signal_machines(cluster.get_machine_names(), signal.SIGCONT)
     cluster.wait_for_chunks()
     assert read_visible_state(cluster) == expected
+
+
+def signal_coordinators(cluster, machines, signal_number):
+    for machine in machines:
+        for process_id in cluster.get_process_ids(machine, "coordinator"):
+            os.kill(process_id, signal_number)
+
+
+def test_recovery_survives_a_leader_that_has_published_no_member_ids(start_cluster, tmp_path):
+    """4 members of the new etcd cluster elect one whose coordinator is paused."""
+    program = tmp_path / "gated-etcd"
+    program.write_text(
+        f"""#!/bin/sh
+        prefix={tmp_path}/${{1#--name=}}
+        [ -e $prefix.fails ] && exit 1
+        while [ -e $prefix.blocks ]; do : > $prefix.blocked; sleep 0.05; done
+        exec {shutil.which("etcd")} "$@"
+        """
+    )
+    program.chmod(0o755)
+    cluster = start_cluster(coordinator_options={"etcd.program": str(program)})
+    cluster.run_command("freeze", "create", "first")
+    cluster.stop_cluster()
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+    cluster.start_cluster()
+    machines = cluster.get_machine_names()
+    wait_until(lambda: all(call_etcd(cluster, name, "maintenance/status") for name in machines))
+    running_machines = machines[:4]
+    blocking_paths = [tmp_path / f"{machine}.blocks" for machine in running_machines[1:]]
+    failure_paths = [tmp_path / f"{machine}.fails" for machine in machines[4:]]
+    for path in blocking_paths + failure_paths:
+        path.touch()
+    with cluster.start_command("admin", "recover-catalog", "--timeout=120") as recovery:
+        try:
+            wait_until(lambda: len(list(tmp_path.glob("*.blocked"))) == len(blocking_paths))
+            signal_coordinators(cluster, running_machines, signal.SIGSTOP)
+            for path in blocking_paths:
+                path.unlink()
+            followers = set(running_machines) - {find_etcd_leader(cluster)}
+            signal_coordinators(cluster, followers, signal.SIGCONT)
+            for path in failure_paths:
+                path.unlink()
+            assert recovery.wait() == 0
+        finally:
+            recovery.kill()
+            signal_coordinators(cluster, machines, signal.SIGCONT)
+    assert "first" in cluster.run_command("freeze", "list").stdout
 
 
 def test_recovery_waits_for_machines_that_are_starting(start_cluster, add_batch):
