@@ -45,6 +45,7 @@ constexpr Duration kNodeCountTimeout = 15s;
 constexpr Duration kNodeCountInactivityTimeout = 2s;
 /// Each relay makes the voters call every node once more.
 constexpr size_t kMaxRelayCount = 10;
+constexpr int kMaxStopAttemptCount = 10;
 constexpr size_t kMaxPutCount = 100;
 constexpr size_t kMaxPutBytes = 1 << 20;
 /// The parsed descriptors of one stripe take up to 400 KB.
@@ -150,6 +151,38 @@ bool has_omitted_batch(const CatalogSnapshot& snapshot) {
   return !list_omitted_batches(values, snapshot).empty();
 }
 
+/// Returns the committed batches, and the ingests with a finished part.
+std::set<uint64_t> list_attempts_with_content(const CatalogSnapshot& snapshot) {
+  std::set<uint64_t> attempt_ids;
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (batch->is_committed() ||
+        !snapshot.list_values(PartKeys(attempt_id).finished_prefix).empty()) {
+      attempt_ids.insert(attempt_id);
+    }
+  }
+  return attempt_ids;
+}
+
+/// Stops the serving catalog, of which a dry run has checked the snapshot in `load`.
+/// Errors: kUnavailable if another ingest has gained content since, so that the dry run is
+/// repeated.
+Status stop_checked_catalog(Catalog& catalog, EtcdClient& etcd, const VerifiedLoad& load) {
+  const std::set<uint64_t> checked_ids = list_attempts_with_content(*load.snapshot);
+  for (int attempt = 0; attempt < kMaxStopAttemptCount; ++attempt) {
+    const SnapshotPointer latest = FIDELIS_TRY(catalog.synchronize_load(load.load_id));
+    if (!std::ranges::includes(checked_ids, list_attempts_with_content(*latest))) break;
+    const Result<int64_t> revision = etcd.commit_transaction(
+        Transaction()
+            .require_revision(kHeadKey, latest->get_mod_revision(kHeadKey))
+            .put_value(kRecoveryKey, "the restoration of an omitted batch has not finished"));
+    if (revision) return {};
+    if (!revision.has_code(ErrorCode::kConflict)) return revision.get_error();
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "the catalog has changed since the restoration was checked at sequence={}",
+                    load.snapshot->get_last_sequence());
+}
+
 Error describe_omission(const proto::BatchRecord& record, const Error& error) {
   return error.add_context(fmt::format("batch \"{}\" cannot be restored", record.batch_name()));
 }
@@ -192,10 +225,9 @@ class CatalogRecovery {
     // The run fences a catalog that is serving, so it must neither stop nor drop a batch.
     FIDELIS_TRY(report_history_losses());
     FIDELIS_TRY(restore_values());
-    for (const auto& [attempt_id, batch] : snapshot_.get_batches()) {
-      const bool has_content = batch->is_committed() ||
-                               !snapshot_.list_values(PartKeys(attempt_id).finished_prefix).empty();
-      if (!has_content || restored_attempt_ids_.contains(attempt_id)) continue;
+    for (const uint64_t attempt_id : list_attempts_with_content(snapshot_)) {
+      if (restored_attempt_ids_.contains(attempt_id)) continue;
+      const Batch* batch = snapshot_.find_batch(attempt_id);
       response.add_warnings(fmt::format(
           "no omitted batch is restored, because that would drop batch \"{}\"; first {}",
           batch->record.batch_name(),
@@ -669,9 +701,12 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
   RecoveryStep step =
       plan_recovery(get_epoch_number(epoch), catalog ? &*catalog : nullptr, records);
   proto::RecoverCatalogResponse response;
+  bool replaces_current_catalog = false;
   if (step.kind == Kind::kNone && has_omitted_batch(*load->snapshot) &&
       FIDELIS_TRY(CatalogRecovery(context, etcd, replicas, *load->snapshot, request)
                       .can_restore_omitted_batch(records.watermark, response))) {
+    hit_failpoint("recovery_after_dry_run");
+    replaces_current_catalog = true;
     step = plan_recovery(get_epoch_number(epoch), nullptr, records);
   }
   if (request.allows_incomplete() && step.kind == Kind::kNone && needs_set_reset(replicas)) {
@@ -704,6 +739,7 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
       if (supervisor.get_voter_set().epoch != epoch) return pending;
       Status saved = load ? save_events(*load->snapshot, replicas) : Status();
       if (!saved && !request.allows_incomplete()) return saved;
+      if (replaces_current_catalog) FIDELIS_TRY(stop_checked_catalog(context.catalog, etcd, *load));
       return replicas.claim_epoch(step.epoch_number);
     }));
     return pending;

@@ -1,11 +1,14 @@
 """A repeated `recover-catalog` restores an omitted batch, and keeps what the catalog has gained."""
 
 import shutil
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness import wait_until
 from harness.literal_batches import write_literal_batch
+from harness.rpc import fetch_response, open_connection
 
 RECORD = "100 A G . . GT 0/1 1/1"
 
@@ -51,15 +54,19 @@ def list_samples(cluster, *options):
     return sorted(cluster.run_command("samples", *options).stdout.split())
 
 
-@pytest.fixture
-def omitted_files(cluster):
-    """The chunks of batch "omitted" with the samples X and Y, which a recovery has left out."""
+def omit_batch(cluster):
+    """Returns the chunks of batch "omitted" (samples X and Y), which a recovery has left out."""
     paths = ingest_samples(cluster, "omitted", ["X", "Y"])
     cluster.stop_cluster()
     contents = remove_files(paths)
     delete_catalog(cluster)
     assert "batch_count=0" in recover_catalog(cluster, "--allow-incomplete")
     return contents
+
+
+@pytest.fixture
+def omitted_files(cluster):
+    return omit_batch(cluster)
 
 
 def test_restoration_keeps_freezes_and_withdrawals(cluster, omitted_files):
@@ -97,6 +104,33 @@ def test_restoration_drops_no_finished_part(cluster, omitted_files):
         assert 'would drop batch "omitted"' in output
     cluster.ingest_batch("omitted", "--abort")
     assert "batch_count=1" in recover_catalog(cluster)
+
+
+def test_restoration_drops_no_part_that_finishes_after_its_dry_run(start_cluster, tmp_path):
+    cluster = start_cluster(environment={"FIDELIS_FAILPOINT_DIRECTORY": str(tmp_path)})
+    restore_files(cluster, omit_batch(cluster))
+    (tmp_path / "recovery_after_dry_run").write_text("pause")
+    hit_path = tmp_path / "recovery_after_dry_run.hit"
+
+    def request_recovery():
+        """Unlike the command, it asks no other coordinator during the pause."""
+        with open_connection(cluster, "coordinator", cluster.directory / "admin") as connection:
+            connection.settimeout(600)
+            fetch_response(connection, "RecoverCatalogRequest")
+        return hit_path.exists()
+
+    with ThreadPoolExecutor() as executor:
+        recovery = executor.submit(wait_until, request_recovery)
+        try:
+            wait_until(hit_path.exists)
+            path = write_literal_batch(tmp_path / "part.vcf", ["P", "Q"], [RECORD])
+            cluster.ingest_batch("omitted", "--part=1/1", path)
+        finally:
+            cluster.signal_machines(cluster.get_machine_names(), signal.SIGCONT)
+    assert recovery.result()
+    assert 'would drop batch "omitted"' in recover_catalog(cluster)
+    cluster.ingest_batch("omitted", "--commit")
+    assert list_samples(cluster) == ["P", "Q"]
 
 
 def test_restoration_fences_no_catalog_that_it_cannot_replace(cluster, omitted_files):
