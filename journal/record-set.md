@@ -31,9 +31,9 @@ The simulation got racks, drains and the three steps of a change, in 150,000 sch
   tries the worst read quorums: the machines without a change's record, less those that know each later set.
 - **A set must not shrink below 7.** The first version kept former members only in a set that was already exclusive. A released list then shrank to 6,
   kept the rule of any 4 machines, and a recovery missed two acknowledged changes.
-- **Versions rely on etcd's revision.** When the model reset the leader's term at each cold start, a leader that had been paused through two of them
-  restored a superseded set. Real revisions decrease only if 4 voters are absent, old or empty, and the model resets the term only then.
-  None of its 150,000 schedules reaches the violation that way, but **the product has no guard, and the fault is open**.
+- **Versions relied on etcd's revision.** When the model reset the leader's term at each cold start, a leader that had been paused through two of them
+  restored a superseded set. Real revisions decrease if 4 voters are absent, old or empty. A change now reserves its version on the nodes
+  ([L63](bugs/L63-lowered-revision-restores-record-set.md)), and the model resets the term at each cold start.
 
 | Removed rule | First seed with a violation |
 |---|---|
@@ -67,9 +67,6 @@ Each ran once on real processes, and passed:
   After a power cut without that rack, a scan and a withdrawal succeeded.
 - On 14 machines with 2 nodes each, the leader was paused at `record_set_after_successor` across a freeze and another change of the set.
   It restored no set when it resumed, and a cold start without 5 members of the first set had every freeze.
-
-Two guards against a decreased revision were considered, and neither was built. A count of set changes ahead of the revision in the version leaves
-a conflict between two concurrent successors. A watermark on a write quorum before each list makes a lower revision need a new epoch, but fails on full disks and before the first event.
 
 With ENOSPC on 4 of 7 members, among 14 machines, a withdrawal did not return within 22 s. `admin recover-catalog --allow-incomplete` replaced the set,
 and the withdrawal then applied. Neither `wait` nor a recovery without that option named the remedy.

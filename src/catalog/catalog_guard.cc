@@ -132,9 +132,9 @@ Status reset_record_set(const CatalogSnapshot& snapshot, const RecordReplicas& r
   const proto::MachineListRecord previous = replicas.read_machine_record();
   log_warning("replacing the record set without a quorum: machines=[{}]",
               fmt::join(previous.machines(), ", "));
-  return replicas.write_machine_list(make_set_record(previous, get_position(snapshot),
-                                                     {.members = replicas.list_machines()},
-                                                     list_data_holders(previous)));
+  const CatalogPosition position = replicas.read_change_position(get_position(snapshot), previous);
+  return replicas.write_machine_list(make_set_record(
+      previous, position, {.members = replicas.list_machines()}, list_data_holders(previous)));
 }
 
 Status publish_recorded_events(Catalog& catalog, EtcdClient& etcd, uint64_t load_id,
@@ -292,7 +292,9 @@ Status CatalogGuard::update_machine_list(uint64_t load_id, const CatalogSnapshot
   }
   const MachineList target = replicas.select_members(set);
   set = begin_set_change(std::move(set), target);
-  proto::MachineListRecord record = make_set_record(previous, position, set, data_holders);
+  // Without a change the list keeps its revision, so that a late copy supersedes no change.
+  proto::MachineListRecord record =
+      make_set_record(previous, {.epoch_number = position.epoch_number}, set, data_holders);
   // Writing it also raises the fence of a node that has returned with an old disk.
   if (disks != listed_disks_ || !set.successor.empty() ||
       list_data_holders(record) != list_data_holders(previous) ||
@@ -304,10 +306,12 @@ Status CatalogGuard::update_machine_list(uint64_t load_id, const CatalogSnapshot
     }
     listed_disks_.clear();
     if (!set.successor.empty()) {
-      const CatalogPosition next_position =
-          FIDELIS_TRY(prepare_successor(load_id, snapshot, replicas, record));
+      const CatalogPosition change_position =
+          FIDELIS_TRY(reserve_change_position(load_id, snapshot, replicas, previous, set));
+      record = make_set_record(previous, change_position, set, data_holders);
+      FIDELIS_TRY(prepare_successor(load_id, snapshot, replicas, record));
       set = finish_set_change(set);
-      record = make_set_record(record, next_position, set, data_holders);
+      record = make_set_record(record, change_position, set, data_holders);
       log_info("changing the record set: machines=[{}]", fmt::join(record.machines(), ", "));
     }
     FIDELIS_TRY(replicas.write_machine_list(record));
@@ -318,25 +322,42 @@ Status CatalogGuard::update_machine_list(uint64_t load_id, const CatalogSnapshot
   return make_error(ErrorCode::kUnavailable, "the record set needs another change");
 }
 
-Result<CatalogPosition> CatalogGuard::prepare_successor(uint64_t load_id,
-                                                        const CatalogSnapshot& snapshot,
-                                                        const RecordReplicas& replicas,
-                                                        const proto::MachineListRecord& record) {
-  FIDELIS_TRY(replicas.record_successor(record));
-  hit_failpoint("record_set_after_successor");
-  // The writer of any event after this snapshot finds the successor.
-  RecordReplicas later_replicas(context_.session.get_rpc_client(), replicas.get_nodes());
-  const SnapshotPointer later = FIDELIS_TRY(compare_with_records(load_id, later_replicas));
+Result<SnapshotPointer> CatalogGuard::confirm_leader_term(uint64_t load_id,
+                                                          const CatalogSnapshot& snapshot,
+                                                          const RecordReplicas& replicas) {
+  SnapshotPointer later = FIDELIS_TRY(compare_with_records(load_id, replicas));
   if (later->find_value(kRecoveryKey) != nullptr ||
       later->get_mod_revision(kMaintenanceLeaderKey) !=
           snapshot.get_mod_revision(kMaintenanceLeaderKey)) {
     return make_error(ErrorCode::kUnavailable,
                       "the leader's term has ended during a change of the record set");
   }
-  const CatalogPosition position = get_position(*later);
-  FIDELIS_TRY(EventLog::replicate_events(*later, later_replicas));
-  FIDELIS_TRY(context_.event_log.copy_watermark(later_replicas, position.epoch_number));
+  return later;
+}
+
+Result<CatalogPosition> CatalogGuard::reserve_change_position(
+    uint64_t load_id, const CatalogSnapshot& snapshot, const RecordReplicas& replicas,
+    const proto::MachineListRecord& previous, const RecordSet& set) {
+  const CatalogPosition position = replicas.read_change_position(get_position(snapshot), previous);
+  FIDELIS_TRY(replicas.reserve_version(position, set));
+  FIDELIS_TRY(confirm_leader_term(load_id, snapshot, replicas));
+  // An old copy of etcd can restore this leader's term after another leader's change.
+  if (FIDELIS_TRY(replicas.read_record_set()).version > get_list_version(previous)) {
+    return make_error(ErrorCode::kUnavailable, "another leader has replaced the machine list");
+  }
   return position;
+}
+
+Status CatalogGuard::prepare_successor(uint64_t load_id, const CatalogSnapshot& snapshot,
+                                       const RecordReplicas& replicas,
+                                       const proto::MachineListRecord& record) {
+  FIDELIS_TRY(replicas.record_successor(record));
+  hit_failpoint("record_set_after_successor");
+  // The writer of any event after this snapshot finds the successor.
+  RecordReplicas later_replicas(context_.session.get_rpc_client(), replicas.get_nodes());
+  const SnapshotPointer later = FIDELIS_TRY(confirm_leader_term(load_id, snapshot, later_replicas));
+  FIDELIS_TRY(EventLog::replicate_events(*later, later_replicas));
+  return context_.event_log.copy_watermark(later_replicas, get_position(*later).epoch_number);
 }
 
 /// A catalog that keeps changing gets a watermark only now and then, since each costs 7 fsyncs.

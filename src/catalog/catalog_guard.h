@@ -58,11 +58,18 @@ class CatalogGuard {
                        const std::set<uint32_t>& down_node_ids = {});
   Status update_machine_list(uint64_t load_id, const CatalogSnapshot& snapshot,
                              const RecordReplicas& replicas) FIDELIS_REQUIRES(audit_mutex_);
-  /// Stores `record`, and then copies every event and the watermark to its successor. Returns the
-  /// position for the new set. Errors: kUnavailable, also if the leader of `snapshot` is replaced.
-  Result<CatalogPosition> prepare_successor(uint64_t load_id, const CatalogSnapshot& snapshot,
-                                            const RecordReplicas& replicas,
-                                            const proto::MachineListRecord& record);
+  /// Returns a snapshot that is newer than `replicas`.
+  /// Errors: kUnavailable, also if the leader of `snapshot` is replaced.
+  Result<SnapshotPointer> confirm_leader_term(uint64_t load_id, const CatalogSnapshot& snapshot,
+                                              const RecordReplicas& replicas);
+  /// Returns the position for the lists of the change to `set`. Every later leader's exceeds it.
+  Result<CatalogPosition> reserve_change_position(uint64_t load_id, const CatalogSnapshot& snapshot,
+                                                  const RecordReplicas& replicas,
+                                                  const proto::MachineListRecord& previous,
+                                                  const RecordSet& set);
+  /// Stores `record`, and then copies every event and the watermark to its successor.
+  Status prepare_successor(uint64_t load_id, const CatalogSnapshot& snapshot,
+                           const RecordReplicas& replicas, const proto::MachineListRecord& record);
   void update_watermark(CatalogPosition position) FIDELIS_REQUIRES(audit_mutex_);
   /// Returns a snapshot that is newer than `replicas`.
   Result<SnapshotPointer> compare_with_records(uint64_t load_id, const RecordReplicas& replicas);

@@ -220,23 +220,42 @@ Status RecordReplicas::check_absence_of_list() const {
   return make_error(ErrorCode::kUnavailable, "no node has returned its machine list");
 }
 
-std::vector<Result<Reply<proto::Empty>>> RecordReplicas::send_machine_list(
-    const proto::MachineListRecord& record) const {
+std::vector<Result<Reply<proto::Empty>>> RecordReplicas::broadcast_record(
+    const std::string& name, const proto::MachineListRecord& record) const {
   return call_nodes<proto::Empty>(
-      rpc_client_, nodes_, make_put_request(kMachineListName, record.epoch_number()),
+      rpc_client_, nodes_, make_put_request(name, record.epoch_number()),
       {.timeout = kRecordTimeout, .attachment = {serialize_record(record)}});
 }
 
 Status RecordReplicas::write_machine_list(const proto::MachineListRecord& record) const {
-  const auto replies = send_machine_list(record);
+  const auto replies = broadcast_record(kMachineListName, record);
   for (size_t index = 0; index < replies.size(); ++index) {
     if (!replies[index] && nodes_[index].is_writable()) return replies[index].get_error();
   }
   return {};
 }
 
+CatalogPosition RecordReplicas::read_change_position(
+    CatalogPosition position, const proto::MachineListRecord& previous) const {
+  position = select_change_position(position, get_list_version(previous));
+  for (const auto& [index, record] : read_copies<proto::MachineListRecord>(kReservedVersionName)) {
+    position = select_change_position(position, get_list_version(record));
+  }
+  return position;
+}
+
+Status RecordReplicas::reserve_version(CatalogPosition position, const RecordSet& set) const {
+  return write_to_quorum(kReservedVersionName, make_machine_list({}, position, {}), set);
+}
+
 Status RecordReplicas::record_successor(const proto::MachineListRecord& record) const {
-  const auto replies = send_machine_list(record);
+  return write_to_quorum(kMachineListName, record, parse_record_set(record));
+}
+
+Status RecordReplicas::write_to_quorum(const std::string& name,
+                                       const proto::MachineListRecord& record,
+                                       const RecordSet& set) const {
+  const auto replies = broadcast_record(name, record);
   MachineList holders;
   for (size_t index = 0; index < replies.size(); ++index) {
     if (replies[index]) holders[nodes_[index].machine()].insert(nodes_[index].node_id());
@@ -244,7 +263,6 @@ Status RecordReplicas::record_successor(const proto::MachineListRecord& record) 
       return Error{ErrorCode::kUnavailable, replies[index].get_error().message};
     }
   }
-  const RecordSet set = parse_record_set(record);
   if (has_write_quorum(set, holders)) return {};
   return make_error(ErrorCode::kUnavailable, "too few machines have stored the next record set: {}",
                     describe_missing_quorum(set, holders));

@@ -72,6 +72,12 @@ class RecordReplicas {
   Status check_absence_of_list() const;
   /// Stores `record` on every node. Errors: the first writable node's that fails.
   Status write_machine_list(const proto::MachineListRecord& record) const;
+  /// Applies select_change_position() to `previous` and to every node's reserved version.
+  CatalogPosition read_change_position(CatalogPosition position,
+                                       const proto::MachineListRecord& previous) const;
+  /// Reserves the version of `position` on every node. Errors: kUnavailable unless a write quorum
+  /// of `set` stores it, and no node has reserved it or a later one.
+  Status reserve_version(CatalogPosition position, const RecordSet& set) const;
   /// Sends `record` to every node. Errors: kUnavailable unless a write quorum of its set stores it
   /// and no node has a later one.
   Status record_successor(const proto::MachineListRecord& record) const;
@@ -130,8 +136,10 @@ class RecordReplicas {
   template <typename Record>
   std::map<size_t, Record> fetch_copies(const std::string& name,
                                         const std::vector<size_t>& indexes) const;
-  std::vector<Result<Reply<proto::Empty>>> send_machine_list(
-      const proto::MachineListRecord& record) const;
+  std::vector<Result<Reply<proto::Empty>>> broadcast_record(
+      const std::string& name, const proto::MachineListRecord& record) const;
+  Status write_to_quorum(const std::string& name, const proto::MachineListRecord& record,
+                         const RecordSet& set) const;
   MachineList list_holders(const std::string& name) const;
   /// Reads the record set, which must follow the commit of the events to be written.
   Result<WriteState> begin_writes() const;

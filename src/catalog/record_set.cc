@@ -138,6 +138,14 @@ RecordSet begin_set_change(RecordSet set, const MachineList& target) {
   return set;
 }
 
+CatalogPosition select_change_position(CatalogPosition position, MachineListVersion known) {
+  const auto [epoch_number, revision, write_count] = known;
+  if (epoch_number == position.epoch_number) {
+    position.revision = std::max(position.revision, revision + 1);
+  }
+  return position;
+}
+
 RecordSet finish_set_change(const RecordSet& set) {
   return {set.version, set.successor, can_be_exclusive(set.successor)};
 }

@@ -63,6 +63,9 @@ MachineList select_members(const RecordSet& set, const MachineList& candidates,
                            const MachineSet& writable_machines, const FaultPolicy& policy);
 /// Returns `set` with `target` as its successor, unless it has those members or another successor.
 RecordSet begin_set_change(RecordSet set, const MachineList& target);
+/// Returns the position for the lists of a change. It exceeds `known`, the latest version that a
+/// node has stored or reserved, even if old copies of etcd have lowered the catalog's `position`.
+CatalogPosition select_change_position(CatalogPosition position, MachineListVersion known);
 /// Returns the set that replaces `set`, once a write quorum has recorded `set` and its successor
 /// holds every event.
 RecordSet finish_set_change(const RecordSet& set);

@@ -10,6 +10,9 @@ namespace fidelis {
 
 /// The name of the record that holds a proto::MachineListRecord.
 inline const std::string kMachineListName = "machines";
+/// The name of the record with the highest version that a change of the record set has reserved. It
+/// holds a proto::MachineListRecord without machines.
+inline const std::string kReservedVersionName = "reserved_version";
 
 using MachineListVersion = std::tuple<uint32_t, int64_t, uint64_t>;
 

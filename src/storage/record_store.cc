@@ -116,6 +116,7 @@ Status RecordStore::merge_records(const RecordStore& later_store) {
 
 Status RecordStore::replace_record(const std::string& name, ByteSpan content) {
   if (name == kMachineListName) return replace_machine_list(content);
+  if (name == kReservedVersionName) return replace_reserved_version(content);
   // Copies of an event's record differ only in that some lack its manifest or annotation.
   if (name.starts_with("event.")) {
     const Result<Buffer> stored = read_record(name);
@@ -137,6 +138,18 @@ Status RecordStore::replace_machine_list(ByteSpan content) {
   const MutexLock lock(mutex_);
   record_set_ = offered.SerializeAsString();
   return {};
+}
+
+Status RecordStore::replace_reserved_version(ByteSpan content) {
+  if (const Result<Buffer> stored_content = read_record(kReservedVersionName)) {
+    const proto::MachineListRecord stored = extract_record_set(stored_content->get_span());
+    if (get_list_version(extract_record_set(content)) <= get_list_version(stored)) {
+      return make_error(ErrorCode::kConflict,
+                        "another change of the record set has reserved revision={}",
+                        stored.revision());
+    }
+  }
+  return write_record(kReservedVersionName, content);
 }
 
 std::string RecordStore::get_record_set() const {

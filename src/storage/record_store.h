@@ -30,7 +30,8 @@ class RecordStore {
 
   /// Replaces the record atomically; it is durable on success. An event's record is never replaced
   /// by a shorter one.
-  /// Errors: kConflict when the fence is past `epoch_number`, or the stored machine list is later.
+  /// Errors: kConflict when the fence is past `epoch_number`, or the stored machine list or
+  /// reserved version is later.
   Status put_record(const std::string& name, ByteSpan content, uint32_t epoch_number);
   /// Errors: kNotFound; kIoError; kCorruption, also for another cluster's record.
   Result<Buffer> get_record(const std::string& name) const;
@@ -58,6 +59,7 @@ class RecordStore {
   Status migrate_records();
   Status replace_record(const std::string& name, ByteSpan content) FIDELIS_REQUIRES(write_mutex_);
   Status replace_machine_list(ByteSpan content) FIDELIS_REQUIRES(write_mutex_);
+  Status replace_reserved_version(ByteSpan content) FIDELIS_REQUIRES(write_mutex_);
   Status write_record(const std::string& name, ByteSpan content) FIDELIS_REQUIRES(write_mutex_);
   Status raise_fence(std::optional<EpochFence> fence, uint32_t epoch_number)
       FIDELIS_REQUIRES(write_mutex_);

@@ -2,7 +2,8 @@
 
 import shutil
 
-from harness import wait_until
+from harness import run_program, wait_until
+from harness.rpc import parse_fields
 from harness.small_vcf import write_small_vcf
 
 
@@ -104,3 +105,36 @@ def test_superseded_set_serves_only_after_a_forced_recovery(start_cluster):
     cluster.run_command("admin", "recover-catalog")
     listing = cluster.run_command("freeze", "list").stdout
     assert all(name in listing for name in ("early", "hidden", "late"))
+
+
+def read_list_revision(cluster, name):
+    [path] = cluster.get_machine_directory("machine-00").glob(f"chunks/*/records/{name}.record")
+    return max(parse_fields(path.read_bytes()[:-4])[4], default=0)
+
+
+def test_change_of_the_set_exceeds_a_reserved_revision(start_cluster, tmp_path):
+    """Of a change at a high revision, only its reservation is left when old voters start."""
+    cluster = start_cluster(machine_count=8)
+    machines = cluster.get_machine_names()
+    cluster.wait_for_chunks()
+    cluster.stop_cluster()
+    run_program("cp", "--archive", "--sparse=always", cluster.directory / "machines", tmp_path)
+    cluster.start_cluster()
+    for _ in range(20):
+        cluster.run_command("admin", "pause-maintenance")
+        cluster.run_command("admin", "resume-maintenance")
+    cluster.kill_machines(machines[7:])
+    cluster.wait_for_chunks()
+    cluster.stop_cluster()
+    former_revision = read_list_revision(cluster, "machines")
+    paths = cluster.directory.glob("machines/*/chunks/*/records/reserved_version.record")
+    reservations = {path: path.read_bytes() for path in paths}
+    shutil.rmtree(cluster.directory / "machines")
+    shutil.move(tmp_path / "machines", cluster.directory)
+    for path, content in reservations.items():
+        path.write_bytes(content)
+
+    cut_power(cluster, machines[7:])
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["record_machines"] == machines[:7]
+    assert read_list_revision(cluster, "machines") > former_revision

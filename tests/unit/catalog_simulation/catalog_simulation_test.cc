@@ -160,6 +160,14 @@ TEST(CatalogSimulation, FindsAnUnlistedChangeWhenNodesAcceptAnEarlierSet) {
   EXPECT_TRUE(find_violation({.keeps_later_set = false}, Violation::kUnlistedChange));
 }
 
+TEST(CatalogSimulation, FindsAnUnlistedChangeWhenNoVersionIsReserved) {
+  EXPECT_TRUE(find_violation({.reserves_version = false}, Violation::kUnlistedChange));
+}
+
+TEST(CatalogSimulation, FindsAnUnlistedChangeWhenAnUnchangedSetRaisesItsRevision) {
+  EXPECT_TRUE(find_violation({.keeps_revision_without_change = false}, Violation::kUnlistedChange));
+}
+
 TEST(CatalogSimulation, FindsAStaleReadWhenAnyFourMachinesGrantALease) {
   const auto count_all = [](const RecordSet&, const MachineList& nodes) { return nodes.size(); };
   EXPECT_TRUE(find_violation({.count_lease_witnesses = count_all}, Violation::kStaleEpoch));

@@ -35,6 +35,8 @@ struct Rules {
   bool copies_events = true;
   bool checks_leader_term = true;
   bool keeps_later_set = true;
+  bool reserves_version = true;
+  bool keeps_revision_without_change = true;
 };
 
 enum class Violation : uint8_t {
@@ -113,7 +115,7 @@ struct RaftLog {
   bool is_admitted = false;
   /// A cache before this revision still has kRecoveryKey.
   int64_t restored_revision = 0;
-  /// Of its maintenance leader. It stands for the revision in a set's version.
+  /// Of its maintenance leader. It stands for etcd's revision.
   int64_t term = 0;
 
   // For the invariants only.
@@ -136,6 +138,7 @@ struct Disk {
   Mask records = 0;
   CatalogPosition watermark;
   size_t set_index = 0;
+  MachineListVersion reserved_version;
 };
 
 struct Process {
@@ -178,6 +181,8 @@ struct PendingChange {
   size_t log_index = 0;
   int64_t term = 0;
   RecordSet set;
+  /// Of the lists that it writes.
+  int64_t revision = 0;
   /// A write quorum holds `set`.
   bool is_recorded = false;
 };
@@ -242,6 +247,7 @@ class SimulatedCluster {
   const RecordSet& read_record_set(Mask machines, const RecordSet* known = nullptr) const;
   /// Returns the nodes that store it, or none if one refuses.
   Mask write_record_set(RecordSet set, const RaftLog& log, int64_t term, Mask machines);
+  int64_t read_change_revision(const RaftLog& log, Mask machines) const;
   /// Elects the machine as the maintenance leader.
   void begin_change(size_t machine_index);
   /// Returns whether the change has further steps.
@@ -279,7 +285,7 @@ class SimulatedCluster {
   std::deque<RecordSet> sets_;
   std::vector<PendingWrite> writes_;
   std::vector<PendingChange> changes_;
-  /// Like a revision, it decreases only at a start with 4 voters absent, old or empty.
+  /// Each start without a quorum resets it, as 4 old voters can reset a revision.
   int64_t last_term_ = 0;
   /// A recovery was forced, or a step succeeded with more than 3 members absent, old or empty.
   bool has_excess_faults_ = false;

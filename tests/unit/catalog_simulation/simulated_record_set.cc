@@ -61,6 +61,15 @@ Mask SimulatedCluster::write_record_set(RecordSet set, const RaftLog& log, int64
   return holders;
 }
 
+int64_t SimulatedCluster::read_change_revision(const RaftLog& log, Mask machines) const {
+  CatalogPosition position = select_change_position(
+      {log.summary.position.epoch_number, 0, log.term}, read_record_set(machines).version);
+  for (const size_t index : Indexes{machines}) {
+    position = select_change_position(position, machines_[index].disk.reserved_version);
+  }
+  return position.revision;
+}
+
 void SimulatedCluster::begin_change(size_t machine_index) {
   const size_t log_index = machines_[machine_index].disk.log_index.value();
   RaftLog& log = logs_[log_index];
@@ -73,9 +82,19 @@ void SimulatedCluster::begin_change(size_t machine_index) {
   const MachineList target =
       rules_.select_members(current, list_nodes(nodes & candidates), {}, policy_);
   std::erase_if(changes_, [&](const auto& other) { return other.machine_index == machine_index; });
-  log.term = ++last_term_;
-  changes_.push_back(
-      {machine_index, log_index, log.term, rules_.begin_set_change(current, target)});
+  // The revision grows by more than a reservation adds.
+  log.term = last_term_ += 100;
+  PendingChange change{machine_index, log_index, log.term, rules_.begin_set_change(current, target),
+                       rules_.keeps_revision_without_change ? 0 : log.term};
+  if (!change.set.successor.empty()) {
+    change.revision = read_change_revision(log, nodes);
+    for (const size_t index : Indexes{rules_.reserves_version ? nodes : 0}) {
+      if (!put_records(index, log, 0)) return;
+      machines_[index].disk.reserved_version = {log.summary.position.epoch_number, change.revision,
+                                                1};
+    }
+  }
+  changes_.push_back(std::move(change));
 }
 
 bool SimulatedCluster::advance_change(PendingChange& change) {
@@ -96,14 +115,13 @@ bool SimulatedCluster::advance_change(PendingChange& change) {
       if (!put_records(index, log, std::ssize(log.events))) return false;
     }
     change.set = finish_set_change(change.set);
-    change.term = log.term;
     change.is_recorded = false;
     ++outcome_.set_change_count;
     return true;
   }
   // The leader may crash after some of the writes.
   const Mask targets = !is_healed_ && draw_index(8) == 0 ? draw_machines(nodes, 2) : nodes;
-  const Mask holders = write_record_set(change.set, log, change.term, targets);
+  const Mask holders = write_record_set(change.set, log, change.revision, targets);
   trace_step("  on", targets);
   change.set = sets_.back();
   change.is_recorded = targets == nodes && !change.set.successor.empty() &&
@@ -126,7 +144,9 @@ void SimulatedCluster::reset_record_set(size_t machine_index) {
   const Mask nodes = get_reachable_machines(machine_index);
   const RecordSet& current = read_record_set(nodes);
   if (has_write_quorum(current, list_nodes(nodes))) return;
-  write_record_set({current.version, list_nodes(nodes)}, get_log(machine_index), last_term_, nodes);
+  const RaftLog& log = get_log(machine_index);
+  write_record_set({current.version, list_nodes(nodes)}, log, read_change_revision(log, nodes),
+                   nodes);
 }
 
 /// A read quorum has a record of every acknowledged change.

@@ -114,7 +114,7 @@ bool SimulatedCluster::start_without_quorum(size_t epoch_index, Mask voters) {
   faulty_voters_ |= reverted_nodes_ | (epoch.voters & ~voters);
   RaftLog& log = logs_.emplace_back(
       RaftLog{.epoch_index = epoch_index, .faulty_voters = faulty_voters_ & epoch.voters});
-  if (count_bits(log.faulty_voters) > kToleratedLossCount) last_term_ = 0;
+  last_term_ = 0;
   log.summary.position.epoch_number = get_epoch_number(epoch.membership.epoch());
   for (int64_t index = 0; index < longest_log.second; ++index) {
     append_event(log, records_[logs_[longest_log.first.value()].events[index]].content.event());
