@@ -49,7 +49,7 @@ class CatalogGuard {
   Status settle_records(const std::set<uint32_t>& down_node_ids);
 
   /// Thread-safe. Empty until a lease probe has found an exclusive set.
-  MachineSet list_record_machines() const { return list_set_machines(*lease_.get_record_set()); }
+  std::shared_ptr<const RecordSet> get_record_set() const { return lease_.get_record_set(); }
 
  private:
   void run_checks();

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -10,6 +12,28 @@ namespace fidelis {
 namespace {
 
 bool can_be_exclusive(const MachineList& members) { return members.size() >= kRecordCopyCount; }
+
+/// Whether `members` with `machine` keep each read quorum without one rack, and, if they have one
+/// without any two racks, also those.
+bool can_add_member(const MachineSet& members, const std::string& machine,
+                    const Topology& topology) {
+  const auto count_rack_members = [&](const std::string& first,
+                                      const std::string& second) -> size_t {
+    return std::ranges::count_if(members, [&](const std::string& member) {
+      return topology.is_same_rack(member, first) || topology.is_same_rack(member, second);
+    });
+  };
+  const auto count_largest_pair = [&](const std::string& first) {
+    return std::ranges::max(members |
+                            std::views::transform(std::bind_front(count_rack_members, first)));
+  };
+  if (members.size() == kMaxRecordSetSize ||
+      count_rack_members(machine, machine) == kToleratedLossCount)
+    return false;
+  return count_largest_pair(machine) < kToleratedLossCount ||
+         std::ranges::max(members | std::views::transform(count_largest_pair)) >
+             kToleratedLossCount;
+}
 
 }  // namespace
 
@@ -79,9 +103,9 @@ std::string describe_missing_quorum(const RecordSet& set, const MachineList& nod
       awaited_machines.erase(entry.first);
     }
   }
-  return fmt::format("machine_count={} required_count={} awaited_machines=[{}]",
+  return fmt::format("machine_count={} required_count={} awaited_machines=[{}]; {}",
                      count_witnesses(set, nodes), kToleratedLossCount + 1,
-                     fmt::join(awaited_machines, ", "));
+                     fmt::join(awaited_machines, ", "), kRecordQuorumRemedy);
 }
 
 Status check_coverage(const MachineList& expected, const MachineList& nodes) {
@@ -119,11 +143,14 @@ MachineList select_members(const RecordSet& set, const MachineList& candidates,
   std::ranges::sort(machines, {}, [&](const std::string& machine) {
     return std::pair(!writable_machines.contains(machine), *candidates.at(machine).begin());
   });
-  const size_t member_count = std::clamp(policy.count_racks({machines.begin(), machines.end()}),
-                                         kRecordCopyCount, kMaxRecordSetSize);
   MachineList members;
-  for (const std::string& machine : policy.select_replicas(machines, member_count)) {
+  MachineSet member_names;
+  // Twice the size, because with 2 racks only one of them gets further members.
+  for (const std::string& machine : policy.select_replicas(machines, 2 * kMaxRecordSetSize)) {
+    if (can_be_exclusive(members) && !can_add_member(member_names, machine, policy.get_topology()))
+      continue;
     members.insert(*candidates.find(machine));
+    member_names.insert(machine);
   }
   for (const auto& member : set.members) {
     if (!member.second.empty() && !can_be_exclusive(members)) members.insert(member);

@@ -47,7 +47,7 @@ size_t count_members(const MachineList& members, const MachineList& nodes);
 /// Counts the machines of `nodes` that contribute to a write quorum.
 size_t count_witnesses(const RecordSet& set, const MachineList& nodes);
 bool has_write_quorum(const RecordSet& set, const MachineList& nodes);
-/// For an error about `nodes` that are no write quorum. It names the other members.
+/// For an error about `nodes` that are no write quorum. It names the other members and the remedy.
 std::string describe_missing_quorum(const RecordSet& set, const MachineList& nodes);
 
 /// Fails unless `nodes` has 4 machines, and every node of all but 3 machines of `expected`.
@@ -56,9 +56,10 @@ Status check_coverage(const MachineList& expected, const MachineList& nodes);
 /// Applies check_coverage() to the members and to the successor.
 Status check_read_quorum(const RecordSet& set, const MachineList& nodes);
 
-/// Returns the members that `set` should have: one in each rack, from 7 to 12 in all. Writable
-/// machines come first, and then those with the lowest node IDs. If `candidates` are fewer than 7,
-/// present members stay, so that a write quorum never needs a larger share of the machines.
+/// Returns the members that `set` should have: 7 that are spread over the racks, and up to 12 while
+/// a cold start depends on no further rack. Writable machines come first, and then those with the
+/// lowest node IDs. If `candidates` are fewer than 7, present members stay, so that a write quorum
+/// never needs a larger share of the machines.
 MachineList select_members(const RecordSet& set, const MachineList& candidates,
                            const MachineSet& writable_machines, const FaultPolicy& policy);
 /// Returns `set` with `target` as its successor, unless it has those members or another successor.

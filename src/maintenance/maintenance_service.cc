@@ -4,6 +4,7 @@
 
 #include "maintenance/maintenance_settings.h"
 #include "maintenance/rack_status.h"
+#include "maintenance/record_set_status.h"
 #include "maintenance/scrubber.h"
 #include "maintenance/stop_check.h"
 
@@ -64,8 +65,10 @@ struct MaintenanceService::Leader {
     const Status catalog_status = request.waits_until_settled()
                                       ? settle_catalog(request.shortens_delays(), status)
                                       : Status();
-    for (const std::string& machine : guard.list_record_machines())
-      status.add_record_machines(machine);
+    const std::shared_ptr<const RecordSet> set = guard.get_record_set();
+    for (const auto& [machine, node_ids] : set->members) status.add_record_machines(machine);
+    for (const auto& [machine, node_ids] : set->successor) status.add_next_record_machines(machine);
+    status.set_record_margin(compute_record_margin(status));
     status.set_rack_margin(compute_rack_margin(status));
     if (catalog_status) return status;
     status.set_pending_catalog_work(catalog_status.get_error().message);

@@ -6,19 +6,19 @@
 #include "cluster/fault_policy.h"
 #include "etcd/etcd_config.h"
 #include "maintenance/placement/stripe_capacity.h"
+#include "maintenance/record_set_status.h"
 
 namespace fidelis {
 namespace {
 
 /// Returns the rack losses that leave 4 of `members` live.
-int compute_quorum_margin(const proto::ClusterStatus& status,
-                          const google::protobuf::RepeatedPtrField<std::string>& members) {
+int compute_quorum_margin(const proto::ClusterStatus& status, const MachineSet& members) {
   // By label, or by the name of a machine without one.
   std::map<std::pair<std::string, std::string>, int> member_counts;
   int remaining_count = 0;
   for (const proto::MachineStatus& machine : status.machines()) {
     if (std::ranges::none_of(machine.nodes(), &proto::NodeStatus::is_live) ||
-        std::ranges::count(members, machine.name()) == 0) {
+        !members.contains(machine.name())) {
       continue;
     }
     ++member_counts[{machine.rack(), machine.rack().empty() ? machine.name() : ""}];
@@ -64,9 +64,10 @@ void describe_racks(std::span<const PlacementNode> nodes, proto::ClusterStatus& 
 
 int compute_rack_margin(const proto::ClusterStatus& status) {
   if (status.racks().empty()) return status.stripe_rack_margin();
-  int margin = compute_quorum_margin(status, status.voter_machines());
-  if (!status.record_machines().empty()) {
-    margin = std::min(margin, compute_quorum_margin(status, status.record_machines()));
+  int margin = compute_quorum_margin(
+      status, {status.voter_machines().begin(), status.voter_machines().end()});
+  for (const MachineSet& members : list_usable_members(status)) {
+    margin = std::min(margin, compute_quorum_margin(status, members));
   }
   return std::min(margin, status.stripe_rack_margin());
 }

@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "cluster/fault_policy.h"
 #include "etcd/etcd_config.h"
+#include "maintenance/record_set_status.h"
 
 namespace fidelis {
 
@@ -85,17 +86,11 @@ Status check_remaining_voters(const MachineSet& machines, const proto::ClusterSt
 }
 
 Status check_remaining_members(const MachineSet& machines, const proto::ClusterStatus& status) {
-  const auto& members = status.record_machines();
-  const size_t remaining_count = std::ranges::count_if(status.machines(), [&](const auto& machine) {
-    // Before the first record set, any machine counts.
-    return (members.empty() || std::ranges::count(members, machine.name()) != 0) &&
-           !machines.contains(machine.name()) &&
-           std::ranges::any_of(machine.nodes(), &proto::NodeStatus::is_live);
-  });
+  const size_t remaining_count = count_usable_members(status, machines);
   if (remaining_count > kToleratedLossCount) return {};
   return make_error(ErrorCode::kFailedPrecondition,
-                    "the record set would have {} live members, and needs {}", remaining_count,
-                    kToleratedLossCount + 1);
+                    "the record set would have {} live members that are writable, and needs {}",
+                    remaining_count, kToleratedLossCount + 1);
 }
 
 }  // namespace fidelis

@@ -14,6 +14,11 @@ inline const std::string kMachineListName = "machines";
 /// holds a proto::MachineListRecord without machines.
 inline const std::string kReservedVersionName = "reserved_version";
 
+/// Ends each message about a record set without a write quorum.
+inline const std::string kRecordQuorumRemedy =
+    "start the record set's members or free their disks; if they are lost, run "
+    "`fidelis admin recover-catalog --allow-incomplete`";
+
 using MachineListVersion = std::tuple<uint32_t, int64_t, uint64_t>;
 
 inline MachineListVersion get_list_version(const proto::MachineListRecord& record) {

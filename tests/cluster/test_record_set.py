@@ -44,7 +44,7 @@ def test_catalog_starts_without_one_rack_and_recovers_without_two(start_cluster)
     cluster.run_command("freeze", "create", "first")
     cluster.wait_for_chunks()
     racks = sorted(cluster.get_racks())
-    assert list_racks(cluster, cluster.get_status()["record_machines"]) == racks
+    assert list_racks(cluster, cluster.get_status()["record_machines"]) == ["rack-0", *racks]
 
     assert len(cluster.get_rack_machines("rack-0")) == 4
     cut_power(cluster, cluster.get_rack_machines("rack-0"))
@@ -73,7 +73,7 @@ def test_voters_and_members_return_to_different_racks(start_cluster):
     cluster.start_cluster()
     cluster.wait_for_chunks()
     status = cluster.get_status()
-    assert list_racks(cluster, status["record_machines"]) == racks
+    assert list_racks(cluster, status["record_machines"]) == ["rack-0", *racks]
     assert list_racks(cluster, status["voter_machines"]) == racks
 
 
@@ -82,20 +82,21 @@ def test_superseded_set_serves_only_after_a_forced_recovery(start_cluster):
     machines = cluster.get_machine_names()
     cluster.run_command("freeze", "create", "early")
     cluster.wait_for_chunks()
-    assert cluster.get_status()["record_machines"] == machines[:7]
+    assert cluster.get_status()["record_machines"] == machines[:8]
     cluster.kill_machines(machines[4:7])
     cluster.wait_for_chunks()
-    assert cluster.get_status()["record_machines"] == machines[:4] + machines[11:]
-    refusal = cluster.run_command("admin", "check-stop", machines[0], *machines[11:], check=False)
+    assert cluster.get_status()["record_machines"] == [*machines[:4], machines[7], *machines[11:]]
+    absent_members = [machines[0], machines[7], *machines[11:]]
+    refusal = cluster.run_command("admin", "check-stop", *absent_members, check=False)
     assert "the record set would have 3 live members" in refusal.stderr
-    cluster.kill_machines(machines[1:4])
+    # 4 of the 8 members suffice for a change.
+    cluster.kill_machines([*machines[1:4], machines[7]])
     cluster.run_command("freeze", "create", "hidden")
 
-    # 6 of the 7 former members and voters run, and none of them has the last event.
-    holders = [machines[0], *machines[11:]]
+    # 6 of the former members and voters run, and none of them has the last event.
     cut_power(cluster, [machines[0], *machines[7:]])
     wait_for_error(
-        cluster, f"unresponsive_machines=[{', '.join(holders)}]", "admin", "recover-catalog"
+        cluster, f"unresponsive_machines=[{', '.join(absent_members)}]", "admin", "recover-catalog"
     )
 
     cluster.run_command("admin", "recover-catalog", "--allow-incomplete")

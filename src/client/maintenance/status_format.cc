@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "client/maintenance/space_format.h"
+#include "model/machine_list_version.h"
 #include "rpc/message_json.h"
 
 namespace fidelis {
@@ -40,11 +41,19 @@ std::string format_margin(const proto::ClusterStatus& status) {
   return fmt::format("the weakest stripe survives {} more machine losses", status.margin());
 }
 
+std::string format_record_margin(const proto::ClusterStatus& status) {
+  if (status.record_margin() >= 0) {
+    return fmt::format("survives {} more member losses", status.record_margin());
+  }
+  return fmt::format("the record set needs {} more writable members; {}", -status.record_margin(),
+                     kRecordQuorumRemedy);
+}
+
 std::string format_rack_margin(const proto::ClusterStatus& status) {
   std::string text =
       fmt::format("the cluster survives {} more rack losses", std::max(status.rack_margin(), 0));
   if (status.stripe_count() != 0 && status.stripe_rack_margin() > status.rack_margin()) {
-    text += fmt::format("; the stripes survive {}, but the etcd voters do not",
+    text += fmt::format("; the stripes survive {}, but the catalog does not",
                         status.stripe_rack_margin());
   }
   if (status.rack_violation_count() == 0) return text;
@@ -135,6 +144,10 @@ std::string format_status_text(const proto::ClusterStatus& status) {
   append_line("etcd voters", fmt::format("{} of {} healthy", status.healthy_voter_count(),
                                          status.voter_machines_size()));
   append_line("record set", fmt::format("{}", fmt::join(status.record_machines(), ", ")));
+  if (!status.next_record_machines().empty()) {
+    append_line("  successor", fmt::format("{}", fmt::join(status.next_record_machines(), ", ")));
+  }
+  append_line("  write quorum", format_record_margin(status));
   append_line("etcd size", format_catalog_quota(status));
   append_line("etcd disks", format_catalog_disks(status));
   append_line("batches",
@@ -208,6 +221,9 @@ std::string format_remaining_work(const proto::ClusterStatus& status) {
       status.unreadable_stripe_count(), status.is_rebalancing(), status.healthy_voter_count(),
       format_machines(status), status.pending_catalog_work().empty() ? "" : "; ",
       status.pending_catalog_work());
+  if (status.record_margin() < 0 && !status.pending_catalog_work().ends_with(kRecordQuorumRemedy)) {
+    text += "; " + format_record_margin(status);
+  }
   if (status.rack_violation_count() != 0) {
     text += fmt::format("; rack_violation_count={}", status.rack_violation_count());
   }

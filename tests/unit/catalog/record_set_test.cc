@@ -19,8 +19,9 @@ TEST(RecordSet, QuorumsNeedBothTheMembersAndTheSuccessor) {
     EXPECT_EQ(has_write_quorum(set, make_nodes(names)), is_quorum) << names;
     EXPECT_EQ(static_cast<bool>(check_read_quorum(set, make_nodes(names))), is_quorum) << names;
   }
-  EXPECT_EQ(describe_missing_quorum(set, make_nodes("fghij")),
-            "machine_count=2 required_count=4 awaited_machines=[a, b, c, d, e]");
+  EXPECT_EQ(
+      describe_missing_quorum(set, make_nodes("fghij")),
+      "machine_count=2 required_count=4 awaited_machines=[a, b, c, d, e]; " + kRecordQuorumRemedy);
 }
 
 TEST(RecordSet, UnlistedNodeCountsOnlyForAListOfAnEarlierRelease) {
@@ -44,6 +45,19 @@ TEST(RecordSet, SelectsTwelveWritableMachinesAndKeepsSevenMembers) {
   EXPECT_EQ(select_members(set, make_nodes("abcdefghijklmnop"), {"o", "p"}, FaultPolicy()),
             make_nodes("abcdefghijop"));
   EXPECT_EQ(select_members(set, make_nodes("defgh"), {}, FaultPolicy()), make_nodes("abdefgh"));
+}
+
+TEST(RecordSet, GrowsWhileAColdStartDependsOnNoFurtherRack) {
+  const MachineList machines = make_nodes("abcdefghijklmnopqrstuvwxyz");
+  for (const auto& [rack_count, expected_size] : std::map<uint32_t, size_t>{
+           {1, 12}, {2, 12}, {3, 9}, {4, 12}, {5, 12}, {6, 7}, {7, 8}, {10, 11}, {13, 12}}) {
+    Topology topology;
+    for (const auto& [machine, node_ids] : machines) {
+      topology.set_rack(machine, std::to_string(*node_ids.begin() % rack_count));
+    }
+    EXPECT_EQ(select_members({}, machines, {}, FaultPolicy(topology)).size(), expected_size)
+        << rack_count;
+  }
 }
 
 TEST(RecordSet, StoredRecordKeepsTheSetAndTheDataHolders) {

@@ -152,8 +152,8 @@ TEST(CatalogSimulation, FindsAnUnlistedChangeWhenALeaderReplacesASuccessor) {
       find_violation({.begin_set_change = replace_successor}, Violation::kUnlistedChange, 45'000));
 }
 
-TEST(CatalogSimulation, FindsAnUnlistedChangeWhenAFormerLeaderFinishesItsChange) {
-  EXPECT_TRUE(find_violation({.checks_leader_term = false}, Violation::kUnlistedChange, 69'000));
+TEST(CatalogSimulation, FindsAnUnlistedChangeWhenAFormerLeaderReservesAVersion) {
+  EXPECT_TRUE(find_violation({.checks_leader_term = false}, Violation::kUnlistedChange));
 }
 
 TEST(CatalogSimulation, FindsAnUnlistedChangeWhenNodesAcceptAnEarlierSet) {
@@ -161,11 +161,12 @@ TEST(CatalogSimulation, FindsAnUnlistedChangeWhenNodesAcceptAnEarlierSet) {
 }
 
 TEST(CatalogSimulation, FindsAnUnlistedChangeWhenNoVersionIsReserved) {
-  EXPECT_TRUE(find_violation({.reserves_version = false}, Violation::kUnlistedChange));
+  EXPECT_TRUE(find_violation({.reserves_version = false}, Violation::kUnlistedChange, 217'000));
 }
 
 TEST(CatalogSimulation, FindsAnUnlistedChangeWhenAnUnchangedSetRaisesItsRevision) {
-  EXPECT_TRUE(find_violation({.keeps_revision_without_change = false}, Violation::kUnlistedChange));
+  EXPECT_TRUE(find_violation({.keeps_revision_without_change = false}, Violation::kUnlistedChange,
+                             153'000));
 }
 
 TEST(CatalogSimulation, FindsAStaleReadWhenAnyFourMachinesGrantALease) {

@@ -183,6 +183,7 @@ struct PendingChange {
   RecordSet set;
   /// Of the lists that it writes.
   int64_t revision = 0;
+  bool is_reserved = false;
   /// A write quorum holds `set`.
   bool is_recorded = false;
 };
@@ -250,6 +251,8 @@ class SimulatedCluster {
   int64_t read_change_revision(const RaftLog& log, Mask machines) const;
   /// Elects the machine as the maintenance leader.
   void begin_change(size_t machine_index);
+  /// Returns false if a node refuses it.
+  bool reserve_version(PendingChange& change);
   /// Returns whether the change has further steps.
   bool advance_change(PendingChange& change);
   void advance_changes(size_t step_count);

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <unordered_map>
+#include <utility>
 
 #include "tests/unit/catalog_simulation/simulated_cluster.h"
 
@@ -86,15 +87,22 @@ void SimulatedCluster::begin_change(size_t machine_index) {
   log.term = last_term_ += 100;
   PendingChange change{machine_index, log_index, log.term, rules_.begin_set_change(current, target),
                        rules_.keeps_revision_without_change ? 0 : log.term};
-  if (!change.set.successor.empty()) {
-    change.revision = read_change_revision(log, nodes);
-    for (const size_t index : Indexes{rules_.reserves_version ? nodes : 0}) {
-      if (!put_records(index, log, 0)) return;
-      machines_[index].disk.reserved_version = {log.summary.position.epoch_number, change.revision,
-                                                1};
-    }
-  }
+  // A leader that checks its term after the reservation has reserved within that term.
+  if (rules_.checks_leader_term && !reserve_version(change)) return;
   changes_.push_back(std::move(change));
+}
+
+bool SimulatedCluster::reserve_version(PendingChange& change) {
+  if (std::exchange(change.is_reserved, true) || change.set.successor.empty()) return true;
+  const RaftLog& log = logs_[change.log_index];
+  const Mask nodes = get_reachable_machines(change.machine_index);
+  change.revision = read_change_revision(log, nodes);
+  for (const size_t index : Indexes{rules_.reserves_version ? nodes : 0}) {
+    if (!put_records(index, log, 0)) return false;
+    machines_[index].disk.reserved_version = {log.summary.position.epoch_number, change.revision,
+                                              1};
+  }
+  return true;
 }
 
 bool SimulatedCluster::advance_change(PendingChange& change) {
@@ -102,8 +110,7 @@ bool SimulatedCluster::advance_change(PendingChange& change) {
   const Mask nodes = get_reachable_machines(change.machine_index);
   if (change.is_recorded) {
     if (machines_[change.machine_index].disk.log_index != change.log_index ||
-        !verify_member(change.machine_index) ||
-        (rules_.checks_leader_term && log.term != change.term) ||
+        !verify_member(change.machine_index) || log.term != change.term ||
         rules_.judge_catalog(log.summary, list_replicas(nodes, nullptr)) !=
             CatalogVerdict::kCurrent ||
         !rules_.has_change_quorum(change.set, list_nodes(nodes))) {
@@ -119,6 +126,7 @@ bool SimulatedCluster::advance_change(PendingChange& change) {
     ++outcome_.set_change_count;
     return true;
   }
+  if (!reserve_version(change)) return false;
   // The leader may crash after some of the writes.
   const Mask targets = !is_healed_ && draw_index(8) == 0 ? draw_machines(nodes, 2) : nodes;
   const Mask holders = write_record_set(change.set, log, change.revision, targets);
