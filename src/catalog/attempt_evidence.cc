@@ -125,4 +125,41 @@ Status AttemptEvidence::check_absence_of_events(const Responses& responses) cons
                     attempt_id_, fmt::join(holders, ", "));
 }
 
+Status replicate_aborts(RpcClient& rpc_client, AttemptEvidence::NodeList nodes,
+                        const RecordSet& set) {
+  const MachineSet members = list_set_machines(set);
+  std::erase_if(nodes, [&](const auto& node) {
+    return set.is_exclusive && !members.contains(node.machine());
+  });
+  std::set<uint64_t> attempt_ids;
+  const auto exchange_aborts = [&](const AttemptEvidence::NodeList& targets) {
+    proto::ExchangeAbortsRequest request;
+    request.mutable_attempt_ids()->Assign(attempt_ids.begin(), attempt_ids.end());
+    return call_nodes<proto::ExchangeAbortsResponse>(rpc_client, targets, request,
+                                                     {.timeout = kEvidenceTimeout});
+  };
+  const auto listings = exchange_aborts(nodes);
+  for (const auto& listing : listings) {
+    if (!listing) continue;
+    attempt_ids.insert(listing->message.attempt_ids().begin(),
+                       listing->message.attempt_ids().end());
+  }
+  AttemptEvidence::NodeList holders;
+  AttemptEvidence::NodeList targets;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (!listings[index]) continue;
+    const bool has_all =
+        std::cmp_equal(listings[index]->message.attempt_ids_size(), attempt_ids.size());
+    (has_all ? holders : targets).push_back(nodes[index]);
+  }
+  const auto replies = exchange_aborts(targets);
+  for (size_t index = 0; index < targets.size(); ++index) {
+    if (replies[index]) holders.push_back(targets[index]);
+  }
+  const MachineList machines = group_by_machine(holders);
+  if (has_write_quorum(set, machines)) return {};
+  return make_error(ErrorCode::kUnavailable, "too few machines have recorded abort_count={}: {}",
+                    attempt_ids.size(), describe_missing_quorum(set, machines));
+}
+
 }  // namespace fidelis

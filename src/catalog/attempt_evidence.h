@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "catalog/coordinator_context.h"
+#include "catalog/record_set.h"
 #include "proto/deletion.pb.h"
 
 namespace fidelis {
@@ -65,5 +66,10 @@ class AttemptEvidence {
   /// May be null.
   const CoordinatorContext* context_ = nullptr;
 };
+
+/// Copies each abort that a member or a next member of `set` has recorded to the others in `nodes`.
+/// Errors: kUnavailable unless a write quorum then has them all.
+Status replicate_aborts(RpcClient& rpc_client, AttemptEvidence::NodeList nodes,
+                        const RecordSet& set);
 
 }  // namespace fidelis

@@ -7,6 +7,7 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "catalog/attempt_evidence.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/event_history.h"
 #include "catalog/node_list.h"
@@ -297,6 +298,7 @@ Status CatalogGuard::update_machine_list(uint64_t load_id, const CatalogSnapshot
       make_set_record(previous, {.epoch_number = position.epoch_number}, set, data_holders);
   // Writing it also raises the fence of a node that has returned with an old disk.
   if (disks != listed_disks_ || !set.successor.empty() ||
+      previous.rack_count() != replicas.count_racks() ||
       list_data_holders(record) != list_data_holders(previous) ||
       replicas.get_listing().lowest_fence.epoch_number < position.epoch_number ||
       Clock::now() >= audit_time_ + kFullAuditInterval) {
@@ -309,11 +311,16 @@ Status CatalogGuard::update_machine_list(uint64_t load_id, const CatalogSnapshot
       const CatalogPosition change_position =
           FIDELIS_TRY(reserve_change_position(load_id, snapshot, replicas, previous, set));
       record = make_set_record(previous, change_position, set, data_holders);
+      record.set_rack_count(replicas.count_racks());
       FIDELIS_TRY(prepare_successor(load_id, snapshot, replicas, record));
       set = finish_set_change(set);
       record = make_set_record(record, change_position, set, data_holders);
       log_info("changing the record set: machines=[{}]", fmt::join(record.machines(), ", "));
+    } else if (set.is_exclusive) {
+      // For a member with an old or empty disk. Full disks must not block the list.
+      std::ignore = replicate_aborts(context_.session.get_rpc_client(), replicas.get_nodes(), set);
     }
+    record.set_rack_count(replicas.count_racks());
     FIDELIS_TRY(replicas.write_machine_list(record));
     listed_disks_ = std::move(disks);
     lease_.adopt_record_set(parse_record_set(record));
@@ -357,6 +364,8 @@ Status CatalogGuard::prepare_successor(uint64_t load_id, const CatalogSnapshot& 
   RecordReplicas later_replicas(context_.session.get_rpc_client(), replicas.get_nodes());
   const SnapshotPointer later = FIDELIS_TRY(confirm_leader_term(load_id, snapshot, later_replicas));
   FIDELIS_TRY(EventLog::replicate_events(*later, later_replicas));
+  FIDELIS_TRY(replicate_aborts(context_.session.get_rpc_client(), later_replicas.get_nodes(),
+                               parse_record_set(record)));
   return context_.event_log.copy_watermark(later_replicas, get_position(*later).epoch_number);
 }
 

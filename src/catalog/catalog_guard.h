@@ -67,7 +67,7 @@ class CatalogGuard {
                                                   const RecordReplicas& replicas,
                                                   const proto::MachineListRecord& previous,
                                                   const RecordSet& set);
-  /// Stores `record`, and then copies every event and the watermark to its successor.
+  /// Stores `record`, and then copies every event, abort and the watermark to its successor.
   Status prepare_successor(uint64_t load_id, const CatalogSnapshot& snapshot,
                            const RecordReplicas& replicas, const proto::MachineListRecord& record);
   void update_watermark(CatalogPosition position) FIDELIS_REQUIRES(audit_mutex_);

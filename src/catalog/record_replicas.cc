@@ -39,7 +39,8 @@ uint64_t compute_node_rank(uint64_t seed, uint32_t node_id) {
 
 /// Returns a claim with the endorsements of `nodes` (node/claim_endorsement.h).
 proto::ClaimEpochRequest collect_endorsements(RpcClient& rpc_client,
-                                              std::span<const proto::HeartbeatRequest> nodes) {
+                                              std::span<const proto::HeartbeatRequest> nodes,
+                                              const FaultPolicy& policy) {
   proto::ClaimEpochRequest claim;
   for (const auto& reply : call_nodes<proto::GetFenceResponse>(
            rpc_client, nodes, proto::GetFenceRequest(), {.timeout = kRecordTimeout})) {
@@ -47,11 +48,15 @@ proto::ClaimEpochRequest collect_endorsements(RpcClient& rpc_client,
   }
   const auto replies = call_nodes<proto::ServerSignature>(
       rpc_client, nodes, claim.endorsed_request(), {.timeout = kRecordTimeout});
-  std::set<std::string_view> machines;
-  for (size_t index = 0; index < replies.size() && machines.size() < kMaxEndorserCount; ++index) {
-    if (replies[index] && machines.insert(nodes[index].machine()).second) {
-      *claim.add_endorsements() = replies[index]->message;
+  std::vector<std::string> machines;
+  std::map<std::string, size_t> reply_indexes;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (replies[index] && reply_indexes.emplace(nodes[index].machine(), index).second) {
+      machines.push_back(nodes[index].machine());
     }
+  }
+  for (const std::string& machine : policy.select_replicas(machines, kMaxEndorserCount)) {
+    *claim.add_endorsements() = replies[reply_indexes.at(machine)]->message;
   }
   return claim;
 }
@@ -173,7 +178,7 @@ RecordSummary RecordReplicas::read_summary() const {
 }
 
 Status RecordReplicas::claim_epoch(uint32_t epoch_number) const {
-  proto::ClaimEpochRequest request = collect_endorsements(rpc_client_, nodes_);
+  proto::ClaimEpochRequest request = collect_endorsements(rpc_client_, nodes_, policy_);
   request.set_epoch_number(epoch_number);
   const auto replies =
       call_nodes<proto::Empty>(rpc_client_, nodes_, request, {.timeout = kRecordTimeout});

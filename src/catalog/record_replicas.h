@@ -35,6 +35,8 @@ class RecordReplicas {
   const std::vector<proto::HeartbeatRequest>& get_nodes() const { return nodes_; }
   /// Returns the nodes that have answered, which may be only some of a machine's.
   MachineList list_machines() const { return group_by_machine(nodes_); }
+  /// Counts the distinct labels of those nodes.
+  uint32_t count_racks() const { return policy_.get_topology().get_racks().size(); }
   Status check_coverage(const MachineList& expected) const {
     return fidelis::check_coverage(expected, list_machines());
   }

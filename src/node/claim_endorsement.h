@@ -18,6 +18,7 @@ Result<proto::ServerSignature> endorse_claim(const NodeContext& context,
                                              const ServerCall& call);
 
 /// Errors: kUnavailable unless 4 machines have endorsed `caller` for a valid nonce of this process.
+/// With 6 or more racks, one of them must be in another rack, since a rack can miss a revocation.
 Status check_endorsements(const NodeContext& context, const proto::ClaimEpochRequest& request,
                           const PeerIdentity& caller);
 

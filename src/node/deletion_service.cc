@@ -1,5 +1,6 @@
 #include "node/deletion_service.h"
 
+#include <array>
 #include <functional>
 #include <string>
 #include <vector>
@@ -36,7 +37,9 @@ Result<proto::GetAttemptEvidenceResponse> get_attempt_evidence(
     const NodeContext& context, const proto::GetAttemptEvidenceRequest& request,
     const ServerCall&) {
   FIDELIS_TRY(check_node_identity(context, request.node_id()));
-  if (request.records_abort()) FIDELIS_TRY(context.store.record_abort(request.attempt_id()));
+  if (request.records_abort()) {
+    FIDELIS_TRY(context.store.record_aborts(std::array{request.attempt_id()}));
+  }
   proto::GetAttemptEvidenceResponse response;
   response.set_has_abort(context.store.has_abort(request.attempt_id()));
   response.set_record_set(context.records.get_record_set());
@@ -59,6 +62,18 @@ Result<proto::GetAttemptEvidenceResponse> get_attempt_evidence(
       response.add_record_digests(compute_digest(view_as_bytes(write.value())).serialize_bytes());
     }
   }
+  return response;
+}
+
+Result<proto::ExchangeAbortsResponse> exchange_aborts(const NodeContext& context,
+                                                      const proto::ExchangeAbortsRequest& request,
+                                                      const ServerCall&) {
+  FIDELIS_TRY(check_node_identity(context, request.node_id()));
+  const std::vector offered_ids(request.attempt_ids().begin(), request.attempt_ids().end());
+  if (!offered_ids.empty()) FIDELIS_TRY(context.store.record_aborts(offered_ids));
+  proto::ExchangeAbortsResponse response;
+  for (const uint64_t attempt_id : context.store.list_aborts())
+    response.add_attempt_ids(attempt_id);
   return response;
 }
 
@@ -119,6 +134,8 @@ void add_deletion_methods(const NodeContext& context) {
   ThreadPool& pool = context.control_pool;
   server.add_method<proto::GetAttemptEvidenceRequest>(
       Access::kServerOnly, pool, std::bind_front(get_attempt_evidence, context));
+  server.add_method<proto::ExchangeAbortsRequest>(Access::kServerOnly, pool,
+                                                  std::bind_front(exchange_aborts, context));
   server.add_method<proto::MarkChunksRequest>(Access::kServerOnly, pool,
                                               std::bind_front(mark_chunks, context));
   server.add_method<proto::RetainChunkRequest>(Access::kServerOnly, pool,

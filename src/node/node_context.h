@@ -13,6 +13,7 @@
 namespace fidelis {
 
 class DiskProbe;
+class RackLabel;
 class ReconstructionService;
 
 /// The opened indexes of the chunks that tasks have used, by chunk and StoredChunk::file_id. That
@@ -42,6 +43,7 @@ struct NodeContext {
   /// Changes when the process starts.
   uint64_t incarnation_id;
   uint64_t build_memory_bytes;
+  const RackLabel& rack;
 };
 
 inline proto::NodeLoad measure_load(LoadMeter& meter, ChunkStore& store) {

@@ -133,7 +133,8 @@ Status StorageNode::start_components() {
                             verify_pool_,     indexes_,
                             *reconstruction_, *load_meter_,
                             grants_,          config_.node_id,
-                            incarnation_id_,  config_.build_memory_bytes};
+                            incarnation_id_,  config_.build_memory_bytes,
+                            config_.rack};
   write_service_ = std::make_unique<WriteService>(context);
   add_read_methods(context, degraded_reads_);
   add_build_methods(context);

@@ -108,6 +108,7 @@ FIDELIS_METHOD(ReportCorruptionRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(ScrubNodeRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(MarkChunksRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(RetainChunkRequest, kIdempotentWrite, kNormal);
+FIDELIS_METHOD(ExchangeAbortsRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(GetAttemptEvidenceRequest, kRead, kNormal);
 FIDELIS_METHOD(VerifyStripeRequest, kRead, kNormal);
 FIDELIS_METHOD(GetInventoryRequest, kRead, kNormal);

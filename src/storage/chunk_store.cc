@@ -429,10 +429,15 @@ Status ChunkStore::delete_attempt(uint64_t attempt_id) {
   return remove_chunks(chunks);
 }
 
-Status ChunkStore::record_abort(uint64_t attempt_id) {
+Status ChunkStore::record_aborts(std::span<const uint64_t> attempt_ids) {
   const MutexLock lock(mutation_mutex_);
-  tombstones_.add_abort(attempt_id);
+  for (const uint64_t attempt_id : attempt_ids) tombstones_.add_abort(attempt_id);
   return tombstones_.sync_entries();
+}
+
+std::vector<uint64_t> ChunkStore::list_aborts() {
+  const MutexLock lock(mutation_mutex_);
+  return tombstones_.list_aborts();
 }
 
 bool ChunkStore::has_abort(uint64_t attempt_id) {

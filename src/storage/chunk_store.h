@@ -85,8 +85,9 @@ class ChunkStore {
   Status delete_marked_chunks(std::span<const ChunkFileName> tombstones, uint64_t deletion_id);
   Status delete_attempt(uint64_t attempt_id);
 
-  /// Durable on success. It has no effect on the attempt's chunks.
-  Status record_abort(uint64_t attempt_id);
+  /// Durable on success. It has no effect on the attempts' chunks.
+  Status record_aborts(std::span<const uint64_t> attempt_ids);
+  std::vector<uint64_t> list_aborts();
   bool has_abort(uint64_t attempt_id);
 
   /// Returns the trailer's descriptor, with the current generation.

@@ -105,6 +105,16 @@ bool TombstoneLog::is_deleted(const ChunkKey& chunk, uint64_t generation) const 
          generations_.contains(make_attempt_key(chunk.attempt_id, kRemovalSlotIndex));
 }
 
+std::vector<uint64_t> TombstoneLog::list_aborts() const {
+  std::vector<uint64_t> attempt_ids;
+  for (const auto& [key, generation] : generations_) {
+    if (key.slot_index == kAbortSlotIndex && !unsynced_keys_.contains(key)) {
+      attempt_ids.push_back(key.attempt_id);
+    }
+  }
+  return attempt_ids;
+}
+
 bool TombstoneLog::has_abort(uint64_t attempt_id) const {
   return generations_.contains(make_attempt_key(attempt_id, kAbortSlotIndex));
 }

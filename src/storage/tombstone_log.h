@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "model/stripe_record.h"
@@ -32,6 +33,8 @@ class TombstoneLog {
   /// Whether a tombstone of at least `generation`, or the removal of its attempt, covers `chunk`.
   bool is_deleted(const ChunkKey& chunk, uint64_t generation) const;
   bool has_abort(uint64_t attempt_id) const;
+  /// Returns the attempt IDs of the durable aborts.
+  std::vector<uint64_t> list_aborts() const;
 
  private:
   TombstoneLog(std::filesystem::path path, uint32_t owner_checksum)

@@ -3,7 +3,7 @@
 import shutil
 
 from harness import run_program, wait_until
-from harness.rpc import parse_fields
+from harness.rpc import encode_message, fetch_final_response, open_connection, parse_fields
 from harness.small_vcf import write_small_vcf
 
 
@@ -139,3 +139,25 @@ def test_change_of_the_set_exceeds_a_reserved_revision(start_cluster, tmp_path):
     cluster.wait_for_chunks()
     assert cluster.get_status()["record_machines"] == machines[:7]
     assert read_list_revision(cluster, "machines") > former_revision
+
+
+def fetch_abort_evidence(cluster, machine, fields=""):
+    method = "GetAttemptEvidenceRequest"
+    request = encode_message("deletion", method, f"attempt_id: 7 {fields}")
+    credentials = cluster.directory / "config" / machine / "server"
+    with open_connection(cluster, "node-0", credentials, machine) as connection:
+        code, response = fetch_final_response(connection, method, request)
+    return code == 0 and bool(parse_fields(response)[2])
+
+
+def test_later_member_gets_the_recorded_aborts(start_cluster):
+    cluster = start_cluster(machine_count=8)
+    *members, later_member = cluster.get_machine_names()
+    cluster.kill_machines([later_member])
+    cluster.wait_for_chunks()
+    wait_until(
+        lambda: all(fetch_abort_evidence(cluster, name, "records_abort: true") for name in members)
+    )
+    cluster.start_cluster()
+    wait_until(lambda: later_member in cluster.get_status()["record_machines"])
+    wait_until(lambda: fetch_abort_evidence(cluster, later_member))

@@ -221,6 +221,25 @@ def test_recovery_overcomes_revoked_fence(directory):
         assert "earlier" in cluster.run_command("freeze", "list").stdout
 
 
+def test_one_rack_cannot_endorse_a_claim(start_cluster):
+    """4 machines of one rack, and one of another, have missed the revocation of the caller."""
+    cluster = start_cluster(machine_count=10)
+    cluster.label_racks([4, 1, 1, 1, 1, 1, 1])
+    wait_until(lambda: cluster.get_status()["rack_count"] == 7)
+    cluster.wait_for_chunks()
+    *rack_machines, other_machine = cluster.get_machine_names()[:5]
+    running_machines = (*rack_machines, other_machine, LOST_MACHINE)
+    with isolate_node(cluster, False, running_machines) as call_node:
+
+        def claim_epoch(*endorsers):
+            claim = encode_fields({1: 1}) + collect_endorsements(cluster, endorsers)
+            return call_node("ClaimEpochRequest", claim)
+
+        assert claim_epoch(*rack_machines) != 0
+        assert claim_epoch(*rack_machines, LOST_MACHINE) != 0
+        assert claim_epoch(*rack_machines, other_machine) == 0
+
+
 def test_isolated_node_refuses_revoked_fence(directory):
     """Regression test for S32. A node that missed a host's revocation, and reaches no voter,
     accepts that host's fence.
