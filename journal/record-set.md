@@ -14,7 +14,7 @@ The options were compared by reasoning, and only the chosen ones were built.
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Size | One member per rack, 7 to 12. With 12, a running catalog needs any 4, as before on clusters up to that size | Always 7: 4 failures among 8 to 12 machines would stop a catalog that survived them. 12 in 7 racks: two racks can hold 4 members |
+| Size | 7 to 12 members, [as many as the racks allow](#availability). With 12, a running catalog needs any 4, as before on clusters up to that size | Always 7: 4 failures among 8 to 12 machines would stop a catalog that survived them. 12 in 7 racks: two racks can hold 4 members |
 | Members | The lowest node IDs, which usually run the coordinators that a cold start needs anyway | Keeping present members: fewer changes, but the set depends on the order in which machines first started |
 | Racks | In the selection | In the write quorum: a set that lies in one rack when labels arrive could never record its successor |
 | Change | Joint quorums, stored on the nodes | One write of the new list: a concurrent commit can reach only the old set. A key in etcd: a full or old etcd cannot change or name the set |
@@ -35,7 +35,7 @@ The simulation got racks, drains and the three steps of a change, in 150,000 sch
   restored a superseded set. Real revisions decrease if 4 voters are absent, old or empty. A change now reserves its version on the nodes
   ([L63](bugs/L63-lowered-revision-restores-record-set.md)), and the model resets the term at each cold start.
 
-| Removed rule | First seed with a violation |
+| Removed rule | First seed with a violation, in the first version |
 |---|---|
 | Members are in different racks | 5 |
 | The successor gets every event | 32 |
@@ -53,11 +53,9 @@ The check of the read quorums ends in a schedule once a recovery is forced, or a
 
 ## Costs and limits
 
-- With 7 racks the set has 7 members. If 4 fail at once, the catalog stops until one returns or a recovery is forced; any 4 machines sufficed before. The same holds for 9 of 12.
+- With 7 racks the set has 8 members. If 5 fail at once, the catalog stops until one returns or a recovery is forced; any 4 machines sufficed before. The same holds for 9 of 12.
 - A change writes the machine list to every node twice, where the release wrote it once.
 - Each acknowledgment still lists the records of all live nodes, which finds other histories.
-- An abort is recorded on all live nodes, and is not copied to a later member that was down.
-- The 4 endorsements of an epoch claim may come from one rack, because a node does not know the signers' racks.
 
 ## A second model's tests
 
@@ -69,4 +67,25 @@ Each ran once on real processes, and passed:
   It restored no set when it resumed, and a cold start without 5 members of the first set had every freeze.
 
 With ENOSPC on 4 of 7 members, among 14 machines, a withdrawal did not return within 22 s. `admin recover-catalog --allow-incomplete` replaced the set,
-and the withdrawal then applied. Neither `wait` nor a recovery without that option named the remedy.
+and the withdrawal then applied. No message named that remedy; now the errors, `wait` and `status` do (`test_full_members_are_reported_with_the_remedy`).
+
+## Availability
+
+The first version had one member per rack, so 4 failures stopped a catalog on up to 7 racks, where the release needed any 4 machines.
+No rule can replace 4 absent members safely: they are a read quorum of 7, and would know no successor. The options were compared by reasoning.
+
+| Option | Result |
+|---|---|
+| More members, while no rack gets a fourth, and no pair of racks does if none had | Chosen. A running catalog tolerates 4 failures on 7 racks, 7 on 10, and 8 on 1, 2, 4 or 5. A cold start still tolerates 3, now of more machines: on 7 racks, no longer of any 3 racks |
+| 12 members on 7 racks | Rejected: a recovery without two racks would have to be forced |
+| Faster replacement | Not needed: the audit runs within a second of a change in a node's liveness or writability |
+| A preallocated file that a node deletes at ENOSPC | Not built. Chunks already leave 256 MiB free, and another program that fills the disk would take the freed space too |
+
+`rack_margin` and `check-stop` counted full members, and the union of a set and its successor. They now count the writable members of each.
+
+## Aborts and endorsements
+
+- An abort is on a read quorum, so any 4 members reveal it. A change exchanges the aborts among the members and the successor, and needs a write quorum of each.
+  A member that was down gets them when it returns. Copying from the catalog instead would miss the aborts that an old etcd has forgotten.
+- An endorsement covers its signer's rack, and the machine list has the number of racks. Requiring 4 members instead would have blocked every forced recovery,
+  and requiring two racks always would have blocked one on the last of 2 racks.
