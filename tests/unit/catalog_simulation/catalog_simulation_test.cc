@@ -153,7 +153,7 @@ TEST(CatalogSimulation, FindsAnUnlistedChangeWhenALeaderReplacesASuccessor) {
 }
 
 TEST(CatalogSimulation, FindsAnUnlistedChangeWhenAFormerLeaderReservesAVersion) {
-  EXPECT_TRUE(find_violation({.checks_leader_term = false}, Violation::kUnlistedChange));
+  EXPECT_TRUE(find_violation({.checks_leader_term = false}, Violation::kUnlistedChange, 89'000));
 }
 
 TEST(CatalogSimulation, FindsAnUnlistedChangeWhenNodesAcceptAnEarlierSet) {
