@@ -13,4 +13,6 @@ Status: fixed.
 - **Cost.** About 20 header bytes per range, by calculation.
 - **A second model** exported 220,000 ranges that the release had stored. plink2 2.00a3.5 failed on the BCF with one line per contig, and with 20,000 ranges per line,
   but not with 5,000 or fewer; a line now has 1,000. Its VCF and PGEN were read, and an export after a withdrawal kept the ranges.
-  Exports of regions, shards or some samples could still be widened, so they now record the policy and `##fidelis_callable=omitted`.
+  Exports of regions, shards or some samples could still be widened, so they then recorded the policy and `##fidelis_callable=omitted`.
+- **That still accepted any `--callable`,** also a wider one, and an export of several batches recorded nothing. Both now have a digest of each batch's
+  ranges, and `ingest` accepts only equal ones. It thus refuses a subset too; the ranges themselves would add megabytes to each lookup in an exome.

@@ -36,15 +36,22 @@ Status check_not_widened(const proto::Manifest& declaration, const RecordedDecla
   const proto::Manifest& recorded = header.manifest;
   if (declaration.unlisted_policy() != proto::UNLISTED_POLICY_REFERENCE) return {};
   const bool was_missing = recorded.unlisted_policy() == proto::UNLISTED_POLICY_MISSING;
-  const bool drops_omitted_ranges = header.omits_ranges && declaration.callable_ranges().empty();
-  if (!was_missing && !drops_omitted_ranges && recorded.callable_ranges().empty()) return {};
+  const bool omits_ranges = !header.omitted_range_digests.empty();
+  if (!was_missing && !omits_ranges && recorded.callable_ranges().empty()) return {};
   const std::string_view remedy =
-      drops_omitted_ranges ? "Pass that batch's --callable" : "Omit --unlisted and --callable";
+      omits_ranges ? "Pass that batch's --callable" : "Omit --unlisted and --callable";
   std::string difference;
   if (was_missing) {
     difference = "--unlisted missing, which --unlisted reference would widen";
   } else if (declaration.callable_ranges().empty()) {
     difference = "--callable, which --unlisted reference alone would widen to every position";
+  } else if (omits_ranges) {
+    // A digest cannot show that other ranges are a subset.
+    const auto& digests = header.omitted_range_digests;
+    if (std::ranges::count(digests, compute_callable_digest(declaration)) == std::ssize(digests)) {
+      return {};
+    }
+    difference = "other --callable regions, which any added position would widen";
   } else if (const std::string range = find_added_range(declaration, recorded); !range.empty()) {
     difference = fmt::format("--callable regions that {} would widen", range);
   } else {
@@ -53,7 +60,7 @@ Status check_not_widened(const proto::Manifest& declaration, const RecordedDecla
   return make_error(ErrorCode::kInvalidArgument,
                     "the input was exported from a batch with {}. {} "
                     "to keep that declaration, or remove the header's ##fidelis_unlisted and "
-                    "##fidelis_callable lines with `bcftools reheader` to replace it",
+                    "##fidelis_callable* lines with `bcftools reheader` to replace it",
                     difference, remedy);
 }
 
@@ -119,7 +126,7 @@ Status BatchDeclaration::apply_headers(const BatchReader& reader, Session& sessi
       continue;
     }
     // Without its ranges, the batch stays undeclared.
-    if (recorded.omits_ranges) continue;
+    if (!recorded.omitted_range_digests.empty()) continue;
     manifest_ = std::move(recorded.manifest);
     if (manifest_.unlisted_policy() == proto::UNLISTED_POLICY_REFERENCE)
       expected_site_count_ = recorded.site_count;

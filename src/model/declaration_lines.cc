@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <charconv>
+#include <map>
 
+#include "base/digest.h"
 #include "base/text.h"
 
 namespace fidelis {
@@ -13,7 +15,7 @@ namespace {
 constexpr std::string_view kUnlistedPrefix = "##fidelis_unlisted=";
 constexpr std::string_view kSiteCountPrefix = "##fidelis_site_count=";
 constexpr std::string_view kCallablePrefix = "##fidelis_callable=";
-constexpr std::string_view kOmittedRangesLine = "##fidelis_callable=omitted";
+constexpr std::string_view kCallableDigestPrefix = "##fidelis_callable_digest=";
 /// plink2 2.00a3.5 cannot import a BCF file with several header lines of 20,000 ranges.
 constexpr int kMaxBoundsPerLine = 2 * 1000;
 
@@ -89,6 +91,24 @@ size_t count_callable_ranges(const proto::Manifest& manifest) {
   return range_count;
 }
 
+std::string compute_callable_digest(const proto::Manifest& manifest) {
+  std::map<std::string_view, Digest> digests_by_contig;
+  for (const proto::ContigRanges& ranges : manifest.callable_ranges()) {
+    digests_by_contig[ranges.contig()] =
+        compute_digest({reinterpret_cast<const uint8_t*>(ranges.bounds().data()),
+                        ranges.bounds_size() * sizeof(int64_t)});
+  }
+  std::string text;
+  for (const auto& [contig, digest] : digests_by_contig) {
+    fmt::format_to(std::back_inserter(text), "{}\t{}\n", contig, digest.format_hex());
+  }
+  return compute_digest(view_as_bytes(text)).format_hex();
+}
+
+HeaderLine format_callable_digest_line(const proto::Manifest& manifest) {
+  return {fmt::format("{}{}", kCallableDigestPrefix, compute_callable_digest(manifest))};
+}
+
 std::vector<HeaderLine> format_declaration_lines(const proto::Manifest& manifest,
                                                  bool is_whole_batch) {
   if (manifest.unlisted_policy() == proto::UNLISTED_POLICY_UNDECLARED) return {};
@@ -97,7 +117,7 @@ std::vector<HeaderLine> format_declaration_lines(const proto::Manifest& manifest
   if (!is_whole_batch) {
     if (manifest.unlisted_policy() == proto::UNLISTED_POLICY_MISSING) return {policy_line};
     if (manifest.callable_ranges().empty()) return {};
-    return {policy_line, HeaderLine{std::string(kOmittedRangesLine)}};
+    return {policy_line, format_callable_digest_line(manifest)};
   }
   uint64_t site_count = 0;
   for (const proto::SiteGroup& group : manifest.site_groups()) site_count += group.site_count();
@@ -118,9 +138,9 @@ std::string extract_declaration_lines(std::string& header_text) {
   std::string extracted_text;
   std::string remaining_text;
   for (const std::string_view line : split_text(header_text, '\n')) {
-    const bool is_extracted = line.starts_with(kUnlistedPrefix) ||
-                              line.starts_with(kSiteCountPrefix) ||
-                              line.starts_with(kCallablePrefix);
+    const bool is_extracted =
+        line.starts_with(kUnlistedPrefix) || line.starts_with(kSiteCountPrefix) ||
+        line.starts_with(kCallablePrefix) || line.starts_with(kCallableDigestPrefix);
     if (!line.empty()) (is_extracted ? extracted_text : remaining_text).append(line) += '\n';
   }
   header_text = std::move(remaining_text);
@@ -132,8 +152,11 @@ Result<RecordedDeclaration> parse_declaration_lines(std::string_view text) {
   RegionSet::RangesByContig ranges;
   for (const std::string_view line : split_text(text, '\n')) {
     const std::string_view value = line.substr(line.find('=') + 1);
-    declaration.omits_ranges |= line == kOmittedRangesLine;
-    if (line.empty() || line == kOmittedRangesLine ||
+    if (line.starts_with(kCallableDigestPrefix)) {
+      declaration.omitted_range_digests.emplace_back(value);
+      continue;
+    }
+    if (line.empty() ||
         (line.starts_with(kUnlistedPrefix) && parse_policy(value, declaration.manifest)) ||
         (line.starts_with(kSiteCountPrefix) && parse_number(value, declaration.site_count)) ||
         (line.starts_with(kCallablePrefix) && parse_ranges(value, ranges))) {

@@ -17,8 +17,8 @@ struct RecordedDeclaration {
   proto::Manifest manifest;
   /// Of the exported batch.
   uint64_t site_count = 0;
-  /// The batch has callable ranges, which the header does not list.
-  bool omits_ranges = false;
+  /// compute_callable_digest() of each exported batch whose ranges the header does not list.
+  std::vector<std::string> omitted_range_digests;
 };
 
 /// Returns "missing" or "reference", and "" for an undeclared batch.
@@ -26,11 +26,15 @@ std::string_view get_policy_name(proto::UnlistedPolicy policy);
 
 void add_callable_ranges(const RegionSet& regions, proto::Manifest& manifest);
 size_t count_callable_ranges(const proto::Manifest& manifest);
+/// Returns hexadecimal digits that do not depend on the order of the contigs.
+std::string compute_callable_digest(const proto::Manifest& manifest);
 
 /// Returns no line for an undeclared batch. Unless `is_whole_batch`, the lines only show what an
-/// ingest must not widen, and omit the ranges.
+/// ingest must not widen, and have a digest instead of the ranges.
 std::vector<HeaderLine> format_declaration_lines(const proto::Manifest& manifest,
                                                  bool is_whole_batch);
+/// Returns the line with that digest. `manifest` has callable ranges.
+HeaderLine format_callable_digest_line(const proto::Manifest& manifest);
 
 /// Removes those lines from `header_text`, each of whose lines ends with '\n', and returns them.
 std::string extract_declaration_lines(std::string& header_text);

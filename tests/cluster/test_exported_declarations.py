@@ -88,9 +88,27 @@ def test_partial_export_is_not_widened(batches, tmp_path, selects_region):
     path = export_and_withdraw(batches, "export.vcf", *selection)
     assert "101-200" not in path.read_text()
     assert "would widen" in ingest_export(batches, path, "--unlisted=reference")
+    for text in ["chr1\t100\t201\n", "chr1\t100\t200\nchr2\t0\t5\n"]:
+        options = write_callable_options(tmp_path, text)
+        assert "other --callable regions" in ingest_export(batches, path, *options)
+    options = write_callable_options(tmp_path, "chr1\t150\t200\nchr1\t100\t160\n")
     assert ingest_export(batches, path, *options) is None
     assert get_declaration(batches) == ("reference", {"range_count": 1})
     export_and_withdraw(batches, "unused.vcf")
+    assert ingest_export(batches, path) is None
+    assert get_declaration(batches) == (None, None)
+
+
+def test_export_of_several_batches_is_not_widened(batches, tmp_path):
+    batches.add_batch(RECORDS, *write_callable_options(tmp_path, "chr1\t100\t200\n"))
+    wider_options = write_callable_options(tmp_path, "chr1\t100\t300\n")
+    batches.add_batch(RECORDS, *wider_options)
+    path = batches.directory / "export.bcf"
+    batches.cluster.run_command("view", "-o", path)
+    while batches.names:
+        batches.cluster.run_command("withdraw", "--yes", "--batch", batches.names.pop())
+    assert "would widen" in ingest_export(batches, path, "--unlisted=reference")
+    assert "other --callable regions" in ingest_export(batches, path, *wider_options)
     assert ingest_export(batches, path) is None
     assert get_declaration(batches) == (None, None)
 
