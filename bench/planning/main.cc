@@ -35,7 +35,8 @@ SyntheticBatch make_batch(const Options& options, uint32_t batch_index) {
           .site_group_count = 570,
           .contig_count = 3366,
           .data_slot_count = kMaxDataSlotCount,
-          .node_count = options.node_count};
+          .node_count = options.node_count,
+          .has_genotypes = true};
 }
 
 double get_resident_megabytes(pid_t process_id) {
@@ -129,6 +130,9 @@ void check_plan(const Options& options, const Query& query, const proto::PlanSca
     }
     const size_t group_count = has_all_samples ? make_batch(options, 0).get_sample_group_count()
                                                : query.sample_groups.at(batch.attempt_id()).size();
+    // 79 tiles have 5 sparse chunks and a counts chunk.
+    FIDELIS_CHECK(!has_all_samples ||
+                  std::cmp_equal(batch.sparse_slots_size(), 6 * query.site_groups.size()));
     FIDELIS_CHECK(slots.size() == query.site_groups.size() * (group_count + 1));
   }
 }

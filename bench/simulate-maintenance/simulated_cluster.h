@@ -14,6 +14,8 @@ struct BatchShape {
   uint32_t site_group_count = 20;
   bool has_partial_secondaries = false;
   uint32_t min_tile_percent = 100;
+  /// Adds site slots too.
+  bool has_sparse_slots = false;
 };
 
 /// A catalog and nodes in memory, around the real RepairScheduler. Nodes are numbered from 1. The
@@ -82,7 +84,11 @@ class SimulatedCluster {
     const std::vector<proto::Slot> slots = make_slots(shape);
     const size_t data_slot_count = choose_data_slot_count(
         StripeCapacity::measure_capacity(get_table().get_nodes()).get_max_slot_count());
-    get_table().update_batch(attempt_id, {.is_committed = true});
+    get_table().update_batch(
+        attempt_id, {.is_committed = true,
+                     .sparse_layout = shape.has_sparse_slots
+                                          ? SparseLayout{shape.sample_group_count, true, true}
+                                          : SparseLayout()});
     for (size_t first = 0; first < slots.size(); first += data_slot_count) {
       proto::Stripe stripe;
       stripe.set_attempt_id(attempt_id);
@@ -125,11 +131,15 @@ class SimulatedCluster {
     proto::Stripe stripe = make_started_record(job);
     JobOutcome outcome;
     for (const Transfer& transfer : job.transfers) {
-      store_chunk(stripe, transfer.position, transfer.target_node_id);
+      proto::Chunk content = get_chunk(job.readable_stripe, transfer.position);
+      content.set_digest(std::string(16, 'x'));
+      proto::Stripe published_stripe = stripe;
+      publish_job_transfer(job, transfer, content, published_stripe);
+      store_chunk(published_stripe, transfer.position, transfer.target_node_id);
       if (std::bernoulli_distribution(failure_rate)(random_)) {
         outcome.has_failed = true;
       } else {
-        publish_transfer(transfer, get_chunk(stripe, transfer.position), stripe);
+        stripe = std::move(published_stripe);
       }
       ++transfer_counts[transfer.reason];
     }
@@ -156,6 +166,10 @@ class SimulatedCluster {
       busy_round_count += jobs.empty() ? 0 : 1;
     }
     return busy_round_count;
+  }
+
+  void commit_stripe(const proto::Stripe& stripe) {
+    get_table().update_stripe({stripe.SerializeAsString(), ++revision_});
   }
 
   StripeTable& get_table() { return scheduler.get_table(); }
@@ -213,6 +227,7 @@ class SimulatedCluster {
       for (uint32_t sample_group = 0; sample_group < shape.sample_group_count; ++sample_group) {
         proto::Slot& slot = slots.emplace_back();
         slot.set_kind(proto::SLOT_KIND_TILE);
+        slot.set_site_group_index(site_group - 1);
         slot.set_sample_group_index(sample_group);
         slot.set_is_secondary_partial(shape.has_partial_secondaries);
         proto::Interval& interval = *slot.add_intervals();
@@ -224,6 +239,13 @@ class SimulatedCluster {
           chunk->set_size_bytes(size_bytes);
           chunk->set_digest(std::string(16, 'x'));
         }
+      }
+      if (shape.has_sparse_slots) {
+        proto::Slot site_slot = slots.back();
+        site_slot.set_kind(proto::SLOT_KIND_SITE);
+        site_slot.mutable_primary()->set_size_bytes(kChunkBytes / 16);
+        site_slot.mutable_secondary()->set_size_bytes(kChunkBytes / 16);
+        slots.push_back(std::move(site_slot));
       }
       start = end;
     }
@@ -252,10 +274,6 @@ class SimulatedCluster {
   void store_chunk(const proto::Stripe& stripe, ChunkPosition position, uint32_t node_id) {
     const ChunkKey key = make_chunk_key(stripe, position);
     get_mutable_chunks(node_id)[key] = {key, stripe.generation()};
-  }
-
-  void commit_stripe(const proto::Stripe& stripe) {
-    get_table().update_stripe({stripe.SerializeAsString(), ++revision_});
   }
 
   std::mt19937_64 random_;

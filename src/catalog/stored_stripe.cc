@@ -1,6 +1,7 @@
 #include "catalog/stored_stripe.h"
 
 #include <limits>
+#include <numeric>
 
 #include "base/byte_io.h"
 
@@ -65,6 +66,18 @@ bool locate_data_slot(ByteSpan slot, SlotExtent& extent) {
          size_bytes <= std::numeric_limits<uint16_t>::max();
 }
 
+void add_sparse_extent(ByteSpan bytes, uint32_t offset, std::vector<SparseSlotExtent>& extents) {
+  proto::SparseSlot slot;
+  if (!slot.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      slot.primary().digest().empty()) {
+    return;
+  }
+  extents.push_back(
+      {slot.slot_index(), slot.first_sample_group_index(), slot.sample_group_count(),
+       slot.primary().version(), offset, static_cast<uint32_t>(bytes.size()),
+       std::accumulate(slot.tile_versions().begin(), slot.tile_versions().end(), uint64_t{0})});
+}
+
 }  // namespace
 
 StoredStripe::StoredStripe(std::string serialized_record, int64_t record_mod_revision)
@@ -87,9 +100,12 @@ StoredStripe::StoredStripe(std::string serialized_record, int64_t record_mod_rev
                locate_data_slot(field.bytes, extent)) {
       extent.offset = field.bytes.data() - bytes.data();
       data_slots.push_back(extent);
+    } else if (field.number == proto::Stripe::kSparseSlotsFieldNumber) {
+      add_sparse_extent(field.bytes, field.bytes.data() - bytes.data(), sparse_slots);
     }
   }
   data_slots.shrink_to_fit();
+  sparse_slots.shrink_to_fit();
 }
 
 proto::Stripe StoredStripe::parse_stripe() const {

@@ -1,13 +1,11 @@
 #include "executor/chunk_recovery.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <map>
 #include <set>
 #include <thread>
 
+#include "base/background_priority.h"
 #include "base/digest.h"
 #include "base/failpoint.h"
 #include "base/mutex.h"
@@ -17,21 +15,6 @@
 
 namespace fidelis {
 namespace {
-
-/// About a tenth of a contended CPU: background work yields to scans but is never starved.
-constexpr int kBackgroundNiceValue = 10;
-
-/// Uses a thread of its own because a nice value cannot be lowered again, and is inherited by
-/// each pool thread that the caller happens to start.
-Result<EncodedChunk> transpose_at_low_priority(const ByteSource& chunk, const Digest& cell_digest,
-                                               const ByteStorage& storage) {
-  return std::async(std::launch::async,
-                    [&] {
-                      setpriority(PRIO_PROCESS, gettid(), kBackgroundNiceValue);
-                      return transpose_chunk(chunk, cell_digest, storage);
-                    })
-      .get();
-}
 
 class ChunkRecovery {
  public:
@@ -95,9 +78,12 @@ class ChunkRecovery {
     Result<EncodedChunk> chunk = source;
     if (slot.kind() == proto::SLOT_KIND_TILE) {
       const Digest cell_digest = Digest::parse_bytes(slot.cell_digest());
+      const auto transpose_source = [&] {
+        return transpose_chunk(source.bytes, cell_digest, options_.storage);
+      };
       chunk = options_.traffic_class == proto::TRAFFIC_CLASS_SCAN
-                  ? transpose_chunk(source.bytes, cell_digest, options_.storage)
-                  : transpose_at_low_priority(source.bytes, cell_digest, options_.storage);
+                  ? transpose_source()
+                  : run_at_background_priority(transpose_source);
       hit_failpoint("build_after_transposition");
     }
     const bool is_first_build = is_secondary && !has_digest(slot.secondary());

@@ -128,8 +128,13 @@ Status read_chunk_range(RpcClient& rpc_client, const std::string& address, const
 Result<ByteSource> read_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
                               const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
                               const TransferOptions& options) {
-  const proto::Chunk& record = get_chunk(stripe, slot_index, is_secondary);
-  const ChunkKey chunk = make_chunk_key(stripe, slot_index, is_secondary);
+  return read_chunk(rpc_client, nodes, make_chunk_key(stripe, slot_index, is_secondary),
+                    get_chunk(stripe, slot_index, is_secondary), options);
+}
+
+Result<ByteSource> read_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
+                              const ChunkKey& chunk, const proto::Chunk& record,
+                              const TransferOptions& options) {
   if (record.node_id() == 0) {
     return make_error(ErrorCode::kUnavailable, "no location: {}", format_chunk_key(chunk));
   }

@@ -56,6 +56,11 @@ Result<ByteSource> read_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
                               const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
                               const TransferOptions& options);
 
+/// The same, given the chunk's record.
+Result<ByteSource> read_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
+                              const ChunkKey& chunk, const proto::Chunk& record,
+                              const TransferOptions& options);
+
 /// Asks the node to verify `chunk`, and does not wait. May be called on an I/O thread.
 void report_corruption(RpcClient& rpc_client, const std::string& address, const ChunkKey& chunk,
                        const ChunkAccess& access);

@@ -37,6 +37,7 @@ class CallGroup {
 
   /// Cancels the pending calls, and every later one as soon as it starts.
   void cancel_calls() { stop_source_.request_stop(); }
+  std::stop_token get_stop_token() const { return stop_source_.get_token(); }
   bool is_cancelled() const { return stop_source_.stop_requested(); }
 
  private:

@@ -8,6 +8,7 @@
 #include "catalog/stripe_origins.h"
 #include "maintenance/erasure_request.h"
 #include "maintenance/placement/stripe_update.h"
+#include "maintenance/sparse_request.h"
 #include "proto/deletion.pb.h"
 
 namespace fidelis {
@@ -22,6 +23,7 @@ class JobExecution {
   JobExecution(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
                ChunkDeleter& deleter, ByteBudget& write_budget, const StripeJob& job)
       : catalog_(context.catalog),
+        rpc_client_(context.session.get_rpc_client()),
         quorum_(context.quorum),
         event_log_(context.event_log),
         snapshot_(catalog_.get_snapshot()),
@@ -47,7 +49,10 @@ class JobExecution {
     hit_failpoint("maintenance_before_generation");
     FIDELIS_TRY(commit_record());
     hit_failpoint("maintenance_after_generation");
-    if (!job_.transfers.empty()) {
+    if (job_.is_sparse()) {
+      build_sparse_chunks();
+      hit_failpoint("sparse_before_publish");
+    } else if (!job_.transfers.empty()) {
       job_.transfers[0].reason == TransferReason::kErasure ? erase_stripe() : build_chunks();
       hit_failpoint("maintenance_before_publish");
     }
@@ -69,6 +74,7 @@ class JobExecution {
     proto::Stripe stripe = job_.readable_stripe;
     stripe.set_generation(stripe_.generation());
     stripe.clear_tombstones();
+    stripe.clear_sparse_slots();
     return stripe;
   }
 
@@ -94,14 +100,56 @@ class JobExecution {
       responses.push_back(
           submit_node_call<proto::BuildChunkResponse>(transfer.target_node_id, request));
     }
+    publish_transfers(transfers, responses);
+  }
+
+  void build_sparse_chunks() {
+    const Batch* batch = snapshot_->find_batch(stripe_.attempt_id());
+    if (batch == nullptr || !batch->is_committed()) return;
+    CallGroup calls(rpc_client_);
+    const auto cancel_calls = [&] { calls.cancel_calls(); };
+    const std::stop_callback on_term_end(calls_.get_stop_token(), cancel_calls);
+    const std::stop_callback on_preemption(job_.stop_source.get_token(), cancel_calls);
+    std::vector<std::future<Result<proto::BuildChunkResponse>>> responses;
+    for (const Transfer& transfer : job_.transfers) {
+      const auto submit_request = [&](auto request) {
+        request.set_node_id(transfer.target_node_id);
+        responses.push_back(calls.submit_call<proto::BuildChunkResponse>(
+            find_registered_address(*snapshot_, transfer.target_node_id), request,
+            kTransferTimeout));
+      };
+      proto::Stripe stripe;
+      stripe.set_attempt_id(stripe_.attempt_id());
+      stripe.set_stripe_index(stripe_.stripe_index());
+      stripe.set_erased_sample_count(stripe_.erased_sample_count());
+      *stripe.add_sparse_slots() =
+          make_transferred_sparse_slot(job_, transfer, stripe_.generation());
+      if (transfer.sparse_sources) {
+        submit_request(make_sparse_request(*snapshot_, *batch->manifest, std::move(stripe),
+                                           *transfer.sparse_sources));
+        continue;
+      }
+      proto::BuildChunkRequest request;
+      add_stripe_endpoints(*snapshot_, stripe, *request.mutable_nodes());
+      *request.mutable_stripe() = std::move(stripe);
+      request.set_slot_index(transfer.position.slot_index);
+      request.set_is_secondary(transfer.position.is_secondary);
+      request.set_generation(stripe_.generation());
+      submit_request(std::move(request));
+    }
+    publish_transfers(job_.transfers, responses);
+  }
+
+  void publish_transfers(std::span<const Transfer> transfers,
+                         std::span<std::future<Result<proto::BuildChunkResponse>>> responses) {
     for (size_t index = 0; index < responses.size(); ++index) {
       const Transfer& transfer = transfers[index];
       auto response = responses[index].get();
       if (!response) {
-        add_failed_transfer(transfer, response.get_error());
+        if (!job_.stop_source.stop_requested()) add_failed_transfer(transfer, response.get_error());
         continue;
       }
-      publish_transfer(transfer, response->content(), stripe_);
+      publish_job_transfer(job_, transfer, response->content(), stripe_);
       report_.published_transfers.push_back({transfer, response.take_value()});
     }
   }
@@ -153,6 +201,7 @@ class JobExecution {
       adopt_rewritten_slots(response->stripe());
       hit_failpoint("erasure_before_publish");
     }
+    remove_erased_sparse_slots(*batch, request.erased_sample_count(), stripe_);
     stripe_.set_erased_sample_count(request.erased_sample_count());
     stripe_.set_has_redacted_fields(true);
     stripe_.set_erased_info_key_count(request.stripe().erased_info_key_count());
@@ -264,6 +313,7 @@ class JobExecution {
   }
 
   Catalog& catalog_;
+  RpcClient& rpc_client_;
   RevisionQuorum& quorum_;
   EventLog& event_log_;
   const SnapshotPointer snapshot_;
@@ -293,9 +343,17 @@ std::string find_registered_address(const CatalogSnapshot& snapshot, uint32_t no
 void add_stripe_endpoints(const CatalogSnapshot& snapshot, const proto::Stripe& stripe,
                           google::protobuf::RepeatedPtrField<proto::NodeEndpoint>& endpoints) {
   std::set<uint32_t> node_ids;
-  for (const ChunkPosition position : list_chunk_positions(stripe)) {
-    const proto::NodeRecord* node = snapshot.find_node(get_chunk(stripe, position).node_id());
-    if (node == nullptr || !node_ids.insert(node->node_id()).second) continue;
+  for (const ChunkPosition position : list_located_positions(stripe)) {
+    node_ids.insert(get_chunk(stripe, position).node_id());
+  }
+  add_node_endpoints(snapshot, node_ids, endpoints);
+}
+
+void add_node_endpoints(const CatalogSnapshot& snapshot, const std::set<uint32_t>& node_ids,
+                        google::protobuf::RepeatedPtrField<proto::NodeEndpoint>& endpoints) {
+  for (const uint32_t node_id : node_ids) {
+    const proto::NodeRecord* node = snapshot.find_node(node_id);
+    if (node == nullptr) continue;
     proto::NodeEndpoint& endpoint = *endpoints.Add();
     endpoint.set_node_id(node->node_id());
     endpoint.set_machine(node->machine());

@@ -35,6 +35,9 @@ JobReport execute_job(const CoordinatorContext& context, LeaderTerm term, CallGr
 /// Returns "" for a node that is not registered.
 std::string find_registered_address(const CatalogSnapshot& snapshot, uint32_t node_id);
 
+/// Adds the endpoints of those of `node_ids` that are registered.
+void add_node_endpoints(const CatalogSnapshot& snapshot, const std::set<uint32_t>& node_ids,
+                        google::protobuf::RepeatedPtrField<proto::NodeEndpoint>& endpoints);
 /// Adds the endpoints of the nodes that hold the stripe's chunks.
 void add_stripe_endpoints(const CatalogSnapshot& snapshot, const proto::Stripe& stripe,
                           google::protobuf::RepeatedPtrField<proto::NodeEndpoint>& endpoints);

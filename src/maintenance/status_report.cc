@@ -12,6 +12,7 @@ namespace {
 
 proto::TransferTotals& select_totals(const Transfer& transfer, const proto::Slot& slot,
                                      proto::RepairStatus& status) {
+  if (transfer.position.is_sparse()) return *status.mutable_sparse();
   if (transfer.reason == TransferReason::kTransposition) return *status.mutable_transposed();
   if (transfer.reason != TransferReason::kRepair) return *status.mutable_moved();
   return slot.kind() == proto::SLOT_KIND_PARITY ? *status.mutable_repaired_parity()
@@ -109,8 +110,9 @@ proto::StorageStatus describe_storage(const CatalogSnapshot& snapshot, const Tot
   storage.set_position_major_bytes(totals[Total::kPositionMajorBytes]);
   storage.set_site_bytes(totals[Total::kSitePrimaryBytes] + totals[Total::kSiteReplicaBytes]);
   storage.set_parity_bytes(totals[Total::kParityBytes]);
+  storage.set_sparse_bytes(totals[Total::kSparseBytes]);
   storage.set_total_bytes(storage.sample_major_bytes() + storage.position_major_bytes() +
-                          storage.site_bytes() + storage.parity_bytes());
+                          storage.site_bytes() + storage.parity_bytes() + storage.sparse_bytes());
   storage.set_one_layout_bytes(totals[Total::kSampleMajorBytes] + totals[Total::kSitePrimaryBytes]);
   for (const Batch* batch : snapshot.list_committed_batches()) {
     storage.set_input_bytes(storage.input_bytes() + batch->manifest->input_size_bytes());
@@ -144,8 +146,7 @@ void add_job_report(const StripeJob& job, const JobReport& report, proto::Repair
         select_totals(transfer, get_slot(job.stripe, transfer.position), status);
     const auto source_count = static_cast<uint32_t>(response.source_node_ids_size());
     totals.set_chunk_count(totals.chunk_count() + 1);
-    totals.set_bytes_written(totals.bytes_written() +
-                             get_chunk(job.stripe, transfer.position).size_bytes());
+    totals.set_bytes_written(totals.bytes_written() + response.content().size_bytes());
     totals.set_bytes_read(totals.bytes_read() + response.bytes_read());
     totals.set_source_count(totals.source_count() + source_count);
     totals.set_max_source_count(std::max(totals.max_source_count(), source_count));

@@ -19,6 +19,11 @@ proto::SparseSlot* find_mutable_sparse_slot(proto::Stripe& stripe, uint32_t slot
   return slot == slots.end() ? nullptr : &*slot;
 }
 
+void set_sparse_slot(const proto::SparseSlot& slot, proto::Stripe& stripe) {
+  proto::SparseSlot* const existing = find_mutable_sparse_slot(stripe, slot.slot_index());
+  *(existing != nullptr ? existing : stripe.add_sparse_slots()) = slot;
+}
+
 Status validate_stored_chunk(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary) {
   const proto::SparseSlot* const slot = find_sparse_slot(stripe, slot_index);
   if (slot != nullptr && get_chunk(*slot, is_secondary).size_bytes() <= kMaxChunkBytes) return {};

@@ -16,6 +16,9 @@ inline bool is_sparse_slot_index(uint32_t slot_index) {
 const proto::SparseSlot* find_sparse_slot(const proto::Stripe& stripe, uint32_t slot_index);
 proto::SparseSlot* find_mutable_sparse_slot(proto::Stripe& stripe, uint32_t slot_index);
 
+/// Adds `slot`, or replaces the one with its index.
+void set_sparse_slot(const proto::SparseSlot& slot, proto::Stripe& stripe);
+
 inline const proto::Chunk& get_chunk(const proto::SparseSlot& slot, bool is_secondary) {
   return is_secondary ? slot.secondary() : slot.primary();
 }

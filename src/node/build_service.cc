@@ -4,6 +4,7 @@
 #include "base/mutex.h"
 #include "codec/spill_store.h"
 #include "executor/chunk_recovery.h"
+#include "model/sparse_slot.h"
 #include "node/node_identity.h"
 
 namespace fidelis {
@@ -11,6 +12,26 @@ namespace {
 
 /// Bounds a verification's memory to this many chunks besides the 3 parity chunks.
 constexpr unsigned kVerifySourceCount = 4;
+
+/// The two chunks of a sparse slot are equal, and parity does not cover them.
+Result<RecoveredChunk> load_chunk(const NodeContext& context,
+                                  const proto::BuildChunkRequest& request,
+                                  const TransferOptions& options) {
+  const proto::SparseSlot* const slot = find_sparse_slot(request.stripe(), request.slot_index());
+  if (slot == nullptr) {
+    return recover_chunk(context.rpc_client, request.nodes(), request.stripe(),
+                         request.slot_index(), request.is_secondary(), options);
+  }
+  const bool is_lost = get_chunk(*slot, request.is_secondary()).node_id() == 0;
+  const bool reads_secondary = request.is_secondary() != is_lost;
+  const proto::Chunk& source = get_chunk(*slot, reads_secondary);
+  return RecoveredChunk{
+      FIDELIS_TRY(read_chunk(context.rpc_client, request.nodes(), request.stripe(),
+                             request.slot_index(), reads_secondary, options)),
+      get_content(source),
+      source.size_bytes(),
+      {source.node_id()}};
+}
 
 Result<proto::BuildChunkResponse> build_chunk(const NodeContext& context,
                                               const proto::BuildChunkRequest& request,
@@ -20,9 +41,7 @@ Result<proto::BuildChunkResponse> build_chunk(const NodeContext& context,
   const TransferOptions options{proto::TRAFFIC_CLASS_MAINTENANCE, call.get_stop_token(),
                                 std::max(1U, request.source_concurrency()),
                                 spill_store.get_storage()};
-  const RecoveredChunk chunk =
-      FIDELIS_TRY(recover_chunk(context.rpc_client, request.nodes(), request.stripe(),
-                                request.slot_index(), request.is_secondary(), options));
+  const RecoveredChunk chunk = FIDELIS_TRY(load_chunk(context, request, options));
   proto::Stripe stripe = request.stripe();
   set_content(chunk.summary,
               get_mutable_chunk(stripe, request.slot_index(), request.is_secondary()));

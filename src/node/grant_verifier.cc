@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "model/sparse_slot.h"
 #include "proto/relay.pb.h"
 #include "proto/tile_task.pb.h"
 #include "rpc/grant_signature.h"
@@ -23,7 +24,21 @@ const proto::RedactedSiteSlot* find_redacted_site_slot(const proto::Grant& grant
   return nullptr;
 }
 
+const proto::GrantedSparseChunk* find_sparse_chunk(const proto::Grant& grant, const ChunkKey& key) {
+  if (grant.attempt_id() != key.attempt_id || !is_sparse_slot_index(key.slot_index)) return nullptr;
+  for (const proto::GrantedSparseChunk& chunk : grant.sparse_chunks()) {
+    if (chunk.stripe_index() == key.stripe_index && chunk.slot_index() == key.slot_index)
+      return &chunk;
+  }
+  return nullptr;
+}
+
 Result<ChunkRedaction> apply_grant(const proto::Grant& grant, const ChunkKey& key) {
+  if (const proto::GrantedSparseChunk* chunk = find_sparse_chunk(grant, key)) {
+    if (chunk->version() == key.version) return ChunkRedaction();
+    return make_error(ErrorCode::kNotFound, "the grant has version={} in place of {}",
+                      chunk->version(), format_chunk_key(key));
+  }
   const auto stripe = std::ranges::find(grant.stripe_indexes(), key.stripe_index);
   const auto mask = grant.slot_masks().begin() + (stripe - grant.stripe_indexes().begin());
   if (grant.attempt_id() != key.attempt_id || mask == grant.slot_masks().end() ||
@@ -82,9 +97,14 @@ bool may_read_withdrawn_cells(const proto::BatchWithdrawals& withdrawals, const 
       int64_t{withdrawals.withdrawn_sample_count()} - grant.withdrawn_sample_count();
   if (added_count == 0) return false;
   const int listed_count = withdrawals.sample_indexes_size();
-  if (added_count < 0 || added_count > listed_count || grant.sample_group_numbers().empty()) {
-    return true;
+  if (added_count < 0 || added_count > listed_count) return true;
+  if (const proto::GrantedSparseChunk* chunk = find_sparse_chunk(grant, key)) {
+    const auto& groups = withdrawals.sample_group_indexes();
+    return std::any_of(groups.end() - added_count, groups.end(), [&](uint32_t group_index) {
+      return group_index - chunk->first_sample_group_index() < chunk->sample_group_count();
+    });
   }
+  if (grant.sample_group_numbers().empty()) return true;
   const std::span<const uint32_t> group_numbers = find_sample_group_numbers(grant, key);
   if (grant.has_sample_dependent_info() &&
       std::ranges::count(group_numbers, kSiteGroupNumber) > 0) {
@@ -121,6 +141,19 @@ void GrantVerifier::update_keys(const proto::GetAccessListResponse& response) {
 std::shared_ptr<const GrantVerifier::Keys> GrantVerifier::get_keys() const {
   const MutexLock lock(mutex_);
   return keys_;
+}
+
+Status GrantVerifier::check_withdrawn_sample_count(uint64_t attempt_id, uint32_t max_count) const {
+  const std::shared_ptr<const Keys> state = get_keys();
+  const auto batch =
+      std::ranges::find(state->withdrawals, attempt_id, &proto::BatchWithdrawals::attempt_id);
+  if (batch == state->withdrawals.end() ||
+      (!batch->is_batch_withdrawn() && batch->withdrawn_sample_count() <= max_count)) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "attempt_id={:016x} has had a withdrawal after withdrawn_sample_count={}",
+                    attempt_id, max_count);
 }
 
 Result<proto::Grant> GrantVerifier::verify_grant(const Keys& state, const PeerIdentity& peer,

@@ -42,6 +42,9 @@ class GrantVerifier {
   void update_keys(const proto::GetAccessListResponse& response);
   bool has_server_lease() const { return check_server_lease_().is_ok(); }
 
+  /// Errors: kConflict once the batch is withdrawn, or more than `max_count` of its samples.
+  Status check_withdrawn_sample_count(uint64_t attempt_id, uint32_t max_count) const;
+
   /// Returns what `peer` must not get of the chunk. A server needs no grant.
   /// `sample_indexes` are those of the task, and empty for all samples.
   /// Errors: kConflict for a grant that has expired or precedes a withdrawal; kNotFound for a chunk

@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "model/sparse_slot.h"
 #include "node/claim_endorsement.h"
 #include "node/node_identity.h"
 #include "node/reconstruction_service.h"
@@ -90,6 +91,8 @@ Result<proto::GetDescriptorsResponse> get_descriptors(const NodeContext& context
   proto::GetDescriptorsResponse response;
   for (const StoredChunkPointer& chunk : context.store.list_chunks()) {
     if (chunk->key.attempt_id != request.attempt_id()) continue;
+    // A recovered catalog has no sparse slots, so these chunks are deleted and built again.
+    if (is_sparse_slot_index(chunk->key.slot_index)) continue;
     const uint32_t index = chunk->key.stripe_index;
     if (index < request.first_stripe_index()) continue;
     if (request.end_stripe_index() != 0 && index >= request.end_stripe_index()) {

@@ -6,8 +6,10 @@
 #include "node/erasure_service.h"
 #include "node/inventory_service.h"
 #include "node/read_service.h"
+#include "node/sparse_build_service.h"
 #include "proto/deletion.pb.h"
 #include "proto/erasure.pb.h"
+#include "proto/sparse_build.pb.h"
 #include "rpc/certificate.h"
 
 namespace fidelis {
@@ -25,11 +27,15 @@ constexpr unsigned kVerifyThreadCount = 3;
 /// Those that reveal, replace or delete the content of a chunk, or store a record. GrantVerifier
 /// checks each read and task instead, because an empty ReadChunksRequest is a liveness probe.
 std::vector<const MethodInfo*> list_chunk_methods() {
-  return {
-      &get_method_info<proto::PutRecordRequest>(),   &get_method_info<proto::VerifyStripeRequest>(),
-      &get_method_info<proto::WriteChunkRequest>(),  &get_method_info<proto::BuildChunkRequest>(),
-      &get_method_info<proto::EraseStripeRequest>(), &get_method_info<proto::MarkChunksRequest>(),
-      &get_method_info<proto::DeleteChunksRequest>()};
+  return {&get_method_info<proto::PutRecordRequest>(),
+          &get_method_info<proto::VerifyStripeRequest>(),
+          &get_method_info<proto::WriteChunkRequest>(),
+          &get_method_info<proto::BuildChunkRequest>(),
+          &get_method_info<proto::EraseStripeRequest>(),
+          &get_method_info<proto::MarkChunksRequest>(),
+          &get_method_info<proto::DeleteChunksRequest>(),
+          &get_method_info<proto::BuildSparseChunkRequest>(),
+          &get_method_info<proto::EncodeSparsePartRequest>()};
 }
 
 void publish_gauges(const proto::HeartbeatRequest& heartbeat, const ChunkStoreSummary& summary) {
@@ -56,6 +62,7 @@ StorageNode::StorageNode(NodeConfig config, DataDirectory directory)
       records_(config_.data_directory / "records", config_.cluster_id),
       control_pool_(kControlThreadCount),
       build_pool_(static_cast<unsigned>(config_.build_thread_count)),
+      sparse_part_pool_(static_cast<unsigned>(config_.build_thread_count)),
       verify_pool_(kVerifyThreadCount) {}
 
 Result<std::unique_ptr<StorageNode>> StorageNode::start_node(NodeConfig config) {
@@ -138,6 +145,7 @@ Status StorageNode::start_components() {
   write_service_ = std::make_unique<WriteService>(context);
   add_read_methods(context, degraded_reads_);
   add_build_methods(context);
+  add_sparse_build_methods(context, sparse_part_pool_);
   task_service_ = std::make_unique<TaskService>(context, degraded_reads_);
   add_erasure_methods(context, session_);
   add_inventory_methods(context);

@@ -58,6 +58,7 @@ class StorageNode {
   std::unique_ptr<WriteService> write_service_;
   ThreadPool control_pool_;
   ThreadPool build_pool_;
+  ThreadPool sparse_part_pool_;
   ThreadPool verify_pool_;
   std::unique_ptr<TaskService> task_service_;
 };

@@ -110,6 +110,8 @@ FIDELIS_METHOD(MarkChunksRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(RetainChunkRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(ExchangeAbortsRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(GetAttemptEvidenceRequest, kRead, kNormal);
+FIDELIS_METHOD(BuildSparseChunkRequest, kIdempotentWrite, kNormal);
+FIDELIS_METHOD(EncodeSparsePartRequest, kRead, kNormal);
 FIDELIS_METHOD(VerifyStripeRequest, kRead, kNormal);
 FIDELIS_METHOD(GetInventoryRequest, kRead, kNormal);
 FIDELIS_METHOD(GetDescriptorsRequest, kRead, kNormal);

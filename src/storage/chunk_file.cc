@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "base/text.h"
 #include "model/format_version.h"
+#include "model/sparse_slot.h"
 
 namespace fidelis {
 namespace {
@@ -203,7 +204,7 @@ Result<proto::ChunkDescriptor> read_chunk_descriptor(Disk& disk, const File& fil
   proto::ChunkDescriptor descriptor;
   if (!descriptor.ParseFromArray(trailer.data(), static_cast<int>(footer.descriptor_size_bytes)) ||
       make_chunk_key(descriptor.chunk_id()) != key ||
-      !validate_stripe_chunk(descriptor.stripe(), key.slot_index, key.is_secondary) ||
+      !validate_stored_chunk(descriptor.stripe(), key.slot_index, key.is_secondary) ||
       get_page_count(get_described_chunk(descriptor).size_bytes()) != data_page_count) {
     return describe_damage("the trailer describes another chunk");
   }

@@ -11,6 +11,7 @@
 #include "base/failpoint.h"
 #include "base/file_operation_monitor.h"
 #include "base/log.h"
+#include "model/sparse_slot.h"
 #include "storage/directory_listing.h"
 
 namespace fidelis {
@@ -221,7 +222,7 @@ Result<std::unique_ptr<ChunkFileWriter>> ChunkStore::create_writer(const ChunkKe
 
 Status ChunkStore::store_chunk(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
                                uint64_t generation, const ByteSource& payload) {
-  FIDELIS_TRY(validate_stripe_chunk(stripe, slot_index, is_secondary));
+  FIDELIS_TRY(validate_stored_chunk(stripe, slot_index, is_secondary));
   const ChunkKey key = make_chunk_key(stripe, slot_index, is_secondary);
   proto::ChunkDescriptor descriptor;
   *descriptor.mutable_chunk_id() = make_chunk_id(key);

@@ -8,6 +8,7 @@ import signal
 import pytest
 
 from harness import Cohort, read_bcftools_records, wait_until
+from harness.chunk_files import list_chunks
 from harness.server_logs import count_maintenance_elections
 
 SMALL_TILES = ("--samples-per-tile", 16, "--extent-size", 1)
@@ -91,7 +92,10 @@ def test_pause_is_durable_and_resume_builds_the_second_layout(start_cluster, bat
     cluster.wait_for_chunks()
     assert_complete(cluster, batch_path)
     transposed = fetch_totals(cluster, election_count)["transposed"]
-    assert transposed["chunk_count"] == status["lagging_chunk_count"]
+    secondary_count = sum(c.is_secondary and not c.is_sparse for c in list_chunks(cluster))
+    assert transposed["chunk_count"] == secondary_count
+    # A site group has 9 secondaries, a sparse chunk, a counts chunk and its replica.
+    assert status["lagging_chunk_count"] == secondary_count / 9 * 12
     assert transposed["max_source_count"] == 1
 
 
@@ -111,7 +115,9 @@ def test_lost_machine_is_rebuilt_from_one_source_per_chunk(start_store, batch_pa
     assert_complete(cluster, batch_path)
     repair = fetch_totals(cluster, election_count)
     data, parity = repair["repaired_data"], repair["repaired_parity"]
-    assert data["chunk_count"] + parity["chunk_count"] == lost_count
+    assert (
+        data["chunk_count"] + parity["chunk_count"] + repair["sparse"]["chunk_count"] == lost_count
+    )
     assert data["max_source_count"] == 1
 
     # Its old copies are now surplus.
@@ -207,7 +213,8 @@ def test_scrub_finds_damage_that_no_scan_has_read(start_store, batch_path):
 def test_periodic_scrub_repairs_without_a_command(start_store):
     cluster = start_store(coordinator_options={"maintenance.scrub_interval_seconds": 2})
     election_count = count_maintenance_elections(cluster)
-    with list_chunk_files(cluster)[0].open("r+b") as file:
+    chunk = next(chunk for chunk in list_chunks(cluster) if not chunk.is_sparse)
+    with chunk.path.open("r+b") as file:
         file.write(b"damage")
 
     def count_repairs():

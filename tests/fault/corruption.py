@@ -5,6 +5,8 @@ import random
 import struct
 from pathlib import Path
 
+from harness.chunk_files import FIRST_SPARSE_SLOT_INDEX
+
 PAGE_BYTES = 4096
 PAGE_PAYLOAD_BYTES = PAGE_BYTES - 4
 CRC32C_POLYNOMIAL = 0x82F63B78
@@ -71,5 +73,6 @@ def forge_first_page(path: Path) -> None:
 
 def find_parity_files(paths: list[Path]) -> list[Path]:
     """Returns the last primary of each stripe, given all the files of a settled cluster."""
+    paths = [path for path in paths if int(path.name.split("-")[2]) < FIRST_SPARSE_SLOT_INDEX]
     by_slot = sorted(paths, key=lambda path: int(path.name.split("-")[2]))
     return list({tuple(path.name.split("-")[:2]): path for path in by_slot}.values())

@@ -25,8 +25,8 @@ def find_failpoint_names():
     sources = (path.read_text() for path in (REPOSITORY_DIRECTORY / "src").rglob("*.cc"))
     calls = (call for text in sources for call in re.findall(r" hit_failpoint\(([^;{]*);", text))
     names = {name for call in calls for name in re.findall(r'"([\w.]+)"', call)}
-    # Only `admin recover-catalog` reaches the others.
-    return sorted(name for name in names if not name.startswith("recovery_"))
+    # The others need `admin recover-catalog`, or the larger batches of test_sparse_chunks.py.
+    return sorted(name for name in names if not name.startswith(("recovery_", "sparse_")))
 
 
 def lose_parity_chunk(scenario):

@@ -5,6 +5,8 @@ from pathlib import Path
 
 from harness.cluster import Cluster
 
+FIRST_SPARSE_SLOT_INDEX = 32
+
 
 def list_chunk_files(cluster, pattern="*"):
     return sorted(cluster.directory.glob(f"machines/*/chunks/*/{pattern}.chunk"))
@@ -23,6 +25,11 @@ class ChunkFile:
     is_secondary: bool
     version: int
     generation: int
+
+    @property
+    def is_sparse(self) -> bool:
+        """Whether it is a sparse chunk or a counts chunk."""
+        return self.slot_index >= FIRST_SPARSE_SLOT_INDEX
 
 
 def list_chunks(cluster: Cluster) -> list[ChunkFile]:

@@ -8,6 +8,7 @@
 #include "catalog/catalog.h"
 #include "catalog/catalog_keys.h"
 #include "model/manifest_encoding.h"
+#include "model/sparse_layout.h"
 #include "model/stripe_record.h"
 
 namespace fidelis {
@@ -28,6 +29,8 @@ struct SyntheticBatch {
   uint32_t data_slot_count = 4;
   /// Node n is on machine "machine-n".
   uint32_t node_count = 10;
+  /// Adds GT to the keys, and with enough samples, the built sparse slots.
+  bool has_genotypes = false;
 
   static std::string get_contig(uint32_t site_group_index) {
     return fmt::format("chr{}", site_group_index / kSiteGroupsPerContig + 1);
@@ -67,6 +70,7 @@ struct SyntheticBatch {
     proto::KeyDefinition& key = *manifest.add_format_keys();
     key.set_name("DP");
     key.set_type("Integer");
+    if (has_genotypes) manifest.add_format_keys()->set_name("GT");
     const uint32_t slot_count = site_group_count * (get_sample_group_count() + 1);
     manifest.set_stripe_count((slot_count + data_slot_count - 1) / data_slot_count);
     return manifest;
@@ -78,6 +82,7 @@ struct SyntheticBatch {
     std::vector<uint32_t> order(site_group_count * (get_sample_group_count() + 1));
     std::iota(order.begin(), order.end(), 0);
     std::ranges::shuffle(order, random);
+    const SparseLayout layout = SparseLayout::choose_layout(make_manifest());
     std::vector<proto::Stripe> stripes;
     for (size_t first = 0; first < order.size(); first += data_slot_count) {
       proto::Stripe& stripe = stripes.emplace_back();
@@ -94,6 +99,13 @@ struct SyntheticBatch {
         place_chunk(++position, *slot.mutable_primary());
         if (slot.intervals_size() != 0)
           place_chunk(position + node_count / 2, *slot.mutable_secondary());
+      }
+      for (uint32_t index = 0; index < get_data_slot_count(stripe); ++index) {
+        std::optional<proto::SparseSlot> slot = layout.make_sparse_slot(stripe, index);
+        if (!slot) continue;
+        place_chunk(++position, *slot->mutable_primary());
+        if (slot->has_only_counts()) place_chunk(++position, *slot->mutable_secondary());
+        *stripe.add_sparse_slots() = *slot;
       }
     }
     return stripes;

@@ -168,6 +168,7 @@ std::string format_status_text(const proto::ClusterStatus& status) {
                                     storage.ratio_to_input(), storage.ratio_to_one_layout()));
   append_line("  sample-major", format_byte_count(storage.sample_major_bytes()));
   append_line("  position-major", format_byte_count(storage.position_major_bytes()));
+  append_line("  sparse", format_byte_count(storage.sparse_bytes()));
   append_line("  site", format_byte_count(storage.site_bytes()));
   append_line("  parity", format_byte_count(storage.parity_bytes()));
   append_line("maintenance",
@@ -175,6 +176,7 @@ std::string format_status_text(const proto::ClusterStatus& status) {
   if (status.repair().remaining_bytes() != 0)
     append_line("  progress", format_progress(status.repair()));
   append_line("  transposed", format_transfers(status.repair().transposed()));
+  append_line("  sparse built", format_transfers(status.repair().sparse()));
   append_line("  data repaired", format_transfers(status.repair().repaired_data()));
   append_line("  parity repaired", format_transfers(status.repair().repaired_parity()));
   append_line("  moved", format_transfers(status.repair().moved()));

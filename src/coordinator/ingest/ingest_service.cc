@@ -27,6 +27,10 @@ static_assert(kMaxManifestFrameBytes + (1 << 20) <= kMaxAttachmentBytes);
 
 Status check_new_stripe(const proto::Stripe& stripe) {
   FIDELIS_TRY(validate_stripe(stripe));
+  if (!stripe.sparse_slots().empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the new stripe_index={} has sparse slots",
+                      stripe.stripe_index());
+  }
   return BatchIndex::check_stripe_index(stripe.stripe_index());
 }
 

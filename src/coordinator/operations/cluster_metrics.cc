@@ -60,7 +60,8 @@ void export_cluster_metrics(const proto::ClusterStatus* status) {
   for (const auto& [kind, size_bytes] :
        {std::pair("sample_major", storage.sample_major_bytes()),
         std::pair("position_major", storage.position_major_bytes()),
-        std::pair("site", storage.site_bytes()), std::pair("parity", storage.parity_bytes())}) {
+        std::pair("sparse", storage.sparse_bytes()), std::pair("site", storage.site_bytes()),
+        std::pair("parity", storage.parity_bytes())}) {
     set_gauge("stored_bytes", "Stored bytes by chunk kind.", size_bytes, {{"kind", kind}});
   }
 }

@@ -119,10 +119,11 @@ std::string render_health_cards(const proto::ClusterStatus& status) {
 std::string render_storage_cards(const proto::StorageStatus& storage) {
   return render_card(
              "Stored", format_size(storage.total_bytes()),
-             fmt::format("sample-major {}, position-major {}, sites {}, parity {}",
+             fmt::format("sample-major {}, position-major {}, sparse {}, sites {}, parity {}",
                          format_size(storage.sample_major_bytes()),
                          format_size(storage.position_major_bytes()),
-                         format_size(storage.site_bytes()), format_size(storage.parity_bytes()))) +
+                         format_size(storage.sparse_bytes()), format_size(storage.site_bytes()),
+                         format_size(storage.parity_bytes()))) +
          render_card(
              "Storage cost", fmt::format("{:.2f}× the input", storage.ratio_to_input()),
              fmt::format("{} of input; {:.2f}× one layout", format_size(storage.input_bytes()),

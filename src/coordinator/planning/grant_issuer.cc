@@ -13,6 +13,7 @@ namespace {
 
 /// Every read carries one grant, and each grant costs a plan one HMAC.
 constexpr int kMaxStripeCount = 32;
+constexpr int kMaxSparseChunkCount = 16;
 
 /// Returns whether a tile of `slot_mask` still holds a withdrawn sample.
 bool add_hidden_samples(const Batch& batch, uint32_t stripe_index, uint32_t slot_mask,
@@ -109,18 +110,40 @@ std::string GrantIssuer::sign_write_grant(const proto::Stripe& placed_stripe) co
   return get_thread_signer(key_).sign_grant(grant, user_fingerprint_);
 }
 
+proto::Grant& GrantIssuer::start_grant(const Batch& batch) const {
+  // Kept, so that its lists are allocated once.
+  thread_local proto::Grant grant;
+  grant.Clear();
+  grant.set_attempt_id(batch.record.attempt_id());
+  grant.set_revision(revision_);
+  grant.set_withdrawn_sample_count(batch.record.withdrawn_sample_indexes_size());
+  return grant;
+}
+
+void GrantIssuer::add_sparse_grants(const Batch& batch, std::span<const SelectedSparseSlot> slots,
+                                    SignedGrants& grants) const {
+  if (key_.empty()) return;
+  for (auto next = slots.begin(); next != slots.end();) {
+    proto::Grant& grant = start_grant(batch);
+    for (; next != slots.end() && grant.sparse_chunks_size() < kMaxSparseChunkCount; ++next) {
+      proto::GrantedSparseChunk& chunk = *grant.add_sparse_chunks();
+      chunk.set_stripe_index(next->stripe_index);
+      chunk.set_slot_index(next->extent->slot_index);
+      chunk.set_version(next->extent->version);
+      chunk.set_first_sample_group_index(next->extent->first_sample_group_index);
+      chunk.set_sample_group_count(next->extent->sample_group_count);
+    }
+    grants.Add(get_thread_signer(key_).sign_grant(grant, user_fingerprint_));
+  }
+}
+
 void GrantIssuer::add_grants(const Batch& batch, const InfoRedaction& redaction,
                              std::span<const SlotPosition> slots, SignedGrants& grants) const {
   if (key_.empty()) return;
   std::vector<SlotPosition> sorted(slots.begin(), slots.end());
   std::ranges::sort(sorted, {}, [](SlotPosition slot) -> uint32_t { return slot.stripe_index; });
-  // Kept, so that its lists are allocated once.
-  thread_local proto::Grant grant;
   for (auto next = sorted.begin(); next != sorted.end();) {
-    grant.Clear();
-    grant.set_attempt_id(batch.record.attempt_id());
-    grant.set_revision(revision_);
-    grant.set_withdrawn_sample_count(batch.record.withdrawn_sample_indexes_size());
+    proto::Grant& grant = start_grant(batch);
     while (next != sorted.end() && grant.stripe_indexes_size() < kMaxStripeCount) {
       const uint32_t stripe_index = next->stripe_index;
       uint32_t slot_mask = 0;

@@ -6,7 +6,8 @@
 #include <string>
 
 #include "catalog/withdrawal.h"
-#include "coordinator/planning/batch_index.h"
+#include "coordinator/planning/sparse_selection.h"
+#include "proto/grant.pb.h"
 #include "rpc/identity.h"
 
 namespace fidelis {
@@ -26,10 +27,16 @@ class GrantIssuer {
   /// stripe whose data slots are all among them and hold nothing that a withdrawal hides.
   void add_grants(const Batch& batch, const InfoRedaction& redaction,
                   std::span<const SlotPosition> slots, SignedGrants& grants) const;
+  /// Appends grants of the present versions of `slots`.
+  void add_sparse_grants(const Batch& batch, std::span<const SelectedSparseSlot> slots,
+                         SignedGrants& grants) const;
   /// Returns the grant for the writes of the primaries of `placed_stripe`.
   std::string sign_write_grant(const proto::Stripe& placed_stripe) const;
 
  private:
+  /// Returns the calling thread's grant, without slots.
+  proto::Grant& start_grant(const Batch& batch) const;
+
   /// Empty for a server.
   std::string key_;
   std::string_view user_fingerprint_;

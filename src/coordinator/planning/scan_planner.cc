@@ -87,12 +87,14 @@ std::vector<SelectedSlot> gather_slots(const Batch& batch,
   return slots;
 }
 
+using google::protobuf::io::CodedOutputStream;
+
+constexpr uint32_t make_tag(uint32_t field_number, bool is_length_delimited) {
+  return field_number << 3 | (is_length_delimited ? 2 : 0);
+}
+
 /// Appends `BatchPlan.slots` in wire format, which saves parsing and serializing each slot.
 void append_slots(const std::vector<SelectedSlot>& slots, std::string& serialized_plan) {
-  using google::protobuf::io::CodedOutputStream;
-  constexpr auto make_tag = [](uint32_t field_number, bool is_length_delimited) {
-    return field_number << 3 | (is_length_delimited ? 2 : 0);
-  };
   constexpr size_t kTagCount = 3;
   constexpr size_t kTypicalSlotBytes = 128;
   serialized_plan.reserve(serialized_plan.size() + slots.size() * kTypicalSlotBytes);
@@ -111,6 +113,34 @@ void append_slots(const std::vector<SelectedSlot>& slots, std::string& serialize
     output.WriteVarint32(bytes.size());
     output.WriteRaw(bytes.data(), static_cast<int>(bytes.size()));
   }
+}
+
+/// The same for `BatchPlan.sparse_slots`.
+void append_sparse_slots(std::span<const SelectedSparseSlot> slots, std::string& serialized_plan) {
+  if (slots.empty()) return;
+  constexpr size_t kTagCount = 2;
+  google::protobuf::io::StringOutputStream stream(&serialized_plan);
+  CodedOutputStream output(&stream);
+  for (const auto& [stripe_index, extent, bytes] : slots) {
+    output.WriteTag(make_tag(proto::BatchPlan::kSparseSlotsFieldNumber, true));
+    output.WriteVarint32(kTagCount + CodedOutputStream::VarintSize32(stripe_index) +
+                         CodedOutputStream::VarintSize32(bytes.size()) + bytes.size());
+    output.WriteTag(make_tag(proto::LocatedSparseSlot::kStripeIndexFieldNumber, false));
+    output.WriteVarint32(stripe_index);
+    output.WriteTag(make_tag(proto::LocatedSparseSlot::kSlotFieldNumber, true));
+    output.WriteVarint32(bytes.size());
+    output.WriteRaw(bytes.data(), static_cast<int>(bytes.size()));
+  }
+}
+
+/// Returns the sparse slots of `groups`, and appends their grants.
+std::vector<SelectedSparseSlot> grant_sparse_slots(const Batch& batch, const BatchIndex& index,
+                                                   const GroupSelection& groups,
+                                                   const GrantIssuer& issuer,
+                                                   SignedGrants& grants) {
+  auto slots = select_sparse_slots(batch, index, groups.site_groups, groups.sample_groups);
+  issuer.add_sparse_grants(batch, slots, grants);
+  return slots;
 }
 
 bool has_unerased_samples(const Batch& batch, const BatchIndex& index,
@@ -178,8 +208,14 @@ Result<proto::SerializedPlan> plan_scan(const CatalogSnapshot& snapshot, const M
     if (!plan.has_deferred_slots()) positions = list_positions(*indexed->index, groups);
     const std::vector<SelectedSlot> slots = gather_slots(batch, positions);
     issuer.add_grants(batch, indexed->info_redaction, positions, *plan.mutable_grants());
+    std::vector<SelectedSparseSlot> sparse_slots;
+    if (!plan.has_deferred_slots()) {
+      sparse_slots =
+          grant_sparse_slots(batch, *indexed->index, groups, issuer, *plan.mutable_grants());
+    }
     plan.SerializeToString(&serialized_plan);
     append_slots(slots, serialized_plan);
+    append_sparse_slots(sparse_slots, serialized_plan);
   }
   return response;
 }
@@ -214,6 +250,8 @@ Result<proto::BatchPlan> list_slots(const CatalogSnapshot& snapshot, const Matri
   const Batch& batch = *snapshot.find_batch(request.attempt_id());
   const std::vector<SlotPosition> positions = list_positions(*indexed->index, groups);
   append_slots(gather_slots(batch, positions), slots);
+  append_sparse_slots(
+      grant_sparse_slots(batch, *indexed->index, groups, issuer, *plan.mutable_grants()), slots);
   FIDELIS_CHECK(plan.MergeFromString(slots));
   issuer.add_grants(batch, indexed->info_redaction, positions, *plan.mutable_grants());
   return plan;
@@ -233,8 +271,10 @@ Result<proto::GetGrantsResponse> renew_grants(const CatalogSnapshot& snapshot,
   const GroupSelection groups = select_groups(*indexed->index, parse_regions(request.regions()),
                                               sample_indexes, request.omits_tiles());
   proto::GetGrantsResponse response;
-  issuer.add_grants(*snapshot.find_batch(request.attempt_id()), indexed->info_redaction,
-                    list_positions(*indexed->index, groups), *response.mutable_grants());
+  const Batch& batch = *snapshot.find_batch(request.attempt_id());
+  issuer.add_grants(batch, indexed->info_redaction, list_positions(*indexed->index, groups),
+                    *response.mutable_grants());
+  grant_sparse_slots(batch, *indexed->index, groups, issuer, *response.mutable_grants());
   return response;
 }
 

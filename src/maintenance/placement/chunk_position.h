@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "model/stripe_record.h"
+#include "model/sparse_slot.h"
 
 namespace fidelis {
 
@@ -23,11 +23,13 @@ struct ChunkPosition {
   bool is_secondary = false;
 
   ChunkPosition get_counterpart() const { return {slot_index, !is_secondary}; }
+  bool is_sparse() const { return is_sparse_slot_index(slot_index); }
   auto operator<=>(const ChunkPosition&) const = default;
 };
 
+/// For a sparse slot, returns the data slot that it belongs to.
 inline const proto::Slot& get_slot(const proto::Stripe& stripe, ChunkPosition position) {
-  return stripe.slots(static_cast<int>(position.slot_index));
+  return stripe.slots(static_cast<int>(position.slot_index % kFirstSparseSlotIndex));
 }
 inline const proto::Chunk& get_chunk(const proto::Stripe& stripe, ChunkPosition position) {
   return get_chunk(stripe, position.slot_index, position.is_secondary);
@@ -39,7 +41,7 @@ inline ChunkKey make_chunk_key(const proto::Stripe& stripe, ChunkPosition positi
   return make_chunk_key(stripe, position.slot_index, position.is_secondary);
 }
 
-/// Returns every primary, then every secondary, built or not.
+/// Returns every primary, then every secondary, built or not. It omits the sparse slots.
 inline std::vector<ChunkPosition> list_chunk_positions(const proto::Stripe& stripe) {
   std::vector<ChunkPosition> positions;
   positions.reserve(2 * get_slot_count(stripe));
@@ -49,6 +51,17 @@ inline std::vector<ChunkPosition> list_chunk_positions(const proto::Stripe& stri
       if (!is_secondary || has_secondary(get_slot(stripe, position))) positions.push_back(position);
     }
   }
+  return positions;
+}
+
+/// Returns the chunks that have a location, with those of the sparse slots.
+inline std::vector<ChunkPosition> list_located_positions(const proto::Stripe& stripe) {
+  std::vector<ChunkPosition> positions = list_chunk_positions(stripe);
+  for (const proto::SparseSlot& slot : stripe.sparse_slots()) {
+    positions.insert(positions.end(), {{slot.slot_index(), false}, {slot.slot_index(), true}});
+  }
+  std::erase_if(positions,
+                [&](auto position) { return get_chunk(stripe, position).node_id() == 0; });
   return positions;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "maintenance/placement/machine_exclusions.h"
 #include "maintenance/placement/node_selection.h"
 #include "maintenance/placement/transfer_limiter.h"
@@ -24,6 +26,11 @@ struct StripeJob {
   std::vector<Transfer> transfers;
   std::vector<proto::Tombstone> tombstones;
   ErasureLimit erasure_limit;
+  /// Cancels the transfers of a sparse job.
+  std::stop_source stop_source = std::stop_source(std::nostopstate);
+
+  /// Whether all its transfers are of sparse slots. Otherwise none is.
+  bool is_sparse() const { return !transfers.empty() && transfers[0].position.is_sparse(); }
 };
 
 /// Builds one StripeJob. Each transfer that it adds counts in `limiter`, and moves its chunk in

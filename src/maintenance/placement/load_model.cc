@@ -34,7 +34,9 @@ double sum_interval_lengths(const proto::Slot& slot) {
 
 bool has_same_chunk(const proto::Stripe& stripe, const proto::Stripe& other,
                     ChunkPosition position) {
-  if (position.slot_index >= get_slot_count(other)) return false;
+  if (position.slot_index >= get_slot_count(other) &&
+      find_sparse_slot(other, position.slot_index) == nullptr)
+    return false;
   const proto::Chunk& chunk = get_chunk(stripe, position);
   const proto::Chunk& other_chunk = get_chunk(other, position);
   return chunk.node_id() == other_chunk.node_id() && chunk.size_bytes() == other_chunk.size_bytes();
@@ -44,6 +46,7 @@ bool has_same_chunk(const proto::Stripe& stripe, const proto::Stripe& other,
 
 ChunkClass get_chunk_class(const proto::Stripe& stripe, ChunkPosition position) {
   const proto::SlotKind kind = get_slot(stripe, position).kind();
+  if (position.is_sparse()) return kind == proto::SLOT_KIND_SITE ? kCountsClass : kSparseClass;
   if (kind == proto::SLOT_KIND_SITE) return kSiteClass;
   if (kind != proto::SLOT_KIND_TILE) return kParityClass;
   return position.is_secondary ? kPositionMajorClass : kSampleMajorClass;
@@ -71,10 +74,10 @@ bool LoadModel::update_nodes(std::span<const PlacementNode> nodes) {
 }
 
 void LoadModel::update_stripe(const proto::Stripe& previous, const proto::Stripe& current) {
-  for (const ChunkPosition position : list_chunk_positions(previous)) {
+  for (const ChunkPosition position : list_located_positions(previous)) {
     if (!has_same_chunk(previous, current, position)) remove_chunk(previous, position);
   }
-  for (const ChunkPosition position : list_chunk_positions(current)) {
+  for (const ChunkPosition position : list_located_positions(current)) {
     if (!has_same_chunk(current, previous, position)) add_chunk(current, position);
   }
 }
@@ -88,7 +91,7 @@ void LoadModel::move_chunk(proto::Stripe& stripe, ChunkPosition position, uint32
 std::vector<double> LoadModel::compute_scan_bytes(const proto::Stripe& stripe,
                                                   ChunkPosition position) const {
   const proto::Slot& slot = get_slot(stripe, position);
-  if (position.is_secondary) return compute_region_bytes(stripe, slot);
+  if (position.is_secondary || position.is_sparse()) return compute_region_bytes(stripe, position);
   std::vector<double> scan_bytes(nodes_.size());
   const auto group = groups_.find(make_group_key(stripe, slot));
   if (slot.kind() == proto::SLOT_KIND_PARITY || group == groups_.end()) return scan_bytes;
@@ -97,11 +100,12 @@ std::vector<double> LoadModel::compute_scan_bytes(const proto::Stripe& stripe,
 }
 
 std::vector<double> LoadModel::compute_region_bytes(const proto::Stripe& stripe,
-                                                    const proto::Slot& slot) const {
+                                                    ChunkPosition position) const {
+  const proto::Slot& slot = get_slot(stripe, position);
   std::vector<double> overlap_bytes(nodes_.size());
   std::vector<double> peak_densities(nodes_.size());
   for (const proto::Interval& interval : slot.intervals()) {
-    const auto contig = contigs_.find(make_contig_key(stripe, interval));
+    const auto contig = contigs_.find(make_contig_key(stripe, position, interval));
     if (contig == contigs_.end()) continue;
     sweep_interval(contig->second, get_bounds(interval), overlap_bytes, peak_densities);
   }
@@ -184,9 +188,11 @@ uint32_t LoadModel::register_rack(const std::string& machine, const std::string&
   return entry->second;
 }
 
-LoadModel::ContigKey LoadModel::make_contig_key(const proto::Stripe& stripe,
+LoadModel::ContigKey LoadModel::make_contig_key(const proto::Stripe& stripe, ChunkPosition position,
                                                 const proto::Interval& interval) const {
-  return {spreads_across_batches_ ? 0 : stripe.attempt_id(), interval.contig()};
+  return {spreads_across_batches_ ? 0 : stripe.attempt_id(),
+          position.is_sparse() ? get_chunk_class(stripe, position) : kPositionMajorClass,
+          interval.contig()};
 }
 
 template <typename Visitor>
@@ -198,10 +204,11 @@ void LoadModel::visit_shares(const proto::Stripe& stripe, ChunkPosition position
                  static_cast<float>(fraction * static_cast<double>(chunk.size_bytes()))};
   };
   if (slot.kind() == proto::SLOT_KIND_PARITY) return;
-  if (!position.is_secondary) return visit(groups_[make_group_key(stripe, slot)], make_share(1));
+  if (!position.is_secondary && !position.is_sparse())
+    return visit(groups_[make_group_key(stripe, slot)], make_share(1));
   const double total_length = sum_interval_lengths(slot);
   for (const proto::Interval& interval : slot.intervals()) {
-    ContigLoad& contig = contigs_[make_contig_key(stripe, interval)];
+    ContigLoad& contig = contigs_[make_contig_key(stripe, position, interval)];
     const auto bounds = get_bounds(interval);
     contig.max_length = std::max(contig.max_length, bounds.second - bounds.first);
     visit(contig.intervals[bounds], make_share(get_length(bounds) / total_length));

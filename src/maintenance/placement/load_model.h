@@ -20,6 +20,8 @@ enum ChunkClass : uint8_t {
   kPositionMajorClass,
   kSiteClass,
   kParityClass,
+  kSparseClass,
+  kCountsClass,
   kChunkClassCount
 };
 
@@ -59,9 +61,9 @@ class LoadModel {
   void move_chunk(proto::Stripe& stripe, ChunkPosition position, uint32_t node_id);
 
   /// Returns, for each element of get_nodes(), the bytes that a scan reads from that node when it
-  /// reads this chunk: those of the sample group for a primary, and for a secondary those of its
-  /// intervals in all batches, mostly as if they were all as dense as at the node's densest
-  /// position. Zeros for parity.
+  /// reads this chunk: those of the sample group for a primary, and for a secondary or a sparse
+  /// slot those of its intervals in all batches, mostly as if they were all as dense as at the
+  /// node's densest position. Zeros for parity.
   std::vector<double> compute_scan_bytes(const proto::Stripe& stripe, ChunkPosition position) const;
 
   std::span<const NodeLoad> get_nodes() const { return nodes_; }
@@ -90,22 +92,23 @@ class LoadModel {
   using Shares = std::vector<Share>;
   /// The attempt and the sample group; a batch's site chunks form one more group.
   using GroupKey = std::pair<uint64_t, uint32_t>;
-  /// The attempt, or 0 for all batches, and the contig.
-  using ContigKey = std::pair<uint64_t, std::string>;
+  /// The attempt, or 0 for all batches; the class that a scan reads; and the contig.
+  using ContigKey = std::tuple<uint64_t, ChunkClass, std::string>;
   struct ContigLoad {
     std::map<Bounds, Shares> intervals;
     uint64_t max_length = 0;
   };
 
   std::vector<double> compute_region_bytes(const proto::Stripe& stripe,
-                                           const proto::Slot& slot) const;
+                                           ChunkPosition position) const;
   /// Adds each node's bytes within `bounds`, and raises its peak to its most bytes per base there.
   static void sweep_interval(const ContigLoad& contig, Bounds bounds,
                              std::span<double> overlap_bytes, std::span<double> peak_densities);
   uint32_t register_node(uint32_t node_id);
   uint32_t register_machine(const std::string& machine);
   uint32_t register_rack(const std::string& machine, const std::string& rack);
-  ContigKey make_contig_key(const proto::Stripe& stripe, const proto::Interval& interval) const;
+  ContigKey make_contig_key(const proto::Stripe& stripe, ChunkPosition position,
+                            const proto::Interval& interval) const;
   /// Calls `visit(shares, share)` for each list that counts the chunk. A secondary's bytes are
   /// divided among its intervals by their lengths.
   template <typename Visitor>

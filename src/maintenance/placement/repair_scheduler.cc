@@ -20,13 +20,15 @@ constexpr Duration kMinErasureInterval = 5s;
 constexpr Duration kFirstExpeditedErasureInterval = kMinErasureInterval / 16;
 /// A stripe's series ends after this long without an erasure.
 constexpr Duration kErasureSeriesTimeout = 2 * kMinErasureInterval;
-constexpr Duration kFirstBackoff = 100ms;
-constexpr unsigned kMaxBackoffDoublingCount = 7;
+/// For a sparse slot whose tiles, which are in other stripes, await an erasure or a repair.
+constexpr Duration kSparseSourceRetryInterval = 2s;
+constexpr Duration kExpeditedSparseSourceRetryInterval = 200ms;
 /// For a stripe without a source or a target; a change of the nodes ends the wait early.
 constexpr Duration kBlockedRetryInterval = 30s;
 
 void keep_commit_repairs(StripeAssessment& assessment) {
   std::erase_if(assessment.needs, [](const ChunkNeed& need) { return !need.blocks_commit; });
+  assessment.sparse_needs.clear();
   assessment.tombstones.clear();
   assessment.totals[Total::kUnerasedStripeCount] = 0;
 }
@@ -83,19 +85,19 @@ void RepairScheduler::finish_job(const StripeJob& job, const JobOutcome& outcome
   for (const proto::Tombstone& tombstone : outcome.foreign_copies) {
     table_.mark_foreign_copy(stripe_id, tombstone);
   }
-  update_exclusions(job, outcome, now);
-  if (!outcome.has_failed) {
-    if (std::ranges::count(job.transfers, TransferReason::kErasure, &Transfer::reason) > 0) {
-      ErasureSeries& series = erasure_series_[stripe_id];
-      series = {now, std::clamp(2 * series.expedited_interval, kFirstExpeditedErasureInterval,
-                                kMinErasureInterval)};
-    }
-    backoffs_.erase(stripe_id);
-    return;
+  if (job.is_sparse()) {
+    preemptible_jobs_.erase(stripe_id);
+    return sparse_scheduler_.finish_job(job, outcome.has_failed, outcome.failed_target_node_ids,
+                                        now);
   }
-  Backoff& backoff = backoffs_[stripe_id];
-  backoff.end_time =
-      now + kFirstBackoff * (1U << std::min(backoff.failure_count++, kMaxBackoffDoublingCount));
+  update_exclusions(job, outcome, now);
+  backoffs_.record_job(stripe_id, outcome.has_failed, now);
+  if (!outcome.has_failed &&
+      std::ranges::count(job.transfers, TransferReason::kErasure, &Transfer::reason) > 0) {
+    ErasureSeries& series = erasure_series_[stripe_id];
+    series = {now, std::clamp(2 * series.expedited_interval, kFirstExpeditedErasureInterval,
+                              kMinErasureInterval)};
+  }
 }
 
 void RepairScheduler::update_exclusions(const StripeJob& job, const JobOutcome& outcome,
@@ -129,7 +131,8 @@ bool RepairScheduler::is_settled() const {
   return !has_incomplete_stripe() && totals[Total::kUnerasedStripeCount] == 0 &&
          totals[Total::kDueTombstoneCount] == 0 && table_.get_queue().empty() &&
          running_stripe_ids_.empty() && table_.list_unconfirmed_nodes().empty() &&
-         deferred_rack_stripe_ids_.empty() && !rebalancer_.is_running();
+         deferred_rack_stripe_ids_.empty() && limited_sparse_stripes_.empty() &&
+         !rebalancer_.is_running();
 }
 
 void RepairScheduler::requeue_deferred_stripes(TimePoint now, bool requeues_all) {
@@ -138,11 +141,24 @@ void RepairScheduler::requeue_deferred_stripes(TimePoint now, bool requeues_all)
     table_.requeue_stripe(stripe_id);
     deferred_rack_stripe_ids_.erase(stripe_id);
   }
-  if (requeues_all) backoffs_.clear();
+  if (requeues_all) {
+    backoffs_ = {};
+    sparse_scheduler_.clear_backoffs();
+  }
+  requeue_limited_sparse_stripes();
   std::erase_if(erasure_series_, [&](const auto& entry) {
     return entry.second.last_end_time + kErasureSeriesTimeout <= now;
   });
   table_.assess_changes();
+}
+
+void RepairScheduler::requeue_limited_sparse_stripes() {
+  auto& stripes = limited_sparse_stripes_;
+  for (size_t count = 0; count < kMaxLimitedStripeCount && !stripes.empty() &&
+                         sparse_scheduler_.has_build_capacity(stripes.begin()->first);
+       ++count) {
+    table_.requeue_stripe(stripes.extract(stripes.begin()).value().second);
+  }
 }
 
 bool RepairScheduler::has_job_capacity(TransferReason reason) const {
@@ -181,10 +197,10 @@ void RepairScheduler::plan_stripe_demands(StripeId stripe_id,
                                           std::span<const ChunkPosition> positions, TimePoint now,
                                           std::vector<StripeJob>& jobs) {
   const StripeRecord* const record = table_.find_record(stripe_id);
-  const auto backoff = backoffs_.find(stripe_id);
+  const auto sparse_job = preemptible_jobs_.find(stripe_id);
   if (record == nullptr || !has_job_capacity(TransferReason::kRepair) ||
-      running_stripe_ids_.contains(stripe_id) ||
-      (backoff != backoffs_.end() && backoff->second.end_time > now)) {
+      (running_stripe_ids_.contains(stripe_id) && sparse_job == preemptible_jobs_.end()) ||
+      backoffs_.get_end_time(stripe_id) > now) {
     return;
   }
   const proto::Stripe stripe = record->parse_stripe();
@@ -198,8 +214,13 @@ void RepairScheduler::plan_stripe_demands(StripeId stripe_id,
     const uint64_t size_bytes = get_chunk(stripe, position).size_bytes();
     const bool is_decoded = assessment.substitute_node_ids.contains(position.get_counterpart());
     if (!is_decoded && !rack_outages_.allows_demand(node_id, size_bytes, now)) continue;
+    const ChunkNeed& need = *std::ranges::find(assessment.needs, position, &ChunkNeed::position);
+    if (sparse_job != preemptible_jobs_.end()) {
+      if (need.reason == TransferReason::kRepair) sparse_job->second.request_stop();
+      continue;
+    }
     const size_t transfer_count = planner.get_job().transfers.size();
-    planner.add_transfer(*std::ranges::find(assessment.needs, position, &ChunkNeed::position));
+    planner.add_transfer(need);
     if (planner.get_job().transfers.size() > transfer_count)
       rack_outages_.record_demand(node_id, size_bytes);
   }
@@ -216,15 +237,16 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
   };
   if (running_stripe_ids_.contains(stripe_id)) {
     table_.dequeue_stripe(priority);
+    preempt_sparse_job(stripe_id, now);
     return true;
   }
-  const auto backoff = backoffs_.find(stripe_id);
-  const bool has_backoff = backoff != backoffs_.end() && backoff->second.end_time > now;
   const auto defer_unplanned_stripe = [&](TimePoint retry_time) {
     if (table_.has_rack_violation(stripe_id)) deferred_rack_stripe_ids_.insert(stripe_id);
     return defer_stripe(retry_time);
   };
-  if (has_backoff) return defer_unplanned_stripe(backoff->second.end_time);
+  if (const TimePoint end_time = backoffs_.get_end_time(stripe_id); end_time > now) {
+    return defer_unplanned_stripe(end_time);
+  }
 
   const StripeRecord& record = *table_.find_record(stripe_id);
   proto::Stripe stripe = record.parse_stripe();
@@ -249,6 +271,19 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
     starts_erasure = now >= start_time;
     if (!starts_erasure) retry_time = start_time;
   }
+  bool is_sparse_job_limited = false;
+  const auto try_sparse_job = [&] {
+    const bool is_started = start_sparse_job(planner.get_job().stripe, assessment, now, retry_time,
+                                             is_sparse_job_limited, jobs);
+    if (is_started) table_.dequeue_stripe(priority);
+    return is_started;
+  };
+  const TimePoint repair_time = find_repair_time(planner.get_job().stripe, assessment);
+  const bool has_due_repair = repair_time <= now;
+  if (!has_due_repair && assessment.tombstones.empty() && try_sparse_job()) {
+    jobs.back().stop_source = preemptible_jobs_[stripe_id];
+    return true;
+  }
   for (const ChunkNeed& need : assessment.needs) {
     // Its only target may fail every time, and an erasure needs a job of its own.
     if (starts_erasure && need.reason >= TransferReason::kRack) continue;
@@ -268,7 +303,79 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
     table_.dequeue_stripe(priority);
     return true;
   }
-  return !planner.is_limited() && defer_stripe(retry_time);
+  if (planner.is_limited()) return false;
+  // The repair lacks a source or a target.
+  if (has_due_repair && try_sparse_job()) return true;
+  if (is_sparse_job_limited) {
+    limited_sparse_stripes_.emplace(
+        std::ranges::min(assessment.sparse_needs, {}, &ChunkNeed::reason).reason, stripe_id);
+  }
+  if (!is_sparse_job_limited || has_due_repair) return defer_stripe(retry_time);
+  if (repair_time != TimePoint::max()) return defer_stripe(repair_time);
+  table_.dequeue_stripe(priority);
+  return true;
+}
+
+TimePoint RepairScheduler::find_repair_time(const proto::Stripe& stripe,
+                                            const StripeAssessment& assessment) const {
+  if (assessment.needs_erasure()) return TimePoint::min();
+  TimePoint time = TimePoint::max();
+  for (const ChunkNeed& need : assessment.needs) {
+    if (need.reason != TransferReason::kRepair && !need.blocks_commit) continue;
+    if (!need.unreachable_since || policy_.skips_grace_period) return TimePoint::min();
+    time = std::min(time, compute_grace_end_time(stripe, assessment, need));
+  }
+  return time;
+}
+
+void RepairScheduler::preempt_sparse_job(StripeId stripe_id, TimePoint now) {
+  const auto job = preemptible_jobs_.find(stripe_id);
+  if (job == preemptible_jobs_.end()) return;
+  const StripeRecord& record = *table_.find_record(stripe_id);
+  const proto::Stripe stripe = record.parse_stripe();
+  const TimePoint time = find_repair_time(stripe, table_.assess_record(stripe, record.revision));
+  if (time <= now) {
+    job->second.request_stop();
+  } else if (time != TimePoint::max()) {
+    deferred_stripes_.emplace(time, stripe_id);
+  }
+}
+
+bool RepairScheduler::start_sparse_job(const proto::Stripe& stripe,
+                                       const StripeAssessment& assessment, TimePoint now,
+                                       TimePoint& retry_time, bool& is_limited,
+                                       std::vector<StripeJob>& jobs) {
+  if (assessment.needs_erasure()) return false;
+  const StripeId stripe_id = get_stripe_id(stripe);
+  std::vector<ChunkNeed> due_needs;
+  for (const ChunkNeed& need : assessment.sparse_needs) {
+    TimePoint start_time = sparse_scheduler_.get_backoff_end_time(stripe_id);
+    if (need.unreachable_since && !policy_.skips_grace_period) {
+      start_time =
+          std::max({start_time,
+                    *need.unreachable_since +
+                        std::min(options_.grace_period, options_.secondary_grace_period),
+                    rack_outages_.get_grace_end_time(get_chunk(stripe, need.position).node_id())});
+    }
+    if (start_time <= now) {
+      due_needs.push_back(need);
+    } else {
+      retry_time = std::min(retry_time, start_time);
+    }
+  }
+  if (due_needs.empty()) return false;
+  SparseScheduler::Plan plan = sparse_scheduler_.plan_job(
+      stripe, table_.find_record(stripe_id)->revision, assessment, due_needs, now);
+  is_limited = plan.is_limited;
+  if (plan.lacks_source) {
+    retry_time =
+        std::min(retry_time, now + (policy_.skips_grace_period ? kExpeditedSparseSourceRetryInterval
+                                                               : kSparseSourceRetryInterval));
+  }
+  if (!plan.job) return false;
+  running_stripe_ids_.insert(stripe_id);
+  jobs.push_back(std::move(*plan.job));
+  return true;
 }
 
 TimePoint RepairScheduler::compute_grace_end_time(const proto::Stripe& stripe,

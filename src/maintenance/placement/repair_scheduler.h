@@ -2,6 +2,7 @@
 
 #include "maintenance/placement/rack_outages.h"
 #include "maintenance/placement/rebalancer.h"
+#include "maintenance/placement/sparse_scheduler.h"
 #include "maintenance/placement/stripe_table.h"
 
 namespace fidelis {
@@ -88,21 +89,27 @@ class RepairScheduler {
     /// Until the next erasure, under SchedulingPolicy::skips_grace_period.
     Duration expedited_interval{};
   };
-  struct Backoff {
-    unsigned failure_count = 0;
-    TimePoint end_time;
-  };
 
   void update_exclusions(const StripeJob& job, const JobOutcome& outcome, TimePoint now);
   void requeue_deferred_stripes(TimePoint now, bool requeues_all);
   bool has_job_capacity(TransferReason reason) const;
   void plan_queued_stripes(int max_margin, TimePoint now, std::vector<StripeJob>& jobs);
+  void requeue_limited_sparse_stripes();
   void plan_demands(std::span<const ChunkDemand> demands, TimePoint now,
                     std::vector<StripeJob>& jobs);
   void plan_stripe_demands(StripeId stripe_id, std::span<const ChunkPosition> positions,
                            TimePoint now, std::vector<StripeJob>& jobs);
   /// Returns false when the stripe stays in the queue because of the transfer limits.
   bool plan_stripe(StripePriority priority, TimePoint now, std::vector<StripeJob>& jobs);
+  /// Returns when the stripe's first repair or erasure is due, or else TimePoint::max().
+  TimePoint find_repair_time(const proto::Stripe& stripe, const StripeAssessment& assessment) const;
+  /// Cancels the stripe's running job if it is preemptible, and a repair or an erasure is due.
+  void preempt_sparse_job(StripeId stripe_id, TimePoint now);
+  /// Returns whether it has started a job. Otherwise it may lower `retry_time`, or set
+  /// `is_limited`.
+  bool start_sparse_job(const proto::Stripe& stripe, const StripeAssessment& assessment,
+                        TimePoint now, TimePoint& retry_time, bool& is_limited,
+                        std::vector<StripeJob>& jobs);
   /// `need` must have `unreachable_since`.
   TimePoint compute_grace_end_time(const proto::Stripe& stripe, const StripeAssessment& assessment,
                                    const ChunkNeed& need) const;
@@ -120,10 +127,16 @@ class RepairScheduler {
   std::set<std::pair<TimePoint, StripeId>> deferred_stripes_;
   /// Those of them with a rack violation that a pause or a backoff has deferred.
   std::set<StripeId> deferred_rack_stripe_ids_;
-  std::map<StripeId, Backoff> backoffs_;
+  StripeBackoffs backoffs_;
+  /// Stripes that wait only for the limits of sparse jobs. They are outside the table's queue,
+  /// where they would hide all work of a lower priority.
+  std::set<std::pair<TransferReason, StripeId>> limited_sparse_stripes_;
   /// Of the stripes that were erased recently.
   std::map<StripeId, ErasureSeries> erasure_series_;
   MachineExclusions exclusions_;
+  SparseScheduler sparse_scheduler_{table_, limiter_, exclusions_};
+  /// The running sparse jobs that yield to their stripe's next repair or erasure.
+  std::map<StripeId, std::stop_source> preemptible_jobs_;
   uint64_t topology_version_ = 0;
   SchedulingPolicy policy_;
 };

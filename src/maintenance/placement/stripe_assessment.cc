@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "maintenance/placement/node_selection.h"
+#include "maintenance/placement/sparse_assessment.h"
 #include "maintenance/placement/stripe_margin.h"
 
 namespace fidelis {
@@ -49,6 +50,7 @@ class StripeAssessor {
         result_.needs.push_back({position, TransferReason::kMargin});
       }
     }
+    assess_sparse_slots(stripe_, revision_, batch.sparse_layout, inventories_, load_, result_);
     for (const proto::Tombstone& tombstone : stripe_.tombstones()) assess_tombstone(tombstone);
     for (const ChunkCopy& copy : copies_) {
       if (copy.is_foreign && batch.keeps_foreign_copies) {
@@ -89,14 +91,10 @@ class StripeAssessor {
     }
   }
 
-  bool is_current_version(const ChunkCopy& copy) const {
-    return copy.position.slot_index < get_slot_count(stripe_) &&
-           copy.version == get_chunk(stripe_, copy.position).version();
-  }
-
   /// An older generation on the recorded node is not the recorded copy: a tombstone may name it.
   bool is_recorded_copy(const ChunkCopy& copy) const {
-    if (!is_current_version(copy)) return false;
+    if (copy.position.is_sparse()) return is_recorded_sparse_copy(stripe_, copy);
+    if (!is_current_version(stripe_, copy)) return false;
     const proto::Chunk& chunk = get_chunk(stripe_, copy.position);
     return copy.node_id == chunk.node_id() && copy.generation >= chunk.generation();
   }
@@ -176,7 +174,7 @@ class StripeAssessor {
   void assess_copy(const ChunkCopy& copy) {
     if (is_recorded_copy(copy)) return;
     const NodeInventory& node = *inventories_.find_node(copy.node_id);
-    if (!is_current_version(copy) && !node.is_retired())
+    if (!is_current_version(stripe_, copy) && !node.is_retired())
       ++result_.totals[Total::kReplacedCopyCount];
     if (!node.is_reachable()) return;
     if (node.revision < revision_) {
@@ -184,7 +182,7 @@ class StripeAssessor {
       return;
     }
     const auto substitute = result_.substitute_node_ids.find(copy.position);
-    if (is_current_version(copy) && substitute != result_.substitute_node_ids.end()) {
+    if (is_current_version(stripe_, copy) && substitute != result_.substitute_node_ids.end()) {
       if (!copy.is_corrupt) substitute->second = copy.node_id;
     } else if (node.accepts_deletions()) {
       add_tombstone(copy);
@@ -194,15 +192,18 @@ class StripeAssessor {
   void add_tombstone(const ChunkCopy& copy) {
     const ChunkKey key{stripe_.attempt_id(), stripe_.stripe_index(), copy.position.slot_index,
                        copy.position.is_secondary, copy.version};
+    // An unfinished file has generation 0. This also refuses the sparse build that is writing it.
+    const uint64_t generation =
+        std::max<uint64_t>(copy.generation, copy.position.is_sparse() ? copy.version : 0);
     const bool is_covered = std::ranges::any_of(result_.tombstones, [&](const auto& tombstone) {
       return tombstone.node_id() == copy.node_id && make_chunk_key(tombstone.chunk_id()) == key &&
-             tombstone.generation() >= copy.generation;
+             tombstone.generation() >= generation;
     });
     if (is_covered) return;
     proto::Tombstone& tombstone = result_.tombstones.emplace_back();
     *tombstone.mutable_chunk_id() = make_chunk_id(key);
     tombstone.set_node_id(copy.node_id);
-    tombstone.set_generation(copy.generation);
+    tombstone.set_generation(generation);
   }
 
   const proto::Stripe& stripe_;
@@ -218,6 +219,12 @@ class StripeAssessor {
 };
 
 }  // namespace
+
+bool is_current_version(const proto::Stripe& stripe, const ChunkCopy& copy) {
+  if (copy.position.is_sparse()) return has_current_tiles(stripe, copy);
+  return copy.position.slot_index < get_slot_count(stripe) &&
+         copy.version == get_chunk(stripe, copy.position).version();
+}
 
 StripeAssessment assess_stripe(const proto::Stripe& stripe, int64_t revision, BatchPolicy batch,
                                const InventoryIndex& inventories, const LoadModel& load,

@@ -8,6 +8,7 @@
 
 #include "maintenance/placement/inventory_index.h"
 #include "maintenance/placement/load_model.h"
+#include "model/sparse_layout.h"
 
 namespace fidelis {
 
@@ -29,6 +30,7 @@ enum class Total : uint8_t {
   kSitePrimaryBytes,
   kSiteReplicaBytes,
   kParityBytes,
+  kSparseBytes,
   kUnerasedStripeCount,
   /// Copies of other versions than the current one, on any node.
   kReplacedCopyCount,
@@ -57,6 +59,8 @@ class Totals {
 enum class TransferReason : uint8_t {
   kRepair,
   kErasure,
+  /// The first build of a sparse slot's chunk. Any work on one has this priority.
+  kSparse,
   /// The first build of a secondary.
   kTransposition,
   kDrain,
@@ -83,6 +87,8 @@ struct BatchPolicy {
   uint32_t erased_info_key_count = 0;
   /// No deletion of a copy with ChunkCopy::is_foreign is due.
   bool keeps_foreign_copies = false;
+  /// The default until the batch is committed.
+  SparseLayout sparse_layout = {};
 
   bool operator==(const BatchPolicy&) const = default;
 };
@@ -96,6 +102,8 @@ struct StripeAssessment {
   Totals totals;
   /// Primaries first; the moves for racks and margin last.
   std::vector<ChunkNeed> needs;
+  /// Those of the sparse slots, by slot. They wait for the stripe's erasure.
+  std::vector<ChunkNeed> sparse_needs;
   /// For each chunk that cannot be read at its recorded location: a node with an unrecorded intact
   /// copy, else 0.
   std::map<ChunkPosition, uint32_t> substitute_node_ids;
@@ -112,8 +120,13 @@ struct StripeAssessment {
                                [](const auto& entry) { return !entry.first.is_secondary; });
   }
   bool needs_erasure() const { return totals[Total::kUnerasedStripeCount] != 0; }
-  bool has_work() const { return !needs.empty() || !tombstones.empty() || needs_erasure(); }
+  bool has_work() const {
+    return !needs.empty() || !sparse_needs.empty() || !tombstones.empty() || needs_erasure();
+  }
 };
+
+/// False for a copy that counts in Total::kReplacedCopyCount.
+bool is_current_version(const proto::Stripe& stripe, const ChunkCopy& copy);
 
 /// `revision` is the record's. `load` must know the stripe's nodes. The margins leave out the
 /// chunks on `stopped_node_ids`.

@@ -29,6 +29,11 @@ void StripeTable::update_batch(uint64_t attempt_id, BatchPolicy batch) {
   }
 }
 
+BatchPolicy StripeTable::get_batch(uint64_t attempt_id) const {
+  const auto batch = batches_.find(attempt_id);
+  return batch == batches_.end() ? BatchPolicy{} : batch->second;
+}
+
 void StripeTable::update_stripe(const StripeRecord& record) {
   const proto::Stripe stripe = record.parse_stripe();
   if (!validate_stripe(stripe)) return;
@@ -39,12 +44,13 @@ void StripeTable::update_stripe(const StripeRecord& record) {
 
   const proto::Stripe previous = is_new ? proto::Stripe() : entry.record.parse_stripe();
   if (!planned_stripes_.contains(stripe_id)) load_.update_stripe(previous, stripe);
-  if (stripe.version() != previous.version()) {
+  if (stripe.version() != previous.version() ||
+      stripe.sparse_slots_size() < previous.sparse_slots_size()) {
     last_rewrite_revision_ = std::max(last_rewrite_revision_, record.revision);
   }
   entry.record = record;
   entry.node_ids.clear();
-  for (const ChunkPosition position : list_chunk_positions(stripe)) {
+  for (const ChunkPosition position : list_located_positions(stripe)) {
     entry.node_ids.push_back(get_chunk(stripe, position).node_id());
   }
   for (const auto& tombstone : stripe.tombstones()) entry.node_ids.push_back(tombstone.node_id());
@@ -132,10 +138,7 @@ std::set<uint32_t> StripeTable::list_replaced_copy_holders() const {
     if (entry.totals[Total::kReplacedCopyCount] == 0) continue;
     const proto::Stripe stripe = entry.record.parse_stripe();
     for (const ChunkCopy& copy : inventories_.get_copies(stripe_id)) {
-      if (copy.position.slot_index >= get_slot_count(stripe) ||
-          copy.version != get_chunk(stripe, copy.position).version()) {
-        node_ids.insert(copy.node_id);
-      }
+      if (!is_current_version(stripe, copy)) node_ids.insert(copy.node_id);
     }
   }
   return node_ids;
@@ -174,7 +177,7 @@ size_t StripeTable::count_unreadable_stripes(const std::set<uint32_t>& stopped_n
   size_t stripe_count = 0;
   for (const auto& [stripe_id, entry] : entries_) {
     if (entry.rack_margin >= std::ssize(rack_indexes) ||
-        (entry.priority && entry.priority->margin >= std::ssize(machine_indexes)) ||
+        (entry.priority && entry.margin >= std::ssize(machine_indexes)) ||
         std::ranges::none_of(entry.node_ids, is_stopped)) {
       continue;
     }
@@ -197,9 +200,7 @@ std::optional<StripeId> StripeTable::find_next_stripe(StripeId stripe_id) const 
 }
 
 StripeAssessment StripeTable::assess_record(const proto::Stripe& stripe, int64_t revision) const {
-  const auto batch = batches_.find(stripe.attempt_id());
-  return assess_stripe(stripe, revision, batch == batches_.end() ? BatchPolicy{} : batch->second,
-                       inventories_, load_);
+  return assess_stripe(stripe, revision, get_batch(stripe.attempt_id()), inventories_, load_);
 }
 
 void StripeTable::reserve_load(const proto::Stripe& planned_stripe) {
@@ -251,6 +252,12 @@ void StripeTable::assess_entry(StripeId stripe_id, Entry& entry) {
   if (assessment.needs_erasure()) reason = TransferReason::kErasure;
   for (const ChunkNeed& need : assessment.needs) reason = std::min(reason, need.reason);
   entry.priority = {assessment.margin, reason, stripe_id};
+  if (!assessment.sparse_needs.empty()) {
+    // Before the transpositions of the stripes that have one layout.
+    entry.priority =
+        std::min(*entry.priority, {int{kParitySlotCount}, TransferReason::kSparse, stripe_id});
+  }
+  entry.margin = assessment.margin;
   entry.totals = assessment.totals;
   totals_.add_totals(entry.totals, 1);
   ++margin_counts_[assessment.margin];
@@ -268,7 +275,7 @@ void StripeTable::retract_assessment(Entry& entry) {
   if (!entry.priority) return;
   queue_.erase(*entry.priority);
   totals_.add_totals(entry.totals, -1);
-  if (--margin_counts_[entry.priority->margin] == 0) margin_counts_.erase(entry.priority->margin);
+  if (--margin_counts_[entry.margin] == 0) margin_counts_.erase(entry.margin);
   if (--rack_margin_counts_[entry.rack_margin] == 0) rack_margin_counts_.erase(entry.rack_margin);
   entry.priority.reset();
 }

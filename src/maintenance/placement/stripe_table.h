@@ -35,6 +35,7 @@ class StripeTable {
   void update_nodes(std::vector<PlacementNode> nodes);
   const std::vector<PlacementNode>& get_nodes() const { return nodes_; }
   void update_batch(uint64_t attempt_id, BatchPolicy batch);
+  BatchPolicy get_batch(uint64_t attempt_id) const;
   /// Ignores an invalid record, and one that is not newer than the present one.
   void update_stripe(const StripeRecord& record);
   void remove_stripe(StripeId stripe_id);
@@ -74,7 +75,8 @@ class StripeTable {
   /// Changes whenever a node starts or ceases to be reachable or to accept chunks, or changes
   /// racks.
   uint64_t get_topology_version() const { return topology_version_; }
-  /// The revision of the latest record that replaced chunks with another version.
+  /// The revision of the latest record that replaced chunks with another version, or removed a
+  /// sparse slot.
   int64_t get_last_rewrite_revision() const { return last_rewrite_revision_; }
 
   /// The stripe must be in the table.
@@ -101,6 +103,7 @@ class StripeTable {
     std::vector<uint32_t> node_ids;
     /// The latest assessment, as counted in totals_, the margin counts and queue_.
     Totals totals;
+    int margin = 0;
     int rack_margin = 0;
     std::optional<StripePriority> priority;
   };

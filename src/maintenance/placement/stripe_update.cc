@@ -28,6 +28,29 @@ void publish_transfer(const Transfer& transfer, const proto::Chunk& content,
   }
 }
 
+proto::SparseSlot make_transferred_sparse_slot(const StripeJob& job, const Transfer& transfer,
+                                               uint64_t generation) {
+  proto::SparseSlot slot = *find_sparse_slot(job.readable_stripe, transfer.position.slot_index);
+  if (!transfer.sparse_sources) return slot;
+  const auto version = static_cast<uint32_t>(generation);
+  slot.mutable_primary()->set_version(version);
+  if (slot.first_version() == 0) slot.set_first_version(version);
+  return slot;
+}
+
+void publish_job_transfer(const StripeJob& job, const Transfer& transfer,
+                          const proto::Chunk& content, proto::Stripe& stripe) {
+  if (transfer.sparse_sources) {
+    proto::SparseSlot slot = make_transferred_sparse_slot(job, transfer, stripe.generation());
+    slot.set_is_omitted(!has_digest(content));
+    if (!slot.is_omitted()) set_content(get_content(content), *slot.mutable_primary());
+    if (slot.has_only_counts()) *slot.mutable_secondary() = slot.primary();
+    set_sparse_slot(slot, stripe);
+    if (slot.is_omitted()) return;
+  }
+  publish_transfer(transfer, content, stripe);
+}
+
 void remove_covered_tombstones(const proto::Tombstone& tombstone, proto::Stripe& stripe) {
   const auto is_covered = [&](const proto::Tombstone& other) {
     return other.node_id() == tombstone.node_id() &&

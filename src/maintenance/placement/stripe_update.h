@@ -16,4 +16,13 @@ void publish_transfer(const Transfer& transfer, const proto::Chunk& content, pro
 /// Removes the tombstones that `tombstone` makes redundant, itself included.
 void remove_covered_tombstones(const proto::Tombstone& tombstone, proto::Stripe& stripe);
 
+/// Returns the sparse slot that `transfer` of `job` writes, with the readable locations. A build
+/// from the tiles has the job's `generation` as its version.
+proto::SparseSlot make_transferred_sparse_slot(const StripeJob& job, const Transfer& transfer,
+                                               uint64_t generation);
+
+/// As publish_transfer(), for a transfer of any job. A sparse build without content is omitted.
+void publish_job_transfer(const StripeJob& job, const Transfer& transfer,
+                          const proto::Chunk& content, proto::Stripe& stripe);
+
 }  // namespace fidelis

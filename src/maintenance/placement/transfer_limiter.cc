@@ -30,15 +30,17 @@ bool TransferLimiter::is_cluster_busy(TransferReason reason) const {
   return groups_[get_group_index(reason)].transfer_count >= get_max_transfer_count(reason);
 }
 
-bool TransferLimiter::is_source_busy(TransferReason reason, uint32_t node_id) const {
-  size_t max_read_count =
-      std::max<size_t>(2 * get_max_transfer_count(reason), kDecodeSourceConcurrency);
+size_t TransferLimiter::get_max_read_count(TransferReason reason) const {
   // The sources of a decode are unknown, so the nodes' limit holds for their mean.
   if (get_group_index(reason) == 1 && limits_.max_node_transfer_count != 0) {
-    max_read_count =
-        std::max(2 * kMinDefaultTransferCount, node_count_ * limits_.max_node_transfer_count);
+    return std::max(2 * kMinDefaultTransferCount, node_count_ * limits_.max_node_transfer_count);
   }
-  if (groups_[get_group_index(reason)].read_count + count_reads(node_id) > max_read_count)
+  return std::max<size_t>(2 * get_max_transfer_count(reason), kDecodeSourceConcurrency);
+}
+
+bool TransferLimiter::is_source_busy(TransferReason reason, uint32_t node_id) const {
+  if (groups_[get_group_index(reason)].read_count + count_reads(node_id) >
+      get_max_read_count(reason))
     return true;
   return node_id != 0 && is_node_busy(source_counts_, node_id);
 }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "maintenance/placement/stripe_assessment.h"
@@ -15,6 +16,8 @@ inline constexpr uint32_t kDecodeSourceConcurrency = 4;
 /// Each running job takes a thread of the leader.
 inline constexpr uint32_t kMaxTransferCount = 1000;
 
+struct SparseSources;
+
 /// Builds one chunk on `target_node_id`; for kErasure, that node rewrites the stripe.
 struct Transfer {
   ChunkPosition position;
@@ -24,6 +27,8 @@ struct Transfer {
   uint32_t source_node_id = 0;
   /// The target's machine holds the slot's secondary, which then loses its location.
   bool displaces_secondary = false;
+  /// Set when the chunk of a sparse slot is built from its tiles, and not copied.
+  std::shared_ptr<const SparseSources> sparse_sources = {};
 };
 
 /// Zero removes a limit. That shortens an idle rebuild, but lets it occupy every disk at once;
@@ -53,6 +58,8 @@ class TransferLimiter {
   /// `node_id` is as Transfer::source_node_id.
   bool is_source_busy(TransferReason reason, uint32_t node_id) const;
   bool is_target_busy(uint32_t node_id) const;
+  /// Of all the transfers that share the cluster's limit with `reason`.
+  size_t get_max_read_count(TransferReason reason) const;
 
   void add_transfer(const Transfer& transfer);
   void remove_transfer(const Transfer& transfer);
