@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalog/coordinator_context.h"
+#include "catalog/reachable_nodes.h"
 #include "catalog/voter_check.h"
 #include "etcd/etcd_supervisor.h"
 #include "proto/membership.pb.h"
@@ -18,9 +19,5 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
                                                       EtcdClient& etcd, EtcdSupervisor& supervisor,
                                                       VoterCheck& voter_check,
                                                       const proto::RecoverCatalogRequest& request);
-
-/// Answers the question that recover_catalog() asks other coordinators before it reports a loss.
-proto::CountReachableNodesResponse count_reachable_nodes(
-    const CoordinatorContext& context, const proto::CountReachableNodesRequest& request);
 
 }  // namespace fidelis

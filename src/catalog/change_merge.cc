@@ -13,30 +13,17 @@
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog.h"
 #include "catalog/catalog_keys.h"
-#include "catalog/part_recovery.h"
+#include "catalog/part_conflicts.h"
+#include "catalog/user_merge.h"
+#include "catalog/value_parsing.h"
 #include "catalog/withdrawal.h"
+#include "catalog/withdrawal_counts.h"
 #include "model/manifest_encoding.h"
-#include "proto/ingest_part.pb.h"
-#include "proto/user.pb.h"
 
 namespace fidelis {
 namespace {
 
 using proto::BatchRecord;
-
-template <typename Message>
-Message parse_message(const std::string& value) {
-  Message message;
-  message.ParseFromString(value);
-  return message;
-}
-
-/// An absent key gives the default message.
-template <typename Message>
-Message parse_value(const EventValues& values, const std::string& key) {
-  const auto found = values.find(key);
-  return found == values.end() ? Message() : parse_message<Message>(found->second);
-}
 
 std::vector<BatchRecord> list_committed_batches(const EventValues& values) {
   std::vector<BatchRecord> records = list_batch_records(values);
@@ -88,23 +75,6 @@ void add_name_hashes(const std::set<uint64_t>& hashes, BatchRecord& withdrawn) {
   append_missing({hashes.begin(), hashes.end()}, *withdrawn.mutable_withdrawn_name_hashes());
 }
 
-/// Counts the batches that each name is withdrawn from.
-WithdrawalCounts count_withdrawn_names(const EventValues& values, const MergedHistory& merged) {
-  WithdrawalCounts counts;
-  for (const BatchRecord& record : list_batch_records(values)) {
-    // A page (catalog/name_hash_pages.h) repeats the names of its batch.
-    const bool is_page = record.state() == proto::BATCH_STATE_ABORTED;
-    // A name tombstone repeats them too, and is counted instead.
-    for (const uint64_t hash : merged.list_withdrawn_hashes(
-             record, parse_value<BatchRecord>(values, make_name_tombstone_key(record))))
-      counts[hash] += is_page ? 0 : 1;
-  }
-  for (auto& [hash, count] : counts) {
-    count = std::max(1, count);
-  }
-  return counts;
-}
-
 int get_count(const WithdrawalCounts& counts, uint64_t hash) {
   const auto found = counts.find(hash);
   return found == counts.end() ? 0 : found->second;
@@ -125,7 +95,7 @@ class ChangeMerger {
     if (key.starts_with(kFreezePrefix)) return merge_freeze(value);
     const auto current = merged_.values.find(key);
     if (key.starts_with(kPartPrefix) && current == merged_.values.end() &&
-        omit_conflicting_parts(key, value)) {
+        omit_conflicting_parts(key, value, origin_, merged_)) {
       return;
     }
     const auto base = origin_.former_values.find(key);
@@ -138,9 +108,13 @@ class ChangeMerger {
       if (parse_message<proto::ListedKey>(value).revokes_machine()) writes_[key] = value;
       return;
     }
-    if (key.starts_with(kPartPrefix) && report_different_part(key, current->second, value)) return;
+    if (key.starts_with(kPartPrefix) && report_different_part(key, current->second, value, merged_))
+      return;
     merged_.warnings.push_back(fmt::format("two histories changed key={}; check its state", key));
-    if (key.starts_with(kUserPrefix)) merge_user(key, parse_message<proto::UserRecord>(value));
+    if (key.starts_with(kUserPrefix)) {
+      writes_[key] = merge_user(key, parse_message<proto::UserRecord>(value), origin_, merged_)
+                         .SerializeAsString();
+    }
   }
 
   EventValues take_writes() { return std::move(writes_); }
@@ -148,58 +122,6 @@ class ChangeMerger {
  private:
   void write_batch(const BatchRecord& record) {
     writes_[make_batch_key(record.attempt_id())] = record.SerializeAsString();
-  }
-
-  /// Whether another history has written `entry` of the merged values.
-  bool is_unknown_to_origin(const EventValues::value_type& entry) const {
-    const auto known = origin_.former_values.find(entry.first);
-    return known == origin_.former_values.end() || *known != entry;
-  }
-
-  /// Returns whether a new plan or finished part is left out, and reports that. A batch name has
-  /// one ingest, and two catalogs that continue it issue the same indexes and dictionary versions.
-  bool omit_conflicting_parts(const std::string& key, const std::string& value) {
-    const bool is_plan = key.ends_with(kPartPlanSuffix);
-    const auto incoming = is_plan ? parse_message<proto::PartPlan>(value) : proto::PartPlan();
-    for (const proto::PartPlan& plan : list_uncommitted_plans(merged_)) {
-      const std::string& batch_name = plan.reservation().batch_name();
-      const PartKeys keys(plan.reservation().attempt_id());
-      const auto is_concurrent_part = [&](const EventValues::value_type& entry) {
-        return entry.first.starts_with(keys.finished_prefix) && is_unknown_to_origin(entry);
-      };
-      if (is_plan ? batch_name != incoming.reservation().batch_name()
-                  : !key.starts_with(keys.prefix))
-        continue;
-      if (std::ranges::none_of(merged_.values, is_concurrent_part)) return false;
-      const uint64_t attempt_id = (is_plan ? incoming : plan).reservation().attempt_id();
-      // A commit or an abort needs no part.
-      if (origin_.final_values->contains(make_batch_key(attempt_id))) return true;
-      merged_.losses.push_back(
-          is_plan ? fmt::format(R"(the parts of batch "{}" with attempt_id={:016x} are left out, )"
-                                "because another history has parts under that name",
-                                batch_name, attempt_id)
-                  : fmt::format(R"(part {}/{} of batch "{}" has to be ingested again: another )"
-                                "history has continued without it",
-                                parse_message<proto::FinishedPart>(value).writer().part_index() + 1,
-                                plan.part_count(), batch_name));
-      return true;
-    }
-    return false;
-  }
-
-  /// Returns whether both values are one finished part with different content, and reports that.
-  bool report_different_part(const std::string& key, const std::string& kept_value,
-                             const std::string& other_value) {
-    const auto plan = parse_value<proto::PartPlan>(
-        merged_.values, key.substr(0, key.find('/', kPartPrefix.size()) + 1) + kPartPlanSuffix);
-    if (!key.starts_with(PartKeys(plan.reservation().attempt_id()).finished_prefix)) return false;
-    const auto part = parse_message<proto::FinishedPart>(kept_value);
-    if (part.content_digest() == parse_message<proto::FinishedPart>(other_value).content_digest())
-      return false;
-    merged_.losses.push_back(fmt::format(
-        R"(two histories have different content for part {}/{} of batch "{}", and only one is kept)",
-        part.writer().part_index() + 1, plan.part_count(), plan.reservation().batch_name()));
-    return true;
   }
 
   void merge_batch(const std::string& key, BatchRecord incoming) {
@@ -478,44 +400,6 @@ class ChangeMerger {
     writes_[kFreezePrefix + freeze.name()] = freeze.SerializeAsString();
   }
 
-  /// The last end date of a history that has changed it applies. Of two such dates the later change
-  /// applies, or the earlier date if their order is unknown.
-  int64_t merge_end_dates(const std::string& key, int64_t kept_end) const {
-    const auto is_unchanged = [&](int64_t end) {
-      return origin_.common_values.contains(key) &&
-             end == parse_value<proto::UserRecord>(origin_.common_values, key).end_unix_seconds();
-    };
-    const int64_t other_end =
-        parse_value<proto::UserRecord>(*origin_.final_values, key).end_unix_seconds();
-    if (is_unchanged(kept_end)) return other_end;
-    if (is_unchanged(other_end) || origin_.is_earlier || other_end == 0) return kept_end;
-    return kept_end == 0 ? other_end : std::min(kept_end, other_end);
-  }
-
-  /// What either history has revoked stays revoked.
-  void merge_user(const std::string& key, const proto::UserRecord& incoming) {
-    using Certificate = proto::UserCertificate;
-    auto user = parse_value<proto::UserRecord>(merged_.values, key);
-    const bool is_revoked = std::ranges::all_of(user.certificates(), &Certificate::is_revoked) ||
-                            std::ranges::all_of(incoming.certificates(), &Certificate::is_revoked);
-    // The latest certificate stays the last one.
-    std::vector certificates(user.certificates().begin(), user.certificates().end());
-    for (const Certificate& certificate : incoming.certificates()) {
-      auto known =
-          std::ranges::find(certificates, certificate.serial_number(), &Certificate::serial_number);
-      if (known == certificates.end())
-        known = certificates.insert(certificates.begin(), certificate);
-      if (certificate.is_revoked()) known->set_is_revoked(true);
-    }
-    user.set_end_unix_seconds(merge_end_dates(key, user.end_unix_seconds()));
-    user.clear_certificates();
-    for (Certificate& certificate : certificates) {
-      if (is_revoked) certificate.set_is_revoked(true);
-      *user.add_certificates() = std::move(certificate);
-    }
-    writes_[key] = user.SerializeAsString();
-  }
-
   const ChangeOrigin& origin_;
   MergedHistory& merged_;
   /// Of the event that the writes will form.
@@ -524,29 +408,6 @@ class ChangeMerger {
 };
 
 }  // namespace
-
-WithdrawalCounts count_withdrawals(std::span<const proto::CatalogEvent* const> events,
-                                   const MergedHistory& merged) {
-  WithdrawalCounts counts;
-  EventValues values;
-  uint32_t open_epoch_number = 0;
-  for (const proto::CatalogEvent* event : events) {
-    if (ends_recovery(*event)) open_epoch_number = event->epoch_number();
-    for (const proto::CatalogWrite& write : event->writes()) {
-      if (!write.key().starts_with(kBatchPrefix)) continue;
-      const auto former =
-          parse_message<BatchRecord>(std::exchange(values[write.key()], write.value()));
-      const auto record = parse_message<BatchRecord>(write.value());
-      // A recovery repeats a withdrawal in any number of batches, and a page that of its batch.
-      const bool is_repeated = event->epoch_number() != open_epoch_number ||
-                               record.state() == proto::BATCH_STATE_ABORTED;
-      for (const uint64_t hash : merged.list_withdrawn_hashes(record, former)) {
-        if (!is_repeated || !counts.contains(hash)) ++counts[hash];
-      }
-    }
-  }
-  return counts;
-}
 
 EventValues merge_changes(const proto::CatalogEvent& event, const ChangeOrigin& origin,
                           MergedHistory& merged) {

@@ -27,10 +27,6 @@ struct ChangeOrigin {
   bool is_earlier = false;
 };
 
-/// `events` are those of one history, in order.
-WithdrawalCounts count_withdrawals(std::span<const proto::CatalogEvent* const> events,
-                                   const MergedHistory& merged);
-
 /// Returns the writes that add the changes of `event` to `merged.values`. Extends the contents,
 /// withdrawal counts, losses and warnings of `merged`.
 EventValues merge_changes(const proto::CatalogEvent& event, const ChangeOrigin& origin,

@@ -15,6 +15,7 @@
 #include "catalog/part_recovery.h"
 #include "catalog/returned_batches.h"
 #include "catalog/withdrawal.h"
+#include "catalog/withdrawal_counts.h"
 #include "model/manifest_encoding.h"
 
 namespace fidelis {

@@ -1,0 +1,51 @@
+#include "catalog/withdrawal_counts.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "catalog/catalog_keys.h"
+#include "catalog/change_merge.h"
+#include "catalog/value_parsing.h"
+
+namespace fidelis {
+
+WithdrawalCounts count_withdrawals(std::span<const proto::CatalogEvent* const> events,
+                                   const MergedHistory& merged) {
+  WithdrawalCounts counts;
+  EventValues values;
+  uint32_t open_epoch_number = 0;
+  for (const proto::CatalogEvent* event : events) {
+    if (ends_recovery(*event)) open_epoch_number = event->epoch_number();
+    for (const proto::CatalogWrite& write : event->writes()) {
+      if (!write.key().starts_with(kBatchPrefix)) continue;
+      const auto former =
+          parse_message<proto::BatchRecord>(std::exchange(values[write.key()], write.value()));
+      const auto record = parse_message<proto::BatchRecord>(write.value());
+      // A recovery repeats a withdrawal in any number of batches, and a page that of its batch.
+      const bool is_repeated = event->epoch_number() != open_epoch_number ||
+                               record.state() == proto::BATCH_STATE_ABORTED;
+      for (const uint64_t hash : merged.list_withdrawn_hashes(record, former)) {
+        if (!is_repeated || !counts.contains(hash)) ++counts[hash];
+      }
+    }
+  }
+  return counts;
+}
+
+WithdrawalCounts count_withdrawn_names(const EventValues& values, const MergedHistory& merged) {
+  WithdrawalCounts counts;
+  for (const proto::BatchRecord& record : list_batch_records(values)) {
+    // A page (catalog/name_hash_pages.h) repeats the names of its batch.
+    const bool is_page = record.state() == proto::BATCH_STATE_ABORTED;
+    // A name tombstone repeats them too, and is counted instead.
+    for (const uint64_t hash : merged.list_withdrawn_hashes(
+             record, parse_value<proto::BatchRecord>(values, make_name_tombstone_key(record))))
+      counts[hash] += is_page ? 0 : 1;
+  }
+  for (auto& [hash, count] : counts) {
+    count = std::max(1, count);
+  }
+  return counts;
+}
+
+}  // namespace fidelis
