@@ -8,6 +8,7 @@
 
 #include "base/allocation_failure.h"
 #include "base/mutex.h"
+#include "executor/sparse_read.h"
 #include "executor/task_read.h"
 
 namespace fidelis {
@@ -18,6 +19,13 @@ struct PendingTask {
   std::tuple<size_t, uint32_t, uint32_t> tile_key;
   PreparedTask prepared;
   std::promise<Result<Buffer>> promise;
+};
+
+struct PendingSparseRead {
+  const ScanBatch* batch = nullptr;
+  const proto::LocatedSparseSlot* chunk = nullptr;
+  SparseRangePlanner plan_ranges;
+  std::promise<Result<SparseData>> promise;
 };
 
 }  // namespace
@@ -56,6 +64,18 @@ class TaskExecutor::State {
     return future;
   }
 
+  SparseFuture queue_sparse_read(PendingSparseRead read) {
+    SparseFuture future = read.promise.get_future();
+    const MutexLock lock(mutex_);
+    if (error_) {
+      read.promise.set_value(*error_);
+    } else {
+      queued_sparse_reads_.push_back(std::move(read));
+      loop_->wake_thread();
+    }
+    return future;
+  }
+
   const TaskStats& stop_control_thread() {
     stop_source_.request_stop();
     loop_->wake_thread();
@@ -68,6 +88,8 @@ class TaskExecutor::State {
  private:
   using TaskIterator = std::list<PendingTask>::iterator;
   using TaskReads = std::map<const PendingTask*, std::shared_ptr<SlotRead>>;
+  using SparseIterator = std::list<PendingSparseRead>::iterator;
+  using SparseReads = std::map<const PendingSparseRead*, std::shared_ptr<SparseRead>>;
 
   struct Tile {
     const proto::LocatedSlot* located = nullptr;
@@ -79,7 +101,10 @@ class TaskExecutor::State {
     FetchContext fetch(resources_, loop_, request_, request_.memory_limit_bytes / 16, stats_.reads);
     fetch.fetcher.update_nodes(snapshot.nodes);
     TaskReads reads;
+    SparseReads sparse_reads;
     while (!stop_source_.stop_requested()) {
+      while (const std::optional<SparseIterator> read = take_queued_sparse_read())
+        read_sparse_index(fetch, sparse_reads, *read);
       while (const std::optional<TaskIterator> task = take_queued_task()) {
         FIDELIS_TRY(start_task(fetch, reads, *task));
       }
@@ -94,6 +119,45 @@ class TaskExecutor::State {
     if (queued_tasks_.empty()) return std::nullopt;
     started_tasks_.splice(started_tasks_.begin(), queued_tasks_, queued_tasks_.begin());
     return started_tasks_.begin();
+  }
+
+  std::optional<SparseIterator> take_queued_sparse_read() {
+    const MutexLock lock(mutex_);
+    if (queued_sparse_reads_.empty()) return std::nullopt;
+    started_sparse_reads_.splice(started_sparse_reads_.begin(), queued_sparse_reads_,
+                                 queued_sparse_reads_.begin());
+    return started_sparse_reads_.begin();
+  }
+
+  void read_sparse_index(FetchContext& fetch, SparseReads& reads, SparseIterator pending) {
+    reads[&*pending] = SparseRead::read_index(
+        fetch, *pending->batch, *pending->chunk,
+        [this, &fetch, &reads, pending](const Result<Buffer>& index) {
+          const Status status =
+              index ? read_sparse_ranges(fetch, reads, pending, *index) : index.get_error();
+          if (!status) finish_sparse_read(reads, pending, status.get_error());
+        });
+  }
+
+  Status read_sparse_ranges(FetchContext& fetch, SparseReads& reads, SparseIterator pending,
+                            const Buffer& index_bytes) {
+    const auto index = FIDELIS_TRY(SparseIndex::open_index(index_bytes));
+    std::vector<ByteRange> ranges = FIDELIS_TRY(pending->plan_ranges(*index));
+    reads[&*pending] = SparseRead::read_ranges(
+        fetch, *pending->batch, *pending->chunk, std::move(ranges),
+        [this, &fetch, &reads, pending, index](Result<ChunkFragments> fragments) {
+          // A reply may have shown that a withdrawal affects the snapshot.
+          if (!fetch.get_status()) return;
+          if (!fragments) return finish_sparse_read(reads, pending, fragments.get_error());
+          finish_sparse_read(reads, pending, SparseData{index, fragments.take_value()});
+        });
+    return {};
+  }
+
+  void finish_sparse_read(SparseReads& reads, SparseIterator pending, Result<SparseData> data) {
+    pending->promise.set_value(std::move(data));
+    reads.erase(&*pending);
+    started_sparse_reads_.erase(pending);
   }
 
   Status start_task(FetchContext& fetch, TaskReads& reads, TaskIterator pending) {
@@ -134,6 +198,8 @@ class TaskExecutor::State {
     error_ = copy_error();
     started_tasks_.splice(started_tasks_.end(), queued_tasks_);
     for (PendingTask& task : started_tasks_) task.promise.set_value(copy_error());
+    started_sparse_reads_.splice(started_sparse_reads_.end(), queued_sparse_reads_);
+    for (PendingSparseRead& read : started_sparse_reads_) read.promise.set_value(copy_error());
   }
 
   ScanResources& resources_;
@@ -145,10 +211,12 @@ class TaskExecutor::State {
   /// These belong to the control thread.
   std::map<decltype(PendingTask::tile_key), Tile> tiles_;
   std::list<PendingTask> started_tasks_;
+  std::list<PendingSparseRead> started_sparse_reads_;
   TaskStats stats_;
 
   Mutex mutex_;
   std::list<PendingTask> queued_tasks_ FIDELIS_GUARDED_BY(mutex_);
+  std::list<PendingSparseRead> queued_sparse_reads_ FIDELIS_GUARDED_BY(mutex_);
   std::optional<Error> error_ FIDELIS_GUARDED_BY(mutex_);
 };
 
@@ -165,6 +233,13 @@ TaskFuture TaskExecutor::submit_task(size_t batch_index, uint32_t site_group_ind
       {{batch_index, site_group_index, samples.sample_group_index},
        prepare_task(*state_->snapshot.batches[batch_index].manifest, site_group_index, samples,
                     std::move(task), estimated_result_bytes)});
+}
+
+SparseFuture TaskExecutor::read_sparse_chunk(size_t batch_index,
+                                             const proto::LocatedSparseSlot& chunk,
+                                             SparseRangePlanner plan_ranges) {
+  return state_->queue_sparse_read(
+      {&state_->snapshot.batches[batch_index], &chunk, std::move(plan_ranges)});
 }
 
 const TaskStats& TaskExecutor::finish_tasks() { return state_->stop_control_thread(); }

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <future>
 #include <memory>
 
+#include "codec/sparse/sparse_index.h"
 #include "executor/batch_tiles.h"
 #include "executor/scan_request.h"
 #include "fidelis/scan_stats.h"
@@ -21,6 +23,15 @@ struct TaskStats {
 /// The operator's result. Errors: those of Scan::run_scan(). After one, all later tasks fail too.
 using TaskFuture = std::future<Result<Buffer>>;
 
+struct SparseData {
+  std::shared_ptr<const SparseIndex> index;
+  ChunkFragments fragments;
+};
+/// An error affects no other read or task. The caller then reads the tiles.
+using SparseFuture = std::future<Result<SparseData>>;
+/// Returns sorted, disjoint ranges of the chunk. It runs on the control thread.
+using SparseRangePlanner = std::function<Result<std::vector<ByteRange>>(const SparseIndex&)>;
+
 /// Runs tile tasks outside a scan, with a scan's choice of source, failover and hedging. A task
 /// runs on the node of either of its tile's chunks, or else on one that decodes its parity.
 /// Thread-safe.
@@ -35,6 +46,11 @@ class TaskExecutor {
   /// Tasks are sent in the order of the calls. The caller bounds the results that it has not taken.
   TaskFuture submit_task(size_t batch_index, uint32_t site_group_index, const TileSamples& samples,
                          proto::TileTask task, uint64_t estimated_result_bytes);
+
+  /// Reads the index of `chunk`, an element of the batch's `sparse_slots`, and then the ranges that
+  /// `plan_ranges` selects.
+  SparseFuture read_sparse_chunk(size_t batch_index, const proto::LocatedSparseSlot& chunk,
+                                 SparseRangePlanner plan_ranges);
 
   /// Fails the pending and all later tasks with kCancelled, and returns the figures of the others.
   const TaskStats& finish_tasks();

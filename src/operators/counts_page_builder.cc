@@ -39,16 +39,14 @@ CountsPageBuilder::CountsPageBuilder(
   }
 }
 
-void CountsPageBuilder::add_cells(const CellBlock& cells) {
+Bytes CountsPageBuilder::build_page(const CellBlock& cells, uint32_t first_site_index,
+                                    uint32_t site_count) {
   sample_count_ = cells.sample_count;
-  for (uint32_t site = 0; site < cells.site_count; ++site) {
+  for (uint32_t site = first_site_index; site < first_site_index + site_count; ++site) {
     arena_.release_bytes();
     if (!add_site(cells, site)) writer_.omit_histograms();
     writer_.finish_site();
   }
-}
-
-Bytes CountsPageBuilder::finish_page() {
   class_indexes_.clear();
   return std::exchange(writer_, {}).encode_page(grid_, sample_count_);
 }

@@ -24,12 +24,9 @@ class CountsPageBuilder {
   CountsPageBuilder(const std::function<std::optional<FieldId>(std::string_view)>& find_field,
                     uint32_t batch_sample_count);
 
-  /// Returns the fields that add_cells() needs, ascending.
-  std::vector<FieldId> list_field_ids() const { return fields_.list_field_ids(); }
-  /// Adds the page's next sites, with all samples of the tile.
-  void add_cells(const CellBlock& cells);
-  /// Returns the page of the 1 to kMaxCountsPageSiteCount sites added since the last call.
-  Bytes finish_page();
+  /// Returns the page of 1 to kMaxCountsPageSiteCount sites of `cells`, which has all samples and
+  /// fields of the tile.
+  Bytes build_page(const CellBlock& cells, uint32_t first_site_index, uint32_t site_count);
 
  private:
   /// A sample's CallClass without its alleles: two levels of 3 bits, and the two depth flags.

@@ -5,6 +5,7 @@
 
 #include "codec/chunk/tile_source.h"
 #include "operators/carrier_section_builder.h"
+#include "operators/counts_section.h"
 #include "proto/manifest.pb.h"
 
 namespace fidelis {
@@ -23,6 +24,7 @@ struct SectionBuilder {
 std::vector<SectionBuilder> select_builders(std::span<const SparseSectionKind> sections) {
   std::vector<SectionBuilder> builders = {
       {SparseSectionKind::kCarriers, create_carrier_encoder, merge_carrier_sections},
+      {SparseSectionKind::kCounts, create_counts_encoder, merge_counts_sections},
   };
   std::erase_if(builders, [&](const SectionBuilder& builder) {
     return std::ranges::find(sections, builder.kind) == sections.end();

@@ -1,6 +1,7 @@
 #include "query/exec/node_counter.h"
 
 #include <algorithm>
+#include <map>
 
 #include "executor/scan_resources.h"
 #include "operators/cells_operator.h"
@@ -109,7 +110,8 @@ void add_derived_tallies(const CountTask& task, const TileSamples& samples,
 NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
                          const ScanSnapshot& snapshot, bool lists_carriers,
                          const CountedGroups& groups)
-    : lists_carriers_(lists_carriers),
+    : snapshot_(snapshot),
+      lists_carriers_(lists_carriers),
       max_pending_bytes_(
           std::max(kMinPendingBytes, request.memory_limit_bytes / kPendingLimitDivisor)),
       thread_pool_(*scan_client.get_resources().options.thread_pool),
@@ -140,32 +142,67 @@ void NodeCounter::skip_unreadable_calls() {
   for (BatchTiles& tiles : batches_) tiles.fields.skips_unreadable_calls = true;
 }
 
+BatchCounts NodeCounter::make_zero_counts(size_t batch_index, const BatchQuery& query) const {
+  std::vector<uint16_t> allele_counts(query.sites.size());
+  std::ranges::transform(query.sites, allele_counts.begin(), &CountedSite::allele_count);
+  BatchCounts counts{GenotypeCounts(allele_counts, lists_carriers_),
+                     std::vector<SiteTally>(query.derivations.size())};
+  counts.groups = std::vector(batches_[batch_index].groups.size(), counts);
+  return counts;
+}
+
+Result<std::vector<ChunkCounts>> NodeCounter::count_chunks(std::span<const BatchQuery> queries,
+                                                           std::span<BatchCounts> counts) {
+  std::vector<ChunkCounts> chunks(queries.begin(), queries.end());
+  std::vector<size_t> batch_indexes;
+  for (size_t index = 0; index < queries.size() && !lists_carriers_; ++index) {
+    const ScanBatch& batch = snapshot_.batches[index];
+    if (!batches_[index].groups.empty() || !can_read_counts_chunks(batch, batches_[index].fields))
+      continue;
+    chunks[index].start_reads(executor_, batch, index);
+    batch_indexes.push_back(index);
+  }
+  // Only this thread waits, so that the pool's threads stay free.
+  for (const size_t index : batch_indexes) chunks[index].wait_for_reads();
+  FIDELIS_TRY(thread_pool_.run_parallel(batch_indexes.size(), [&](size_t job_index) {
+    const size_t index = batch_indexes[job_index];
+    chunk_site_count_ += chunks[index].add_counts(
+        batches_[index].fields, snapshot_.batches[index].sample_indexes.size(), counts[index]);
+    return Status();
+  }));
+  return chunks;
+}
+
 Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const BatchQuery> queries) {
   std::vector<BatchCounts> counts;
+  for (const BatchQuery& query : queries) counts.push_back(make_zero_counts(counts.size(), query));
+  const std::vector<ChunkCounts> chunks = FIDELIS_TRY(count_chunks(queries, counts));
+  // By batch, the tiles' part of the counts that chunks have contributed to.
+  std::map<size_t, BatchCounts> remainders;
+  const auto get_tile_counts = [&](size_t batch_index) -> BatchCounts& {
+    return chunks[batch_index].has_counts() ? remainders.at(batch_index) : counts[batch_index];
+  };
   std::vector<CountTasks> tasks(queries.size());
-  // The stream refers to the elements.
-  counts.reserve(queries.size());
   TileTaskStream stream(thread_pool_, max_pending_bytes_);
   for (size_t batch_index = 0; batch_index < queries.size(); ++batch_index) {
-    const BatchQuery& query = queries[batch_index];
-    std::vector<uint16_t> allele_counts(query.sites.size());
-    std::ranges::transform(query.sites, allele_counts.begin(), &CountedSite::allele_count);
-    counts.push_back({GenotypeCounts(allele_counts, lists_carriers_),
-                      std::vector<SiteTally>(query.derivations.size())});
-    counts.back().groups = std::vector(batches_[batch_index].groups.size(), counts.back());
+    const BatchQuery& query = chunks[batch_index].get_remainder();
+    if (chunks[batch_index].has_counts())
+      remainders.emplace(batch_index, make_zero_counts(batch_index, query));
     const BatchTiles& tiles = batches_[batch_index];
     if (!tiles.samples) return tiles.samples.get_error();
     if (!tiles.fields.has_genotypes()) continue;
     tasks[batch_index] = divide_query(query, tally_limit_);
     for (const CountTask& task : tasks[batch_index].tile_tasks) {
-      FIDELIS_TRY(submit_count_tasks(batch_index, task, counts.back(), stream));
+      FIDELIS_TRY(submit_count_tasks(batch_index, task, get_tile_counts(batch_index), stream));
     }
   }
   for (size_t batch_index = 0; batch_index < queries.size(); ++batch_index) {
-    FIDELIS_TRY(
-        count_spanning_task(batch_index, tasks[batch_index].spanning_task, counts[batch_index]));
+    FIDELIS_TRY(count_spanning_task(batch_index, tasks[batch_index].spanning_task,
+                                    get_tile_counts(batch_index)));
   }
   FIDELIS_TRY(stream.merge_results());
+  for (const auto& [batch_index, remainder] : remainders)
+    chunks[batch_index].add_remainder(remainder, counts[batch_index]);
   return counts;
 }
 
@@ -173,9 +210,11 @@ CountStats NodeCounter::finish_counting() {
   const auto& [reads, fallback_task_count] = executor_.finish_tasks();
   const uint64_t boundary_bytes = std::min(boundary_bytes_.load(), reads.task_result_bytes);
   return {.tile_request_count = reads.node_task_count,
-          .count_bytes = reads.task_result_bytes - boundary_bytes,
+          .count_bytes = reads.task_result_bytes - boundary_bytes + reads.bytes_read.sparse,
+          .chunk_site_count = chunk_site_count_,
           .fallback_tile_count = fallback_task_count,
-          .fallback_bytes = reads.bytes_read.get_total() - reads.task_result_bytes,
+          .fallback_bytes =
+              reads.bytes_read.get_total() - reads.task_result_bytes - reads.bytes_read.sparse,
           .boundary_bytes = boundary_bytes,
           .has_corrupt_reads = reads.corrupt_read_count > 0};
 }

@@ -5,6 +5,7 @@
 
 #include "executor/task_executor.h"
 #include "query/exec/batch_query.h"
+#include "query/exec/chunk_counts.h"
 #include "query/exec/tile_task_stream.h"
 #include "query/output/count/allele_count.h"
 #include "query/output/count/sample_groups.h"
@@ -12,7 +13,8 @@
 
 namespace fidelis {
 
-/// Counts sites and derivations with one Counts task per tile, and sums the results. Thread-safe.
+/// Counts sites and derivations from counts chunks, and what they cannot answer with one Counts
+/// task per tile. Thread-safe.
 class NodeCounter {
  public:
   /// `snapshot` is that of `request`, and lists the tile slots.
@@ -42,6 +44,10 @@ class NodeCounter {
     SampleSubsets groups;
   };
 
+  BatchCounts make_zero_counts(size_t batch_index, const BatchQuery& query) const;
+  /// Sets what counts chunks can of `counts`. All three have one element per batch.
+  Result<std::vector<ChunkCounts>> count_chunks(std::span<const BatchQuery> queries,
+                                                std::span<BatchCounts> counts);
   proto::TileTask make_task(size_t batch_index, const GroupSites& group_sites) const;
   /// The stream adds the results to `counts` in sample order, which is the order of the carriers.
   Status submit_count_tasks(size_t batch_index, const CountTask& task, BatchCounts& counts,
@@ -49,6 +55,7 @@ class NodeCounter {
   /// Fetches the evidence of `task`, which no single tile has, and counts its derivations here.
   Status count_spanning_task(size_t batch_index, const CountTask& task, BatchCounts& counts);
 
+  const ScanSnapshot& snapshot_;
   const bool lists_carriers_;
   /// Bounds the tasks of one count_batches() that are in flight, and their results.
   const uint64_t max_pending_bytes_;
@@ -57,6 +64,7 @@ class NodeCounter {
   /// Holds for every tile.
   GroupTallyLimit tally_limit_;
   std::atomic<uint64_t> boundary_bytes_ = 0;
+  std::atomic<uint64_t> chunk_site_count_ = 0;
   TaskExecutor executor_;
 };
 

@@ -74,8 +74,7 @@ CellBlock make_random_cells(Random& random, uint32_t site_count, uint32_t sample
 
 Bytes build_page(const CellBlock& cells) {
   CountsPageBuilder builder(find_field, kLargeBatchSampleCount);
-  builder.add_cells(cells);
-  return builder.finish_page();
+  return builder.build_page(cells, 0, cells.site_count);
 }
 
 Result<Bytes> merge_pages(const std::vector<Bytes>& pages) {
@@ -175,10 +174,10 @@ CellBlock make_genotype_cells(const Bytes& codes) {
 
 TEST(CountsPage, HasTheDocumentedBytes) {
   CountsPageBuilder builder(find_field, kMinCountsChunkSampleCount);
-  builder.add_cells(make_genotype_cells({2, 2, 4, 3, 0, 0, 2, 3}));
+  const CellBlock cells = make_genotype_cells({2, 2, 4, 3, 0, 0, 2, 3});
   const Bytes expected = {1, 4, 1, 1,   20,  1, 10, 2, 2, 1, 1, 255, 255, 0,
                           2, 1, 2, 255, 255, 0, 2,  8, 0, 8, 0, 0,   0};
-  EXPECT_EQ(builder.finish_page(), expected);
+  EXPECT_EQ(builder.build_page(cells, 0, 1), expected);
 }
 
 TEST(CountsPage, HasNoHistogramsIfACallFitsNoClass) {

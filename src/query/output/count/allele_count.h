@@ -59,9 +59,11 @@ struct AlleleCount {
 struct CountStats {
   /// Site chunks, which give the positions and alleles.
   uint64_t site_bytes = 0;
-  /// Requests to count one tile, and the bytes of their responses.
+  /// Requests to count one tile, and the bytes of their responses and of counts chunks.
   uint64_t tile_request_count = 0;
   uint64_t count_bytes = 0;
+  /// The records of all batches that were counted from counts chunks.
+  uint64_t chunk_site_count = 0;
   /// Tiles that no node could count, and the bytes that scanning them took.
   uint64_t fallback_tile_count = 0;
   uint64_t fallback_bytes = 0;

@@ -72,6 +72,7 @@ std::string format_count_stats_json(const CountStats& stats) {
       {"count_bytes", stats.count_bytes},
       {"fallback_bytes", stats.fallback_bytes},
       {"boundary_bytes", stats.boundary_bytes},
+      {"chunk_site_count", stats.chunk_site_count},
       {"tile_request_count", stats.tile_request_count},
       {"fallback_tile_count", stats.fallback_tile_count},
       // A count that a withdrawal affects fails instead of returning CountStats.
