@@ -4,7 +4,6 @@
 #include <array>
 #include <bit>
 #include <cstring>
-#include <numeric>
 
 #include "codec/field/genotype_bits.h"
 #include "codec/simd/dispatch.h"
@@ -142,33 +141,6 @@ void pack_genotypes(const CellBlock& cells, uint32_t first_site_index, uint32_t 
     pack_genotypes({shape, {column.rows[site], shape.get_cell_size() * cells.sample_count}},
                    cells.sample_count, cells.allele_counts[site], index, destination);
   }
-}
-
-TypedValue unpack_genotypes(const PackedRow& row, std::vector<int32_t>& storage) {
-  std::span<const ListedCode> codes = row.listed_codes;
-  const size_t value_count =
-      codes.empty() ? 2 : std::max<size_t>(2, take_listed_cell(codes).size());
-  storage.assign(value_count * std::reduce(row.word_sample_counts.begin(),
-                                           row.word_sample_counts.end(), size_t{0}),
-                 kEndOfVectorInt32);
-  int32_t* cell = storage.data();
-  for (size_t index = 0; index < row.words.size(); ++index) {
-    const GenotypeWord& word = row.words[index];
-    for (uint32_t sample = 0; sample < row.word_sample_counts[index]; ++sample) {
-      const auto get_bit = [=](uint64_t bits) { return static_cast<int32_t>(bits >> sample & 1); };
-      cell[0] = kReferenceCode * (get_bit(word.get_called()) + get_bit(word.first_alternates));
-      if (get_bit(word.diploid) != 0)
-        cell[1] = (kReferenceCode * (1 + get_bit(word.last_alternates))) + get_bit(word.flags);
-      cell += value_count;
-    }
-  }
-  for (codes = row.listed_codes; !codes.empty();) {
-    const std::span<const ListedCode> values = take_listed_cell(codes);
-    std::ranges::transform(values, &storage[values[0].sample_index * value_count],
-                           &ListedCode::code);
-  }
-  return {{ValueType::kInt32, static_cast<uint32_t>(value_count)},
-          {reinterpret_cast<const uint8_t*>(storage.data()), storage.size() * sizeof(int32_t)}};
 }
 
 PackedRow GenotypePacker::pack_row(const TypedValue& cells, uint32_t sample_count,

@@ -88,9 +88,6 @@ void pack_genotypes(const TypedValue& cells, uint32_t sample_count, uint32_t all
 void pack_genotypes(const CellBlock& cells, uint32_t first_site_index, uint32_t site_count,
                     const PackedDestination& destination);
 
-/// Returns the cells of `row`, which has words, as int32 values. A missing call is haploid.
-TypedValue unpack_genotypes(const PackedRow& row, std::vector<int32_t>& storage);
-
 /// Packs one record at a time into its own storage. Not thread-safe.
 class GenotypePacker {
  public:

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "matrix/field_cells.h"
+#include "matrix/genotype_code.h"
 #include "matrix/row_block.h"
 
 namespace fidelis {
@@ -16,6 +17,17 @@ inline constexpr uint32_t kDroppedAllele = std::numeric_limits<uint32_t>::max();
 /// A call of a dropped allele becomes REF, as in `bcftools norm -m-`.
 constexpr uint32_t map_called_allele(uint32_t mapped_index) {
   return mapped_index == kDroppedAllele ? 0 : mapped_index;
+}
+
+/// Returns a GT code with the row's allele index. `allele_map` is not empty.
+constexpr int32_t remap_genotype_code(int32_t code, std::span<const uint32_t> allele_map) {
+  const int32_t allele = decode_allele(code);
+  if (allele <= 0) return code;
+  // A call of an allele that the record lacks must not become one of the row's.
+  const int32_t new_allele = allele < std::ssize(allele_map)
+                                 ? static_cast<int32_t>(map_called_allele(allele_map[allele]))
+                                 : -1;
+  return encode_allele(new_allele, (code & 1) != 0);
 }
 
 /// Returns the SiteSource::allele_map of the split row of ALT allele `allele_index`.

@@ -123,14 +123,6 @@ Result<bool> count_row_alleles(const MatrixPlan& plan, const RowBlock& block, co
   counts.clear();
   bool has_all_genotypes = true;
   for (const SiteSource& source : row.sources) {
-    if (const BatchRows& rows = block.batches[source.batch_index]; !rows.packed_rows.empty()) {
-      const PackedRow& calls = rows.packed_rows[source.site_index];
-      has_all_genotypes &= !calls.words.empty();
-      if (calls.words.empty()) continue;
-      counts.resize(row.allele_count);
-      add_calls(calls, counts);
-      continue;
-    }
     const CellBlock& cells = block.batches[source.batch_index].cells;
     const FieldCells genotypes = FIDELIS_TRY(
         plan.batches[source.batch_index].read_genotypes(cells, source.site_index, arena));

@@ -57,6 +57,11 @@ class HardCalls {
   void clear_calls(ObservedPloidies* ploidies);
   /// The `sample_count` calls are missing if `row` has no words.
   void append_calls(const PackedRow& row, uint32_t sample_count, uint32_t allele_count);
+  /// The same for calls that are all 0/0.
+  void append_reference_calls(uint32_t sample_count) {
+    if (ploidies_ != nullptr) ploidies_->add_diploid_calls(appended_sample_count_, sample_count);
+    appended_sample_count_ += sample_count;
+  }
   /// Restores the omitted words of a row that was appended at once, and has one run of samples.
   void expand_words();
 

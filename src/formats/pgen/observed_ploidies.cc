@@ -1,11 +1,20 @@
 #include "formats/pgen/observed_ploidies.h"
 
+#include <algorithm>
+
 namespace fidelis::pgen {
 
 void ObservedPloidies::add_packed_calls(const PackedRow& row, size_t first_sample_index) {
   for (size_t index = 0; index < row.words.size(); ++index) {
     add_word({row.words[index].get_haploid(), row.words[index].diploid}, first_sample_index);
     first_sample_index += row.word_sample_counts[index];
+  }
+}
+
+void ObservedPloidies::add_diploid_calls(size_t first_sample_index, size_t sample_count) {
+  for (size_t offset = 0; offset < sample_count; offset += kWordBitCount) {
+    add_word({.diploid = get_sample_mask(std::min(kWordBitCount, sample_count - offset))},
+             first_sample_index + offset);
   }
 }
 

@@ -14,6 +14,7 @@ class ObservedPloidies {
 
   /// Adds the calls in the bits of `row`, whose samples start at `first_sample_index`.
   void add_packed_calls(const PackedRow& row, size_t first_sample_index);
+  void add_diploid_calls(size_t first_sample_index, size_t sample_count);
   void add_call(size_t sample_index, bool is_haploid);
   /// `other` has the same samples.
   void merge_ploidies(const ObservedPloidies& other);

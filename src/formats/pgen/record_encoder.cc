@@ -141,8 +141,13 @@ Status RecordEncoder::load_calls(const OutputRecord& record) {
   const auto field = std::ranges::find(record.fields, genotype_key_index_, &OutputField::key_index);
   for (size_t index = 0; index < record.run_sample_counts.size(); ++index) {
     const uint32_t sample_count = record.run_sample_counts[index];
-    if (!record.packed_rows.empty() && record.packed_rows[index] != nullptr) {
-      calls_.append_calls(*record.packed_rows[index], sample_count, allele_count);
+    const PackedRun run = record.packed_runs.empty() ? PackedRun() : record.packed_runs[index];
+    if (run.is_diploid_reference) {
+      calls_.append_reference_calls(sample_count);
+      continue;
+    }
+    if (run.calls != nullptr) {
+      calls_.append_calls(*run.calls, sample_count, allele_count);
       continue;
     }
     const TypedValue cells =

@@ -45,6 +45,12 @@ struct CellRun {
   bool is_uniform = false;
 };
 
+/// The GT of consecutive samples. Without either member, their calls are missing.
+struct PackedRun {
+  const PackedRow* calls = nullptr;
+  bool is_diploid_reference = false;
+};
+
 /// One row of the output. It owns none of the bytes.
 struct OutputRecord {
   OutputSite site;
@@ -53,8 +59,8 @@ struct OutputRecord {
   std::vector<uint32_t> run_sample_counts;
   /// Field by field, with one element per run.
   std::vector<CellRun> runs;
-  /// Empty, or one element per run. One that is not null replaces the run's GT cells.
-  std::vector<const PackedRow*> packed_rows;
+  /// Empty, or one element per run in place of `fields`.
+  std::vector<PackedRun> packed_runs;
   /// The fields that ViewOptions::measures_genotype_vectors leaves without cells, once per batch.
   std::vector<OutputField> measured_fields;
 

@@ -170,13 +170,8 @@ FieldCells remap_genotypes(const FieldCells& cells, uint32_t sample_count, Allel
   const TypedValue values{shape, {output, sample_count * shape.get_cell_size()}};
   for (size_t index = 0; index < size_t{sample_count} * shape.value_count; ++index) {
     const int32_t value = values.get_integer(index);
-    const int32_t allele = decode_allele(value);
-    if (allele <= 0) continue;
-    // A call of an allele that the record lacks must not become one of the row's.
-    const int32_t new_allele = allele < std::ssize(map.indexes)
-                                   ? static_cast<int32_t>(map_called_allele(map.indexes[allele]))
-                                   : -1;
-    const int32_t remapped = encode_allele(new_allele, (value & 1) != 0);
+    if (decode_allele(value) <= 0) continue;
+    const int32_t remapped = remap_genotype_code(value, map.indexes);
     std::memcpy(output + (index * value_size), &remapped, value_size);
   }
   return {shape, output};

@@ -39,12 +39,7 @@ AlleleMap make_allele_map(const ViewPlan& plan, const RowBlock& block, const Mat
 }  // namespace
 
 CellMerger::CellMerger(const ViewPlan& plan, const RowBlock& block)
-    : plan_(plan),
-      block_(block),
-      joins_runs_(plan.has_short_runs() &&
-                  std::ranges::all_of(block.batches, [](const BatchRows& rows) {
-                    return rows.packed_rows.empty();
-                  })) {
+    : plan_(plan), block_(block), joins_runs_(plan.has_short_runs()) {
   uint32_t first_sample = 0;
   for (const BatchMapping& batch : plan.batches) {
     first_samples_.push_back(first_sample);

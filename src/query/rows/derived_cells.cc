@@ -22,15 +22,6 @@ uint32_t encode_number(double value, ValueType type) {
                            : static_cast<int32_t>(std::clamp<double>(value, INT32_MIN, INT32_MAX));
 }
 
-FieldCells unpack_cells(const PackedRow& row, ScratchArena& arena) {
-  if (row.words.empty()) return {};
-  std::vector<int32_t> codes;
-  const TypedValue cells = unpack_genotypes(row, codes);
-  uint8_t* const copy = arena.allocate_bytes(cells.data.size());
-  std::ranges::copy(cells.data, copy);
-  return {cells.shape, copy};
-}
-
 bool is_string_field(const OutputHeader& header, int32_t key_index) {
   return std::ranges::any_of(header.lines, [&](const HeaderLine& line) {
     return line.dictionary_index == key_index && line.get_kind() == "FORMAT" &&
@@ -153,8 +144,6 @@ Status DerivedCells::mask_filtered_carriers(const SiteSource& source) {
 Result<EvidenceCells> DerivedCells::read_evidence(uint32_t batch_index, const Evidence& evidence,
                                                   ScratchArena& arena) const {
   const BatchRows& rows = block_.batches[batch_index];
-  if (!rows.packed_rows.empty())
-    return EvidenceCells{unpack_cells(rows.packed_rows[evidence.site_key], arena)};
   FIDELIS_TRY(check_mask_fields(*plan_.matrix, block_, batch_index, evidence.site_key, arena));
   return plan_.matrix->batches[batch_index].read_evidence_cells(rows.cells, evidence.site_key,
                                                                 arena);
@@ -162,6 +151,7 @@ Result<EvidenceCells> DerivedCells::read_evidence(uint32_t batch_index, const Ev
 
 Result<SiteTally> DerivedCells::add_genotypes(uint32_t batch_index, const Derivation& derivation,
                                               int32_t key_index) {
+  if (packed_runs_ != nullptr) return packed_runs_->derive_run(batch_index, derivation);
   const BatchRules& rules = plan_.matrix->batches[batch_index];
   if (derivation.evidence.empty()) {
     const ReferenceCalls& calls = *derivation.reference_calls;

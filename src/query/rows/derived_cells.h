@@ -6,6 +6,7 @@
 #include "matrix/matrix_row.h"
 #include "matrix/scratch_arena.h"
 #include "query/output/view/view_plan.h"
+#include "query/rows/packed_runs.h"
 
 namespace fidelis {
 
@@ -25,10 +26,12 @@ struct BatchField {
 /// Computes the cells of the batches that do not list a row. Not thread-safe.
 class DerivedCells {
  public:
-  /// Both arguments must outlive this.
-  DerivedCells(const ViewPlan& plan, const RowBlock& block)
+  /// The arguments must outlive this. Unless `packed_runs` is null, it gets the derived calls, and
+  /// get_fields() stays empty.
+  DerivedCells(const ViewPlan& plan, const RowBlock& block, PackedRunBuilder* packed_runs)
       : plan_(plan),
         block_(block),
+        packed_runs_(packed_runs),
         resolver_(*plan.matrix, block),
         coverages_(plan.batches.size()) {}
 
@@ -62,6 +65,7 @@ class DerivedCells {
 
   const ViewPlan& plan_;
   const RowBlock& block_;
+  PackedRunBuilder* const packed_runs_;
   AbsenceResolver resolver_;
   /// One per batch.
   std::vector<LengthCoverage> coverages_;

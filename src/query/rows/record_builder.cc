@@ -24,10 +24,15 @@ class RecordBuilder {
         visit_record_(visit_record),
         site_merger_(plan, block),
         info_merger_(plan, block),
-        derived_cells_(plan, block),
+        packed_runs_(plan.packs_calls ? std::make_unique<PackedRunBuilder>(*plan.matrix, block)
+                                      : nullptr),
+        derived_cells_(plan, block, packed_runs_.get()),
         cell_merger_(plan, block),
         reads_cells_(plan.options.reads_cells()),
-        checks_mask_fields_(plan.options.matrix.mask.has_minimum()) {}
+        checks_mask_fields_(plan.options.matrix.mask.has_minimum()) {
+    for (size_t index = 0; packed_runs_ && index < plan.batches.size(); ++index)
+      record_.run_sample_counts.push_back(plan.batches[index].sample_count);
+  }
 
   Status visit_row(const MatrixRow& row) {
     arena_.release_bytes();
@@ -36,11 +41,14 @@ class RecordBuilder {
         FIDELIS_TRY(check_mask_fields(*plan_.matrix, block_, source.batch_index, source.site_index,
                                       arena_));
     }
+    if (packed_runs_) FIDELIS_TRY(packed_runs_->start_row(row));
     const bool filters_frequency = plan_.matrix->max_frequency.has_value();
     const bool needs_counts = plan_.counts_alleles || filters_frequency;
     if (needs_counts || plan_.options.is_non_reference_only) {
       const bool has_all_genotypes =
-          FIDELIS_TRY(count_row_alleles(*plan_.matrix, block_, row, allele_counts_, arena_));
+          packed_runs_
+              ? packed_runs_->count_alleles(row, allele_counts_)
+              : FIDELIS_TRY(count_row_alleles(*plan_.matrix, block_, row, allele_counts_, arena_));
       if (plan_.options.is_non_reference_only &&
           !may_have_carrier(row.allele_count, allele_counts_, has_all_genotypes)) {
         return {};
@@ -57,25 +65,18 @@ class RecordBuilder {
     if (filters_frequency && !FIDELIS_TRY(is_rare_row(row, absent_samples))) return {};
     site_merger_.merge_site(row, record_.site);
     info_merger_.merge_info(row, allele_counts_, absent_samples, record_.site);
-    if (const Status status = cell_merger_.merge_cells(row, derived_cells_.get_fields(), record_);
-        !status) {
+    if (packed_runs_) {
+      record_.packed_runs = packed_runs_->get_runs();
+    } else if (const Status status =
+                   cell_merger_.merge_cells(row, derived_cells_.get_fields(), record_);
+               !status) {
       return status.get_error().add_context(fmt::format(
           "{}:{}", plan_.header.contig_names[record_.site.contig_index], row.position + 1));
     }
-    set_packed_rows(row);
     return visit_record_(record_);
   }
 
  private:
-  void set_packed_rows(const MatrixRow& row) {
-    if (block_.batches[row.sources[0].batch_index].packed_rows.empty()) return;
-    record_.packed_rows.assign(block_.batches.size(), nullptr);
-    for (const SiteSource& source : row.sources) {
-      record_.packed_rows[source.batch_index] =
-          &block_.batches[source.batch_index].packed_rows[source.site_index];
-    }
-  }
-
   Result<bool> is_rare_row(const MatrixRow& row, const AbsentSamples& absent_samples) const {
     const SiteSource& source = row.sources[0];
     if (allele_counts_.empty() || row.allele_count < 2 ||
@@ -94,6 +95,7 @@ class RecordBuilder {
   const std::function<Status(const OutputRecord&)>& visit_record_;
   SiteMerger site_merger_;
   InfoMerger info_merger_;
+  const std::unique_ptr<PackedRunBuilder> packed_runs_;
   DerivedCells derived_cells_;
   CellMerger cell_merger_;
   const bool reads_cells_;
@@ -126,7 +128,7 @@ Status visit_column_records(const ViewPlan& plan, const ColumnBatch& batch, Colu
       arena.release_bytes();
       reorder_samples(plan.sample_order, arena, record);
     }
-    if (!batch.packed_rows.empty()) record.packed_rows.assign(1, &batch.packed_rows[row]);
+    if (!batch.packed_rows.empty()) record.packed_runs.assign(1, {&batch.packed_rows[row]});
     constexpr size_t kTileRowCount = ColumnJoiner::kTileRowCount;
     if (row % kTileRowCount == 0)
       info_rows = info.join_tile(row, std::min(kTileRowCount, batch.get_row_count() - row));

@@ -12,6 +12,35 @@
 namespace fidelis {
 namespace {
 
+/// Returns the cells of `row`, which has words, as int32 values. A missing call is haploid.
+TypedValue unpack_genotypes(const PackedRow& row, std::vector<int32_t>& storage) {
+  constexpr int32_t kReferenceCode = 2;
+  std::span<const ListedCode> codes = row.listed_codes;
+  const size_t value_count =
+      codes.empty() ? 2 : std::max<size_t>(2, take_listed_cell(codes).size());
+  storage.assign(value_count * std::reduce(row.word_sample_counts.begin(),
+                                           row.word_sample_counts.end(), size_t{0}),
+                 kEndOfVectorInt32);
+  int32_t* cell = storage.data();
+  for (size_t index = 0; index < row.words.size(); ++index) {
+    const GenotypeWord& word = row.words[index];
+    for (uint32_t sample = 0; sample < row.word_sample_counts[index]; ++sample) {
+      const auto get_bit = [=](uint64_t bits) { return static_cast<int32_t>(bits >> sample & 1); };
+      cell[0] = kReferenceCode * (get_bit(word.get_called()) + get_bit(word.first_alternates));
+      if (get_bit(word.diploid) != 0)
+        cell[1] = (kReferenceCode * (1 + get_bit(word.last_alternates))) + get_bit(word.flags);
+      cell += value_count;
+    }
+  }
+  for (codes = row.listed_codes; !codes.empty();) {
+    const std::span<const ListedCode> values = take_listed_cell(codes);
+    std::ranges::transform(values, &storage[values[0].sample_index * value_count],
+                           &ListedCode::code);
+  }
+  return {{ValueType::kInt32, static_cast<uint32_t>(value_count)},
+          {reinterpret_cast<const uint8_t*>(storage.data()), storage.size() * sizeof(int32_t)}};
+}
+
 using codec::SimdLevel;
 
 /// The kinds of cell that a tile may have, as bits of its seed.

@@ -97,18 +97,32 @@ OutputHeader make_pvar_header(const OutputHeader& header) {
   return result;
 }
 
-/// Makes the scan of `view` return packed GT, unless calls are masked, remapped or reordered, or
-/// need another field. Returns the plan for the scan's blocks.
+/// Makes rows of packed GT, unless they are merged or reordered, or have DS or LEN blocks. The scan
+/// of `view` returns that form too if the calls need no other field. Returns the plan for its
+/// blocks.
 ViewPlan choose_genotype_form(const View& view) {
   ViewPlan plan = view.plan;
-  const auto needs_cells = [&](const BatchRules& batch) {
-    return batch.schema.fields.computes_genotypes() ||
-           (batch.schema.fields.block_length && plan.site_mode == SiteMode::kSubset);
+  const std::vector<ScanBatch>& batches = view.scan->get_snapshot().batches;
+  const auto returns_dosages = [&](const ScanBatch& batch) {
+    return plan.options.includes_field(kDosageFieldName) &&
+           find_field_id(*batch.manifest, kDosageFieldName);
   };
-  if (plan.matrix->row_form != RowForm::kStored || !plan.sample_order.empty() ||
+  const auto needs_lengths = [&](const BatchRules& batch) {
+    return batch.schema.fields.block_length && plan.site_mode != SiteMode::kUnchanged;
+  };
+  if (plan.matrix->row_form == RowForm::kMerged || !plan.sample_order.empty() ||
       !plan.options.includes_field(kGenotypeFieldName) ||
-      std::ranges::any_of(plan.matrix->batches, needs_cells) ||
-      !std::ranges::all_of(view.scan->get_snapshot().batches, &ScanBatch::selects_only_genotypes)) {
+      (plan.site_mode == SiteMode::kMerged && plan.genotype_key_index == kNoKey) ||
+      std::ranges::any_of(batches, returns_dosages) ||
+      std::ranges::any_of(plan.matrix->batches, needs_lengths)) {
+    return plan;
+  }
+  plan.packs_calls = true;
+  const auto computes_genotypes = [](const BatchRules& batch) {
+    return batch.schema.fields.computes_genotypes();
+  };
+  if (std::ranges::any_of(plan.matrix->batches, computes_genotypes) ||
+      !std::ranges::all_of(batches, &ScanBatch::selects_only_genotypes)) {
     return plan;
   }
   view.scan->pack_genotypes();

@@ -93,6 +93,8 @@ struct ViewPlan {
   std::vector<uint32_t> sample_order;
   /// For the batches that lack a row or a field.
   std::shared_ptr<MissingCells> missing_cells;
+  /// Whether the rows of SiteMode::kMerged have OutputRecord::packed_runs.
+  bool packs_calls = false;
 
   /// By output key index.
   std::vector<InfoAction> info_actions;
