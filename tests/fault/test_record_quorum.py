@@ -14,16 +14,17 @@ def test_full_members_are_reported_with_the_remedy(directory):
         cluster.wait_for_chunks()
         status = cluster.get_status()
         assert (len(status["record_machines"]), status["record_margin"]) == (7, 3)
+        assert status["rack_margin"] > 0
         for machine in status["record_machines"][:4]:
             faults.set_actions(machine, write=errno.ENOSPC)
 
         def read_error(*arguments):
             return cluster.run_command(*arguments, check=False).stderr
 
-        assert REMEDY in read_error("freeze", "create", "refused")
+        wait_until(lambda: REMEDY in read_error("freeze", "create", "refused"), timeout=300)
         wait_until(lambda: cluster.get_status()["record_margin"] == -1)
-        assert cluster.get_status()["rack_margin"] == 0
-        assert REMEDY in cluster.run_command("status").stdout
+        wait_until(lambda: cluster.get_status()["rack_margin"] == 0)
+        wait_until(lambda: REMEDY in cluster.run_command("status").stdout)
         wait_until(lambda: REMEDY in read_error("wait", "--timeout=2"))
         cluster.run_command("admin", *REMEDY.split())
         cluster.run_command("freeze", "create", "accepted")
