@@ -366,7 +366,8 @@ Status run_benchmark(const Options& options) {
   std::deque<RevisionQuorum> quorums;
   for (const auto& server : servers) {
     clients.push_back(FIDELIS_TRY(RpcClient::create_client({.tls = member.get_tls()})));
-    voter_checks.emplace_back(catalog, *server, *clients.back(), [&] { return voters; }, [] {});
+    voter_checks.emplace_back(
+        catalog, *server, *clients.back(), [&] { return voters; }, [](MemberFault) {});
     quorums.emplace_back(
         catalog, voter_checks.back(), *server, *clients.back(), [](uint32_t) { return Status(); },
         1s);

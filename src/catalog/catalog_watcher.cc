@@ -156,13 +156,22 @@ Status CatalogWatcher::follow_changes() {
 }
 
 Result<SnapshotPointer> CatalogWatcher::load_snapshot(uint64_t epoch) {
-  const int64_t revision =
-      FIDELIS_TRY(etcd_.read_range({.key = kAllKeys}, kRevisionTimeout)).revision;
+  const auto read_latest_revision = [this]() -> Result<int64_t> {
+    return FIDELIS_TRY(etcd_.read_range({.key = kAllKeys}, kRevisionTimeout)).revision;
+  };
+  const int64_t revision = FIDELIS_TRY(read_latest_revision());
   SnapshotBuilder builder;
   content_digest_ = {};
   for (std::string first_key = kAllKeys; is_active_;) {
     const RangeRequest request = make_page_request(first_key, revision);
-    RangeResponse page = FIDELIS_TRY(etcd_.read_range(request, kPageTimeout));
+    Result<RangeResponse> response = etcd_.read_range(request, kPageTimeout);
+    if (response.has_code(ErrorCode::kNotFound)) {
+      const int64_t latest_revision = FIDELIS_TRY(read_latest_revision());
+      FIDELIS_TRY(etcd_.read_range(make_page_request(first_key, latest_revision), kPageTimeout));
+      return make_error(ErrorCode::kUnavailable, "revision={} was compacted during its load",
+                        revision);
+    }
+    RangeResponse page = FIDELIS_TRY(std::move(response));
     first_key = page.has_more ? page.entries.back().key + '\0' : request.range_end;
     for (KeyValue& entry : page.entries) {
       WatchEvent change{std::move(entry)};

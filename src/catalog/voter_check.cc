@@ -38,11 +38,12 @@ Result<proto::ReadVersionResponse> read_version(Catalog& catalog, uint64_t epoch
 }  // namespace
 
 VoterCheck::VoterCheck(Catalog& catalog, RpcServer& server, RpcClient& rpc_client,
-                       std::function<VoterSet()> get_voters, std::function<void()> discard_database)
+                       std::function<VoterSet()> get_voters,
+                       std::function<void(MemberFault)> report_fault)
     : catalog_(catalog),
       rpc_client_(rpc_client),
       get_voters_(std::move(get_voters)),
-      discard_database_(std::move(discard_database)),
+      report_fault_(std::move(report_fault)),
       pool_(kVoterCount) {
   server.add_method<proto::ReadVersionRequest>(
       Access::kServerOnly, pool_,
@@ -91,7 +92,16 @@ Result<VerifiedLoad> VoterCheck::run_check() {
   const bool is_suspect =
       is_unanswered && verdict == MemberVerdict::kDamaged && !voters.is_member_leaderless;
   unanswered_count_ = is_suspect ? unanswered_count_ + 1 : 0;
-  if (is_unanswered && unanswered_count_ < kMaxUnansweredCount) return last.get_error();
+  if (unanswered_count_ == kMaxUnansweredCount) {
+    log_warning("the etcd member answers no read: {}", last.get_error().message);
+    unanswered_count_ = 0;
+    report_fault_(MemberFault::kUnresponsive);
+  }
+  if (is_unanswered) return last.get_error();
+  // A load that has ended has no digests, so every reading differs from it.
+  if (load_id && !find_digest((*last)->get_revision())) {
+    return make_error(ErrorCode::kUnavailable, "the catalog has been reloaded");
+  }
   if (verdict == MemberVerdict::kVerified) {
     catalog_.mark_verified(*load_id);
     verified.load_id = *load_id;
@@ -100,9 +110,8 @@ Result<VerifiedLoad> VoterCheck::run_check() {
   }
   if (verdict == MemberVerdict::kDamaged) {
     log_error("the etcd member differs from the other voters': revision={}", first_revision);
-    unanswered_count_ = 0;
     catalog_.revoke_admission();
-    discard_database_();
+    report_fault_(MemberFault::kDamaged);
   }
   const size_t answer_count = replies.get_responses().size();
   const bool is_unverifiable =

@@ -24,11 +24,11 @@ struct VerifiedLoad {
 /// a linearizable read. etcd itself never does. Thread-safe.
 class VoterCheck {
  public:
-  /// Adds its method to `server`. `get_voters` and `discard_database` must not block.
+  /// Adds its method to `server`. `get_voters` and `report_fault` must not block.
   VoterCheck(Catalog& catalog, RpcServer& server, RpcClient& rpc_client,
-             std::function<VoterSet()> get_voters, std::function<void()> discard_database);
+             std::function<VoterSet()> get_voters, std::function<void(MemberFault)> report_fault);
 
-  /// Marks the catalog's load as verified, or has a damaged database discarded. Concurrent callers
+  /// Marks the catalog's load as verified, or reports the member's fault. Concurrent callers
   /// share a check. Errors: kCorruption when no content can be verified; kUnavailable.
   Result<VerifiedLoad> verify_load() { return check_.get_result(); }
 
@@ -40,7 +40,7 @@ class VoterCheck {
   Catalog& catalog_;
   RpcClient& rpc_client_;
   const std::function<VoterSet()> get_voters_;
-  const std::function<void()> discard_database_;
+  const std::function<void(MemberFault)> report_fault_;
   /// Consecutive checks in which the other members answered and the local one did not.
   int unanswered_count_ = 0;
   SharedRequest<VerifiedLoad> check_{[this] { return run_check(); }};

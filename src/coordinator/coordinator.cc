@@ -92,7 +92,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
   const auto vote_client = FIDELIS_TRY(RpcClient::create_client({.tls = config.session.tls}));
   VoterCheck voter_check(
       catalog, *server, *vote_client, [&] { return supervisor->get_voter_set(); },
-      [&] { supervisor->discard_database(); });
+      [&](MemberFault fault) { supervisor->report_member_fault(fault); });
   EpochLease lease(registry, *vote_client, [&] { return supervisor->probe_epoch_number(); });
   RevisionQuorum quorum(catalog, voter_check, *server, *vote_client,
                         std::bind_front(&EpochLease::check_lease, &lease),

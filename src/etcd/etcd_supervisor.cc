@@ -47,9 +47,9 @@ struct EtcdSupervisor::State {
       report.set_is_replacement_urgent(Clock::now() < urgency_deadline.load());
       report.set_is_serving(is_serving());
     });
-    if (is_database_damaged) {
-      member.discard_database();
-      is_database_damaged = false;
+    if (const MemberFault fault = member_fault; fault != MemberFault::kNone) {
+      member.handle_fault(fault);
+      member_fault = MemberFault::kNone;
     }
     member.refresh_report();
     is_member_leaderless = member.is_leaderless();
@@ -103,7 +103,7 @@ struct EtcdSupervisor::State {
   std::atomic<bool> is_reset_due = false;
   std::atomic<uint64_t> assessed_epoch = 0;
   std::atomic<TimePoint> urgency_deadline;
-  std::atomic<bool> is_database_damaged = false;
+  std::atomic<MemberFault> member_fault = MemberFault::kNone;
   std::atomic<bool> is_member_leaderless = false;
 
   std::jthread thread;
@@ -217,7 +217,7 @@ std::optional<int> EtcdSupervisor::confirm_revocations(uint32_t revocation_count
   return membership.members_size() - current_count;
 }
 
-void EtcdSupervisor::discard_database() { state_->is_database_damaged = true; }
+void EtcdSupervisor::report_member_fault(MemberFault fault) { state_->member_fault = fault; }
 
 void EtcdSupervisor::set_drained_machines(std::set<std::string> machines) {
   state_->replacer->set_drained_machines(std::move(machines));

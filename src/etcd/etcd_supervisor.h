@@ -63,8 +63,8 @@ class EtcdSupervisor {
   std::optional<int> confirm_revocations(uint32_t revocation_count,
                                          const std::set<std::string>& fingerprints);
 
-  /// Has the local member stopped, and its data deleted and copied from the others.
-  void discard_database();
+  /// Has LocalMember::handle_fault() called. Does not block.
+  void report_member_fault(MemberFault fault);
 
   /// Voters among `machines` are replaced, and standbys among them are not promoted.
   void set_drained_machines(std::set<std::string> machines);

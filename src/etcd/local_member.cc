@@ -25,8 +25,9 @@ constexpr Duration kCatalogLoadTimeout = 60s;
 constexpr Duration kRestartTimeout = 45s;
 /// A leader is stopped after it has not answered its own supervisor for this long.
 constexpr Duration kUnresponsiveLeaderTimeout = 10s;
-/// After this many, the data directory is taken to be damaged.
+/// After this many of either, the data directory may be damaged, and is copied again.
 constexpr int kMaxFailedStartCount = 3;
+constexpr int kMaxUnresponsiveStopCount = 2;
 
 Duration get_restart_delay(int failed_start_count) {
   return failed_start_count == 0 ? 0ms : 250ms * (1 << std::min(failed_start_count - 1, 7));
@@ -83,7 +84,7 @@ void LocalMember::refresh_report() {
     stop_process();
     bootstrap_timer_ = {};
     is_database_damaged_ = false;
-    failed_start_count_ = exit_count_ = 0;
+    failed_start_count_ = exit_count_ = unresponsive_stop_count_ = 0;
   } else if (process_ && (member == nullptr || !is_same_member(*member, wal_.member_id) ||
                           process_->has_exited())) {
     stop_process();
@@ -113,6 +114,7 @@ void LocalMember::refresh_report() {
     if (Clock::now() - *leader_time_ > 1s) failed_start_count_ = 0;
   }
   if (former_wal_.member_id != 0 && status.leader_id != 0 &&
+      directory_.get_own_report().is_serving() &&
       read_wal_summary(get_etcd_directory(config_, epoch_)).last_term > kBootstrapTerm) {
     delete_former_data();
   }
@@ -293,9 +295,11 @@ bool LocalMember::is_restart_due(const std::vector<Report>& reports) {
                                       : std::ranges::all_of(reports, is_ready)));
 }
 
-void LocalMember::discard_database() {
+void LocalMember::handle_fault(MemberFault fault) {
   if (!process_) return;
-  is_database_damaged_ = true;
+  if (directory_.get_own_report().is_serving()) unresponsive_stop_count_ = 0;
+  unresponsive_stop_count_ += fault == MemberFault::kUnresponsive;
+  is_database_damaged_ = fault == MemberFault::kDamaged;
   stop_process();
 }
 
@@ -319,15 +323,16 @@ Status LocalMember::rejoin_cluster(const Report& leader, const std::vector<Repor
   if (const WalSummary& wal = get_reported_wal();
       wal.member_id != own_member->member_id || wal.cluster_id != barrier.cluster_id) {
     delete_data("it belongs to another member or has no readable log");
-  } else if (exit_count_ >= kMaxFailedStartCount) {
-    delete_data("etcd keeps exiting");
   } else if (is_database_damaged_) {
     delete_data("its database differs from the other voters'");
+  } else if (exit_count_ >= kMaxFailedStartCount) {
+    FIDELIS_TRY(prepare_new_copy("etcd keeps exiting"));
+  } else if (unresponsive_stop_count_ >= kMaxUnresponsiveStopCount) {
+    FIDELIS_TRY(prepare_new_copy("etcd answers no read after a restart"));
   } else if (wal_.last_term > kBootstrapTerm &&
              std::ranges::count(leader.consistent_members(), config_.supervisor_address) == 0) {
     // The quorum may have reused a term that this log holds, and Raft would not see the conflict.
-    log_warning("copying the etcd data again because the others restarted without it");
-    FIDELIS_TRY(move_data(get_etcd_directory(config_, epoch_), get_former_directory()));
+    FIDELIS_TRY(prepare_new_copy("the others restarted without it"));
   }
   if (wal_.member_id == 0) {
     FIDELIS_TRY(create_empty_wal(get_etcd_directory(config_, epoch_), barrier.cluster_id,
@@ -427,6 +432,21 @@ Status LocalMember::move_data(const std::filesystem::path& source_directory,
   return sync_directory(source_directory);
 }
 
+Status LocalMember::prepare_new_copy(std::string_view reason) {
+  log_warning("copying the etcd data again because {}", reason);
+  const std::filesystem::path directory = get_etcd_directory(config_, epoch_);
+  if (needs_former_data()) {
+    // The previous copy has received nothing, and must not replace the former data.
+    std::error_code error;
+    std::filesystem::remove_all(directory / "member", error);
+    wal_ = {};
+  } else {
+    FIDELIS_TRY(move_data(directory, get_former_directory()));
+  }
+  exit_count_ = unresponsive_stop_count_ = 0;
+  return {};
+}
+
 void LocalMember::delete_former_data() {
   std::error_code error;
   std::filesystem::remove_all(get_former_directory(), error);
@@ -443,7 +463,7 @@ void LocalMember::delete_data(std::string_view reason) {
   std::filesystem::remove(directory, error);
   wal_ = {};
   is_database_damaged_ = false;
-  exit_count_ = 0;
+  exit_count_ = unresponsive_stop_count_ = 0;
 }
 
 }  // namespace fidelis

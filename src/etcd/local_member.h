@@ -30,12 +30,13 @@ class LocalMember {
   /// false when the members with a log may be too few to form a quorum.
   bool try_start(const std::vector<proto::SupervisorReport>& peer_reports);
 
-  /// Stops the running member. It starts again only beside a quorum, and without its data.
-  void discard_database();
+  /// Stops the running member. A damaged one starts again only beside a quorum, and without its
+  /// data. An unresponsive one keeps its data.
+  void handle_fault(MemberFault fault);
 
  private:
   bool has_log_entries(const proto::EtcdMember& member) const;
-  /// Has the data from before a restart that the member missed, until it has been copied again.
+  /// Has data that may be intact, until a new copy from the leader has been verified.
   std::filesystem::path get_former_directory() const;
   void read_logs();
   void sample_commits(const MemberStatus& status);
@@ -59,6 +60,8 @@ class LocalMember {
   /// Replaces the data in `target_directory`.
   Status move_data(const std::filesystem::path& source_directory,
                    const std::filesystem::path& target_directory);
+  /// Makes the next start copy the leader's data, and moves the present data aside until then.
+  Status prepare_new_copy(std::string_view reason);
   void delete_former_data();
   void delete_data(std::string_view reason);
 
@@ -91,8 +94,10 @@ class LocalMember {
   /// `barrier_term_` once a transfer of the leadership has been attempted, and 0 before.
   uint64_t blocking_term_ = 0;
   size_t rejoin_count_ = 0;
-  /// Exits of etcd by itself since its data was last deleted.
+  /// Exits of etcd by itself since its data was last deleted or moved aside.
   int exit_count_ = 0;
+  /// Stops for MemberFault::kUnresponsive, without a verified load between them.
+  int unresponsive_stop_count_ = 0;
   /// Starts since the member last saw a leader for a whole second.
   int failed_start_count_ = 0;
   std::optional<TimePoint> leader_time_;

@@ -1,6 +1,7 @@
 """A standby replaces a dead, unreachable or drained voter."""
 
 import contextlib
+import re
 import subprocess
 import time
 
@@ -14,7 +15,7 @@ from harness import wait_until
 from harness.batch_inputs import ingest_small_batch, write_batch
 from harness.command_results import get_error, get_last_line, try_command
 from harness.deployment import read_server_config
-from harness.etcd_gateway import find_etcd_leader
+from harness.etcd_gateway import find_etcd_leader, list_voters
 from harness.host_deployment import Deployment
 from harness.modes import IS_CONTROL
 from harness.servers import list_etcd_members, read_coordinator_config, read_coordinator_log
@@ -99,6 +100,31 @@ def test_broken_link_keeps_healthy_voter(directory, exit_stack):
     faults.packet_filter.remove_rules()
     result = try_command(cluster, "view")
     assert result.returncode == 0, f"exit_code={result.returncode} {get_last_line(result.stderr)}"
+
+
+def test_one_way_partition_deletes_no_intact_member(directory, exit_stack):
+    """Regression test for L62. Voters that accept no connection delete their intact etcd data.
+
+    The only standby replaces one of 3 such voters, so the other 2 repeat the voter check. Their
+    members answer no read, while the other voters answer theirs.
+    """
+    options = {"etcd.replacement_timeout_seconds": 4}
+    faults = exit_stack.enter_context(
+        start_faulty_cluster(directory, 8, coordinator_options=options)
+    )
+    cluster = faults.cluster
+    cluster.wait_for_chunks()
+    victims = sorted(set(list_voters(cluster)) - {find_etcd_leader(cluster)})[:3]
+
+    def list_victims(pattern):
+        return [name for name in victims if re.search(pattern, read_coordinator_log(cluster, name))]
+
+    partitions.refuse_incoming_connections(faults, victims, faults.get_other_machines(victims))
+    restart_pattern = r"(?s)etcd member (answers no read|differs).*starting the etcd member"
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: list_victims(restart_pattern), PARTITION_SECONDS)
+    print(f"restarted_victims={list_victims(restart_pattern)}")
+    assert not list_victims(r"deleted \S+ because (?!it is no longer a member|it belongs to)")
 
 
 DEAD_MACHINE = "machine-03"

@@ -33,7 +33,7 @@ class RevisionQuorumTest : public ::testing::Test {
     }
     voter_check_.emplace(
         catalog_, *servers_[0], *client_, [this] { return VoterSet{voter_set_id_, addresses_}; },
-        [this] { is_discarded_ = true; });
+        [this](MemberFault fault) { is_discarded_ = fault == MemberFault::kDamaged; });
     quorum_.emplace(
         catalog_, *voter_check_, *servers_[0], *client_, [](uint32_t) { return Status(); }, 250ms);
     for (const auto& server : std::span(servers_).subspan(1)) {
