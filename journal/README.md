@@ -86,6 +86,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [The catalog](catalog.md)
 - [Messages that do not grow with the store](paged-catalog.md)
 - [etcd membership](etcd-membership.md)
+- [One failure monitor, and one rule for leaders](leader-choice.md)
 - [Epochs and content checks](catalog-epochs.md)
 - [The record set](record-set.md)
 

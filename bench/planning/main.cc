@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/large_allocator.h"
+#include "base/running_clock.h"
 #include "base/text.h"
 #include "coordinator/operations/grant_keys.h"
 #include "coordinator/planning/query_service.h"
@@ -294,7 +295,8 @@ Status measure_query_classes(Session& session, Catalog& catalog, const Options& 
 
 /// The first placement on a coordinator also accounts for all stored stripes.
 Status measure_placement(Catalog& catalog, const Options& options) {
-  NodeRegistry registry(catalog, "", 1h, Clock::now);
+  const RunningClock clock;
+  NodeRegistry registry(catalog, "", 1h, clock);
   const SnapshotPointer snapshot = catalog.get_snapshot();
   for (const auto& [node_id, node] : snapshot->get_nodes()) {
     proto::HeartbeatRequest heartbeat;
@@ -376,7 +378,8 @@ Status run_benchmark(const Options& options) {
       .session = {.coordinator_addresses = {voters.coordinator_addresses[0]},
                   .tls = member.get_tls()}};
   const auto session = FIDELIS_TRY(Session::create_session(config.session));
-  NodeRegistry registry(catalog, "", config.node_timeout, Clock::now);
+  const RunningClock clock;
+  NodeRegistry registry(catalog, "", config.node_timeout, clock);
   EventLog event_log(catalog, quorums[0], registry, session->get_rpc_client());
   auto pool = std::make_unique<ThreadPool>(options.client_count);
   const CoordinatorContext context{config,

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "catalog/catalog_keys.h"
+#include "cluster/timeouts.h"
 
 namespace fidelis {
 namespace {
@@ -42,11 +43,11 @@ proto::NodeRecord make_node_record(const proto::HeartbeatRequest& heartbeat) {
 }
 
 NodeRegistry::NodeRegistry(Catalog& catalog, std::string cluster_id, Duration liveness_timeout,
-                           std::function<TimePoint()> get_time)
+                           const MonotonicClock& clock)
     : catalog_(catalog),
       cluster_id_(std::move(cluster_id)),
-      liveness_timeout_(liveness_timeout),
-      get_time_(std::move(get_time)),
+      thresholds_(make_node_thresholds(liveness_timeout)),
+      clock_(clock),
       registration_task_(kRegistrationInterval, [this] { register_nodes(); }) {}
 
 Status NodeRegistry::record_heartbeat(const proto::HeartbeatRequest& heartbeat) {
@@ -69,7 +70,8 @@ Status NodeRegistry::record_heartbeat(const proto::HeartbeatRequest& heartbeat) 
     Contact& contact = refused_contacts_[heartbeat.address()];
     if (contact.heartbeat.incarnation_id() != heartbeat.incarnation_id())
       log_error("{}", error.message);
-    contact = {.heartbeat = heartbeat, .time = get_time_()};
+    contact.heartbeat = heartbeat;
+    contact.observations.record_response(clock_.get_time());
     return error;
   }
   refused_contacts_.erase(heartbeat.address());
@@ -86,7 +88,8 @@ std::optional<proto::NodeRecord> NodeRegistry::find_other_owner(
   }
   if (record != nullptr && !is_registered && heartbeat.used_bytes() == 0) return *record;
   const auto contact = contacts_.find(heartbeat.node_id());
-  if (contact == contacts_.end() || get_time_() - contact->second.time >= liveness_timeout_) {
+  if (contact == contacts_.end() ||
+      get_health(contact->second, clock_.get_time()) == Health::kDown) {
     return std::nullopt;
   }
   const proto::NodeRecord other = make_node_record(contact->second.heartbeat);
@@ -100,7 +103,8 @@ std::vector<proto::NodeRecord> NodeRegistry::list_displaced_nodes() const {
   std::vector<proto::NodeRecord> nodes;
   const MutexLock lock(mutex_);
   for (const auto& [address, contact] : refused_contacts_) {
-    if (contact.heartbeat.used_bytes() != 0 && get_time_() - contact.time < liveness_timeout_) {
+    if (contact.heartbeat.used_bytes() != 0 &&
+        get_health(contact, clock_.get_time()) != Health::kDown) {
       nodes.push_back(make_node_record(contact.heartbeat));
     }
   }
@@ -112,20 +116,21 @@ void NodeRegistry::record_relayed_heartbeat(const proto::HeartbeatRequest& heart
   const auto known = contacts_.find(heartbeat.node_id());
   if (known == contacts_.end() ||
       known->second.heartbeat.incarnation_id() == heartbeat.incarnation_id() ||
-      get_time_() - known->second.time > liveness_timeout_ / 2) {
+      !is_recent(known->second, clock_.get_time())) {
     store_contact(heartbeat);
   }
 }
 
 void NodeRegistry::store_contact(const proto::HeartbeatRequest& heartbeat) {
   Contact& contact = contacts_[heartbeat.node_id()];
-  contact.time = get_time_();
-  contact.has_failed_probe = false;
+  const TimePoint now = clock_.get_time();
+  // A heartbeat also ends the failure of a probe, since only overdue nodes are probed.
+  contact.observations.record_response(now);
   if (contact.heartbeat.incarnation_id() != heartbeat.incarnation_id()) {
-    last_node_start_time_ = contact.time;
+    last_node_start_time_ = now;
   }
   contact.heartbeat = heartbeat;
-  if (!first_contact_time_) first_contact_time_ = contact.time;
+  if (!first_contact_time_) first_contact_time_ = now;
 }
 
 size_t NodeRegistry::count_contacts() const {
@@ -138,14 +143,14 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
   std::vector<NodeStatus> nodes;
   nodes.reserve(snapshot->get_nodes().size());
   const MutexLock lock(mutex_);
-  const TimePoint now = get_time_();
+  const TimePoint now = clock_.get_time();
   for (const auto& [node_id, node] : snapshot->get_nodes()) {
     NodeStatus& status = nodes.emplace_back();
     status.record = node.record;
     status.inactivity_duration = get_inactivity_duration(node_id, now);
     if (const auto contact = contacts_.find(node_id); contact != contacts_.end()) {
       status.heartbeat = contact->second.heartbeat;
-      status.is_live = status.inactivity_duration < liveness_timeout_;
+      status.is_live = get_health(contact->second, now) != Health::kDown;
     }
   }
   return nodes;
@@ -154,35 +159,40 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
 std::vector<proto::HeartbeatRequest> NodeRegistry::list_live_nodes() const {
   std::vector<proto::HeartbeatRequest> nodes;
   const MutexLock lock(mutex_);
-  const TimePoint now = get_time_();
+  const TimePoint now = clock_.get_time();
   for (const auto& [node_id, contact] : contacts_) {
-    if (now - contact.time < liveness_timeout_) nodes.push_back(contact.heartbeat);
+    if (get_health(contact, now) != Health::kDown) nodes.push_back(contact.heartbeat);
   }
   return nodes;
 }
 
 Status NodeRegistry::check_first_contact() const {
   const MutexLock lock(mutex_);
-  if (first_contact_time_ && get_time_() >= *first_contact_time_ + kFirstContactDuration) return {};
+  if (first_contact_time_ && clock_.get_time() >= *first_contact_time_ + kFirstContactDuration)
+    return {};
   return make_error(ErrorCode::kUnavailable, "waiting for the nodes' first heartbeats");
 }
 
 bool NodeRegistry::has_recent_node_start() const {
   const MutexLock lock(mutex_);
-  return get_time_() < last_node_start_time_ + kRecentStartDuration;
+  return clock_.get_time() < last_node_start_time_ + kRecentStartDuration;
 }
 
-bool NodeRegistry::is_overdue(const Contact& contact, TimePoint now) const {
-  // The timeout is over 3 heartbeat intervals.
-  return now - contact.time > liveness_timeout_ / 3 && now - contact.time < liveness_timeout_;
+Health NodeRegistry::get_health(const Contact& contact, TimePoint now) const {
+  return contact.observations.get_health(thresholds_, now);
+}
+
+bool NodeRegistry::is_recent(const Contact& contact, TimePoint now) const {
+  return contact.observations.get_message_time() >= now - (thresholds_.down_inactivity / 2);
 }
 
 std::vector<proto::HeartbeatRequest> NodeRegistry::list_overdue_nodes() const {
   std::vector<proto::HeartbeatRequest> nodes;
   const MutexLock lock(mutex_);
-  const TimePoint now = get_time_();
+  const TimePoint now = clock_.get_time();
   for (const auto& [node_id, contact] : contacts_) {
-    if (!contact.has_failed_probe && is_overdue(contact, now)) nodes.push_back(contact.heartbeat);
+    if (contact.observations.get_failure_count() == 0 && get_health(contact, now) == Health::kSlow)
+      nodes.push_back(contact.heartbeat);
   }
   return nodes;
 }
@@ -190,8 +200,9 @@ std::vector<proto::HeartbeatRequest> NodeRegistry::list_overdue_nodes() const {
 void NodeRegistry::record_failed_probe(uint32_t node_id) {
   const MutexLock lock(mutex_);
   const auto contact = contacts_.find(node_id);
-  if (contact != contacts_.end() && is_overdue(contact->second, get_time_())) {
-    contact->second.has_failed_probe = true;
+  if (contact != contacts_.end() &&
+      get_health(contact->second, clock_.get_time()) == Health::kSlow) {
+    contact->second.observations.record_failure(clock_.get_time());
   }
 }
 
@@ -208,20 +219,23 @@ void NodeRegistry::add_endpoints(
   // A coordinator that has just started reports every node as live, so that its clients do not
   // read from parity for no reason.
   const MutexLock lock(mutex_);
-  const TimePoint now = get_time_();
+  const TimePoint now = clock_.get_time();
   for (proto::NodeEndpoint& endpoint : endpoints) {
-    endpoint.set_is_live(get_inactivity_duration(endpoint.node_id(), now) < liveness_timeout_);
+    endpoint.set_is_live(get_inactivity_duration(endpoint.node_id(), now) <
+                         thresholds_.down_inactivity);
     if (const auto contact = contacts_.find(endpoint.node_id()); contact != contacts_.end()) {
       *endpoint.mutable_load() = contact->second.heartbeat.load();
-      if (contact->second.has_failed_probe) endpoint.set_is_live(false);
+      if (contact->second.observations.get_failure_count() != 0) endpoint.set_is_live(false);
     }
   }
 }
 
 Duration NodeRegistry::get_inactivity_duration(uint32_t node_id, TimePoint now) const {
   const auto contact = contacts_.find(node_id);
-  return now -
-         (contact != contacts_.end() ? contact->second.time : first_contact_time_.value_or(now));
+  const std::optional<TimePoint> time = contact != contacts_.end()
+                                            ? contact->second.observations.get_message_time()
+                                            : first_contact_time_;
+  return now - time.value_or(now);
 }
 
 void NodeRegistry::register_nodes() {
@@ -230,14 +244,14 @@ void NodeRegistry::register_nodes() {
   Transaction transaction;
   {
     const MutexLock lock(mutex_);
-    const TimePoint now = get_time_();
+    const TimePoint now = clock_.get_time();
     for (const auto& [node_id, contact] : contacts_) {
       const auto node = snapshot->get_nodes().find(node_id);
       const bool is_new = node == snapshot->get_nodes().end();
       if (!is_new && is_registered_as(node->second.record, contact.heartbeat)) continue;
       if (!is_new && !is_same_node(node->second.record, contact.heartbeat)) continue;
       // An old heartbeat must not undo what another coordinator registered from a newer one.
-      if (now - contact.time > liveness_timeout_ / 2) continue;
+      if (!is_recent(contact, now)) continue;
       transaction.require_revision(make_node_key(node_id), is_new ? 0 : node->second.mod_revision)
           .put_value(make_node_key(node_id),
                      make_node_record(contact.heartbeat).SerializeAsString());

@@ -3,7 +3,6 @@
 #include <google/protobuf/repeated_ptr_field.h>
 
 #include <atomic>
-#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -11,6 +10,7 @@
 #include "base/mutex.h"
 #include "base/periodic_task.h"
 #include "catalog/catalog.h"
+#include "cluster/failure_monitor.h"
 #include "proto/coordinator.pb.h"
 
 namespace fidelis {
@@ -31,10 +31,10 @@ proto::NodeRecord make_node_record(const proto::HeartbeatRequest& heartbeat);
 /// new or its address, disk or rack has changed. Thread-safe.
 class NodeRegistry {
  public:
-  /// `get_time` should be a RunningClock's, so that a coordinator does not take every node for
-  /// dead after a pause of its own.
+  /// `clock` must outlive the registry. With a RunningClock, a coordinator does not take every node
+  /// for down after a pause of its own.
   NodeRegistry(Catalog& catalog, std::string cluster_id, Duration liveness_timeout,
-               std::function<TimePoint()> get_time);
+               const MonotonicClock& clock);
 
   /// Does not block. Errors: kFailedPrecondition for another cluster's node, or for a node ID
   /// that belongs to another machine, or to another address and disk.
@@ -73,22 +73,23 @@ class NodeRegistry {
  private:
   struct Contact {
     proto::HeartbeatRequest heartbeat;
-    TimePoint time;
-    bool has_failed_probe = false;
+    PeerObservations observations;
   };
 
   std::optional<proto::NodeRecord> find_other_owner(const CatalogSnapshot& snapshot,
                                                     const proto::HeartbeatRequest& heartbeat) const
       FIDELIS_REQUIRES(mutex_);
-  bool is_overdue(const Contact& contact, TimePoint now) const;
+  Health get_health(const Contact& contact, TimePoint now) const;
+  /// Whether no other coordinator can have a much newer heartbeat of the node.
+  bool is_recent(const Contact& contact, TimePoint now) const;
   void store_contact(const proto::HeartbeatRequest& heartbeat) FIDELIS_REQUIRES(mutex_);
   Duration get_inactivity_duration(uint32_t node_id, TimePoint now) const FIDELIS_REQUIRES(mutex_);
   void register_nodes();
 
   Catalog& catalog_;
   const std::string cluster_id_;
-  const Duration liveness_timeout_;
-  const std::function<TimePoint()> get_time_;
+  const FailureThresholds thresholds_;
+  const MonotonicClock& clock_;
   std::atomic<int64_t> checked_revision_ = 0;
   mutable Mutex mutex_;
   /// When the first heartbeat arrived. A standby coordinator gets none until it becomes a voter.

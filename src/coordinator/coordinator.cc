@@ -82,8 +82,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
   EtcdClient etcd(operations_config.etcd.client_address, operations_config.etcd.tls);
   Catalog catalog(etcd);
   const RunningClock clock;
-  NodeRegistry registry(catalog, config.cluster_id, config.node_timeout,
-                        [&clock] { return clock.get_time(); });
+  NodeRegistry registry(catalog, config.cluster_id, config.node_timeout, clock);
   const auto supervisor = FIDELIS_TRY(EtcdSupervisor::start_supervisor(
       operations_config.etcd, *server, config.session.tls,
       std::bind_front(&Catalog::set_active, &catalog),
@@ -155,7 +154,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
   IngestService ingests(context, indexes, placer);
   DataManagementService data_management(context, indexes, access);
   GeneService genes(context, indexes);
-  HeartbeatService heartbeats(context, *supervisor, access);
+  HeartbeatService heartbeats(context, *supervisor, access, clock);
   add_recovery_method(context, etcd, *supervisor, voter_check);
 
   server->start_serving();

@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "cluster/timeouts.h"
 #include "coordinator/node_probe.h"
 #include "rpc/expired_servers.h"
 
@@ -11,8 +12,6 @@ namespace {
 /// With fewer nodes, the batches would be about as many calls as they save.
 constexpr size_t kMinRelayedNodeCount = 32;
 constexpr Duration kRelayInterval = 250ms;
-constexpr Duration kRelayTimeout = 3s;
-constexpr Duration kProbeTimeout = 400ms;
 
 /// A node's open connections can outlive the certificate that it presents to new clients.
 Status check_node_certificate(const proto::HeartbeatRequest& heartbeat) {
@@ -26,14 +25,16 @@ Status check_node_certificate(const proto::HeartbeatRequest& heartbeat) {
 }  // namespace
 
 HeartbeatService::HeartbeatService(const CoordinatorContext& context,
-                                   const EtcdSupervisor& supervisor, const AccessService& access)
+                                   const EtcdSupervisor& supervisor, const AccessService& access,
+                                   const MonotonicClock& clock)
     : context_(context),
       supervisor_(supervisor),
       access_(access),
+      relay_monitor_(clock, kRelayThresholds),
       calls_(context.session.get_rpc_client()),
       relay_task_(kRelayInterval, [this] {
         relay_heartbeats();
-        probe_overdue_nodes(context_.registry, calls_, kProbeTimeout);
+        probe_overdue_nodes(context_.registry, calls_, kNodeProbeTimeout);
       }) {
   context.server.add_async_method<proto::HeartbeatRequest>(
       Access::kServerOnly, [this](proto::HeartbeatRequest request, const auto& call) {
@@ -73,12 +74,9 @@ void HeartbeatService::relay_heartbeats() {
   const bool offers_relay = is_voter && context_.registry.count_contacts() >= kMinRelayedNodeCount;
   std::erase(peers, "");
 
+  const size_t reached_count = std::ranges::count_if(
+      peers, [&](const std::string& address) { return !relay_monitor_.is_down(address); });
   MutexLock lock(mutex_);
-  const size_t reached_count =
-      std::ranges::count_if(peers, [&](const std::string& address) FIDELIS_REQUIRES(mutex_) {
-        const auto delivery = delivery_times_.find(address);
-        return delivery != delivery_times_.end() && Clock::now() < delivery->second + kRelayTimeout;
-      });
   is_relaying_ = offers_relay && reached_count + 1 >= quorum_count;
   const proto::RelayHeartbeatsRequest batch = std::exchange(batch_, {});
   lock.unlock();
@@ -86,10 +84,10 @@ void HeartbeatService::relay_heartbeats() {
   // An empty batch finds out which voters can be reached.
   if (!offers_relay && batch.heartbeats().empty()) return;
   for (const std::string& address : peers) {
-    calls_.start_call<proto::Empty>(address, batch, kRelayTimeout, [this, address](auto response) {
-      const MutexLock callback_lock(mutex_);
-      if (response) delivery_times_[address] = Clock::now();
-    });
+    calls_.start_call<proto::Empty>(address, batch, kRelayThresholds.down_inactivity,
+                                    [this, address](auto response) {
+                                      if (response) relay_monitor_.record_response(address);
+                                    });
   }
 }
 

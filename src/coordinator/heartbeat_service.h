@@ -1,9 +1,8 @@
 #pragma once
 
-#include <map>
-
 #include "base/mutex.h"
 #include "catalog/coordinator_context.h"
+#include "cluster/failure_monitor.h"
 #include "coordinator/operations/access_service.h"
 #include "etcd/etcd_supervisor.h"
 #include "maintenance/call_group.h"
@@ -16,7 +15,7 @@ namespace fidelis {
 class HeartbeatService {
  public:
   HeartbeatService(const CoordinatorContext& context, const EtcdSupervisor& supervisor,
-                   const AccessService& access);
+                   const AccessService& access, const MonotonicClock& clock);
 
  private:
   Result<proto::HeartbeatResponse> answer_heartbeat(proto::HeartbeatRequest request);
@@ -25,10 +24,10 @@ class HeartbeatService {
   const CoordinatorContext& context_;
   const EtcdSupervisor& supervisor_;
   const AccessService& access_;
+  /// Of the other voters, by address.
+  FailureMonitor<std::string> relay_monitor_;
   Mutex mutex_;
   proto::RelayHeartbeatsRequest batch_ FIDELIS_GUARDED_BY(mutex_);
-  /// When each other voter last accepted a batch, by address.
-  std::map<std::string, TimePoint> delivery_times_ FIDELIS_GUARDED_BY(mutex_);
   /// Whether the cluster is large, and batches reach a majority of the voters.
   bool is_relaying_ FIDELIS_GUARDED_BY(mutex_) = false;
   CallGroup calls_;

@@ -11,8 +11,6 @@ namespace {
 
 using Report = proto::SupervisorReport;
 
-/// The first failure may be that of a process that has just ended.
-constexpr int kMinFailedConnectCount = 2;
 constexpr Duration kCongestionDuration = 30s;
 
 }  // namespace
@@ -28,14 +26,13 @@ void CoordinatorProbe::assess_round(const std::vector<Report>& peer_reports) {
   for (const auto& [address, peer] : directory_.list_peers()) {
     // Members call the standbys too, so that one with a closed port is not promoted.
     if (address == own_address || !(is_member(address) || is_member(own_address)) ||
-        now - peer.report_time > PeerDirectory::kOneWayDuration) {
+        now - peer.report_time > kOneWayDuration) {
       links_.erase(address);
+      port_monitor_.remove_peer(address);
       continue;
     }
-    Link& link = links_[address];
-    update_link(peer, link);
-    if (link.failed_connect_count >= kMinFailedConnectCount)
-      unreachable_addresses.push_back(address);
+    update_link(peer, links_[address]);
+    if (port_monitor_.is_down(address)) unreachable_addresses.push_back(address);
   }
   if (server_.is_backlog_congested()) congestion_end_time_ = now + kCongestionDuration;
   const auto failure_count = std::ranges::count_if(peer_reports, [&](const Report& report) {
@@ -63,8 +60,12 @@ void CoordinatorProbe::update_link(const PeerState& peer, Link& link) {
     const auto reply = link.call.get();
     link.has_failed = !reply && RpcClient::is_transport_error(address, reply.get_error()) &&
                       !reply.has_code(ErrorCode::kBusy) && !reply.has_code(ErrorCode::kTimeout);
-    link.failed_connect_count =
-        link.has_failed && client_->has_connect_failed(address) ? link.failed_connect_count + 1 : 0;
+    const std::string& supervisor_address = peer.report.candidate().supervisor_address();
+    if (link.has_failed && client_->has_connect_failed(address)) {
+      port_monitor_.record_failure(supervisor_address);
+    } else {
+      port_monitor_.record_response(supervisor_address);
+    }
   }
   // Each call follows a new report, so a process that has ended fails only one.
   if (link.call.valid() || link.report_time == peer.report_time) return;

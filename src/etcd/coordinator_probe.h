@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/timeouts.h"
 #include "etcd/peer_directory.h"
 #include "proto/membership.pb.h"
 #include "rpc/rpc_client.h"
@@ -18,9 +19,12 @@ namespace fidelis {
 class CoordinatorProbe {
  public:
   /// `client` has the certificate of `server`, which is this machine's coordinator.
-  CoordinatorProbe(PeerDirectory& directory, std::unique_ptr<RpcClient> client,
-                   const RpcServer& server)
-      : directory_(directory), client_(std::move(client)), server_(server) {}
+  CoordinatorProbe(PeerDirectory& directory, const MonotonicClock& clock,
+                   std::unique_ptr<RpcClient> client, const RpcServer& server)
+      : directory_(directory),
+        client_(std::move(client)),
+        server_(server),
+        port_monitor_(clock, kCoordinatorPortThresholds) {}
 
   /// Calls other coordinators without waiting, and sets `unreachable_coordinators` and
   /// `is_coordinator_isolated` in the own report from the previous calls and from `peer_reports`,
@@ -33,8 +37,6 @@ class CoordinatorProbe {
     /// Of the supervisor's report that preceded `call`.
     TimePoint report_time;
     bool has_failed = false;
-    /// Consecutive calls without a TCP connection.
-    int failed_connect_count = 0;
   };
 
   void update_link(const PeerState& peer, Link& link);
@@ -42,7 +44,8 @@ class CoordinatorProbe {
   PeerDirectory& directory_;
   const std::unique_ptr<RpcClient> client_;
   const RpcServer& server_;
-  /// By supervisor address.
+  /// Both by supervisor address.
+  FailureMonitor<std::string> port_monitor_;
   std::map<std::string, Link> links_;
   /// Until then, overload explains why peers cannot connect.
   TimePoint congestion_end_time_;

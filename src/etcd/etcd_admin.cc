@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "etcd/gateway_json.h"
+#include "etcd/https_client.h"
 
 namespace fidelis {
 namespace {
@@ -56,21 +57,44 @@ MemberMetrics parse_metrics(std::string_view text) {
   return metrics;
 }
 
-}  // namespace
+class GatewayAdmin final : public EtcdAdmin {
+ public:
+  explicit GatewayAdmin(TlsFiles tls) : tls_(std::move(tls)) {}
 
-Result<std::string> EtcdAdmin::post_probe(const std::string& address, std::string_view path,
-                                          std::string body) {
+  Result<MemberStatus> get_status(const std::string& address) override;
+  Result<Barrier> commit_barrier(const std::string& address) override;
+  void propose_barrier(const std::string& address) override;
+  Result<MemberMetrics> read_metrics(const std::string& address) override;
+  Result<std::vector<ListedMember>> list_members(const std::string& address) override;
+  Status move_leader(const std::string& address, uint64_t member_id) override;
+  Status add_learner(const std::string& address, const std::string& peer_address) override;
+  Status promote_learner(const std::string& address, uint64_t member_id) override;
+  Status remove_member(const std::string& address, uint64_t member_id) override;
+
+ private:
+  Result<nlohmann::json> post_request(const std::string& address, std::string_view path,
+                                      const nlohmann::json& request);
+  Result<std::string> post_probe(const std::string& address, std::string_view path,
+                                 std::string body);
+
+  const TlsFiles tls_;
+  std::map<std::string, EtcdClient> clients_;
+  std::map<std::string, HttpsClient> probe_clients_;
+};
+
+Result<std::string> GatewayAdmin::post_probe(const std::string& address, std::string_view path,
+                                             std::string body) {
   HttpsClient& client = probe_clients_.try_emplace(address, address, tls_).first->second;
   return client.post_request(path, std::move(body), kProbeTimeout);
 }
 
-Result<Json> EtcdAdmin::post_request(const std::string& address, std::string_view path,
-                                     const Json& request) {
+Result<Json> GatewayAdmin::post_request(const std::string& address, std::string_view path,
+                                        const Json& request) {
   EtcdClient& client = clients_.try_emplace(address, address, tls_).first->second;
   return client.post_request(path, request, kRequestTimeout);
 }
 
-Result<MemberStatus> EtcdAdmin::get_status(const std::string& address) {
+Result<MemberStatus> GatewayAdmin::get_status(const std::string& address) {
   const Json status = FIDELIS_TRY(post_request(address, "/v3/maintenance/status", Json::object()));
   return MemberStatus{
       get_header_integer(status, "member_id"),   get_integer<uint64_t>(status, "leader"),
@@ -79,22 +103,22 @@ Result<MemberStatus> EtcdAdmin::get_status(const std::string& address) {
       get_integer<uint64_t>(status, "raftIndex")};
 }
 
-Result<Barrier> EtcdAdmin::commit_barrier(const std::string& address) {
+Result<Barrier> GatewayAdmin::commit_barrier(const std::string& address) {
   const Json response =
       FIDELIS_TRY(post_request(address, "/v3/kv/deleterange", {{"key", kBarrierKey}}));
   return Barrier{get_header_integer(response, "cluster_id"),
                  get_header_integer(response, "raft_term")};
 }
 
-void EtcdAdmin::propose_barrier(const std::string& address) {
+void GatewayAdmin::propose_barrier(const std::string& address) {
   std::ignore = post_probe(address, "/v3/kv/deleterange", Json{{"key", kBarrierKey}}.dump());
 }
 
-Result<MemberMetrics> EtcdAdmin::read_metrics(const std::string& address) {
+Result<MemberMetrics> GatewayAdmin::read_metrics(const std::string& address) {
   return parse_metrics(FIDELIS_TRY(post_probe(address, "/metrics", "")));
 }
 
-Result<std::vector<ListedMember>> EtcdAdmin::list_members(const std::string& address) {
+Result<std::vector<ListedMember>> GatewayAdmin::list_members(const std::string& address) {
   const Json list = FIDELIS_TRY(post_request(address, "/v3/cluster/member/list", Json::object()));
   std::vector<ListedMember> members;
   for (const Json& member : list.value("members", Json::array())) {
@@ -104,25 +128,31 @@ Result<std::vector<ListedMember>> EtcdAdmin::list_members(const std::string& add
   return members;
 }
 
-Status EtcdAdmin::move_leader(const std::string& address, uint64_t member_id) {
+Status GatewayAdmin::move_leader(const std::string& address, uint64_t member_id) {
   return discard_response(post_request(address, "/v3/maintenance/transfer-leadership",
                                        {{"targetID", std::to_string(member_id)}}));
 }
 
-Status EtcdAdmin::add_learner(const std::string& address, const std::string& peer_address) {
+Status GatewayAdmin::add_learner(const std::string& address, const std::string& peer_address) {
   const Json urls = Json::array({std::string(kUrlScheme) + peer_address});
   return discard_response(
       post_request(address, "/v3/cluster/member/add", {{"peerURLs", urls}, {"isLearner", true}}));
 }
 
-Status EtcdAdmin::promote_learner(const std::string& address, uint64_t member_id) {
+Status GatewayAdmin::promote_learner(const std::string& address, uint64_t member_id) {
   return discard_response(
       post_request(address, "/v3/cluster/member/promote", {{"ID", std::to_string(member_id)}}));
 }
 
-Status EtcdAdmin::remove_member(const std::string& address, uint64_t member_id) {
+Status GatewayAdmin::remove_member(const std::string& address, uint64_t member_id) {
   return discard_response(
       post_request(address, "/v3/cluster/member/remove", {{"ID", std::to_string(member_id)}}));
+}
+
+}  // namespace
+
+std::unique_ptr<EtcdAdmin> make_etcd_admin(TlsFiles tls) {
+  return std::make_unique<GatewayAdmin>(std::move(tls));
 }
 
 }  // namespace fidelis

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "etcd/etcd_client.h"
-#include "etcd/https_client.h"
 
 namespace fidelis {
 
@@ -45,33 +45,26 @@ struct ListedMember {
 /// Not thread-safe.
 class EtcdAdmin {
  public:
-  explicit EtcdAdmin(TlsFiles tls) : tls_(std::move(tls)) {}
+  virtual ~EtcdAdmin() = default;
 
-  Result<MemberStatus> get_status(const std::string& address);
+  virtual Result<MemberStatus> get_status(const std::string& address) = 0;
   /// Commits a log entry that changes no key. The member has applied all earlier ones on return.
-  Result<Barrier> commit_barrier(const std::string& address);
+  virtual Result<Barrier> commit_barrier(const std::string& address) = 0;
   /// Appends the entry of commit_barrier(), and waits only briefly for its commit.
-  void propose_barrier(const std::string& address);
-  Result<MemberMetrics> read_metrics(const std::string& address);
+  virtual void propose_barrier(const std::string& address) = 0;
+  virtual Result<MemberMetrics> read_metrics(const std::string& address) = 0;
   /// Linearizable only after commit_barrier() on the same member.
-  Result<std::vector<ListedMember>> list_members(const std::string& address);
+  virtual Result<std::vector<ListedMember>> list_members(const std::string& address) = 0;
 
   /// `address` must be the leader's.
-  Status move_leader(const std::string& address, uint64_t member_id);
-  Status add_learner(const std::string& address, const std::string& peer_address);
+  virtual Status move_leader(const std::string& address, uint64_t member_id) = 0;
+  virtual Status add_learner(const std::string& address, const std::string& peer_address) = 0;
   /// Fails until the learner has caught up.
-  Status promote_learner(const std::string& address, uint64_t member_id);
-  Status remove_member(const std::string& address, uint64_t member_id);
-
- private:
-  Result<nlohmann::json> post_request(const std::string& address, std::string_view path,
-                                      const nlohmann::json& request);
-  Result<std::string> post_probe(const std::string& address, std::string_view path,
-                                 std::string body);
-
-  const TlsFiles tls_;
-  std::map<std::string, EtcdClient> clients_;
-  std::map<std::string, HttpsClient> probe_clients_;
+  virtual Status promote_learner(const std::string& address, uint64_t member_id) = 0;
+  virtual Status remove_member(const std::string& address, uint64_t member_id) = 0;
 };
+
+/// Calls etcd's JSON gateway.
+std::unique_ptr<EtcdAdmin> make_etcd_admin(TlsFiles tls);
 
 }  // namespace fidelis

@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/mutex.h"
 #include "base/random.h"
+#include "base/running_clock.h"
 #include "etcd/coordinator_probe.h"
 #include "etcd/local_member.h"
 #include "etcd/voter_replacer.h"
@@ -28,12 +29,12 @@ constexpr Duration kUrgencyDuration = 3s;
 
 struct EtcdSupervisor::State {
   void run_supervisor(const std::stop_token& stop_token, MemberStateListener report_member_state) {
-    EtcdAdmin admin(config.tls);
-    LocalMember member(config, *directory, admin, std::move(report_member_state));
+    const std::unique_ptr<EtcdAdmin> admin = make_etcd_admin(config.tls);
+    LocalMember member(config, *directory, *admin, std::move(report_member_state));
     Mutex mutex;
     std::condition_variable_any condition;
     while (!stop_token.stop_requested()) {
-      const Duration interval = run_round(member, admin) ? kSteadyInterval : kTransitionInterval;
+      const Duration interval = run_round(member, *admin) ? kSteadyInterval : kTransitionInterval;
       const MutexLock lock(mutex);
       condition.wait_for(mutex, stop_token, interval, [] { return false; });
     }
@@ -66,8 +67,8 @@ struct EtcdSupervisor::State {
     has_seen_leader = own_report.has_leader() || std::ranges::any_of(reports, &Report::has_leader);
     const bool is_standby = !find_member(own_report.membership(), config.supervisor_address);
     return is_standby || needs_reset() ||
-           (own_report.has_leader() && !needs_restart(own_report) && has_more_changes &&
-            !*has_more_changes);
+           (own_report.has_leader() && !needs_restart(own_report) &&
+            !member.has_uncommitted_entries() && has_more_changes && !*has_more_changes);
   }
 
   /// Only the time between two rounds that both found too few logs counts towards a reset: a round
@@ -94,6 +95,7 @@ struct EtcdSupervisor::State {
 
   EtcdConfig config;
   std::function<bool()> is_serving;
+  RunningClock clock;
   std::unique_ptr<PeerDirectory> directory;
   std::unique_ptr<VoterReplacer> replacer;
   std::unique_ptr<CoordinatorProbe> coordinator_probe;
@@ -116,11 +118,11 @@ Result<std::unique_ptr<EtcdSupervisor>> EtcdSupervisor::start_supervisor(
   auto state = std::make_unique<State>();
   state->config = std::move(config);
   state->is_serving = std::move(is_serving);
-  state->directory = FIDELIS_TRY(PeerDirectory::start_directory(state->config));
+  state->directory = FIDELIS_TRY(PeerDirectory::start_directory(state->config, state->clock));
   state->replacer = std::make_unique<VoterReplacer>(state->config, *state->directory);
   state->coordinator_probe = std::make_unique<CoordinatorProbe>(
-      *state->directory, FIDELIS_TRY(RpcClient::create_client({.tls = coordinator_tls})),
-      coordinator_server);
+      *state->directory, state->clock,
+      FIDELIS_TRY(RpcClient::create_client({.tls = coordinator_tls})), coordinator_server);
   state->thread = std::jthread(std::bind_front(&State::run_supervisor, state.get()),
                                std::move(report_member_state));
   return std::unique_ptr<EtcdSupervisor>(new EtcdSupervisor(std::move(state)));
@@ -224,6 +226,8 @@ void EtcdSupervisor::set_drained_machines(std::set<std::string> machines) {
 }
 
 Status EtcdSupervisor::check_voters(bool expedites_replacements) {
+  // A voter that died a moment ago still looks healthy in its last report.
+  state_->directory->probe_peers(false);
   Status status = state_->replacer->check_voters();
   if (expedites_replacements && status.has_code(ErrorCode::kUnavailable))
     state_->urgency_deadline = Clock::now() + kUrgencyDuration;

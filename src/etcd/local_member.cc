@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "etcd/leadership_transfer.h"
 #include "etcd/revoked_hosts.h"
 
 namespace fidelis {
@@ -44,14 +45,14 @@ std::vector<Report> select_member_reports(const proto::Membership& membership,
 }
 
 /// Returns the voters that follow `leader`.
-std::vector<const proto::EtcdMember*> list_followers(const Report& leader,
-                                                     const std::vector<Report>& reports) {
-  std::vector<const proto::EtcdMember*> followers;
+std::vector<LeaderCandidate> list_followers(const Report& leader,
+                                            const std::vector<Report>& reports) {
+  std::vector<LeaderCandidate> followers;
   for (const Report& report : reports) {
     const auto* member = find_member(leader.membership(), report.candidate().supervisor_address());
     if (report.has_leader() && !report.is_leader() && member != nullptr && !member->is_learner() &&
         member->member_id() != 0) {
-      followers.push_back(member);
+      followers.push_back({.name = report.candidate().supervisor_address()});
     }
   }
   return followers;
@@ -304,11 +305,12 @@ void LocalMember::handle_fault(MemberFault fault) {
 }
 
 Status LocalMember::rejoin_cluster(const Report& leader, const std::vector<Report>& reports) {
-  const auto followers = list_followers(leader, reports);
+  std::vector<LeaderCandidate> followers = list_followers(leader, reports);
   if (followers.empty()) return make_error(ErrorCode::kUnavailable, "no voter follows the leader");
   // Members that return together begin with the same follower, and share one transfer. Each attempt
   // takes another, since one with a damaged database may not answer.
-  const proto::EtcdMember& successor = *followers[rejoin_count_++ % followers.size()];
+  std::ranges::rotate(followers, followers.begin() + (rejoin_count_++ % std::ssize(followers)));
+  const proto::EtcdMember& successor = select_successor(admin_, leader.membership(), followers);
   const Barrier barrier = FIDELIS_TRY(fence_former_state(leader, successor));
   const auto listed_members =
       FIDELIS_TRY(admin_.list_members(successor.candidate().client_address()));

@@ -25,6 +25,7 @@ class LocalMember {
   void refresh_report();
   /// Whether the member answered the latest refresh_report() that it has no leader.
   bool is_leaderless() const { return is_leaderless_; }
+  bool has_uncommitted_entries() const { return commit_monitor_.has_uncommitted_entries(); }
 
   /// Starts a stopped member if that is safe. `peer_reports` answer the latest probe. Returns
   /// false when the members with a log may be too few to form a quorum.
@@ -93,7 +94,7 @@ class LocalMember {
   std::optional<uint64_t> barrier_term_;
   /// `barrier_term_` once a transfer of the leadership has been attempted, and 0 before.
   uint64_t blocking_term_ = 0;
-  size_t rejoin_count_ = 0;
+  int64_t rejoin_count_ = 0;
   /// Exits of etcd by itself since its data was last deleted or moved aside.
   int exit_count_ = 0;
   /// Stops for MemberFault::kUnresponsive, without a verified load between them.

@@ -139,12 +139,11 @@ bool has_slow_fsyncs(const Report& report) {
          std::ranges::min(report.fsync_seconds()) > kSlowFsyncSeconds;
 }
 
-const proto::EtcdMember* select_faster_leader(const Report& leader,
-                                              const std::vector<Report>& reports) {
-  if (!has_slow_fsyncs(leader)) return nullptr;
+std::map<std::string, float> list_faster_voters(const Report& leader,
+                                                const std::vector<Report>& reports) {
+  if (!has_slow_fsyncs(leader)) return {};
   const float limit_seconds = std::ranges::min(leader.fsync_seconds()) / kMinFsyncRatio;
-  const proto::EtcdMember* successor = nullptr;
-  float successor_seconds = limit_seconds;
+  std::map<std::string, float> voters;
   int faster_count = 0;
   for (const Report& report : reports) {
     const auto* member = find_member(leader.membership(), report.candidate().supervisor_address());
@@ -152,15 +151,15 @@ const proto::EtcdMember* select_faster_leader(const Report& leader,
         report.fsync_seconds_size() != kFsyncSampleCount)
       continue;
     const float seconds = std::ranges::max(report.fsync_seconds());
-    if (seconds < limit_seconds) ++faster_count;
+    if (seconds >= limit_seconds) continue;
+    ++faster_count;
     // A successor with fewer links could lose the leadership again (is_better_leader).
-    if (seconds < successor_seconds &&
-        report.healthy_voter_count() >= leader.healthy_voter_count()) {
-      successor = member;
-      successor_seconds = seconds;
+    if (report.healthy_voter_count() >= leader.healthy_voter_count()) {
+      voters[report.candidate().supervisor_address()] = seconds;
     }
   }
-  return faster_count > count_voters(leader.membership()) / 2 ? successor : nullptr;
+  if (faster_count <= count_voters(leader.membership()) / 2) return {};
+  return voters;
 }
 
 bool is_newer_membership(const proto::Membership& offered, const proto::Membership& current) {
@@ -248,10 +247,8 @@ std::optional<MembershipChange> plan_membership_change(
                       members.size() - rack_member_count, health.is_leader);
   };
   if (std::ssize(members) > kVoterCount) {
-    const MemberHealth& least_useful = *std::ranges::min_element(members, {}, get_usefulness);
-    if (!least_useful.is_leader) return MembershipChange{Kind::kRemoveMember, least_useful.member};
-    return MembershipChange{Kind::kMoveLeader,
-                            std::ranges::max_element(members, {}, get_usefulness)->member};
+    return MembershipChange{Kind::kRemoveMember,
+                            std::ranges::min_element(members, {}, get_usefulness)->member};
   }
   if (standbys.empty() ||
       !(needs_voter(members) || improves_rack_spread(members, standbys.front()))) {

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "proto/membership.pb.h"
 
 // The supervisor's decisions, as pure functions. docs/catalog-protocol.md has the invariants.
@@ -58,11 +61,11 @@ inline constexpr int kFsyncSampleCount = 3;
 /// Whether each of the sender's latest samples is slow enough to limit the rate of commits.
 bool has_slow_fsyncs(const proto::SupervisorReport& report);
 
-/// Returns the voter that is to lead instead of the sender of `leader`, or null. There is one only
-/// if the leader's fsyncs are slow, and those of a majority of the voters are several times faster.
-/// `reports` are those of the healthy members. The result points into `leader`.
-const proto::EtcdMember* select_faster_leader(const proto::SupervisorReport& leader,
-                                              const std::vector<proto::SupervisorReport>& reports);
+/// Returns the longest fsync of each voter that would be a faster leader than the sender of
+/// `leader`, by supervisor address. There is one only if the leader's fsyncs are slow, and those of
+/// a majority of the voters are several times faster. `reports` are those of the healthy members.
+std::map<std::string, float> list_faster_voters(
+    const proto::SupervisorReport& leader, const std::vector<proto::SupervisorReport>& reports);
 
 /// Whether `offered` replaces `current`.
 bool is_newer_membership(const proto::Membership& offered, const proto::Membership& current);
@@ -85,6 +88,18 @@ struct MemberHealth {
   bool is_revoked = false;
 };
 
+/// The members and standbys as one supervisor sees them.
+struct VoterAssessment {
+  proto::Membership membership;
+  std::vector<MemberHealth> members;
+  std::vector<proto::Candidate> standbys;
+  /// Without `standbys`: the supervisors of the healthy voters that have a standby which this one
+  /// does not hear.
+  std::set<std::string> voters_with_standby;
+  /// Since when the own member has had a leader.
+  TimePoint start_time;
+};
+
 /// Whether a voter is missing, or is to be replaced.
 bool needs_voter(const std::vector<MemberHealth>& members);
 
@@ -103,14 +118,15 @@ std::vector<proto::Candidate> select_voters(std::vector<proto::SupervisorReport>
                                             const proto::Membership& former);
 
 struct MembershipChange {
-  enum class Kind : uint8_t { kAddLearner, kPromoteLearner, kRemoveMember, kMoveLeader };
+  enum class Kind : uint8_t { kAddLearner, kPromoteLearner, kRemoveMember };
   Kind kind;
   proto::EtcdMember member;
 };
 
 /// Returns the leader's next step towards 7 healthy voters in different racks. Unless it is
 /// revoked, a voter is removed only after its replacement votes. `standbys` are live, neither
-/// drained nor revoked, and in order of preference.
+/// drained nor revoked, and in order of preference. The leader's own removal needs a transfer
+/// first.
 std::optional<MembershipChange> plan_membership_change(
     const std::vector<MemberHealth>& members, const std::vector<proto::Candidate>& standbys);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "cluster/timeouts.h"
 #include "etcd/https_client.h"
 #include "etcd/membership_policy.h"
 
@@ -95,7 +96,7 @@ bool StartMonitor::has_only_incoming_probes(const std::vector<Report>& reports) 
   const proto::Membership& membership = reports.back().membership();
   const auto caller_count = std::ranges::count_if(directory_.list_peers(), [&](const auto& peer) {
     return find_member(membership, peer.first) != nullptr &&
-           directory_.get_time() - peer.second.request_time < PeerDirectory::kOneWayDuration;
+           directory_.get_time() - peer.second.request_time < kOneWayDuration;
   });
   const int quorum_count = get_min_quorum_count(membership);
   return std::ssize(reports) < quorum_count && caller_count + 1 >= quorum_count;
@@ -114,7 +115,7 @@ bool StartMonitor::misses_reachable_quorum(const std::vector<Report>& reports) c
     const auto& holders = peer.report.reachable_log_holders();
     return find_member(membership, address) != nullptr &&
            peer.report.membership().epoch() == membership.epoch() &&
-           directory_.get_time() - peer.report_time < PeerDirectory::kOneWayDuration &&
+           directory_.get_time() - peer.report_time < kOneWayDuration &&
            holders.size() - std::ranges::count(holders, config_.supervisor_address) >= quorum_count;
   });
 }

@@ -38,7 +38,7 @@ CatalogSpaceMonitor::CatalogSpaceMonitor(const CoordinatorContext& context, Etcd
     : context_(context),
       config_(std::move(config)),
       supervisor_(supervisor),
-      admin_(config_.tls),
+      admin_(make_etcd_admin(config_.tls)),
       task_(kInterval, [this] {
         measure_own_space();
         collect_voter_spaces();
@@ -62,7 +62,7 @@ void CatalogSpaceMonitor::measure_own_space() {
   proto::CatalogSpace space;
   space.set_machine(config_.machine);
   space.set_quota_bytes(config_.quota_bytes);
-  if (const Result<MemberStatus> member = admin_.get_status(config_.client_address)) {
+  if (const Result<MemberStatus> member = admin_->get_status(config_.client_address)) {
     space.set_database_bytes(member->database_bytes);
     for (const char* name : kAlarmNames) {
       if (member->errors.find(name) != std::string::npos) space.add_alarms(name);

@@ -32,7 +32,7 @@ class CatalogSpaceMonitor {
   const EtcdConfig config_;
   const EtcdSupervisor& supervisor_;
   /// For the thread of `task_`.
-  EtcdAdmin admin_;
+  const std::unique_ptr<EtcdAdmin> admin_;
   mutable Mutex mutex_;
   proto::CatalogSpace own_space_ FIDELIS_GUARDED_BY(mutex_);
   std::vector<proto::CatalogSpace> voter_spaces_ FIDELIS_GUARDED_BY(mutex_);

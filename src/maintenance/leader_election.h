@@ -30,7 +30,7 @@ class LeaderElection {
   /// Zero unless this process leads. Thread-safe.
   UnreachableMachines get_unreachable_machines() const { return unreachable_machines_; }
   /// The term of the leader that has failed the latest probe, or else zero. Thread-safe.
-  int64_t get_failed_term_revision() const { return failed_term_revision_; }
+  int64_t get_failed_term_revision() const { return leader_monitor_.get_failed_term_revision(); }
 
  private:
   void run_election();
@@ -46,22 +46,12 @@ class LeaderElection {
   const uint64_t incarnation_id_;
   /// Zero while this process is not the leader.
   std::atomic<int64_t> term_revision_ = 0;
-  bool has_led_ = false;
-  std::atomic<int64_t> failed_term_revision_ = 0;
-  int64_t probed_revision_ = 0;
-  unsigned failed_probe_count_ = 0;
   /// A pause of the whole machine must not end the term of a leader that answers again.
   RunningClock clock_;
-  /// When this process, as the leader, last reached etcd's quorum.
-  std::atomic<TimePoint> quorum_time_ = TimePoint::min();
+  /// Of etcd's quorum, by this process's term.
+  FailureMonitor<int64_t> quorum_monitor_;
+  LeaderMonitor leader_monitor_{clock_};
   std::atomic<UnreachableMachines> unreachable_machines_;
-  /// From the leader's answer to the latest probe.
-  std::atomic<UnreachableMachines> leader_unreachable_machines_;
-  std::atomic<size_t> leader_excluded_machine_count_ = 0;
-  /// Until then, this former leader replaces no other because of its excluded machines.
-  std::atomic<TimePoint> cooldown_end_time_ = TimePoint::min();
-  /// The consecutive comparisons in which this follower was preferable to the leader.
-  std::atomic<unsigned> better_reachability_count_ = 0;
   PeriodicTask reachability_task_;
   PeriodicTask task_;
 };

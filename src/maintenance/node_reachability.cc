@@ -6,13 +6,12 @@
 
 #include "base/digest.h"
 #include "catalog/node_calls.h"
+#include "cluster/fault_policy.h"
+#include "cluster/timeouts.h"
 #include "proto/node.pb.h"
-#include "reed_solomon/reed_solomon.h"
 
 namespace fidelis {
 namespace {
-
-constexpr Duration kCallTimeout = 3s;
 
 struct MachineLiveness {
   /// One per live machine.
@@ -55,7 +54,7 @@ size_t count_tolerated_unreachable_machines(const NodeRegistry& registry,
     machine.is_live |= node.is_live;
     machine.is_writable |= node.is_live && node.heartbeat.is_writable();
   }
-  size_t tolerated_count = kParitySlotCount;
+  size_t tolerated_count = kToleratedLossCount;
   size_t unwritable_count = 0;
   for (const auto& [name, machine] : machines) {
     if (is_machine_drained(settings, name)) {
@@ -71,8 +70,9 @@ UnreachableMachines count_unreachable_machines(const NodeRegistry& registry,
                                                RpcClient& rpc_client) {
   MachineLiveness liveness = assess_machines(registry);
   // A node answers this on its network thread, whatever the state of its disk.
-  const auto replies = call_nodes<proto::GetFenceResponse>(
-      rpc_client, liveness.live_nodes, proto::GetFenceRequest(), {.timeout = kCallTimeout});
+  const auto replies =
+      call_nodes<proto::GetFenceResponse>(rpc_client, liveness.live_nodes, proto::GetFenceRequest(),
+                                          {.timeout = kReachabilityProbeTimeout});
   for (size_t index = 0; index < replies.size(); ++index) {
     if (replies[index]) liveness.machines.erase(liveness.live_machines[index]);
   }

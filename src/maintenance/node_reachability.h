@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalog/node_registry.h"
+#include "maintenance/leader_monitor.h"
 #include "maintenance/maintenance_keys.h"
 #include "rpc/rpc_client.h"
 
@@ -8,12 +9,6 @@ namespace fidelis {
 
 /// Counts the registered machines of which no node's heartbeats reach this coordinator.
 size_t count_machines_without_heartbeat(const NodeRegistry& registry);
-
-struct UnreachableMachines {
-  uint32_t count = 0;
-  /// As proto::ProbeLeaderResponse::unreachable_machine_checksum.
-  uint32_t checksum = 0;
-};
 
 /// Also counts those whose node does not answer a call. Blocks for up to 3 s.
 UnreachableMachines count_unreachable_machines(const NodeRegistry& registry, RpcClient& rpc_client);

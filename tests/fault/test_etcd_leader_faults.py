@@ -162,7 +162,6 @@ def drop_large_packets(faults, machine):
         )
 
 
-@pytest.mark.xfail(reason="H100", raises=PromiseViolationError, strict=False)
 def test_leadership_avoids_faulty_voters(directory):
     """Regression test for H100. Three machines that lose their large packets pass etcd's leadership
     among them.

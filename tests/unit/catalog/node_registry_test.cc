@@ -37,7 +37,7 @@ class NodeRegistryTest : public ::testing::Test {
     ASSERT_TRUE(registry_.record_heartbeat(heartbeat));
   }
 
-  void advance_time(Duration duration) { time_ = time_.load() + duration; }
+  void advance_time(Duration duration) { clock_.advance_time(duration); }
 
   std::vector<uint32_t> list_overdue_node_ids() const {
     std::vector<uint32_t> node_ids;
@@ -56,8 +56,8 @@ class NodeRegistryTest : public ::testing::Test {
   LocalEtcd member_{uint64_t{1} << 30};
   EtcdClient etcd_{member_.get_address(), member_.get_tls()};
   Catalog catalog_{etcd_};
-  std::atomic<TimePoint> time_{TimePoint() + 1h};
-  NodeRegistry registry_{catalog_, "cluster", kLivenessTimeout, [this] { return time_.load(); }};
+  SimulatedClock clock_;
+  NodeRegistry registry_{catalog_, "cluster", kLivenessTimeout, clock_};
 };
 
 TEST_F(NodeRegistryTest, NodeIsOverdueFromAThirdOfTheTimeoutUntilItExpires) {

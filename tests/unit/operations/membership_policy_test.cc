@@ -256,12 +256,12 @@ TEST(Replacement, NewClusterHasItsVotersInDifferentRacks) {
   EXPECT_EQ(racks, "abcdefg");
 }
 
-TEST(Replacement, DrainedLeaderHandsOverFirst) {
+TEST(Replacement, DrainedLeaderIsRemoved) {
   auto members = make_healthy_members(8);
   members[0].needs_replacement = true;
   const MembershipChange change = plan_membership_change(members, {}).value();
-  EXPECT_EQ(change.kind, Kind::kMoveLeader);
-  EXPECT_NE(change.member.member_id(), 0);
+  EXPECT_EQ(change.kind, Kind::kRemoveMember);
+  EXPECT_EQ(change.member.member_id(), 0);
 }
 
 TEST(Replacement, DeadVoterIsRemovedBeforeADrainedOne) {
@@ -284,11 +284,13 @@ TEST(Takeover, SlowLeaderResignsOnlyIfAMajorityIsFaster) {
   }
   set_samples(0, {0.3F, 0.3F, 0.3F});
   for (int index = 1; index <= 3; ++index) set_samples(index, {0.002F, 0.002F, 0.002F});
-  EXPECT_EQ(select_faster_leader(leader, reports), nullptr);
+  EXPECT_TRUE(list_faster_voters(leader, reports).empty());
   set_samples(4, {0.001F, 0.001F, 0.001F});
-  EXPECT_EQ(select_faster_leader(leader, reports), &leader.membership().members(4));
+  const auto voters = list_faster_voters(leader, reports);
+  EXPECT_EQ(voters.size(), 4U);
+  EXPECT_EQ(voters.at(reports[4].candidate().supervisor_address()), 0.001F);
   set_samples(0, {5, 5, 0.02F});
-  EXPECT_EQ(select_faster_leader(leader, reports), nullptr);
+  EXPECT_TRUE(list_faster_voters(leader, reports).empty());
 }
 
 TEST(Takeover, FollowerReplacesOnlyALeaderWithTooFewVotingCoordinators) {
