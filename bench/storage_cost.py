@@ -48,16 +48,17 @@ def measure_cost(
         store.cluster.wait_for_chunks(timeout=3600)
         disk_bytes = store.measure_node_bytes() - empty_bytes
         # The ingest only estimates the size of the position-major chunks.
-        position_bytes = int(store.cluster.get_status()["storage"]["position_major_bytes"])
+        storage = store.cluster.get_status()["storage"]
+        built_sizes = {kind: int(storage[f"{kind}_bytes"]) for kind in ("position_major", "sparse")}
         expected_digest = compute_input_digest(path)
         for layout in ("position", "sample"):
             store.check_view(expected_digest, f"--layout={layout}")
         usages = {"ingest": ingest_usage}
         usages |= {scan: measure_scan(store, path, selection) for scan, selection in scans.items()}
-    sizes = stats["stored_bytes"] | {"position_major": position_bytes}
+    sizes = stats["stored_bytes"] | built_sizes
     payload_bytes = sum(sizes.values())
     layout_bytes = sizes["sample_major"] + sizes["site"] / 2
-    written_bytes = stats["written_bytes"] + sizes["position_major"] + sizes["site"] / 2
+    written_bytes = stats["written_bytes"] + sum(built_sizes.values()) + sizes["site"] / 2
     figures = {
         "sample_count": stats["sample_count"],
         "site_count": stats["site_count"],

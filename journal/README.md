@@ -95,6 +95,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [Placement](placement.md)
 - [Placement by rack](rack-placement.md)
 - [Repair scheduling](repair-scheduling.md)
+- [The life cycle of sparse chunks](sparse-chunk-lifecycle.md)
 - [Hung disks](hung-disks.md)
 - [Deletion needs evidence from the nodes](deletion.md)
 - [Erasing withdrawn samples](erasure.md)

@@ -266,7 +266,7 @@ def test_parity_read_beside_hung_disks(directory):
         cluster.ingest_batch("batch", generate_batch(directory / "batch.bcf", 400, 5000), wait=True)
         expected = run_query(cluster, *query)
         assert expected.exit_code == 0, expected
-        victims = choose_victims(list_chunks(cluster))
+        victims = choose_victims([chunk for chunk in list_chunks(cluster) if not chunk.is_sparse])
         if IS_CONTROL:
             cluster.kill_machines(victims)
         else:
