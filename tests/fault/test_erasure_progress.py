@@ -293,7 +293,9 @@ def test_erasure_beside_partitioned_node(directory):
                 if re.search(rf"listen_address = \W{leader_address}\W", path.read_text())
             )
             old_chunks = list_chunks(cluster)
-            primaries = [chunk for chunk in old_chunks if not (chunk.is_secondary or chunk.is_sparse)]
+            primaries = [
+                chunk for chunk in old_chunks if not (chunk.is_secondary or chunk.is_sparse)
+            ]
             source = next(
                 chunk for chunk in primaries if chunk.slot_index == 0 and chunk.machine != leader
             )
