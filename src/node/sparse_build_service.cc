@@ -3,6 +3,8 @@
 #include "base/allocation_failure.h"
 #include "base/background_priority.h"
 #include "base/failpoint.h"
+#include "base/log.h"
+#include "codec/checksummed_storage.h"
 #include "codec/spill_store.h"
 #include "executor/chunk_transfer.h"
 #include "node/node_identity.h"
@@ -28,7 +30,11 @@ std::span<const SparseSectionKind> get_sections(bool has_only_counts) {
 }
 
 Result<OptionalChunk> omit_empty_chunk(Result<EncodedChunk> result) {
-  if (result.has_code(ErrorCode::kUnsupported)) return OptionalChunk();
+  // The input has matched its digest, so a retry would fail too.
+  if (result.has_code(ErrorCode::kUnsupported) || result.has_code(ErrorCode::kInvalidArgument)) {
+    log_warning("a sparse chunk is omitted: {}", result.get_error().message);
+    return OptionalChunk();
+  }
   EncodedChunk chunk = FIDELIS_TRY(std::move(result));
   const bool is_omitted = chunk.summary.size_bytes > kMaxChunkBytes ||
                           FIDELIS_TRY(SparseIndex::load_index(chunk.bytes))->get_sections().empty();
@@ -48,9 +54,10 @@ Result<ByteSource> read_source_chunk(const NodeContext& context,
 Status send_part(const NodeContext& context, const proto::EncodeSparsePartRequest& request,
                  ServerCall& call) {
   SpillStore spill_store(context.store.get_directory(), context.build_memory_bytes);
+  // Unlike a transposition, a part is not compared with the tile's cell digest.
   const TransferOptions options{.traffic_class = proto::TRAFFIC_CLASS_MAINTENANCE,
                                 .stop_token = call.get_stop_token(),
-                                .storage = spill_store.get_storage()};
+                                .storage = make_checksummed_storage(spill_store.get_storage())};
   const proto::SparseSiteGroup& group = request.site_group();
   auto site_chunk = read_source_chunk(context, group, group.site_slot(), false, options);
   if (!site_chunk) site_chunk = read_source_chunk(context, group, group.site_slot(), true, options);

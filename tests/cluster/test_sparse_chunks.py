@@ -88,7 +88,8 @@ def corrupt_sparse_chunks(cluster):
 
 @pytest.mark.parametrize("damage_chunks", [delete_sparse_chunks, corrupt_sparse_chunks])
 def test_damage_changes_no_answer_or_margin(cluster, damage_chunks):
-    expected_answers = read_answers(cluster)
+    # A forced layout reads no sparse chunk.
+    expected_answers = read_answers(cluster, "--layout=sample")
     expected_status = cluster.get_status()
     assert expected_status["storage"]["sparse_bytes"] > 0
     # The restart empties the nodes' caches.
@@ -125,7 +126,9 @@ def test_crashed_build_is_repeated_and_leaves_no_file(cluster, name):
 def test_erasure_replaces_the_chunks_of_the_sample_on_a_returning_machine_too(cluster):
     old_chunks = list_sparse_chunks(cluster)
     machine = next(chunk.machine for chunk in old_chunks if chunk.is_secondary)
-    expected_answers = read_answers(cluster, "-s", f"^{COHORT.get_sample_names()[5]}")
+    expected_answers = read_answers(
+        cluster, "--layout=sample", "-s", f"^{COHORT.get_sample_names()[5]}"
+    )
     assert read_answers(cluster) != expected_answers
     withdraw_sample(cluster, 5)
     assert read_answers(cluster) == expected_answers
@@ -158,7 +161,7 @@ def test_erasure_keeps_the_sparse_chunk_of_other_tiles(cluster):
 def test_build_from_before_a_withdrawal_is_erased(cluster, name, sample_index):
     # One sample of each sparse chunk.
     names = [COHORT.get_sample_names()[index] for index in (sample_index, -sample_index)]
-    expected_answers = read_answers(cluster, "-s", "^" + ",".join(names))
+    expected_answers = read_answers(cluster, "--layout=sample", "-s", "^" + ",".join(names))
     delete_sparse_chunks(cluster)
     hit_path = arm_failpoint(cluster, name, "pause")
     cluster.get_status()

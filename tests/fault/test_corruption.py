@@ -95,6 +95,9 @@ def test_count_bypasses_damaged_genotypes(start_scenario):
     def damage_position_major_chunk(path, generator):
         if "-secondary-" in path.name and path.read_bytes().startswith(b"FTIL"):
             corruption.flip_bits_after_first_page(path, generator)
+        elif path.read_bytes().startswith(b"FSPR"):
+            # With its counts chunk, the count would read no tile.
+            path.unlink()
 
     damage_all_chunks(scenario, damage_position_major_chunk)
     scenario.client.count_alleles(region=(200_000, 240_000))

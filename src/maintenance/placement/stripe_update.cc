@@ -14,6 +14,13 @@ proto::Stripe make_started_record(const StripeJob& job) {
     generation = std::max(generation, tombstone.generation());
   }
   stripe.set_generation(generation + 1);
+  // Without its sparse slot, the unfinished file of a first build would keep erasures pending.
+  for (const Transfer& transfer : job.transfers) {
+    if (transfer.sparse_sources &&
+        find_sparse_slot(stripe, transfer.position.slot_index) == nullptr) {
+      set_sparse_slot(make_transferred_sparse_slot(job, transfer, stripe.generation()), stripe);
+    }
+  }
   return stripe;
 }
 

@@ -228,6 +228,22 @@ TEST(SparseScheduler, UnfinishedBuildOfAFormerLeaderCountsAsReplacedAndIsRefused
   EXPECT_EQ(job.tombstones.at(0).generation(), 7);
 }
 
+TEST(SparseScheduler, RunningBuildOfCurrentTilesKeepsNoErasurePending) {
+  SimulatedCluster cluster(12, 1, {}, 1);
+  cluster.ingest_batch(kOneStripeShape, /*builds_secondaries=*/true);
+  const StripeJob build = cluster.plan_jobs().at(0);
+  const proto::Stripe stripe = make_started_record(build);
+  cluster.commit_stripe(stripe);
+  const ChunkKey key{stripe.attempt_id(), 0, build.transfers.at(0).position.slot_index, false,
+                     static_cast<uint32_t>(stripe.generation())};
+  cluster.get_mutable_chunks(build.transfers[0].target_node_id)[key] = {key, 0, true};
+  cluster.poll_nodes();
+  EXPECT_EQ(cluster.get_table().get_totals()[Total::kReplacedCopyCount], 0);
+  cluster.scheduler.finish_job(build, {.has_failed = true}, cluster.now);
+  cluster.run_until_idle();
+  expect_sparse_chunks(cluster, 3);
+}
+
 TEST(SparseScheduler, OmittedChunkIsBuiltAgainOnlyForAnotherFormatVersion) {
   SimulatedCluster cluster(12, 1, {}, 1);
   cluster.ingest_batch(kOneStripeShape, /*builds_secondaries=*/true);
