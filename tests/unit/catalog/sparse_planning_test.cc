@@ -89,8 +89,8 @@ class SparsePlanningTest : public ::testing::Test {
     access.set_grant(
         *grants->find_grant(granted.stripe_index(), granted.slot().slot_index()).signed_grant);
     access.set_is_grant_renewed(is_grant_renewed);
-    const ChunkKey key{plan.attempt_id(), chunk.stripe_index(), chunk.slot().slot_index(), false,
-                       chunk.slot().primary().version()};
+    const ChunkKey key{batch_.get_attempt_id(), chunk.stripe_index(), chunk.slot().slot_index(),
+                       false, chunk.slot().primary().version()};
     return verifier_.authorize_pages(reader_, key, access);
   }
 
