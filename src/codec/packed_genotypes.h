@@ -62,6 +62,8 @@ struct PackedRow {
   std::span<const uint8_t> word_sample_counts;
   /// Ascending by sample.
   std::span<const ListedCode> listed_codes;
+  /// In a scan with a mask, per word, the calls that fail it. The other members are unmasked.
+  std::span<const uint64_t> mask_failures = {};
 };
 
 /// Appends the elements of PackedRow::word_sample_counts for a run of `sample_count` samples.
@@ -77,6 +79,13 @@ struct PackedDestination {
   uint32_t first_sample_index = 0;
   /// If not null, element i gets the number of alleles of site i.
   uint16_t* allele_counts = nullptr;
+  /// With a mask, parallel to `words` and initially zero.
+  uint64_t* mask_failures = nullptr;
+
+  void set_mask_failure(size_t site_index, size_t sample_index) const {
+    mask_failures[(site_index * row_stride) + (sample_index / GenotypeWord::kSampleCount)] |=
+        uint64_t{1} << (sample_index % GenotypeWord::kSampleCount);
+  }
 };
 
 /// Writes the `sample_count` GT `cells` of a record with `allele_count` alleles to site

@@ -51,8 +51,8 @@ inline constexpr std::array kMaskRules = {MaskRule{"--min-gq",
 const MaskRule* find_undecided_mask_rule(const BatchRows& rows, uint32_t site_index,
                                          const CallFields& fields);
 
-/// Returns one byte in `arena` per sample of site `site_index` of `cells`, which is not zero if its
-/// call fails `fields.mask`. Errors: those of mask_genotypes().
+/// Returns one byte in `arena` per sample of site `site_index` of `cells`, which is 1 if its call
+/// fails `fields.mask`, and otherwise 0. Errors: those of mask_genotypes().
 Result<ByteSpan> flag_masked_samples(const CellBlock& cells, uint32_t site_index,
                                      const CallFields& fields, ScratchArena& arena);
 

@@ -216,6 +216,26 @@ class WordDeriver {
 
 }  // namespace
 
+PackedRow mask_packed_calls(const PackedRow& row, PackedRowStorage& storage) {
+  if (row.mask_failures.empty()) return row;
+  storage.words.resize(row.words.size());
+  std::ranges::transform(row.words, row.mask_failures, storage.words.begin(),
+                         [](GenotypeWord word, uint64_t failures) {
+                           for (const auto plane : kPlanes) word.*plane &= ~failures;
+                           return word;
+                         });
+  storage.listed_codes.clear();
+  size_t word_index = 0;
+  uint32_t first_sample = 0;
+  for (const ListedCode& value : row.listed_codes) {
+    while (value.sample_index >= first_sample + row.word_sample_counts[word_index])
+      first_sample += row.word_sample_counts[word_index++];
+    if ((row.mask_failures[word_index] >> (value.sample_index - first_sample) & 1) == 0)
+      storage.listed_codes.push_back(value);
+  }
+  return {storage.words, row.word_sample_counts, storage.listed_codes};
+}
+
 PackedRow split_packed_calls(const PackedRow& row, std::span<const uint32_t> allele_map,
                              PackedRowStorage& storage) {
   if (allele_map.empty()) return row;

@@ -16,6 +16,9 @@ struct PackedRowStorage {
   std::vector<ListedCode> listed_codes;
 };
 
+/// Returns the calls of `row`, in which those of its `mask_failures` are missing.
+PackedRow mask_packed_calls(const PackedRow& row, PackedRowStorage& storage);
+
 /// Returns the calls of `row` in a split row. `allele_map` is from make_split_allele_map().
 PackedRow split_packed_calls(const PackedRow& row, std::span<const uint32_t> allele_map,
                              PackedRowStorage& storage);

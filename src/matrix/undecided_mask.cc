@@ -1,6 +1,7 @@
 #include "matrix/undecided_mask.h"
 
 #include "matrix/genotype_code.h"
+#include "matrix/packed_calls.h"
 
 namespace fidelis {
 
@@ -26,6 +27,12 @@ Status check_mask_fields(const MatrixPlan& plan, const RowBlock& block, uint32_t
                          uint32_t site_index, ScratchArena& arena) {
   const auto undecided = find_undecided_mask(plan, block, batch_index, site_index);
   if (!undecided) return {};
+  if (const std::vector<PackedRow>& rows = block.batches[batch_index].packed_rows; !rows.empty()) {
+    PackedRowStorage storage;
+    const PackedRow calls = mask_packed_calls(rows[site_index], storage);
+    if (calls.listed_codes.empty() && tally_words(calls.words).count_alleles() == 0) return {};
+    return undecided->make_record_error(plan);
+  }
   const CellBlock& cells = block.batches[batch_index].cells;
   const FieldCells genotypes =
       FIDELIS_TRY(plan.batches[batch_index].read_genotypes(cells, site_index, arena));

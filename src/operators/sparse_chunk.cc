@@ -6,6 +6,7 @@
 #include "codec/chunk/tile_source.h"
 #include "operators/carrier_section_builder.h"
 #include "operators/counts_section.h"
+#include "operators/genotype_section.h"
 #include "proto/manifest.pb.h"
 
 namespace fidelis {
@@ -25,6 +26,7 @@ std::vector<SectionBuilder> select_builders(std::span<const SparseSectionKind> s
   std::vector<SectionBuilder> builders = {
       {SparseSectionKind::kCarriers, create_carrier_encoder, merge_carrier_sections},
       {SparseSectionKind::kCounts, create_counts_encoder, merge_counts_sections},
+      {SparseSectionKind::kGenotypes, create_genotype_encoder, merge_genotype_sections},
   };
   std::erase_if(builders, [&](const SectionBuilder& builder) {
     return std::ranges::find(sections, builder.kind) == sections.end();

@@ -28,7 +28,9 @@ void Scan::include_context() { execution_->include_context(); }
 
 void Scan::expect_split_rows() { execution_->expect_split_rows(); }
 
-void Scan::pack_genotypes() { execution_->pack_genotypes(); }
+void Scan::pack_genotypes(std::span<const CallFields> fields) {
+  execution_->pack_genotypes(fields);
+}
 
 void Scan::omit_cell_columns() { execution_->omit_cell_columns(); }
 

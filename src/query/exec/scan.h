@@ -15,6 +15,7 @@
 
 namespace fidelis {
 
+struct CallFields;
 class ScanExecution;
 
 /// One planned scan, from ScanClient::open_scan(). It runs at most once, and must be destroyed
@@ -43,8 +44,8 @@ class Scan {
   /// include_context() and before run_scan().
   void expect_split_rows();
   /// Makes each block have BatchRows::packed_rows in place of cells. Call it before run_scan(), and
-  /// only if GT is the only field of every batch.
-  void pack_genotypes();
+  /// only if every batch selects GT and just the fields of its mask. `fields` is by batch.
+  void pack_genotypes(std::span<const CallFields> fields);
   /// Lets a block with BatchRows::site_slots omit the shapes and the rows of its cells, which take
   /// one sample longer than the cells themselves. Consecutive blocks may then also share a
   /// sequence_number. Call it before run_scan().

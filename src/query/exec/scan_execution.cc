@@ -122,9 +122,11 @@ uint64_t ScanExecution::count_regions() const {
   return region_count;
 }
 
-void ScanExecution::pack_genotypes() {
+void ScanExecution::pack_genotypes(std::span<const CallFields> fields) {
   for (BatchPlan& plan : plans_) {
-    FIDELIS_CHECK(plan.batch->selects_only_genotypes());
+    if (const CallFields& calls = fields[&plan - plans_.data()]; calls.mask.has_minimum())
+      plan.mask_fields = calls;
+    FIDELIS_CHECK(plan.mask_fields || plan.batch->selects_only_genotypes());
     plan.packs_genotypes = true;
     plan.omits_cell_columns = false;
   }

@@ -50,7 +50,7 @@ class ScanExecution {
   uint64_t count_regions() const;
   void include_context() { includes_context_ = true; }
   void expect_split_rows() { expects_split_rows_ = includes_context_; }
-  void pack_genotypes();
+  void pack_genotypes(std::span<const CallFields> fields);
   void omit_cell_columns();
   void add_preceding_reads(const ScanStats& stats, TimePoint start_time);
   Status run_pipeline(const Scan::ProcessFunction& process, const ProgressCallback& progress);

@@ -22,7 +22,7 @@ Status PackedRunBuilder::start_row(const MatrixRow& row) {
           FIDELIS_TRY(plan_.batches[batch_index].read_genotypes(rows.cells, site_index, arena_));
       batch.row = pack_cells(batch_index, site_index, genotypes, batch.packer);
     } else {
-      batch.row = rows.packed_rows[site_index];
+      batch.row = mask_packed_calls(rows.packed_rows[site_index], batch.masked_storage);
     }
     batch.row = split_packed_calls(batch.row, allele_map, batch.storage);
     runs_[batch_index].calls = &batch.row;
@@ -60,12 +60,16 @@ void PackedRunBuilder::set_assumed_run(uint32_t batch_index, const Derivation& d
 
 Status PackedRunBuilder::add_evidence(uint32_t batch_index, uint32_t site_index) {
   const BatchRows& rows = block_.batches[batch_index];
-  if (!rows.packed_rows.empty()) {
-    evidence_.push_back({rows.packed_rows[site_index]});
-    return {};
-  }
   arena_.release_bytes();
   FIDELIS_TRY(check_mask_fields(plan_, block_, batch_index, site_index, arena_));
+  if (!rows.packed_rows.empty()) {
+    if (evidence_storages_.size() <= evidence_.size())
+      evidence_storages_.resize(evidence_.size() + 1);
+    const PackedRow& calls = rows.packed_rows[site_index];
+    evidence_.push_back({mask_packed_calls(calls, evidence_storages_[evidence_.size()]),
+                         calls.mask_failures.empty() ? PackedRow() : calls});
+    return {};
+  }
   const EvidenceCells cells =
       FIDELIS_TRY(plan_.batches[batch_index].read_evidence_cells(rows.cells, site_index, arena_));
   const size_t packer_index = 2 * evidence_.size();

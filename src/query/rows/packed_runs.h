@@ -34,6 +34,7 @@ class PackedRunBuilder {
   struct BatchCalls {
     PackedRow row;
     GenotypePacker packer;
+    PackedRowStorage masked_storage;
     PackedRowStorage storage;
     /// The latest assumed calls that are not all diploid, and their packed form.
     std::shared_ptr<const ReferenceCalls> assumed_calls;
@@ -54,6 +55,8 @@ class PackedRunBuilder {
   std::vector<PackedEvidence> evidence_;
   /// Two for each element of `evidence_` that is read from cells.
   std::deque<GenotypePacker> evidence_packers_;
+  /// One for each of the others.
+  std::deque<PackedRowStorage> evidence_storages_;
   ScratchArena arena_;
 };
 

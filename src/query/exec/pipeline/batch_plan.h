@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "executor/batch_tiles.h"
+#include "matrix/record_schema.h"
 #include "model/region_set.h"
 
 /// What a scan reads from one batch, as far as the manifest tells. No I/O.
@@ -60,6 +61,8 @@ struct BatchPlan {
   bool has_unknown_ends = false;
   /// As Scan::pack_genotypes().
   bool packs_genotypes = false;
+  /// Set if the packed rows have `mask_failures`.
+  std::optional<CallFields> mask_fields;
   /// As Scan::omit_cell_columns(), where that applies to this batch.
   bool omits_cell_columns = false;
   /// Empty when no field is read.

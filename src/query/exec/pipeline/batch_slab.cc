@@ -166,7 +166,7 @@ void BatchSlab::allocate_cells() {
 void BatchSlab::allocate_packed_rows() {
   std::vector<size_t> sample_counts;
   for (const SlabInput::Job& job : input_->jobs) sample_counts.push_back(job.sample_count);
-  packed_rows_ = std::make_shared<PackedRows>(sites_, sample_counts);
+  packed_rows_ = std::make_shared<PackedRows>(plan_, sites_, sample_counts);
   cells_.storage = packed_rows_->get_storage();
 }
 
@@ -258,8 +258,7 @@ Status BatchSlab::run_job(size_t job_index) const {
   if (packed_rows_) {
     const PackedDestination destination = packed_rows_->get_destination(job_index);
     if (!stage) return input.pack_genotypes(site_indexes_, sample_indexes, destination);
-    stage->pack_genotypes(site_indexes_, destination);
-    return {};
+    return stage->pack_genotypes(site_indexes_, destination);
   }
   if (decodes_slots()) return input.decode_sample(site_indexes_, site_cells_);
   const CellBlock& output = input.field_ids.size() == cells_.columns.size()

@@ -38,13 +38,17 @@ GroupStream::GroupStream(BatchContext& context, const GroupPlan& group, SitePage
 }
 
 void GroupStream::open_tiles(uint32_t site_count, uint32_t run_count) {
+  const auto sparse_sources = SparseGenotypeSource::open_sources(
+      context_, group_.spans.front().site_group_index, selection_);
   for (size_t i = 0; i < group_.tile_slots.size(); ++i) {
-    open_tile(context_.plan.tiles[i], *group_.tile_slots[i], site_count, run_count);
+    open_tile(context_.plan.tiles[i], *group_.tile_slots[i], site_count, run_count,
+              sparse_sources[i]);
   }
 }
 
 void GroupStream::open_tile(const TileSamples& samples, const proto::LocatedSlot& located,
-                            uint32_t site_count, uint32_t run_count) {
+                            uint32_t site_count, uint32_t run_count,
+                            const std::shared_ptr<SparseGenotypeSource>& sparse_source) {
   const BatchPlan& plan = context_.plan;
   const auto make_shape = [&](std::span<const FieldId> field_ids) {
     TileReadShape shape = make_read_shape(*plan.batch->manifest, located.slot().site_group_index(),
@@ -64,10 +68,12 @@ void GroupStream::open_tile(const TileSamples& samples, const proto::LocatedSlot
         SlotSources{context_.get_slot_state(located),
                     rank_tile_sources(located.slot(), shape, context_.request.layout),
                     description_},
-        samples, field_ids, selection_, estimate_result_site_bytes(located.slot(), shape));
+        samples, field_ids, selection_, estimate_result_site_bytes(located.slot(), shape),
+        sparse_source);
   };
 
-  if (plan.sample_major_field_ids.empty() || plan.position_major_field_ids.empty()) {
+  if (plan.packs_genotypes || plan.sample_major_field_ids.empty() ||
+      plan.position_major_field_ids.empty()) {
     return add_stream(plan.batch->field_ids);
   }
   const std::vector<RankedSource> ranking = rank_tile_sources(
@@ -206,8 +212,10 @@ bool GroupStream::check_arrival() {
   Window& window = windows_.front();
   if (window.arrived_count == tiles_.size()) return true;
   // The first pass marks every pending read as blocking the output. Later ones stop at the first.
-  const bool visits_all_reads = !std::exchange(window.is_blocking_output, true);
+  bool visits_all_reads = !std::exchange(window.is_blocking_output, true);
   for (size_t i = window.arrived_count; i < tiles_.size(); ++i) {
+    // All tiles of a sparse chunk start their own reads together.
+    visits_all_reads |= tiles_[i].has_failed_sparse_read();
     const bool has_arrived = tiles_[i].check_arrival();
     if (has_arrived && i == window.arrived_count) ++window.arrived_count;
     if (!has_arrived && !visits_all_reads) return false;

@@ -65,7 +65,7 @@ class GroupStream final : public SiteStream<SlabRows> {
   bool advance_selection(bool is_blocking_output);
   void open_tiles(uint32_t site_count, uint32_t run_count);
   void open_tile(const TileSamples& samples, const proto::LocatedSlot& located, uint32_t site_count,
-                 uint32_t run_count);
+                 uint32_t run_count, const std::shared_ptr<SparseGenotypeSource>& sparse_source);
   void finish_opening();
   /// Applies TileStream::limit_long_units(), unless the prefetch holds those of all tiles.
   void limit_long_units();

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "codec/packed_genotypes.h"
+#include "query/exec/pipeline/batch_plan.h"
 #include "query/exec/pipeline/selected_sites.h"
 
 namespace fidelis {
@@ -10,8 +11,8 @@ namespace fidelis {
 /// The packed GT of a slab. Its parts, which are runs of samples, may be written concurrently.
 class PackedRows {
  public:
-  /// GT is the only selected field of `sites`.
-  PackedRows(std::span<const SiteSlice> sites, std::span<const size_t> part_sample_counts);
+  PackedRows(const BatchPlan& plan, std::span<const SiteSlice> sites,
+             std::span<const size_t> part_sample_counts);
   /// A complete copy of `row`.
   explicit PackedRows(const PackedRow& row);
 
@@ -34,6 +35,7 @@ class PackedRows {
   std::vector<uint8_t> word_sample_counts_;
   Buffer storage_;
   std::vector<ListedCode> listed_codes_;
+  std::vector<uint64_t> mask_failures_;
   std::vector<PackedRow> rows_;
 };
 

@@ -22,7 +22,9 @@ uint64_t estimate_site_size(const BatchPlan& plan) {
 /// Returns RowSizeModel::sample_count. Packed GT takes a quarter of its usual 2 bytes a cell.
 uint64_t count_modeled_samples(const BatchPlan& plan) {
   const uint64_t sample_count = plan.batch->sample_indexes.size();
-  return plan.packs_genotypes ? (sample_count / 4) + (plan.tiles.size() * 8) : sample_count;
+  if (!plan.packs_genotypes) return sample_count;
+  // The model also counts the 2 or 3 bytes of a mask's fields, which become one bit.
+  return (sample_count / (plan.mask_fields ? 6 : 4)) + (plan.tiles.size() * 8);
 }
 
 /// The tiles and the site chunk of a site group.

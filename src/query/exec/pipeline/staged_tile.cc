@@ -3,20 +3,23 @@
 #include <algorithm>
 #include <cstring>
 
-#include "matrix/row_block.h"
+#include "matrix/call_mask.h"
+#include "operators/genotype_section.h"
 
 namespace fidelis {
 
 Status TileInput::decode_cells(std::span<const uint32_t> site_indexes,
                                std::span<const uint32_t> sample_indexes, const CellBlock& output,
                                uint32_t first_output_sample) const {
-  const TileReader* const reader = data->index.tile.get();
+  const TileReader* const reader = data ? data->index.tile.get() : nullptr;
   const TileSelection selection{site_indexes, sample_indexes, field_ids};
   if (!has_alternate_counts) {
+    if (genotypes) return genotypes->decode_cells(selection, output, first_output_sample);
     return cells ? cells->decode_cells(selection, output, first_output_sample)
                  : reader->decode_cells(selection, data->fragments, output, 0, first_output_sample);
   }
   auto* const counts = reinterpret_cast<int8_t*>(output.columns[0].rows[0]) + first_output_sample;
+  if (genotypes) return genotypes->decode_alternate_counts(selection, counts, output.sample_count);
   return cells ? cells->decode_alternate_counts(selection, counts, output.sample_count)
                : reader->decode_alternate_counts(selection, data->fragments, counts,
                                                  output.sample_count);
@@ -48,10 +51,38 @@ Status TileInput::pack_genotypes(std::span<const uint32_t> site_indexes,
                                  std::span<const uint32_t> sample_indexes,
                                  const PackedDestination& destination) const {
   const TileSelection selection{site_indexes, sample_indexes, field_ids};
-  if (!cells)
+  if (genotypes) {
+    if (mask_fields == nullptr)
+      return genotypes->decode_packed_genotypes(selection, 0, destination);
+    return genotypes->decode_packed_genotypes(
+        {site_indexes, sample_indexes, {&*mask_fields->genotype, 1}},
+        *find_failure_flags(mask_fields->mask), destination);
+  }
+  if (!cells && mask_fields == nullptr)
     return data->index.tile->decode_packed_genotypes(selection, data->fragments, destination);
-  fidelis::pack_genotypes(FIDELIS_TRY(cells->decode_block(selection)), 0, site_indexes.size(),
-                          destination);
+  return pack_block(FIDELIS_TRY(decode_block(site_indexes, sample_indexes)), 0, site_indexes.size(),
+                    destination);
+}
+
+Status TileInput::pack_block(const CellBlock& block, uint32_t first_site_index, uint32_t site_count,
+                             const PackedDestination& destination) const {
+  const std::optional<FieldId> genotype_id =
+      mask_fields != nullptr ? mask_fields->genotype : field_ids[0];
+  ScratchArena arena;
+  for (uint32_t row = 0; row < site_count; ++row) {
+    const uint32_t site = first_site_index + row;
+    const FieldCells calls = find_field_cells(block, site, genotype_id);
+    fidelis::pack_genotypes(calls.get_cells(block.sample_count), block.sample_count,
+                            block.allele_counts[site], row, destination);
+    if (mask_fields == nullptr || !calls.has_integers()) continue;
+    arena.release_bytes();
+    const std::string_view failures =
+        view_as_text(FIDELIS_TRY(flag_masked_samples(block, site, *mask_fields, arena)));
+    for (size_t sample = failures.find('\1'); sample < failures.size();
+         sample = failures.find('\1', sample + 1)) {
+      destination.set_mask_failure(row, sample);
+    }
+  }
   return {};
 }
 
@@ -59,7 +90,8 @@ size_t choose_samples_per_job(const TileInput& input, size_t site_count) {
   constexpr size_t kJobCellCount = 256 << 10;
   // Jobs then write whole cache lines of a row, or whole words of packed GT.
   constexpr size_t kSampleAlignment = GenotypeWord::kSampleCount;
-  if (input.cells || input.data->index.tile->get_layout() == Layout::kPositionMajor) {
+  if (input.cells || input.genotypes ||
+      input.data->index.tile->get_layout() == Layout::kPositionMajor) {
     return input.samples->sample_indexes.size();
   }
   return std::max<size_t>(1, kJobCellCount / site_count / kSampleAlignment) * kSampleAlignment;
@@ -90,14 +122,17 @@ size_t StagedTile::find_first_row(uint32_t first_site_index, size_t site_count) 
   return row;
 }
 
-void StagedTile::pack_genotypes(std::span<const uint32_t> site_indexes,
-                                PackedDestination destination) const {
+Status StagedTile::pack_genotypes(std::span<const uint32_t> site_indexes,
+                                  PackedDestination destination) const {
   const size_t first_row = find_first_row(site_indexes.front(), site_indexes.size());
   for (const CellBlock& part : parts_) {
-    fidelis::pack_genotypes(part, first_row, site_indexes.size(), destination);
+    FIDELIS_TRY(input_.pack_block(part, first_row, site_indexes.size(), destination));
+    if (destination.mask_failures != nullptr)
+      destination.mask_failures += count_genotype_words(part.sample_count);
     destination.words += count_genotype_words(part.sample_count);
     destination.first_sample_index += part.sample_count;
   }
+  return {};
 }
 
 Status StagedTile::copy_cells(uint32_t first_site_index, const CellBlock& output) const {

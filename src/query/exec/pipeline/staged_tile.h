@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/shared_jobs.h"
-#include "codec/packed_genotypes.h"
+#include "codec/sparse/genotype_page.h"
 #include "executor/source_read.h"
 #include "operators/cells_operator.h"
 #include "query/exec/pipeline/batch_plan.h"
@@ -20,13 +20,19 @@ struct TileInput {
   bool has_alternate_counts = false;
   /// When set, it replaces the bytes of `data`, and is decoded only for all the samples at once.
   std::shared_ptr<const CellsResult> cells;
+  /// As BatchPlan::mask_fields.
+  const CallFields* mask_fields = nullptr;
+  /// When set, it replaces `data`, and the tile is not staged.
+  std::shared_ptr<const TileGenotypes> genotypes;
 
   /// As TileReader::decode_cells(), into all sites of `output`, whose rows are adjacent.
   Status decode_cells(std::span<const uint32_t> site_indexes,
                       std::span<const uint32_t> sample_indexes, const CellBlock& output,
                       uint32_t first_output_sample) const;
   /// For one sample.
-  bool can_decode_sample() const { return !cells && data->index.tile->has_sample_units(); }
+  bool can_decode_sample() const {
+    return !cells && !genotypes && data->index.tile->has_sample_units();
+  }
   /// As TileReader::decode_sample().
   Status decode_sample(std::span<const uint32_t> site_indexes, const SiteCells& output) const;
   /// As TileReader::decode_block().
@@ -36,6 +42,10 @@ struct TileInput {
   Status pack_genotypes(std::span<const uint32_t> site_indexes,
                         std::span<const uint32_t> sample_indexes,
                         const PackedDestination& destination) const;
+  /// The same for `site_count` sites of `block`, a result of decode_block().
+  /// Errors: those of flag_masked_samples().
+  Status pack_block(const CellBlock& block, uint32_t first_site_index, uint32_t site_count,
+                    const PackedDestination& destination) const;
 };
 
 /// Decoded cells of a tile whose unit is longer than the scan's slabs, which is the case when
@@ -53,7 +63,8 @@ class StagedTile {
   /// input's fields. Errors: kCorruption when a shape differs.
   Status copy_cells(uint32_t first_site_index, const CellBlock& output) const;
   /// Packs the GT of `site_indexes`, which are consecutive among the staged sites.
-  void pack_genotypes(std::span<const uint32_t> site_indexes, PackedDestination destination) const;
+  Status pack_genotypes(std::span<const uint32_t> site_indexes,
+                        PackedDestination destination) const;
 
  private:
   /// Returns the row of `first_site_index`, which `site_count` staged sites start with.

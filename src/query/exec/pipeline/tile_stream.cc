@@ -10,16 +10,23 @@ namespace fidelis {
 
 TileStream::TileStream(BatchContext& context, SlotSources sources, const TileSamples& samples,
                        std::span<const FieldId> field_ids, const SiteSelection& selection,
-                       double result_site_bytes)
+                       double result_site_bytes,
+                       std::shared_ptr<SparseGenotypeSource> sparse_source)
     : context_(context),
       sources_(std::make_shared<const SlotSources>(std::move(sources))),
       samples_(samples),
       field_ids_(field_ids),
       selection_(selection),
-      index_read_(context.start_index_read(sources_)),
+      sparse_source_(std::move(sparse_source)),
+      index_read_(sparse_source_ ? nullptr : context.start_index_read(sources_)),
       result_site_bytes_(result_site_bytes) {}
 
 bool TileStream::advance_opening(bool is_blocking_output) {
+  if (sparse_source_ && !sparse_source_->is_usable()) {
+    if (sparse_source_->is_opening()) return false;
+    sparse_source_.reset();
+    index_read_ = context_.start_index_read(sources_);
+  }
   if (!index_read_) return true;
   if (is_blocking_output) index_read_->mark_blocking_output();
   if (!index_read_->get_data()) return false;
@@ -103,6 +110,13 @@ Result<std::vector<ByteRange>> TileStream::plan_ranges(const TileReader& reader,
 }
 
 uint64_t TileStream::measure_selection() const {
+  if (reads_sparse_chunk()) {
+    // The tiles replace a failed read, and take at most this many times its share of the memory.
+    constexpr double kMaxFallbackFactor = 8;
+    return std::max<uint64_t>(
+        sparse_source_->measure_tile_selection(),
+        std::llround(result_site_bytes_ * selection_.get_site_count() / kMaxFallbackFactor));
+  }
   if (!reader_) return std::llround(result_site_bytes_ * selection_.get_site_count());
   // An error shows again when the ranges are read, where another source can take over.
   const auto ranges = plan_ranges(*reader_, {0, selection_.get_site_count()});
@@ -111,12 +125,22 @@ uint64_t TileStream::measure_selection() const {
 
 void TileStream::request_window(RankRange ranks, double output_fraction) {
   if (ranks.end <= requested_end_rank_) return;
+  if (reads_sparse_chunk()) {
+    requested_end_rank_ = ranks.end =
+        selection_.find_unit_end(ranks.end - 1, kGenotypePageSiteCount);
+    return reads_.push_back({.ranks = ranks, .sparse_read = sparse_source_->start_read(ranks)});
+  }
   uint32_t node_unit_site_count =
       reader_ ? 0 : estimate_unit_site_count(source_, samples_.tile_sample_count);
   if (source_ != Source::kSecondary && !may_hold_long_units())
     node_unit_site_count = part_site_count_;
   ranks.end = selection_.find_unit_end(ranks.end - 1,
                                        std::max(get_unit_site_count(), node_unit_site_count));
+  reads_.push_back({start_slot_read(ranks, output_fraction), ranks});
+  requested_end_rank_ = ranks.end;
+}
+
+std::shared_ptr<SlotRead> TileStream::start_slot_read(RankRange ranks, double output_fraction) {
   const uint32_t site_count = ranks.end - ranks.first;
   ReadPlan plan{[this, ranks](const OpenedIndex& index) { return plan_ranges(*index.tile, ranks); },
                 output_fraction};
@@ -127,13 +151,30 @@ void TileStream::request_window(RankRange ranks, double output_fraction) {
     plan.requires_task_on_primary = !may_hold_long_units();
   }
   latest_read_ = SlotRead::start_read(context_.fetch, sources_, std::move(plan));
-  reads_.push_back({latest_read_, ranks});
-  requested_end_rank_ = ranks.end;
+  return latest_read_;
+}
+
+bool TileStream::check_sparse_arrival(TileRead& read) {
+  const SparseGenotypeRead& pages = *read.sparse_read;
+  if (pages.read) return false;
+  if (pages.tiles.empty()) {
+    read.sparse_read.reset();
+    read.slot_read = start_slot_read(read.ranks, /*output_fraction=*/0);
+    read.slot_read->mark_blocking_output();
+    return false;
+  }
+  const uint32_t site_count = read.ranks.end - read.ranks.first;
+  result_useful_bytes_ += pages.size_bytes * site_count / pages.site_count * get_sample_count() /
+                          samples_.tile_sample_count / pages.tiles.size();
+  result_site_count_ += site_count;
+  read.has_arrived = true;
+  return true;
 }
 
 bool TileStream::check_arrival() {
   TileRead& read = reads_.front();
   if (read.has_arrived) return true;
+  if (read.sparse_read) return check_sparse_arrival(read);
   const std::shared_ptr<const SlotData>& data = read.slot_read->get_data();
   if (!data) {
     read.slot_read->mark_blocking_output();
@@ -166,8 +207,14 @@ uint64_t TileStream::count_useful_bytes() const {
 
 SlabTile TileStream::make_slab(RankRange ranks) {
   const TileRead& read = reads_.front();
-  SlabTile tile{{read.slot_read->get_data(), &samples_, field_ids_,
-                 context_.plan.batch->has_alternate_counts, read.cells}};
+  const BatchPlan& plan = context_.plan;
+  SlabTile tile{{nullptr, &samples_, field_ids_, plan.batch->has_alternate_counts, read.cells,
+                 plan.mask_fields ? &*plan.mask_fields : nullptr}};
+  if (const auto& pages = read.sparse_read) {
+    tile.input.genotypes = {pages, &pages->tiles[sparse_source_->get_tile_index(samples_)]};
+    return tile;
+  }
+  tile.input.data = read.slot_read->get_data();
   if (ranks.end > stage_end_rank_) {
     stage_.reset();
     // A stage holds whole slabs of this length, so that none has to be decoded again.

@@ -8,6 +8,7 @@
 #include "query/exec/pipeline/batch_context.h"
 #include "query/exec/pipeline/batch_slab.h"
 #include "query/exec/pipeline/site_stream.h"
+#include "query/exec/pipeline/sparse_genotypes.h"
 
 namespace fidelis {
 
@@ -17,10 +18,11 @@ class TileStream final : public SiteStream<SlabTile> {
  public:
   /// Starts reading the index, unless the node decodes. Before any method but advance_opening(),
   /// `selection` is filled in and choose_frame_size() is called. `result_site_bytes` is
-  /// estimate_result_site_bytes().
+  /// estimate_result_site_bytes(). Unless `sparse_source` is null, it serves the tile until it
+  /// fails.
   TileStream(BatchContext& context, SlotSources sources, const TileSamples& samples,
              std::span<const FieldId> field_ids, const SiteSelection& selection,
-             double result_site_bytes);
+             double result_site_bytes, std::shared_ptr<SparseGenotypeSource> sparse_source);
 
   bool advance_opening(bool is_blocking_output) override;
   void request_window(RankRange ranks, double output_fraction) override;
@@ -28,13 +30,21 @@ class TileStream final : public SiteStream<SlabTile> {
   SlabTile make_slab(RankRange ranks) override;
   void release_window(uint32_t end_rank) override;
 
+  /// Whether check_arrival() has yet to replace the failed sparse read of the oldest window.
+  bool has_failed_sparse_read() const {
+    const auto& pages = reads_.front().sparse_read;
+    return pages && !pages->read && pages->tiles.empty();
+  }
+
   void choose_frame_size();
   /// These two describe the layout or the Cells result that last served the tile.
   uint32_t get_unit_site_count() const {
+    if (reads_sparse_chunk()) return kGenotypeUnitSiteCount;
     return reader_ ? get_unit_site_count(*reader_) : frame_site_count_;
   }
   /// The same for GT, whose unit may hold several of the other fields'.
   uint32_t get_aligned_site_count() const {
+    if (reads_sparse_chunk()) return kGenotypeUnitSiteCount;
     return reader_ ? reader_->get_aligned_site_count() : frame_site_count_;
   }
   bool is_sample_major() const { return reader_ && reader_->get_layout() == Layout::kSampleMajor; }
@@ -71,12 +81,18 @@ class TileStream final : public SiteStream<SlabTile> {
     /// Set on arrival, if the node has run the Cells operator.
     std::shared_ptr<const CellsResult> cells;
     bool has_arrived = false;
+    /// In place of `slot_read`, unless it fails.
+    std::shared_ptr<const SparseGenotypeRead> sparse_read;
   };
 
   uint32_t get_unit_site_count(const TileReader& reader) const {
     return reads_only_genotypes_ ? reader.get_aligned_site_count() : reader.get_unit_site_count();
   }
   bool may_hold_long_units() const { return !limits_long_units_ || long_unit_reservation_; }
+  bool reads_sparse_chunk() const { return sparse_source_ && sparse_source_->is_usable(); }
+  std::shared_ptr<SlotRead> start_slot_read(RankRange ranks, double output_fraction);
+  /// Replaces a sparse read that has failed.
+  bool check_sparse_arrival(TileRead& read);
   void record_source(const SlotData& data);
   std::shared_ptr<const proto::TileTask> make_task(RankRange ranks) const;
   Result<std::vector<ByteRange>> plan_ranges(const TileReader& reader, RankRange ranks) const;
@@ -87,6 +103,7 @@ class TileStream final : public SiteStream<SlabTile> {
   const std::span<const FieldId> field_ids_;
   const bool reads_only_genotypes_ = context_.plan.batch->selects_only_genotypes();
   const SiteSelection& selection_;
+  std::shared_ptr<SparseGenotypeSource> sparse_source_;
   std::shared_ptr<SlotRead> index_read_;
   const double result_site_bytes_;
   uint32_t frame_site_count_ = 1;

@@ -54,11 +54,15 @@ Status check_sample_names(std::span<const std::string> sample_names) {
 
 /// regenie needs the column FID, and PLINK 2 reads an absent one as 0.
 std::string format_psam(std::span<const std::string> sample_names, std::span<const Sex> sexes) {
-  constexpr std::array kSexCodes = {"NA", "1", "2"};
+  constexpr std::array<std::string_view, 3> kLineEnds = {"\tNA\n", "\t1\n", "\t2\n"};
   std::string text = "#FID\tIID\tSEX\n";
+  size_t size_bytes = text.size();
+  for (const std::string& name : sample_names) size_bytes += name.size() + sizeof("0\t\tNA");
+  text.reserve(size_bytes);
   for (size_t index = 0; index < sexes.size(); ++index) {
-    fmt::format_to(std::back_inserter(text), "0\t{}\t{}\n", sample_names[index],
-                   kSexCodes[static_cast<size_t>(sexes[index])]);
+    text.append("0\t")
+        .append(sample_names[index])
+        .append(kLineEnds[static_cast<size_t>(sexes[index])]);
   }
   return text;
 }
@@ -98,8 +102,8 @@ OutputHeader make_pvar_header(const OutputHeader& header) {
 }
 
 /// Makes rows of packed GT, unless they are merged or reordered, or have DS or LEN blocks. The scan
-/// of `view` returns that form too if the calls need no other field. Returns the plan for its
-/// blocks.
+/// of `view` returns that form too, unless the calls need LGT or coverage depths. Returns the plan
+/// for its blocks.
 ViewPlan choose_genotype_form(const View& view) {
   ViewPlan plan = view.plan;
   const std::vector<ScanBatch>& batches = view.scan->get_snapshot().batches;
@@ -118,14 +122,16 @@ ViewPlan choose_genotype_form(const View& view) {
     return plan;
   }
   plan.packs_calls = true;
-  const auto computes_genotypes = [](const BatchRules& batch) {
-    return batch.schema.fields.computes_genotypes();
-  };
-  if (std::ranges::any_of(plan.matrix->batches, computes_genotypes) ||
-      !std::ranges::all_of(batches, &ScanBatch::selects_only_genotypes)) {
-    return plan;
+  std::vector<CallFields> call_fields;
+  for (const ScanBatch& batch : batches) {
+    const CallFields& fields =
+        call_fields.emplace_back(plan.matrix->batches[call_fields.size()].schema.fields);
+    if (!fields.genotype || fields.local_genotype || fields.coverage_min_depth ||
+        fields.coverage_depth || (!fields.mask.has_minimum() && !batch.selects_only_genotypes())) {
+      return plan;
+    }
   }
-  view.scan->pack_genotypes();
+  view.scan->pack_genotypes(call_fields);
   for (BatchMapping& batch : plan.batches) {
     for (FieldMapping& field : batch.fields) field.column_index = kNoColumn;
   }
