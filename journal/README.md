@@ -41,6 +41,8 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [One sample without a shape and an address per field](sample-slots.md)
 - [A gene of 500,000 samples](dense-gene.md)
 - [Allele counts on the nodes](count.md)
+- [The counts chunk](counts-chunk.md)
+- [Split and masked PGEN on packed bits](packed-pgen.md)
 - [Finding carriers on the nodes](sparse-calls.md)
 - [The query plan](query-plan.md)
 - [Shards](shards.md)
