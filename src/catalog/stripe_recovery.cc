@@ -11,6 +11,7 @@
 
 #include "catalog/stripe_origins.h"
 #include "model/stripe_record.h"
+#include "model/position_major_version.h"
 
 namespace fidelis {
 namespace {
@@ -24,8 +25,8 @@ constexpr uint64_t kEpochGenerationCount = 1 << 12;
 
 bool is_chunk_of(const proto::Stripe& stripe, const proto::ChunkId& chunk_id) {
   return chunk_id.slot_index() < get_slot_count(stripe) &&
-         get_chunk(stripe, chunk_id.slot_index(), chunk_id.is_secondary()).version() ==
-             chunk_id.version();
+         get_chunk(stripe, chunk_id.slot_index(), false).version() ==
+             get_cell_version(make_chunk_key(chunk_id));
 }
 
 /// Catalogs that have lost each other's records can issue one version for different contents.
@@ -59,7 +60,9 @@ proto::Stripe locate_chunks(proto::Stripe stripe, const std::vector<DescribedChu
         neighbor != slots_by_primary_machine.end() &&
         (!chunk_id.is_secondary() || neighbor->second == chunk_id.slot_index());
     if (chunk.node_id() != 0 || shares_machine) continue;
-    if (!has_digest(chunk)) {
+    // The record may name a position-major chunk of the other format.
+    if (!has_digest(chunk) || chunk.version() != chunk_id.version()) {
+      chunk.set_version(chunk_id.version());
       const proto::Chunk& described =
           get_chunk(copy.descriptor.stripe(), chunk_id.slot_index(), chunk_id.is_secondary());
       set_content(get_content(described), chunk);

@@ -155,7 +155,7 @@ Result<uint64_t> estimate_encoded_size(const TileSchema& schema, const CellBlock
 }
 
 Result<EncodedChunk> transpose_chunk(const ByteSource& chunk, const Digest& cell_digest,
-                                     const ByteStorage& storage) {
+                                     const ByteStorage& storage, uint8_t position_major_format) {
   TileSource source = FIDELIS_TRY(TileSource::open_chunk(chunk));
   const ChunkHeader& header = source.get_header();
   if (!header.has_all_fields) {
@@ -163,8 +163,9 @@ Result<EncodedChunk> transpose_chunk(const ByteSource& chunk, const Digest& cell
                       "the position-major chunk omits a field: field_count={}",
                       header.fields.size());
   }
-  const ChunkHeader other = derive_header(
+  ChunkHeader other = derive_header(
       header, header.is_sample_major() ? Layout::kPositionMajor : Layout::kSampleMajor);
+  other.format_version = other.is_sample_major() ? 1 : position_major_format;
   source.select_fields(other.fields);
   ChunkWriter writer = FIDELIS_TRY(transcode_segments(source, other, storage));
   const Digest kept_digest = writer.get_cell_digest();

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "model/stripe_record.h"
+#include "model/position_major_version.h"
 
 namespace fidelis {
 namespace {
@@ -126,7 +127,7 @@ Result<TilePipeline::GroupOutput> TilePipeline::build_tile(OpenTile& tile) {
   proto::Slot& slot = tile.slot;
   slot.set_cell_digest(encoded.cell_digest.serialize_bytes());
   set_content(encoded.sample_major, *slot.mutable_primary());
-  slot.mutable_secondary()->set_size_bytes(encoded.estimated_position_major_bytes);
+  reset_position_major_chunk(encoded.estimated_position_major_bytes, slot);
   slot.set_is_secondary_partial(
       !std::ranges::all_of(tile.schema.fields, &FieldSpec::is_position_major));
   return PendingChunk{std::move(slot), std::move(encoded.sample_major_chunk)};

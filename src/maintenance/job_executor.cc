@@ -94,6 +94,7 @@ class JobExecution {
     std::vector<std::future<Result<proto::BuildChunkResponse>>> responses;
     const std::vector<Transfer> transfers = exclude_overwriting_transfers();
     for (const Transfer& transfer : transfers) {
+      prepare_upgrade(transfer, *request.mutable_stripe());
       request.set_node_id(transfer.target_node_id);
       request.set_slot_index(transfer.position.slot_index);
       request.set_is_secondary(transfer.position.is_secondary);

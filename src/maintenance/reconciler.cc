@@ -25,6 +25,13 @@ constexpr Duration kGraceSuspensionTime = kRefreshTimeout + 2 * kSettleTimeout;
 /// Spans the gap between two tries of a commit.
 constexpr Duration kExpeditedRepairDuration = 15s;
 
+/// Format 2 of position-major chunks joins the extents of the fields other than GT.
+bool gains_from_shared_extent(const proto::Manifest& manifest) {
+  return std::ranges::count_if(manifest.format_keys(), [](const proto::KeyDefinition& key) {
+           return key.is_position_major() && key.name() != "GT";
+         }) > 1;
+}
+
 }  // namespace
 
 Reconciler::Reconciler(const CoordinatorContext& context, LeaderTerm term,
@@ -229,7 +236,8 @@ void Reconciler::apply_batch_policies() {
          .erased_info_key_count = static_cast<uint32_t>(batch->record.erased_info_keys_size()),
          .keeps_foreign_copies = batch->is_ingesting(),
          .sparse_layout = batch->is_committed() ? SparseLayout::choose_layout(*batch->manifest)
-                                                : SparseLayout()});
+                                                : SparseLayout(),
+ .upgrades_chunks = batch->is_committed() && gains_from_shared_extent(*batch->manifest)});
   }
 }
 

@@ -7,6 +7,7 @@
 #include "node/field_usage.h"
 #include "operators/info_recount.h"
 #include "query/exec/node_counter.h"
+#include "model/position_major_version.h"
 
 namespace fidelis {
 namespace {
@@ -91,8 +92,8 @@ class StripeErasure {
         erase_samples(ByteSource(chunk), Digest::parse_bytes(slot.cell_digest()), sample_indexes));
     slot.set_cell_digest(tile.cell_digest.serialize_bytes());
     replace_slot(slot_index, FIDELIS_TRY(tile.sample_major_chunk.load_all()), tile.sample_major,
-                 {.size_bytes = tile.estimated_position_major_bytes});
-    slot.mutable_secondary()->clear_digest();
+                 {});
+    reset_position_major_chunk(tile.estimated_position_major_bytes, slot);
     return {};
   }
 

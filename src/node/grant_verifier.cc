@@ -8,6 +8,7 @@
 #include "proto/tile_task.pb.h"
 #include "rpc/grant_signature.h"
 #include "rpc/method_table.h"
+#include "model/position_major_version.h"
 
 namespace fidelis {
 namespace {
@@ -50,7 +51,7 @@ Result<ChunkRedaction> apply_grant(const proto::Grant& grant, const ChunkKey& ke
     int slot_rank = std::popcount(*mask & ((1U << key.slot_index) - 1));
     std::for_each(grant.slot_masks().begin(), mask,
                   [&](uint32_t earlier_mask) { slot_rank += std::popcount(earlier_mask); });
-    if (key.version < grant.min_versions().at(slot_rank)) {
+    if (get_cell_version(key) < grant.min_versions().at(slot_rank)) {
       return make_error(ErrorCode::kNotFound, "an erasure has replaced {}", format_chunk_key(key));
     }
   }

@@ -34,7 +34,8 @@ struct ChunkField {
 /// samples. An extent has a bit stream for every block. A position-major chunk has one group, and
 /// an extent per field. A sample-major chunk has an extent of site columns per field, and then an
 /// extent of cells per group and field. There, the fields from AD to LAA predict each other and are
-/// mostly read together, so the first of them holds the streams of all, block by block.
+/// mostly read together, so the first of them holds the streams of all, block by block. So it does in a
+/// position-major chunk of version 2.
 struct ChunkHeader {
   Layout layout = Layout::kSampleMajor;
   uint32_t site_count = 0;
@@ -52,6 +53,8 @@ struct ChunkHeader {
   uint32_t fit_site_count = 0;
   /// Ascending by role, then by id.
   std::vector<ChunkField> fields;
+  /// Always 1 in a sample-major chunk.
+  uint8_t format_version = 1;
 
   /// Sets the unit size from the other members, and adds the placeholder field if there is none.
   void complete_geometry();
@@ -63,6 +66,7 @@ struct ChunkHeader {
 
   std::vector<FieldRole> get_roles() const;
   bool is_sample_major() const { return layout == Layout::kSampleMajor; }
+  bool has_shared_extent() const { return is_sample_major() || format_version > 1; }
   bool is_genotype_only() const {
     return fields.size() == 1 && fields[0].role == FieldRole::kGenotype;
   }

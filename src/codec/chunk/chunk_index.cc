@@ -1,12 +1,12 @@
 #include "codec/chunk/chunk_index.h"
 
 #include "base/digest.h"
+#include "codec/tile_encoder.h"
 
 namespace fidelis::codec {
 namespace {
 
 constexpr uint32_t kMagic = 0x4c495446;  // "FTIL"
-constexpr uint8_t kFormatVersion = 1;
 constexpr size_t kChecksumOffset = 5;
 constexpr size_t kIndexSizeOffset = 9;
 constexpr size_t kPreambleSize = 13;
@@ -17,8 +17,9 @@ constexpr uint64_t kCheckpointInterval = 64;
 constexpr size_t kCheckpointSize = 10;
 constexpr uint64_t kOffsetMask = get_low_mask(48);
 
+/// It depends on the version, so that damage cannot turn one into the other.
 uint32_t compute_index_checksum(ByteSpan index) {
-  return compute_crc32c(index.subspan(kIndexSizeOffset));
+  return compute_crc32c(index.subspan(kIndexSizeOffset), index[sizeof(kMagic)] - 1);
 }
 
 /// A sample-major record ends with a checksum, because a range that was decoded from parity has no
@@ -62,10 +63,10 @@ Status check_preamble(ByteSpan index) {
     return make_error(ErrorCode::kCorruption, "not a tile chunk: index_size_bytes={}",
                       index.size());
   }
-  if (const uint8_t version = index[sizeof(kMagic)]; version != kFormatVersion) {
-    return make_error(version > kFormatVersion ? ErrorCode::kUnsupported : ErrorCode::kCorruption,
+  if (const uint8_t version = index[sizeof(kMagic)]; version == 0 || version > kLatestPositionMajorFormat) {
+    return make_error(version > kLatestPositionMajorFormat ? ErrorCode::kUnsupported : ErrorCode::kCorruption,
                       "unknown tile chunk format: version={} supported_version={}", version,
-                      kFormatVersion);
+                      kLatestPositionMajorFormat);
   }
   if (const auto size = load_unaligned<uint32_t>(&index[kIndexSizeOffset]); size != index.size()) {
     return make_error(ErrorCode::kCorruption, "wrong tile index size: expected={} actual={}", size,
@@ -87,6 +88,11 @@ Result<ChunkIndex> ChunkIndex::parse_index(Buffer bytes) {
   ByteReader reader(bytes.get_span().subspan(kPreambleSize));
   ChunkIndex index;
   index.header_ = FIDELIS_TRY(ChunkHeader::parse_header(reader));
+  index.header_.format_version = bytes.data()[sizeof(kMagic)];
+  if (index.header_.is_sample_major() && index.header_.format_version != 1) {
+    return make_error(ErrorCode::kUnsupported, "unknown sample-major chunk format: version={}",
+                      index.header_.format_version);
+  }
   index.number_records();
   const uint64_t record_count = index.get_first_record(index.header_.get_extent_count());
   index.record_sizes_ = reader.read_bytes(reader.read_varint());
@@ -125,7 +131,7 @@ Bytes ChunkIndex::build_prefix(const ChunkHeader& header, std::span<const uint64
   }
   Bytes prefix;
   append_fixed(prefix, kMagic);
-  append_fixed(prefix, kFormatVersion);
+  append_fixed(prefix, header.format_version);
   prefix.resize(kPreambleSize);
   header.append_header(prefix);
   append_varint(prefix, sizes.size());

@@ -36,6 +36,7 @@ void JobPlanner::add_transfer(const ChunkNeed& need, const NodePenalty& penalty)
   });
   const std::optional<uint32_t> source_node_id = find_source(need.position);
   if (has_slot_transfer || !source_node_id) return;
+  if (need.reason == TransferReason::kUpgrade) return add_upgrade(need.position);
   RackLimit rack_limit{.recorded_stripe = &job_.stripe};
   if (need.reason >= TransferReason::kRack) {
     rack_limit.max_cost =
@@ -66,6 +67,24 @@ void JobPlanner::add_transfer(const ChunkNeed& need, const NodePenalty& penalty)
                                                    get_machine_index(secondary_node_id) ==
                                                        get_machine_index(*target_node_id)});
   limiter_.add_transfer(job_.transfers.back());
+}
+
+void JobPlanner::add_upgrade(ChunkPosition position) {
+  const proto::Slot& slot = get_slot(job_.stripe, position);
+  const Transfer transfer{.position = position,
+                          .reason = TransferReason::kUpgrade,
+                          .target_node_id = slot.secondary().node_id(),
+                          .source_node_id = slot.primary().node_id()};
+  if (!can_store_bytes(load_.get_node(transfer.target_node_id), slot.secondary().size_bytes()))
+    return;
+  if (limiter_.is_cluster_busy(transfer.reason) ||
+      limiter_.is_source_busy(transfer.reason, transfer.source_node_id) ||
+      limiter_.is_target_busy(transfer.target_node_id)) {
+    is_limited_ = true;
+    return;
+  }
+  job_.transfers.push_back(transfer);
+  limiter_.add_transfer(transfer);
 }
 
 void JobPlanner::add_erasure() {

@@ -57,6 +57,7 @@ class JobPlanner {
   StripeJob take_job() { return std::move(job_); }
 
  private:
+  void add_upgrade(ChunkPosition position);
   /// Returns Transfer::source_node_id, or nothing when the chunk cannot be built yet.
   std::optional<uint32_t> find_source(ChunkPosition position) const;
   std::optional<uint32_t> select_target(const ChunkNeed& need, const NodePenalty& penalty,

@@ -5,6 +5,7 @@
 #include "maintenance/placement/node_selection.h"
 #include "maintenance/placement/sparse_assessment.h"
 #include "maintenance/placement/stripe_margin.h"
+#include "model/position_major_version.h"
 
 namespace fidelis {
 namespace {
@@ -49,6 +50,7 @@ class StripeAssessor {
       for (const ChunkPosition position : find_weak_secondaries(load_, stripe_)) {
         result_.needs.push_back({position, TransferReason::kMargin});
       }
+      if (batch.upgrades_chunks) add_upgrades();
     }
     assess_sparse_slots(stripe_, revision_, batch.sparse_layout, inventories_, load_, result_);
     for (const proto::Tombstone& tombstone : stripe_.tombstones()) assess_tombstone(tombstone);
@@ -72,6 +74,16 @@ class StripeAssessor {
   }
 
  private:
+  void add_upgrades() {
+    for (const ChunkPosition position : list_chunk_positions(stripe_)) {
+      const proto::Slot& slot = get_slot(stripe_, position);
+      if (position.is_secondary && slot.kind() == proto::SLOT_KIND_TILE &&
+          get_position_major_format(slot) == 1) {
+        result_.needs.push_back({position, TransferReason::kUpgrade});
+      }
+    }
+  }
+
   void assess_racks(bool is_complete, BatchPolicy batch) {
     if (slot_racks_.empty()) return;
     const RackConstraints constraints(load_, stripe_);

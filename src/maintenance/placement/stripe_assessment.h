@@ -68,6 +68,8 @@ enum class TransferReason : uint8_t {
   kRack,
   /// Moves a secondary off a machine on which it adds no margin.
   kMargin,
+  /// Builds a position-major chunk of the latest format beside the earlier one.
+  kUpgrade,
   kRebalance,
 };
 
@@ -89,6 +91,8 @@ struct BatchPolicy {
   bool keeps_foreign_copies = false;
   /// The default until the batch is committed.
   SparseLayout sparse_layout = {};
+  /// TransferReason::kUpgrade applies.
+  bool upgrades_chunks = false;
 
   bool operator==(const BatchPolicy&) const = default;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/position_major_version.h"
+
 namespace fidelis {
 
 proto::Stripe make_started_record(const StripeJob& job) {
@@ -24,8 +26,15 @@ proto::Stripe make_started_record(const StripeJob& job) {
   return stripe;
 }
 
+void prepare_upgrade(const Transfer& transfer, proto::Stripe& stripe) {
+  if (transfer.reason != TransferReason::kUpgrade) return;
+  proto::Slot& slot = *stripe.mutable_slots(static_cast<int>(transfer.position.slot_index));
+  reset_position_major_chunk(slot.secondary().size_bytes(), slot);
+}
+
 void publish_transfer(const Transfer& transfer, const proto::Chunk& content,
                       proto::Stripe& stripe) {
+  prepare_upgrade(transfer, stripe);
   proto::Chunk& chunk = get_mutable_chunk(stripe, transfer.position);
   if (!has_digest(chunk)) set_content(get_content(content), chunk);
   chunk.set_node_id(transfer.target_node_id);

@@ -9,6 +9,9 @@ namespace fidelis {
 /// new generation that none of them covers.
 proto::Stripe make_started_record(const StripeJob& job);
 
+/// For an upgrade, replaces the chunk in `stripe` by the one that is to be built.
+void prepare_upgrade(const Transfer& transfer, proto::Stripe& stripe);
+
 /// Records that `transfer` has stored its chunk durably, with the stripe's generation. A chunk
 /// without a digest takes the `content` that the node has reported.
 void publish_transfer(const Transfer& transfer, const proto::Chunk& content, proto::Stripe& stripe);

@@ -44,20 +44,24 @@ class GoldenChunk : public testing::TestWithParam<GoldenTile> {
 TEST_P(GoldenChunk, DecodesAndIsRebuiltOnEverySimdLevel) {
   const Buffer sample_chunk = read_chunk("sample-major");
   const Buffer position_chunk = read_chunk("position-major");
+  const Buffer second_format_chunk = read_chunk("position-major-2");
   const Digest cell_digest =
       Digest::parse_bytes(view_as_text(read_chunk("cell-digest").get_span()));
   for (const SimdLevel level : {SimdLevel::kBaseline, SimdLevel::kAvx2, SimdLevel::kAvx512}) {
     limit_simd_level(level);
-    for (const Buffer& chunk : {sample_chunk, position_chunk}) {
+    for (const Buffer& chunk : {sample_chunk, position_chunk, second_format_chunk}) {
       const ChunkSummary summary{
           chunk.size(),
           static_cast<uint32_t>(codec::ChunkIndex::get_index_size(ByteSource(chunk)))};
       EXPECT_TRUE(has_same_cells(tile_.cells, read_cells(chunk, summary, select_all(tile_.cells))));
     }
     EXPECT_TRUE(std::ranges::equal(expect_value(transpose_buffer(sample_chunk, cell_digest)),
-                                   position_chunk));
-    EXPECT_TRUE(std::ranges::equal(expect_value(transpose_buffer(position_chunk, cell_digest)),
+                                   second_format_chunk));
+    EXPECT_EQ(expect_value(transpose_chunk(ByteSource(sample_chunk), cell_digest, store_in_memory, /*position_major_format=*/1)).summary.digest, compute_digest(position_chunk.get_span()));
+    for (const Buffer& chunk : {position_chunk, second_format_chunk}) {
+    EXPECT_TRUE(std::ranges::equal(expect_value(transpose_buffer(chunk, cell_digest)),
                                    sample_chunk));
+    }
   }
   EXPECT_TRUE(std::ranges::equal(encode_test_tile(tile_).sample_major_chunk, sample_chunk));
 }
@@ -69,7 +73,7 @@ TEST_P(GoldenChunk, DISABLED_WritesTheFiles) {
     ASSERT_TRUE(std::ofstream(get_path(layout), std::ios::binary) << view_as_text(bytes));
   };
   write_chunk("sample-major", encoded.sample_major_chunk.get_span());
-  write_chunk("position-major", transpose_tile(encoded).get_span());
+  write_chunk("position-major-2", transpose_tile(encoded).get_span());
   write_chunk("cell-digest", encoded.cell_digest.bytes);
 }
 
