@@ -18,7 +18,7 @@ a match search that looks at little more than whole cells:
 The code is scalar and compiled for x86-64-v2, so every CPU runs the same encoder. It keeps no trained tables:
 codes are built per block, which costs a counting pass (a third of its time) but cannot mismatch the data.
 
-libdeflate serves VCF text, rows of fewer than 400 samples, and explicit levels. Its default level is now 4,
+libdeflate serves [most VCF text](#absent-runs-and-text), rows of fewer than 400 samples, and explicit levels. Its default level is now 4,
 the lowest that stayed within 1.12 on every file. Records under 32 KiB can match their predecessor, which the
 field encoder does not see. For them, one block in 32 is compressed both ways, and decides for the next 31.
 
@@ -127,3 +127,28 @@ quarter of them matched, and looks only for runs from there.
 
 GT and DS have few tokens and many matches, so neither change affects their sizes. Literals by
 AVX-512 table lookups would save an estimated 15%, and were not tried.
+
+## Absent runs and text
+
+In a gene of 25 separately called batches, 77% of the output cells are absent. A review's prototype registered the addresses of
+constant rows, and compressed those once. Whether a row had such an address depended on a cache, so the output would have too.
+
+- **Repetitions are found by content.** A batch's cells are compared with themselves, shifted by one cell. `OutputBuffer` keeps a run
+  as pieces of at most 64 KiB that share their bytes, in 32 sizes, and each thread caches their BGZF blocks. So batches of unequal
+  sizes hit that cache too.
+- **Text gets one match per sample,** with the latest one that has the same first 16 bytes, or else 8. Each segment first compares that
+  with libdeflate on 16 KiB. Without the trial, real files of 100 to 2,504 samples grew by 1.18 to 1.67 times; with it they keep libdeflate.
+
+Client user seconds for 25 realistic batches of 20,000 samples with `--unlisted reference`, to /dev/null, on 4 threads of a loaded host:
+
+| | `-Ou` | `-Ob` | `-Oz` |
+|---|---|---|---|
+| 350 M stored cells, one run: before | 3.1 | 13.1 | 154 |
+| Repetitions, and the prototype's matcher | 3.4 | 10.2 | 35.7, at 1.052 times the size |
+| Comparisons and literals without branches, fewer bits for unused symbols, repetitions without libdeflate | | 10.0, at 0.995 | 30.9, at 0.993 |
+| 30% of that, three alternating runs: before | 0.88-0.95 | 3.2-3.8 | 37.4-37.7 |
+| Afterwards | 0.95-1.02 | 2.7-3.1 | 7.9-9.2 |
+
+That is 4.5 and 1.3 times the speed for targets of 6 and 2. `-Ou` takes a tenth more, probably for the comparisons. In a profile of `-Ob`,
+clearing new pages took 27%, writing tokens 22% and matching 7%. Not built: decoding adjacent tiles within the cache, which the review
+measured at 1.2 times for `-Ou`, and `vmsplice`, for which the shared bytes would have to outlive the pipe's reader.

@@ -10,8 +10,8 @@
 #include <utility>
 
 #include "catalog/stripe_origins.h"
-#include "model/stripe_record.h"
 #include "model/position_major_version.h"
+#include "model/stripe_record.h"
 
 namespace fidelis {
 namespace {

@@ -101,7 +101,8 @@ Result<uint64_t> estimate_encoded_size(const TileSchema& schema, const CellBlock
 /// Errors: kCorruption when `chunk` is invalid or its cells do not match `cell_digest`;
 /// kFailedPrecondition for a position-major chunk that lacks a field; those of the arguments.
 Result<EncodedChunk> transpose_chunk(const ByteSource& chunk, const Digest& cell_digest,
-                                     const ByteStorage& storage = store_in_memory, uint8_t position_major_format = kLatestPositionMajorFormat);
+                                     const ByteStorage& storage = store_in_memory,
+                                     uint8_t position_major_format = kLatestPositionMajorFormat);
 
 /// Returns the tile with every cell of `sample_indexes` (relative to the tile) set to missing.
 /// Nothing in the result depends on the erased values.

@@ -11,8 +11,8 @@
 #include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "executor/decoder_choice.h"
-#include "rpc/retry_policy.h"
 #include "model/position_major_version.h"
+#include "rpc/retry_policy.h"
 
 namespace fidelis {
 namespace {
@@ -80,7 +80,8 @@ class ChunkRecovery {
     if (slot.kind() == proto::SLOT_KIND_TILE) {
       const Digest cell_digest = Digest::parse_bytes(slot.cell_digest());
       const auto transpose_source = [&] {
-        return transpose_chunk(source.bytes, cell_digest, options_.storage, get_position_major_format(slot));
+        return transpose_chunk(source.bytes, cell_digest, options_.storage,
+                               get_position_major_format(slot));
       };
       chunk = options_.traffic_class == proto::TRAFFIC_CLASS_SCAN
                   ? transpose_source()

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <future>
 
-#include "model/stripe_record.h"
 #include "model/position_major_version.h"
+#include "model/stripe_record.h"
 
 namespace fidelis {
 namespace {

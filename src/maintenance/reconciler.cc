@@ -235,9 +235,9 @@ void Reconciler::apply_batch_policies() {
              static_cast<uint32_t>(batch->record.withdrawn_sample_indexes_size()),
          .erased_info_key_count = static_cast<uint32_t>(batch->record.erased_info_keys_size()),
          .keeps_foreign_copies = batch->is_ingesting(),
-         .sparse_layout = batch->is_committed() ? SparseLayout::choose_layout(*batch->manifest)
-                                                : SparseLayout(),
- .upgrades_chunks = batch->is_committed() && gains_from_shared_extent(*batch->manifest)});
+         .sparse_layout =
+             batch->is_committed() ? SparseLayout::choose_layout(*batch->manifest) : SparseLayout(),
+         .upgrades_chunks = batch->is_committed() && gains_from_shared_extent(*batch->manifest)});
   }
 }
 

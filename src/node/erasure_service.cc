@@ -4,10 +4,10 @@
 #include "executor/catalog_queries.h"
 #include "executor/chunk_recovery.h"
 #include "executor/manifest_cache.h"
+#include "model/position_major_version.h"
 #include "node/field_usage.h"
 #include "operators/info_recount.h"
 #include "query/exec/node_counter.h"
-#include "model/position_major_version.h"
 
 namespace fidelis {
 namespace {

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <bit>
 
+#include "model/position_major_version.h"
 #include "model/sparse_slot.h"
 #include "proto/relay.pb.h"
 #include "proto/tile_task.pb.h"
 #include "rpc/grant_signature.h"
 #include "rpc/method_table.h"
-#include "model/position_major_version.h"
 
 namespace fidelis {
 namespace {

@@ -11,6 +11,7 @@ import tomllib
 import pytest
 
 from harness import REPOSITORY_DIRECTORY, run_program, split_records, wait_until
+from harness.chunk_files import list_chunk_files
 from harness.etcd_gateway import call_etcd, find_etcd_leader
 from harness.stored_deployment import (
     assert_release_output,
@@ -81,6 +82,32 @@ def test_stored_catalog_and_chunks_are_read_and_repaired(stored_cluster, fixture
     stored_cluster.wipe_machines(stored_cluster.get_machine_names()[-3:])
     stored_cluster.start_cluster()
     stored_cluster.wait_for_chunks()
+    assert_expected_output(stored_cluster, fixture_directory)
+
+
+def test_position_major_chunks_are_upgraded_in_place(stored_cluster, fixture_directory):
+    def list_paths(pattern):
+        """Omits stripe 1, in which an erasure of format 1 is repeated."""
+        return set(list_chunk_files(stored_cluster, f"{'?' * 16}-0-?-{pattern}"))
+
+    primary_paths, secondary_paths = list_paths("primary-*"), list_paths("secondary-*")
+    load_catalog(stored_cluster, read_json(fixture_directory / "catalog.json.gz"))
+    stored_cluster.start_cluster()
+    stored_cluster.wait_for_chunks()
+    # Their versions have bit 31 set.
+    upgraded_paths = list_paths("secondary-21474836??-*")
+    assert len(secondary_paths - list_paths("*")) == len(upgraded_paths) > 0
+    assert primary_paths <= list_paths("*")
+    assert_expected_output(stored_cluster, fixture_directory)
+
+    # The primaries' trailers still name version 1.
+    stored_cluster.stop_cluster()
+    for directory in stored_cluster.directory.glob("machines/*/etcd"):
+        shutil.rmtree(directory)
+    stored_cluster.start_cluster()
+    stored_cluster.run_command("admin", "recover-catalog")
+    stored_cluster.wait_for_chunks()
+    assert upgraded_paths <= list_paths("*")
     assert_expected_output(stored_cluster, fixture_directory)
 
 

@@ -34,8 +34,8 @@ struct ChunkField {
 /// samples. An extent has a bit stream for every block. A position-major chunk has one group, and
 /// an extent per field. A sample-major chunk has an extent of site columns per field, and then an
 /// extent of cells per group and field. There, the fields from AD to LAA predict each other and are
-/// mostly read together, so the first of them holds the streams of all, block by block. So it does in a
-/// position-major chunk of version 2.
+/// mostly read together, so the first of them holds the streams of all, block by block. So it does
+/// in a position-major chunk of version 2.
 struct ChunkHeader {
   Layout layout = Layout::kSampleMajor;
   uint32_t site_count = 0;

@@ -63,10 +63,12 @@ Status check_preamble(ByteSpan index) {
     return make_error(ErrorCode::kCorruption, "not a tile chunk: index_size_bytes={}",
                       index.size());
   }
-  if (const uint8_t version = index[sizeof(kMagic)]; version == 0 || version > kLatestPositionMajorFormat) {
-    return make_error(version > kLatestPositionMajorFormat ? ErrorCode::kUnsupported : ErrorCode::kCorruption,
-                      "unknown tile chunk format: version={} supported_version={}", version,
-                      kLatestPositionMajorFormat);
+  if (const uint8_t version = index[sizeof(kMagic)];
+      version == 0 || version > kLatestPositionMajorFormat) {
+    return make_error(
+        version > kLatestPositionMajorFormat ? ErrorCode::kUnsupported : ErrorCode::kCorruption,
+        "unknown tile chunk format: version={} supported_version={}", version,
+        kLatestPositionMajorFormat);
   }
   if (const auto size = load_unaligned<uint32_t>(&index[kIndexSizeOffset]); size != index.size()) {
     return make_error(ErrorCode::kCorruption, "wrong tile index size: expected={} actual={}", size,

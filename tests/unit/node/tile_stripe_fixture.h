@@ -3,6 +3,7 @@
 #include <random>
 
 #include "executor/fetch_context.h"
+#include "model/position_major_version.h"
 #include "operators/count_request.h"
 #include "operators/tile_task.h"
 #include "proto/tile_task.pb.h"
@@ -160,6 +161,7 @@ class TileStripeFixture : public NodeFixture {
     const auto other = transpose_chunk(tile.sample_major_chunk, tile.cell_digest).take_value();
     proto::Slot& slot = *stripe_.record.mutable_slots(static_cast<int>(slot_index));
     slot.set_cell_digest(tile.cell_digest.serialize_bytes());
+    reset_position_major_chunk(other.summary.size_bytes, slot);
     set_content(other.summary, *slot.mutable_secondary());
     slot.mutable_secondary()->set_generation(1);
     slot.mutable_secondary()->set_node_id(kSecondaryNodeId);

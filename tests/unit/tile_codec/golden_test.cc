@@ -57,10 +57,13 @@ TEST_P(GoldenChunk, DecodesAndIsRebuiltOnEverySimdLevel) {
     }
     EXPECT_TRUE(std::ranges::equal(expect_value(transpose_buffer(sample_chunk, cell_digest)),
                                    second_format_chunk));
-    EXPECT_EQ(expect_value(transpose_chunk(ByteSource(sample_chunk), cell_digest, store_in_memory, /*position_major_format=*/1)).summary.digest, compute_digest(position_chunk.get_span()));
+    EXPECT_EQ(expect_value(transpose_chunk(ByteSource(sample_chunk), cell_digest, store_in_memory,
+                                           /*position_major_format=*/1))
+                  .summary.digest,
+              compute_digest(position_chunk.get_span()));
     for (const Buffer& chunk : {position_chunk, second_format_chunk}) {
-    EXPECT_TRUE(std::ranges::equal(expect_value(transpose_buffer(chunk, cell_digest)),
-                                   sample_chunk));
+      EXPECT_TRUE(
+          std::ranges::equal(expect_value(transpose_buffer(chunk, cell_digest)), sample_chunk));
     }
   }
   EXPECT_TRUE(std::ranges::equal(encode_test_tile(tile_).sample_major_chunk, sample_chunk));

@@ -111,10 +111,14 @@ TEST(TileReader, InvalidSelectionOrOutputIsRefused) {
 }
 
 TEST(TileReader, LaterFormatVersionIsUnsupported) {
-  const TestChunk chunk = encode_both_layouts(generate_realistic_tile(4, 5, 2))[0];
-  ++chunk.bytes.data()[4];
-  EXPECT_TRUE(TileReader::open_index(chunk.bytes.get_slice(0, chunk.summary.index_size_bytes))
-                  .has_code(ErrorCode::kUnsupported));
+  for (const TestChunk& chunk : encode_both_layouts(generate_realistic_tile(4, 5, 2))) {
+    const Buffer index = chunk.bytes.get_slice(0, chunk.summary.index_size_bytes);
+    // The checksum tells the supported versions apart.
+    index.data()[4] ^= 3;
+    EXPECT_TRUE(TileReader::open_index(index).has_code(ErrorCode::kCorruption));
+    index.data()[4] = kLatestPositionMajorFormat + 1;
+    EXPECT_TRUE(TileReader::open_index(index).has_code(ErrorCode::kUnsupported));
+  }
 }
 
 TEST(TileReader, EveryFlippedByteOfASampleMajorChunkIsDetected) {
