@@ -78,7 +78,7 @@ value_tests := $(patsubst %,tests/cluster/test_%.py,absent_cells allele_remap co
 asan_tests := $(concurrency_tests) $(value_tests)
 tsan_tests := $(concurrency_tests)
 # These unit tests start no threads.
-tsan_ctest_options := --exclude-regex '^(placement|tile_codec)_test$$'
+tsan_ctest_options := --exclude-regex '^(placement|tile_codec)_test'
 test-asan test-tsan: test-%: build-% build/venv/test.stamp
 	scripts/run-sanitized $* $(MAKE) $(PARALLEL) run-ctest-$* run-pytest-$*
 

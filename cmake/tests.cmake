@@ -13,20 +13,29 @@ function(add_directory_executable name directory)
   endif()
 endfunction()
 
+# Under a sanitizer these take minutes, so their test cases are divided among several processes.
+set(sharded_libraries catalog catalog_simulation placement tile_codec)
+set(shard_indexes 0 1 2 3)
+list(LENGTH shard_indexes shard_count)
+
 # tests/unit/<library>/ becomes <library>_test.
 file(GLOB test_directories CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/*)
 foreach(directory IN LISTS test_directories)
   cmake_path(GET directory FILENAME library_name)
   add_directory_executable(${library_name}_test ${directory} ${fidelis_executable_libraries}
                            GTest::gmock GTest::gtest_main ${rapidcheck_LIBRARY})
-  if(TARGET ${library_name}_test)
+  if(library_name IN_LIST sharded_libraries)
+    foreach(index IN LISTS shard_indexes)
+      add_test(NAME ${library_name}_test_${index} COMMAND ${library_name}_test)
+      # ctest starts the tests with the highest cost first.
+      set_tests_properties(
+        ${library_name}_test_${index}
+        PROPERTIES COST 100 ENVIRONMENT "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${index}")
+    endforeach()
+  elseif(TARGET ${library_name}_test)
     add_test(NAME ${library_name}_test COMMAND ${library_name}_test)
   endif()
 endforeach()
-
-# ctest starts the tests with the highest cost first.
-set_tests_properties(catalog_simulation_test catalog_test placement_test rpc_test tile_codec_test
-                     PROPERTIES COST 100)
 
 file(GLOB cohort_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tools/cohort/*.cc)
 add_library(fidelis_cohort STATIC ${cohort_files})

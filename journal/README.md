@@ -21,6 +21,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [The site chunk](site-chunk.md)
 - [Site chunk format 2, and reading only the selected rows and keys](site-chunk-2.md)
 - [Every field twice, or GT only](position-fields.md)
+- [Version 2 of position-major chunks](position-major-2.md)
 - [What the parity covers](parity-placement.md)
 
 ## Ingest
