@@ -105,6 +105,7 @@ def test_lost_machine_is_rebuilt_from_one_source_per_chunk(start_store, batch_pa
     machine = cluster.get_machine_names()[-1]
     lost_count = len(list_chunk_files(cluster, machine))
     election_count = count_maintenance_elections(cluster)
+    first_build_count = fetch_totals(cluster, election_count)["sparse"]["chunk_count"]
     cluster.kill_machines([machine])
     status = cluster.get_status()
     assert (status["missing_chunk_count"], status["margin"]) == (lost_count, 3)
@@ -115,9 +116,8 @@ def test_lost_machine_is_rebuilt_from_one_source_per_chunk(start_store, batch_pa
     assert_complete(cluster, batch_path)
     repair = fetch_totals(cluster, election_count)
     data, parity = repair["repaired_data"], repair["repaired_parity"]
-    assert (
-        data["chunk_count"] + parity["chunk_count"] + repair["sparse"]["chunk_count"] == lost_count
-    )
+    sparse_count = repair["sparse"]["chunk_count"] - first_build_count
+    assert data["chunk_count"] + parity["chunk_count"] + sparse_count == lost_count
     assert data["max_source_count"] == 1
 
     # Its old copies are now surplus.

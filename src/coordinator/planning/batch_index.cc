@@ -43,6 +43,7 @@ Result<BatchIndex> BatchIndex::build_index(const proto::Manifest& manifest, cons
   BatchIndex index;
   index.contigs_digest_ = compute_contigs_digest(manifest);
   FIDELIS_TRY(index.add_geometry(manifest));
+  index.sparse_layout_ = SparseLayout::choose_layout(manifest);
   FIDELIS_TRY(index.add_slots(batch, manifest));
   return index;
 }
@@ -56,6 +57,9 @@ Status BatchIndex::add_geometry(const proto::Manifest& manifest) {
     return make_error(ErrorCode::kInvalidArgument,
                       "sample_group_starts must ascend from 0 to sample_count={}",
                       manifest.sample_names_size());
+  }
+  for (size_t index = 1; index < starts.size(); ++index) {
+    min_group_sample_count_ = std::min(min_group_sample_count_, starts[index] - starts[index - 1]);
   }
   const bool has_unknown_ends = needs_span_correction(manifest);
   for (const proto::SiteGroup& group : manifest.site_groups()) {
@@ -137,6 +141,12 @@ std::vector<uint32_t> BatchIndex::find_site_groups(const RegionSet& regions) con
 std::vector<uint32_t> BatchIndex::find_sample_groups(
     std::span<const uint32_t> sample_indexes) const {
   std::vector<uint32_t> groups;
+  // Too few samples are left out to empty a group. This saves a binary search for each.
+  if (sample_group_starts_.back() - sample_indexes.size() < min_group_sample_count_) {
+    groups.resize(get_sample_group_count());
+    std::iota(groups.begin(), groups.end(), 0);
+    return groups;
+  }
   for (auto sample = sample_indexes.begin(); sample != sample_indexes.end();) {
     const auto group_end = std::ranges::upper_bound(sample_group_starts_, *sample);
     groups.push_back(group_end - sample_group_starts_.begin() - 1);

@@ -8,6 +8,7 @@
 #include "base/digest.h"
 #include "catalog/catalog_snapshot.h"
 #include "model/region_set.h"
+#include "model/sparse_layout.h"
 
 namespace fidelis {
 
@@ -37,6 +38,7 @@ class BatchIndex {
   /// Equal for batches with the same contig names and lengths.
   const Digest& get_contigs_digest() const { return contigs_digest_; }
   uint32_t get_sample_group_count() const { return sample_group_starts_.size() - 1; }
+  const SparseLayout& get_sparse_layout() const { return sparse_layout_; }
   SlotPosition get_site_slot(uint32_t site_group_index) const {
     return slots_[get_table_index(site_group_index, get_sample_group_count())];
   }
@@ -61,6 +63,8 @@ class BatchIndex {
   /// Those that are not abandoned.
   std::vector<uint32_t> site_group_indexes_;
   std::vector<uint32_t> sample_group_starts_;
+  uint32_t min_group_sample_count_ = UINT32_MAX;
+  SparseLayout sparse_layout_;
   std::unordered_map<std::string, std::vector<Span>> spans_by_contig_;
   /// A row per site group: its tiles, then its site slot.
   std::vector<SlotPosition> slots_;

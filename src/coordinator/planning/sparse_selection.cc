@@ -37,7 +37,7 @@ bool is_current(const Batch& batch, const BatchIndex& index, uint32_t site_group
 std::vector<SelectedSparseSlot> select_sparse_slots(const Batch& batch, const BatchIndex& index,
                                                     std::span<const uint32_t> site_groups,
                                                     std::span<const uint32_t> sample_groups) {
-  const SparseLayout layout = SparseLayout::choose_layout(*batch.manifest);
+  const SparseLayout& layout = index.get_sparse_layout();
   std::vector<SampleGroupRange> ranges;
   for (uint32_t range_index = 0; range_index < layout.get_range_count(); ++range_index) {
     const SampleGroupRange range = layout.get_range(range_index);
