@@ -108,18 +108,9 @@ Extents = tuple[int, dict[str, tuple[int, int, bool]]]
 # Zero-based, half-open ranges by contig.
 Ranges = dict[str, list[tuple[int, int]]]
 
-SpanVersions = dict[int, int]
 KeyVersions = dict[str, tuple[int, bool]]
-PinnedSnapshot = tuple[
-    list[str],
-    str,
-    dict[str, list[int]],
-    list[str],
-    dict[str, str],
-    SpanVersions,
-    KeyVersions,
-    list[float],
-]
+# As DatasetPlan in src/query/output/arrays/dataset_plan.h.
+DatasetPlan = tuple[bytes, list[str], list[str], KeyVersions, list[float]]
 
 class RowIndex:
     # The fields of fidelis.dataset.RowChunk.
@@ -131,7 +122,7 @@ class RowIndex:
     key_names: dict[str, str]
     computed_array_names: set[str]
     batch_names: list[str]
-    snapshot: PinnedSnapshot
+    plan: DatasetPlan
     sample_names: list[str]
 
 def index_rows(connection: Connection, query: Query, chunk_row_count: int, /) -> RowIndex: ...
@@ -140,7 +131,7 @@ def read_row_chunk(
     query: Query,
     regions: Ranges,
     extents: Extents,
-    snapshot: PinnedSnapshot,
+    plan: DatasetPlan,
     array_names: set[str],
     /,
 ) -> tuple[list[NamedArray], bool]: ...

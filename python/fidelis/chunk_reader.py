@@ -79,7 +79,7 @@ class ChunkReader:
     samples: list[str] | None
     options: QueryOptions
     extents: "_native.Extents"
-    snapshot: "_native.PinnedSnapshot"
+    plan: "_native.DatasetPlan"
 
     def _read_arrays(
         self,
@@ -96,11 +96,12 @@ class ChunkReader:
                 make_query(None, self.samples, group.fields, options),
                 regions,
                 extents,
-                self.snapshot,
+                self.plan,
                 {*group.empty_arrays, "variant_contig", "variant_position"},
             )
         except ConflictError as error:
-            raise ConflictError(f"{error}; {REMEDY}") from None
+            cause = str(error).removesuffix("; run the query again")
+            raise ConflictError(f"{cause}; {REMEDY}") from None
         return {name: values for name, _, values in named_arrays}, has_undeclared_cells
 
     def read_unpadded_array(

@@ -144,7 +144,7 @@ def make_reader(
     samples = index.sample_names or None
     if options.get("exclude_samples") is not None:
         pinned["exclude_samples"], samples = samples, None
-    return ChunkReader(cluster, samples, pinned, index.extents, index.snapshot)
+    return ChunkReader(cluster, samples, pinned, index.extents, index.plan)
 
 
 def strip_name_affixes(key: str) -> str:

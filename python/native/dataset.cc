@@ -21,10 +21,8 @@ namespace nb = nanobind;
 using PlainRanges = std::map<std::string, std::vector<std::pair<int64_t, int64_t>>>;
 using PlainExtents =
     std::pair<uint32_t, std::map<std::string, std::tuple<uint8_t, uint32_t, bool>>>;
-using PlainSnapshot =
-    std::tuple<std::vector<std::string>, std::string, std::map<std::string, std::vector<uint32_t>>,
-               std::vector<std::string>, std::map<std::string, std::string>,
-               decltype(PinnedSnapshot::span_versions), KeyVersions, std::vector<double>>;
+using PlainPlan = std::tuple<nb::bytes, std::vector<std::string>, std::vector<std::string>,
+                             KeyVersions, std::vector<double>>;
 
 struct DatasetIndex : RowIndex {
   /// The listed samples that `batch_names` have, after reading their file.
@@ -86,6 +84,21 @@ NamedExtents restore_extents(const PlainExtents& plain) {
   return extents;
 }
 
+PlainPlan convert_plan(const DatasetIndex& index) {
+  const DatasetPlan& plan = index.plan;
+  const std::string token = plan.dependencies.SerializeAsString();
+  return {nb::bytes(token.data(), token.size()), plan.contig_order, plan.stored_ploidy_batch_names,
+          plan.key_versions, plan.stored_site_sizes};
+}
+
+DatasetPlan restore_plan(const PlainPlan& plain) {
+  const auto& [token, contig_order, batch_names, key_versions, site_sizes] = plain;
+  DatasetPlan plan{{}, contig_order, batch_names, key_versions, site_sizes};
+  if (!plan.dependencies.ParseFromArray(token.c_str(), static_cast<int>(token.size())))
+    throw nb::value_error("invalid snapshot token");
+  return plan;
+}
+
 RegionSet restore_regions(const PlainRanges& plain) {
   RegionSet::RangesByContig regions;
   for (const auto& [contig, ranges] : plain) {
@@ -97,15 +110,15 @@ RegionSet restore_regions(const PlainRanges& plain) {
 /// Returns the arrays among `array_names`, and whether a row left AF undefined.
 nb::tuple read_row_chunk(const Connection& connection, const Query& query,
                          const PlainRanges& regions, const PlainExtents& extents,
-                         const PlainSnapshot& snapshot, const std::set<std::string>& array_names) {
+                         const PlainPlan& plain_plan, const std::set<std::string>& array_names) {
+  const DatasetPlan plan = restore_plan(plain_plan);
   auto [arrays, has_undeclared_cells] =
       call_cancellable([=](const std::stop_token& stop_token) -> Result<std::pair<ArraySet, bool>> {
         ScanRequest request = FIDELIS_TRY(query.make_request(*connection.session));
         request.regions = restore_regions(regions);
         request.loads_sample_names = false;
-        const View view =
-            FIDELIS_TRY(open_pinned_view(*connection.scan_client, std::move(request), query.options,
-                                         std::make_from_tuple<PinnedSnapshot>(snapshot)));
+        const View view = FIDELIS_TRY(
+            open_dataset_view(*connection.scan_client, std::move(request), query.options, plan));
         view.scan->set_stop_token(stop_token);
         ArraySet rows = FIDELIS_TRY(read_arrays(view, *connection.pool, restore_extents(extents)));
         return std::pair(std::move(rows), view.plan.matrix->has_undeclared_cells.load());
@@ -128,14 +141,7 @@ void bind_dataset(nb::module_& module) {
       .def_ro("computed_array_names", &DatasetIndex::computed_array_names)
       .def_ro("warnings", &DatasetIndex::warnings)
       .def_ro("batch_names", &DatasetIndex::batch_names)
-      .def_prop_ro(
-          "snapshot",
-          [](const DatasetIndex& index) {
-            const auto& [contig_order, sample_digest, info_key_batches, batch_names, ploidy_ranges,
-                         span_versions, key_versions, site_sizes] = index.snapshot;
-            return PlainSnapshot(contig_order, sample_digest, info_key_batches, batch_names,
-                                 ploidy_ranges, span_versions, key_versions, site_sizes);
-          })
+      .def_prop_ro("plan", convert_plan)
       .def_ro("sample_names", &DatasetIndex::sample_names);
   module.def("index_rows", run_index);
   module.def("read_row_chunk", read_row_chunk);

@@ -34,8 +34,8 @@ bool defines_info_key(const HeaderLine& line, const auto& names) {
   return line.get_kind() == "INFO" && contains_name(names, line.find_attribute("ID"));
 }
 
-/// A sample's ploidy on chrX and chrY reveals its sex, and so may a zone that is recorded only
-/// because of it. Withdrawn samples therefore take the ploidies of the first remaining one.
+}  // namespace
+
 void redact_ploidies(const proto::BatchRecord& record, const proto::Manifest& manifest,
                      google::protobuf::RepeatedPtrField<proto::PloidyZone>& redacted_zones) {
   const std::set<uint32_t> withdrawn(record.withdrawn_sample_indexes().begin(),
@@ -66,8 +66,6 @@ void redact_ploidies(const proto::BatchRecord& record, const proto::Manifest& ma
     }
   }
 }
-
-}  // namespace
 
 uint64_t hash_sample_name(std::string_view name) {
   const Digest digest = compute_digest(view_as_bytes(name));

@@ -76,4 +76,9 @@ struct InfoRedaction {
 InfoRedaction make_info_redaction(const proto::Manifest& manifest,
                                   const proto::BatchRecord& record);
 
+/// A sample's ploidy on chrX and chrY reveals its sex, and so may a zone that is recorded only
+/// because of it. Withdrawn samples therefore take the ploidies of the first remaining one.
+void redact_ploidies(const proto::BatchRecord& record, const proto::Manifest& manifest,
+                     google::protobuf::RepeatedPtrField<proto::PloidyZone>& redacted_zones);
+
 }  // namespace fidelis

@@ -1,6 +1,6 @@
 #include "executor/grant_directory.h"
 
-#include "executor/snapshot_guard.h"
+#include "executor/snapshot_token.h"
 #include "model/sample_runs.h"
 
 namespace fidelis {
@@ -27,8 +27,8 @@ void GrantDirectory::renew_grants(const ScanBatch& batch, Callback callback) {
   *request.mutable_field_names() = plan_request.field_names();
   loop_.offload_task(
       resources_.coordinator_pool,
-      [transport = resources_.transport, guard = batch.guard, request = std::move(request)] {
-        return SnapshotGuard::check_reply(guard.get(), *transport, transport->get_grants(request));
+      [transport = resources_.transport, token = batch.token, request = std::move(request)] {
+        return SnapshotToken::check_reply(token.get(), *transport, transport->get_grants(request));
       },
       [this, &batch, &waiters](Result<proto::GetGrantsResponse> reply) {
         const Status status = store_response(batch, std::move(reply));

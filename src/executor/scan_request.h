@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -16,6 +17,8 @@
 #include "proto/stripe.pb.h"
 
 namespace fidelis {
+
+class SnapshotToken;
 
 /// When a scan reads the values of AC, AN and AF, which describe a batch's remaining samples.
 enum class StoredCounts : uint8_t {
@@ -47,6 +50,9 @@ struct ScanRequest {
   std::string freeze_name;
   /// Set by select_shard(), with `regions`. open_matrix_scan() omits the rows of earlier shards.
   std::optional<Shard> shard;
+  /// For a further scan of a running query, in whose snapshot every name of this request is valid.
+  /// The plan fails with kConflict unless the token holds.
+  std::shared_ptr<const SnapshotToken> snapshot_token;
   /// These contigs come first, in this order. The store's order changes with the withdrawal of the
   /// batch that set it.
   std::vector<std::string> contig_order;

@@ -12,7 +12,7 @@
 namespace fidelis {
 
 class BatchDescription;
-class SnapshotGuard;
+class SnapshotToken;
 
 /// A batch with a selected sample.
 struct ScanBatch {
@@ -35,7 +35,7 @@ struct ScanBatch {
   /// What the nodes serve of `slots`. A scan renews them for the plan's regions when they expire.
   std::shared_ptr<const BatchGrants> grants = {};
   /// The batches of a snapshot share it.
-  std::shared_ptr<SnapshotGuard> guard = {};
+  std::shared_ptr<SnapshotToken> token = {};
   /// Of the whole batch.
   uint32_t withdrawn_sample_count = 0;
   /// Whether the values of AC, AN and AF are read. Otherwise their pairs have the value of a flag.

@@ -1,6 +1,6 @@
 #include "executor/stripe_directory.h"
 
-#include "executor/snapshot_guard.h"
+#include "executor/snapshot_token.h"
 #include "executor/tuning.h"
 
 namespace fidelis {
@@ -34,9 +34,9 @@ void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
   for (const auto& [stripe_index, callbacks] : waiters) request.add_stripe_indexes(stripe_index);
 
   auto call = [transport = resources_.transport, request,
-               guard = batch.guard]() -> Result<proto::GetStripesResponse> {
+               token = batch.token]() -> Result<proto::GetStripesResponse> {
     auto response = FIDELIS_TRY(
-        SnapshotGuard::check_reply(guard.get(), *transport, transport->get_stripes(request)));
+        SnapshotToken::check_reply(token.get(), *transport, transport->get_stripes(request)));
     for (const proto::Stripe& stripe : response.stripes()) FIDELIS_TRY(validate_stripe(stripe));
     return response;
   };

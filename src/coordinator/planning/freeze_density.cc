@@ -20,7 +20,8 @@ proto::SiteDensity measure_batches(const BatchSet& set) {
   return measure_site_density(manifests, set.contigs);
 }
 
-/// Leaves out the parts of a BatchRecord that do not affect a scan's result.
+}  // namespace
+
 Digest compute_content_digest(const BatchSet& set) {
   DigestBuilder builder;
   for (const IndexedBatch* batch : set.batches) {
@@ -37,8 +38,6 @@ Digest compute_content_digest(const BatchSet& set) {
   return builder.get_digest();
 }
 
-}  // namespace
-
 void record_site_density(const BatchSet& set, proto::FreezeRecord& freeze) {
   *freeze.mutable_site_density() = measure_batches(set);
   if (freeze.site_density().ByteSizeLong() > kMaxStoredDensityBytes) freeze.clear_site_density();
@@ -49,7 +48,6 @@ Result<proto::GetSiteDensityResponse> find_site_density(
   const BatchSet& set = *FIDELIS_TRY(index.get_batch_set(request.freeze_name()));
   proto::GetSiteDensityResponse response;
   response.set_content_digest(compute_content_digest(set).serialize_bytes());
-  if (request.omits_density()) return response;
   const proto::FreezeRecord freeze = index.parse_freeze(request.freeze_name());
   *response.mutable_density() =
       freeze.has_site_density() ? freeze.site_density() : measure_batches(set);

@@ -74,6 +74,7 @@ Result<proto::SerializedPlan> QueryService::plan_scan(const proto::PlanScanReque
       FIDELIS_TRY(context_.quorum.read_snapshot(call.get_arrival_time()));
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
   const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, call.get_peer()));
+  FIDELIS_TRY(fidelis::check_snapshot(*index, request.snapshot_token()));
   proto::SerializedPlan response = FIDELIS_TRY(fidelis::plan_scan(
       *snapshot, *index, request, kMaxResponseSlotCount, &manifest_parts_, issuer));
   proto::PlanScanResponse part;

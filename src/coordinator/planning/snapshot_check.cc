@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "catalog/withdrawal.h"
+#include "coordinator/planning/freeze_density.h"
+#include "matrix/known_ploidies.h"
 #include "model/info_keys.h"
 #include "model/record_span.h"
 #include "model/sample_runs.h"
@@ -16,6 +18,7 @@ Error make_withdrawal_error(std::string_view cause) {
 
 Status check_selected_samples(const IndexedBatch& batch,
                               const proto::BatchDependencies& dependencies) {
+  if (dependencies.sample_runs().empty()) return {};
   const std::vector<uint32_t> sample_indexes = FIDELIS_TRY(
       decode_sample_runs(dependencies.sample_runs(), batch.manifest->sample_names_size()));
   const auto is_remaining = [&](uint32_t sample_index) {
@@ -48,12 +51,51 @@ Status check_info_keys(const IndexedBatch& batch, const proto::BatchDependencies
           dependencies.batch_name(), is_recomputed_info_key(key) ? "changes" : "hides", key));
     }
   }
+  for (const std::string& key : dependencies.hidden_info_keys()) {
+    if (std::ranges::count(hidden_keys, key) > 0) continue;
+    return make_withdrawal_error(fmt::format(
+        "a withdrawal from batch \"{}\" no longer hides INFO/{}", dependencies.batch_name(), key));
+  }
   return {};
+}
+
+Status check_ploidies(const IndexedBatch& batch, const proto::BatchDependencies& dependencies,
+                      const google::protobuf::RepeatedPtrField<std::string>& contigs) {
+  if (!dependencies.has_ploidies()) return {};
+  auto zones = batch.manifest->ploidy_zones();
+  redact_ploidies(batch.record, *batch.manifest, zones);
+  std::map<std::string, std::string> actual = list_known_ploidies(*batch.manifest, zones);
+  std::map<std::string, std::string> expected;
+  for (const proto::KnownPloidies& known : dependencies.ploidies().contigs()) {
+    expected[known.contig()] = known.ranges();
+    actual.try_emplace(known.contig());
+  }
+  for (const auto& [contig, ranges] : actual) {
+    if (expected[contig] == ranges ||
+        (!contigs.empty() && std::ranges::count(contigs, contig) == 0))
+      continue;
+    return make_withdrawal_error(
+        fmt::format("the last sample of batch \"{}\" with a known ploidy on {} was withdrawn "
+                    "during the scan, which changes AF",
+                    dependencies.batch_name(), contig));
+  }
+  return {};
+}
+
+Status check_freeze(const MatrixIndex& index, const proto::CheckSnapshotRequest& request) {
+  if (request.freeze_content_digest().empty()) return {};
+  const BatchSet& set = *FIDELIS_TRY(index.get_batch_set(request.freeze_name()));
+  if (compute_content_digest(set).serialize_bytes() == request.freeze_content_digest()) return {};
+  return make_error(
+      ErrorCode::kConflict,
+      "a withdrawal changed freeze \"{}\" while the shard started; run all shards again",
+      request.freeze_name());
 }
 
 }  // namespace
 
 Status check_snapshot(const MatrixIndex& index, const proto::CheckSnapshotRequest& request) {
+  FIDELIS_TRY(check_freeze(index, request));
   for (const proto::BatchDependencies& dependencies : request.batches()) {
     const IndexedBatch* const batch = index.find_batch(dependencies.attempt_id());
     if (batch == nullptr) {
@@ -63,6 +105,7 @@ Status check_snapshot(const MatrixIndex& index, const proto::CheckSnapshotReques
     if (batch->record.withdrawn_sample_indexes().empty()) continue;
     FIDELIS_TRY(check_selected_samples(*batch, dependencies));
     FIDELIS_TRY(check_info_keys(*batch, dependencies));
+    FIDELIS_TRY(check_ploidies(*batch, dependencies, request.ploidy_contigs()));
   }
   return {};
 }

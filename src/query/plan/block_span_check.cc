@@ -5,11 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "executor/snapshot_token.h"
 #include "matrix/block_cells.h"
 #include "matrix/record.h"
 #include "model/profile_version.h"
 #include "model/record_span.h"
-#include "query/plan/dependent_scan.h"
 
 namespace fidelis {
 namespace {
@@ -52,14 +52,15 @@ Result<std::unique_ptr<Scan>> open_batch_scan(ScanClient& client, const ScanRequ
   std::vector<std::string> field_names;
   for (const FieldId field_id : field_ids)
     field_names.push_back(manifest.format_keys(field_id).name());
-  return open_dependent_scan(client, {manifest.attempt_id()},
-                             {.regions = std::move(regions),
-                              .batch_names = {manifest.batch_name()},
-                              .freeze_name = request.freeze_name,
-                              .field_names = std::move(field_names),
-                              .site_columns = kSiteAlleles | kSiteStructuralInfo,
-                              .loads_sample_names = false,
-                              .memory_limit_bytes = request.memory_limit_bytes});
+  return client.open_scan(
+      {.regions = std::move(regions),
+       .batch_names = {manifest.batch_name()},
+       .freeze_name = request.freeze_name,
+       .snapshot_token = make_batch_token(manifest.attempt_id(), manifest.batch_name()),
+       .field_names = std::move(field_names),
+       .site_columns = kSiteAlleles | kSiteStructuralInfo,
+       .loads_sample_names = false,
+       .memory_limit_bytes = request.memory_limit_bytes});
 }
 
 /// Returns each contig of `regions` from its start to the end of its last region.

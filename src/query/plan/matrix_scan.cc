@@ -149,7 +149,6 @@ class MatrixScanOpener {
     if (row_form == RowForm::kSplit) scan_->expect_split_rows();
     scan_->add_preceding_reads(context_.stats, start_time_);
     if (has_context_ranges() || row_form == RowForm::kSplit) plan_->regions = request_.regions;
-    FIDELIS_TRY(check_shard_digest(client_.get_session(), request_));
     plan_->shard = request_.shard;
     plan_->contigs = scan_->get_snapshot().contigs;
     return MatrixScan{std::move(scan_), std::move(plan_)};

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "executor/snapshot_token.h"
 #include "matrix/ploidy_tracker.h"
 #include "model/locus_keys.h"
 #include "model/profile_version.h"
-#include "query/plan/dependent_scan.h"
 #include "query/plan/region_context.h"
 
 namespace fidelis {
@@ -105,7 +105,9 @@ class ProfileCorrector {
     request.freeze_name = request_.freeze_name;
     request.memory_limit_bytes = request_.memory_limit_bytes;
     request.traffic_class = request_.traffic_class;
-    return open_dependent_scan(client_, {manifest_.attempt_id()}, std::move(request));
+    if (!request.snapshot_token)
+      request.snapshot_token = make_batch_token(manifest_.attempt_id(), manifest_.batch_name());
+    return client_.open_scan(std::move(request));
   }
 
   Result<bool> find_block(std::optional<RegionSet> regions, uint64_t max_site_count) const {
@@ -162,14 +164,8 @@ class ProfileCorrector {
       request.sample_names = FIDELIS_TRY(list_sample_names(regions));
     for (const FieldId field_id : schema_.fields.list_field_ids())
       request.field_names->push_back(manifest_.format_keys(field_id).name());
-    std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan(std::move(request)));
-    const std::vector<ScanBatch>& batches = scan->get_snapshot().batches;
-    if (batches.empty() || batches[0].sample_indexes != batch_.sample_indexes) {
-      return make_error(ErrorCode::kConflict,
-                        "a selected sample of batch \"{}\" has been withdrawn; repeat the query",
-                        manifest_.batch_name());
-    }
-    return scan;
+    request.snapshot_token = make_sample_token(batch_, /*needs_all_samples=*/true);
+    return open_scan(std::move(request));
   }
 
   /// `tracker` has the selected samples. The others get the ploidy of the first one.
@@ -226,12 +222,12 @@ Status find_structural_starts(ScanClient& client, const ScanRequest& request,
                            .loads_sample_names = false,
                            .memory_limit_bytes = request.memory_limit_bytes};
   std::map<std::string, BatchRules*> rules_by_name;
-  std::vector<uint64_t> attempt_ids;
+  proto::CheckSnapshotRequest dependencies;
   for (size_t index = 0; index < snapshot.batches.size(); ++index) {
     const proto::Manifest& manifest = *snapshot.batches[index].manifest;
     if (manifest.profile_version() >= kExactProfileVersion) continue;
     site_request.batch_names.push_back(manifest.batch_name());
-    attempt_ids.push_back(manifest.attempt_id());
+    add_batch_dependency(manifest.attempt_id(), manifest.batch_name(), dependencies);
     rules_by_name[manifest.batch_name()] = &plan.batches[index];
   }
   if (rules_by_name.empty()) return {};
@@ -239,8 +235,8 @@ Status find_structural_starts(ScanClient& client, const ScanRequest& request,
     site_request.regions = select_long_ranges(unite_regions(*request.regions, long_spans));
     if (site_request.regions->get_contigs().empty()) return {};
   }
-  const std::unique_ptr<Scan> scan =
-      FIDELIS_TRY(open_dependent_scan(client, attempt_ids, std::move(site_request)));
+  site_request.snapshot_token = std::make_shared<SnapshotToken>(std::move(dependencies));
+  const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(std::move(site_request)));
   const ScanSnapshot& scanned = scan->get_snapshot();
   return scan->consume_blocks([&](const RowBlock& block) {
     for (size_t index = 0; index < scanned.batches.size(); ++index) {
@@ -258,12 +254,12 @@ Status measure_autosomal_ploidies(ScanClient& client, const ScanRequest& request
   std::optional<uint32_t> withdrawn_sample_count;
   while (true) {
     const std::unique_ptr<Scan> scan =
-        FIDELIS_TRY(open_dependent_scan(client, {attempt_id},
-                                        {.batch_names = {batch_name},
-                                         .freeze_name = request.freeze_name,
-                                         .field_names = std::vector<std::string>(),
-                                         .site_columns = kSiteCore,
-                                         .loads_sample_names = false}));
+        FIDELIS_TRY(client.open_scan({.batch_names = {batch_name},
+                                      .freeze_name = request.freeze_name,
+                                      .snapshot_token = make_batch_token(attempt_id, batch_name),
+                                      .field_names = std::vector<std::string>(),
+                                      .site_columns = kSiteCore,
+                                      .loads_sample_names = false}));
     // The scan lacks the batch if all of its samples are withdrawn.
     if (scan->get_snapshot().batches.empty()) return {};
     const ScanBatch& batch = scan->get_snapshot().batches[0];

@@ -5,7 +5,7 @@
 
 #include "base/text.h"
 #include "executor/catalog_queries.h"
-#include "executor/snapshot_guard.h"
+#include "executor/snapshot_token.h"
 #include "matrix/record_schema.h"
 #include "matrix/shape_narrowing.h"
 #include "model/info_keys.h"
@@ -18,6 +18,18 @@ namespace {
 
 /// Gaps between regions that the coordinator is told about. It only selects site groups by them.
 constexpr size_t kMaxPlanGapCount = 4096;
+
+/// Returns what must still hold when `request` is planned.
+std::optional<proto::CheckSnapshotRequest> list_preconditions(const ScanRequest& request) {
+  if (!request.snapshot_token && !request.shard) return std::nullopt;
+  proto::CheckSnapshotRequest dependencies;
+  if (request.snapshot_token) dependencies = request.snapshot_token->get_dependencies();
+  if (request.shard) {
+    dependencies.set_freeze_name(request.freeze_name);
+    dependencies.set_freeze_content_digest(request.shard->content_digest);
+  }
+  return dependencies;
+}
 
 Result<proto::PlanScanRequest> make_plan_request(Session& session, const ScanRequest& request) {
   proto::PlanScanRequest message;
@@ -34,6 +46,8 @@ Result<proto::PlanScanRequest> make_plan_request(Session& session, const ScanReq
   }
   message.set_omits_tiles(request.field_names && request.field_names->empty() &&
                           !request.lists_tile_slots);
+  if (auto preconditions = list_preconditions(request))
+    *message.mutable_snapshot_token() = std::move(*preconditions);
   return message;
 }
 
@@ -168,17 +182,17 @@ proto::BatchDependencies list_dependencies(const ScanRequest& request, const Sca
 }
 
 /// Errors: kConflict when a withdrawal that affects the scan came before its deferred slots.
-Status guard_snapshot(Transport& transport, const ScanRequest& request,
-                      const proto::PlanScanResponse& response, ScanSnapshot& snapshot) {
+Status capture_token(Transport& transport, const ScanRequest& request,
+                     const proto::PlanScanResponse& response, ScanSnapshot& snapshot) {
   proto::CheckSnapshotRequest dependencies;
   uint64_t withdrawal_digest = 0;
   for (size_t index = 0; const proto::BatchPlan& plan : response.batches()) {
     *dependencies.add_batches() = list_dependencies(request, snapshot.batches[index++], plan);
     withdrawal_digest = std::max(withdrawal_digest, plan.withdrawal_digest());
   }
-  const auto guard = std::make_shared<SnapshotGuard>(std::move(dependencies));
-  for (ScanBatch& batch : snapshot.batches) batch.guard = guard;
-  return guard->check_withdrawals(transport, withdrawal_digest);
+  const auto token = std::make_shared<SnapshotToken>(std::move(dependencies));
+  for (ScanBatch& batch : snapshot.batches) batch.token = token;
+  return token->check_withdrawals(transport, withdrawal_digest);
 }
 
 void order_contigs(std::span<const std::string> first_names, std::vector<proto::Contig>& contigs) {
@@ -191,8 +205,8 @@ void order_contigs(std::span<const std::string> first_names, std::vector<proto::
 
 /// With `is_repeated` the plan includes the descriptions, which a series of withdrawals would
 /// replace before every separate call.
-Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest& request,
-                                    bool is_repeated) {
+Result<ScanSnapshot> fetch_plan(ScanResources& resources, const ScanRequest& request,
+                                bool is_repeated) {
   proto::PlanScanRequest message = FIDELIS_TRY(make_plan_request(*resources.session, request));
   std::shared_ptr<const ContigList> contig_list = resources.manifests.get_contigs();
   message.set_cached_contigs_digest(contig_list->digest);
@@ -224,57 +238,66 @@ Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest&
     batch.grants = FIDELIS_TRY(BatchGrants::parse_grants(
         std::move(*response.mutable_batches(index++)->mutable_grants()), plan_request));
   }
-  FIDELIS_TRY(guard_snapshot(*resources.transport, request, response, snapshot));
+  FIDELIS_TRY(capture_token(*resources.transport, request, response, snapshot));
   order_contigs(request.contig_order, snapshot.contigs);
   return snapshot;
 }
 
-Error make_plan_conflict() {
-  return {ErrorCode::kConflict, "a withdrawal came between the two plans of a scan"};
+/// Every name of a request with a token was valid, so an unknown one has been withdrawn since.
+Result<ScanSnapshot> report_unknown_name(const ScanRequest& request, Result<ScanSnapshot> result) {
+  if (!request.snapshot_token || !result.has_code(ErrorCode::kNotFound)) return result;
+  return make_error(ErrorCode::kConflict,
+                    "selected data has been withdrawn during the scan ({}); run the query again",
+                    result.get_error().message);
 }
 
-/// Plans all remaining samples of the batches for which `is_selected` holds; null for none.
-/// Errors: kConflict when one of them has been withdrawn.
-Result<std::shared_ptr<const ScanSnapshot>> plan_remaining_samples(
-    ScanResources& resources, const ScanRequest& request, const ScanSnapshot& snapshot,
-    const std::function<bool(const ScanBatch&)>& is_selected, bool is_repeated) {
-  ScanRequest tile_request;
+/// Plans all remaining samples of the batches that need a recount, or else a redaction; null for
+/// none. Only the latter may follow a further withdrawal, which UsageReader allows for.
+/// Errors: kConflict for such a withdrawal, or that of a batch.
+Result<std::shared_ptr<const ScanSnapshot>> plan_remaining_samples(ScanResources& resources,
+                                                                   const ScanRequest& request,
+                                                                   const ScanSnapshot& snapshot,
+                                                                   bool is_recount,
+                                                                   bool is_repeated) {
+  proto::CheckSnapshotRequest dependencies;
   for (const ScanBatch& batch : snapshot.batches) {
-    if (!is_selected(batch)) continue;
-    if (tile_request.batch_names.empty()) tile_request = request.make_tile_request();
-    tile_request.batch_names.push_back(batch.manifest->batch_name());
+    if (is_recount ? !batch.needs_recount
+                   : !batch.needs_span_redaction && !batch.needs_key_redaction)
+      continue;
+    proto::BatchDependencies& added = add_batch_dependency(
+        batch.manifest->attempt_id(), batch.manifest->batch_name(), dependencies);
+    added.set_withdrawn_sample_count(batch.withdrawn_sample_count);
+    if (is_recount) added.add_info_keys("AC");
   }
-  if (tile_request.batch_names.empty()) return std::shared_ptr<const ScanSnapshot>();
-  Result<ScanSnapshot> planned = fetch_snapshot(resources, tile_request, is_repeated);
-  if (planned.has_code(ErrorCode::kNotFound)) return make_plan_conflict();
-  return std::make_shared<const ScanSnapshot>(FIDELIS_TRY(std::move(planned)));
+  if (dependencies.batches().empty()) return std::shared_ptr<const ScanSnapshot>();
+  ScanRequest tile_request = request.make_tile_request();
+  for (const proto::BatchDependencies& batch : dependencies.batches())
+    tile_request.batch_names.push_back(batch.batch_name());
+  tile_request.snapshot_token = std::make_shared<SnapshotToken>(std::move(dependencies));
+  return std::make_shared<const ScanSnapshot>(FIDELIS_TRY(
+      report_unknown_name(tile_request, fetch_plan(resources, tile_request, is_repeated))));
 }
 
-/// Sets `recount_snapshot`. Errors: kConflict when a withdrawal has changed one of its batches.
-Status plan_recount(ScanResources& resources, const ScanRequest& request, ScanSnapshot& snapshot) {
+/// Errors: kConflict when a withdrawal comes between two of its calls, or fails a precondition.
+Result<ScanSnapshot> fetch_all_plans(ScanResources& resources, const ScanRequest& request,
+                                     bool is_repeated) {
+  ScanSnapshot snapshot = FIDELIS_TRY(fetch_plan(resources, request, is_repeated));
   snapshot.recount_snapshot = FIDELIS_TRY(plan_remaining_samples(
-      resources, request, snapshot, &ScanBatch::needs_recount, /*is_repeated=*/false));
-  if (!snapshot.recount_snapshot) return {};
-  const auto get_version = [](const ScanBatch& batch) {
-    return std::pair(batch.manifest->attempt_id(), batch.withdrawn_sample_count);
-  };
-  std::vector<std::pair<uint64_t, uint32_t>> versions;
-  for (const ScanBatch& batch : snapshot.batches) {
-    if (batch.needs_recount) versions.push_back(get_version(batch));
-  }
-  if (std::ranges::equal(snapshot.recount_snapshot->batches, versions, {}, get_version)) return {};
-  return make_plan_conflict();
+      resources, request, snapshot, /*is_recount=*/true, /*is_repeated=*/false));
+  snapshot.usage_snapshot = FIDELIS_TRY(
+      plan_remaining_samples(resources, request, snapshot, /*is_recount=*/false, is_repeated));
+  return snapshot;
 }
 
-/// Sets `usage_snapshot`, which may follow a further withdrawal; UsageReader allows for that.
-Status plan_usage(ScanResources& resources, const ScanRequest& request, bool is_repeated,
-                  ScanSnapshot& snapshot) {
-  const auto needs_redaction = [](const ScanBatch& batch) {
-    return batch.needs_span_redaction || batch.needs_key_redaction;
-  };
-  snapshot.usage_snapshot = FIDELIS_TRY(
-      plan_remaining_samples(resources, request, snapshot, needs_redaction, is_repeated));
-  return {};
+Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest& request) {
+  for (bool is_repeated = false;; is_repeated = true) {
+    Result<ScanSnapshot> snapshot = fetch_all_plans(resources, request, is_repeated);
+    if (!snapshot.has_code(ErrorCode::kConflict))
+      return report_unknown_name(request, std::move(snapshot));
+    // Unlike the other conflicts, a failed precondition is permanent.
+    if (const auto preconditions = list_preconditions(request))
+      FIDELIS_TRY(resources.transport->check_snapshot(*preconditions));
+  }
 }
 
 Status check_hidden_info_keys(const proto::Manifest& manifest, std::span<const std::string> names) {
@@ -363,14 +386,7 @@ Session& ScanClient::get_session() const { return *resources_->session; }
 
 Result<std::unique_ptr<Scan>> ScanClient::open_scan(ScanRequest request) {
   const TimePoint start_time = Clock::now();
-  uint32_t attempt_count = 0;
-  ScanSnapshot snapshot = FIDELIS_TRY(repeat_on_conflict([&]() -> Result<ScanSnapshot> {
-    const bool is_repeated = attempt_count++ > 0;
-    ScanSnapshot planned = FIDELIS_TRY(fetch_snapshot(*resources_, request, is_repeated));
-    FIDELIS_TRY(plan_recount(*resources_, request, planned));
-    FIDELIS_TRY(plan_usage(*resources_, request, is_repeated, planned));
-    return planned;
-  }));
+  ScanSnapshot snapshot = FIDELIS_TRY(fetch_snapshot(*resources_, request));
   FIDELIS_TRY(check_block_spans(*this, request, snapshot));
   return create_scan(*resources_, std::move(request), std::move(snapshot), start_time);
 }

@@ -26,7 +26,8 @@ class ScanClient {
 
   /// Pins a catalog snapshot, and fetches the manifests that are not cached. Reads no chunk.
   /// Errors: kInvalidArgument or kNotFound, with a suggestion, for an unknown contig, sample,
-  /// batch, freeze or field; those of Session::call_coordinator().
+  /// batch, freeze or field; kConflict for ScanRequest::snapshot_token or a shard; those of
+  /// Session::call_coordinator().
   Result<std::unique_ptr<Scan>> open_scan(ScanRequest request);
 
   /// Scans a subset of an earlier scan's snapshot, without a call to a coordinator. `snapshot`

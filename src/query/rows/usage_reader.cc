@@ -4,9 +4,8 @@
 
 #include "base/byte_io.h"
 #include "executor/scan_resources.h"
-#include "executor/snapshot_guard.h"
+#include "executor/snapshot_token.h"
 #include "executor/task_executor.h"
-#include "model/sample_runs.h"
 #include "operators/count_request.h"
 #include "operators/task_selection.h"
 #include "query/exec/tile_task_stream.h"
@@ -52,18 +51,6 @@ Status add_result(ByteSpan result, UsageQuery& query) {
   return make_error(ErrorCode::kCorruption,
                     "a Usage result of size_bytes={} does not fit site_count={}", result.size(),
                     query.sites.size());
-}
-
-/// Without `reads_cells`, a check passes as long as `batch` has a sample.
-proto::CheckSnapshotRequest make_check_request(const ScanBatch& batch, bool reads_cells) {
-  proto::CheckSnapshotRequest request;
-  proto::BatchDependencies& dependencies = *request.add_batches();
-  dependencies.set_attempt_id(batch.manifest->attempt_id());
-  dependencies.set_batch_name(batch.manifest->batch_name());
-  *dependencies.mutable_sample_runs() = encode_sample_runs(batch.sample_indexes);
-  dependencies.set_reads_cells(reads_cells);
-  dependencies.set_ignores_spans(true);
-  return request;
 }
 
 auto find_batch(const ScanSnapshot& snapshot, const ScanBatch& batch) {
@@ -160,7 +147,7 @@ Status UsageReader::read_usage(const ScanBatch& batch, bool reads_block_lengths,
   }
   if (!source->is_tolerant) return {};
   const auto reply = client_.get_resources().transport->check_snapshot(
-      make_check_request(planned, /*reads_cells=*/true));
+      make_sample_token(planned, /*needs_all_samples=*/true)->get_dependencies());
   if (reply) return {};
   return reply.has_code(ErrorCode::kConflict) ? make_withdrawal_error(batch) : reply.get_error();
 }
@@ -182,7 +169,7 @@ Result<std::shared_ptr<UsageReader::TaskSource>> UsageReader::switch_source() {
   if (source_->is_tolerant) return source_;
   const auto snapshot = std::make_shared<ScanSnapshot>(*source_->snapshot);
   for (ScanBatch& batch : snapshot->batches)
-    batch.guard = std::make_shared<SnapshotGuard>(make_check_request(batch, /*reads_cells=*/false));
+    batch.token = make_sample_token(batch, /*needs_all_samples=*/false);
   source_ = std::make_shared<TaskSource>(client_.get_resources(), request_, snapshot,
                                          /*tolerates_withdrawals=*/true);
   return source_;

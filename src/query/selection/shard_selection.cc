@@ -26,11 +26,9 @@ Result<Shard> parse_shard(std::string_view text) {
 }
 
 Result<proto::GetSiteDensityResponse> fetch_site_density(Session& session,
-                                                         const ScanRequest& request,
-                                                         bool omits_density) {
+                                                         const ScanRequest& request) {
   proto::GetSiteDensityRequest message;
   message.set_freeze_name(request.freeze_name);
-  message.set_omits_density(omits_density);
   return session.call_coordinator<proto::GetSiteDensityResponse>(message);
 }
 
@@ -73,7 +71,7 @@ Status select_shard(Session& session, std::string_view text, ScanRequest& reques
     return make_error(ErrorCode::kInvalidArgument,
                       "--shard needs --freeze, so that all shards read the same batches");
   }
-  const auto freeze = FIDELIS_TRY(fetch_site_density(session, request, /*omits_density=*/false));
+  const auto freeze = FIDELIS_TRY(fetch_site_density(session, request));
   const bool selects_all_contigs = !request.regions;
   if (selects_all_contigs) request.regions = select_all_contigs(freeze);
   shard.content_digest = freeze.content_digest();
@@ -88,16 +86,6 @@ void add_shard_option(std::string_view name, std::string_view value, ScanRequest
   if (!request.shard) return;
   const std::string text = fmt::format("{} {}={}", request.shard->digest, name, value);
   request.shard->digest = compute_digest(view_as_bytes(text)).format_hex();
-}
-
-Status check_shard_digest(Session& session, const ScanRequest& request) {
-  if (!request.shard) return {};
-  const auto freeze = FIDELIS_TRY(fetch_site_density(session, request, /*omits_density=*/true));
-  if (freeze.content_digest() == request.shard->content_digest) return {};
-  return make_error(
-      ErrorCode::kConflict,
-      "a withdrawal changed freeze \"{}\" while shard {}/{} started; run all shards again",
-      request.freeze_name, request.shard->number, request.shard->count);
 }
 
 std::string format_shard_header(const std::optional<Shard>& shard) {

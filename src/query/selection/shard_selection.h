@@ -16,10 +16,6 @@ Status select_shard(Session& session, std::string_view text, ScanRequest& reques
 /// Makes the digest of the request's shard, if it has one, depend on an option's value.
 void add_shard_option(std::string_view name, std::string_view value, ScanRequest& request);
 
-/// Call it once the scan of `request` has its snapshot. Errors: kConflict if a withdrawal since
-/// select_shard() may have made the shard's digest that of another snapshot.
-Status check_shard_digest(Session& session, const ScanRequest& request);
-
 /// Returns the "##" lines that identify a shard in the header of any output, or "".
 std::string format_shard_header(const std::optional<Shard>& shard);
 

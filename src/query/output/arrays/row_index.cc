@@ -2,9 +2,8 @@
 
 #include <algorithm>
 
-#include "base/byte_io.h"
-#include "base/digest.h"
 #include "query/output/arrays/array_layout.h"
+#include "query/output/arrays/stored_shapes.h"
 #include "query/plan/profile_correction.h"
 #include "query/rows/allele_remap.h"
 
@@ -73,58 +72,6 @@ class RowChunker {
   uint64_t position_row_count_ = 0;
 };
 
-FieldShape unite_shapes(FieldShape left, FieldShape right) {
-  return {std::max(left.type, right.type), std::max(left.value_count, right.value_count)};
-}
-
-/// The largest stored shape of each field, by batch and FieldId. The site columns have them.
-/// For a batch with a withdrawn sample, a field whose cells were read has their shape instead.
-using StoredShapes = std::vector<std::vector<FieldShape>>;
-
-void add_stored_shapes(const ScanSnapshot& snapshot, const RowBlock& block, StoredShapes& shapes) {
-  for (size_t batch_index = 0; batch_index < shapes.size(); ++batch_index) {
-    const SiteBlock& sites = *block.batches[batch_index].sites;
-    std::span<const FieldColumn> columns;
-    if (snapshot.batches[batch_index].withdrawn_sample_count > 0) {
-      columns = block.batches[batch_index].cells.columns;
-    }
-    for (const FieldColumn& column : columns) {
-      FieldShape& united = shapes[batch_index][column.field_id];
-      for (const FieldShape shape : column.shapes) united = unite_shapes(united, shape);
-    }
-    std::vector<uint8_t> is_used(sites.formats.size());
-    for (const uint32_t format_index : sites.format_indexes) is_used[format_index] = 1;
-    for (size_t format_index = 0; format_index < is_used.size(); ++format_index) {
-      if (is_used[format_index] == 0) continue;
-      for (const auto& [field_id, shape, withdrawal_count] : sites.formats[format_index]) {
-        if (std::ranges::count(columns, field_id, &FieldColumn::field_id) > 0) continue;
-        shapes[batch_index][field_id] = unite_shapes(shapes[batch_index][field_id], shape);
-      }
-    }
-  }
-}
-
-/// As add_stored_shapes(), for only the biallelic records, whose cells a split row has unchanged.
-void add_biallelic_shapes(const ScanSnapshot& snapshot, const RowBlock& block,
-                          StoredShapes& shapes) {
-  for (size_t batch_index = 0; batch_index < shapes.size(); ++batch_index) {
-    const SiteBlock& sites = *block.batches[batch_index].sites;
-    std::span<const FieldColumn> columns;
-    if (snapshot.batches[batch_index].withdrawn_sample_count > 0) {
-      columns = block.batches[batch_index].cells.columns;
-    }
-    for (size_t site_index = 0; site_index < sites.format_indexes.size(); ++site_index) {
-      if (sites.allele_counts[site_index] != 2) continue;
-      for (const RecordField& field : sites.get_format(site_index)) {
-        const auto column = std::ranges::find(columns, field.field_id, &FieldColumn::field_id);
-        FieldShape& united = shapes[batch_index][field.field_id];
-        united = unite_shapes(united,
-                              column == columns.end() ? field.shape : column->shapes[site_index]);
-      }
-    }
-  }
-}
-
 uint32_t find_max_assumed_ploidy(const proto::Manifest& manifest) {
   uint32_t ploidy = 0;
   for (const proto::PloidyZone& zone : manifest.ploidy_zones()) {
@@ -147,117 +94,6 @@ Result<uint32_t> find_max_assumed_ploidy(ScanClient& client, const ScanRequest& 
     ploidy = std::max(ploidy, find_max_assumed_ploidy(rules.assumption->get_manifest()));
   }
   return ploidy;
-}
-
-/// Returns the shape of GT. It is at least diploid: the stored shapes still cover withdrawn
-/// samples, whose sex a haploid region would reveal.
-FieldShape find_genotype_shape(const View& view, const StoredShapes& shapes,
-                               uint32_t allele_count) {
-  // BCF's int8 holds the allele indexes up to 62.
-  FieldShape shape{allele_count > 63 ? ValueType::kInt16 : ValueType::kInt8, 2};
-  for (size_t batch_index = 0; batch_index < shapes.size(); ++batch_index) {
-    const proto::Manifest& manifest = *view.scan->get_snapshot().batches[batch_index].manifest;
-    for (const char* const name : {"GT", "LGT"}) {
-      const std::optional<FieldId> field_id = find_field_id(manifest, name);
-      if (!field_id || shapes[batch_index][*field_id].type > ValueType::kInt32) continue;
-      shape = unite_shapes(shape, shapes[batch_index][*field_id]);
-    }
-  }
-  return shape;
-}
-
-/// Whether GT may come from an LGT of Type String with over two alleles, which only its cells tell.
-bool may_have_polyploid_text(const View& view, const StoredShapes& shapes) {
-  if (view.plan.genotype_key_index == kNoKey) return false;
-  for (size_t batch_index = 0; batch_index < shapes.size(); ++batch_index) {
-    const auto field_id =
-        find_field_id(*view.scan->get_snapshot().batches[batch_index].manifest, "LGT");
-    const FieldShape shape = field_id ? shapes[batch_index][*field_id] : FieldShape();
-    if (shape.type == ValueType::kChar && shape.value_count >= std::string_view("0/0/0").size())
-      return true;
-  }
-  return false;
-}
-
-/// Returns the vector length of a field for `allele_count` alleles, or 0 if they do not decide it.
-uint64_t count_remapped_values(AlleleDependence dependence, uint32_t allele_count,
-                               uint32_t ploidy) {
-  if (dependence == AlleleDependence::kPerAlternate) return allele_count - 1;
-  if (dependence == AlleleDependence::kPerAllele) return allele_count;
-  return dependence == AlleleDependence::kPerGenotype ? count_genotypes(allele_count, ploidy) : 0;
-}
-
-bool has_string_vectors(const ArrayKey& key) {
-  return key.is_format && !key.is_genotype() && !key.is_scalar() && key.type != "Integer" &&
-         key.type != "Float";
-}
-
-/// Sets the extents of the FORMAT keys whose cells were not read. `unchanged_shapes` covers the
-/// records whose cells a row may have without remapping.
-void infer_format_extents(const View& view, const ArraySchema& schema, const StoredShapes& shapes,
-                          const StoredShapes& unchanged_shapes, uint32_t assumed_ploidy,
-                          NamedExtents& extents) {
-  FieldShape genotype_shape = find_genotype_shape(view, shapes, extents.allele_count);
-  genotype_shape.value_count = std::max(genotype_shape.value_count, assumed_ploidy);
-  for (const ArrayKey& key : schema.keys) {
-    if (!key.is_genotype() || !may_have_polyploid_text(view, shapes)) continue;
-    genotype_shape.value_count =
-        std::max(genotype_shape.value_count, extents.keys[key.array_name].shape.value_count);
-  }
-  const uint32_t ploidy = genotype_shape.value_count;
-  for (size_t batch_index = 0; batch_index < shapes.size(); ++batch_index) {
-    for (size_t field_id = 0; field_id < shapes[batch_index].size(); ++field_id) {
-      const FieldMapping& field = view.plan.batches[batch_index].fields[field_id];
-      const int32_t index = find_index(schema.format_indexes, field.key_index);
-      if (index == kNoKey || has_string_vectors(schema.keys[index])) continue;
-      FieldShape shape = shapes[batch_index][field_id];
-      if (shape.type == ValueType::kChar) shape.value_count = 1;
-      const auto remapped_count = static_cast<uint32_t>(
-          count_remapped_values(field.dependence, extents.allele_count, ploidy));
-      if (shape.type != ValueType::kAbsent && remapped_count > 0) {
-        const uint32_t unchanged_count = unchanged_shapes[batch_index][field_id].value_count;
-        shape.value_count = std::max(remapped_count, std::min(shape.value_count, unchanged_count));
-      }
-      FieldShape& united = extents.keys[schema.keys[index].array_name].shape;
-      united = unite_shapes(united, shape);
-    }
-  }
-  for (const ArrayKey& key : schema.keys) {
-    if (key.is_genotype()) {
-      extents.keys[key.array_name] = {genotype_shape};
-    } else if (key.is_format && key.type == "Integer") {
-      // Only the cells tell whether one is -1 or -2.
-      auto& [shape, needs_mask] = extents.keys[key.array_name];
-      shape = unite_shapes(shape, {ValueType::kInt32, 1});
-      needs_mask = true;
-    }
-  }
-}
-
-/// Returns the fields whose stored shape may widen an array for the cell of a withdrawn sample.
-std::vector<std::string> list_revealing_fields(const View& view, const StoredShapes& shapes,
-                                               uint32_t allele_count) {
-  std::vector<std::string> names;
-  for (size_t batch_index = 0; batch_index < shapes.size(); ++batch_index) {
-    const ScanBatch& batch = view.scan->get_snapshot().batches[batch_index];
-    if (batch.withdrawn_sample_count == 0 || !view.plan.options.reads_cells()) continue;
-    for (int field_id = 0; field_id < batch.manifest->format_keys_size(); ++field_id) {
-      const std::string& name = batch.manifest->format_keys(field_id).name();
-      const FieldMapping& field = view.plan.batches[batch_index].fields[field_id];
-      const bool is_genotype = name == "GT" || name == "LGT";
-      uint64_t min_value_count = std::max<uint64_t>(
-          is_genotype ? 2 : count_remapped_values(field.dependence, allele_count, 2), 1);
-      // Until the erasure, only the cells tell whether any record keeps the key.
-      if (batch.has_unerased_samples && field.dependence == AlleleDependence::kPerGenotype)
-        min_value_count = 0;
-      if ((is_genotype || field.column_index != kNoColumn) &&
-          shapes[batch_index][field_id].type != ValueType::kChar &&
-          shapes[batch_index][field_id].value_count > min_value_count) {
-        names.push_back(name);
-      }
-    }
-  }
-  return names;
 }
 
 /// Arrays share dimensions, so a view with some keys needs the sizes that all of them give.
@@ -353,105 +189,6 @@ void list_keys(const ArraySchema& schema, RowIndex& index) {
   for (const ArrayKey& key : schema.keys) index.key_names[key.array_name] = key.name;
 }
 
-std::string compute_sample_digest(const ScanSnapshot& snapshot) {
-  Bytes bytes;
-  for (const ScanBatch& batch : snapshot.batches) {
-    append_fixed(bytes, batch.manifest->attempt_id());
-    append_varint(bytes, batch.sample_indexes.size());
-    for (const uint32_t sample_index : batch.sample_indexes) append_fixed(bytes, sample_index);
-  }
-  return compute_digest(bytes).format_hex();
-}
-
-void add_known_ploidy_ranges(const proto::Manifest& manifest, PinnedSnapshot& pinned) {
-  for (const proto::PloidyZone& zone : manifest.ploidy_zones()) {
-    const bool is_known =
-        zone.ploidies().find_first_not_of(static_cast<char>(kUnknownPloidy)) != std::string::npos;
-    // A withdrawal removes a zone in which all remaining samples have the default.
-    if (is_known && PloidyZones(zone.contig(), 0).is_autosome()) continue;
-    const auto contig = std::ranges::find(manifest.contigs(), zone.contig(), &proto::Contig::name);
-    const PloidyZones zones(zone.contig(),
-                            contig == manifest.contigs().end() ? 0 : contig->length());
-    if (is_known && zones.get_default_ploidy(zones.find_zone(zone.start())) != kUnknownPloidy)
-      continue;
-    std::string& text = pinned.known_ploidy_ranges[zone.contig()];
-    text += fmt::format("{:?} {} {};", manifest.batch_name(), zone.start(), is_known);
-    if (is_known) continue;
-    RegionSet::RangesByContig ranges;
-    for (const auto& exception : zone.exceptions()) {
-      ranges[zone.contig()].push_back({exception.start(), exception.end()});
-    }
-    const RegionSet merged(std::move(ranges));
-    for (const auto [start, end] : merged.get_ranges(zone.contig())) {
-      text += fmt::format("{}-{};", start, end);
-    }
-  }
-}
-
-PinnedSnapshot pin_snapshot(const View& view) {
-  const ScanSnapshot& snapshot = view.scan->get_snapshot();
-  PinnedSnapshot pinned{view.plan.header.contig_names, compute_sample_digest(snapshot)};
-  for (uint32_t index = 0; index < snapshot.batches.size(); ++index) {
-    const ScanBatch& batch = snapshot.batches[index];
-    pinned.key_versions[batch.manifest->batch_name()] = {batch.withdrawn_sample_count,
-                                                         batch.has_unerased_samples};
-    if (snapshot.batches.size() > 1 && batch.withdrawn_sample_count == 0) {
-      pinned.stored_ploidy_batch_names.push_back(batch.manifest->batch_name());
-    }
-    if (snapshot.batches.size() > 1 && view.plan.matrix->batches[index].assumption) {
-      add_known_ploidy_ranges(*batch.manifest, pinned);
-    }
-    for (const proto::KeyDefinition& key : batch.manifest->info_keys()) {
-      if (view.plan.options.includes_info_key(key.name())) {
-        pinned.info_key_batches[key.name()].push_back(index);
-      }
-    }
-  }
-  return pinned;
-}
-
-/// Pins each batch that may have FORMAT/LEN in a record of `block`.
-void pin_span_versions(const ScanSnapshot& snapshot, const RowBlock& block,
-                       PinnedSnapshot& pinned) {
-  for (uint32_t index = 0; index < block.batches.size(); ++index) {
-    const ScanBatch& batch = snapshot.batches[index];
-    const auto field_id = find_field_id(*batch.manifest, "LEN");
-    if (!field_id || pinned.span_versions.contains(index)) continue;
-    const SiteBlock& sites = *block.batches[index].sites;
-    const auto has_length = [&](const RecordFormat& format) {
-      return std::ranges::count(format, *field_id, &RecordField::field_id) > 0;
-    };
-    const bool has_formats = sites.format_indexes.size() == sites.get_site_count();
-    if (has_formats && std::ranges::none_of(sites.formats, has_length)) continue;
-    pinned.span_versions[index] = batch.withdrawn_sample_count;
-  }
-}
-
-Status check_span_versions(const ScanSnapshot& snapshot, const PinnedSnapshot& pinned) {
-  for (const auto& [index, withdrawn_sample_count] : pinned.span_versions) {
-    const ScanBatch& batch = snapshot.batches.at(index);
-    if (batch.withdrawn_sample_count != withdrawn_sample_count) {
-      return make_error(ErrorCode::kConflict,
-                        "a sample of batch \"{}\" has been withdrawn, which may shorten the spans "
-                        "of FORMAT/LEN",
-                        batch.manifest->batch_name());
-    }
-  }
-  return {};
-}
-
-/// Whether `options` names an INFO key of Type String, which may hold nearly all of the site bytes.
-bool selects_string_info_key(const ScanSnapshot& snapshot, const ViewOptions& options) {
-  if (!options.includes_info || !options.info_key_names) return false;
-  return std::ranges::any_of(snapshot.batches, [&](const ScanBatch& batch) {
-    return std::ranges::any_of(batch.manifest->info_keys(), [&](const proto::KeyDefinition& key) {
-      return key.type() == "String" &&
-             std::ranges::count(*options.info_key_names, key.name()) > 0 &&
-             std::ranges::count(kRequiredInfoKeyNames, key.name()) == 0;
-    });
-  });
-}
-
 /// Runs the scan of `sites`, and sets the chunks and the extents of its keys. These get the array
 /// names of `full_schema`, because a name depends on the other keys. `biallelic_shapes` is
 /// measured only for RowForm::kSplit.
@@ -466,7 +203,7 @@ Result<StoredShapes> measure_sites(const View& sites, const ArraySchema& full_sc
   FIDELIS_TRY(sites.scan->run_scan<MeasuredBlock>(
       [&](RowBlock& block) { return measure_block(schema, std::move(block)); },
       [&](const MeasuredBlock& measured) {
-        pin_span_versions(sites.scan->get_snapshot(), measured.block, index.snapshot);
+        add_span_dependencies(sites.scan->get_snapshot(), measured.block, index.plan);
         // Also without rows: block boundaries vary, and each scan must cover the same records.
         add_stored_shapes(sites.scan->get_snapshot(), measured.block, shapes);
         if (sites.plan.matrix->row_form == RowForm::kSplit)
@@ -495,17 +232,6 @@ Result<StoredShapes> measure_sites(const View& sites, const ArraySchema& full_sc
 
 }  // namespace
 
-ArrayExtents NamedExtents::select_keys(const ArraySchema& schema) const {
-  ArrayExtents extents{.allele_count = allele_count};
-  for (const ArrayKey& array_key : schema.keys) {
-    const auto found = keys.find(array_key.array_name);
-    const Key key = found == keys.end() ? Key() : found->second;
-    extents.shapes.push_back(key.shape);
-    extents.needs_mask.push_back(key.needs_mask);
-  }
-  return extents;
-}
-
 Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
                             const ViewOptions& options, uint64_t chunk_row_count,
                             const std::stop_token& stop_token) {
@@ -514,7 +240,7 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
   const View view = FIDELIS_TRY(open_view(client, request, header_options));
   const ArraySchema schema(view.plan);
   RowIndex index{.header_arrays = make_header_arrays(schema),
-                 .snapshot = pin_snapshot(view),
+                 .plan = make_dataset_plan(view),
                  .warnings = view.warnings};
   for (const ScanBatch& batch : view.scan->get_snapshot().batches) {
     index.batch_names.push_back(batch.manifest->batch_name());
@@ -532,12 +258,11 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
   StoredShapes biallelic_shapes;
   const auto scan_sites = [&]() -> Result<StoredShapes> {
     const View sites =
-        FIDELIS_TRY(open_pinned_view(client, site_request, site_options, index.snapshot));
+        FIDELIS_TRY(open_dataset_view(client, site_request, site_options, index.plan));
     sites.scan->set_stop_token(stop_token);
-    index.snapshot.stored_site_sizes.clear();
+    index.plan.stored_site_sizes.clear();
     for (size_t batch_index = 0; batch_index < sites.plan.batches.size(); ++batch_index) {
-      index.snapshot.stored_site_sizes.push_back(
-          sites.scan->estimate_stored_site_size(batch_index));
+      index.plan.stored_site_sizes.push_back(sites.scan->estimate_stored_site_size(batch_index));
     }
     return measure_sites(
         sites, schema, RowChunker(request.regions, view.plan.header.contig_names, chunk_row_count),
@@ -577,49 +302,6 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
   equalize_dimensions(schema, index.extents);
   index.empty_arrays = allocate_arrays(schema, index.extents.select_keys(schema), 0);
   return index;
-}
-
-Result<View> open_pinned_view(ScanClient& client, ScanRequest request, const ViewOptions& options,
-                              const PinnedSnapshot& snapshot) {
-  request.contig_order = snapshot.contig_order;
-  request.stored_ploidy_batch_names = snapshot.stored_ploidy_batch_names;
-  request.key_versions = snapshot.key_versions;
-  ViewOptions part_options = options;
-  part_options.is_dataset_part = true;
-  Result<View> view = plan_view(client, request, std::move(part_options));
-  // Every name and key of the request was valid for the snapshot.
-  if (view.has_code(ErrorCode::kNotFound) || view.has_code(ErrorCode::kInvalidArgument)) {
-    return make_error(ErrorCode::kConflict, "selected data has been withdrawn: {}",
-                      view.get_error().message);
-  }
-  if (!view) return view;
-  // A chunk's sites may be larger than the dataset's mean because of annotations that it omits.
-  std::span<const double> max_site_sizes = snapshot.stored_site_sizes;
-  if (selects_string_info_key(view->scan->get_snapshot(), options)) max_site_sizes = {};
-  FIDELIS_TRY(check_view_memory(*view, options, max_site_sizes));
-  PinnedSnapshot current = pin_snapshot(*view);
-  if (current.sample_digest != snapshot.sample_digest) {
-    return Error{ErrorCode::kConflict, "a selected sample or batch has been withdrawn"};
-  }
-  FIDELIS_TRY(check_span_versions(view->scan->get_snapshot(), snapshot));
-  for (const auto& [name, batch_indexes] : snapshot.info_key_batches) {
-    if (options.includes_info_key(name) && current.info_key_batches[name] != batch_indexes) {
-      return make_error(ErrorCode::kConflict,
-                        "a sample of a selected batch has been withdrawn, which changes INFO/{}",
-                        name);
-    }
-  }
-  for (const auto& [contig, ranges] : snapshot.known_ploidy_ranges)
-    current.known_ploidy_ranges.try_emplace(contig);
-  for (const auto& [contig, ranges] : current.known_ploidy_ranges) {
-    if (request.regions && request.regions->get_ranges(contig).empty()) continue;
-    const auto pinned = snapshot.known_ploidy_ranges.find(contig);
-    if (pinned != snapshot.known_ploidy_ranges.end() && pinned->second == ranges) continue;
-    return make_error(
-        ErrorCode::kConflict,
-        "a batch's last sample of known ploidy on {} has been withdrawn, which changes AF", contig);
-  }
-  return view;
 }
 
 }  // namespace fidelis

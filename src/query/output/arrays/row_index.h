@@ -7,7 +7,8 @@
 #include <vector>
 
 #include "query/output/arrays/array.h"
-#include "query/output/arrays/measured_block.h"
+#include "query/output/arrays/dataset_plan.h"
+#include "query/output/arrays/stored_shapes.h"
 #include "query/output/view/view.h"
 
 /// What a lazy array needs before it reads a cell: the shapes, and the query of each chunk.
@@ -25,40 +26,6 @@ struct RowChunk {
   uint64_t row_count = 0;
 };
 
-/// ArrayExtents by array name, so that they apply to views with any subset of the keys.
-struct NamedExtents {
-  struct Key {
-    FieldShape shape;
-    bool needs_mask = false;
-  };
-  uint32_t allele_count = 1;
-  std::map<std::string, Key> keys;
-
-  /// Returns extents without rows.
-  ArrayExtents select_keys(const ArraySchema& schema) const;
-};
-
-/// What the views of a RowIndex's chunks must share with the view that was indexed.
-struct PinnedSnapshot {
-  /// For ScanRequest::contig_order.
-  std::vector<std::string> contig_order;
-  /// Identifies the selected batches and samples.
-  std::string sample_digest;
-  /// By INFO key, the indexes of the selected batches that return it.
-  std::map<std::string, std::vector<uint32_t>> info_key_batches;
-  /// For ScanRequest: of several batches, those without a withdrawn sample.
-  std::vector<std::string> stored_ploidy_batch_names;
-  /// By contig, identifies where each batch has a sample of known ploidy, selected or not.
-  std::map<std::string, std::string> known_ploidy_ranges;
-  /// By index of a batch with FORMAT/LEN, its withdrawn sample count. The withdrawal of any sample
-  /// may shorten its spans.
-  std::map<uint32_t, uint32_t> span_versions;
-  /// For ScanRequest.
-  KeyVersions key_versions;
-  /// By batch, Scan::estimate_stored_site_size() of all indexed rows.
-  std::vector<double> stored_site_sizes;
-};
-
 struct RowIndex {
   std::vector<RowChunk> chunks;
   /// Large enough for every row.
@@ -72,7 +39,7 @@ struct RowIndex {
   std::set<std::string> computed_array_names;
   /// Those with a selected sample.
   std::vector<std::string> batch_names;
-  PinnedSnapshot snapshot;
+  DatasetPlan plan;
   /// As View::warnings.
   std::vector<std::string> warnings;
 };
@@ -84,10 +51,5 @@ struct RowIndex {
 Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
                             const ViewOptions& options, uint64_t chunk_row_count,
                             const std::stop_token& stop_token);
-
-/// As open_view(), for a request that selects no more than the one of `snapshot` did.
-/// Errors: also kConflict when a withdrawal has changed what the view returns.
-Result<View> open_pinned_view(ScanClient& client, ScanRequest request, const ViewOptions& options,
-                              const PinnedSnapshot& snapshot);
 
 }  // namespace fidelis

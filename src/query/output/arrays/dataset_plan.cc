@@ -1,0 +1,134 @@
+#include "query/output/arrays/dataset_plan.h"
+
+#include <algorithm>
+#include <set>
+
+#include "executor/snapshot_token.h"
+#include "matrix/known_ploidies.h"
+#include "model/info_keys.h"
+#include "model/sample_runs.h"
+
+namespace fidelis {
+namespace {
+
+/// A chunk returns stored counts only with all remaining samples, on which it depends anyway.
+void add_info_dependencies(const View& view, proto::CheckSnapshotRequest& dependencies) {
+  const std::vector<ScanBatch>& batches = view.scan->get_snapshot().batches;
+  std::set<std::string_view> returned_names;
+  for (int index = 0; index < dependencies.batches_size(); ++index) {
+    for (const proto::KeyDefinition& key : batches[index].manifest->info_keys()) {
+      if (!view.plan.options.includes_info_key(key.name()) || is_recomputed_info_key(key.name()))
+        continue;
+      dependencies.mutable_batches(index)->add_info_keys(key.name());
+      returned_names.insert(key.name());
+    }
+  }
+  for (int index = 0; index < dependencies.batches_size(); ++index) {
+    for (const std::string& name : batches[index].manifest->hidden_info_keys()) {
+      if (returned_names.contains(name))
+        dependencies.mutable_batches(index)->add_hidden_info_keys(name);
+    }
+  }
+}
+
+/// Omits the INFO keys and the contigs that a chunk does not read.
+std::shared_ptr<const SnapshotToken> narrow_token(proto::CheckSnapshotRequest dependencies,
+                                                  const ScanRequest& request,
+                                                  const ViewOptions& options) {
+  const auto is_unread = [&](const std::string& name) { return !options.includes_info_key(name); };
+  for (proto::BatchDependencies& batch : *dependencies.mutable_batches()) {
+    for (auto* const names : {batch.mutable_info_keys(), batch.mutable_hidden_info_keys()})
+      names->erase(std::remove_if(names->begin(), names->end(), is_unread), names->end());
+  }
+  if (request.regions) {
+    for (const auto& [contig, ranges] : request.regions->get_contigs()) {
+      if (!ranges.empty()) dependencies.add_ploidy_contigs(contig);
+    }
+  }
+  return std::make_shared<SnapshotToken>(std::move(dependencies));
+}
+
+/// Whether `options` names an INFO key of Type String, which may hold nearly all of the site bytes.
+bool selects_string_info_key(const ScanSnapshot& snapshot, const ViewOptions& options) {
+  if (!options.includes_info || !options.info_key_names) return false;
+  return std::ranges::any_of(snapshot.batches, [&](const ScanBatch& batch) {
+    return std::ranges::any_of(batch.manifest->info_keys(), [&](const proto::KeyDefinition& key) {
+      return key.type() == "String" &&
+             std::ranges::count(*options.info_key_names, key.name()) > 0 &&
+             std::ranges::count(kRequiredInfoKeyNames, key.name()) == 0;
+    });
+  });
+}
+
+}  // namespace
+
+DatasetPlan make_dataset_plan(const View& view) {
+  const std::vector<ScanBatch>& batches = view.scan->get_snapshot().batches;
+  DatasetPlan plan{.contig_order = view.plan.header.contig_names};
+  for (size_t index = 0; index < batches.size(); ++index) {
+    const ScanBatch& batch = batches[index];
+    const proto::Manifest& manifest = *batch.manifest;
+    proto::BatchDependencies& dependencies =
+        add_batch_dependency(manifest.attempt_id(), manifest.batch_name(), plan.dependencies);
+    *dependencies.mutable_sample_runs() = encode_sample_runs(batch.sample_indexes);
+    dependencies.set_reads_cells(true);
+    plan.key_versions[manifest.batch_name()] = {batch.withdrawn_sample_count,
+                                                batch.has_unerased_samples};
+    if (batches.size() == 1) continue;
+    if (batch.withdrawn_sample_count == 0)
+      plan.stored_ploidy_batch_names.push_back(manifest.batch_name());
+    if (!view.plan.matrix->batches[index].assumption) continue;
+    proto::PloidyDependencies& ploidies = *dependencies.mutable_ploidies();
+    for (const auto& [contig, ranges] : list_known_ploidies(manifest, manifest.ploidy_zones())) {
+      proto::KnownPloidies& known = *ploidies.add_contigs();
+      known.set_contig(contig);
+      known.set_ranges(ranges);
+    }
+  }
+  add_info_dependencies(view, plan.dependencies);
+  return plan;
+}
+
+void add_span_dependencies(const ScanSnapshot& snapshot, const RowBlock& block, DatasetPlan& plan) {
+  for (int index = 0; index < plan.dependencies.batches_size(); ++index) {
+    const ScanBatch& batch = snapshot.batches[index];
+    proto::BatchDependencies& dependencies = *plan.dependencies.mutable_batches(index);
+    const auto field_id = find_field_id(*batch.manifest, "LEN");
+    if (!field_id || !dependencies.ignores_spans()) continue;
+    const SiteBlock& sites = *block.batches[index].sites;
+    const auto has_length = [&](const RecordFormat& format) {
+      return std::ranges::count(format, *field_id, &RecordField::field_id) > 0;
+    };
+    const bool has_formats = sites.format_indexes.size() == sites.get_site_count();
+    if (has_formats && std::ranges::none_of(sites.formats, has_length)) continue;
+    dependencies.set_ignores_spans(false);
+    dependencies.set_withdrawn_sample_count(batch.withdrawn_sample_count);
+  }
+}
+
+Result<View> open_dataset_view(ScanClient& client, ScanRequest request, const ViewOptions& options,
+                               const DatasetPlan& plan) {
+  request.snapshot_token = narrow_token(plan.dependencies, request, options);
+  request.contig_order = plan.contig_order;
+  request.stored_ploidy_batch_names = plan.stored_ploidy_batch_names;
+  request.key_versions = plan.key_versions;
+  ViewOptions part_options = options;
+  part_options.is_dataset_part = true;
+  Result<View> view = plan_view(client, std::move(request), std::move(part_options));
+  // Every key of the request was valid for the dataset.
+  if (view.has_code(ErrorCode::kInvalidArgument)) {
+    return make_error(ErrorCode::kConflict, "selected data has been withdrawn: {}",
+                      view.get_error().message);
+  }
+  if (!view) return view;
+  // An empty `batch_names` also selects later batches.
+  if (std::ssize(view->scan->get_snapshot().batches) != plan.dependencies.batches_size())
+    return Error{ErrorCode::kConflict, "a batch has been committed since the dataset was opened"};
+  // A chunk's sites may be larger than the dataset's mean because of annotations that it omits.
+  std::span<const double> max_site_sizes = plan.stored_site_sizes;
+  if (selects_string_info_key(view->scan->get_snapshot(), options)) max_site_sizes = {};
+  FIDELIS_TRY(check_view_memory(*view, options, max_site_sizes));
+  return view;
+}
+
+}  // namespace fidelis
