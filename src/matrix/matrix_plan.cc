@@ -122,4 +122,10 @@ bool BatchRules::block_passes_filters(const SiteBlock& sites, uint32_t site_inde
   return passes_filters(sites, site_index) || read_filters(sites, site_index).data.empty();
 }
 
+bool MatrixPlan::has_block_lengths() const {
+  return std::ranges::any_of(batches, [](const BatchRules& batch) {
+    return batch.schema.fields.block_length.has_value();
+  });
+}
+
 }  // namespace fidelis

@@ -93,6 +93,11 @@ struct MatrixPlan {
   /// Set once a row has left AF undefined for lack of a declaration.
   mutable std::atomic<bool> has_undeclared_cells = false;
 
+  /// Whether a sample's call in a record's row may be in an earlier record, with FORMAT/LEN.
+  bool has_block_lengths() const;
+  /// Whether a cell may come from other records than those of its row.
+  bool derives_cells() const { return has_context && (batches.size() > 1 || has_block_lengths()); }
+
   Record get_record(const RowBlock& block, uint32_t batch_index, uint32_t site_index) const {
     return {*block.batches[batch_index].sites, site_index, batches[batch_index].schema};
   }

@@ -52,7 +52,7 @@ struct BatchRows {
 /// Record::make_row_key(); duplicates pair up in input order. Rows at one position are in the order
 /// of batch and input. A block owns its data, and may outlive the scan.
 ///
-/// After Scan::include_context(), a block also has rows of its neighbors, as **context**: the
+/// With ScanPlan::includes_context, a block also has rows of its neighbors, as **context**: the
 /// earlier ones that end after get_context_start() of any, and the later ones before
 /// get_context_end() of any.
 struct RowBlock {

@@ -24,19 +24,11 @@ uint64_t Scan::estimate_site_count(size_t batch_index) const {
 
 const ScanStats& Scan::get_stats() const { return execution_->get_stats(); }
 
-void Scan::include_context() { execution_->include_context(); }
-
-void Scan::expect_split_rows() { execution_->expect_split_rows(); }
-
 void Scan::pack_genotypes(std::span<const CallFields> fields) {
   execution_->pack_genotypes(fields);
 }
 
 void Scan::omit_cell_columns() { execution_->omit_cell_columns(); }
-
-void Scan::add_preceding_reads(const ScanStats& stats, TimePoint start_time) {
-  execution_->add_preceding_reads(stats, start_time);
-}
 
 void Scan::set_stop_token(const std::stop_token& stop_token) {
   cancellation_.emplace(stop_token, [this] {

@@ -38,11 +38,6 @@ class Scan {
   /// Returns the number of disjoint ranges that the scan selects; 0 without regions.
   uint64_t count_regions() const;
 
-  /// Makes each block include its context (see RowBlock). Call it before run_scan().
-  void include_context();
-  /// Sizes the blocks for a consumer that makes a row of each ALT allele. Call it after
-  /// include_context() and before run_scan().
-  void expect_split_rows();
   /// Makes each block have BatchRows::packed_rows in place of cells. Call it before run_scan(), and
   /// only if every batch selects GT and just the fields of its mask. `fields` is by batch.
   void pack_genotypes(std::span<const CallFields> fields);
@@ -50,9 +45,6 @@ class Scan {
   /// one sample longer than the cells themselves. Consecutive blocks may then also share a
   /// sequence_number. Call it before run_scan().
   void omit_cell_columns();
-  /// Counts the reads of `stats`, which prepared this scan from `start_time` on, as its own. Call
-  /// it before run_scan().
-  void add_preceding_reads(const ScanStats& stats, TimePoint start_time);
 
   /// Calls `process` for each block on a worker thread, concurrently, straight after decoding; it
   /// may move from the block. Calls `consume` with each result on the calling thread, in row order

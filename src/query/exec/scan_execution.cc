@@ -8,6 +8,7 @@
 
 #include "base/allocation_failure.h"
 #include "base/large_allocator.h"
+#include "query/exec/located_sites.h"
 #include "query/exec/memory_limit_check.h"
 #include "query/exec/pipeline/batch_prefetcher.h"
 #include "query/exec/pipeline/block_builder.h"
@@ -47,45 +48,22 @@ void measure_block(const RowBlock& block, bool has_context, BlockResult& result)
 }  // namespace
 
 Result<std::unique_ptr<ScanExecution>> ScanExecution::create_execution(ScanResources& resources,
-                                                                       ScanRequest request,
-                                                                       ScanSnapshot snapshot,
-                                                                       TimePoint start_time) {
-  std::vector<RecordSchema> schemas;
-  request.site_columns |= kSiteCore;
-  for (const ScanBatch& batch : snapshot.batches) {
-    const RecordSchema& schema = schemas.emplace_back(make_record_schema(*batch.manifest));
-    if (batch.needs_span_redaction) request.site_columns |= SiteRequest::kSpanColumns;
-    if (snapshot.batches.size() == 1) continue;
-    request.needs_only_carrier_rows = false;
-    // The columns of the row key.
-    request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
-    if (schema.has_allele_keys()) request.add_info_keys(kAlleleKeyNames);
-  }
-  std::unique_ptr<ScanExecution> scan(
-      new ScanExecution(resources, std::move(request), std::move(snapshot), start_time));
-  scan->schemas_ = std::move(schemas);
-  ContigIndexes contig_indexes;
-  for (uint32_t i = 0; i < scan->snapshot_.contigs.size(); ++i) {
-    contig_indexes.emplace(scan->snapshot_.contigs[i].name(), i);
-  }
-  for (const ScanBatch& batch : scan->snapshot_.batches) {
-    auto plan = plan_batch(batch, contig_indexes, scan->request_.regions);
-    if (!plan) {
-      return plan.get_error().add_context(
-          fmt::format("batch \"{}\"", batch.manifest->batch_name()));
-    }
-    scan->plans_.push_back(plan.take_value());
-  }
-  scan->stats_.plan_seconds = get_elapsed_seconds(start_time);
+                                                                       ScanPlan plan) {
+  add_required_columns(plan.snapshot, plan.request);
+  std::unique_ptr<ScanExecution> scan(new ScanExecution(resources, std::move(plan)));
+  for (const ScanBatch& batch : scan->snapshot_.batches)
+    scan->schemas_.push_back(make_record_schema(*batch.manifest));
+  scan->plans_ = FIDELIS_TRY(plan_batches(scan->plan_));
+  for (size_t index = 0; scan->plan_.located_sites && index < scan->plans_.size(); ++index)
+    scan->plans_[index].located = &scan->plan_.located_sites->batches[index];
+  scan->stats_ = scan->plan_.probe_stats;
+  scan->stats_.plan_seconds = get_elapsed_seconds(scan->plan_.start_time);
   return scan;
 }
 
-ScanExecution::ScanExecution(ScanResources& resources, ScanRequest request, ScanSnapshot snapshot,
-                             TimePoint start_time)
+ScanExecution::ScanExecution(ScanResources& resources, ScanPlan plan)
     : resources_(resources),
-      request_(std::move(request)),
-      snapshot_(std::move(snapshot)),
-      start_time_(start_time),
+      plan_(std::move(plan)),
       blocks_(
           [this](std::function<void()> task) {
             loop_->submit_task(get_block_pool(), std::move(task));
@@ -137,14 +115,6 @@ void ScanExecution::omit_cell_columns() {
     plan.omits_cell_columns = plan.has_site_slots() && !plan.narrows_shapes();
 }
 
-void ScanExecution::add_preceding_reads(const ScanStats& stats, TimePoint start_time) {
-  start_time_ = start_time;
-  stats_ = stats;
-  stats_.row_count = stats_.cell_count = stats_.useful_bytes = 0;
-  stats_.first_block_seconds = 0;
-  stats_.plan_seconds = get_elapsed_seconds(start_time);
-}
-
 void ScanExecution::stop_scan(const Error& error) {
   blocks_.fail_stage(error);
   loop_->wake_thread();
@@ -182,7 +152,7 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
   const std::shared_ptr<void> thread_reservation = create_private_pool();
   limits_ = choose_scan_limits(plans_, request_.memory_limit_bytes, snapshot_.nodes.size(),
                                get_block_pool().get_max_thread_count());
-  limits_.row_model.splits_alleles = expects_split_rows_;
+  limits_.row_model.splits_alleles = plan_.includes_context && plan_.expects_split_rows;
   if (snapshot_.recount_snapshot) {
     recounter_ = FIDELIS_TRY(catch_allocation_failure([&]() -> Result<decltype(recounter_)> {
       return std::make_shared<InfoRecounter>(resources_, request_, snapshot_);
@@ -213,7 +183,7 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
   recounter_.reset();
   redactor_.reset();
   stats_.has_withdrawn_samples = status.has_code(ErrorCode::kConflict);
-  stats_.total_seconds = get_elapsed_seconds(start_time_);
+  stats_.total_seconds = get_elapsed_seconds(plan_.start_time);
   return status;
 }
 
@@ -223,7 +193,7 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
   FetchContext fetch(resources_, loop_, request_, limits_.parity_size_bytes, stats_);
   fetch.fetcher.update_nodes(snapshot_.nodes);
   constexpr size_t kMaxDeferringSampleCount = 8;
-  if (plans_.size() == 1 && !includes_context_)
+  if (plans_.size() == 1 && !plan_.includes_context)
     limits_.batches[0].may_defer_site_columns =
         limits_.row_model.sample_count <= kMaxDeferringSampleCount;
   std::deque<BatchPrefetcher> streams;
@@ -248,7 +218,7 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
     } else {
       const uint64_t target_bytes = window_.get_target_block_size(thread_count);
       auto slices = window_.can_add_block() && !has_undecided_block_
-                        ? cut_block(queues, target_bytes, includes_context_)
+                        ? cut_block(queues, target_bytes, plan_.includes_context)
                         : std::nullopt;
       const bool has_block = slices.has_value();
       if (has_block) submit_block(std::move(*slices), process);
@@ -329,7 +299,7 @@ Status ScanExecution::process_block(uint64_t sequence_number, BlockSlices slices
   block.sequence_number = sequence_number;
   if (redactor_) FIDELIS_TRY(redactor_->omit_unused_keys(block));
   if (recounter_) FIDELIS_TRY(recounter_->recount_block(block));
-  measure_block(block, includes_context_, result);
+  measure_block(block, plan_.includes_context, result);
   const TimePoint start_time = Clock::now();
   result.consume_functions.push_back(FIDELIS_TRY(process(block)));
   result.process_seconds += get_elapsed_seconds(start_time);
@@ -360,7 +330,7 @@ void ScanExecution::consume_results(const ProgressCallback& progress) {
       if (!status) return stop_scan(status.get_error());
     }
     if (window_.finish_consuming(std::move(result->reservation))) loop_->wake_thread();
-    if (stats_.row_count == 0) stats_.first_block_seconds = get_elapsed_seconds(start_time_);
+    if (stats_.row_count == 0) stats_.first_block_seconds = get_elapsed_seconds(plan_.start_time);
     stats_.row_count += result->row_count;
     stats_.cell_count += result->cell_count;
     stats_.decode_seconds += result->decode_seconds;

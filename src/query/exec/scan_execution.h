@@ -12,6 +12,7 @@
 #include "query/exec/pipeline/row_queue.h"
 #include "query/exec/pipeline/scan_limits.h"
 #include "query/exec/scan.h"
+#include "query/exec/scan_plan.h"
 
 namespace fidelis {
 
@@ -36,11 +37,8 @@ struct BlockResult {
 /// neither the prefetch nor the reaction to a failed node.
 class ScanExecution {
  public:
-  /// `start_time` is when planning began.
   static Result<std::unique_ptr<ScanExecution>> create_execution(ScanResources& resources,
-                                                                 ScanRequest request,
-                                                                 ScanSnapshot snapshot,
-                                                                 TimePoint start_time);
+                                                                 ScanPlan plan);
 
   const ScanSnapshot& get_snapshot() const { return snapshot_; }
   const ScanRequest& get_request() const { return request_; }
@@ -48,18 +46,14 @@ class ScanExecution {
   uint64_t estimate_site_count(size_t batch_index) const;
   double estimate_stored_site_size(size_t batch_index) const;
   uint64_t count_regions() const;
-  void include_context() { includes_context_ = true; }
-  void expect_split_rows() { expects_split_rows_ = includes_context_; }
   void pack_genotypes(std::span<const CallFields> fields);
   void omit_cell_columns();
-  void add_preceding_reads(const ScanStats& stats, TimePoint start_time);
   Status run_pipeline(const Scan::ProcessFunction& process, const ProgressCallback& progress);
   /// Thread-safe.
   void stop_scan(const Error& error);
 
  private:
-  ScanExecution(ScanResources& resources, ScanRequest request, ScanSnapshot snapshot,
-                TimePoint start_time);
+  ScanExecution(ScanResources& resources, ScanPlan plan);
 
   /// Stops the scan if `function` fails to allocate memory. Returns its CPU seconds.
   template <typename Function>
@@ -83,9 +77,9 @@ class ScanExecution {
   void consume_results(const ProgressCallback& progress);
 
   ScanResources& resources_;
-  const ScanRequest request_;
-  const ScanSnapshot snapshot_;
-  TimePoint start_time_;
+  const ScanPlan plan_;
+  const ScanRequest& request_ = plan_.request;
+  const ScanSnapshot& snapshot_ = plan_.snapshot;
   /// By batch.
   std::vector<RecordSchema> schemas_;
   std::vector<BatchPlan> plans_;
@@ -102,8 +96,6 @@ class ScanExecution {
   const std::shared_ptr<EventLoop> loop_ = std::make_shared<EventLoop>();
   /// Its status is the outcome of the scan.
   OrderedStage<BlockResult> blocks_;
-  bool includes_context_ = false;
-  bool expects_split_rows_ = false;
   bool has_run_ = false;
   std::atomic<uint64_t> estimated_site_count_ = 0;
   /// The control thread writes the figures of the reads, and the calling thread the others.

@@ -253,16 +253,16 @@ Status measure_autosomal_ploidies(ScanClient& client, const ScanRequest& request
   Status status;
   std::optional<uint32_t> withdrawn_sample_count;
   while (true) {
-    const std::unique_ptr<Scan> scan =
-        FIDELIS_TRY(client.open_scan({.batch_names = {batch_name},
-                                      .freeze_name = request.freeze_name,
-                                      .snapshot_token = make_batch_token(attempt_id, batch_name),
-                                      .field_names = std::vector<std::string>(),
-                                      .site_columns = kSiteCore,
-                                      .loads_sample_names = false}));
-    // The scan lacks the batch if all of its samples are withdrawn.
-    if (scan->get_snapshot().batches.empty()) return {};
-    const ScanBatch& batch = scan->get_snapshot().batches[0];
+    const ScanSnapshot snapshot = FIDELIS_TRY(
+        client.fetch_snapshot({.batch_names = {batch_name},
+                               .freeze_name = request.freeze_name,
+                               .snapshot_token = make_batch_token(attempt_id, batch_name),
+                               .field_names = std::vector<std::string>(),
+                               .site_columns = kSiteCore,
+                               .loads_sample_names = false}));
+    // The snapshot lacks the batch if all of its samples are withdrawn.
+    if (snapshot.batches.empty()) return {};
+    const ScanBatch& batch = snapshot.batches[0];
     // Each retry needs a new withdrawal, which bounds their number.
     if (withdrawn_sample_count >= batch.withdrawn_sample_count) return status;
     withdrawn_sample_count = batch.withdrawn_sample_count;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "matrix/record.h"
+#include "query/exec/located_sites.h"
 
 namespace fidelis {
 namespace {
@@ -27,27 +28,110 @@ ScanSnapshot make_site_snapshot(const ScanSnapshot& snapshot) {
 }
 
 bool contains_range(std::span<const PositionRange> regions, PositionRange range) {
-  const auto overlapping = find_overlapping_ranges(regions, range);
+  const auto overlapping = regions.size() == 1 ? regions : find_overlapping_ranges(regions, range);
   return !overlapping.empty() && overlapping[0].start <= range.start &&
          range.end <= overlapping[0].end;
 }
 
-void add_context_ranges(const SiteBlock& sites, const RecordSchema& schema, RowForm row_form,
-                        std::span<const PositionRange> regions, std::vector<PositionRange>& ranges,
-                        std::vector<PositionRange>& long_spans) {
-  for (uint32_t index = 0; index < sites.get_site_count(); ++index) {
-    if (Record{sites, index, schema}.is_reference_block()) continue;
-    const PositionRange span{sites.positions[index], sites.get_end(index)};
-    if (span.end - span.start > kMaxContextLength) long_spans.push_back(span);
-    PositionRange range{get_context_start(sites, index), get_context_end(sites, index)};
-    // A complex allele that ends before the regions may join this record's row.
-    if (row_form == RowForm::kMerged && !contains_range(regions, {span.start, span.start + 1}))
-      range.start = span.start - kPrecedingContextLength;
-    range.start = std::max(range.start, std::min<int64_t>(span.start, 0));
-    if (!contains_range(regions, range)) {
-      ranges.push_back(range);
+/// Collects the context of the records near the edges of the regions.
+class ContextCollector {
+ public:
+  ContextCollector(const ScanPlan& plan, RowForm row_form)
+      : regions_(*plan.request.regions), row_form_(row_form) {
+    for (const ScanBatch& batch : plan.snapshot.batches)
+      schemas_.push_back(make_record_schema(*batch.manifest));
+  }
+
+  void add_sites(size_t batch_index, const std::string& contig, const SiteBlock& sites,
+                 SiteRange site_range) {
+    const std::span<const PositionRange> regions = regions_.get_ranges(contig);
+    for (uint32_t index = site_range.first; index < site_range.get_end(); ++index) {
+      const PositionRange span{sites.positions[index], sites.get_end(index)};
+      if (is_inner_span(regions, span) ||
+          Record{sites, index, schemas_[batch_index]}.is_reference_block())
+        continue;
+      if (span.end - span.start > kMaxContextLength) long_spans_[contig].push_back(span);
+      PositionRange range{get_context_start(sites, index), get_context_end(sites, index)};
+      // A complex allele that ends before the regions may join this record's row.
+      if (row_form_ == RowForm::kMerged && !contains_range(regions, {span.start, span.start + 1}))
+        range.start = span.start - kPrecedingContextLength;
+      range.start = std::max(range.start, std::min<int64_t>(span.start, 0));
+      if (!contains_range(regions, range)) ranges_[contig].push_back(range);
     }
   }
+
+  /// Returns false if the page may have a record near an edge, and its sites have not been read.
+  bool add_page(size_t batch_index, const std::string& contig, const SitePageLoad& load) {
+    const SitePage& page = load.page;
+    // A node's search does not return `max_end`.
+    if (page.max_end > page.last_position &&
+        is_inner_span(regions_.get_ranges(contig), {page.first_position, page.max_end})) {
+      return true;
+    }
+    if (!load.sites) return false;
+    const SiteRange all_sites{0, load.sites->get_site_count()};
+    const bool has_only_selected_sites = all_sites.count == load.count_selected_sites();
+    for (const SiteRange range :
+         has_only_selected_sites ? std::span(&all_sites, 1) : std::span(load.ranges))
+      add_sites(batch_index, contig, *load.sites, range);
+    return true;
+  }
+
+  RegionContext take_context() {
+    return {RegionSet(std::move(ranges_)), RegionSet(std::move(long_spans_))};
+  }
+
+ private:
+  static bool is_inner_span(std::span<const PositionRange> regions, PositionRange span) {
+    return contains_range(regions, {span.start - kPrecedingContextLength, span.end + 1});
+  }
+
+  const RegionSet& regions_;
+  const RowForm row_form_;
+  std::vector<RecordSchema> schemas_;
+  RegionSet::RangesByContig ranges_;
+  RegionSet::RangesByContig long_spans_;
+};
+
+/// Returns false if they may lack a record near an edge.
+bool add_located_sites(const ScanPlan& plan, ContextCollector& collector) {
+  for (size_t index = 0; index < plan.snapshot.batches.size(); ++index) {
+    const auto& contigs = plan.snapshot.batches[index].manifest->contigs();
+    for (const FoundPages& group : plan.located_sites->batches[index].groups) {
+      for (const SitePageLoad& load : group.pages) {
+        if (std::cmp_greater_equal(load.page.contig_index, contigs.size()) ||
+            !collector.add_page(index, contigs[static_cast<int>(load.page.contig_index)].name(),
+                                load))
+          return false;
+      }
+    }
+  }
+  return true;
+}
+
+Status scan_edges(ScanClient& client, RegionSet edges, ScanPlan& plan,
+                  ContextCollector& collector) {
+  ScanPlan edge_plan{.request = plan.request,
+                     .snapshot = make_site_snapshot(plan.snapshot),
+                     .probe_stats = plan.probe_stats};
+  edge_plan.request.regions = std::move(edges);
+  edge_plan.request.site_columns = kSiteAlleles | kSiteStructuralInfo;
+  edge_plan.request.is_ordered = false;
+  const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_planned_scan(std::move(edge_plan)));
+  FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
+    const std::string& contig = plan.snapshot.contigs[block.contig_index].name();
+    for (size_t index = 0; index < block.batches.size(); ++index) {
+      const SiteBlock& sites = *block.batches[index].sites;
+      collector.add_sites(index, contig, sites, {0, sites.get_site_count()});
+    }
+    return Status();
+  }));
+  ScanStats stats = scan->get_stats();
+  stats.useful_bytes = plan.probe_stats.useful_bytes;
+  stats.row_count = stats.cell_count = 0;
+  stats.first_block_seconds = 0;
+  plan.probe_stats = stats;
+  return {};
 }
 
 bool covers_regions(const ScanBatch& batch, const RegionSet& regions) {
@@ -75,35 +159,16 @@ bool covers_regions(const ScanBatch& batch, const RegionSet& regions) {
 
 }  // namespace
 
-Result<RegionContext> find_region_context(ScanClient& client, const ScanRequest& request,
-                                          const ScanSnapshot& snapshot, RowForm row_form) {
-  RegionSet::RangesByContig edges = list_edges(*request.regions);
+Result<RegionContext> find_region_context(ScanClient& client, RowForm row_form, ScanPlan& plan) {
+  RegionSet::RangesByContig edges = list_edges(*plan.request.regions);
   if (edges.empty()) return RegionContext();
-  ScanRequest edge_request = request;
-  edge_request.regions = RegionSet(std::move(edges));
-  edge_request.site_columns = kSiteAlleles | kSiteStructuralInfo;
-  edge_request.is_ordered = false;
-  const std::unique_ptr<Scan> scan =
-      FIDELIS_TRY(client.open_pinned_scan(std::move(edge_request), make_site_snapshot(snapshot)));
-  std::vector<RecordSchema> schemas;
-  schemas.reserve(snapshot.batches.size());
-  for (const ScanBatch& batch : snapshot.batches)
-    schemas.push_back(make_record_schema(*batch.manifest));
-  RegionSet::RangesByContig ranges;
-  RegionSet::RangesByContig long_spans;
-  FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
-    const std::string& contig = snapshot.contigs[block.contig_index].name();
-    for (size_t index = 0; index < schemas.size(); ++index) {
-      add_context_ranges(*block.batches[index].sites, schemas[index], row_form,
-                         request.regions->get_ranges(contig), ranges[contig], long_spans[contig]);
-    }
-    return Status();
-  }));
-  const auto has_no_range = [](const auto& entry) { return entry.second.empty(); };
-  std::erase_if(ranges, has_no_range);
-  std::erase_if(long_spans, has_no_range);
-  return RegionContext{RegionSet(std::move(ranges)), RegionSet(std::move(long_spans)),
-                       scan->get_stats()};
+  // Only a scan redacts spans.
+  if (std::ranges::none_of(plan.snapshot.batches, &ScanBatch::needs_span_redaction))
+    FIDELIS_TRY(locate_sites(client.get_resources(), plan));
+  ContextCollector collector(plan, row_form);
+  if (!plan.located_sites || !add_located_sites(plan, collector))
+    FIDELIS_TRY(scan_edges(client, RegionSet(std::move(edges)), plan, collector));
+  return collector.take_context();
 }
 
 bool covers_regions(const ScanSnapshot& snapshot, const RegionSet& regions) {

@@ -10,14 +10,11 @@ struct RegionContext {
   RegionSet ranges;
   /// The whole spans of the records on the edges that are longer than their context.
   RegionSet long_spans;
-  /// Of the reads that found them.
-  ScanStats stats;
 };
 
-/// Reads the sites on the edges of the regions of `request`, which `snapshot` covers.
-/// Errors: those of Scan::run_scan().
-Result<RegionContext> find_region_context(ScanClient& client, const ScanRequest& request,
-                                          const ScanSnapshot& snapshot, RowForm row_form);
+/// Examines the sites on the edges of the regions of `plan`. For few sites it runs the scan's own
+/// search, and leaves the result in `plan`. Errors: those of Scan::run_scan().
+Result<RegionContext> find_region_context(ScanClient& client, RowForm row_form, ScanPlan& plan);
 
 /// Whether `snapshot` lists the slots of every site group that overlaps `regions`.
 bool covers_regions(const ScanSnapshot& snapshot, const RegionSet& regions);

@@ -289,7 +289,7 @@ Result<ScanSnapshot> fetch_all_plans(ScanResources& resources, const ScanRequest
   return snapshot;
 }
 
-Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest& request) {
+Result<ScanSnapshot> fetch_consistent_plans(ScanResources& resources, const ScanRequest& request) {
   for (bool is_repeated = false;; is_repeated = true) {
     Result<ScanSnapshot> snapshot = fetch_all_plans(resources, request, is_repeated);
     if (!snapshot.has_code(ErrorCode::kConflict))
@@ -316,12 +316,6 @@ Status check_hidden_info_keys(const proto::Manifest& manifest, std::span<const s
       "a withdrawal has hidden INFO key \"{}\" of batch \"{}\"; {} do not name the key, or "
       "select other batches",
       *name, manifest.batch_name(), remedy);
-}
-
-Result<std::unique_ptr<Scan>> create_scan(ScanResources& resources, ScanRequest request,
-                                          ScanSnapshot snapshot, TimePoint start_time) {
-  return std::make_unique<Scan>(FIDELIS_TRY(ScanExecution::create_execution(
-      resources, std::move(request), std::move(snapshot), start_time)));
 }
 
 }  // namespace
@@ -384,16 +378,21 @@ ScanClient::~ScanClient() = default;
 
 Session& ScanClient::get_session() const { return *resources_->session; }
 
-Result<std::unique_ptr<Scan>> ScanClient::open_scan(ScanRequest request) {
-  const TimePoint start_time = Clock::now();
-  ScanSnapshot snapshot = FIDELIS_TRY(fetch_snapshot(*resources_, request));
+Result<ScanSnapshot> ScanClient::fetch_snapshot(const ScanRequest& request) {
+  ScanSnapshot snapshot = FIDELIS_TRY(fetch_consistent_plans(*resources_, request));
   FIDELIS_TRY(check_block_spans(*this, request, snapshot));
-  return create_scan(*resources_, std::move(request), std::move(snapshot), start_time);
+  return snapshot;
 }
 
-Result<std::unique_ptr<Scan>> ScanClient::open_pinned_scan(ScanRequest request,
-                                                           ScanSnapshot snapshot) {
-  return create_scan(*resources_, std::move(request), std::move(snapshot), Clock::now());
+Result<std::unique_ptr<Scan>> ScanClient::open_planned_scan(ScanPlan plan) {
+  return std::make_unique<Scan>(
+      FIDELIS_TRY(ScanExecution::create_execution(*resources_, std::move(plan))));
+}
+
+Result<std::unique_ptr<Scan>> ScanClient::open_scan(ScanRequest request) {
+  ScanPlan plan{std::move(request)};
+  plan.snapshot = FIDELIS_TRY(fetch_snapshot(plan.request));
+  return open_planned_scan(std::move(plan));
 }
 
 }  // namespace fidelis

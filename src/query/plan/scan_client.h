@@ -7,6 +7,7 @@
 #include "executor/scan_request.h"
 #include "executor/session.h"
 #include "query/exec/scan.h"
+#include "query/exec/scan_plan.h"
 
 namespace fidelis {
 
@@ -28,12 +29,13 @@ class ScanClient {
   /// Errors: kInvalidArgument or kNotFound, with a suggestion, for an unknown contig, sample,
   /// batch, freeze or field; kConflict for ScanRequest::snapshot_token or a shard; those of
   /// Session::call_coordinator().
-  Result<std::unique_ptr<Scan>> open_scan(ScanRequest request);
+  Result<ScanSnapshot> fetch_snapshot(const ScanRequest& request);
 
-  /// Scans a subset of an earlier scan's snapshot, without a call to a coordinator. `snapshot`
-  /// selects the batches, samples and fields; the names in `request` only decide whether a
-  /// withdrawal is an error.
-  Result<std::unique_ptr<Scan>> open_pinned_scan(ScanRequest request, ScanSnapshot snapshot);
+  /// `plan.snapshot` may be a subset of a fetched one. Errors: kCorruption.
+  Result<std::unique_ptr<Scan>> open_planned_scan(ScanPlan plan);
+
+  /// Both steps, for stored rows without a probe.
+  Result<std::unique_ptr<Scan>> open_scan(ScanRequest request);
 
  private:
   std::unique_ptr<ScanResources> resources_;

@@ -15,12 +15,12 @@ Result<bool> has_matching_record(ScanClient& client, const ScanRequest& request,
   batch.needs_recount = batch.reads_stored_counts = false;
   const RecordSchema schema = make_record_schema(*batch.manifest);
   const std::unique_ptr<Scan> scan =
-      FIDELIS_TRY(client.open_pinned_scan({.regions = request.regions,
-                                           .field_names = std::vector<std::string>(),
-                                           .site_columns = columns,
-                                           .info_key_names = request.info_key_names,
-                                           .memory_limit_bytes = request.memory_limit_bytes},
-                                          std::move(site_snapshot)));
+      FIDELIS_TRY(client.open_planned_scan({{.regions = request.regions,
+                                             .field_names = std::vector<std::string>(),
+                                             .site_columns = columns,
+                                             .info_key_names = request.info_key_names,
+                                             .memory_limit_bytes = request.memory_limit_bytes},
+                                            std::move(site_snapshot)}));
   bool has_match = false;
   const Status status = scan->consume_blocks([&](const RowBlock& block) -> Status {
     for (uint32_t index = 0; index < block.row_count; ++index) {

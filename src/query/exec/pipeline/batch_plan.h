@@ -15,6 +15,8 @@
 /// What a scan reads from one batch, as far as the manifest tells. No I/O.
 namespace fidelis {
 
+struct LocatedBatch;
+
 /// A span of the manifest that overlaps the regions.
 struct SelectedSpan {
   uint32_t site_group_index = 0;
@@ -57,6 +59,8 @@ struct BatchPlan {
   }
 
   const ScanBatch* batch = nullptr;
+  /// From ScanPlan::located_sites, or null.
+  LocatedBatch* located = nullptr;
   /// As needs_span_correction().
   bool has_unknown_ends = false;
   /// As Scan::pack_genotypes().
@@ -79,6 +83,10 @@ struct BatchPlan {
   BatchPlan() = default;
   BatchPlan(BatchPlan&&) = default;
 };
+
+/// Names the batch and the region, for errors.
+std::shared_ptr<const std::string> describe_group(const proto::Manifest& manifest,
+                                                  const GroupPlan& group);
 
 using ContigIndexes = std::unordered_map<std::string_view, uint32_t>;
 

@@ -8,25 +8,6 @@
 #include "query/exec/pipeline/tuning.h"
 
 namespace fidelis {
-namespace {
-
-std::string describe_span(const proto::Manifest& manifest, const SelectedSpan& span) {
-  const int64_t start = std::max(span.regions.front().start, span.span->first_position());
-  const int64_t end = std::min(span.regions.back().end, span.span->max_end());
-  return fmt::format("{}:{}-{}",
-                     manifest.contigs(static_cast<int>(span.span->contig_index())).name(),
-                     start + 1, end);
-}
-
-std::shared_ptr<const std::string> describe_group(const proto::Manifest& manifest,
-                                                  const GroupPlan& group) {
-  std::string text = fmt::format("batch \"{}\" region {}", manifest.batch_name(),
-                                 describe_span(manifest, group.spans.front()));
-  if (group.spans.size() > 1) text += " to " + describe_span(manifest, group.spans.back());
-  return std::make_shared<const std::string>(std::move(text));
-}
-
-}  // namespace
 
 GroupStream::GroupStream(BatchContext& context, const GroupPlan& group, SitePageQueue& pages)
     : context_(context),

@@ -10,12 +10,6 @@
 namespace fidelis {
 namespace {
 
-/// The `span` of a page is null, and `span_indexes` has its index.
-struct FoundPages {
-  std::vector<SitePageLoad> pages;
-  std::vector<uint32_t> span_indexes;
-};
-
 /// Leaves out the sites past `max_size_bytes`. SitePageQueue reads them again, in parts.
 Result<FoundPages> parse_found_pages(ByteSpan bytes, std::span<const uint32_t> contig_indexes,
                                      const SiteProjection& projection, uint64_t max_size_bytes) {
@@ -62,7 +56,11 @@ SiteLocator::SiteLocator(BatchContext& context, const GroupPlan& group,
   sources_ = std::make_shared<const SlotSources>(SlotSources{
       context.get_slot_state(*group.site_slot),
       rank_site_sources(group.site_slot->slot(), prefers_replica), std::move(description)});
-  if (suits_node_search() && !record_repetition()) {
+  LocatedBatch* const located = context.plan.located;
+  if (located != nullptr && !located->groups.empty()) {
+    adopt_pages(std::move(located->groups.at(&group - context.plan.groups.data())));
+  } else if (suits_node_search() &&
+             ((located != nullptr && located->has_node_search) || !record_repetition())) {
     start_node_search();
   } else {
     read_ = context.start_index_read(sources_);
@@ -124,6 +122,7 @@ void SiteLocator::start_node_search() {
 }
 
 bool SiteLocator::advance_search(bool is_blocking_output) {
+  if (!read_) return true;
   // The read of an index is empty if the grant allows only tasks.
   if (const auto data = read_->get_data(); data && !data->task_result && !data->index.site) {
     start_node_search();
@@ -167,14 +166,25 @@ void SiteLocator::parse_node_search() {
   };
   const auto store = [](SiteLocator& locator, Result<FoundPages> found) {
     if (!found) return locator.fail_scan(found.get_error());
-    locator.pages_ = std::move(found->pages);
-    for (size_t index = 0; index < locator.pages_.size(); ++index)
-      locator.pages_[index].span = &locator.group_.spans[found->span_indexes[index]];
-    locator.has_listed_pages_ = true;
+    locator.adopt_pages(found.take_value());
   };
   if (result.bytes.size() <= tuning::kMaxInlineResultBytes) return store(*this, parse());
   context_.fetch.loop->offload_task(*context_.fetch.resources.options.thread_pool, std::move(parse),
                                     bind_weakly(*this, store));
+}
+
+void SiteLocator::adopt_pages(FoundPages found) {
+  pages_ = std::move(found.pages);
+  for (size_t index = 0; index < pages_.size(); ++index)
+    pages_[index].span = &group_.spans[found.span_indexes[index]];
+  has_listed_pages_ = true;
+}
+
+FoundPages SiteLocator::release_pages() {
+  FoundPages found{take_pages()};
+  for (SitePageLoad& load : found.pages)
+    found.span_indexes.push_back(std::exchange(load.span, nullptr) - group_.spans.data());
+  return found;
 }
 
 Status SiteLocator::list_pages() {

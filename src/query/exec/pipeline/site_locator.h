@@ -7,6 +7,20 @@
 
 namespace fidelis {
 
+/// The `span` of a page is null, and `span_indexes` has its index.
+struct FoundPages {
+  std::vector<SitePageLoad> pages;
+  std::vector<uint32_t> span_indexes;
+};
+
+/// What a probe has found for a scan.
+struct LocatedBatch {
+  /// One per GroupPlan, or none if the scan has other regions.
+  std::vector<FoundPages> groups;
+  /// The scan's own search is then no repetition of a user's.
+  bool has_node_search = false;
+};
+
 /// Finds the sites of a GroupPlan that overlap the regions. For few sites, or short regions, it
 /// asks the chunk's node, in one round trip. Otherwise it reads the index, and then the pages on a
 /// region's edge; the client caches both. Destroying it cancels it.
@@ -21,6 +35,9 @@ class SiteLocator : public std::enable_shared_from_this<SiteLocator> {
   /// Valid once advance_search() has returned true. The pages have selected sites, and are in site
   /// order.
   std::vector<SitePageLoad> take_pages() { return std::move(pages_); }
+  /// As take_pages(), for another BatchPlan of the same regions.
+  FoundPages release_pages();
+  bool has_node_search() const { return read_ && read_->get_data()->task_result; }
   const std::shared_ptr<const SlotSources>& get_sources() const { return sources_; }
 
  private:
@@ -39,6 +56,7 @@ class SiteLocator : public std::enable_shared_from_this<SiteLocator> {
   bool record_repetition() const;
   void start_node_search();
   void parse_node_search();
+  void adopt_pages(FoundPages found);
   Status list_pages();
   void load_edge_pages();
   void start_filter(const EdgePage& edge);
@@ -48,7 +66,7 @@ class SiteLocator : public std::enable_shared_from_this<SiteLocator> {
   BatchContext& context_;
   const GroupPlan& group_;
   std::shared_ptr<const SlotSources> sources_;
-  /// Of the node's search, or else of the index.
+  /// Of the node's search, or else of the index. Null if a probe has found the pages.
   std::shared_ptr<SlotRead> read_;
   bool has_used_read_ = false;
   bool has_listed_pages_ = false;

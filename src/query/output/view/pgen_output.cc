@@ -189,11 +189,11 @@ Status prepare_pgen_view(ScanClient& client, ScanRequest& request, ViewOptions& 
   site_request.field_names.emplace();
   site_request.site_columns = kSiteCore;
   site_request.loads_sample_names = false;
-  const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(std::move(site_request)));
+  const ScanSnapshot snapshot = FIDELIS_TRY(client.fetch_snapshot(site_request));
   const auto has_genotypes = [](const ScanBatch& batch) {
     return make_record_schema(*batch.manifest).fields.has_genotypes();
   };
-  if (std::ranges::any_of(scan->get_snapshot().batches, has_genotypes))
+  if (std::ranges::any_of(snapshot.batches, has_genotypes))
     options.field_names->emplace_back(kGenotypeFieldName);
   return {};
 }

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "base/time.h"
+#include "executor/scan_request.h"
+#include "executor/scan_snapshot.h"
+#include "fidelis/scan_stats.h"
+
+namespace fidelis {
+
+struct LocatedSites;
+
+/// All that a scan reads. The scan calls no coordinator to start, and does not change its plan.
+struct ScanPlan {
+  /// The regions, with their context, and the site columns. Its names select nothing.
+  ScanRequest request;
+  /// The batches, samples and fields.
+  ScanSnapshot snapshot;
+  /// Whether each block includes its context; see RowBlock.
+  bool includes_context = false;
+  /// Sizes blocks with context for a consumer that makes a row of each ALT allele.
+  bool expects_split_rows = false;
+  /// From locate_sites(), or null. The scan moves the pages out of it.
+  std::shared_ptr<LocatedSites> located_sites = {};
+  /// The reads of the probes and the start of planning, which the scan reports as its own.
+  ScanStats probe_stats = {};
+  TimePoint start_time = Clock::now();
+};
+
+}  // namespace fidelis
