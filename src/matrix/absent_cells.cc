@@ -199,7 +199,7 @@ void AbsenceResolver::find_overlaps(uint32_t batch_index, bool includes_length_o
     overlaps_.push_back(describe_overlap(batch_index, site.site_index));
     overlaps_.back().evidence.is_length_only = is_length_only;
   }
-  const int64_t context_end = get_context_end(span_.start, span_.end);
+  const int64_t context_end = has_whole_span_ ? span_.end : get_context_end(span_.start, span_.end);
   for (; index < sites.get_site_count() && sites.positions[index] < context_end; ++index) {
     overlaps_.push_back(describe_overlap(batch_index, index));
   }
@@ -430,7 +430,7 @@ std::optional<Absence> AbsenceResolver::resolve_by_other_records(uint32_t batch_
 }
 
 Absence AbsenceResolver::resolve_by_blocks(uint32_t batch_index) {
-  if (has_unknown_coverage(batch_index)) return Absence::kUnknownOverlap;
+  if (has_unknown_coverage(batch_index)) return resolve_span_by_blocks(batch_index);
   derivation_.rule = DerivationRule::kReferenceBlocks;
   derivation_.reference_calls.reset();
   return add_block_evidence() ? Absence::kDerived : Absence::kNotCalled;
@@ -441,10 +441,9 @@ Absence AbsenceResolver::resolve_unlisted(uint32_t batch_index) {
   if (!rules.unlisted) return report_undeclared();
   BatchCursor& cursor = cursors_[batch_index];
   if (cursor.contig == nullptr || !cursor.contig->is_callable(span_)) return Absence::kUnlisted;
-  if (get_context_end(span_.start, span_.end) < reference_end_ ||
-      may_have_later_overlap(batch_index)) {
-    return Absence::kUnknownOverlap;
-  }
+  const bool needs_whole_span = get_context_end(span_.start, span_.end) < reference_end_ ||
+                                may_have_later_overlap(batch_index);
+  if (needs_whole_span && !can_read_span()) return Absence::kUnknownOverlap;
   if (span_.start < cursor.reference.range.start || span_.start >= cursor.reference.range.end) {
     cursor.reference = rules.assumption->find_calls(*cursor.contig, span_.start);
     // A reference count of this block's own, for which the other workers do not contend.
@@ -452,6 +451,11 @@ Absence AbsenceResolver::resolve_unlisted(uint32_t batch_index) {
     calls = {std::make_shared<std::shared_ptr<const ReferenceCalls>>(calls), calls.get()};
   }
   if (!cursor.reference.calls) return Absence::kUnknownPloidy;
+  if (needs_whole_span) return resolve_unlisted_span(batch_index);
+  return assume_reference(cursor.reference.calls);
+}
+
+Absence AbsenceResolver::assume_reference(const std::shared_ptr<const ReferenceCalls>& calls) {
   for (const Overlap& overlap : overlaps_) {
     const Evidence& evidence = overlap.evidence;
     if (!overlap.passes_filters && evidence.end > 0) return Absence::kNotCalled;
@@ -464,7 +468,7 @@ Absence AbsenceResolver::resolve_unlisted(uint32_t batch_index) {
     }
   }
   derivation_.rule = DerivationRule::kAssumedReference;
-  derivation_.reference_calls = cursor.reference.calls;
+  derivation_.reference_calls = calls;
   return Absence::kAssumed;
 }
 

@@ -6,6 +6,10 @@
 
 namespace fidelis {
 
+/// A longer symbolic allele is examined only in its context. It may span most of a contig, which a
+/// lookup inside it would have to read.
+inline constexpr int64_t kMaxExaminedSymbolicLength = 10'000;
+
 /// What the cells of a batch are in a row that it does not list.
 enum class Absence : uint8_t {
   /// Missing, because the batch's calls at this position are in another row.
@@ -18,7 +22,7 @@ enum class Absence : uint8_t {
   kUndeclared,
   /// Missing, because the samples are reference, but the ploidy of none of them is known.
   kUnknownPloidy,
-  /// Missing, because an overlapping allele or block may start beyond kMaxContextLength.
+  /// Missing, because an overlapping allele or block may start in a part that is not examined.
   kUnknownOverlap,
   kDerived,
   kAssumed,
@@ -79,6 +83,10 @@ class AbsenceResolver {
   /// The list that Derivation::length_range selects from. It grows from row to row.
   std::span<const Evidence> get_length_records(uint32_t batch_index) const {
     return cursors_[batch_index].length_records;
+  }
+  /// After a result of kAssumed, the calls before any evidence is applied.
+  const std::shared_ptr<const ReferenceCalls>& get_assumed_calls(uint32_t batch_index) const {
+    return cursors_[batch_index].reference.calls;
   }
   /// After a result of kAssumed, whether some of `sample_count` samples, whose reference calls give
   /// `calls`, are left out of AN for their unknown ploidy.
@@ -162,12 +170,26 @@ class AbsenceResolver {
   std::optional<Absence> resolve_by_other_records(uint32_t batch_index);
   Absence resolve_by_blocks(uint32_t batch_index);
   Absence resolve_unlisted(uint32_t batch_index);
+  /// Sets the derivation to DerivationRule::kAssumedReference, with `overlaps_` as its evidence.
+  Absence assume_reference(const std::shared_ptr<const ReferenceCalls>& calls);
   Absence report_undeclared() const;
+
+  /// These examine a row beyond its context, and are in absent_span.cc.
+  using SpanVisitor = std::function<Status(AbsenceResolver&)>;
+  bool can_read_span() const;
+  /// Calls `visit_part` with a resolver for each block of the span, after its find_overlaps().
+  bool visit_span(uint32_t batch_index, const SpanVisitor& visit_part) const;
+  Result<std::vector<EvidenceCells>> read_evidence(uint32_t batch_index, ScratchArena& arena) const;
+  void set_final_calls(std::vector<DerivedCall> calls);
+  Absence resolve_span_by_blocks(uint32_t batch_index);
+  Absence resolve_unlisted_span(uint32_t batch_index);
 
   const MatrixPlan& plan_;
   const RowBlock& block_;
   std::vector<BatchCursor> cursors_;
   bool resolves_sources_ = false;
+  /// Whether `block_` is from a SpanReader, so that kMaxContextLength does not apply.
+  bool has_whole_span_ = false;
 
   /// The row: its bases, the end of those in REF, its ALT alleles and the POS of its records.
   PositionRange span_;

@@ -67,23 +67,10 @@ DerivedCall derive_from_blocks(const Derivation& derivation, std::span<const Evi
     // `range` is set if any sample's LEN reaches the row, which says nothing about this sample.
     if (covered_end == 0) return {};
   }
-  for (size_t index = derivation.record_count; index < cells.size(); ++index) {
-    const Evidence& evidence = derivation.evidence[index];
-    if (evidence.is_length_only &&
-        evidence.start +
-                std::max<int64_t>(0, get_sample_length(evidence, cells[index], sample_index)) <=
-            0) {
-      continue;
-    }
-    const StoredCall call = read_call(cells[index], sample_index);
-    if ((call.allele_bits & evidence.overlapping_alleles) != 0) return {};
-    const int64_t end = get_sample_end(evidence, cells[index], sample_index);
-    if (!call.is_complete() || evidence.start > covered_end || end <= 0) continue;
-    covered_end = std::max(covered_end, end);
-    ploidy = std::min(ploidy, call.counts.ploidy);
-  }
-  if (covered_end == 0 || covered_end < derivation.length) return {};
-  return {ploidy, ploidy};
+  SampleCoverage sample{covered_end, ploidy};
+  for (size_t index = derivation.record_count; index < cells.size() && sample.ploidy > 0; ++index)
+    sample.add_record(derivation.evidence[index], cells[index], sample_index);
+  return sample.get_call(derivation.length);
 }
 
 DerivedCall derive_from_records(const Derivation& derivation, std::span<const EvidenceCells> cells,
@@ -133,7 +120,27 @@ Bytes flag_reference_samples(std::span<const EvidenceCells> cells, size_t sample
   return flags;
 }
 
+std::vector<DerivedCall> make_reference_calls(std::span<const uint8_t> ploidies) {
+  std::vector<DerivedCall> calls;
+  calls.reserve(ploidies.size());
+  for (const uint8_t ploidy : ploidies) calls.push_back({ploidy, ploidy});
+  return calls;
+}
+
 }  // namespace
+
+void SampleCoverage::add_record(const Evidence& evidence, const EvidenceCells& cells,
+                                size_t sample_index) {
+  if (evidence.is_length_only &&
+      evidence.start + std::max<int64_t>(0, get_sample_length(evidence, cells, sample_index)) <= 0)
+    return;
+  const StoredCall call = read_call(cells, sample_index);
+  if ((call.allele_bits & evidence.overlapping_alleles) != 0) ploidy = 0;
+  const int64_t record_end = get_sample_end(evidence, cells, sample_index);
+  if (!call.is_complete() || evidence.start > end || record_end <= 0) return;
+  end = std::max(end, record_end);
+  ploidy = std::min(ploidy, call.counts.ploidy);
+}
 
 SiteTally tally_calls(std::span<const DerivedCall> calls) {
   SiteTally tally;
@@ -165,9 +172,11 @@ void write_genotypes(std::span<const DerivedCall> calls, FieldShape shape, uint8
   }
 }
 
-ReferenceCalls::ReferenceCalls(std::span<const uint8_t> ploidies) {
-  calls.reserve(ploidies.size());
-  for (const uint8_t ploidy : ploidies) calls.push_back({ploidy, ploidy});
+ReferenceCalls::ReferenceCalls(std::span<const uint8_t> ploidies)
+    : ReferenceCalls(make_reference_calls(ploidies)) {}
+
+ReferenceCalls::ReferenceCalls(std::vector<DerivedCall> derived_calls)
+    : calls(std::move(derived_calls)) {
   tally = tally_calls(calls);
   genotype_shape = choose_genotype_shape(calls);
   genotypes = Buffer::allocate(calls.size() * genotype_shape.get_cell_size());

@@ -34,6 +34,8 @@ void write_genotypes(std::span<const DerivedCall> calls, FieldShape shape, uint8
 /// The reference calls of a batch's selected samples, each with its own ploidy. Immutable.
 struct ReferenceCalls {
   explicit ReferenceCalls(std::span<const uint8_t> ploidies);
+  /// For a derivation without evidence, whose calls are final.
+  explicit ReferenceCalls(std::vector<DerivedCall> derived_calls);
 
   bool has_one_ploidy() const {
     return tally.called_allele_count == calls.size() * genotype_shape.value_count;
@@ -134,6 +136,19 @@ inline Result<EvidenceCells> read_evidence_cells(const CellBlock& cells, uint32_
   return EvidenceCells{masked, find_field_cells(cells, site_index, fields.block_length),
                        masked.data != genotypes.data ? genotypes : FieldCells()};
 }
+
+/// Evaluates DerivationRule::kReferenceBlocks for one sample, from records in position order.
+struct SampleCoverage {
+  void add_record(const Evidence& evidence, const EvidenceCells& cells, size_t sample_index);
+  DerivedCall get_call(int64_t row_length) const {
+    return end == 0 || end < row_length ? DerivedCall() : DerivedCall{ploidy, ploidy};
+  }
+
+  /// Of the bases that are covered without a gap, relative to the row's position.
+  int64_t end = 0;
+  /// Zero for a carrier of an overlapping allele.
+  uint8_t ploidy = UINT8_MAX;
+};
 
 /// The end of each sample's FORMAT/LEN blocks, accumulated over the rows of one batch.
 class LengthCoverage {

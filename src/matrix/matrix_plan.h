@@ -13,6 +13,7 @@
 #include "matrix/record.h"
 #include "matrix/reference_assumption.h"
 #include "matrix/row_block.h"
+#include "matrix/span_reader.h"
 #include "model/shard.h"
 
 namespace fidelis {
@@ -90,6 +91,8 @@ struct MatrixPlan {
   std::optional<double> max_frequency;
   /// Whether the blocks have their context. Without it, every absent cell is unlisted.
   bool has_context = false;
+  /// Null unless the query derives calls.
+  std::shared_ptr<SpanReader> span_reader;
   /// Set once a row has left AF undefined for lack of a declaration.
   mutable std::atomic<bool> has_undeclared_cells = false;
 
@@ -97,6 +100,9 @@ struct MatrixPlan {
   bool has_block_lengths() const;
   /// Whether a cell may come from other records than those of its row.
   bool derives_cells() const { return has_context && (batches.size() > 1 || has_block_lengths()); }
+
+  /// A user of AbsenceResolver must check it before it returns a row.
+  Status get_status() const { return span_reader ? span_reader->get_status() : Status(); }
 
   Record get_record(const RowBlock& block, uint32_t batch_index, uint32_t site_index) const {
     return {*block.batches[batch_index].sites, site_index, batches[batch_index].schema};

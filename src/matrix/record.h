@@ -53,8 +53,9 @@ struct Record {
   bool has_same_row_key(const Record& other) const;
 };
 
-/// Only the records that start in this many first bases of an allele, or before it, decide its
-/// absent cells. The limit bounds what a scan holds in memory for a structural variant.
+/// A block has the records that start in this many first bases of an allele, or before it. The
+/// limit bounds what a scan holds in memory for a structural variant. A SpanReader reads the
+/// others.
 inline constexpr int64_t kMaxContextLength = 200;
 
 inline int64_t get_context_end(int64_t position, int64_t end) {

@@ -127,7 +127,7 @@ def test_carrier_of_an_allele_far_inside_a_long_one_is_not_assumed(batches):
     batches.add_batch(["1300 C <DEL> . END=5000 GT 1/1"], DECLARATION)
     for form in ([], ["--merge-alleles"], ["--split-alleles"]):
         assert batches.view_cells(*form)[0] == "1000 <DEL> 0/1 ./."
-    assert batches.count_alleles()[0].startswith("1000 <DEL> 1 2 . ")
+    assert batches.count_alleles()[0] == "1000 <DEL> 1 2 0.5 1 0 0 0"
 
 
 def test_callable_regions_limit_the_assumption(batches, tmp_path):

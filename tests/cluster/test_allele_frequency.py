@@ -34,15 +34,15 @@ def test_long_allele_beside_blocks(batches):
     batches.add_batch(records)
     assert [row for row in batches.count_alleles() if int(row.split()[0]) in starts] == [
         "1000 <DEL> 1 4 0.25 0 0 1 0",
-        "2000 <DEL> 1 2 . 0 1 0 0",
+        "2000 <DEL> 1 4 0.25 0 0 1 0",
         "3000 <DEL> 1 2 0.5 1 0 0 0",
-        "4000 <DEL> 1 2 . 0 1 0 0",
-        "5000 <DEL> 1 2 . 0 1 0 0",
+        "4000 <DEL> 1 2 0.5 1 0 0 0",
+        "5000 <DEL> 1 2 0.5 1 0 0 0",
         "5000 G 0 4 0 0 0 1 0",
     ]
     for command in ("count", "calls", "view", "view --merge-alleles", "view --split-alleles"):
-        with pytest.raises(RuntimeError, match=r"chr1:2000.* spans over 200 bases"):
-            batches.run_query(*command.split(), "--max-af=0.3")
+        rows = batches.run_query(*command.split(), "--max-af=0.3", "-rchr1:1-4100")[0]
+        assert [row[1] for row in rows] == ["1000", "2000"]
 
 
 def test_any_sample_of_unknown_ploidy_leaves_the_frequency_undefined(batches, tmp_path):

@@ -1,5 +1,7 @@
 """A sample is reference in another batch's row exactly where its own batch shows that."""
 
+import json
+
 import pytest
 
 from harness import REPOSITORY_DIRECTORY, Cluster
@@ -209,14 +211,58 @@ def test_stored_call_outranks_a_containing_allele_of_its_batch(batches, records)
     assert get_calls(batches, "100 G") == "0/1 0/0 0/1"
 
 
-@pytest.mark.xfail(reason="D70", strict=True, raises=AssertionError)
+def test_region_context_needs_no_search_of_its_own(batches, tmp_path):
+    for site in ("100 A G", "100 A T", "150 AC A"):
+        records = [f"{other} . . GT 0/1" for other in ("5 A G", site, "900 A G")]
+        batches.add_batch(records, REFERENCE)
+    for region in ("chr1:100", "chr1:90-200"):
+        options = ["-G", "--split-alleles", "-r", region, "--stats", tmp_path / "stats.json"]
+        assert batches.view_cells(*options)[:2] == ["100 G", "100 T"]
+        stats = json.loads((tmp_path / "stats.json").read_text())
+        assert stats["node_task_count"] - stats["hedged_read_count"] <= len(batches.names)
+
+
 def test_long_deletion_that_a_batch_lacks_has_a_frequency(batches):
     batches.add_batch([f"100 A{'C' * 300} A . . GT 0/1"], REFERENCE)
     batches.add_batch(["900 A G . . GT 0/1"], REFERENCE)
-    options = ["-H", "--max-af=0.3", "--batch", ",".join(batches.names)]
-    result = batches.cluster.run_command("count", *options, check=False)
-    require_condition(result.returncode == 0 or "200 bases" in result.stderr, result.stderr)
-    assert [row.split()[6] for row in result.stdout.splitlines()] == ["0.25", "0.25"]
+    assert [row[6] for row in batches.run_query("count", "--max-af=0.3")[0]] == ["0.25", "0.25"]
+    for command in ("calls", "view", "view --merge-alleles", "view --split-alleles"):
+        rows = batches.run_query(*command.split(), "--max-af=0.3")[0]
+        assert [row[1] for row in rows] == ["100", "900"]
+
+
+def test_whole_span_of_a_long_deletion_is_examined(batches, tmp_path):
+    batches.add_batch([f"100 A{'C' * 20_000} A PASS . GT:DP 0/1:9"], REFERENCE, keys=DEPTH_KEYS)
+    records = [
+        "150 C G PASS . GT:DP 0/1:9 0/0:9 0/0:9 0/0:9 0/0:9",
+        "9000 C G LowQual . GT:DP 0/0:9 ./.:9 0/0:9 0/0:1 0/0:9",
+        "20100 C G PASS . GT:DP 0/0:9 0/0:9 1/1:9 0/0:9 0/0:9",
+        "20101 C G PASS . GT:DP 0/0:9 0/0:9 0/0:9 0/0:9 1/1:9",
+    ]
+    batches.add_batch(records, REFERENCE, "--samples-per-tile=2", keys=DEPTH_KEYS)
+    assert get_calls(batches, "100 A") == "0/1 ./. ./. ./. 0/0 0/0"
+    assert batches.count_alleles("-rchr1:100") == ["100 A 1 6 0.166667 3 0 0 2"]
+    assert get_calls(batches, "100 A", "--min-dp=5") == "0/1 ./. ./. ./. ./. 0/0"
+    assert get_calls(batches, "100 A", "-fPASS") == "0/1" + " ./." * 5
+    carrier, name = batches.names
+    assert get_calls(batches, "100 A", f"-s{carrier}-0,{name}-2,{name}-4") == "0/1 ./. 0/0"
+    (tmp_path / "groups.tsv").write_text(f"{carrier}-0\tg\n{name}-2\tg\n{name}-4\tg\n")
+    (row,) = batches.run_query("count", "-rchr1:100", "--groups", tmp_path / "groups.tsv")[0]
+    assert "0.25" in row
+    batches.cluster.run_command("withdraw", "--yes", f"{name}-0")
+    assert get_calls(batches, "100 A") == "0/1 ./. ./. 0/0 0/0"
+
+
+def test_only_the_same_event_counts_in_the_remainder_of_a_symbolic_allele(batches):
+    records = ["100 A <DEL> . END=5000 GT 0/1", "200 A <DEL> . END=20000 GT 0/1"]
+    batches.add_batch(records, REFERENCE)
+    records = ["900 A G . . GT 0/0 1/1 ./.", "1000 A <DEL> . END=5000 GT 0/1 0/0 0/0"]
+    batches.add_batch(records, REFERENCE)
+    assert get_calls(batches, "100 <DEL>") == "0/1 ./. 0/0 0/0"
+    assert batches.count_alleles("-rchr1:9000") == ["200 <DEL> 1 2 . 0 3 0 0"]
+    for command in ("count", "calls", "view", "view --merge-alleles", "view --split-alleles"):
+        with pytest.raises(RuntimeError, match=r"chr1:200,.* spans over 200 bases"):
+            batches.run_query(*command.split(), "--max-af=0.3")
 
 
 @pytest.mark.xfail(reason="S58", strict=True, raises=AssertionError)

@@ -140,10 +140,13 @@ def test_frequencies_equal_those_of_the_joint_call(batches, seed):
         if key[0] in positions and copy_count / allele_number <= MAX_FREQUENCY
     }
     assert rare_keys
-    assert undefined_positions
+    assert "length_blocks" in kinds or not undefined_positions
     for command, column in (("count", 3), ("calls", 3), ("view --split-alleles", 4)):
         arguments = [*command.split(), f"--max-af={MAX_FREQUENCY}"]
         rows, _ = batches.run_query(*arguments, "-r", regions)
         assert {get_allele_key(row[1], row[column]) for row in rows} == rare_keys
-        with pytest.raises(RuntimeError, match="spans over 200 bases"):
-            batches.run_query(*arguments)
+        if undefined_positions:
+            with pytest.raises(RuntimeError, match="spans over 200 bases"):
+                batches.run_query(*arguments)
+        else:
+            assert batches.run_query(*arguments)[0] == rows

@@ -11,6 +11,7 @@
 #include "query/plan/field_selection.h"
 #include "query/plan/profile_correction.h"
 #include "query/plan/region_context.h"
+#include "query/plan/span_probe.h"
 #include "query/selection/shard_selection.h"
 
 namespace fidelis {
@@ -157,6 +158,8 @@ Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
       FIDELIS_TRY(plan_matrix_scan(client, options, row_form, use, converts_genotypes, plan));
   std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_planned_scan(std::move(plan)));
   matrix->contigs = scan->get_snapshot().contigs;
+  if (use == MatrixUse::kCalls && matrix->derives_cells())
+    matrix->span_reader = make_span_probe(client, *scan, *matrix);
   return MatrixScan{std::move(scan), matrix};
 }
 

@@ -72,7 +72,7 @@ Status DerivedCells::add_absent_batch(uint32_t batch_index) {
   const Absence absence = resolver_.resolve_batch(batch_index);
   if (!has_derivation(absence)) {
     samples_.add_batch(absence, batch.sample_count);
-    return {};
+    return absence == Absence::kUnknownOverlap ? plan_.matrix->get_status() : Status();
   }
   const Derivation& derivation = resolver_.get_derivation();
   const bool derives_values =
@@ -83,8 +83,9 @@ Status DerivedCells::add_absent_batch(uint32_t batch_index) {
   const SiteTally tally =
       FIDELIS_TRY(add_genotypes(batch_index, derivation, plan_.genotype_key_index));
   samples_.add_batch(absence, batch.sample_count, tally);
-  if (absence == Absence::kAssumed && resolver_.lacks_ploidies(batch_index, batch.sample_count,
-                                                               derivation.reference_calls->tally)) {
+  if (absence == Absence::kAssumed &&
+      resolver_.lacks_ploidies(batch_index, batch.sample_count,
+                               resolver_.get_assumed_calls(batch_index)->tally)) {
     samples_.add_batch(Absence::kUnknownPloidy, 0);
   }
   if (!derives_values || tally.called_sample_count == 0) return {};
@@ -159,7 +160,7 @@ Result<SiteTally> DerivedCells::add_genotypes(uint32_t batch_index, const Deriva
       fields_.push_back({batch_index,
                          key_index,
                          {calls.genotype_shape, calls.genotypes.data()},
-                         !rules.assumption->owns_calls(calls),
+                         !rules.assumption || !rules.assumption->owns_calls(calls),
                          calls.calls.data()});
     }
     return calls.tally;

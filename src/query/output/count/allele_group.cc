@@ -63,6 +63,7 @@ Result<std::vector<AlleleGroup>> AlleleGroup::count_alleles(const MatrixPlan& pl
 }
 
 Status AlleleGroup::count_rows(const MatrixPlan& plan, NodeCounter& counter) {
+  FIDELIS_TRY(plan.get_status());
   finish_queries();
   counts_ = FIDELIS_TRY(counter.count_batches(queries_));
   for (const auto& [site, undecided] : std::exchange(undecided_masks_, {})) {
@@ -223,7 +224,7 @@ BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part
 }
 
 void AlleleGroup::report_unknown_ploidies(const AbsenceResolver& resolver, uint32_t batch_index) {
-  const auto& calls = resolver.get_derivation().reference_calls;
+  const auto& calls = resolver.get_assumed_calls(batch_index);
   if (!resolver.lacks_ploidies(batch_index, calls->calls.size(), calls->tally)) return;
   rows_.back().absent_samples.add_batch(Absence::kUnknownPloidy, 0);
   const std::span<const SiteTally> tallies = tally_reference_groups(batch_index, calls);
