@@ -2,7 +2,7 @@
 
 **Problem.** A design review of 94cd9eca found that a scan opens, inspects and reopens itself, that each operator has its own
 driver, that four mechanisms check a snapshot, and that memory is a model fitted to bug reports. Sparse chunks would add a case
-to each. The steps below must change no answer and cost no speed. Only the first section is built.
+to each. The steps below must change no answer and cost no speed. The last section lists what is not built.
 
 ## Built: one operator table and one task stream
 
@@ -39,75 +39,57 @@ noisy to compare.
 
 `calls` took 7% more in one series and 2% less in the other, so these runs cannot show a change below about 10%.
 
+## Built: one snapshot token
+
+`SnapshotToken` (`executor/snapshot_token.h`) lists what a result depends on, and `coordinator/planning/snapshot_check.cc` is the
+only code that compares it with the catalog. It lists dependencies and not versions: under equality of versions, any withdrawal
+would fail every query of its batch. A further plan sends the token in `PlanScanRequest`.
+
+| Use | Depends on | Replaces |
+|---|---|---|
+| A running scan, and its span probes | Samples, spans and INFO keys | `SnapshotGuard` |
+| A probe of an earlier version's batch | The batch, or its samples | `open_dependent_scan` |
+| A recount | The batch's withdrawn sample count | A comparison of two plans |
+| A shard | The freeze's content digest | A second coordinator call after the plan |
+| A dataset's chunk | Samples, spans, its own INFO keys, and the known ploidies of its contigs | `PinnedSnapshot`, compared in the client |
+
+- A failed token is a permanent conflict, and the others are retried. They have one error code, so after a conflict the client
+  checks the token alone. A code of its own would save that call, but only on the path of an error.
+- One translation of `kNotFound` into `kConflict` remains. Long sample lists are resolved before the plan, and a contig can
+  disappear with an unselected batch.
+
+## Built: the scan plan
+
+`plan_matrix_scan` fills a `ScanPlan` in this order: snapshot, region context, unused fields, profiles. The scan is created once, and
+holds the plan as a constant. Before, a query with context created up to three scans. `pack_genotypes` and `omit_cell_columns`
+remain setters: the consumer chooses them from its own plan, and they change no read.
+
+The region context used to be a scan of the edges, after which the main scan searched the same site pages again. Now the planner runs
+the main scan's search (`exec/located_sites.h`), examines its result, and passes the pages on. Rejected without a measurement:
+
+- **Wider regions instead of a probe.** A lookup would read the cells of 400 more bases, and a long deletion would still need one.
+- **Starting the whole scan beside the probe.** It would read cells before the memory check, and for scans that never run.
+
+8 realistic batches of 128 samples and 14,400 sites, 7 machines on 4 cores of an overloaded host, a new client per query. Outputs
+were equal. CPU times are the client's medians in three alternating rounds. Round trips are counted from the code, since the host
+cannot delay packets; each query has one plan.
+
+| Query | Node tasks | Node requests | Sequential round trips | CPU ms before | CPU ms after |
+|---|---|---|---|---|---|
+| `view` of a SNP | 18 → 10 | 12 → 8 | 4 → 3 | 42, 55, 51 | 44, 49, 47 |
+| `view` of a deletion's first base | 30 → 30 | 24 → 25 | 4 → 4 | 52, 50, 48 | 48, 43, 48 |
+| `view -Ou` of a gene | 16 → 8 | 33 → 28 | 4 → 4 | 129, 147, 113 | 123, 105, 114 |
+| The same as text, single runs | | | | 541, 309, 313 | 499, 346, 264 |
+| `count` of a gene | | | 4 → 3 | 71, 84, 78 | 77, 84, 71 |
+
+A dense gene keeps its count, because its tile indexes now have a round trip of their own. Where an allele reaches outside the
+regions, the first search is wasted with all its columns: the deletion read 4,860 bytes of sites in place of 3,046.
+
+`SpanProbe` is the one probe that runs during the scan ([D70](bugs/D70-long-deletion-fails-frequency-filter.md)).
+
 ## Remaining steps
 
-Do step 0 alone. Then A to D can proceed in parallel, since they own different files. The interfaces are proposals.
-
-| Step | Owns | Needs |
-|---|---|---|
-| 0. Directories | All of `query/`, in one commit of moves | |
-| A. `SnapshotToken` | `snapshot_guard`, `dependent_scan.h`, the end of `row_index.cc`, `snapshot_check`, `python/native/dataset.cc` | 0 |
-| B. `ScanPlan` | `matrix_scan`, `scan_client`, `scan`, the probes | 0. A passes its few edits of these files to B |
-| C. `MemoryPool` | `scan_limits`, `memory_limit_check`, `scan_execution`, the consumers' windows | 0 |
-| D. `SiteRedaction` | `field_redactor`, `usage_reader`, `info_recounter`, `node/field_usage`, `node/erasure_service` | 0 |
-| E. D70 | A probe | B |
-| F. S58 | A member of `SiteRedaction` | D |
-| G. Sparse chunks | `codec/`, `maintenance/`; then `NodeCounter` and `CallFetcher` | B, only for reading them |
-
-### 0. Directories
-
-`plan/` takes `matrix_scan`, `scan_client` and the probes. `exec/` takes `scan`, `scan_execution` and `pipeline/`. `rows/` takes D's
-files and the mergers, remaps and `derived_cells` of `view/`. `output/` takes the rest of `view/`, and `arrays/`, `count/` and `calls/`.
-`NodeCounter` and `batch_query` go to `exec/`, because the recount uses them.
-
-### A. SnapshotToken
-
-| Today | Compares | Where |
-|---|---|---|
-| `SnapshotGuard` | Samples, spans and INFO keys | Coordinator, when a reply has a new withdrawal digest |
-| `PinnedSnapshot` | Those, and ranges of known ploidy; spans only of batches whose indexed rows may have LEN | Client, against a new plan |
-| `open_dependent_scan` | Attempt IDs only | Client, against a new plan |
-| `plan_recount` | Attempt IDs and withdrawn sample counts | Client, against a new plan |
-| `check_shard_digest` | The whole freeze, also unselected batches | A second call after the plan |
-
-Their strictness differs on purpose: under plain equality of versions, any withdrawal would fail every query of its batch. So the
-token lists dependencies:
-
-```cpp
-class SnapshotToken {  // An immutable proto::CheckSnapshotRequest.
-  static SnapshotToken capture_snapshot(const ScanRequest&, const ScanSnapshot&);
-  SnapshotToken narrow_token(const ScanRequest& part) const;  // For a probe or a dataset's chunk.
-  std::string serialize_token() const;                        // Dask pickles this.
-};
-```
-
-1. Send the token in `PlanScanRequest`, and check it at the plan's revision before any name is resolved. That replaces
-   `open_dependent_scan`, the check of `plan_recount`, and each translation of `kNotFound` into `kConflict`.
-2. Add the freeze's content digest, which saves each shard a call.
-3. Add the ploidy ranges. `contig_order`, `key_versions`, `stored_ploidy_batch_names` and `stored_site_sizes` are inputs of a
-   chunk's plan, and move to B.
-4. `executor/` is below `query/`, so its directories keep only the message and the last checked digest.
-
-### B. ScanPlan
-
-```cpp
-struct ScanPlan {
-  ScanSelection selection;         // Regions with their context, site columns and INFO keys.
-  ScanSnapshot snapshot;
-  SnapshotToken token;
-  std::vector<BatchRead> batches;  // Field IDs, and the kind of chunk.
-  MatrixPlan matrix;
-  BlockForm form;                  // In place of Scan's four mode setters.
-  ScanStats probe_stats;
-};
-Result<std::shared_ptr<const ScanPlan>> plan_scan(ScanClient&, const ScanRequest&, const OutputNeeds&);
-Result<std::unique_ptr<Scan>> open_scan(ScanClient&, std::shared_ptr<const ScanPlan>);
-```
-
-First separate `fetch_snapshot` from `open_scan`: `MatrixScanOpener` builds a `ScanExecution` only to read its snapshot. Then make
-each probe a function from the snapshot to a value, in today's order: block spans; region context; local, substitute and locus
-fields; length spans; profiles; structural starts. Only the region context may repeat the plan, since it can need more slots. A
-probe runs a plan that has no probes. The three field probes can share one pass over the sites.
+The interfaces are proposals.
 
 ### C. MemoryPool
 
@@ -130,10 +112,8 @@ tasks, and `apply_site_redaction(redaction, SiteBlock&)` is pure. Scans call bot
 `FieldUsage`. First add a test that both of today's forms give equal pages. One nested client then serves all tasks. It still needs
 its own threads, because all of the scan's may be waiting.
 
-### E to G
+### S58 and sparse chunks
 
-- **D70.** `RegionContext::long_spans` lists the long alleles only at the edges of regions. A probe must list all that a batch
-  lacks, and their evidence over the whole span. `count_spanning_task` already counts evidence from several site groups.
 - **S58.** `SiteRedaction` gains the alleles without a remaining carrier, from the same Counts tasks on tiles, never from a derived
   chunk alone. It removes rows, so it runs before the merge, as `shorten_spans` does, and the token must depend on it.
 - **Sparse chunks.** `BatchRead` chooses them per site group where the fields, mask and samples fit and no erasure is pending.

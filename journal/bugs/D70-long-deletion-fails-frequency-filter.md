@@ -15,4 +15,5 @@ Status: fixed.
   otherwise read most of a contig. The same holds beside FORMAT/LEN under rule 2 and in the row's own batch. The rule for a spelled
   deletion is that of a short one, so a carrier of any variant inside it is missing, and a very long one has a low AN.
 - **Tests.** `test_long_deletion_that_a_batch_lacks_has_a_frequency` and the next two.
-- **Changed tests.** `test_long_allele_beside_blocks` expected an undefined AF, and now the exact counts.
+- **Changed tests.** `test_long_allele_beside_blocks` and `test_carrier_of_an_allele_far_inside_a_long_one_is_not_assumed` expected
+  an undefined AF, and now the exact counts. `test_frequencies_equal_those_of_the_joint_call` now allows one only with FORMAT/LEN.
