@@ -14,6 +14,8 @@ Status: fixed.
 - **Limits.** AF can still be undefined for a symbolic allele of over 10,000 bases, since a lookup inside an inversion could
   otherwise read most of a contig. The same holds beside FORMAT/LEN under rule 2 and in the row's own batch. The rule for a spelled
   deletion is that of a short one, so a carrier of any variant inside it is missing, and a very long one has a low AN.
+- **A failure.** The first version freed a batch's calls when the row's next batch was resolved, so `view` had right counts and
+  arbitrary cells. No test with two batches showed it. The random cohort's test now compares the cells of two queries.
 - **Tests.** `test_long_deletion_that_a_batch_lacks_has_a_frequency` and the next two.
 - **Changed tests.** `test_long_allele_beside_blocks` and `test_carrier_of_an_allele_far_inside_a_long_one_is_not_assumed` expected
   an undefined AF, and now the exact counts. `test_frequencies_equal_those_of_the_joint_call` now allows one only with FORMAT/LEN.

@@ -55,6 +55,7 @@ AbsenceResolver::AbsenceResolver(const MatrixPlan& plan, const RowBlock& block)
 
 void AbsenceResolver::clear_row(const NormalizedAllele* split_allele) {
   alleles_.clear();
+  final_calls_.clear();
   record_positions_.clear();
   is_symbolic_ = false;
   is_block_ = false;

@@ -204,6 +204,8 @@ class AbsenceResolver {
   std::vector<NormalizedAllele> record_alleles_;
   std::vector<Overlap> overlaps_;
   Derivation derivation_;
+  /// Keeps the results of set_final_calls() until the next row, since its cells point into them.
+  std::vector<std::shared_ptr<const ReferenceCalls>> final_calls_;
 };
 
 }  // namespace fidelis

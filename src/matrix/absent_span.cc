@@ -45,6 +45,7 @@ Result<std::vector<EvidenceCells>> AbsenceResolver::read_evidence(uint32_t batch
 void AbsenceResolver::set_final_calls(std::vector<DerivedCall> calls) {
   derivation_ = {.rule = DerivationRule::kAssumedReference,
                  .reference_calls = std::make_shared<ReferenceCalls>(std::move(calls))};
+  final_calls_.push_back(derivation_.reference_calls);
 }
 
 Absence AbsenceResolver::resolve_span_by_blocks(uint32_t batch_index) {
