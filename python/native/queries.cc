@@ -47,6 +47,7 @@ void configure_export(Query& query, const std::string& path, const std::string& 
   options.field_names = take_value(choose_output_fields(format, options.field_names));
   options.returns_arrays = false;
   options.writes_pgen = format.is_pgen;
+  options.compresses_records = format.compression_level.has_value();
   options.half_call_mode = take_value(pgen::parse_half_call_mode(half_call));
 }
 

@@ -43,6 +43,7 @@ Status complete_arguments(ViewArguments& arguments) {
   arguments.view.field_names =
       FIDELIS_TRY(choose_output_fields(arguments.output.format, arguments.view.field_names));
   arguments.view.writes_pgen = arguments.output.format.is_pgen;
+  arguments.view.compresses_records = arguments.output.format.compression_level.has_value();
   arguments.view.half_call_mode = FIDELIS_TRY(pgen::parse_half_call_mode(arguments.half_call));
   for (const auto& path : list_output_paths(arguments.output.format, arguments.output.path)) {
     FIDELIS_TRY(check_output_path(path, arguments.stats_path, arguments.selection));

@@ -99,7 +99,6 @@ def test_numeric_info_key_fits_limit(directory, cluster):
     assert peak_mib <= 1.5 * limit_mib, f"{peak_mib=} at {limit_mib=}"
 
 
-@pytest.mark.xfail(reason="M32", raises=PromiseViolationError, strict=True)
 def test_uneven_site_sizes_fit_limit(directory, cluster):
     """Regression test for M32. `view` of large sites among many small ones accepts a memory limit
     that it exceeds.

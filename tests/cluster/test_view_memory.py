@@ -27,7 +27,6 @@ def generate_cell(generator):
     )
 
 
-@pytest.mark.xfail(reason="M33", raises=PromiseViolationError, strict=False)
 def test_compressed_view_fits_low_limit(directory, start_cluster):
     """Regression test for M33. `view -Oz` of a few batches exceeds 1.25 times a low memory limit
     that it accepts.

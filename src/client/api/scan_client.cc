@@ -1,4 +1,5 @@
 #include "client/api/api_states.h"
+#include "executor/batch_description.h"
 #include "query/exec/memory_limit_check.h"
 
 namespace fidelis::api {
@@ -24,6 +25,16 @@ fidelis::ScanRequest convert_request(const ScanRequest& request) {
   return result;
 }
 
+/// Returns the size of the headers that Scan::get_snapshot() holds.
+uint64_t measure_header_texts(const fidelis::ScanSnapshot& snapshot) {
+  uint64_t size_bytes = 0;
+  for (const fidelis::ScanBatch& batch : snapshot.batches) {
+    size_bytes += batch.manifest->header_text().size() +
+                  batch.description->get_contigs().message.header_text().size();
+  }
+  return size_bytes;
+}
+
 }  // namespace
 
 ScanClient::ScanClient(const std::shared_ptr<Session>& session, const ScanClientOptions& options) {
@@ -41,7 +52,8 @@ Result<std::unique_ptr<Scan>> ScanClient::open_scan(const ScanRequest& request) 
   if (request.info_key_names)
     FIDELIS_TRY(check_info_key_names(scan->get_snapshot(), *request.info_key_names));
   if (request.memory_limit_bytes)
-    FIDELIS_TRY(check_memory_limit(*scan, *request.memory_limit_bytes, kBlockSampleMemory));
+    FIDELIS_TRY(check_memory_limit(*scan, *request.memory_limit_bytes, kBlockSampleMemory, {},
+                                   measure_header_texts(scan->get_snapshot())));
   auto scan_state = std::make_unique<Scan::State>(state_, std::move(scan));
   scan_state->scan->set_stop_token(scan_state->stop_source.get_token());
   return std::unique_ptr<Scan>(new Scan(std::move(scan_state)));

@@ -69,6 +69,22 @@ uint64_t estimate_site_column_size(double site_count, double stored_site_bytes) 
                kMaxDecodedBytes));
 }
 
+/// Returns how much more the largest selected pages take than the mean sizes predict.
+Result<uint64_t> measure_site_page_excess(const Scan& scan) {
+  const std::vector<SitePageSize> pages = FIDELIS_TRY(scan.find_largest_site_pages());
+  uint64_t excess_bytes = 0;
+  for (size_t index = 0; index < pages.size(); ++index) {
+    const auto [site_count, size_bytes] = pages[index];
+    if (site_count == 0) continue;
+    const uint64_t page_bytes =
+        estimate_site_column_size(site_count, 1.0 * size_bytes / site_count);
+    const uint64_t mean_bytes = estimate_site_column_size(scan.estimate_site_count(index),
+                                                          scan.estimate_stored_site_size(index));
+    excess_bytes += page_bytes - std::min(page_bytes, mean_bytes);
+  }
+  return excess_bytes;
+}
+
 /// kProcessBytes includes the first contig list.
 uint64_t estimate_contig_list_bytes(const ScanSnapshot& snapshot) {
   std::set<const SharedContigs*> lists;
@@ -83,7 +99,8 @@ uint64_t estimate_contig_list_bytes(const ScanSnapshot& snapshot) {
 }  // namespace
 
 Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMemory& memory,
-                          std::span<const double> max_site_sizes) {
+                          std::span<const double> max_site_sizes, uint64_t consumer_bytes) {
+  if (limit_bytes == ScanRequest().memory_limit_bytes) return {};
   uint64_t sample_count = 0;
   uint64_t sample_bytes = 0;
   uint64_t degraded_bytes = 0;
@@ -115,14 +132,21 @@ Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMe
       scan.count_regions() * kRegionBytes,
       request.listed_region_count * (request.shard ? kShardedRegionBytes : kListedRegionBytes));
   const uint64_t region_count = std::max(scan.count_regions(), request.listed_region_count);
-  site_column_bytes -= std::min(site_column_bytes, kIncludedSiteColumnBytes);
   const uint64_t contig_bytes = estimate_contig_list_bytes(scan.get_snapshot());
-  const uint64_t fixed_bytes = kProcessBytes + region_bytes + site_column_bytes + contig_bytes;
-  const uint64_t size_bytes = fixed_bytes + static_cast<uint64_t>(degraded_bytes * kDegradedFactor);
-  if (size_bytes <= limit_bytes || fixed_bytes + sample_bytes <= kMinProcessLimitBytes ||
-      limit_bytes == ScanRequest().memory_limit_bytes) {
-    return {};
+  const uint64_t fixed_bytes = kProcessBytes + region_bytes + contig_bytes + consumer_bytes;
+  degraded_bytes = static_cast<uint64_t>(degraded_bytes * kDegradedFactor);
+  // The pages are measured only if the largest possible ones would exceed the limit.
+  const uint64_t max_site_column_bytes = batch_count * estimate_site_column_size(1, UINT32_MAX);
+  if (max_site_sizes.empty() && max_site_column_bytes > kIncludedSiteColumnBytes &&
+      fixed_bytes + degraded_bytes + max_site_column_bytes >
+          std::max(limit_bytes, kMinProcessLimitBytes)) {
+    site_column_bytes += FIDELIS_TRY(measure_site_page_excess(scan));
   }
+  site_column_bytes -= std::min(site_column_bytes, kIncludedSiteColumnBytes);
+  const uint64_t size_bytes = fixed_bytes + site_column_bytes + degraded_bytes;
+  if (size_bytes <= limit_bytes ||
+      fixed_bytes + site_column_bytes + sample_bytes <= kMinProcessLimitBytes)
+    return {};
   const uint64_t min_limit_mebibytes = (size_bytes >> 20) + 1;
   const SelectionSize largest = std::ranges::max(
       {SelectionSize{sample_bytes, sample_count, "sample_count", "samples"},

@@ -34,8 +34,9 @@ inline constexpr SampleMemory kCallSampleMemory = {200, 400, 0, true};
 
 /// Checks a user's limit before `scan` runs. The default limit passes, because the process has 4
 /// times as much. `max_site_sizes` caps Scan::estimate_stored_site_size() by batch index.
-/// Errors: kInvalidArgument, which names the least limit.
+/// `consumer_bytes` is what the consumer holds at any limit, besides `memory`.
+/// Errors: kInvalidArgument, which names the least limit; those of Scan::find_largest_site_pages().
 Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMemory& memory,
-                          std::span<const double> max_site_sizes = {});
+                          std::span<const double> max_site_sizes = {}, uint64_t consumer_bytes = 0);
 
 }  // namespace fidelis

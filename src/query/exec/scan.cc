@@ -14,6 +14,10 @@ double Scan::estimate_stored_site_size(size_t batch_index) const {
   return execution_->estimate_stored_site_size(batch_index);
 }
 
+Result<std::vector<SitePageSize>> Scan::find_largest_site_pages() const {
+  return execution_->find_largest_site_pages();
+}
+
 uint64_t Scan::count_regions() const { return execution_->count_regions(); }
 
 const ScanRequest& Scan::get_request() const { return execution_->get_request(); }

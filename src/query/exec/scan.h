@@ -18,6 +18,12 @@ namespace fidelis {
 struct CallFields;
 class ScanExecution;
 
+/// The selected sites of a site page, and the compressed size of the scan's columns in all of it.
+struct SitePageSize {
+  uint32_t site_count = 0;
+  uint64_t size_bytes = 0;
+};
+
 /// One planned scan, from ScanClient::open_scan(). It runs at most once, and must be destroyed
 /// before its client. Only get_snapshot() is thread-safe.
 class Scan {
@@ -35,6 +41,9 @@ class Scan {
   /// Returns the mean compressed bytes of a site in the selected site groups, including the
   /// columns that the scan does not read.
   double estimate_stored_site_size(size_t batch_index) const;
+  /// Returns, by batch, the largest page that the scan may hold. Searches or reads the index of
+  /// every selected site group. Errors: those of run_scan().
+  Result<std::vector<SitePageSize>> find_largest_site_pages() const;
   /// Returns the number of disjoint ranges that the scan selects; 0 without regions.
   uint64_t count_regions() const;
 

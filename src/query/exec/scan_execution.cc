@@ -92,6 +92,24 @@ double ScanExecution::estimate_stored_site_size(size_t batch_index) const {
   return 1.0 * size_bytes / std::max<uint64_t>(site_count, 1);
 }
 
+Result<std::vector<SitePageSize>> ScanExecution::find_largest_site_pages() const {
+  std::vector<BatchPlan> plans = FIDELIS_TRY(plan_batches(plan_));
+  // The result must not depend on the client's earlier searches.
+  LocatedBatch located{.has_node_search = true};
+  for (BatchPlan& plan : plans) plan.located = &located;
+  std::vector<SitePageSize> sizes(plans.size());
+  const auto measure_pages = [&](size_t batch_index, SiteLocator& locator) {
+    for (const SitePageLoad& load : locator.take_pages()) {
+      // A locator keeps only sites that fit their share of the limit.
+      if (!load.sites && load.size_bytes > sizes[batch_index].size_bytes)
+        sizes[batch_index] = {load.count_selected_sites(), load.size_bytes};
+    }
+  };
+  ScanStats stats;
+  FIDELIS_TRY(visit_located_groups(resources_, plan_, plans, stats, measure_pages));
+  return sizes;
+}
+
 uint64_t ScanExecution::count_regions() const {
   if (!request_.regions) return 0;
   uint64_t region_count = 0;

@@ -45,6 +45,7 @@ class ScanExecution {
   const ScanStats& get_stats() const { return stats_; }
   uint64_t estimate_site_count(size_t batch_index) const;
   double estimate_stored_site_size(size_t batch_index) const;
+  Result<std::vector<SitePageSize>> find_largest_site_pages() const;
   uint64_t count_regions() const;
   void pack_genotypes(std::span<const CallFields> fields);
   void omit_cell_columns();

@@ -67,6 +67,23 @@ Status write_records(const View& view, const OutputFormat& format, RecordWriter&
   return status ? flush_status : status;
 }
 
+/// Returns what the SegmentCompressor of `view` holds at any limit.
+uint64_t estimate_compressor_size(const View& view) {
+  // Two pending segments, an open one and the next block. Each has its records, and either their
+  // compressed form or the remainder of their block.
+  constexpr uint64_t kBufferCount = 8;
+  constexpr uint64_t kSegmentBytes = 1'000'000;
+  constexpr uint64_t kFormattedValueBytes = 5;
+  constexpr size_t kMaxFieldCount = 5;
+  if (!view.plan.options.compresses_records) return 0;
+  uint64_t value_count = 0;
+  for (const ScanBatch& batch : view.scan->get_snapshot().batches)
+    value_count += batch.sample_indexes.size() * std::min(batch.field_ids.size(), kMaxFieldCount);
+  // A segment ends with a whole record. The memory per sample covers longer ones.
+  return kBufferCount *
+         (kSegmentBytes + std::min(kSegmentBytes, value_count * kFormattedValueBytes));
+}
+
 /// Whether a mask can change the output.
 bool uses_calls(const ViewOptions& options) {
   const auto is_named = [&](std::string_view name) {
@@ -148,11 +165,10 @@ Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOption
 Status check_view_memory(const View& view, const ViewOptions& options,
                          std::span<const double> max_site_sizes) {
   if (!options.reads_records) return {};
-  if (!options.reads_cells())
-    return check_memory_limit(*view.scan, view.memory_limit_bytes, {0, 0}, max_site_sizes);
+  const SampleMemory& memory = options.returns_arrays ? kArraySampleMemory : kRecordSampleMemory;
   return check_memory_limit(*view.scan, view.memory_limit_bytes,
-                            options.returns_arrays ? kArraySampleMemory : kRecordSampleMemory,
-                            max_site_sizes);
+                            options.reads_cells() ? memory : SampleMemory{0, 0}, max_site_sizes,
+                            estimate_compressor_size(view));
 }
 
 Result<View> plan_view(ScanClient& client, ScanRequest request, ViewOptions options) {

@@ -38,6 +38,8 @@ struct ViewOptions {
   /// because a merged row can expand it to gigabytes.
   bool measures_genotype_vectors = false;
   bool writes_pgen = false;
+  /// Whether the output is BGZF, which raises the least memory limit.
+  bool compresses_records = false;
   pgen::HalfCallMode half_call_mode = pgen::HalfCallMode::kError;
   /// Set by plan_view() if the rows would otherwise lack a computed key of `info_key_names`. Every
   /// row then gets these keys from GT, whether or not GT is returned.
