@@ -101,9 +101,10 @@ class MemoryPool {
 };
 ```
 
-Convert one stage per commit at its present share: the pipeline, `TileTaskStream`, the consumers, and the compressor (M33). Site
-pages then reserve their decoded size (M32). Descriptions and sample names are a stage with equal bounds. Delete the fitted model
-last. `CallFetcher` and `UsageReader` give their streams no limit today, since their callers bound the results.
+Not built. [M32](bugs/M32-uneven-site-sizes-exceed-limit.md), [M33](bugs/M33-compressed-view-exceeds-low-limit.md) and the C++ API's
+headers were fixed within the fitted model, by adding their bytes to the least limit. Convert one stage per commit at its present share:
+the pipeline, `TileTaskStream`, the consumers and the compressor. Each needs a measured minimum per sample before the model can go.
+`CallFetcher` and `UsageReader` give their streams no limit today, since their callers bound the results.
 
 ### D. SiteRedaction
 

@@ -1,6 +1,6 @@
 # M33: `view -Oz` exceeds a low limit that it accepts
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that reviewed the correction of [M24](M24-many-batches-exceed-limit.md). The bug is older.
 - **Symptom.** Peaks in MiB for 3 batches with 5 fields:
@@ -14,8 +14,10 @@ Status: open.
 
   With `-Ou`, limits of 64M to 70M were exceeded by up to a third.
 - **Cause** (from reading). The estimate has no term for compressed output, and its exemption for 64M omits the allowance for failed machines.
-- **No fix was built,** for lack of time to fit and review a new estimate.
-- **Test.** `test_compressed_view_fits_low_limit`, which is expected to fail. The peak depends on timing.
+- **Fix.** The least limit includes the 8 buffers that the compressor holds at any limit, each of a segment and a record. Before the fix,
+  `-Oz` took 85 to 91 MiB at limits of 64M and 80M and 108 MiB at 96M, and `-Ou` 64 to 76 MiB, with 3 machines down.
+- **Limit.** The exemption for 64M still omits the allowance for failed machines.
+- **Test.** `test_compressed_view_fits_low_limit`. The peak depends on timing.
 
 **Regression tests.**
 

@@ -135,7 +135,8 @@ class WordDeriver {
       uint64_t samples = remaining;
       uint64_t signature = 0;
       if (has_mixed_ploidies_) {
-        signature = assumed_calls_[word.first_sample_index + bit_index].ploidy;
+        // That is the ploidy, or 0 for a call that is missing already.
+        signature = assumed_calls_[word.first_sample_index + bit_index].called_count;
         samples &= find_ploidy_samples(word, signature);
       }
       for (const Input& input : inputs_) {
@@ -156,7 +157,7 @@ class WordDeriver {
   uint64_t find_ploidy_samples(Position word, uint8_t ploidy) const {
     uint64_t samples = 0;
     for (uint32_t index = 0; index < output_.word_sample_counts[word.index]; ++index)
-      samples |= uint64_t{assumed_calls_[word.first_sample_index + index].ploidy == ploidy}
+      samples |= uint64_t{assumed_calls_[word.first_sample_index + index].called_count == ploidy}
                  << index;
     return samples;
   }

@@ -136,6 +136,22 @@ def test_split_rows_have_the_dosages_of_each_allele(store, tmp_path):
     check_pgen_equals_import(store, tmp_path, "-r", "chr2:100", *options)
 
 
+def test_carrier_inside_a_long_deletion_is_missing(store, tmp_path):
+    records = {
+        "outer": f"900000 A{'C' * 300} A . . GT 0/1 0/0 0/0",
+        "inner": "900250 C G . . GT 0/0 0/1 0/0",
+        "last": "900300 C G . . GT 0/1 0/0 0/0",
+    }
+    for name, record in records.items():
+        samples = [f"{name}{index}" for index in range(3)]
+        path = write_literal_batch(tmp_path / f"{name}.vcf", samples, [record])
+        store.ingest_batch(name, "--unlisted=reference", path)
+    options = [f"--batch={','.join(records)}", "--split-alleles"]
+    cells = store.run_command("view", "-H", *options).stdout.split()[12:18]
+    assert cells == ["0/0", "./.", "0/0", "./.", "0/0", "0/0"]
+    check_pgen_equals_import(store, tmp_path, *options)
+
+
 def test_rows_fill_several_variant_blocks(store, tmp_path):
     calls = ["0/0", "0|1", "1|0", "1/1", "./."]
     records = [f"{2000 + index} A C . . GT {calls[index % 5]}" for index in range(2**16 + 9)]
