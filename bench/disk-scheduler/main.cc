@@ -88,16 +88,18 @@ class ReadLoad {
   std::vector<std::jthread> threads_;
 };
 
+/// With `queue_depth:0`, the node derives all settings.
 void measure_disk_rate(benchmark::State& state) {
-  const auto store = open_store({.scheduler = {static_cast<uint64_t>(state.range(1)),
-                                               static_cast<uint64_t>(state.range(2)) << 10}});
+  DiskSchedulerOptions options;
+  if (state.range(1) != 0) options = {state.range(1), state.range(2) << 10, 16 << 10};
+  const auto store = open_store({.scheduler = options});
   const ReadLoad load(*store, state.range(0) / 4, 32, {proto::TRAFFIC_CLASS_SCAN});
   for ([[maybe_unused]] const auto iteration : state) std::this_thread::sleep_for(1s);
   state.counters["MB/s"] = load.get_megabytes_per_second();
 }
 BENCHMARK(measure_disk_rate)
     ->ArgNames({"read_kib", "queue_depth", "request_kib"})
-    ->ArgsProduct({{4, 64, 4096}, {2, 8, 32}, {1024}})
+    ->ArgsProduct({{4, 64, 4096}, {0, 2, 8, 32}, {1024}})
     ->ArgsProduct({{4096}, {8}, {256, 4096}})
     ->Iterations(1)
     ->MeasureProcessCPUTime();

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 #include <deque>
-#include <limits>
 #include <map>
 #include <utility>
 
@@ -11,10 +11,11 @@
 namespace fidelis {
 
 /// The leaf of a FairQueue hierarchy. `Item` has a member `double cost`.
-template <typename Item>
+template <typename ItemType>
 class FifoQueue {
  public:
-  bool is_empty() const { return items_.empty(); }
+  using Item = ItemType;
+
   void push_item(Item item) { items_.push_back(std::move(item)); }
 
   Item pop_item() {
@@ -27,69 +28,116 @@ class FifoQueue {
   std::deque<Item> items_;
 };
 
-/// Start-time fair queueing between the queues of several flows; `Queue` may be a FairQueue too.
-/// Busy flows get cost in proportion to their weights, and a flow that was idle goes first. Not
-/// thread-safe.
-template <typename Key, typename Queue>
+/// Serves flows in the order in which equal shares would finish their queued items. So a short flow
+/// goes first, and equal ones finish one after another instead of all last (journal/disk-model.md).
+/// Busy flows get equal sums of the member `kCharge`. Without `kAllowsBursts`, they take turns
+/// whatever their length, the lowest key first. `Queue` may be a FairQueue too. Not thread-safe.
+template <typename Key, typename Queue, auto kCharge = &Queue::Item::cost,
+          bool kAllowsBursts = true>
 class FairQueue {
  public:
-  /// A flow saves up to `credit` of the cost that it has not used, and spends it ahead of the busy
-  /// flows. Set it before a push.
-  FairQueue& set_idle_credit(double credit) {
-    idle_credit_ = credit;
-    return *this;
+  using Item = Queue::Item;
+
+  struct Flow {
+    Queue queue;
+    size_t item_count = 0;
+    double queued_cost = 0;
+    /// The virtual time up to which the flow has been served.
+    double start_time = 0;
+    /// Of two flows with equal finish times, the one with the lower number goes first.
+    uint64_t turn_number = 0;
+  };
+
+  bool is_empty() const { return item_count_ == 0; }
+  /// Includes empty flows that are ahead of their share, and the one that was served last.
+  const std::map<Key, Flow>& get_flows() const { return flows_; }
+
+  /// `inner_keys` has one key for each nested FairQueue.
+  void push_item(Item item, const Key& key, const auto&... inner_keys) {
+    const auto [position, is_new] = flows_.try_emplace(key);
+    Flow& flow = position->second;
+    if (is_new) flow.start_time = virtual_time_;
+    const double cost = item.cost;
+    // First, since it may throw std::bad_alloc.
+    flow.queue.push_item(std::move(item), inner_keys...);
+    if (flow.item_count++ == 0) flow.turn_number = next_turn_number_++;
+    ++item_count_;
+    flow.queued_cost += cost;
   }
 
-  bool is_empty() const {
-    return std::ranges::all_of(flows_,
-                               [](const auto& flow) { return flow.second.queue.is_empty(); });
-  }
-
-  /// Returns the queue of flow `key`, for one push.
-  Queue& get_flow_queue(const Key& key, double weight = 1) {
-    Flow& flow = flows_[key];
-    flow.weight = weight;
-    flow.start_time = std::max(flow.start_time, virtual_time_ - idle_credit_);
-    return flow.queue;
-  }
-
-  auto pop_item() {
+  /// A finish time counts at most `max_burst_cost` of a flow's items, which bounds how far another
+  /// flow gets ahead of it. With 0, the flows take turns.
+  Item pop_item(double max_burst_cost) {
+    const auto get_rank = [&](const Flow& flow) {
+      if (!kAllowsBursts) return std::pair(flow.start_time, uint64_t{0});
+      return std::pair(flow.start_time + std::min(flow.queued_cost, max_burst_cost),
+                       flow.turn_number);
+    };
     Flow* next = nullptr;
     for (auto& [key, flow] : flows_) {
-      if (flow.queue.is_empty()) continue;
-      if (next == nullptr || flow.start_time < next->start_time) next = &flow;
+      if (flow.item_count > 0 && (next == nullptr || get_rank(flow) < get_rank(*next))) {
+        next = &flow;
+      }
     }
     FIDELIS_CHECK(next != nullptr);
-    auto item = next->queue.pop_item();
-    virtual_time_ = std::max(virtual_time_, next->start_time);
-    next->start_time += item.cost / next->weight;
-    remove_idle_flows();
+    const auto previous_rank = get_rank(*next);
+    Item item = pop_inner_item(next->queue, max_burst_cost);
+    subtract_item(*next, item);
+    next->start_time += item.*kCharge;
+    if (get_rank(*next) > previous_rank) next->turn_number = next_turn_number_++;
+    advance_virtual_time(*next, item.*kCharge);
+    return item;
+  }
+
+  /// Returns Queue::remove_item(`item_index`) of the flow, which is not charged for it. It
+  /// invalidates no iterator of get_flows().
+  Item remove_item(const Key& key, size_t item_index) {
+    Flow& flow = flows_.at(key);
+    Item item = flow.queue.remove_item(item_index);
+    subtract_item(flow, item);
     return item;
   }
 
  private:
-  struct Flow {
-    Queue queue;
-    double weight = 1;
-    double start_time = std::numeric_limits<double>::lowest();
-  };
+  static Item pop_inner_item(Queue& queue, double max_burst_cost) {
+    if constexpr (requires { queue.pop_item(); }) {
+      return queue.pop_item();
+    } else {
+      return queue.pop_item(max_burst_cost);
+    }
+  }
 
-  /// An empty flow stays until it has regained its credit; otherwise a flow that submits one
-  /// item at a time would always go first.
-  void remove_idle_flows() {
+  void subtract_item(Flow& flow, const Item& item) {
+    --item_count_;
+    flow.queued_cost = --flow.item_count == 0 ? 0 : flow.queued_cost - item.cost;
+  }
+
+  /// An empty flow stays until the virtual time has reached it; otherwise a flow that submits one
+  /// item at a time would always go first. `served_flow` stays too, since it may be about to push.
+  void advance_virtual_time(const Flow& served_flow, double charge) {
     if (is_empty()) {
       flows_.clear();
       virtual_time_ = 0;
       return;
     }
-    std::erase_if(flows_, [&](const auto& flow) {
-      return flow.second.start_time <= virtual_time_ - idle_credit_ && flow.second.queue.is_empty();
-    });
+    // What a finished flow does not need of its share goes to the others.
+    while (charge > 0) {
+      virtual_time_ += std::exchange(charge, 0) / static_cast<double>(flows_.size());
+      std::erase_if(flows_, [&](const auto& entry) {
+        const Flow& flow = entry.second;
+        if (&flow == &served_flow || flow.item_count > 0 || flow.start_time > virtual_time_)
+          return false;
+        charge += virtual_time_ - flow.start_time;
+        return true;
+      });
+    }
   }
 
   std::map<Key, Flow> flows_;
+  size_t item_count_ = 0;
+  /// The mean of the flows' start times.
   double virtual_time_ = 0;
-  double idle_credit_ = 0;
+  uint64_t next_turn_number_ = 0;
 };
 
 }  // namespace fidelis

@@ -189,8 +189,8 @@ void add_tuning_options(CLI::App& command, IngestOptions& options) {
                      "Default: up to 256, or up to 2048 for a small batch with GT alone");
   command
       .add_option("--extent-size", options.extent_size_bytes,
-                  "Compressed bytes of one sample in one tile; default up to 1M. For rotating "
-                  "disks use 4M with --samples-per-tile 512")
+                  "Compressed bytes of one sample in one tile; default up to 1M, or 4M with "
+                  "rotating disks")
       ->transform(parse_size)
       ->option_text("SIZE");
   command.add_option(

@@ -6,6 +6,7 @@
 #include "cli/progress_bar.h"
 #include "client/maintenance/maintenance_client.h"
 #include "client/maintenance/status_format.h"
+#include "client/maintenance/user_load.h"
 
 namespace fidelis {
 namespace {
@@ -97,6 +98,26 @@ void add_check_stop_command(CommandLine& command_line) {
       ->allow_extra_args(false);
 }
 
+void add_top_command(CommandLine& command_line) {
+  struct Options {
+    double interval_seconds = 2;
+    bool uses_json = false;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = command_line.add_command(
+      "admin top", "Show each user's load on the nodes", [&command_line, options]() -> Status {
+        const auto session = FIDELIS_TRY(command_line.open_session());
+        const ClusterLoad load = FIDELIS_TRY(
+            measure_cluster_load(*session, convert_from_seconds(options->interval_seconds)));
+        std::cout << (options->uses_json ? format_load_json : format_load_text)(load);
+        return {};
+      });
+  command.add_option("--interval", options->interval_seconds, "Measure for this long; default 2")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0.1, 86400.0).description(""));
+  command.add_flag("--json", options->uses_json, "Print JSON");
+}
+
 const CommandRegistration kRegistration([](CommandLine& command_line) {
   add_status_command(command_line);
   add_wait_command(command_line);
@@ -104,6 +125,7 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
   add_scrub_command(command_line);
   add_drain_command(command_line);
   add_check_stop_command(command_line);
+  add_top_command(command_line);
 });
 
 }  // namespace

@@ -29,21 +29,27 @@ class PartWindow {
 
   void record_load(const proto::NodeLoad& load) {
     is_yielding_ = is_background_ && load.active_user_count() >= kMinActiveUserCount;
+    request_cost_bytes_ = load.disk_request_cost_bytes();
   }
 
   uint64_t get_page_count() const {
-    return (is_yielding_ ? small_part_bytes_ : kTransferPartBytes) / kPageBytes;
+    const size_t yielding_part_bytes =
+        std::clamp(kPartCostFactor * request_cost_bytes_, small_part_bytes_, kTransferPartBytes);
+    return (is_yielding_ ? yielding_part_bytes : kTransferPartBytes) / kPageBytes;
   }
   size_t get_part_count() const { return is_yielding_ ? 1 : max_part_count_; }
 
  private:
   /// The mean stays above this for about 2 s after one cached lookup.
   static constexpr float kMinActiveUserCount = 1e-5F;
+  /// In a shorter part, a rotating disk would spend most of the class's share on seeks.
+  static constexpr size_t kPartCostFactor = 4;
 
   const bool is_background_;
   const size_t small_part_bytes_;
   const size_t max_part_count_;
   bool is_yielding_ = is_background_;
+  size_t request_cost_bytes_ = 0;
 };
 
 }  // namespace fidelis

@@ -18,6 +18,7 @@ BatchWriter::BatchWriter(const IngestOptions& options, const BatchReader& reader
                 .part_count = static_cast<uint32_t>(options.part.value_or(IngestPart()).count),
                 .input_size_bytes = reader.get_input_size(),
                 .max_tile_size_bytes = memory_plan_.max_tile_size_bytes,
+                .has_rotating_disks = cluster.has_rotating_disks(),
                 .samples_per_tile = options.samples_per_tile,
                 .extent_size_bytes = options.extent_size_bytes},
       attempt_(attempt),

@@ -23,6 +23,8 @@ constexpr uint64_t kMaxWidenedInputBytes = uint64_t{4} << 30;
 constexpr uint32_t kMaxWidenedSamplesPerTile = 2048;
 
 constexpr double kMaxDefaultExtentBytes = 1 << 20;
+/// At 200 MB/s and 8 ms per seek, a genome then gets 0.72 of the rate instead of 0.40.
+constexpr double kRotatingExtentFactor = 4;
 /// Shorter extents lose more than 3% of a sample scan to whole-page reads.
 constexpr double kMinSpreadExtentBytes = 128 << 10;
 /// A batch with fewer tiles than machines puts much of the load on few disks, above all on the
@@ -126,6 +128,7 @@ double SiteGroupCutter::choose_group_size(double batch_size_bytes) const {
     return static_cast<double>(parameters_.extent_size_bytes) * sample_count;
   }
   const double max_group_bytes =
+      (parameters_.has_rotating_disks ? kRotatingExtentFactor : 1) *
       std::min(kMaxDefaultExtentBytes * sample_count,
                static_cast<double>(parameters_.max_tile_size_bytes) * sample_group_count_);
   const double min_count = std::ceil(batch_size_bytes / max_group_bytes);

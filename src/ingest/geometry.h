@@ -24,6 +24,8 @@ struct GeometryParameters {
   double cell_size_bytes = 0;
   /// Bounds the default extent size.
   uint64_t max_tile_size_bytes = 0;
+  /// It changes neither the sample groups nor a batch whose extents are shorter than the default.
+  bool has_rotating_disks = false;
   /// The settings; zero selects the default.
   uint32_t samples_per_tile = 0;
   uint64_t extent_size_bytes = 0;

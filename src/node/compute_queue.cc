@@ -19,6 +19,8 @@ constexpr Duration kMaxToleratedWait = 1s;
 constexpr Duration kOverheadTime = 20us;
 /// Work is overtaken only for this many times its own CPU time, so none starves.
 constexpr int kDeferralFactor = 32;
+/// Up to this much CPU time of one user runs in a row.
+constexpr double kMaxBurstSeconds = 0.05;
 /// The slowdown is a mean over about this many items.
 constexpr int kSlowdownWindow = 64;
 /// So that one pause of the process does not make the node refuse all work.
@@ -26,13 +28,22 @@ constexpr int kMaxSlowdown = 32;
 
 }  // namespace
 
+void ComputeQueue::UserQueue::push_item(Work work) {
+  const TimePoint deadline = Clock::now() + convert_from_seconds(kDeferralFactor * work.cost);
+  work_.emplace(deadline, std::move(work));
+}
+
 bool ComputeQueue::is_congested(const std::string& user_name, Duration cpu_time) const {
   const MutexLock lock(mutex_);
-  const auto user = users_.find(user_name);
-  const Duration own_time = cpu_time + (user == users_.end() ? 0s : user->second.queued_time);
+  const auto& users = users_.get_flows();
+  const auto user = users.find(user_name);
+  const Duration own_time =
+      cpu_time + convert_from_seconds(user == users.end() ? 0 : user->second.queued_cost);
   // With equal shares, no user runs for longer than this one before the work has ended.
   Duration wait{};
-  for (const auto& [name, other] : users_) wait += std::min(other.queued_time, own_time);
+  for (const auto& [name, other] : users) {
+    wait += std::min(convert_from_seconds(other.queued_cost), own_time);
+  }
   const double slowdown = convert_to_seconds(elapsed_time_) / convert_to_seconds(estimated_time_);
   return wait * slowdown / pool_.get_max_thread_count() >
          std::min(kMaxToleratedWait, kMinToleratedWait + (kPageTimeFactor * own_time));
@@ -40,14 +51,9 @@ bool ComputeQueue::is_congested(const std::string& user_name, Duration cpu_time)
 
 void ComputeQueue::submit_work(const std::string& user_name, Duration cpu_time,
                                std::function<void()> work) {
-  cpu_time += kOverheadTime;
   {
     const MutexLock lock(mutex_);
-    User& user = users_[user_name];
-    user.virtual_time = std::max(user.virtual_time, virtual_time_);
-    user.queued_time += cpu_time;
-    user.queue.emplace(Clock::now() + (kDeferralFactor * cpu_time),
-                       Work{cpu_time, std::move(work)});
+    users_.push_item({convert_to_seconds(cpu_time + kOverheadTime), std::move(work)}, user_name);
   }
   pool_.submit_task([this] { run_next_work(); });
 }
@@ -56,25 +62,15 @@ void ComputeQueue::run_next_work() {
   [[maybe_unused]] thread_local const int priority_result =
       setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + nice_increment_);
   MutexLock lock(mutex_);
-  User& user = std::ranges::min_element(users_, {}, [](const auto& entry) {
-                 const User& candidate = entry.second;
-                 if (candidate.queue.empty()) return Duration::max();
-                 return candidate.virtual_time + candidate.queue.begin()->second.cpu_time;
-               })->second;
-  const Work work = std::move(user.queue.extract(user.queue.begin()).mapped());
-  virtual_time_ = std::max(virtual_time_, user.virtual_time);
-  user.virtual_time += work.cpu_time;
-  user.queued_time -= work.cpu_time;
-  std::erase_if(users_, [this](const auto& entry) FIDELIS_REQUIRES(mutex_) {
-    return entry.second.queue.empty() && entry.second.virtual_time <= virtual_time_;
-  });
+  const Work work = users_.pop_item(kMaxBurstSeconds);
   lock.unlock();
+  const Duration cpu_time = convert_from_seconds(work.cost);
   const TimePoint start_time = Clock::now();
   work.function();
   const Duration elapsed_time =
-      std::clamp(Clock::now() - start_time, work.cpu_time, kMaxSlowdown * work.cpu_time);
+      std::clamp(Clock::now() - start_time, cpu_time, kMaxSlowdown * cpu_time);
   const MutexLock update_lock(mutex_);
-  estimated_time_ += work.cpu_time - (estimated_time_ / kSlowdownWindow);
+  estimated_time_ += cpu_time - (estimated_time_ / kSlowdownWindow);
   elapsed_time_ += elapsed_time - (elapsed_time_ / kSlowdownWindow);
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "base/fair_queue.h"
 #include "base/mutex.h"
 #include "base/thread_pool.h"
 
@@ -26,23 +27,26 @@ class ComputeQueue {
 
  private:
   struct Work {
-    Duration cpu_time;
+    /// The estimated CPU time, in seconds.
+    double cost;
     std::function<void()> function;
   };
-  struct User {
-    std::multimap<TimePoint, Work> queue;
-    Duration queued_time{};
-    /// The CPU time that the user has had, on a scale that all users share.
-    Duration virtual_time{};
+  class UserQueue {
+   public:
+    using Item = Work;
+
+    void push_item(Work work);
+    Work pop_item() { return std::move(work_.extract(work_.begin()).mapped()); }
+
+   private:
+    std::multimap<TimePoint, Work> work_;
   };
 
   void run_next_work();
 
   const int nice_increment_;
   mutable Mutex mutex_;
-  /// Those with queued work, or ahead of `virtual_time_`.
-  std::map<std::string, User> users_ FIDELIS_GUARDED_BY(mutex_);
-  Duration virtual_time_ FIDELIS_GUARDED_BY(mutex_){};
+  FairQueue<std::string, UserQueue> users_ FIDELIS_GUARDED_BY(mutex_);
   /// Decaying sums over recent work. Their ratio is high on a slow or shared core.
   Duration estimated_time_ FIDELIS_GUARDED_BY(mutex_) = 1ms;
   Duration elapsed_time_ FIDELIS_GUARDED_BY(mutex_) = 1ms;

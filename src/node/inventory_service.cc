@@ -7,6 +7,7 @@
 #include "node/node_identity.h"
 #include "node/reconstruction_service.h"
 #include "storage/disk_probe.h"
+#include "storage/user_counters.h"
 
 namespace fidelis {
 namespace {
@@ -221,6 +222,10 @@ Result<proto::GetNodeStatsResponse> get_node_stats(const NodeContext& context,
   getrusage(RUSAGE_SELF, &usage);
   response.set_cpu_seconds(convert_timeval(usage.ru_utime) + convert_timeval(usage.ru_stime));
   response.set_peak_memory_bytes(static_cast<uint64_t>(usage.ru_maxrss) << 10);
+  for (proto::UserStats& user : list_user_stats()) *response.add_users() = std::move(user);
+  response.set_incarnation_id(context.incarnation_id);
+  response.set_monotonic_seconds(convert_to_seconds(Clock::now().time_since_epoch()));
+  *response.mutable_load() = measure_load(context.load_meter, context.store);
   return response;
 }
 

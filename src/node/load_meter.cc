@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "storage/user_counters.h"
+
 namespace fidelis {
 namespace {
 
@@ -15,7 +17,10 @@ std::shared_ptr<void> LoadMeter::begin_request(const std::string& user_name) {
   const auto entry = request_counts_.try_emplace(user_name).first;
   ++entry->second;
   lock.unlock();
-  return {nullptr, [meter = shared_from_this(), entry](void*) {
+  UserCounters& counters = get_user_counters(user_name);
+  ++counters.pending_request_count;
+  return {nullptr, [meter = shared_from_this(), entry, &counters](void*) {
+            --counters.pending_request_count;
             const MutexLock end_lock(meter->mutex_);
             meter->update_mean();
             if (--entry->second == 0) meter->request_counts_.erase(entry);

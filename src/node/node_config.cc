@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "base/process_limits.h"
 #include "rpc/config_address.h"
 
 namespace fidelis {
@@ -9,6 +10,7 @@ namespace {
 
 /// Replaces the default in `value` when the file has `key`.
 template <typename Number>
+  requires std::is_arithmetic_v<Number>
 Status read_number(const ConfigFile& file, std::string_view key, Number& value,
                    std::type_identity_t<Number> minimum,
                    std::type_identity_t<Number> maximum = std::numeric_limits<Number>::max()) {
@@ -22,11 +24,35 @@ Status read_number(const ConfigFile& file, std::string_view key, Number& value,
                     key, value, minimum, maximum);
 }
 
+Status read_number(const ConfigFile& file, std::string_view key, std::optional<uint64_t>& value,
+                   uint64_t minimum, uint64_t maximum) {
+  // No TOML integer is that large.
+  if (FIDELIS_TRY(file.get_unsigned(key, UINT64_MAX)) == UINT64_MAX) return {};
+  return read_number(file, key, value.emplace(), minimum, maximum);
+}
+
 Status read_interval(const ConfigFile& file, std::string_view key, Duration& interval) {
   double seconds = convert_to_seconds(interval);
   FIDELIS_TRY(read_number(file, key, seconds, 0.01, 86400));
   interval = convert_from_seconds(seconds);
   return {};
+}
+
+/// Divides a quarter of the memory between the machine's nodes, whose generated files are in one
+/// directory. Returns nothing for another file name, since the number of nodes is then unknown.
+std::optional<uint64_t> choose_cache_size(const std::filesystem::path& config_path) {
+  const auto is_node_config = [](const std::filesystem::path& path) {
+    return path.filename().string().starts_with("node-") && path.extension() == ".toml";
+  };
+  if (!is_node_config(config_path)) return std::nullopt;
+  std::error_code error;
+  uint64_t node_count = 0;
+  for (std::filesystem::directory_iterator entry(absolute(config_path, error).parent_path(), error);
+       entry != end(entry); entry.increment(error)) {
+    node_count += is_node_config(entry->path()) ? 1 : 0;
+  }
+  if (error || node_count == 0) return std::nullopt;
+  return get_memory_limit() / 4 / node_count;
 }
 
 Status read_store_options(const ConfigFile& file, ChunkStoreOptions& options) {
@@ -42,6 +68,9 @@ Status read_store_options(const ConfigFile& file, ChunkStoreOptions& options) {
   FIDELIS_TRY(
       read_number(file, "disk_requests_per_second", options.disk.emulated_requests_per_second, 0));
   FIDELIS_TRY(read_number(file, "reserved_bytes", options.reserved_bytes, 0));
+  if (const auto size_bytes = choose_cache_size(file.get_file_path())) {
+    options.reader.cache_size_bytes = *size_bytes;
+  }
   FIDELIS_TRY(read_number(file, "cache_size_bytes", options.reader.cache_size_bytes, 0));
   options.reader.shares_reads =
       FIDELIS_TRY(file.get_boolean("share_reads", options.reader.shares_reads));

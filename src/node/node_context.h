@@ -47,10 +47,8 @@ struct NodeContext {
 };
 
 inline proto::NodeLoad measure_load(LoadMeter& meter, ChunkStore& store) {
-  proto::NodeLoad load;
+  proto::NodeLoad load = store.get_disk().get_scheduler().measure_load();
   load.set_active_user_count(static_cast<float>(meter.get_active_user_count()));
-  load.set_disk_bytes_per_second(
-      static_cast<float>(store.get_reader().get_disk_bytes_per_second()));
   return load;
 }
 

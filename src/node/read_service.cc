@@ -6,6 +6,7 @@
 #include "model/trimmed_run.h"
 #include "node/connection_quota.h"
 #include "node/reconstruction_service.h"
+#include "storage/user_counters.h"
 
 namespace fidelis {
 namespace {
@@ -124,7 +125,7 @@ class ReadResponder {
       }
     }
     if (call_->is_cancelled()) return;
-    record_read_response(traffic_class_, size_bytes, start_time_);
+    record_read_response(*call_, traffic_class_, size_bytes, start_time_);
     call_->send_response(response, std::move(attachment));
   }
 
@@ -248,8 +249,13 @@ void add_read_methods(const NodeContext& context, DegradedReadLog& degraded_read
 
 double get_scan_request_seconds() { return get_scan_latency().sum_seconds.get_value(); }
 
-void record_read_response(proto::TrafficClass traffic_class, size_t size_bytes,
-                          TimePoint start_time) {
+void record_read_response(const ServerCall& call, proto::TrafficClass traffic_class,
+                          size_t size_bytes, TimePoint start_time) {
+  UserCounters& counters =
+      get_user_counters(traffic_class == proto::TRAFFIC_CLASS_MAINTENANCE ? kMaintenanceUserName
+                                                                          : call.get_peer().name);
+  counters.sent_bytes += size_bytes;
+  ++counters.request_count;
   get_traffic_counters(traffic_class).bytes_sent.add_value(static_cast<double>(size_bytes));
   get_traffic_counters(traffic_class).read_request_count.add_value();
   if (traffic_class == proto::TRAFFIC_CLASS_SCAN) {

@@ -13,8 +13,8 @@ void add_read_methods(const NodeContext& context, DegradedReadLog& degraded_read
 double get_scan_request_seconds();
 
 /// Counts the answer to a read or a task that arrived at `start_time`.
-void record_read_response(proto::TrafficClass traffic_class, size_t size_bytes,
-                          TimePoint start_time);
+void record_read_response(const ServerCall& call, proto::TrafficClass traffic_class,
+                          size_t size_bytes, TimePoint start_time);
 
 /// Reads a stored chunk, or reconstructs its pages. A failed read makes the scrubber look at the
 /// file.

@@ -85,6 +85,7 @@ Status StorageNode::start_components() {
   disk_watchdog_ = std::make_unique<DiskWatchdog>(
       *server_, kDiskTimeout, std::vector{&get_method_info<proto::GetFenceRequest>()});
   disk_probe_ = std::make_unique<DiskProbe>(config_.data_directory);
+  disk_calibrator_ = std::make_unique<DiskCalibrator>(*store_, disk_probe_->get_path());
   reconstruction_ = std::make_unique<ReconstructionService>(
       make_session_transport(session_),
       ReconstructionOptions{.cache_size_bytes = config_.store.reader.cache_size_bytes / 2,

@@ -10,6 +10,7 @@
 #include "rpc/disk_watchdog.h"
 #include "rpc/metrics_endpoint.h"
 #include "storage/data_directory.h"
+#include "storage/disk_calibrator.h"
 #include "storage/disk_probe.h"
 
 namespace fidelis {
@@ -49,6 +50,7 @@ class StorageNode {
   std::unique_ptr<RpcServer> server_;
   std::unique_ptr<DiskWatchdog> disk_watchdog_;
   std::unique_ptr<DiskProbe> disk_probe_;
+  std::unique_ptr<DiskCalibrator> disk_calibrator_;
   std::unique_ptr<ReconstructionService> reconstruction_;
   std::unique_ptr<AccessControl> access_;
   std::unique_ptr<HttpServer> metrics_endpoint_;

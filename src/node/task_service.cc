@@ -8,6 +8,7 @@
 #include "operators/site_request.h"
 #include "operators/tile_operator.h"
 #include "proto/tile_task.pb.h"
+#include "storage/user_counters.h"
 
 namespace fidelis {
 namespace {
@@ -96,7 +97,7 @@ class TaskService::TaskBatch {
       attachment.push_back(bytes);
       completed_counter.add_value();
     }
-    record_read_response(request.traffic_class(), size_bytes, start_time_);
+    record_read_response(*call, request.traffic_class(), size_bytes, start_time_);
     *response.mutable_load() = measure_load(service.context_.load_meter, service.context_.store);
     response.set_node_microseconds((Clock::now() - start_time_) / 1us);
     call->send_response(response, std::move(attachment));
@@ -182,7 +183,12 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
 
   void run_step(Step step) {
     if (batch_->call->is_cancelled()) return;
+    const TimePoint start_time = Clock::now();
     const Status status = catch_allocation_failure([&] { return (this->*step)(); });
+    // The earlier steps may run the later ones inside them.
+    if (step == &TaskRun::run_operator) {
+      get_user_counters(batch_->flow.user_name).task_seconds += get_elapsed_seconds(start_time);
+    }
     if (!status && !status.has_code(ErrorCode::kOutOfMemory)) outcome_ = status.get_error();
   }
 

@@ -22,14 +22,22 @@ void refuse_call(ServerCall& call) {
 
 }  // namespace
 
-RequestQueue::Entry RequestQueue::Level::remove_entry(UserMap::iterator user, size_t entry_index) {
-  UserQueue& queue = user->second;
-  const auto position = queue.entries.begin() + static_cast<ptrdiff_t>(entry_index);
+void RequestQueue::UserQueue::push_item(Entry entry) {
+  size_bytes += entries.emplace_back(std::move(entry)).size_bytes;
+}
+
+RequestQueue::Entry RequestQueue::UserQueue::remove_item(size_t entry_index) {
+  const auto position = entries.begin() + static_cast<ptrdiff_t>(entry_index);
   Entry entry = std::move(*position);
-  queue.entries.erase(position);
-  queue.size_bytes -= entry.size_bytes;
+  entries.erase(position);
   size_bytes -= entry.size_bytes;
-  if (queue.entries.empty()) users.erase(user);
+  return entry;
+}
+
+RequestQueue::Entry RequestQueue::Level::remove_entry(const std::string& user_name,
+                                                      size_t entry_index) {
+  Entry entry = users.remove_item(user_name, entry_index);
+  size_bytes -= entry.size_bytes;
   return entry;
 }
 
@@ -42,16 +50,14 @@ void RequestQueue::submit_call(MethodPriority priority, std::shared_ptr<ServerCa
 
   const MutexLock lock(mutex_);
   Level& level = levels_[static_cast<size_t>(priority)];
-  UserQueue& queue = level.users[call->get_peer().name];
-  if (queue.entries.empty()) queue.turn_number = level.next_turn_number++;
-  queue.entries.push_back({std::move(call), size_bytes, refusal_time, std::move(task)});
-  queue.size_bytes += size_bytes;
+  const std::string user_name = call->get_peer().name;
+  level.users.push_item({std::move(call), size_bytes, refusal_time, std::move(task)}, user_name);
   level.size_bytes += size_bytes;
   start_calls();
   while (level.size_bytes > kMaxQueuedBytes) {
     const auto user = std::ranges::max_element(
-        level.users, {}, [](const auto& candidate) { return candidate.second.size_bytes; });
-    refuse_call(*level.remove_entry(user, user->second.entries.size() - 1).call);
+        level.users.get_flows(), {}, [](const auto& flow) { return flow.second.queue.size_bytes; });
+    refuse_call(*level.remove_entry(user->first, user->second.queue.entries.size() - 1).call);
   }
 }
 
@@ -64,11 +70,9 @@ void RequestQueue::start_calls() {
   }
   for (size_t level_index = 0; level_index < levels_.size(); ++level_index) {
     Level& level = levels_[level_index];
-    while (!level.users.empty() && has_free_thread(static_cast<MethodPriority>(level_index))) {
-      const auto user = std::ranges::min_element(
-          level.users, {}, [](const auto& candidate) { return candidate.second.turn_number; });
-      user->second.turn_number = level.next_turn_number++;
-      Entry entry = level.remove_entry(user, 0);
+    while (!level.users.is_empty() && has_free_thread(static_cast<MethodPriority>(level_index))) {
+      Entry entry = level.users.pop_item(0);
+      level.size_bytes -= entry.size_bytes;
       if (entry.call->is_cancelled()) continue;
       entry.call->set_queued(false);
       ++level.running_count;
@@ -95,15 +99,13 @@ bool RequestQueue::has_free_thread(MethodPriority priority) const {
 
 void RequestQueue::remove_expired_calls(TimePoint now) {
   for (Level& level : levels_) {
-    for (auto next_user = level.users.begin(); next_user != level.users.end();) {
-      const auto user = next_user++;
-      // Backwards, since the removal of a user's last entry invalidates `user`.
-      for (size_t index = user->second.entries.size(); index-- > 0;) {
-        const Entry& entry = user->second.entries[index];
+    for (const auto& [user_name, flow] : level.users.get_flows()) {
+      for (size_t index = flow.queue.entries.size(); index-- > 0;) {
+        const Entry& entry = flow.queue.entries[index];
         if (entry.call->is_cancelled()) {
-          level.remove_entry(user, index);
+          level.remove_entry(user_name, index);
         } else if (now >= entry.refusal_time) {
-          refuse_call(*level.remove_entry(user, index).call);
+          refuse_call(*level.remove_entry(user_name, index).call);
         }
       }
     }

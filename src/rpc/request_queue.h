@@ -3,10 +3,10 @@
 #include <array>
 #include <deque>
 #include <functional>
-#include <map>
 #include <memory>
 #include <string>
 
+#include "base/fair_queue.h"
 #include "base/mutex.h"
 #include "rpc/rpc_server.h"
 
@@ -38,22 +38,23 @@ class RequestQueue : public std::enable_shared_from_this<RequestQueue> {
     size_t size_bytes;
     TimePoint refusal_time;
     std::function<void()> task;
+    double cost = 1;
   };
   struct UserQueue {
+    using Item = Entry;
+
+    void push_item(Entry entry);
+    Entry pop_item() { return remove_item(0); }
+    Entry remove_item(size_t entry_index);
+
     std::deque<Entry> entries;
     size_t size_bytes = 0;
-    /// The user with the lowest is served next.
-    uint64_t turn_number = 0;
   };
   /// The calls of one priority.
   struct Level {
-    using UserMap = std::map<std::string, UserQueue>;
+    Entry remove_entry(const std::string& user_name, size_t entry_index);
 
-    Entry remove_entry(UserMap::iterator user, size_t entry_index);
-
-    /// No queue is empty.
-    UserMap users;
-    uint64_t next_turn_number = 0;
+    FairQueue<std::string, UserQueue> users;
     size_t size_bytes = 0;
     unsigned running_count = 0;
   };

@@ -25,14 +25,16 @@ class WriteQueue : public boost::asio::execution_context::service {
 
  private:
   struct Write {
+    /// `size_bytes`, plus the next write if the connection is busy.
     double cost;
+    double size_bytes;
     std::function<void()> function;
   };
 
   void shutdown() override { writes_ = {}; }
   void schedule_next_write(const boost::asio::any_io_executor& executor);
 
-  FairQueue<const void*, FifoQueue<Write>> writes_;
+  FairQueue<const void*, FifoQueue<Write>, &Write::size_bytes> writes_;
   bool is_scheduled_ = false;
 };
 

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/random.h"
+#include "fidelis/check.h"
 
 namespace fidelis {
 namespace {
@@ -22,8 +23,10 @@ constexpr uint32_t kMaxReadCount = 31;
 
 AccessHistory::AccessHistory(uint64_t capacity_page_count)
     : epoch_page_count_(std::max<uint64_t>(1, kEpochRefillCount * capacity_page_count)),
-      buckets_(std::max(kMinBucketCount, kHistoryFactor * capacity_page_count /
-                                             (kBlockPageCount * kBucketBlockCount))) {}
+      bucket_count_(std::max(kMinBucketCount, kHistoryFactor * capacity_page_count /
+                                                  (kBlockPageCount * kBucketBlockCount))) {
+  clear_counts();
+}
 
 void AccessHistory::visit_blocks(uint64_t file_id, PageRange pages, const auto& visit_block) {
   for (uint64_t page = pages.first_page; page < pages.get_end_page();) {
@@ -44,7 +47,7 @@ AccessHistory::Block AccessHistory::age_block(Block block) const {
 
 void AccessHistory::record_reads(uint64_t file_id, PageRange pages, uint32_t read_count) {
   visit_blocks(file_id, pages, [&](uint64_t key, PageRange block_pages) {
-    Bucket& bucket = buckets_[key % buckets_.size()];
+    Bucket& bucket = get_bucket(key);
     auto* block = std::ranges::find(bucket, key, &Block::key);
     if (block == bucket.end()) {
       block = std::ranges::min_element(bucket, {}, [this](const Block& candidate) {
@@ -63,7 +66,7 @@ void AccessHistory::record_reads(uint64_t file_id, PageRange pages, uint32_t rea
 double AccessHistory::compute_score(uint64_t file_id, PageRange pages) const {
   double read_count = 0;
   visit_blocks(file_id, pages, [&](uint64_t key, PageRange block_pages) {
-    const Bucket& bucket = buckets_[key % buckets_.size()];
+    const Bucket& bucket = get_bucket(key);
     const auto* const found = std::ranges::find(bucket, key, &Block::key);
     if (found == bucket.end()) return;
     const Block block = age_block(*found);
@@ -75,6 +78,9 @@ double AccessHistory::compute_score(uint64_t file_id, PageRange pages) const {
   return static_cast<double>(get_epoch()) + std::log2(mean_count);
 }
 
-void AccessHistory::clear_counts() { std::ranges::fill(buckets_, Bucket()); }
+void AccessHistory::clear_counts() {
+  buckets_.reset(static_cast<Bucket*>(std::calloc(bucket_count_, sizeof(Bucket))));
+  FIDELIS_CHECK(buckets_ != nullptr);
+}
 
 }  // namespace fidelis

@@ -1,7 +1,8 @@
 #pragma once
 
 #include <array>
-#include <vector>
+#include <cstdlib>
+#include <memory>
 
 #include "model/page_format.h"
 
@@ -36,6 +37,7 @@ class AccessHistory {
   };
   using Bucket = std::array<Block, kBucketBlockCount>;
 
+  Bucket& get_bucket(uint64_t key) const { return buckets_.get()[key % bucket_count_]; }
   uint64_t get_epoch() const { return miss_page_count_ / epoch_page_count_; }
   /// Returns `block` with its counts halved once for each epoch since it was written.
   Block age_block(Block block) const;
@@ -44,7 +46,9 @@ class AccessHistory {
 
   const uint64_t epoch_page_count_;
   uint64_t miss_page_count_ = 0;
-  std::vector<Bucket> buckets_;
+  const uint64_t bucket_count_;
+  /// From calloc(), so that the history of a large cache takes memory only as it fills.
+  std::unique_ptr<Bucket, void (*)(void*)> buckets_{nullptr, std::free};
 };
 
 }  // namespace fidelis

@@ -101,6 +101,16 @@ const proto::Chunk& get_described_chunk(const proto::ChunkDescriptor& descriptor
                    descriptor.chunk_id().is_secondary());
 }
 
+uint64_t count_preferred_pages(const proto::ChunkDescriptor& descriptor) {
+  const proto::Chunk& chunk = get_described_chunk(descriptor);
+  const auto& slots = descriptor.stripe().slots();
+  const uint32_t slot_index = descriptor.chunk_id().slot_index();
+  const bool is_sparse = std::cmp_greater_equal(slot_index, slots.size());
+  const bool prefers_all_pages =
+      is_sparse || slots[static_cast<int>(slot_index)].kind() == proto::SLOT_KIND_SITE;
+  return get_page_count(prefers_all_pages ? chunk.size_bytes() : chunk.index_size_bytes());
+}
+
 ChunkFileWriter::ChunkFileWriter(Disk& disk, std::filesystem::path path, File file,
                                  const ChunkKey& key, DiskFlow flow)
     : disk_(disk),

@@ -23,6 +23,9 @@ std::optional<ChunkKey> parse_partial_file_name(std::filesystem::path name);
 
 /// Returns the size and the digest that `descriptor` records for its own chunk.
 const proto::Chunk& get_described_chunk(const proto::ChunkDescriptor& descriptor);
+/// Returns how many leading pages queries of different samples or regions share: the index of a
+/// tile, and all of a site, counts or sparse chunk.
+uint64_t count_preferred_pages(const proto::ChunkDescriptor& descriptor);
 
 enum class ReadBack : bool { kLastPage, kWholeFile };
 

@@ -114,6 +114,8 @@ std::vector<std::shared_ptr<Extent>> ChunkReader::attach_extents(
       const uint64_t gap_end = extent ? std::min(end_page, extent->pages.first_page) : end_page;
       extent = std::make_shared<Extent>(
           Extent{request.chunk->file_id, {page, std::min(gap_end - page, max_page_count)}});
+      extent->is_preferred =
+          page + (extent->pages.page_count / 2) < request.chunk->preferred_page_count;
       if (is_shared) cache_.add_pending_extent(extent);
     }
     if (is_shared) {
@@ -165,8 +167,7 @@ void ChunkReader::run_disk_request(const std::shared_ptr<PendingRead>& read,
 Result<Buffer> ChunkReader::read_extent(const PageReadRequest& request, PageRange pages) {
   const auto file = FIDELIS_TRY(get_open_file(*request.chunk));
   Buffer bytes = arena_->allocate_pages(pages.page_count);
-  FIDELIS_TRY(
-      disk_.perform_read(*file, pages.first_page, bytes.get_span(), request.flow.traffic_class));
+  FIDELIS_TRY(disk_.perform_read(*file, pages.first_page, bytes.get_span(), request.flow));
   return bytes;
 }
 

@@ -47,7 +47,6 @@ class ChunkReader {
   void clear_cache();
 
   uint64_t get_request_cost_bytes() const { return disk_.get_scheduler().get_request_cost_bytes(); }
-  double get_disk_bytes_per_second() const { return disk_.get_scheduler().get_bytes_per_second(); }
   /// Bytes that were served without a disk request of their own.
   const Metric& get_hit_bytes() const { return hit_bytes_; }
 

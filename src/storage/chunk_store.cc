@@ -265,7 +265,9 @@ Status ChunkStore::publish_chunk(ChunkFileWriter& writer, ByteSpan last_pages,
     FIDELIS_TRY(check_same_content(*existing, descriptor));
     return install_file(existing->path, name, existing);
   }
-  return install_file(writer.get_path(), name, existing);
+  FIDELIS_TRY(install_file(writer.get_path(), name, existing));
+  FIDELIS_TRY(find_chunk(name.key))->preferred_page_count = count_preferred_pages(descriptor);
+  return {};
 }
 
 Status ChunkStore::check_same_content(const StoredChunk& existing,
@@ -466,6 +468,7 @@ Result<proto::ChunkDescriptor> ChunkStore::read_descriptor(const StoredChunk& ch
   const File file = FIDELIS_TRY(open_direct_file(chunk.path, O_RDONLY));
   proto::ChunkDescriptor descriptor = FIDELIS_TRY(read_chunk_descriptor(disk_, file, chunk.key));
   descriptor.set_generation(chunk.generation);
+  chunk.preferred_page_count = count_preferred_pages(descriptor);
   return descriptor;
 }
 

@@ -1,9 +1,12 @@
 #include "storage/disk.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <future>
 #include <thread>
+
+#include "storage/user_counters.h"
 
 namespace fidelis {
 namespace {
@@ -58,29 +61,53 @@ TimePoint Disk::reserve_emulated_time(uint64_t size_bytes, TimePoint start_time)
   return emulated_busy_until_;
 }
 
-Status Disk::run_transfer(uint64_t size_bytes, proto::TrafficClass traffic_class,
+Status Disk::run_transfer(const File& file, ByteRange range, const DiskFlow* flow,
                           const std::function<Status()>& transfer) {
-  get_traffic_counters(traffic_class).disk_request_count.add_value();
+  MutexLock lock(mutex_);
+  const bool needs_seek = end_position_ != std::pair(file.get_descriptor(), range.offset);
+  end_position_ = {file.get_descriptor(), range.get_end()};
+  lock.unlock();
   const TimePoint start_time = Clock::now();
-  const TimePoint earliest_end_time = reserve_emulated_time(size_bytes, start_time);
+  const TimePoint earliest_end_time = reserve_emulated_time(range.size, start_time);
   Status status = transfer();
   std::this_thread::sleep_until(earliest_end_time);
-  scheduler_.record_transfer(size_bytes, start_time, Clock::now());
-  return status;
+  if (flow != nullptr) get_traffic_counters(flow->traffic_class).disk_request_count.add_value();
+  if (!status) return status;
+  const Duration service_time =
+      scheduler_.record_transfer({range.size, start_time, Clock::now(), needs_seek});
+  if (flow == nullptr) return {};
+  UserCounters& counters = get_user_counters(flow->traffic_class == proto::TRAFFIC_CLASS_MAINTENANCE
+                                                 ? kMaintenanceUserName
+                                                 : flow->user_name);
+  counters.disk_seconds += convert_to_seconds(service_time);
+  counters.disk_bytes += range.size;
+  return {};
 }
 
 Status Disk::perform_read(const File& file, uint64_t first_page, MutableByteSpan pages,
-                          proto::TrafficClass traffic_class) {
-  FIDELIS_TRY(run_transfer(pages.size(), traffic_class,
-                           [&] { return file.read_at(first_page * kPageBytes, pages); }));
-  get_traffic_counters(traffic_class).disk_bytes_read.add_value(static_cast<double>(pages.size()));
+                          const DiskFlow& flow) {
+  const ByteRange range{first_page * kPageBytes, pages.size()};
+  FIDELIS_TRY(run_transfer(file, range, &flow, [&] { return file.read_at(range.offset, pages); }));
+  get_traffic_counters(flow.traffic_class)
+      .disk_bytes_read.add_value(static_cast<double>(pages.size()));
   return {};
+}
+
+Status Disk::perform_calibration_read(const File& file, PageRange pages) {
+  const ByteRange range{pages.first_page * kPageBytes, pages.page_count * kPageBytes};
+  const Buffer bytes = Buffer::allocate(range.size, kPageBytes);
+  return run_transfer(file, range, nullptr, [&]() -> Status {
+    // File::read_at() would count as progress of the chunk reads, which may hang.
+    const auto offset = static_cast<off_t>(range.offset);
+    if (pread(file.get_descriptor(), bytes.data(), bytes.size(), offset) >= 0) return {};
+    return make_error(ErrorCode::kIoError, "calibration read failed: errno={}", errno);
+  });
 }
 
 Result<Buffer> Disk::read_pages(const File& file, PageRange pages, const DiskFlow& flow) {
   Buffer bytes = Buffer::allocate(pages.page_count * kPageBytes, kPageBytes);
   FIDELIS_TRY(run_scheduled(scheduler_, flow, bytes.size(), [&] {
-    return perform_read(file, pages.first_page, bytes.get_span(), flow.traffic_class);
+    return perform_read(file, pages.first_page, bytes.get_span(), flow);
   }));
   return bytes;
 }
@@ -93,9 +120,9 @@ Status Disk::write_pages(const File& file, uint64_t first_page, ByteSpan pages,
     const Buffer aligned_pages = Buffer::allocate(size_bytes, kPageBytes);
     std::ranges::copy(pages.subspan(offset, size_bytes), aligned_pages.data());
     FIDELIS_TRY(run_scheduled(scheduler_, flow, size_bytes, [&] {
-      return run_transfer(size_bytes, flow.traffic_class, [&] {
-        return file.write_at(first_page * kPageBytes + offset, aligned_pages.get_span());
-      });
+      const ByteRange range{(first_page * kPageBytes) + offset, size_bytes};
+      return run_transfer(file, range, &flow,
+                          [&] { return file.write_at(range.offset, aligned_pages.get_span()); });
     }));
     get_traffic_counters(flow.traffic_class)
         .disk_bytes_written.add_value(static_cast<double>(size_bytes));

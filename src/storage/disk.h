@@ -44,7 +44,9 @@ class Disk {
   /// Fills the page-aligned `pages` at once: call it from a request of the scheduler.
   /// Errors: kCorruption when the file is too short; kIoError.
   Status perform_read(const File& file, uint64_t first_page, MutableByteSpan pages,
-                      proto::TrafficClass traffic_class);
+                      const DiskFlow& flow);
+  /// Reads at once, for the disk's model alone. No traffic counter includes it.
+  Status perform_calibration_read(const File& file, PageRange pages);
 
   /// These wait for their turn. A read is one request; a write is split into several.
   Result<Buffer> read_pages(const File& file, PageRange pages, const DiskFlow& flow);
@@ -53,13 +55,16 @@ class Disk {
  private:
   /// Returns when the emulated disk would finish a request that is submitted at `start_time`.
   TimePoint reserve_emulated_time(uint64_t size_bytes, TimePoint start_time);
-  /// Runs `transfer`, and returns no sooner than the emulated disk would.
-  Status run_transfer(uint64_t size_bytes, proto::TrafficClass traffic_class,
+  /// Runs the `transfer` of `range`, and returns no sooner than the emulated disk would.
+  /// `flow` is null for a calibration read.
+  Status run_transfer(const File& file, ByteRange range, const DiskFlow* flow,
                       const std::function<Status()>& transfer);
 
   const DiskOptions options_;
   Mutex mutex_;
   TimePoint emulated_busy_until_ FIDELIS_GUARDED_BY(mutex_);
+  /// The file descriptor and the offset at which the latest transfer ends.
+  std::pair<int, uint64_t> end_position_ FIDELIS_GUARDED_BY(mutex_);
   DiskScheduler scheduler_;
 };
 

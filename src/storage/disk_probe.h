@@ -22,6 +22,7 @@ class DiskProbe {
   void record_write_failure() { has_write_failure_ = true; }
   /// Errors: kUnavailable while reads fail, if a write has failed since the last successful read.
   Status check_disk() const;
+  const std::filesystem::path& get_path() const { return path_; }
 
  private:
   Status read_first_page();

@@ -5,7 +5,10 @@
 namespace fidelis {
 namespace {
 
-constexpr Duration kScanActivityDuration = 2s;
+constexpr Duration kActivityDuration = 2s;
+constexpr uint64_t kFlashQueueDepth = 8;
+constexpr uint64_t kRotatingQueueDepth = 2;
+constexpr uint64_t kFlashRequestBytes = 1 << 20;
 constexpr uint64_t kBackgroundSizeDivisor = 4;
 /// A request at the device cannot be reordered or preempted, so on a slow disk these times bound
 /// the device's queue and each request (journal/tail-latency.md, journal/disk-bound-tail.md).
@@ -16,78 +19,124 @@ constexpr Duration kMinDeviceQueueTime = 4ms;
 constexpr uint64_t kMinRequestBytes = 64 << 10;
 /// A request is not shortened below this many times the cost of starting it.
 constexpr uint64_t kScanCostFactor = 16;
-constexpr uint64_t kBackgroundCostFactor = 2;
+constexpr uint64_t kBackgroundCostFactor = 4;
 /// Bounds the share that a client gains by declaring its reads degraded.
 constexpr uint32_t kMaxAmplification = 32;
 /// One request transfers while the next one waits at the device.
 constexpr uint64_t kFullSizeRequestCount = 2;
-/// A user who was idle goes first for this many full-size requests. That covers a lookup in a
-/// sample-major chunk, which would otherwise take turns with every export on the disk.
-constexpr double kIdleCreditRequestCount = 2;
+/// Up to this many full-size requests of a user run in a row. That covers one disk's part of a
+/// gene.
+constexpr uint64_t kBurstRequestCount = 8;
 
 }  // namespace
 
 DiskScheduler::DiskScheduler(const DiskSchedulerOptions& options)
-    : options_(options), workers_(static_cast<unsigned>(options.queue_depth)) {}
+    : options_(options),
+      workers_(static_cast<unsigned>(options.queue_depth.value_or(kFlashQueueDepth))) {}
+
+DiskScheduler::Settings DiskScheduler::derive_settings() const {
+  const DiskSpeed& speed = model_.get_recent_speed();
+  const uint64_t cost_bytes = options_.request_cost_bytes.value_or(speed.get_request_cost_bytes());
+  return {.queue_depth = options_.queue_depth.value_or(speed.is_rotating() ? kRotatingQueueDepth
+                                                                           : kFlashQueueDepth),
+          .request_size_bytes = options_.request_size_bytes.value_or(std::clamp(
+              kScanCostFactor * cost_bytes, kFlashRequestBytes, kMaxReadPageCount * kPageBytes)),
+          .request_cost_bytes = cost_bytes};
+}
+
+std::optional<uint64_t> DiskScheduler::estimate_bytes(Duration duration) const {
+  const double bytes_per_second = model_.get_recent_speed().bytes_per_second;
+  if (bytes_per_second <= 0) return std::nullopt;
+  return static_cast<uint64_t>(bytes_per_second * convert_to_seconds(duration));
+}
 
 void DiskScheduler::submit_request(const DiskFlow& flow, uint64_t size_bytes,
                                    std::function<void()> perform_io) {
   const bool is_scan = flow.traffic_class == proto::TRAFFIC_CLASS_SCAN;
-  if (is_scan) scans_active_until_ = Clock::now() + kScanActivityDuration;
-  const double weight = is_scan ? 1 - options_.background_share : options_.background_share / 2;
-  // A degraded read is charged as the read that it replaces. It would otherwise finish last on its
-  // disk, while the rest of its scan waits for it.
-  const double cost = static_cast<double>(size_bytes + options_.request_cost_bytes) /
-                      std::clamp<uint32_t>(flow.amplification, 1, kMaxAmplification);
-  // A background request counts as a full-size one, so that small ones cannot fill the queue.
-  Request request{cost, is_scan ? size_bytes : options_.request_size_bytes, std::move(perform_io)};
-
+  const TimePoint now = Clock::now();
   const MutexLock lock(mutex_);
-  queue_.get_flow_queue(flow.traffic_class, weight)
-      .set_idle_credit(kIdleCreditRequestCount * options_.request_size_bytes)
-      .get_flow_queue(flow.user_name)
-      .get_flow_queue({flow.connection_id, flow.scan_id})
-      .push_item(std::move(request));
+  active_until_[flow.traffic_class] = now + kActivityDuration;
+  const bool divides_background = now < active_until_[proto::TRAFFIC_CLASS_INGEST];
+  const double share = is_scan ? 1 - options_.background_share
+                               : options_.background_share / (divides_background ? 2 : 1);
+  const Settings settings = derive_settings();
+  const uint64_t cost_bytes = size_bytes + settings.request_cost_bytes;
+  const auto cost = static_cast<double>(cost_bytes);
+  queue_.push_item(
+      {.cost = cost,
+       .class_charge = cost / share,
+       .user_charge = cost / std::clamp<uint32_t>(flow.amplification, 1, kMaxAmplification),
+       // A background request counts as a full-size one, so that small ones cannot fill the queue.
+       .occupied_bytes = is_scan ? cost_bytes : settings.request_size_bytes,
+       .perform_io = std::move(perform_io)},
+      flow.traffic_class, flow.user_name, std::pair(flow.connection_id, flow.scan_id));
   start_workers();
 }
 
-void DiskScheduler::record_transfer(uint64_t size_bytes, TimePoint start_time, TimePoint end_time) {
+Duration DiskScheduler::record_transfer(const DiskTransfer& transfer) {
   const MutexLock lock(mutex_);
-  rate_.record_transfer(size_bytes + options_.request_cost_bytes, start_time, end_time);
+  return model_.record_transfer(transfer);
 }
 
-double DiskScheduler::get_bytes_per_second() const {
+uint64_t DiskScheduler::choose_calibration_size() const {
   const MutexLock lock(mutex_);
-  return static_cast<double>(rate_.estimate_bytes(1s).value_or(0));
+  return model_.choose_calibration_size(Clock::now());
+}
+
+uint64_t DiskScheduler::get_request_cost_bytes() const {
+  const MutexLock lock(mutex_);
+  return derive_settings().request_cost_bytes;
+}
+
+proto::NodeLoad DiskScheduler::measure_load() const {
+  const MutexLock lock(mutex_);
+  proto::NodeLoad load;
+  const DiskSpeed& speed = model_.get_long_term_speed();
+  load.set_disk_bytes_per_second(static_cast<float>(speed.bytes_per_second));
+  load.set_disk_seek_seconds(static_cast<float>(speed.seek_seconds));
+  load.set_disk_request_cost_bytes(static_cast<uint32_t>(derive_settings().request_cost_bytes));
+  load.set_disk_slowdown(static_cast<float>(model_.get_slowdown()));
+  const double bytes_per_second = model_.get_recent_speed().bytes_per_second;
+  if (bytes_per_second <= 0) return load;
+  load.set_queue_wait_seconds(static_cast<float>(active_cost_ / bytes_per_second));
+  if (const auto scans = queue_.get_flows().find(proto::TRAFFIC_CLASS_SCAN);
+      scans != queue_.get_flows().end()) {
+    load.set_disk_backlog_seconds(static_cast<float>(scans->second.queued_cost / bytes_per_second));
+  }
+  return load;
 }
 
 uint64_t DiskScheduler::get_request_page_count(proto::TrafficClass traffic_class) const {
   const bool is_scan = traffic_class == proto::TRAFFIC_CLASS_SCAN;
-  uint64_t size_bytes = options_.request_size_bytes;
-  if (is_scan || Clock::now() < scans_active_until_.load()) {
+  const MutexLock lock(mutex_);
+  const Settings settings = derive_settings();
+  uint64_t size_bytes = settings.request_size_bytes;
+  if (is_scan || Clock::now() < active_until_[proto::TRAFFIC_CLASS_SCAN]) {
     if (!is_scan) size_bytes /= kBackgroundSizeDivisor;
     const uint64_t min_bytes =
         std::max(kMinRequestBytes,
-                 (is_scan ? kScanCostFactor : kBackgroundCostFactor) * options_.request_cost_bytes);
-    const MutexLock lock(mutex_);
-    size_bytes = std::clamp(rate_.estimate_bytes(kMaxRequestTime).value_or(size_bytes),
+                 (is_scan ? kScanCostFactor : kBackgroundCostFactor) * settings.request_cost_bytes);
+    size_bytes = std::clamp(estimate_bytes(kMaxRequestTime).value_or(size_bytes),
                             std::min(min_bytes, size_bytes), size_bytes);
   }
   return std::max<uint64_t>(1, size_bytes / kPageBytes);
 }
 
 std::optional<DiskScheduler::Request> DiskScheduler::admit_request() {
-  const uint64_t full_size_bytes = kFullSizeRequestCount * options_.request_size_bytes;
+  const Settings settings = derive_settings();
+  const uint64_t full_size_bytes = kFullSizeRequestCount * settings.request_size_bytes;
   const uint64_t max_occupied_bytes =
-      std::clamp(full_size_bytes, rate_.estimate_bytes(kMinDeviceQueueTime).value_or(0),
-                 rate_.estimate_bytes(kMaxDeviceQueueTime).value_or(full_size_bytes));
-  if (active_request_count_ >= options_.queue_depth || queue_.is_empty() ||
+      std::clamp(full_size_bytes, estimate_bytes(kMinDeviceQueueTime).value_or(0),
+                 estimate_bytes(kMaxDeviceQueueTime).value_or(full_size_bytes));
+  if (active_request_count_ >= settings.queue_depth || queue_.is_empty() ||
       (active_request_count_ > 0 && occupied_bytes_ >= max_occupied_bytes)) {
     return std::nullopt;
   }
-  Request request = queue_.pop_item();
+  Request request =
+      queue_.pop_item(static_cast<double>(kBurstRequestCount * settings.request_size_bytes));
   ++active_request_count_;
   occupied_bytes_ += request.occupied_bytes;
+  active_cost_ += request.cost;
   return request;
 }
 
@@ -105,6 +154,7 @@ void DiskScheduler::run_worker(Request request) {
     const MutexLock lock(mutex_);
     --active_request_count_;
     occupied_bytes_ -= request.occupied_bytes;
+    active_cost_ -= request.cost;
     auto next_request = admit_request();
     if (!next_request) return;
     request = std::move(*next_request);

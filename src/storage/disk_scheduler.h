@@ -1,6 +1,6 @@
 #pragma once
 
-#include <atomic>
+#include <array>
 #include <functional>
 #include <optional>
 #include <string>
@@ -10,7 +10,7 @@
 #include "base/thread_pool.h"
 #include "base/time.h"
 #include "proto/stripe.pb.h"
-#include "storage/rate_estimator.h"
+#include "storage/disk_model.h"
 
 namespace fidelis {
 
@@ -26,15 +26,16 @@ struct DiskFlow {
   uint32_t amplification = 1;
 };
 
+/// A setting without a value follows from the measured speed of the disk.
 struct DiskSchedulerOptions {
   /// The most requests at the device at once.
-  uint64_t queue_depth = 8;
+  std::optional<uint64_t> queue_depth;
   /// The largest request. About twice this is at the device at once, but 4 to 20 ms of work, which
   /// bounds the wait of a newly arrived lookup.
-  uint64_t request_size_bytes = 1 << 20;
+  std::optional<uint64_t> request_size_bytes;
   /// What the disk could transfer in the time that starting one request takes.
-  uint64_t request_cost_bytes = 16 << 10;
-  /// The share of a saturated disk that ingest and maintenance get together.
+  std::optional<uint64_t> request_cost_bytes;
+  /// The share of a saturated disk that ingest and maintenance get together. Ingest gets half.
   double background_share = 0.1;
 };
 
@@ -48,35 +49,56 @@ class DiskScheduler {
   /// Calls `perform_io` on a thread of the scheduler when the request's turn comes.
   void submit_request(const DiskFlow& flow, uint64_t size_bytes, std::function<void()> perform_io);
 
-  /// Reports a finished transfer, so that the scheduler knows the disk's rate.
-  void record_transfer(uint64_t size_bytes, TimePoint start_time, TimePoint end_time);
+  /// These two are as in DiskModel.
+  Duration record_transfer(const DiskTransfer& transfer);
+  uint64_t choose_calibration_size() const;
 
   /// Returns the size into which a transfer should be split. It is smaller while scans run,
   /// on a slow disk and for background work, because a request at the device cannot be preempted.
   uint64_t get_request_page_count(proto::TrafficClass traffic_class) const;
-  /// Returns the disk's rate while it is busy, or 0 before the first transfer.
-  double get_bytes_per_second() const;
-  uint64_t get_request_cost_bytes() const { return options_.request_cost_bytes; }
+  uint64_t get_request_cost_bytes() const;
+  /// Sets the fields that describe the disk.
+  proto::NodeLoad measure_load() const;
 
  private:
+  /// As in DiskSchedulerOptions.
+  struct Settings {
+    uint64_t queue_depth;
+    uint64_t request_size_bytes;
+    uint64_t request_cost_bytes;
+  };
   struct Request {
+    /// Its size plus `request_cost_bytes`.
     double cost;
+    /// `cost` divided by the share of the traffic class.
+    double class_charge;
+    /// A degraded read is charged as the read that it replaces. It would otherwise finish last on
+    /// its disk, while the rest of its scan waits for it.
+    double user_charge;
     /// How much of the device queue it takes.
     uint64_t occupied_bytes;
     std::function<void()> perform_io;
   };
-  using ScanQueues = FairQueue<std::pair<uint64_t, uint32_t>, FifoQueue<Request>>;
-  using UserQueues = FairQueue<std::string, ScanQueues>;
+  using ScanQueues =
+      FairQueue<std::pair<uint64_t, uint32_t>, FifoQueue<Request>, &Request::user_charge>;
+  using UserQueues = FairQueue<std::string, ScanQueues, &Request::user_charge>;
+  using ClassQueues = FairQueue<proto::TrafficClass, UserQueues, &Request::class_charge, false>;
 
+  Settings derive_settings() const FIDELIS_REQUIRES(mutex_);
+  /// Returns what the disk transfers in `duration`, or nothing before the first transfer.
+  std::optional<uint64_t> estimate_bytes(Duration duration) const FIDELIS_REQUIRES(mutex_);
   std::optional<Request> admit_request() FIDELIS_REQUIRES(mutex_);
   void start_workers() FIDELIS_REQUIRES(mutex_);
   void run_worker(Request request);
 
   const DiskSchedulerOptions options_;
-  std::atomic<TimePoint> scans_active_until_{};
   mutable Mutex mutex_;
-  RateEstimator rate_ FIDELIS_GUARDED_BY(mutex_);
-  FairQueue<proto::TrafficClass, UserQueues> queue_ FIDELIS_GUARDED_BY(mutex_);
+  /// By traffic class.
+  std::array<TimePoint, proto::TrafficClass_ARRAYSIZE> active_until_ FIDELIS_GUARDED_BY(mutex_){};
+  DiskModel model_ FIDELIS_GUARDED_BY(mutex_);
+  ClassQueues queue_ FIDELIS_GUARDED_BY(mutex_);
+  /// These three are of the requests at the device.
+  double active_cost_ FIDELIS_GUARDED_BY(mutex_) = 0;
   uint64_t active_request_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
   uint64_t occupied_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
   ThreadPool workers_;

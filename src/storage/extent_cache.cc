@@ -6,6 +6,9 @@ namespace {
 /// The recent extents serve the scans that closely follow a first one (journal/cache-policy.md).
 constexpr uint64_t kRecentShareDivisor = 8;
 
+/// One read of a preferred extent counts as 2 to this power, which no other count reaches.
+constexpr double kPreferredScore = 5;
+
 /// An extent's own memory and its entries in the index and in a partition.
 constexpr uint64_t kExtentOverheadBytes = 512;
 
@@ -68,7 +71,9 @@ void ExtentCache::record_reads(const std::shared_ptr<Extent>& extent, PageRange 
 }
 
 void ExtentCache::rank_by_frequency(const std::shared_ptr<Extent>& extent) {
-  move_to_partition(extent, &frequent_, history_.compute_score(extent->file_id, extent->pages));
+  move_to_partition(extent, &frequent_,
+                    history_.compute_score(extent->file_id, extent->pages) +
+                        (extent->is_preferred ? kPreferredScore : 0));
 }
 
 void ExtentCache::remove_extent(const std::shared_ptr<Extent>& extent) {

@@ -18,6 +18,8 @@ struct Extent {
 
   uint64_t file_id = 0;
   PageRange pages;
+  /// Over half of its pages are within StoredChunk::preferred_page_count.
+  bool is_preferred = false;
   State state = State::kQueued;
   /// Set when the request has succeeded.
   Buffer bytes;
@@ -36,7 +38,8 @@ struct CachePartition {
 
 /// Indexes disjoint extents, pending ones included, and bounds the memory of the completed ones.
 /// An eighth of it holds the latest extents, and the rest the most frequently read ones, so one
-/// pass over any amount of data evicts nothing that is in repeated use. Not thread-safe.
+/// pass over any amount of data evicts nothing that is in repeated use. A preferred extent outranks
+/// all others until it has long been unused. Not thread-safe.
 class ExtentCache {
  public:
   explicit ExtentCache(uint64_t capacity_bytes)

@@ -35,6 +35,8 @@ struct StoredChunk {
   std::atomic<bool> is_removed = false;
   /// The inode whose trailer was last found valid, or 0.
   std::atomic<uint64_t> checked_inode = 0;
+  /// The cache prefers this many leading pages. It is set whenever the descriptor is at hand.
+  mutable std::atomic<uint64_t> preferred_page_count = 0;
   /// The only deletion that may remove this file. Guarded by the store's mutation mutex.
   std::optional<uint64_t> deletion_id;
 };

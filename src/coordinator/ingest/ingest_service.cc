@@ -14,6 +14,7 @@
 #include "coordinator/planning/grant_issuer.h"
 #include "maintenance/maintenance_keys.h"
 #include "maintenance/placement/stripe_placer.h"
+#include "model/disk_speed.h"
 #include "model/format_version.h"
 #include "model/manifest_encoding.h"
 #include "model/part_limits.h"
@@ -115,6 +116,9 @@ Result<proto::BeginIngestResponse> IngestService::attempt_begin(
   const StripeCapacity capacity = placer_.measure_capacity();
   response.set_machine_count(capacity.machine_count);
   response.set_max_data_slot_count(choose_data_slot_count(capacity.get_max_slot_count()));
+  google::protobuf::RepeatedPtrField<proto::NodeEndpoint> endpoints;
+  context_.registry.add_endpoints(endpoints);
+  response.set_has_rotating_disks(has_rotating_majority(endpoints));
   if (const Batch* committed = snapshot.find_committed_batch(manifest.batch_name())) {
     response.set_committed_attempt_id(committed->record.attempt_id());
     response.set_committed_content_digest(

@@ -54,6 +54,18 @@ TEST(Geometry, SampleGroupsCoverAllSamplesInEqualSizes) {
   }
 }
 
+TEST(Geometry, RotatingDisksChangeOnlyTheExtentsOfALargeBatch) {
+  for (const uint64_t input_bytes : {20'000 * kMebibyte, 4'000'000 * kMebibyte}) {
+    const GeometryParameters flash = make_parameters(2000, 24, input_bytes);
+    GeometryParameters rotating = flash;
+    rotating.has_rotating_disks = true;
+    EXPECT_EQ(choose_sample_groups(rotating), choose_sample_groups(flash));
+    EXPECT_NEAR(
+        cut_batch(rotating, input_bytes, 100'000)[0] / cut_batch(flash, input_bytes, 100'000)[0],
+        input_bytes > 20'000 * kMebibyte ? 4 : 1, 0.2);
+  }
+}
+
 TEST(Geometry, FullBatchHasTilesOf256SamplesByOneMebibyte) {
   constexpr uint64_t kInputBytes = 36'000'000 * kMebibyte;
   const GeometryParameters parameters = make_parameters(20000, 400, kInputBytes);

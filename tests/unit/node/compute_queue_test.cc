@@ -42,9 +42,9 @@ class ComputeQueueTest : public testing::Test {
 };
 
 TEST_F(ComputeQueueTest, UsersGetEqualShares) {
-  for (int index = 0; index < 4; ++index) EXPECT_TRUE(submit_work("a", 10ms, 'a'));
-  for (int index = 0; index < 2; ++index) EXPECT_TRUE(submit_work("b", 19ms, 'b'));
-  EXPECT_EQ(run_work(), "abaaba");
+  for (int index = 0; index < 20; ++index) EXPECT_TRUE(submit_work("a", 10ms, 'a'));
+  for (int index = 0; index < 10; ++index) EXPECT_TRUE(submit_work("b", 19ms, 'b'));
+  EXPECT_EQ(run_work().substr(0, 9), "ababaabaa");
 }
 
 TEST_F(ComputeQueueTest, BacklogRefusesOnlyItsUsersLongWorkAndShortWorkRunsFirst) {

@@ -12,7 +12,10 @@ using PagesFuture = std::future<Result<std::vector<Buffer>>>;
 class ChunkReaderTest : public StoreFixture {
  protected:
   void open_reader(const ChunkReaderOptions& options = {}) {
-    reopen_store({.disk = {.scheduler = {.queue_depth = 1}}, .reader = options});
+    reopen_store({.disk = {.scheduler = {.queue_depth = 1,
+                                         .request_size_bytes = 1 << 20,
+                                         .request_cost_bytes = 16 << 10}},
+                  .reader = options});
     chunk_ = add_chunk(0);
   }
 
@@ -139,6 +142,25 @@ TEST_F(ChunkReaderTest, RangesThatAreReadTwiceDoNotEvictOneThatIsReadMoreOften) 
     EXPECT_EQ(read_and_count({{page, 10}}), 0);
   }
   EXPECT_EQ(read_and_count({{0, 20}}), 0);
+}
+
+TEST_F(ChunkReaderTest, HotCellsDoNotEvictPreferredPagesThatWereReadOnce) {
+  open_reader({.cache_size_bytes = 100 * kPageBytes});
+  chunk_->preferred_page_count = 20;
+  read_and_count({{0, 20}});
+  for (uint64_t index = 0; index < 500; ++index) read_and_count({{30 + (index / 10 * 10), 10}});
+  EXPECT_EQ(read_and_count({{0, 20}}), 0);
+}
+
+TEST(ChunkFile, IndexesAndWholeSiteChunksArePreferred) {
+  proto::ChunkDescriptor descriptor;
+  proto::Slot& slot = *descriptor.mutable_stripe()->add_slots();
+  slot.mutable_primary()->set_size_bytes(10 * kPagePayloadBytes);
+  slot.mutable_primary()->set_index_size_bytes(kPagePayloadBytes + 1);
+  slot.set_kind(proto::SLOT_KIND_TILE);
+  EXPECT_EQ(count_preferred_pages(descriptor), 2);
+  slot.set_kind(proto::SLOT_KIND_SITE);
+  EXPECT_EQ(count_preferred_pages(descriptor), 10);
 }
 
 TEST_F(ChunkReaderTest, FormerlyHotRangeAgesOut) {

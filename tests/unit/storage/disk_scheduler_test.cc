@@ -41,10 +41,10 @@ class DiskSchedulerTest : public testing::Test {
 TEST_F(DiskSchedulerTest, LookupDoesNotWaitBehindAnExport) {
   submit_requests('e', 100, {proto::TRAFFIC_CLASS_SCAN, "exporter", 1});
   submit_requests('l', 10, {proto::TRAFFIC_CLASS_SCAN, "researcher", 2}, 4096);
-  EXPECT_EQ(run_requests().rfind('l'), 10);
+  EXPECT_EQ(run_requests().rfind('l'), 9);
 }
 
-TEST_F(DiskSchedulerTest, IdleUserGoesFirstUntilTheCreditIsSpent) {
+TEST_F(DiskSchedulerTest, NewUserWithLittleWorkGoesFirst) {
   submit_requests('e', 10, {proto::TRAFFIC_CLASS_SCAN, "exporter", 1});
   scheduler_->submit_request({proto::TRAFFIC_CLASS_SCAN, "exporter", 1}, kLargeBytes,
                              [this, scheduler = scheduler_.get()] {
@@ -55,7 +55,21 @@ TEST_F(DiskSchedulerTest, IdleUserGoesFirstUntilTheCreditIsSpent) {
                                }
                              });
   submit_requests('e', 10, {proto::TRAFFIC_CLASS_SCAN, "exporter", 1});
-  EXPECT_EQ(run_requests().substr(10, 18), "iiiiiiiiiiiieiiiie");
+  EXPECT_EQ(run_requests().substr(10, 20), std::string(20, 'i'));
+}
+
+TEST_F(DiskSchedulerTest, LookupDoesNotWaitBehindADegradedRead) {
+  submit_requests(
+      'd', 5,
+      {.traffic_class = proto::TRAFFIC_CLASS_SCAN, .user_name = "bob", .amplification = 32});
+  submit_requests('l', 10, {proto::TRAFFIC_CLASS_SCAN, "alice"}, 65536);
+  EXPECT_EQ(run_requests().rfind('l'), 9);
+}
+
+TEST_F(DiskSchedulerTest, MaintenanceKeepsItsShareBesideDegradedReads) {
+  submit_requests('m', 100, {proto::TRAFFIC_CLASS_MAINTENANCE});
+  submit_requests('d', 200, {.traffic_class = proto::TRAFFIC_CLASS_SCAN, .amplification = 32});
+  EXPECT_NEAR(std::ranges::count(run_requests().substr(0, 200), 'm'), 20, 1);
 }
 
 TEST_F(DiskSchedulerTest, DegradedReadIsChargedAsTheReadThatItReplaces) {
@@ -117,7 +131,7 @@ TEST_F(DiskSchedulerTest, FlowWithOneRequestAtATimeGetsOnlyItsShare) {
   };
   scheduler_->submit_request({}, kLargeBytes, submit_next);
   submit_requests('s', 200, {proto::TRAFFIC_CLASS_SCAN});
-  EXPECT_NEAR(std::ranges::count(run_requests().substr(0, 190), 'm'), 10, 1);
+  EXPECT_NEAR(std::ranges::count(run_requests().substr(0, 190), 'm'), 19, 1);
 }
 
 TEST(DiskScheduler, SlowDiskGetsOneLargeRequestAtATime) {
@@ -125,7 +139,7 @@ TEST(DiskScheduler, SlowDiskGetsOneLargeRequestAtATime) {
   std::promise<void> release;
   {
     DiskScheduler scheduler({});
-    scheduler.record_transfer(kLargeBytes, {}, TimePoint() + 1s);
+    scheduler.record_transfer({kLargeBytes, {}, TimePoint() + 1s});
     const DiskFlow exporter{proto::TRAFFIC_CLASS_SCAN, "exporter"};
     scheduler.submit_request(exporter, kLargeBytes,
                              [released = release.get_future().share()] { released.wait(); });
@@ -138,8 +152,9 @@ TEST(DiskScheduler, SlowDiskGetsOneLargeRequestAtATime) {
 
 TEST(DiskScheduler, ScanRequestsAreShortOnASlowDiskUnlessItSeeks) {
   const auto get_request_size = [](uint64_t request_cost_bytes, Duration transfer_time) {
-    DiskScheduler scheduler({.request_cost_bytes = request_cost_bytes});
-    scheduler.record_transfer(kLargeBytes, {}, TimePoint() + transfer_time);
+    DiskScheduler scheduler(
+        {.request_size_bytes = kLargeBytes, .request_cost_bytes = request_cost_bytes});
+    scheduler.record_transfer({kLargeBytes, {}, TimePoint() + transfer_time});
     return scheduler.get_request_page_count(proto::TRAFFIC_CLASS_SCAN) * kPageBytes;
   };
   EXPECT_EQ(get_request_size(0, 1s), 64 << 10);
@@ -148,30 +163,36 @@ TEST(DiskScheduler, ScanRequestsAreShortOnASlowDiskUnlessItSeeks) {
 }
 
 TEST(DiskScheduler, FastDiskGetsLargeRequestsUpToTheQueueDepth) {
-  const DiskSchedulerOptions options;
-  std::latch all_started(static_cast<ptrdiff_t>(options.queue_depth));
+  constexpr uint64_t kQueueDepth = 8;
+  std::latch all_started(static_cast<ptrdiff_t>(kQueueDepth));
   std::atomic<uint64_t> parallel_count = 0;
   {
-    DiskScheduler scheduler(options);
-    scheduler.record_transfer(kLargeBytes, {}, TimePoint() + 300us);
-    for (uint64_t index = 0; index < options.queue_depth; ++index) {
+    DiskScheduler scheduler({});
+    scheduler.record_transfer({kLargeBytes, {}, TimePoint() + 300us});
+    for (uint64_t index = 0; index < kQueueDepth; ++index) {
       scheduler.submit_request({proto::TRAFFIC_CLASS_SCAN}, kLargeBytes, [&] {
         all_started.count_down();
         parallel_count += wait_until([&] { return all_started.try_wait(); });
       });
     }
   }
-  EXPECT_EQ(parallel_count, options.queue_depth);
+  EXPECT_EQ(parallel_count, kQueueDepth);
 }
 
-TEST(RateEstimator, CountsOverlappingTimeOnceAndIdleTimeNotAtAll) {
-  RateEstimator estimator;
-  EXPECT_EQ(estimator.estimate_bytes(1s), std::nullopt);
-  const TimePoint start_time;
-  estimator.record_transfer(1000, start_time, start_time + 1s);
-  estimator.record_transfer(1000, start_time, start_time + 2s);
-  estimator.record_transfer(1000, start_time + 10s, start_time + 11s);
-  EXPECT_NEAR(estimator.estimate_bytes(2s).value_or(0), 2000, 1);
+TEST(DiskScheduler, SettingsFollowFromARotatingDisksTimes) {
+  constexpr DiskSpeed kSpeed{8e-3, 200e6};
+  DiskScheduler scheduler({});
+  TimePoint time;
+  for (int index = 0; index < 40; ++index) {
+    const uint64_t size_bytes = index % 2 == 0 ? kPageBytes : kLargeBytes;
+    const TimePoint start_time = time + 1s;
+    time = start_time + convert_from_seconds(kSpeed.estimate_seconds(size_bytes));
+    scheduler.record_transfer({size_bytes, start_time, time});
+  }
+  EXPECT_NEAR(scheduler.get_request_cost_bytes(), 1.6e6, 1e4);
+  EXPECT_EQ(scheduler.get_request_page_count(proto::TRAFFIC_CLASS_SCAN), kMaxReadPageCount);
+  EXPECT_NEAR(scheduler.measure_load().disk_seek_seconds(), 8e-3, 1e-4);
+  EXPECT_NEAR(scheduler.measure_load().disk_slowdown(), 1, 0.01);
 }
 
 }  // namespace
