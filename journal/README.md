@@ -78,6 +78,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 
 - [Disk scheduler and cache](disk-scheduler-and-cache.md)
 - [Fewer disk reads](cache-policy.md)
+- [The disk model, finish-time scheduling and cache priority](disk-model.md)
 - [A node's CPU time per byte, and its rate](node-throughput.md)
 - [Transport](transport.md)
 - [OpenSSL's cipher in place of our own provider](tls-provider.md)
