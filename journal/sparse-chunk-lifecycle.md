@@ -52,3 +52,28 @@ Ingest does not write them: it needs the committed manifest, and no acknowledgme
 Position-major chunks are built while an ingest runs, so sparse chunks precede only those that remain at the commit.
 
 Rebalancing does not move them. They count in each disk's bytes, so disks stay even, but a new machine gets only those of later batches and repairs.
+
+## Measurements
+
+One realistic batch of 20,000 samples and 11,778 sites, on 24 nodes that share 4 busy cores; one run each.
+
+| | Before | With sparse chunks | And `--position-fields GT` |
+|---|---|---|---|
+| Sparse chunks; both counts chunks | | 20.4 MB; 0.25 MB | The same |
+| Payload ÷ one layout | 2.12 | 2.16 | 1.24 |
+| Payload ÷ BCF; data directories ÷ BCF | 0.88; 0.885 | 0.89; 0.903 | 0.51; 0.521 |
+| Node CPU from the commit until `wait` returns | 10.5 s | 20.5 s | 15.5 s |
+
+The parts that crossed the network had 24 MB, for 487 MB of tiles. The counts are far smaller than was feared: 7 copies would add only 0.13% of a layout.
+So storage is no argument for the separate pass, and summing the counts of stored sparse chunks is the next step if the builds' CPU time or an erasure's reads matter.
+
+`fidelis-planning --plans 400` at 1.53 PB, for a gene of all samples:
+
+| | Plan | Planner CPU for a reader: p50; p99 | Runs |
+|---|---|---|---|
+| Before | 1.11 MB | 13.2 to 15.4 ms; 16.2 to 18.1 ms | 3, alternating with the next |
+| With sparse slots | 1.15 MB | 13.6 to 16.1 ms; 17.6 to 20.5 ms | 3 |
+| Without a binary search for each sample group | 1.15 MB | 2.2 ms; 4.7 ms | 1 |
+
+The coordinator's cache (1.08 to 1.14 GB) and etcd's file (1.38 GB) did not change measurably. With 4 clients on the coordinator's 4 shared cores, the
+elapsed p99 was 29 to 38 ms in all variants, and 217 ms in one run with sparse slots beside a test suite. So these runs do not show the target of 20 ms.
