@@ -46,7 +46,10 @@ The rejected options were reasoned about, not built.
 - The shares miss their targets. The busiest disk is saturated in every run, while the mean is 84% for regions and 55% for genomes,
   because 10 disks hold few chunks. Divided by the mean, the SSD shares are 0.91 and 0.92, and the HDD shares 0.32 and 0.56.
 - An HDD region makes one seek per 250 kB, and a seek costs 400 kB. Fewer requests per tile need the shared field extent.
-- On this machine's virtual disk, `fidelis-disk-scheduler` varied by up to 3 times between repeats, so it shows no ratio. MB/s with derived
+- Fairness on SSDs, with `--rate 1.5 --jobs 200 --hot-scans 16 --seconds 24`, was CPU-bound and had 9 to 14 queries a pool. The p95 of genes,
+  genomes and lookups was 1.02, 1.08 and 0.80 of that alone beside the jobs, and 1.12, 1.35 and 1.09 beside the hot gene. Another run, beside
+  fault tests on the same cores, had p95s of 10 to 31 s alone instead of 5 to 7, with more hedges and 1.65 times the disk bytes.
+- On a shared virtual disk, `fidelis-disk-scheduler` varied by up to 3 times between repeats, so it shows no ratio. MB/s with derived
   settings and with the former defaults: 20, 22, 66 and 28, 62, 74 for reads of 4 KiB; 400, 1,003, 1,117 and 1,196, 1,622, 2,043 for 64 KiB;
   1,822, 2,842, 3,190 and 1,784, 1,912, 2,543 for 4 MiB. For flash, both have the same depth and request size.
 
