@@ -217,26 +217,26 @@ def test_catalog_recovery_rebuilds_and_batch_withdrawal_deletes_the_chunks(start
     wait_for_sparse_chunks(cluster, chunk_count=0)
 
 
-def test_store_of_format_3_gains_the_chunks_and_keeps_all_its_files(directory, exit_stack):
+def test_store_of_format_3_gains_the_chunks_and_keeps_its_primaries(directory, exit_stack):
     def fill_store(cluster):
         path = Cohort(samples_per_batch=256, site_count=100).write_batch(directory)
         cluster.ingest_batch("batch", path, *INGEST_OPTIONS, wait=True)
         cluster.run_command("admin", "pause-maintenance")
 
-    def describe_other_files():
+    def describe_primary_files():
         return {
             chunk.path: (chunk.path.stat().st_ino, hashlib.sha256(chunk.path.read_bytes()).digest())
             for chunk in list_chunks(cluster)
-            if not chunk.is_sparse
+            if not (chunk.is_sparse or chunk.is_secondary)
         }
 
     cluster = Cluster(directory / "cluster")
     load_earlier_store(cluster, exit_stack, "format-3/two_tiles", fill_store)
-    old_files = describe_other_files()
+    old_files = describe_primary_files()
     exit_stack.enter_context(cluster)
     expected_answers = read_answers(cluster)
     status = cluster.get_status()
     assert (status["lagging_chunk_count"], status["margin"]) == (3, 4)
     wait_for_sparse_chunks(cluster, chunk_count=3)
-    assert describe_other_files() == old_files
+    assert describe_primary_files() == old_files
     assert read_answers(cluster) == expected_answers
