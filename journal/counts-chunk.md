@@ -32,5 +32,18 @@ The medians fell 11.5 and 38 times, to 0.2 ns per cell. A record takes 20 bytes 
 What remains is flat: the kernel has 32% of the client, mostly page faults of a new process, the allocator 8%, and no function of
 Fidelis over 2.3%. Summing the histograms takes 2%. So the histogram code was not tuned.
 
+`bench/one_query.py` with 4 such batches, `--gene-sites 12000` and 12 machines has a third of those cells and cold caches, so fixed
+costs weigh more. These are medians of three runs, in CPU ns per cell; the two versions ran one after the other.
+
+| Form | Before | After | 3 machines down: before; after |
+|---|---|---|---|
+| `count` | 2.2 | 0.45 | 4.5; 0.41 |
+| Masked `count` | 7.7 | 0.48 | 11.4; 0.41 |
+| Split PGEN | 2.5 | 1.3 | 6.3; 3.4 |
+| `count` of one batch | 2.3 | 1.4 | |
+| `plink2 --freq` of that batch | 0.72 | 0.81 | |
+
+So `count` misses its target against PLINK 2 at this size.
+
 **Not measured:** real joint calls. The generator gives every derivation one record. Where indels overlap, a batch still gets a
 task per tile, for only those records.

@@ -35,6 +35,10 @@ The first two columns alternated, and the third ran later. System time varied fr
 | Its bytes | 1,383 MB | 1,383 MB | 14.4 MB |
 | Stored rows | 1,170; 1,120; 1,084 | 771; 774; 791 | Not measured |
 
+A later alternating series of `--split-alleles` gave 2,343, 2,233 and 2,095 ms of all CPU time before, and 721, 771 and 651 after.
+With `--min-gq 25`, which no list serves, user time fell only from 5.1 to 3.9 s, and peak memory at `--memory-limit 600M` rose from
+592 to 696 MiB.
+
 After change 1 no function had over 4.1%.
 
 **Cost.** A window is sized for an eighth of the tiles' bytes. If a masked read fails, its tiles take up to 8 times that batch's
