@@ -31,7 +31,8 @@ from harness import Cluster, get_program_path, run_program
 
 SPARSE_FORMS = ("calls/plain", "calls/masked-rare", "count/plain", "count/masked", "pgen/plain")
 GENOME_FORMS = ("genome/plain", "genome/cached-sites", "genome/non-reference")
-FORMS = (*SPARSE_FORMS, "view/u", "view/b", "view/z", "python/scan", *GENOME_FORMS)
+PYTHON_FORMS = ("python/scan", "python/scan_batches")
+FORMS = (*SPARSE_FORMS, "view/u", "view/b", "view/z", *PYTHON_FORMS, *GENOME_FORMS)
 PEER_FORMS = ("view/u", "calls/plain", "count/plain", "genome/plain")
 CALL_FORMAT = r"[%CHROM\t%POS\t%REF\t%ALT\t%SAMPLE\t%GT\t%AD\t%DP\t%GQ\t%PL\n]"
 
@@ -81,6 +82,7 @@ class CommandFactory:
             command = [
                 self.arguments.python,
                 Path(__file__).with_name("gene_reader.py"),
+                f"--method={variant}",
                 *selection,
             ]
             check = functools.partial(read_number, [*command, "--sum"])

@@ -1,5 +1,6 @@
 """Client of the Fidelis genotype store; docs/python.md is the manual."""
 
+from fidelis.batch_scan import BatchRows
 from fidelis.client import Client, connect
 from fidelis.errors import (
     ConflictError,
@@ -11,11 +12,13 @@ from fidelis.errors import (
     PermissionDeniedError,
     UnavailableError,
 )
+from fidelis.ragged_array import RaggedArray
 from fidelis.results import Arrays, Batch, Freeze, IngestResult, Withdrawal
 
 __all__ = [
     "Arrays",
     "Batch",
+    "BatchRows",
     "Client",
     "ConflictError",
     "CorruptionError",
@@ -26,6 +29,7 @@ __all__ = [
     "NotFoundError",
     "OutOfMemoryError",
     "PermissionDeniedError",
+    "RaggedArray",
     "UnavailableError",
     "Withdrawal",
     "connect",

@@ -7,10 +7,12 @@ from collections.abc import Generator, Iterable
 from typing import TYPE_CHECKING, Any, Self, Unpack
 
 from fidelis import _native
+from fidelis.batch_scan import BatchRows, iterate_batch_rows
 from fidelis.block_iterator import BlockIterator
 from fidelis.chunk_reader import ClusterAddress
 from fidelis.errors import FidelisError, InvalidArgumentError
 from fidelis.query import (
+    BatchScanOptions,
     CountOptions,
     FilePath,
     Groups,
@@ -87,6 +89,20 @@ class Client:
         The call pins the catalog snapshot. Closing or dropping the iterator cancels the scan.
         """
         return BlockIterator(_iterate_blocks(self._open_cursor(regions, samples, fields, options)))
+
+    def scan_batches(
+        self,
+        regions: Names | None = None,
+        samples: Names | None = None,
+        fields: Names | None = None,
+        **options: Unpack[BatchScanOptions],
+    ) -> Generator[BatchRows, None, None]:
+        """As scan(), but each result has only the records and the samples of one batch.
+
+        No cell is padded or widened: each FORMAT key is a RaggedArray over the decoded buffers.
+        """
+        query = make_query(regions, samples, fields, QueryOptions(**options))
+        return BlockIterator(iterate_batch_rows(_native.BatchCursor(self._get_connection(), query)))
 
     def open_dataset(
         self,

@@ -50,6 +50,16 @@ class QueryOptions(CountOptions, total=False):
     split_alleles: bool
 
 
+class BatchScanOptions(SelectionOptions, total=False):
+    """Those of QueryOptions that apply to the stored records of one batch."""
+
+    info: bool | Names
+    non_reference: bool
+    apply_filters: Names | None
+    layout: Literal["auto", "position", "sample"]
+    memory_limit_bytes: int | None
+
+
 def convert_names(names: Names | None) -> list[str] | None:
     if names is None:
         return None

@@ -17,34 +17,35 @@ Status check_query_process(pid_t process_id);
 
 /// Runs a scan on a thread of its own, so that the caller can pull the blocks. The scan
 /// pauses while the queue is full. The destructor cancels it.
-class BlockStream {
+template <typename Block>
+class BasicBlockStream {
  public:
-  using Consumer = std::function<Status(ArraySet)>;
+  using Consumer = std::function<Status(Block)>;
   /// Owns what it uses.
   using Producer = std::function<Status(const Consumer&, const std::stop_token&)>;
 
-  explicit BlockStream(Producer run_scan);
-  /// Runs scan_arrays().
-  explicit BlockStream(const std::shared_ptr<const View>& view);
+  explicit BasicBlockStream(Producer run_scan);
   /// Releases the GIL, if this thread holds it, until the scan has ended.
-  ~BlockStream();
+  ~BasicBlockStream();
 
   /// Returns whether take_block() can be called.
   bool wait_for_block(Duration timeout);
   /// Returns nothing at the end, or the scan's error after the last block.
-  Result<std::optional<ArraySet>> take_block();
+  Result<std::optional<Block>> take_block();
 
  private:
-  Status add_block(ArraySet arrays, const std::stop_token& stop_token);
+  Status add_block(Block block, const std::stop_token& stop_token);
 
   const pid_t process_id_ = getpid();
   const Producer run_scan_;
   Mutex mutex_;
   std::condition_variable_any condition_;
-  std::deque<ArraySet> blocks_ FIDELIS_GUARDED_BY(mutex_);
+  std::deque<Block> blocks_ FIDELIS_GUARDED_BY(mutex_);
   /// Set when the scan has ended.
   std::optional<Status> status_ FIDELIS_GUARDED_BY(mutex_);
   std::jthread thread_;
 };
+
+using BlockStream = BasicBlockStream<ArraySet>;
 
 }  // namespace fidelis::python

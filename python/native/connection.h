@@ -28,6 +28,7 @@ struct Connection {
 
 /// Each adds the functions and classes of its source file to the module.
 void bind_queries(nanobind::module_& module);
+void bind_batch_scan(nanobind::module_& module);
 void bind_dataset(nanobind::module_& module);
 void bind_count(nanobind::module_& module);
 void bind_calls(nanobind::module_& module);

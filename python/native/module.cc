@@ -28,6 +28,7 @@ NB_MODULE(_native, module) {
   const nanobind::class_<Connection> connection_class(module, "Connection");
   module.def("open_connection", open_connection);
   bind_queries(module);
+  bind_batch_scan(module);
   bind_dataset(module);
   bind_count(module);
   bind_calls(module);

@@ -168,7 +168,12 @@ void bind_queries(nb::module_& module) {
              if (const Status status = check_query_process(cursor.process_id); !status) {
                raise_error(status.get_error());
              }
-             return bind_to_process(std::make_shared<BlockStream>(cursor.view));
+             return bind_to_process(std::make_shared<BlockStream>(
+                 [view = cursor.view](const BlockStream::Consumer& consume,
+                                      const std::stop_token& stop_token) {
+                   view->scan->set_stop_token(stop_token);
+                   return scan_arrays(*view, consume);
+                 }));
            })
       .def("write_file", write_file)
       .def("get_shard", [](const Cursor& cursor) { return cursor.view->plan.matrix->shard; })

@@ -19,7 +19,7 @@ namespace {
 
 bool needs_context(const MatrixPlan& plan, const MatrixOptions& options, MatrixUse use,
                    bool converts_genotypes) {
-  if (use == MatrixUse::kHeader) return false;
+  if (use == MatrixUse::kHeader || use == MatrixUse::kStoredRows) return false;
   if (plan.batches.size() < 2) {
     return plan.row_form == RowForm::kSplit ||
            ((options.depends_on_calls() || converts_genotypes) && plan.has_block_lengths());

@@ -20,6 +20,8 @@ enum class MatrixUse : uint8_t {
   /// The scan will not run.
   kHeader,
   kSites,
+  /// The records of each batch by themselves, which need no context.
+  kStoredRows,
   /// Also the calls of the batches that lack a row.
   kCalls,
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "codec/simd/long_loop.h"
+#include "query/output/arrays/integer_codes.h"
 #include "query/rows/cell_conversion.h"
 
 namespace fidelis {
@@ -15,42 +16,11 @@ ValueType get_value_type(ElementType type) {
   return kTypes[static_cast<uint8_t>(type)];
 }
 
-/// Replaces BCF's missing and end-of-vector values by -1 and -2.
-template <typename T>
-void convert_sentinels(std::span<T> values) {
-  for (T& value : values) {
-    value =
-        value <= std::numeric_limits<T>::min() + 1 ? value ^ std::numeric_limits<T>::max() : value;
-  }
-}
-
-/// A call is phased when it has several alleles, and each but the first has the phase bit.
-template <typename T>
-void write_phases(const T* __restrict codes, size_t ploidy, std::span<uint8_t> phases) {
-  uint8_t* __restrict output = phases.data();
-  if (ploidy == 2) {
-    for (size_t index = 0; index < phases.size(); ++index) {
-      // One load of both codes vectorizes better than a load with a stride.
-      using Pair = std::conditional_t<sizeof(T) == 1, int16_t,
-                                      std::conditional_t<sizeof(T) == 2, int32_t, int64_t>>;
-      const auto pair = load_unaligned<Pair>(reinterpret_cast<const uint8_t*>(codes + (2 * index)));
-      output[index] = (pair >> (8 * sizeof(T))) & (pair > 0);
-    }
-    return;
-  }
-  for (size_t index = 0; index < phases.size(); ++index, codes += ploidy) {
-    bool is_phased = ploidy > 1 && codes[1] > 0;
-    for (size_t allele = 1; allele < ploidy; ++allele) is_phased &= (codes[allele] & 1) != 0;
-    output[index] = is_phased;
-  }
-}
-
 template <typename T>
 void convert_genotype_codes(std::span<T> codes, uint8_t* __restrict mask) {
   T* __restrict values = codes.data();
   for (size_t index = 0; index < codes.size(); ++index) {
-    const T code = values[index];
-    const T allele = code < 0 ? code ^ std::numeric_limits<T>::max() : (code >> 1) - 1;
+    const T allele = convert_genotype_code(values[index]);
     values[index] = allele;
     mask[index] = allele < 0;
   }
@@ -170,12 +140,13 @@ void KeyWriter::convert_integers(size_t cell_count) {
       for (size_t index = 0; mask != nullptr && index < values.size(); ++index) {
         mask[index] = values[index] <= std::numeric_limits<T>::min() + 1;
       }
-      [[clang::always_inline]] convert_sentinels(values);
+      for (T& value : values) value = convert_sentinel(value);
     });
   }
   const std::span phases(phased_ + first_cell_index, cell_count);
   codec::run_vectorized_if_long(values.size(), [=, ploidy = shape_.value_count] {
-    [[clang::always_inline]] write_phases(values.data(), ploidy, phases);
+    [[clang::always_inline]] write_phases<T>(reinterpret_cast<const uint8_t*>(values.data()),
+                                             ploidy, phases);
     [[clang::always_inline]] convert_genotype_codes(values, mask);
   });
 }

@@ -149,6 +149,15 @@ Result<MeasuredBlock> measure_block(const ArraySchema& schema, RowBlock block) {
   return measured;
 }
 
+MeasuredBlock measure_site_columns(const ArraySchema& schema, ColumnBatch columns) {
+  MeasuredBlock measured{.columns = std::move(columns),
+                         .extents = {.shapes = std::vector<FieldShape>(schema.keys.size()),
+                                     .needs_mask = std::vector<bool>(schema.keys.size())},
+                         .copied_fields = std::vector<CopiedField>()};
+  measure_sites(schema, measured);
+  return measured;
+}
+
 Status release_rejected_rows(const ArraySchema& schema, MeasuredBlock& measured) {
   // A CopiedField of a few samples is larger than the rejected cells that it would release.
   constexpr size_t kOverheadSampleCount = 64;

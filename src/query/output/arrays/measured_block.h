@@ -43,6 +43,9 @@ struct MeasuredBlock {
 /// Errors: those of visit_block_records().
 Result<MeasuredBlock> measure_block(const ArraySchema& schema, RowBlock block);
 
+/// For a `schema` without FORMAT keys. The result has no cells.
+MeasuredBlock measure_site_columns(const ArraySchema& schema, ColumnBatch columns);
+
 /// If the filters have rejected most rows of `measured`, copies the cells of the others and
 /// releases the block. Errors: those of visit_block_records().
 Status release_rejected_rows(const ArraySchema& schema, MeasuredBlock& measured);

@@ -15,6 +15,7 @@ namespace {
 std::string format_batch_header(const ScanSnapshot& snapshot, const ScanBatch& batch) {
   const auto get_contigs = [](const ScanBatch& other) { return &other.description->get_contigs(); };
   const bool is_first =
+      !snapshot.contigs.empty() &&
       &*std::ranges::find(snapshot.batches, get_contigs(batch), get_contigs) == &batch;
   return is_first ? batch.description->format_header_text() : batch.manifest->header_text();
 }
