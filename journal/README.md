@@ -48,6 +48,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [The query plan](query-plan.md)
 - [Shards](shards.md)
 - [Arrays for Python](python-arrays.md)
+- [Stored rows for Python](python-stored-rows.md)
 - [A lazy dataset on Dask](python-dataset.md)
 - [The source layout, the installed API and the wheel](cpp-api.md)
 

@@ -4,7 +4,7 @@ import json
 import os
 import warnings
 from collections.abc import Generator, Iterable
-from typing import TYPE_CHECKING, Any, Self, Unpack
+from typing import TYPE_CHECKING, Any, Self, Unpack, cast
 
 from fidelis import _native
 from fidelis.batch_scan import BatchRows, iterate_batch_rows
@@ -101,7 +101,7 @@ class Client:
 
         No cell is padded or widened: each FORMAT key is a RaggedArray over the decoded buffers.
         """
-        query = make_query(regions, samples, fields, QueryOptions(**options))
+        query = make_query(regions, samples, fields, cast(QueryOptions, options))
         return BlockIterator(iterate_batch_rows(_native.BatchCursor(self._get_connection(), query)))
 
     def open_dataset(

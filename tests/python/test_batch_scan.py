@@ -99,7 +99,7 @@ def check_against_dense_arrays(client, blocks=None, **options):
     for rows in blocks or client.scan_batches(**options):
         blocks_by_batch[rows.batch_name].append(rows)
     for batch, batch_blocks in blocks_by_batch.items():
-        dense = client.read(**options | {"batches": [batch]})
+        dense = client.read(**options | {"batches": [batch], "force_samples": "samples" in options})
         dense_index = 0
         for rows in batch_blocks:
             assert rows["sample_id"].tolist() == dense["sample_id"].tolist()
@@ -186,9 +186,14 @@ def test_counts_without_genotypes_are_computed_only_if_named(client):
 
 
 def test_shards_partition_the_rows(client):
-    shards = [rows for index in (1, 2, 3) for rows in client.scan_batches(shard=(index, 3))]
+    client.create_freeze("all")
+    shards = [
+        rows for index in (1, 2, 3) for rows in client.scan_batches(shard=(index, 3), freeze="all")
+    ]
     assert list_sites(shards) == list_sites(client.scan_batches())
-    assert {rows.snapshot_digest for rows in shards} == {client.read(shard=(1, 3)).snapshot_digest}
+    assert {rows.snapshot_digest for rows in shards} == {
+        client.read(shard=(1, 3), freeze="all").snapshot_digest
+    }
 
 
 @pytest.mark.parametrize(
