@@ -43,9 +43,13 @@ def test_unfenced_sibling_renews_no_replaced_epoch(directory, exit_stack, varian
     """
     faults = exit_stack.enter_context(start_faulty_cluster(directory, 11, nodes_per_machine=2))
     cluster, machines = faults.cluster, faults.machines[:4]
-    cluster.ingest_batch("first", write_batch(directory, "first"), "--threads=2", wait=True)
     servers = ["coordinator", "etcd"]
     node_machines = faults.machines if "all-machines" in variant else machines
+    # Placement is random, and the recovery needs the primaries on the nodes that are not paused.
+    cluster.wait_for_exit(signal_servers(cluster, node_machines, ["node-1"], signal.SIGKILL))
+    cluster.ingest_batch("first", write_batch(directory, "first"), "--threads=2")
+    cluster.start_cluster()
+    cluster.wait_for_chunks()
     if not IS_CONTROL:
         paths = list(cluster.directory.glob("machines/*/chunks/node-0/records/machines.record"))
         expected_count = len(faults.machines) - len(node_machines)
