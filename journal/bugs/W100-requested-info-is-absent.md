@@ -14,3 +14,5 @@ Status: fixed.
 - **Remainder.** A record of one batch that defined AC but did not store it there had none. Such a record now gets the named keys from GT,
   after its stored pairs. A query without GT first probes which sites have the keys, and reads GT only if one lacks them. Recomputing
   all records in that case was rejected, because a record's value would depend on the query's regions.
+- **Regression.** A dataset's chunks name their keys, so they got counts that `read()` lacked. The dataset's plan now records whether
+  the query named any (`test_only_named_counts_are_completed`).

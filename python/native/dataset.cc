@@ -22,7 +22,7 @@ using PlainRanges = std::map<std::string, std::vector<std::pair<int64_t, int64_t
 using PlainExtents =
     std::pair<uint32_t, std::map<std::string, std::tuple<uint8_t, uint32_t, bool>>>;
 using PlainPlan = std::tuple<nb::bytes, std::vector<std::string>, std::vector<std::string>,
-                             KeyVersions, std::vector<double>>;
+                             KeyVersions, std::vector<double>, bool>;
 
 struct DatasetIndex : RowIndex {
   /// The listed samples that `batch_names` have, after reading their file.
@@ -87,13 +87,18 @@ NamedExtents restore_extents(const PlainExtents& plain) {
 PlainPlan convert_plan(const DatasetIndex& index) {
   const DatasetPlan& plan = index.plan;
   const std::string token = plan.dependencies.SerializeAsString();
-  return {nb::bytes(token.data(), token.size()), plan.contig_order, plan.stored_ploidy_batch_names,
-          plan.key_versions, plan.stored_site_sizes};
+  return {nb::bytes(token.data(), token.size()),
+          plan.contig_order,
+          plan.stored_ploidy_batch_names,
+          plan.key_versions,
+          plan.stored_site_sizes,
+          plan.has_implicit_info_keys};
 }
 
 DatasetPlan restore_plan(const PlainPlan& plain) {
-  const auto& [token, contig_order, batch_names, key_versions, site_sizes] = plain;
-  DatasetPlan plan{{}, contig_order, batch_names, key_versions, site_sizes};
+  const auto& [token, contig_order, batch_names, key_versions, site_sizes, has_implicit_info_keys] =
+      plain;
+  DatasetPlan plan{{}, contig_order, batch_names, key_versions, site_sizes, has_implicit_info_keys};
   if (!plan.dependencies.ParseFromArray(token.c_str(), static_cast<int>(token.size())))
     throw nb::value_error("invalid snapshot token");
   return plan;

@@ -181,6 +181,24 @@ def test_local_genotype_counts(directory):
     assert np.array_equal(actual, expected, equal_nan=True), f"AF={actual} {expected=}"
 
 
+@pytest.mark.parametrize("is_local", [False, True])
+def test_only_named_counts_are_completed(directory, cluster, is_local):
+    """A record that lacks AC gets it only if the query names it (W100), in a dataset too."""
+    keys = [key if is_local else key.replace("LGT", "GT") for key in GENOTYPE_KEYS]
+    cells = "LGT:LA 0/1:0,1 1/1:0,1" if is_local else "GT 0/1 1/1"
+    records = [f"10 A G . AC=3 {cells}", f"20 A G . . {cells}"]
+    with fidelis.connect(cluster.config_path, thread_count=2) as client:
+        client.ingest("week1", write_literal_batch(directory / "in.vcf", ["a", "b"], records, keys))
+        assert client.read()["variant_AC"].ravel().tolist() == [3, -1]
+        assert client.read(info="AC")["variant_AC"].ravel().tolist() == [3, 3]
+        for samples in (None, "a"):
+            for options in ({}, {"info": "AC"}, {"info": ["AC", "AF"]}):
+                dataset = client.open_dataset(samples=samples, **options).compute()
+                for name, expected in client.read(samples=samples, **options).items():
+                    message = f"{name} {samples=} {options=}"
+                    np.testing.assert_array_equal(dataset[name].values, expected, message)
+
+
 def test_split_local_genotypes(directory):
     """Regression test for D4. With split_alleles, a dataset of LGT records cannot be computed,
     unlike read().

@@ -67,10 +67,12 @@ def test_cancelled_arrow_reader_releases_gil(directory, cluster):
     cluster.node_options["disk_bytes_per_second"] = 200_000
     cluster.start_cluster()
     client = fidelis.connect(cluster.config_path, thread_count=2)
+    # No sparse chunk stores this mask, so both queries decode the tiles.
+    mask = {"min_gq": 21, "min_dp": 11}
     if IS_CONTROL:
-        seconds = measure_stall(lambda: list(client.scan(fields=["GT"], min_gq=20, min_dp=10)))
+        seconds = measure_stall(lambda: list(client.scan(fields=["GT"], **mask)))
     else:
-        seconds = measure_stall(lambda: client.scan_counts(min_gq=20, min_dp=10).read_all())
+        seconds = measure_stall(lambda: client.scan_counts(**mask).read_all())
     assert seconds <= MAX_STALL_SECONDS, f"after Ctrl-C, no Python thread ran for {seconds} s"
 
 

@@ -64,7 +64,8 @@ bool selects_string_info_key(const ScanSnapshot& snapshot, const ViewOptions& op
 
 DatasetPlan make_dataset_plan(const View& view) {
   const std::vector<ScanBatch>& batches = view.scan->get_snapshot().batches;
-  DatasetPlan plan{.contig_order = view.plan.header.contig_names};
+  DatasetPlan plan{.contig_order = view.plan.header.contig_names,
+                   .has_implicit_info_keys = !view.plan.options.info_key_names};
   for (size_t index = 0; index < batches.size(); ++index) {
     const ScanBatch& batch = batches[index];
     const proto::Manifest& manifest = *batch.manifest;
@@ -114,6 +115,7 @@ Result<View> open_dataset_view(ScanClient& client, ScanRequest request, const Vi
   request.key_versions = plan.key_versions;
   ViewOptions part_options = options;
   part_options.is_dataset_part = true;
+  part_options.has_implicit_info_keys = plan.has_implicit_info_keys;
   Result<View> view = plan_view(client, std::move(request), std::move(part_options));
   // Every key of the request was valid for the dataset.
   if (view.has_code(ErrorCode::kInvalidArgument)) {

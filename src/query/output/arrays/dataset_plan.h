@@ -18,6 +18,8 @@ struct DatasetPlan {
   KeyVersions key_versions;
   /// By batch, Scan::estimate_stored_site_size() of all indexed rows.
   std::vector<double> stored_site_sizes;
+  /// For ViewOptions.
+  bool has_implicit_info_keys = false;
 };
 
 /// The result does not depend on spans.

@@ -48,6 +48,9 @@ struct ViewOptions {
   bool completes_named_counts = false;
   /// The view returns some arrays of a dataset, whose options were checked as a whole.
   bool is_dataset_part = false;
+  /// `info_key_names` selects arrays of a dataset whose query named no keys, so a record that lacks
+  /// AC, AN or AF does not get it.
+  bool has_implicit_info_keys = false;
 
   bool includes_field(std::string_view name) const;
   bool includes_info_key(std::string_view name) const;

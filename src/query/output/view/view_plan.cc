@@ -134,6 +134,7 @@ void select_header_keys(ViewPlan& plan) {
 std::vector<NamedCountKey> list_named_count_keys(const ViewPlan& plan) {
   std::vector<NamedCountKey> keys;
   if (plan.site_mode == SiteMode::kMerged || !plan.options.info_key_names) return keys;
+  if (plan.options.has_implicit_info_keys) return keys;
   for (const HeaderLine& line : plan.header.lines) {
     if (line.get_kind() != "INFO" || line.dictionary_index == kNoKey) continue;
     const std::string_view name = line.find_attribute("ID");
