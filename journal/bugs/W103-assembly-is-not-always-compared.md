@@ -1,6 +1,6 @@
 # W103: earlier annotations, and stores without contig lengths, are not fully checked
 
-Status: fixed.
+Status: open.
 
 These remain of [W98](W98-region-file-selects-other-records.md).
 
@@ -15,6 +15,5 @@ These remain of [W98](W98-region-file-selects-other-records.md).
 - **Copies.** A gene with an Ensembl identifier, or from a file that gave contig lengths, is one copy. SMN1 or SMN2 over 500 kb shows joined copies,
   as any gene over 2.5 Mb does.
 - **What cannot be decided.** A BED gene of 900 kb and two GTF copies 900 kb apart stored the same bytes, and a panel may have none of the 13 genes. Refusing
-  those would stop right annotations, such as those of `tests/fixtures`, so they get a warning that names the remedy. The former expected failure demanded that
-  refusal; it now has an SMN1 as evidence, and another test asserts the warning.
-- **Test.** The last three of `tests/python/test_region_files.py`.
+  those would stop right annotations, such as those of `tests/fixtures`, so they get a warning that names the remedy. A warning is no fix, so this part is open.
+- **Test.** The last four of `tests/python/test_region_files.py`.

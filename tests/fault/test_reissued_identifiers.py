@@ -63,7 +63,8 @@ def test_erasure_version_is_unique_after_release_recovery(directory):
         return sorted(cluster.directory.glob(f"machines/*/chunks/*/{pattern}.chunk"))
 
     def get_version(path):
-        return int(path.stem.split("-")[4])
+        # Bit 31 is the format of a position-major chunk.
+        return int(path.stem.split("-")[4]) % 2**31
 
     def recover_catalog():
         print(cluster.run_command("admin", "recover-catalog").stderr, end="")
@@ -144,7 +145,8 @@ def test_erasure_version_is_unique_after_second_recovery(directory):
         return sorted(cluster.directory.glob(f"machines/*/chunks/*/{pattern}.chunk"))
 
     def get_version(path):
-        return int(path.stem.split("-")[4])
+        # Bit 31 is the format of a position-major chunk.
+        return int(path.stem.split("-")[4]) % 2**31
 
     def recover_catalog():
         print(cluster.run_command("admin", "recover-catalog").stderr, end="")

@@ -97,7 +97,11 @@ def test_scrub_survives_brief_stall(directory):
             "batch", path, "--position-fields=GT", "--samples-per-tile=32", wait=True
         )
         expected = run_query(cluster, *QUERY)
-        primaries = [chunk for chunk in list_chunks(cluster) if not chunk.is_secondary]
+        primaries = [
+            chunk
+            for chunk in list_chunks(cluster)
+            if not chunk.is_secondary and not chunk.is_sparse
+        ]
         damaged = max(
             (chunk for chunk in primaries if chunk.slot_index == 1),
             key=lambda chunk: chunk.path.stat().st_size,

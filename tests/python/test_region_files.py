@@ -3,6 +3,7 @@
 import pytest
 
 import fidelis
+from harness.errors import PromiseViolationError
 from harness.rpc import encode_message, fetch_final_response, open_connection
 from harness.small_vcf import write_small_vcf
 
@@ -145,3 +146,12 @@ def test_gene_that_may_be_joined_copies_has_a_warning(store):
     assert "genes import" not in store.run_command("view", "--gene=SHORT").stderr
     store.run_command("genes", "import", "-", input="1\t90\t900020\tLONG\n")
     assert "genes import" not in store.run_command("view", "--gene=LONG").stderr
+
+
+@pytest.mark.xfail(reason="W103", raises=PromiseViolationError, strict=True)
+def test_joined_copies_without_other_evidence_are_refused(store):
+    # Of copies at 91-110 and 900,001-900,020.
+    import_as_earlier_release(store, {"JOINED": (90, 900_020)})
+    if store.run_command("view", "--gene=JOINED", check=False).returncode == 0:
+        raise PromiseViolationError("view accepts --gene=JOINED")
+    assert "genes import" in get_refusal(store, "view", "--gene=JOINED")
