@@ -20,6 +20,11 @@ pytestmark = pytest.mark.timeout(900)
 BATCH_COUNT = 60
 
 
+def list_stripe_chunks(cluster):
+    """Omits sparse chunks, which no parity covers and which may share a primary's machine."""
+    return [chunk for chunk in list_chunks(cluster) if not chunk.is_sparse]
+
+
 def interrupt_withdrawal(cluster, directory, samples):
     failpoint_path = directory / "failpoints/withdrawal_after_transaction"
     failpoint_path.write_text("kill")
@@ -97,11 +102,7 @@ def test_scrub_survives_brief_stall(directory):
             "batch", path, "--position-fields=GT", "--samples-per-tile=32", wait=True
         )
         expected = run_query(cluster, *QUERY)
-        primaries = [
-            chunk
-            for chunk in list_chunks(cluster)
-            if not chunk.is_secondary and not chunk.is_sparse
-        ]
+        primaries = [chunk for chunk in list_stripe_chunks(cluster) if not chunk.is_secondary]
         damaged = max(
             (chunk for chunk in primaries if chunk.slot_index == 1),
             key=lambda chunk: chunk.path.stat().st_size,
@@ -223,7 +224,7 @@ def test_margin_excludes_hung_disk(directory):
         status = summarize_status(cluster)
         print(f"wait exit_code={wait_result.returncode}:", status)
 
-        primaries = [chunk for chunk in list_chunks(cluster) if not chunk.is_secondary]
+        primaries = [chunk for chunk in list_stripe_chunks(cluster) if not chunk.is_secondary]
         stripe = max(
             primaries, key=lambda chunk: (chunk.machine == machine, chunk.path.stat().st_size)
         ).stripe
@@ -262,7 +263,7 @@ def test_wait_excludes_disk_that_hangs_again(directory):
             "batch", path, "--position-fields=GT", "--samples-per-tile=32", wait=True
         )
         expected = run_query(cluster, *QUERY)
-        primaries = [chunk for chunk in list_chunks(cluster) if not chunk.is_secondary]
+        primaries = [chunk for chunk in list_stripe_chunks(cluster) if not chunk.is_secondary]
         stripe = max(primaries, key=lambda chunk: chunk.path.stat().st_size).stripe
         machines = [
             chunk.machine
