@@ -405,7 +405,9 @@ def test_repair_avoids_unreadable_disk(directory):
         if faults.get_hit_count() == 0:
             raise TriggerError("no read reached the faulty disk")
 
-        primaries = [chunk for chunk in list_chunks(cluster) if not chunk.is_secondary]
+        primaries = [
+            chunk for chunk in list_chunks(cluster) if not (chunk.is_secondary or chunk.is_sparse)
+        ]
         stripe = max(
             primaries, key=lambda chunk: (chunk.machine == machine, chunk.path.stat().st_size)
         ).stripe
@@ -442,7 +444,9 @@ def test_restart_remembers_detected_damage(directory, variant):
         cluster.ingest_batch("batch", input_path, "--position-fields", "GT", wait=True)
         expected = run_query(cluster, *QUERY)
         assert expected.exit_code == 0, expected
-        primaries = [chunk for chunk in list_chunks(cluster) if not chunk.is_secondary]
+        primaries = [
+            chunk for chunk in list_chunks(cluster) if not (chunk.is_secondary or chunk.is_sparse)
+        ]
         stripe = max(primaries, key=lambda chunk: chunk.path.stat().st_size).stripe
         members = sorted(
             (chunk for chunk in primaries if chunk.stripe == stripe),
