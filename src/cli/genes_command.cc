@@ -14,6 +14,11 @@ void add_genes_commands(CommandLine& command_line) {
         return {};
       });
   command.add_option("FILE", *path, "GFF3, GTF or BED, plain or gzip; - is stdin")->required();
+  command_line.add_command("genes confirm",
+                           "Accept the gene annotation of 0.2.0 or earlier as it is stored",
+                           [&command_line]() -> Status {
+                             return confirm_genes(*FIDELIS_TRY(command_line.open_session()));
+                           });
 }
 
 const CommandRegistration kRegistration(add_genes_commands);

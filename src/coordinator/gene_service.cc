@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
 #include "coordinator/add_method.h"
+#include "model/contig_name.h"
 #include "model/gene_limits.h"
 #include "model/refseq_chromosomes.h"
 
@@ -64,12 +65,51 @@ Status check_single_copy(const std::string& name, const proto::Interval& interva
                     name, interval.contig(), interval.start() + 1, interval.end());
 }
 
+/// An import compares only the names of human assemblies. Their chromosomes differ in length by far
+/// less than a factor of 2.
+bool is_human_chromosome(const BatchSet& batches, const std::string& name) {
+  const auto contig = std::ranges::find(batches.contigs, name, &proto::Contig::name);
+  if (contig == batches.contigs.end()) return false;
+  return std::ranges::any_of(list_chromosomes("GRCh38"), [&](const Chromosome& chromosome) {
+    return normalize_contig_name(std::string(chromosome.name)) == normalize_contig_name(name) &&
+           (contig->length() == 0 || contig->length() > chromosome.length / 2);
+  });
+}
+
+Error make_unverified_error(std::string_view reason) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "an earlier release imported the gene annotation, and {}; run `fidelis genes "
+                    "import FILE` again, or `fidelis genes confirm` if that does not apply",
+                    reason);
+}
+
+Result<proto::PagedValue> find_annotation(const CatalogSnapshot& snapshot) {
+  if (snapshot.find_value(kAnnotationKey) == nullptr) {
+    return make_error(ErrorCode::kNotFound,
+                      "the store has no gene annotation; run `fidelis genes import FILE`");
+  }
+  return snapshot.parse_value<proto::PagedValue>(kAnnotationKey);
+}
+
+Result<proto::ImportGenesRequest> read_annotation(const CatalogSnapshot& snapshot) {
+  const std::string frame =
+      FIDELIS_TRY(snapshot.read_paged_value(FIDELIS_TRY(find_annotation(snapshot))));
+  const Buffer bytes = FIDELIS_TRY(decompress_zstd(view_as_bytes(frame), kMaxMessageBytes));
+  proto::ImportGenesRequest annotation;
+  if (!annotation.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_error(ErrorCode::kCorruption, "invalid gene annotation: key={}", kAnnotationKey);
+  }
+  return annotation;
+}
+
 }  // namespace
 
 GeneService::GeneService(const CoordinatorContext& context, MatrixIndexCache& indexes)
     : context_(context), indexes_(indexes) {
   add_method(context, Access::kIngesterOrAbove, Audit::kRecorded, *this,
              &GeneService::import_genes);
+  add_method(context, Access::kIngesterOrAbove, Audit::kRecorded, *this,
+             &GeneService::confirm_genes);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &GeneService::find_genes);
 }
 
@@ -81,6 +121,17 @@ Result<proto::Empty> GeneService::import_genes(const proto::ImportGenesRequest& 
                       kMaxAnnotationBytes);
   }
   FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
+    return attempt_import(snapshot, view_as_text(frame));
+  }));
+  FIDELIS_TRY(context_.event_log.replicate_events());
+  return proto::Empty();
+}
+
+Result<proto::Empty> GeneService::confirm_genes(const proto::ConfirmGenesRequest&) {
+  FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) -> Status {
+    proto::ImportGenesRequest annotation = FIDELIS_TRY(read_annotation(snapshot));
+    annotation.set_is_confirmed(true);
+    const Bytes frame = compress_zstd(view_as_bytes(annotation.SerializeAsString()));
     return attempt_import(snapshot, view_as_text(frame));
   }));
   FIDELIS_TRY(context_.event_log.replicate_events());
@@ -117,13 +168,10 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
     return status.get_error().add_context("the gene annotation");
   FIDELIS_TRY(check_gene_starts(table->last_gene_starts, batches));
   proto::FindGenesResponse response;
-  if (table->is_of_earlier_release && table->assembly.is_empty() &&
-      !FIDELIS_TRY(
-          table->landmarks.verify_assembly(batches.contigs, list_assembly_names(batches)))) {
-    response.set_warning(
-        "an earlier release imported the gene annotation without checking its assembly; run "
-        "`fidelis genes import FILE` again");
-  }
+  const bool is_assembly_accepted = !table->is_of_earlier_release || !table->assembly.is_empty() ||
+                                    FIDELIS_TRY(table->landmarks.verify_assembly(
+                                        batches.contigs, list_assembly_names(batches))) ||
+                                    table->is_confirmed;
   std::unordered_set<std::string_view> listed_names;
   for (const std::string& name : request.names()) {
     auto found = table->intervals.find(name);
@@ -137,17 +185,17 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
     }
     // Without repetitions, the annotation bounds the response.
     if (!listed_names.insert(found->first).second) continue;
-    if (response.warning().empty() && table->possibly_joined_names.contains(found->first)) {
-      response.set_warning(
-          "an earlier release imported the gene annotation, and from a GTF file, gene \"" + name +
-          "\" includes the positions between its copies, if it has several; run `fidelis genes "
-          "import FILE` again");
-    }
     const int previous_count = response.intervals_size();
     for (proto::Interval interval : found->second) {
       if (table->has_joined_copies) FIDELIS_TRY(check_single_copy(name, interval));
       interval.set_contig(find_store_contig(batches, interval.contig()));
+      if (!is_assembly_accepted && is_human_chromosome(batches, interval.contig()))
+        return make_unverified_error("it may be of another assembly than the store");
       if (!interval.contig().empty()) *response.add_intervals() = std::move(interval);
+    }
+    if (!table->is_confirmed && table->possibly_joined_names.contains(found->first)) {
+      return make_unverified_error("gene \"" + name +
+                                   "\" may join several copies, if the file was a GTF file");
     }
     if (response.intervals_size() == previous_count) {
       return make_error(ErrorCode::kNotFound, "gene \"{}\" is on contig \"{}\", which no batch has",
@@ -159,30 +207,23 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
 
 Result<std::shared_ptr<const GeneService::GeneTable>> GeneService::get_table(
     const CatalogSnapshot& snapshot) {
-  if (snapshot.find_value(kAnnotationKey) == nullptr) {
-    return make_error(ErrorCode::kNotFound,
-                      "the store has no gene annotation; run `fidelis genes import FILE`");
-  }
-  const auto reference = snapshot.parse_value<proto::PagedValue>(kAnnotationKey);
+  const proto::PagedValue reference = FIDELIS_TRY(find_annotation(snapshot));
   const MutexLock lock(mutex_);
   if (reference.digest() == table_digest_) return table_;
-  const std::string frame = FIDELIS_TRY(snapshot.read_paged_value(reference));
-  const Buffer bytes = FIDELIS_TRY(decompress_zstd(view_as_bytes(frame), kMaxMessageBytes));
-  proto::ImportGenesRequest annotation;
-  if (!annotation.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    return make_error(ErrorCode::kCorruption, "invalid gene annotation: key={}", kAnnotationKey);
-  }
+  const proto::ImportGenesRequest annotation = FIDELIS_TRY(read_annotation(snapshot));
   auto table = std::make_shared<GeneTable>();
   for (const proto::ContigLength& contig : annotation.contig_lengths()) {
     table->assembly.contig_lengths[contig.name()] = contig.length();
   }
   table->assembly.names = {annotation.assembly_names().begin(), annotation.assembly_names().end()};
   table->is_of_earlier_release = !annotation.has_separate_copies();
+  table->is_confirmed = annotation.is_confirmed();
   for (const proto::Gene& gene : annotation.genes()) {
     if (table->is_of_earlier_release) {
       table->landmarks.add_gene(gene);
       // Only GFF3 and RefSeq files gave contig lengths, and both list each copy separately.
       if (annotation.contig_lengths().empty() && !has_ensembl_identifier(gene) &&
+          !is_landmark_gene(gene) &&
           gene.interval().end() - gene.interval().start() > kMaxTranscriptGapBases) {
         table->possibly_joined_names.insert(gene.names().begin(), gene.names().end());
       }

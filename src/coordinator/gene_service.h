@@ -25,6 +25,7 @@ class GeneService {
     StatedAssembly assembly;
     bool is_of_earlier_release = false;
     /// The rest is set only with `is_of_earlier_release`.
+    bool is_confirmed = false;
     bool has_joined_copies = false;
     std::map<std::string, uint64_t> last_gene_starts;
     LandmarkGenes landmarks;
@@ -33,6 +34,7 @@ class GeneService {
   };
 
   Result<proto::Empty> import_genes(const proto::ImportGenesRequest& request);
+  Result<proto::Empty> confirm_genes(const proto::ConfirmGenesRequest& request);
   Status attempt_import(const CatalogSnapshot& snapshot, std::string_view frame);
   Result<proto::FindGenesResponse> find_genes(const proto::FindGenesRequest& request);
   Result<std::shared_ptr<const GeneTable>> get_table(const CatalogSnapshot& snapshot);

@@ -84,7 +84,7 @@ Result<bool> LandmarkGenes::verify_assembly(std::span<const proto::Contig> store
     return static_cast<bool>(
         check_assembly({.contig_lengths = {}, .names = {name}}, store_contigs, store_names));
   };
-  bool is_verified = false;
+  bool is_verified = fits_store("GRCh37") && fits_store("GRCh38");
   for (const auto& [assembly, gene_names] : group_by_assembly()) {
     // Both fit a store that states nothing, and neither fits one of a third assembly.
     if (assembly.empty() ? fits_store("GRCh37") != fits_store("GRCh38") : !fits_store(assembly)) {
@@ -93,7 +93,7 @@ Result<bool> LandmarkGenes::verify_assembly(std::span<const proto::Contig> store
                         "position of {}; run `fidelis genes import FILE` with a matching file",
                         gene_names[0], assembly.empty() ? "neither GRCh37 nor GRCh38" : assembly);
     }
-    is_verified = !assembly.empty();
+    is_verified |= !assembly.empty();
   }
   return is_verified;
 }
@@ -103,6 +103,11 @@ bool spans_several_copies(const proto::Gene& gene) {
   return gene.interval().end() - gene.interval().start() >
              (is_smn ? kMaxSmnLengthBases : kMaxGeneLengthBases) &&
          !has_ensembl_identifier(gene);
+}
+
+bool is_landmark_gene(const proto::Gene& gene) {
+  return std::ranges::any_of(
+      kLandmarks, [&](const Landmark& landmark) { return has_name(gene, landmark.name); });
 }
 
 bool has_ensembl_identifier(const proto::Gene& gene) {

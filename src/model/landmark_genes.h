@@ -11,8 +11,9 @@ class LandmarkGenes {
   /// Ignores a gene that is not a landmark, or is far from the landmark's position.
   void add_gene(const proto::Gene& gene);
 
-  /// Returns false if the added genes do not identify an assembly. The parameters are those of
-  /// check_assembly(). Errors: kFailedPrecondition if the store has another assembly.
+  /// Returns false if the store states an assembly and the added genes identify none. The
+  /// parameters are those of check_assembly(). Errors: kFailedPrecondition if the store has another
+  /// assembly.
   Result<bool> verify_assembly(std::span<const proto::Contig> store_contigs,
                                const std::set<std::string>& store_names) const;
 
@@ -31,6 +32,9 @@ class LandmarkGenes {
 
 /// Returns whether `gene` is too long to be one copy.
 bool spans_several_copies(const proto::Gene& gene);
+
+/// Each landmark has a single copy.
+bool is_landmark_gene(const proto::Gene& gene);
 
 /// Ensembl gives each copy of a gene its own identifier.
 bool has_ensembl_identifier(const proto::Gene& gene);

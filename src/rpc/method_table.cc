@@ -60,6 +60,7 @@ FIDELIS_METHOD(AbortIngestRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(CreateFreezeRequest, kWrite, kNormal);
 FIDELIS_METHOD(WithdrawRequest, kWrite, kNormal);
 FIDELIS_METHOD(ImportGenesRequest, kWrite, kNormal);
+FIDELIS_METHOD(ConfirmGenesRequest, kWrite, kNormal);
 
 // Coordinators: users.
 FIDELIS_METHOD(AddUserRequest, kWrite, kNormal);

@@ -34,7 +34,7 @@ READER_METHODS = {
 }
 INGESTER_METHODS = READER_METHODS | {
     *("WriteChunk", "VerifyStripe", "BeginIngest", "RenewIngest", "PlaceStripe", "RecordStripe"),
-    *("CommitBatch", "AbortIngest", "CreateFreeze", "ImportGenes"),
+    *("CommitBatch", "AbortIngest", "CreateFreeze", "ImportGenes", "ConfirmGenes"),
     *("ExtendDictionary", "AllocateIndexes", "FinishPart", "GetParts", "GetSiteGrant"),
 }
 

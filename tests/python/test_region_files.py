@@ -3,7 +3,6 @@
 import pytest
 
 import fidelis
-from harness.errors import PromiseViolationError
 from harness.rpc import encode_message, fetch_final_response, open_connection
 from harness.small_vcf import write_small_vcf
 
@@ -91,12 +90,16 @@ def import_as_earlier_release(store, ranges):
 def test_annotation_of_an_earlier_release_is_refused_where_it_is_wrong(store):
     ranges = {"SHORT": (90, 110), "LONG": (0, 50_000)}
     import_as_earlier_release(store, ranges)
+    store.run_command("genes", "confirm")
     assert len(store.view_records("--gene=LONG")) == 21
+    # A confirmation overrides no evidence.
     import_as_earlier_release(store, {**ranges, "JOINED": (90, 9_000_000)})
+    store.run_command("genes", "confirm")
     assert len(store.view_records("--gene=SHORT")) == 2
     for name in ("LONG", "JOINED"):
         assert "genes import" in get_refusal(store, "view", "--gene", name)
     import_as_earlier_release(store, {**ranges, "LAST": (249_200_000, 249_210_000)})
+    store.run_command("genes", "confirm")
     assert "another assembly" in get_refusal(store, "view", "--gene=SHORT")
 
 
@@ -121,6 +124,7 @@ def test_contig_lengths_are_compared_with_a_named_assembly_other_than_grch(clust
 
 def test_nearby_copies_that_an_earlier_release_joined_are_refused(store):
     import_as_earlier_release(store, {"JOINED": (90, 900_020), "SMN1": (1_000_000, 1_903_000)})
+    store.run_command("genes", "confirm")
     for name in ("JOINED", "SMN1"):
         assert "genes import" in get_refusal(store, "view", "--gene", name)
 
@@ -130,28 +134,31 @@ def test_assembly_of_an_earlier_annotation_is_identified_by_its_genes(store):
     message = get_refusal(store, "view", "--gene=SHORT")
     assert "PCSK9 has its position of GRCh37" in message and "genes import" in message
     # The gene, with flanks of 100 kb, and with flanks that contain its position of GRCh37.
-    for flank_bases, has_warning in [(0, False), (100_000, False), (500_000, True)]:
+    for flank_bases, is_ambiguous in [(0, False), (100_000, False), (500_000, True)]:
         interval = (55_039_547 - flank_bases, 55_064_852 + flank_bases)
         import_as_earlier_release(store, {"SHORT": (90, 110), "PCSK9": interval})
+        if is_ambiguous:
+            assert "may be of another assembly" in get_refusal(store, "view", "--gene=SHORT")
+            store.run_command("genes", "confirm")
         result = store.run_command("view", "-H", "--gene=SHORT")
         assert [line.split("\t")[1] for line in result.stdout.splitlines()] == ["100"]
-        assert ("without checking its assembly" in result.stderr) == has_warning
 
 
-def test_gene_that_may_be_joined_copies_has_a_warning(store):
+def test_gene_that_may_be_joined_copies_needs_a_confirmation(store):
     # A GTF file with copies at 91-110 and 900,001-900,020 and this BED line stored the same bytes.
     ranges = {"LONG": (90, 900_020), "SHORT": (90, 110), "PCSK9": (55_039_547, 55_064_852)}
     import_as_earlier_release(store, ranges)
-    assert "between its copies" in store.run_command("view", "--gene=LONG").stderr
-    assert "genes import" not in store.run_command("view", "--gene=SHORT").stderr
+    assert "several copies" in get_refusal(store, "view", "--gene=LONG")
+    assert len(store.view_records("--gene=SHORT,PCSK9")) == 2
+    store.run_command("genes", "confirm")
+    expected = store.view_records("--regions=chr1:91-900020")
+    assert store.view_records("--gene=LONG") == expected
     store.run_command("genes", "import", "-", input="1\t90\t900020\tLONG\n")
-    assert "genes import" not in store.run_command("view", "--gene=LONG").stderr
+    assert store.view_records("--gene=LONG") == expected
 
 
-@pytest.mark.xfail(reason="W103", raises=PromiseViolationError, strict=True)
 def test_joined_copies_without_other_evidence_are_refused(store):
+    """Regression test for W103."""
     # Of copies at 91-110 and 900,001-900,020.
     import_as_earlier_release(store, {"JOINED": (90, 900_020)})
-    if store.run_command("view", "--gene=JOINED", check=False).returncode == 0:
-        raise PromiseViolationError("view accepts --gene=JOINED")
     assert "genes import" in get_refusal(store, "view", "--gene=JOINED")

@@ -22,4 +22,9 @@ Result<size_t> import_genes(Session& session, const std::filesystem::path& path)
   return request.genes_size();
 }
 
+Status confirm_genes(Session& session) {
+  FIDELIS_TRY(session.call_coordinator<proto::Empty>(proto::ConfirmGenesRequest()));
+  return {};
+}
+
 }  // namespace fidelis

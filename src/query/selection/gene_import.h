@@ -11,4 +11,8 @@ namespace fidelis {
 /// declares another length for a contig than the store has.
 Result<size_t> import_genes(Session& session, const std::filesystem::path& path);
 
+/// Lifts the refusal of an earlier release's annotation that cannot be verified. Needs the ingester
+/// or admin role.
+Status confirm_genes(Session& session);
+
 }  // namespace fidelis

@@ -36,7 +36,6 @@ Result<Intervals> find_gene_intervals(Session& session, const std::vector<std::s
   request.set_freeze_name(freeze_name);
   request.mutable_names()->Add(names.begin(), names.end());
   const auto response = FIDELIS_TRY(session.call_coordinator<proto::FindGenesResponse>(request));
-  if (!response.warning().empty()) log_warning("{}", response.warning());
   return Intervals(response.intervals().begin(), response.intervals().end());
 }
 
