@@ -209,3 +209,10 @@ def count_alleles(
     execution: ExecutionOptions,
     /,
 ) -> tuple[list[NamedArray], Shard | None]: ...
+def count_samples(
+    connection: Connection,
+    selection: Selection,
+    matrix: MatrixOptions,
+    execution: ExecutionOptions,
+    /,
+) -> tuple[list[NamedArray], Shard | None]: ...

@@ -31,7 +31,7 @@ from fidelis.query import (
     make_query,
     make_selection,
 )
-from fidelis.results import Arrays, Batch, Freeze, IngestResult, Withdrawal, make_count_table
+from fidelis.results import Arrays, Batch, Freeze, IngestResult, Withdrawal, make_count_table, mask_undefined_values
 
 if TYPE_CHECKING:
     import pyarrow
@@ -191,6 +191,28 @@ class Client:
             *self._make_count_arguments(regions, samples, carriers, non_reference, groups, options)
         )
         return arrow.read_counts(stream, carriers)
+
+    def count_samples(
+        self,
+        regions: Names | None = None,
+        samples: Names | None = None,
+        **options: Unpack[CountOptions],
+    ) -> Arrays:
+        """Returns the columns of `fidelis count --per-sample`, with a row per sample.
+
+        MEAN_DP is masked for a sample without any DP.
+        """
+        check_option_names(options, CountOptions.__optional_keys__)
+        table = Arrays(
+            *_native.count_samples(
+                self._get_connection(),
+                make_selection(regions, samples, options),
+                make_matrix_options(options),
+                make_execution_options(options),
+            )
+        )
+        table["MEAN_DP"] = mask_undefined_values(table["MEAN_DP"])
+        return table
 
     def calls(
         self,

@@ -84,14 +84,18 @@ def escape_path_separators(dataset: "xarray.Dataset") -> "xarray.Dataset":
     return dataset
 
 
+def mask_undefined_values(values: NDArray[Any]) -> NDArray[Any]:
+    """Polars reads a masked value as null, but sorts a plain NaN above every number."""
+    return np.ma.masked_array(values, np.isnan(values), fill_value=np.nan)
+
+
 def make_count_table(
     arrays: list[NamedArray], has_carriers: bool, shard: "Shard | None" = None
 ) -> Arrays:
     """The last of `arrays` is the concatenation of all rows' carriers."""
     *columns, (_, _, carrier_names) = arrays
     table = Arrays(columns, shard)
-    # Polars reads a masked value as null, but sorts a plain NaN above every number.
-    table["AF"] = np.ma.masked_array(table["AF"], np.isnan(table["AF"]), fill_value=np.nan)
+    table["AF"] = mask_undefined_values(table["AF"])
     if has_carriers:
         later_names = list(table)[list(table).index("END") + 1 :]
         ends = np.cumsum(table["N_HET"] + table["N_HOM"] + table["N_HEMI"])

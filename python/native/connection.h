@@ -32,6 +32,7 @@ void bind_batch_scan(nanobind::module_& module);
 void bind_dataset(nanobind::module_& module);
 void bind_count(nanobind::module_& module);
 void bind_calls(nanobind::module_& module);
+void bind_sample_tables(nanobind::module_& module);
 void bind_management(nanobind::module_& module);
 
 }  // namespace fidelis::python

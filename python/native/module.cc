@@ -32,5 +32,6 @@ NB_MODULE(_native, module) {
   bind_dataset(module);
   bind_count(module);
   bind_calls(module);
+  bind_sample_tables(module);
   bind_management(module);
 }

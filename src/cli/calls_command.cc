@@ -21,7 +21,7 @@ struct CallsArguments : TableArguments {
 Status run_calls(const CommandLine& command_line, const CallsArguments& arguments,
                  StatsFile& stats_file) {
   FIDELIS_TRY(check_output_path(arguments.output_path, arguments.stats_path, arguments.selection));
-  const unsigned thread_count = limit_thread_count(get_cpu_count(), arguments.memory_limit_bytes);
+  const unsigned thread_count = arguments.choose_thread_count();
   configure_query_memory(arguments.memory_limit_bytes, thread_count + kWaitingThreadCount);
   TextOutput output = FIDELIS_TRY(TextOutput::create_output(arguments.output_path));
   stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));

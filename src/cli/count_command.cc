@@ -1,10 +1,13 @@
 #include "cli/command.h"
 #include "cli/output_paths.h"
+#include "cli/progress_bar.h"
 #include "cli/query_process.h"
+#include "cli/sample_table_output.h"
 #include "cli/table_arguments.h"
 #include "formats/text_output.h"
 #include "query/output/count/count.h"
 #include "query/output/count/count_format.h"
+#include "query/output/samples/sample_counts.h"
 #include "query/selection/shard_selection.h"
 
 namespace fidelis {
@@ -13,7 +16,18 @@ namespace {
 struct CountArguments : TableArguments {
   CountOptions options;
   std::optional<std::string> groups_path;
+  bool counts_per_sample = false;
 };
+
+Result<CountStats> write_sample_counts(ScanClient& client, ScanRequest request,
+                                       const CountArguments& arguments, TextOutput& output) {
+  const SampleSumTable table = FIDELIS_TRY(
+      sum_samples(client, std::move(request),
+                  {.matrix = arguments.options.matrix, .progress = make_progress_bar("count", "sites")}));
+  FIDELIS_TRY(write_sample_table(arguments, table, format_sample_count_header(),
+                                 std::bind_front(append_sample_count_row, std::cref(table)), output));
+  return table.stats;
+}
 
 Status run_count(const CommandLine& command_line, const CountArguments& arguments,
                  StatsFile& stats_file) {
@@ -21,7 +35,8 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
                                 arguments.groups_path.value_or("")));
   TextOutput output = FIDELIS_TRY(TextOutput::create_output(arguments.output_path));
   stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
-  const std::shared_ptr<Session> session = FIDELIS_TRY(command_line.open_session());
+  const unsigned thread_count = arguments.choose_thread_count();
+  const std::shared_ptr<Session> session = FIDELIS_TRY(command_line.open_session(thread_count));
   CountOptions options = arguments.options;
   if (arguments.groups_path) {
     options.groups = FIDELIS_TRY(load_sample_table(*session, *arguments.groups_path,
@@ -31,8 +46,11 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
   ScanRequest request =
       FIDELIS_TRY(resolve_grouped_selection(*session, arguments.selection, options.groups));
   FIDELIS_TRY(arguments.configure_request(request));
-  const unsigned thread_count = limit_thread_count(get_cpu_count(), arguments.memory_limit_bytes);
   ScanClient client(session, make_query_client_options(arguments.memory_limit_bytes, thread_count));
+  if (arguments.counts_per_sample) {
+    return stats_file.write_json(format_count_stats_json(
+        FIDELIS_TRY(write_sample_counts(client, std::move(request), arguments, output))));
+  }
   const bool lists_carriers = arguments.options.lists_carriers;
   std::string text = arguments.omits_header
                          ? ""
@@ -69,6 +87,10 @@ void add_count_command(CommandLine& command_line) {
                    "Add a column with the samples that carry the allele");
   command.add_flag("--non-reference", arguments->options.is_non_reference_only,
                    "Keep the alleles that a selected sample carries");
+  command
+      .add_flag("--per-sample", arguments->counts_per_sample,
+                "Count each sample's genotypes over the alleles, in place of each allele's")
+      ->excludes("--groups", "--carriers", "--non-reference");
 }
 
 const CommandRegistration kRegistration(add_count_command);

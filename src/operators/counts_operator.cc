@@ -22,16 +22,7 @@ Status count_packed_genotypes(const SelectedTile& tile, FieldId genotype_id, boo
         append_tile_counts(counts, tile.selection.sample_indexes.size(), encoded);
         return Status();
       }));
-  const std::vector<uint32_t> evidence_sites =
-      derivation_counter.select_evidence_sites(tile.selection.site_indexes);
-  SelectedTile evidence_tile = tile;
-  evidence_tile.selection.site_indexes = evidence_sites;
-  return evidence_tile.decode_slices(
-      [&](std::span<const uint32_t> site_indexes, const CellBlock& cells) -> Status {
-        for (uint32_t site = 0; site < cells.site_count; ++site)
-          FIDELIS_TRY(derivation_counter.add_site(site_indexes[site], cells, site));
-        return {};
-      });
+  return derivation_counter.add_tile_evidence(tile);
 }
 
 }  // namespace
@@ -44,11 +35,7 @@ Result<Bytes> run_counts_operator(const proto::CountsOperator& request, const Se
   }
   const auto [derivations, length_records] = FIDELIS_TRY(decode_derivations(request, sample_count));
   DerivationCounter derivation_counter(derivations, length_records, fields);
-  if (derivation_counter.get_site_count() * sample_count > kMaxEvidenceCellCount) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the evidence has site_count={} and sample_count={}; the limit is {} cells",
-                      derivation_counter.get_site_count(), sample_count, kMaxEvidenceCellCount);
-  }
+  FIDELIS_TRY(derivation_counter.check_cell_count(sample_count));
   const SampleSubsets groups = FIDELIS_TRY(decode_groups(request, sample_count));
   const GroupTallyLimit limit(groups, request.lists_carriers());
   uint64_t allele_count = 0;

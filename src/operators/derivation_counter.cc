@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "operators/task_selection.h"
+#include "operators/tile_counts.h"
+
 namespace fidelis {
 
 DerivationCounter::DerivationCounter(std::span<const Derivation> derivations,
@@ -15,14 +18,27 @@ DerivationCounter::DerivationCounter(std::span<const Derivation> derivations,
   }
 }
 
-std::vector<uint32_t> DerivationCounter::select_evidence_sites(
-    std::span<const uint32_t> site_indexes) const {
-  std::vector<uint32_t> selected;
+Status DerivationCounter::check_cell_count(size_t sample_count) const {
+  if (cells_by_key_.size() * sample_count <= kMaxEvidenceCellCount) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the evidence has site_count={} and sample_count={}; the limit is {} cells",
+                    cells_by_key_.size(), sample_count, kMaxEvidenceCellCount);
+}
+
+Status DerivationCounter::add_tile_evidence(const SelectedTile& tile) {
+  std::vector<uint32_t> evidence_sites;
   for (const auto& [key, cells] : cells_by_key_) {
-    if (std::ranges::binary_search(site_indexes, key)) selected.push_back(key);
+    if (std::ranges::binary_search(tile.selection.site_indexes, key)) evidence_sites.push_back(key);
   }
-  std::ranges::sort(selected);
-  return selected;
+  std::ranges::sort(evidence_sites);
+  SelectedTile evidence_tile = tile;
+  evidence_tile.selection.site_indexes = evidence_sites;
+  return evidence_tile.decode_slices(
+      [&](std::span<const uint32_t> site_indexes, const CellBlock& cells) -> Status {
+        for (uint32_t site = 0; site < cells.site_count; ++site)
+          FIDELIS_TRY(add_site(site_indexes[site], cells, site));
+        return {};
+      });
 }
 
 Status DerivationCounter::add_site(uint64_t site_key, const CellBlock& cells, uint32_t site_index) {
@@ -39,15 +55,12 @@ Status DerivationCounter::add_site(uint64_t site_key, const CellBlock& cells, ui
   return {};
 }
 
-DerivationCounter::Tallies DerivationCounter::compute_tallies(uint32_t first_sample_index,
-                                                              uint32_t sample_count,
-                                                              const SampleSubsets& groups) const {
-  Tallies tallies;
-  tallies.groups.resize(groups.size());
+void DerivationCounter::visit_calls(uint32_t first_sample_index, uint32_t sample_count,
+                                    const CallVisitor& visit_derivation) const {
   std::vector<DerivedCall> calls(sample_count);
   std::vector<EvidenceCells> cells;
   LengthCoverage coverage;
-  for (const Derivation& derivation : derivations_) {
+  for (size_t index = 0; const Derivation& derivation : derivations_) {
     if (const std::optional<LengthRange>& range = derivation.length_range) {
       for (const Evidence& record : coverage.advance_range(*range, length_records_))
         coverage.add_record(record, cells_by_key_.at(record.site_key), sample_count);
@@ -57,11 +70,21 @@ DerivationCounter::Tallies DerivationCounter::compute_tallies(uint32_t first_sam
       cells.push_back(cells_by_key_.at(evidence.site_key));
     }
     derive_calls(derivation, cells, coverage, first_sample_index, calls);
+    visit_derivation(index++, calls);
+  }
+}
+
+DerivationCounter::Tallies DerivationCounter::compute_tallies(uint32_t first_sample_index,
+                                                              uint32_t sample_count,
+                                                              const SampleSubsets& groups) const {
+  Tallies tallies;
+  tallies.groups.resize(groups.size());
+  visit_calls(first_sample_index, sample_count, [&](size_t, std::span<const DerivedCall> calls) {
     tallies.total.push_back(tally_calls(calls));
     for (size_t index = 0; index < groups.size(); ++index) {
       tallies.groups[index].push_back(tally_calls(calls, groups[index]));
     }
-  }
+  });
   return tallies;
 }
 

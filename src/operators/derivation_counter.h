@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <unordered_map>
 #include <vector>
@@ -9,6 +10,8 @@
 
 namespace fidelis {
 
+struct SelectedTile;
+
 /// Tallies the calls of derivations whose evidence arrives in several decoded blocks.
 class DerivationCounter {
  public:
@@ -16,15 +19,20 @@ class DerivationCounter {
   DerivationCounter(std::span<const Derivation> derivations,
                     std::span<const Evidence> length_records, const CallFields& fields);
 
-  /// The number of different records among the evidence.
-  size_t get_site_count() const { return cells_by_key_.size(); }
+  /// Errors: kInvalidArgument if the evidence has more than kMaxEvidenceCellCount cells.
+  Status check_cell_count(size_t sample_count) const;
 
-  /// Returns those of `site_indexes` that are the key of an Evidence.
-  std::vector<uint32_t> select_evidence_sites(std::span<const uint32_t> site_indexes) const;
+  /// Decodes and adds the selected sites of `tile` whose index is the key of an Evidence.
+  Status add_tile_evidence(const SelectedTile& tile);
 
   /// Copies site `site_index` of `cells` if `site_key` is that of an Evidence.
   /// Errors: those of read_genotypes().
   Status add_site(uint64_t site_key, const CellBlock& cells, uint32_t site_index);
+
+  using CallVisitor = std::function<void(size_t derivation_index, std::span<const DerivedCall>)>;
+  /// Evaluates the derivations in order. The first two arguments are as for compute_tallies().
+  void visit_calls(uint32_t first_sample_index, uint32_t sample_count,
+                   const CallVisitor& visit_derivation) const;
 
   /// One element per derivation.
   struct Tallies {

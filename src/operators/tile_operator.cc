@@ -7,6 +7,7 @@
 #include "operators/carriers_operator.h"
 #include "operators/cells_operator.h"
 #include "operators/counts_operator.h"
+#include "operators/sample_sums_operator.h"
 #include "operators/sites_operator.h"
 #include "operators/usage_operator.h"
 
@@ -80,6 +81,9 @@ constexpr auto kOperators = std::to_array<TileOperator>({
     {.has_request = &TileTask::has_usage,
      .plan_ranges = plan_cell_ranges,
      .run_task = run_on_cells<&TileTask::usage, run_usage_operator>},
+    {.has_request = &TileTask::has_sample_sums,
+     .plan_ranges = plan_cell_ranges,
+     .run_task = run_on_cells<&TileTask::sample_sums, run_sample_sums_operator>},
 });
 
 }  // namespace

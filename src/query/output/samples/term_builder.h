@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "matrix/allele_split.h"
+#include "query/exec/batch_query_builder.h"
+#include "query/exec/node_summer.h"
+
+namespace fidelis {
+
+/// Turns consecutive split rows into the terms of each batch. Not thread-safe.
+class TermBuilder {
+ public:
+  /// Both arguments must outlive the builder.
+  TermBuilder(const MatrixPlan& plan, const ScanSnapshot& snapshot);
+
+  /// The following rows are those of `block`, which must outlive their add_row().
+  void start_block(const RowBlock& block);
+  void add_row(const AlleleRow& row, const RowWeight& weight);
+
+  uint64_t get_size_bytes() const { return queries_.get_size_bytes() + term_bytes_; }
+  /// Call it once, after the last row. Errors: those of MatrixPlan::get_status().
+  Result<std::vector<BatchTerms>> finish_terms();
+
+ private:
+  struct DerivedTerm {
+    uint32_t batch_index = 0;
+    /// From BatchQueryBuilder::request_derivation().
+    const uint32_t* derivation_index = nullptr;
+    RowWeight weight;
+  };
+
+  /// Adds the resolver's current derivation.
+  void add_derivation(uint32_t batch_index, const RowWeight& weight);
+
+  const MatrixPlan& plan_;
+  BatchQueryBuilder queries_;
+  std::optional<AbsenceResolver> resolver_;
+  std::vector<BatchTerms> terms_;
+  std::vector<DerivedTerm> derived_terms_;
+  uint64_t term_bytes_ = 0;
+};
+
+}  // namespace fidelis
