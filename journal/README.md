@@ -56,6 +56,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 
 - [The read path](read-path.md)
 - [Tile tasks: decoding on the node or in the client](tile-tasks.md)
+- [Sums by sample: `count --per-sample` and `score`](sample-sums.md)
 - [One scan alone](single-scan.md)
 - [A scan's memory and its page faults](scan-memory.md)
 - [The client's link: an adaptive limit](client-link.md)

@@ -31,7 +31,15 @@ from fidelis.query import (
     make_query,
     make_selection,
 )
-from fidelis.results import Arrays, Batch, Freeze, IngestResult, Withdrawal, make_count_table, mask_undefined_values
+from fidelis.results import (
+    Arrays,
+    Batch,
+    Freeze,
+    IngestResult,
+    Withdrawal,
+    make_count_table,
+    mask_undefined_values,
+)
 
 if TYPE_CHECKING:
     import pyarrow

@@ -21,11 +21,12 @@ struct CountArguments : TableArguments {
 
 Result<CountStats> write_sample_counts(ScanClient& client, ScanRequest request,
                                        const CountArguments& arguments, TextOutput& output) {
-  const SampleSumTable table = FIDELIS_TRY(
-      sum_samples(client, std::move(request),
-                  {.matrix = arguments.options.matrix, .progress = make_progress_bar("count", "sites")}));
+  const SampleSumTable table = FIDELIS_TRY(sum_samples(
+      client, std::move(request),
+      {.matrix = arguments.options.matrix, .progress = make_progress_bar("count", "sites")}));
   FIDELIS_TRY(write_sample_table(arguments, table, format_sample_count_header(),
-                                 std::bind_front(append_sample_count_row, std::cref(table)), output));
+                                 std::bind_front(append_sample_count_row, std::cref(table)),
+                                 output));
   return table.stats;
 }
 

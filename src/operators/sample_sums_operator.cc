@@ -159,10 +159,10 @@ Result<Bytes> run_sample_sums_operator(const proto::SampleSumsOperator& request,
   TermCursor cursor(terms, summer);
   const bool sums_stored_bits = fields.genotype && !fields.computes_genotypes() &&
                                 !request.has_depth_field_id() && tile.hidden_sample_indexes.empty();
-  FIDELIS_TRY(sums_stored_bits
-                  ? sum_packed_genotypes(tile, *fields.genotype, cursor, derivation_counter)
-                  : sum_cells(tile, fields, get_depth_id(request), cursor, summer,
-                              derivation_counter));
+  FIDELIS_TRY(
+      sums_stored_bits
+          ? sum_packed_genotypes(tile, *fields.genotype, cursor, derivation_counter)
+          : sum_cells(tile, fields, get_depth_id(request), cursor, summer, derivation_counter));
   if (cursor.has_terms())
     return make_error(ErrorCode::kInvalidArgument, "site_gaps has a site that is not selected");
   SampleSums sums = summer.take_sums();

@@ -65,7 +65,9 @@ def assert_sample_counts(actual: SampleTable, expected: SampleTable, has_depths:
     assert list(actual) == list(expected)
     for sample, counts in actual.items():
         assert counts | {"MEAN_DP": 0} == expected[sample] | {"MEAN_DP": 0}, sample
-        assert not has_depths or abs(counts["MEAN_DP"] - expected[sample]["MEAN_DP"]) < 0.056, sample
+        assert not has_depths or abs(counts["MEAN_DP"] - expected[sample]["MEAN_DP"]) < 0.056, (
+            sample
+        )
 
 
 def write_joint_call(source_path: Path, path: Path, samples: Sequence[str] = ()) -> Path:
@@ -98,7 +100,9 @@ def list_overlapping_positions(path: Path) -> list[str]:
     return [str(position) for position in sorted(positions)]
 
 
-def ingest_joint_call(cluster: Cluster, path: Path, bounds: Sequence[int], prefix: str) -> list[str]:
+def ingest_joint_call(
+    cluster: Cluster, path: Path, bounds: Sequence[int], prefix: str
+) -> list[str]:
     """Ingests the samples between consecutive `bounds` as batches, and returns their names.
 
     A batch omits a record at which it is reference, unless that overlaps another record: there, the

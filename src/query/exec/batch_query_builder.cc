@@ -13,12 +13,13 @@ BatchQueryBuilder::BatchQueryBuilder(const ScanSnapshot& snapshot) {
 
 void BatchQueryBuilder::start_block(const RowBlock& block) {
   block_ = &block;
-  for (size_t index = 0; Batch& batch : batches_) {
+  for (size_t index = 0; Batch & batch : batches_) {
     batch.next_length_index = 0;
     batch.site_keys.clear();
     for (const SiteRun& run : block.batches[index++].site_runs) {
       for (uint32_t offset = 0; offset < run.site_count; ++offset)
-        batch.site_keys.push_back(make_site_key(run.site_group_index, run.first_site_index + offset));
+        batch.site_keys.push_back(
+            make_site_key(run.site_group_index, run.first_site_index + offset));
     }
   }
 }

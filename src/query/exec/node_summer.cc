@@ -98,14 +98,14 @@ Status NodeSummer::submit_tasks(size_t batch_index, const BatchTerms& terms, con
       encode_ploidies(reference_calls, first_sample, sample_count,
                       *tile_task.mutable_sample_sums()->mutable_calls());
       const uint64_t result_bytes = sample_count * kResultSampleBytes;
-      FIDELIS_TRY(stream.add_task(executor_.submit_task(batch_index, sites.site_group_index,
-                                                        samples, std::move(tile_task), result_bytes),
-                                  batch_index, task_bytes + result_bytes,
-                                  [&batch, first_sample, sample_count](const Buffer& result) {
-                                    const MutexLock lock(batch.mutex);
-                                    return batch.sums.add_result(result.get_span(), first_sample,
-                                                                 sample_count);
-                                  }));
+      FIDELIS_TRY(stream.add_task(
+          executor_.submit_task(batch_index, sites.site_group_index, samples, std::move(tile_task),
+                                result_bytes),
+          batch_index, task_bytes + result_bytes,
+          [&batch, first_sample, sample_count](const Buffer& result) {
+            const MutexLock lock(batch.mutex);
+            return batch.sums.add_result(result.get_span(), first_sample, sample_count);
+          }));
     }
   }
   return {};

@@ -81,7 +81,8 @@ class SumPipeline {
     // The rows keep their block.
     const uint64_t row_site_bytes =
         measure_sites(*alleles.block) /
-        std::max<size_t>(1, weights.size() - std::ranges::count(weights, 0U, &RowWeight::call_weight));
+        std::max<size_t>(1,
+                         weights.size() - std::ranges::count(weights, 0U, &RowWeight::call_weight));
     for (size_t index = 0; index < weights.size(); ++index) {
       if (weights[index].call_weight == 0) continue;
       if (open_parts_.empty() || open_parts_.back().alleles.block != alleles.block)
@@ -134,11 +135,11 @@ class SumPipeline {
       alleles.push_back(part.alleles);
       for (RowWeight& weight : part.weights) weights.push_back(&weight);
     }
-    std::vector<AlleleGroup> groups = FIDELIS_TRY(AlleleGroup::count_alleles(
-        plan_, snapshot_, no_groups_, *counter_,
-        {.counts_absent_samples = options_.matrix.depends_on_calls(),
-         .max_query_bytes = max_group_bytes_},
-        std::move(alleles)));
+    std::vector<AlleleGroup> groups = FIDELIS_TRY(
+        AlleleGroup::count_alleles(plan_, snapshot_, no_groups_, *counter_,
+                                   {.counts_absent_samples = options_.matrix.depends_on_calls(),
+                                    .max_query_bytes = max_group_bytes_},
+                                   std::move(alleles)));
     auto next_weight = weights.begin();
     for (AlleleGroup& group : groups) {
       while (group.has_alleles()) {
@@ -216,8 +217,10 @@ SampleSumTable::SampleSumTable(const ScanRequest& request, const ScanSnapshot& s
                                std::vector<SampleSums> batch_sums)
     : shard(request.shard), batch_sums_(std::move(batch_sums)) {
   for (uint32_t batch_index = 0; batch_index < snapshot.batches.size(); ++batch_index) {
-    const SampleNames& names = batch_names_.emplace_back(snapshot.batches[batch_index].sample_names);
-    for (uint32_t index = 0; index < names.size(); ++index) samples_.push_back({batch_index, index});
+    const SampleNames& names =
+        batch_names_.emplace_back(snapshot.batches[batch_index].sample_names);
+    for (uint32_t index = 0; index < names.size(); ++index)
+      samples_.push_back({batch_index, index});
   }
   if (!request.names_samples()) return;
   std::unordered_map<std::string_view, Sample> samples_by_name;

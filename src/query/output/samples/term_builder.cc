@@ -48,14 +48,15 @@ void TermBuilder::add_derivation(uint32_t batch_index, const RowWeight& weight) 
 Result<std::vector<BatchTerms>> TermBuilder::finish_terms() {
   FIDELIS_TRY(plan_.get_status());
   std::vector<BatchQuery> queries = queries_.finish_queries();
-  for (size_t index = 0; BatchTerms& terms : terms_) {
+  for (size_t index = 0; BatchTerms & terms : terms_) {
     terms.query = std::move(queries[index++]);
     terms.derived_weights.resize(terms.query.derivations.size());
     if (!std::ranges::is_sorted(terms.listed_terms, {}, &ListedTerm::site_key))
       std::ranges::sort(terms.listed_terms, {}, &ListedTerm::site_key);
   }
   for (const DerivedTerm& term : derived_terms_)
-    terms_[term.batch_index].derived_weights[*term.derivation_index].add_reference_weight(term.weight);
+    terms_[term.batch_index].derived_weights[*term.derivation_index].add_reference_weight(
+        term.weight);
   return std::move(terms_);
 }
 
