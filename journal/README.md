@@ -93,6 +93,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [Messages that do not grow with the store](paged-catalog.md)
 - [etcd membership](etcd-membership.md)
 - [One failure monitor, and one rule for leaders](leader-choice.md)
+- [The time of a write when etcd's leader fails](etcd-failover.md)
 - [Epochs and content checks](catalog-epochs.md)
 - [The record set](record-set.md)
 

@@ -9,7 +9,8 @@ Status: fixed.
   leadership to the first follower. If that machine has the fault too, writes stall for another 12 to 14 s, and its rejoin repeats this.
 - **Fix.** Every transfer takes its successor from [one rule](../leader-choice.md), which avoids a member that cannot send a large
   response. A leader without commits is also sampled more often, which shortens each stall.
-- **Limit.** Raft's own election after a stop can still choose a faulty voter, which is then stopped in turn.
+- **Limit.** Raft's own election after a stop can still choose a faulty voter, which is then stopped in turn. With that and the
+  faulty coordinators' timeouts, the ingest still failed in 5 of 20 runs, until [both became shorter](../etcd-failover.md).
 - **Rejected options:**
   - A random successor can be faulty too, and members that return together would no longer share one transfer.
   - The election after the stop could count as the new term. That needs a proof that its winner knows nothing of the member's log.
@@ -19,4 +20,5 @@ Status: fixed.
 **Regression tests.**
 
 - `tests/fault/test_etcd_leader_faults.py::test_leadership_avoids_faulty_voters`
+- `CommitMonitorTest.BarrierFollowsWritesAndElectionsButNotAnotherBarrier`
 - `EtcdLeadership.FaultyLeaderHasOneSuccessorWhichLosesNoPackets`

@@ -16,6 +16,7 @@ using gateway::get_integer;
 constexpr Duration kRequestTimeout = 2s;
 /// Short, because a probe delays the supervisor's next report.
 constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kProposalTimeout = 250ms;
 /// "barrier" in base64. That key never exists.
 constexpr std::string_view kBarrierKey = "YmFycmllcg==";
 constexpr std::string_view kUrlScheme = "https://";
@@ -63,7 +64,7 @@ class GatewayAdmin final : public EtcdAdmin {
 
   Result<MemberStatus> get_status(const std::string& address) override;
   Result<Barrier> commit_barrier(const std::string& address) override;
-  void propose_barrier(const std::string& address) override;
+  bool propose_barrier(const std::string& address) override;
   Result<MemberMetrics> read_metrics(const std::string& address) override;
   Result<std::vector<ListedMember>> list_members(const std::string& address) override;
   Status move_leader(const std::string& address, uint64_t member_id) override;
@@ -75,7 +76,7 @@ class GatewayAdmin final : public EtcdAdmin {
   Result<nlohmann::json> post_request(const std::string& address, std::string_view path,
                                       const nlohmann::json& request);
   Result<std::string> post_probe(const std::string& address, std::string_view path,
-                                 std::string body);
+                                 std::string body, Duration timeout);
 
   const TlsFiles tls_;
   std::map<std::string, EtcdClient> clients_;
@@ -83,9 +84,9 @@ class GatewayAdmin final : public EtcdAdmin {
 };
 
 Result<std::string> GatewayAdmin::post_probe(const std::string& address, std::string_view path,
-                                             std::string body) {
+                                             std::string body, Duration timeout) {
   HttpsClient& client = probe_clients_.try_emplace(address, address, tls_).first->second;
-  return client.post_request(path, std::move(body), kProbeTimeout);
+  return client.post_request(path, std::move(body), timeout);
 }
 
 Result<Json> GatewayAdmin::post_request(const std::string& address, std::string_view path,
@@ -110,12 +111,13 @@ Result<Barrier> GatewayAdmin::commit_barrier(const std::string& address) {
                  get_header_integer(response, "raft_term")};
 }
 
-void GatewayAdmin::propose_barrier(const std::string& address) {
-  std::ignore = post_probe(address, "/v3/kv/deleterange", Json{{"key", kBarrierKey}}.dump());
+bool GatewayAdmin::propose_barrier(const std::string& address) {
+  const std::string body = Json{{"key", kBarrierKey}}.dump();
+  return static_cast<bool>(post_probe(address, "/v3/kv/deleterange", body, kProposalTimeout));
 }
 
 Result<MemberMetrics> GatewayAdmin::read_metrics(const std::string& address) {
-  return parse_metrics(FIDELIS_TRY(post_probe(address, "/metrics", "")));
+  return parse_metrics(FIDELIS_TRY(post_probe(address, "/metrics", "", kProbeTimeout)));
 }
 
 Result<std::vector<ListedMember>> GatewayAdmin::list_members(const std::string& address) {

@@ -50,8 +50,8 @@ class EtcdAdmin {
   virtual Result<MemberStatus> get_status(const std::string& address) = 0;
   /// Commits a log entry that changes no key. The member has applied all earlier ones on return.
   virtual Result<Barrier> commit_barrier(const std::string& address) = 0;
-  /// Appends the entry of commit_barrier(), and waits only briefly for its commit.
-  virtual void propose_barrier(const std::string& address) = 0;
+  /// Appends the entry of commit_barrier(), and returns whether it commits within 250 ms.
+  virtual bool propose_barrier(const std::string& address) = 0;
   virtual Result<MemberMetrics> read_metrics(const std::string& address) = 0;
   /// Linearizable only after commit_barrier() on the same member.
   virtual Result<std::vector<ListedMember>> list_members(const std::string& address) = 0;

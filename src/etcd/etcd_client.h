@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
@@ -7,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/shared_request.h"
 #include "base/time.h"
 #include "etcd/transaction.h"
 #include "rpc/identity.h"
@@ -72,6 +74,10 @@ class EtcdClient {
   Result<int64_t> commit_transaction(const Transaction& transaction,
                                      Duration timeout = kDefaultTimeout);
 
+  /// As commit_transaction(), but fails with kUnavailable once the proposal is probably lost, for
+  /// which etcd reports no error: the term has changed, or the member no longer reaches its leader.
+  Result<int64_t> commit_retryable_transaction(const Transaction& transaction);
+
   /// Passes an entry that changes nothing through the Raft log, and returns the revision there. It
   /// works at the quota too.
   Result<int64_t> commit_barrier(Duration timeout = kDefaultTimeout);
@@ -84,7 +90,15 @@ class EtcdClient {
                     const std::function<bool()>& should_stop);
 
  private:
+  Result<nlohmann::json> post_body(std::string_view path, std::string body, Duration timeout,
+                                   const std::function<bool()>& should_stop = {});
+  /// Returns the term after a linearizable read.
+  Result<uint64_t> read_term();
+
   std::unique_ptr<HttpsClient> https_client_;
+  /// The Raft term of the latest response.
+  std::atomic<uint64_t> latest_term_ = 0;
+  SharedRequest<uint64_t> term_request_{[this] { return read_term(); }};
 };
 
 }  // namespace fidelis

@@ -79,9 +79,11 @@ class HttpsClient::Connection {
                          [&](auto handler) { http::async_write(stream_, request, handler); });
   }
 
-  Status read_response(ResponseParser& parser, TimePoint deadline) {
+  Status read_response(ResponseParser& parser, TimePoint deadline,
+                       const std::function<bool()>& should_stop) {
     return run_operation(
-        deadline, [&](auto handler) { http::async_read(stream_, buffer_, parser, handler); });
+        deadline, [&](auto handler) { http::async_read(stream_, buffer_, parser, handler); },
+        should_stop);
   }
 
   Status read_response_part(ResponseParser& parser, const std::function<bool()>& should_stop) {
@@ -108,6 +110,9 @@ class HttpsClient::Connection {
       io_context_.run_for(std::min(deadline - clock_.get_time(), kStopCheckInterval));
       if (outcome) return *outcome ? Status(describe_error(*outcome)) : Status();
     } while (clock_.get_time() < deadline && !(should_stop && should_stop()));
+    // The operation may have completed while `should_stop` blocked.
+    io_context_.poll();
+    if (outcome && !*outcome) return {};
     // Closing cancels the operation, whose handler must run before `outcome` is destroyed.
     error_code close_error;
     close_error = stream_.next_layer().close(close_error);
@@ -133,13 +138,14 @@ HttpsClient::HttpsClient(std::string address, TlsFiles tls)
 HttpsClient::~HttpsClient() = default;
 
 Result<std::string> HttpsClient::post_request(std::string_view path, std::string body,
-                                              Duration timeout) {
+                                              Duration timeout,
+                                              const std::function<bool()>& should_stop) {
   const TimePoint deadline = clock_.get_time() + timeout;
   std::unique_ptr<Connection> connection = FIDELIS_TRY(take_connection(deadline));
   FIDELIS_TRY(connection->send_request(path, std::move(body), deadline));
   Connection::ResponseParser parser;
   parser.body_limit(std::numeric_limits<uint64_t>::max());
-  FIDELIS_TRY(connection->read_response(parser, deadline));
+  FIDELIS_TRY(connection->read_response(parser, deadline, should_stop));
   const MutexLock lock(mutex_);
   if (parser.keep_alive() && idle_connections_.size() < kMaxIdleConnectionCount) {
     idle_connections_.push_back(std::move(connection));

@@ -21,8 +21,10 @@ class HttpsClient {
   HttpsClient(std::string address, TlsFiles tls);
   ~HttpsClient();
 
-  /// Returns the response body, whatever the HTTP status.
-  Result<std::string> post_request(std::string_view path, std::string body, Duration timeout);
+  /// Returns the response body, whatever the HTTP status. `should_stop` is called several times a
+  /// second until the response arrives, and may block. If it returns true, the request times out.
+  Result<std::string> post_request(std::string_view path, std::string body, Duration timeout,
+                                   const std::function<bool()>& should_stop = {});
 
   /// Passes each line of a streamed response to `consume_line`, and returns its first error.
   /// Succeeds only when `should_stop` returns true. `timeout` covers sending the request.

@@ -164,7 +164,8 @@ void LocalMember::sample_commits(const MemberStatus& status) {
   if (!metrics) return;
   commit_monitor_.add_sample(status, std::move(*metrics), directory_.get_time());
   // The next sample then shows a commit, or else whether this member's disk is the cause.
-  if (commit_monitor_.has_uncommitted_entries()) admin_.propose_barrier(config_.client_address);
+  if (commit_monitor_.needs_barrier())
+    commit_monitor_.record_barrier(admin_.propose_barrier(config_.client_address));
 }
 
 bool LocalMember::has_log_entries(const proto::EtcdMember& member) const {

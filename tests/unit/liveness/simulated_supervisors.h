@@ -49,7 +49,7 @@ class SimulatedSupervisors final : private EtcdAdmin {
 
   Result<MemberStatus> get_status(const std::string& address) override;
   Result<Barrier> commit_barrier(const std::string&) override { return Barrier{.term = term_}; }
-  void propose_barrier(const std::string&) override {}
+  bool propose_barrier(const std::string&) override { return true; }
   Result<MemberMetrics> read_metrics(const std::string& address) override;
   Result<std::vector<ListedMember>> list_members(const std::string& address) override;
   Status move_leader(const std::string& address, uint64_t member_id) override;

@@ -63,13 +63,37 @@ TEST_F(CommitMonitorTest, LeaderThatTheQuorumNeedsIsNotBlocked) {
   add_samples(2, 1, 1);
   add_samples(60, 1, 0, 3);
   EXPECT_FALSE(is_blocked());
-  add_samples(1, 1, 0, 4);
+  add_samples(4, 1, 0, 4);
   EXPECT_TRUE(is_blocked());
+  add_samples(1, 1, 0, 3);
+  EXPECT_FALSE(is_blocked());
+}
+
+TEST_F(CommitMonitorTest, FollowersThatReturnFromFsyncsDoNotBlock) {
+  add_samples(2, 1, 1);
+  add_samples(20, 1, 0, 0);
+  add_samples(2, 1, 0);
+  EXPECT_FALSE(is_blocked());
+}
+
+// H100: one interval had a commit, and then an entry that reached no follower.
+TEST_F(CommitMonitorTest, BarrierFollowsWritesAndElectionsButNotAnotherBarrier) {
+  add_samples(1, 0, 0);
+  EXPECT_TRUE(monitor.needs_barrier());
+  add_samples(1, 1, 1);
+  EXPECT_FALSE(monitor.needs_barrier());
+  add_samples(1, 2, 1);
+  EXPECT_TRUE(monitor.needs_barrier());
+  monitor.record_barrier(true);
+  EXPECT_FALSE(monitor.is_sample_due(time + 400ms));
+  monitor.record_barrier(false);
+  EXPECT_TRUE(monitor.is_sample_due(time + 400ms));
 }
 
 TEST_F(CommitMonitorTest, FollowerOnlyMeasuresFsyncs) {
   status.leader_id = 2;
   add_samples(60, 2, 0);
+  EXPECT_FALSE(monitor.needs_barrier());
   add_samples(5, 0, 0);
   EXPECT_FALSE(monitor.has_uncommitted_entries());
   EXPECT_THAT(monitor.get_fsync_seconds(), testing::ElementsAre(0.25F, 0.25F, 0.25F));
