@@ -23,6 +23,10 @@ class Selection:
     batch_names: list[str] | None
     freeze_name: str | None
     shard: str | None
+    variant_names: list[str] | None
+    variants_file: str | None
+    ignores_unknown_variants: bool
+    includes_all_sites: bool
 
 class Shard:
     digest: str
@@ -35,7 +39,7 @@ class MatrixOptions:
         min_quality: int | None,
         min_depth: int | None,
         absent_mask_field: str | None,
-        max_frequency: float | None,
+        frequency_bounds: dict[str, str],
     ) -> None: ...
 
 class RowForm(enum.Enum):
@@ -126,7 +130,7 @@ Ranges = dict[str, list[tuple[int, int]]]
 
 KeyVersions = dict[str, tuple[int, bool]]
 # As DatasetPlan in src/query/output/arrays/dataset_plan.h.
-DatasetPlan = tuple[bytes, list[str], list[str], KeyVersions, list[float], bool]
+DatasetPlan = tuple[bytes, list[str], list[str], KeyVersions, list[float], bool, bytes | None]
 
 class RowIndex:
     # The fields of fidelis.dataset.RowChunk.

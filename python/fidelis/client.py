@@ -150,8 +150,10 @@ class Client:
         `half_call` decides what a call such as 0/. becomes in PGEN; by default it is an error.
         So are calls on chrX or chrY that contradict SEX, without `allow_ploidy_conflicts`.
         """
-        input_files = SelectionOptions(
-            samples_file=options.get("samples_file"), regions_file=options.get("regions_file")
+        input_files = CountOptions(
+            samples_file=options.get("samples_file"),
+            regions_file=options.get("regions_file"),
+            variants_file=options.get("variants_file"),
         )
         _native.check_export_path(
             get_path_text(path), output_type, make_selection(None, None, input_files)

@@ -25,7 +25,7 @@ except ImportError as error:
     raise ImportError("open_dataset() needs the packages dask and xarray") from error
 
 # The chunks and the pinned samples replace these.
-RESOLVED_OPTIONS = ("regions_file", "regions_format", "genes", "samples_file", "force_samples")
+RESOLVED_OPTIONS = ("regions_file", "regions_format", "genes", "samples_file", "force_samples", "variants", "variants_file",)
 # They give the ploidy and the local alleles, by which other fields are remapped.
 ALLELE_FIELDS = ("GT", "LGT", "LA", "LAA")
 # Up to this size, opening a dataset reads its GT. The site arrays of a row count as some calls.
@@ -51,6 +51,8 @@ def open_dataset(
     if not isinstance(info := options.get("info"), bool | str | None):
         options["info"] = list(info)
     fields = convert_names(fields)
+    if options.get("variants") is not None or options.get("variants_file") is not None:
+        options["split_alleles"] = not options.get("merge_alleles")
     query = make_query(regions, samples, fields, options)
     index = _native.index_rows(connection, query, chunk_row_count or 0)
     for message in index.warnings:

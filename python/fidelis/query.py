@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Iterable, Mapping
-from typing import Literal, TypedDict
+from typing import Literal, TypedDict, cast
 
 from fidelis import _native
 from fidelis.errors import InvalidArgumentError
@@ -14,6 +14,9 @@ FilePath = str | os.PathLike[str]
 Groups = FilePath | Mapping[str, Iterable[str]]
 Unlisted = Literal["missing", "reference"]
 HalfCall = Literal["error", "haploid", "missing", "reference"]
+# A number, or a text such as "0.01:minor".
+Bound = float | str
+BOUND_NAMES = ("min_af", "max_af", "min_ac", "max_ac", "max_missing_fraction")
 
 
 class SelectionOptions(TypedDict, total=False):
@@ -32,12 +35,21 @@ class SelectionOptions(TypedDict, total=False):
 
 
 class CountOptions(SelectionOptions, total=False):
+    # Each is CHROM:POS:REF:ALT or an ID.
+    variants: Names | None
+    variants_file: FilePath | None
+    force_variants: bool
+    all_sites: bool
     unlisted: Unlisted | None
     apply_filters: Names | None
     min_gq: int | None
     min_dp: int | None
     absent_mask_field: Literal["keep", "mask"] | None
-    max_af: float | None
+    min_af: Bound | None
+    max_af: Bound | None
+    min_ac: Bound | None
+    max_ac: Bound | None
+    max_missing_fraction: float | None
     layout: Literal["auto", "position", "sample"]
     memory_limit_bytes: int | None
 
@@ -103,6 +115,11 @@ def make_selection(
     selection.ignores_unknown_samples = options.get("force_samples", False)
     selection.batch_names = convert_names(options.get("batches"))
     selection.freeze_name = options.get("freeze")
+    row_options = cast(CountOptions, options)
+    selection.variant_names = convert_names(row_options.get("variants"))
+    selection.variants_file = convert_path(row_options.get("variants_file"))
+    selection.ignores_unknown_variants = row_options.get("force_variants", False)
+    selection.includes_all_sites = row_options.get("all_sites", False)
     if (shard := options.get("shard")) is not None:
         selection.shard = shard if isinstance(shard, str) else "/".join(map(str, shard))
     return selection
@@ -118,7 +135,11 @@ def make_matrix_options(options: CountOptions) -> _native.MatrixOptions:
         min_quality=options.get("min_gq"),
         min_depth=options.get("min_dp"),
         absent_mask_field=options.get("absent_mask_field"),
-        max_frequency=options.get("max_af"),
+        frequency_bounds={
+            name.replace("_", "-"): str(value)
+            for name, value in options.items()
+            if name in BOUND_NAMES and value is not None
+        },
     )
 
 

@@ -1,4 +1,5 @@
 #include <nanobind/stl/map.h>
+#include <nanobind/stl/optional.h>
 #include <nanobind/stl/pair.h>
 #include <nanobind/stl/set.h>
 #include <nanobind/stl/tuple.h>
@@ -8,9 +9,11 @@
 #include "connection.h"
 #include "conversion.h"
 #include "executor/catalog_queries.h"
+#include "matrix/variant_matches.h"
 #include "query.h"
 #include "query/output/arrays/array_scan.h"
 #include "query/output/arrays/row_index.h"
+#include "query/plan/variant_search.h"
 #include "string_caster.h"
 
 /// The reads of fidelis.dataset. What its tasks hold consists of built-in types, so it pickles.
@@ -22,7 +25,7 @@ using PlainRanges = std::map<std::string, std::vector<std::pair<int64_t, int64_t
 using PlainExtents =
     std::pair<uint32_t, std::map<std::string, std::tuple<uint8_t, uint32_t, bool>>>;
 using PlainPlan = std::tuple<nb::bytes, std::vector<std::string>, std::vector<std::string>,
-                             KeyVersions, std::vector<double>, bool>;
+                             KeyVersions, std::vector<double>, bool, std::optional<nb::bytes>>;
 
 struct DatasetIndex : RowIndex {
   /// The listed samples that `batch_names` have, after reading their file.
@@ -45,7 +48,8 @@ Result<std::vector<std::string>> list_pinned_samples(Session& session, const Sca
 
 DatasetIndex run_index(const Connection& connection, const Query& query, uint64_t chunk_row_count) {
   return call_cancellable([=](const std::stop_token& stop_token) -> Result<DatasetIndex> {
-    const ScanRequest request = FIDELIS_TRY(query.make_request(*connection.session));
+    ScanRequest request = FIDELIS_TRY(query.make_request(*connection.session));
+    FIDELIS_TRY(resolve_variants(*connection.scan_client, request));
     RowIndex index = FIDELIS_TRY(
         index_rows(*connection.scan_client, request, query.options, chunk_row_count, stop_token));
     auto sample_names = FIDELIS_TRY(list_pinned_samples(*connection.session, request, index));
@@ -87,20 +91,29 @@ NamedExtents restore_extents(const PlainExtents& plain) {
 PlainPlan convert_plan(const DatasetIndex& index) {
   const DatasetPlan& plan = index.plan;
   const std::string token = plan.dependencies.SerializeAsString();
+  std::optional<nb::bytes> variants;
+  if (plan.variants) {
+    const std::string bytes = plan.variants->serialize_bytes();
+    variants.emplace(bytes.data(), bytes.size());
+  }
   return {nb::bytes(token.data(), token.size()),
           plan.contig_order,
           plan.stored_ploidy_batch_names,
           plan.key_versions,
           plan.stored_site_sizes,
-          plan.has_implicit_info_keys};
+          plan.has_implicit_info_keys, variants};
 }
 
 DatasetPlan restore_plan(const PlainPlan& plain) {
-  const auto& [token, contig_order, batch_names, key_versions, site_sizes, has_implicit_info_keys] =
+  const auto& [token, contig_order, batch_names, key_versions, site_sizes, has_implicit_info_keys, variants] =
       plain;
   DatasetPlan plan{{}, contig_order, batch_names, key_versions, site_sizes, has_implicit_info_keys};
   if (!plan.dependencies.ParseFromArray(token.c_str(), static_cast<int>(token.size())))
     throw nb::value_error("invalid snapshot token");
+  if (variants) {
+    plan.variants = std::make_shared<VariantMatches>(
+        take_value(VariantMatches::parse_bytes({variants->c_str(), variants->size()})));
+  }
   return plan;
 }
 

@@ -1,3 +1,4 @@
+#include <nanobind/stl/map.h>
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/shared_ptr.h>
 #include <nanobind/stl/vector.h>
@@ -6,6 +7,7 @@
 #include "blocking_call.h"
 #include "connection.h"
 #include "conversion.h"
+#include "matrix/frequency_filter.h"
 #include "query.h"
 #include "query/output/arrays/array_layout.h"
 #include "query/output/view/stats_json.h"
@@ -107,6 +109,10 @@ void bind_parameters(nb::module_& module) {
       .def_rw("ignores_unknown_samples", &Selection::ignores_unknown_samples)
       .def_rw("batch_names", &Selection::batch_names)
       .def_rw("freeze_name", &Selection::freeze_name)
+      .def_rw("variant_names", &Selection::variant_names)
+      .def_rw("variants_file", &Selection::variants_file)
+      .def_rw("ignores_unknown_variants", &Selection::ignores_unknown_variants)
+      .def_rw("includes_all_sites", &Selection::includes_all_sites)
       .def_rw("shard", &Selection::shard);
   nb::class_<Shard>(module, "Shard").def_ro("digest", &Shard::digest);
   nb::class_<MatrixOptions>(module, "MatrixOptions")
@@ -116,16 +122,21 @@ void bind_parameters(nb::module_& module) {
              const std::optional<std::vector<std::string>>& filter_names,
              std::optional<uint32_t> min_quality, std::optional<uint32_t> min_depth,
              const std::optional<std::string>& absent_mask_field,
-             std::optional<double> max_frequency) {
+             const std::map<std::string, std::string>& frequency_bounds) {
+            FrequencyFilter filter;
+            for (const auto& [name, text] : frequency_bounds) {
+              const Status status = set_frequency_bound(name, text, filter);
+              if (!status) raise_error(status.get_error());
+            }
             new (options) MatrixOptions{
                 take_value(parse_unlisted(unlisted)),
                 filter_names,
                 {min_quality, min_depth, take_value(parse_absent_mask_field(absent_mask_field))},
-                max_frequency};
+                filter};
           },
           nb::arg("unlisted").none(), nb::arg("filter_names").none(), nb::arg("min_quality").none(),
           nb::arg("min_depth").none(), nb::arg("absent_mask_field").none(),
-          nb::arg("max_frequency").none());
+          nb::arg("frequency_bounds"));
   nb::enum_<RowForm>(module, "RowForm")
       .value("STORED", RowForm::kStored)
       .value("MERGED", RowForm::kMerged)

@@ -1,5 +1,7 @@
 #include "cli/selection_options.h"
 
+#include "matrix/frequency_filter.h"
+
 namespace fidelis {
 namespace {
 
@@ -38,6 +40,19 @@ void add_selection_options(CLI::App& command, Selection& selection) {
              [&](const auto& text) { selection.regions_format = text; });
   add_option("--gene", "NAMES", "Comma-separated genes from `fidelis genes import`",
              [&](const auto& text) { selection.gene_names = split_name_list(text); });
+  add_option("--variants", "LIST", "Comma-separated CHROM:POS:REF:ALT or IDs; gives split rows",
+             [&](const auto& text) { selection.variant_names = split_name_list(text); });
+  add_option("--variants-file", "FILE",
+             "The same from a list or table, or a VCF, .pvar, .bim, VEP or PGS Catalog file",
+             [&](const auto& text) { selection.variants_file = text; });
+  command
+      .add_flag("--force-variants", selection.ignores_unknown_variants,
+                "Only warn about listed variants that no batch has")
+      ->group("Selection");
+  command
+      .add_flag("--all-sites", selection.includes_all_sites,
+                "The rows of all batches, whichever samples are selected")
+      ->group("Selection");
   add_option("-s,--samples", "[^]NAMES",
              "Comma-separated samples, whose order view keeps; ^ excludes", [&](const auto& text) {
                selection.sample_names = split_name_list(take_exclusion_prefix(text, selection));
@@ -98,8 +113,22 @@ void add_matrix_options(CLI::App& command, MatrixOptions& options) {
         return parsed ? "" : parsed.get_error().message;
       })
       ->group("Selection");
-  add_number_option(command, "--max-af", options.max_frequency,
-                    "Keep the rows with at most this AF in the selected samples");
+  const auto add_bound = [&](const std::string& name, const char* value_name,
+                             const std::string& description) {
+    const auto set_bound = [&options, name](const std::string& text) {
+      const Status status = set_frequency_bound(name, text, options.frequency_filter);
+      if (!status) throw CLI::ValidationError(status.get_error().message);
+    };
+    command.add_option_function<std::string>("--" + name, set_bound, description)
+        ->type_name(value_name)
+        ->group("Selection");
+  };
+  add_bound("min-af", "X[:minor]", "Keep the rows with at least this AF in the selected samples");
+  add_bound("max-af", "X[:minor]", "Keep the rows with at most this AF");
+  add_bound("min-ac", "N[:minor]", "Keep the rows with at least this AC");
+  add_bound("max-ac", "N[:minor]", "Keep the rows with at most this AC");
+  add_bound("max-missing-fraction", "X",
+            "Keep the rows with at most this fraction of samples without a call");
 }
 
 void add_memory_limit_option(CLI::App& command, size_t& memory_limit_bytes) {

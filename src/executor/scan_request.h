@@ -19,6 +19,8 @@
 namespace fidelis {
 
 class SnapshotToken;
+class VariantMatches;
+struct VariantQuery;
 
 /// When a scan reads the values of AC, AN and AF, which describe a batch's remaining samples.
 enum class StoredCounts : uint8_t {
@@ -46,6 +48,14 @@ struct ScanRequest {
   bool excludes_samples = false;
   /// Empty for all batches.
   std::vector<std::string> batch_names;
+  /// Adds the other batches of the freeze or catalog, without samples, for their rows.
+  bool includes_all_sites = false;
+  /// If present, the ascending attempt IDs of the batches that an earlier stage of the query has
+  /// seen. The scan omits later batches.
+  std::optional<std::vector<uint64_t>> known_attempt_ids;
+  /// resolve_variants() replaces the query by its matches. open_matrix_scan() returns their rows.
+  std::shared_ptr<const VariantQuery> variant_query;
+  std::shared_ptr<const VariantMatches> variants;
   /// Empty for the current catalog.
   std::string freeze_name;
   /// Set by select_shard(), with `regions`. open_matrix_scan() omits the rows of earlier shards.

@@ -14,7 +14,7 @@ namespace fidelis {
 class BatchDescription;
 class SnapshotToken;
 
-/// A batch with a selected sample.
+/// A batch with a selected sample, or with ScanRequest::includes_all_sites any batch.
 struct ScanBatch {
   /// BatchDescription::get_manifest(), so without sample names and most contig lines.
   std::shared_ptr<const proto::Manifest> manifest;

@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <array>
 
+#include "base/byte_io.h"
+#include "base/digest.h"
+#include "base/random.h"
+
 namespace fidelis {
 namespace {
 
@@ -69,6 +73,12 @@ bool NormalizedAllele::operator==(const NormalizedAllele& other) const {
   if (!is_symbolic()) return reference == other.reference && alternate == other.alternate;
   return qualifier == other.qualifier &&
          (alternate == other.alternate || make_symbolic_key(*this) == make_symbolic_key(other));
+}
+
+uint64_t NormalizedAllele::compute_hash() const {
+  const std::string key =
+      is_symbolic() ? make_symbolic_key(*this) + '\t' + qualifier : reference + '\t' + alternate;
+  return load_unaligned<uint64_t>(compute_digest(view_as_bytes(key)).bytes.data()) ^ mix_bits(end);
 }
 
 bool NormalizedAllele::may_be_left_aligned() const {

@@ -59,6 +59,8 @@ struct NormalizedAllele {
 
   /// Ignores the letter case and the REF of symbolic alleles and breakends, which may be N.
   bool operator==(const NormalizedAllele& other) const;
+  /// Equal alleles have equal hashes, in every process.
+  uint64_t compute_hash() const;
 };
 
 /// `position` and `end` are the record's. The result starts before `end`, and has no qualifier.

@@ -45,6 +45,10 @@ inline void add_calls(const TypedValue& codes, std::span<uint32_t> counts) {
 /// The same for packed calls.
 void add_calls(const PackedRow& row, std::span<uint32_t> counts);
 
+/// Return the number of samples with a called allele, in a record of `allele_count` alleles.
+uint32_t count_called_samples(const TypedValue& codes, uint32_t allele_count);
+uint32_t count_called_samples(const PackedRow& row, uint32_t allele_count);
+
 /// Returns AF, or nothing when AN is 0.
 inline std::optional<double> compute_allele_frequency(uint32_t copy_count,
                                                       uint32_t called_allele_count) {

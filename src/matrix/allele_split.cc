@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "matrix/variant_matches.h"
+
 namespace fidelis {
 namespace {
 
@@ -35,6 +37,8 @@ std::vector<AlleleRow> split_alleles(const MatrixPlan& plan, const RowBlock& blo
   rows.reserve(block.row_count);
   std::vector<AlleleSource> sources;
   std::vector<NormalizedAllele> alleles;
+  const std::string_view contig =
+      plan.variants ? std::string_view(plan.contigs[block.contig_index].name()) : "";
   for (uint32_t row_index = 0; row_index < block.row_count; ++row_index) {
     sources.clear();
     plan.visit_records(block, row_index, [&](uint32_t batch_index, uint32_t site_index) {
@@ -46,7 +50,8 @@ std::vector<AlleleRow> split_alleles(const MatrixPlan& plan, const RowBlock& blo
     for (NormalizedAllele& allele : alleles) {
       for (AlleleSource& source : sources) ++source.allele_index;
       if (allele.kind != AlleleKind::kUnspecified && block.owns_position(allele.position) &&
-          plan.is_requested(block, {allele.position, allele.end})) {
+          plan.is_requested(block, {allele.position, allele.end}) &&
+          (!plan.variants || !plan.variants->find_matches(contig, allele).empty())) {
         add_allele(std::move(allele), sources, rows);
       }
     }

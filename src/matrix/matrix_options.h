@@ -54,6 +54,27 @@ struct CallMask {
   bool has_minimum() const { return min_quality || min_depth; }
 };
 
+/// Inclusive.
+struct FrequencyBound {
+  double value = 0;
+  /// Bounds the least frequent allele, REF included, in place of the sum of the ALT alleles.
+  bool is_minor = false;
+};
+
+/// Selects rows by their calls in the selected samples, after the mask.
+struct FrequencyFilter {
+  std::optional<FrequencyBound> min_frequency;
+  std::optional<FrequencyBound> max_frequency;
+  std::optional<FrequencyBound> min_count;
+  std::optional<FrequencyBound> max_count;
+  /// Of the samples, those without a called allele.
+  std::optional<FrequencyBound> max_missing_fraction;
+
+  bool is_active() const {
+    return min_frequency || max_frequency || min_count || max_count || max_missing_fraction;
+  }
+};
+
 /// The options that define the matrix for every kind of query.
 struct MatrixOptions {
   /// Overrides the declarations of all batches.
@@ -62,11 +83,10 @@ struct MatrixOptions {
   /// FILTER. Absent for all records.
   std::optional<std::vector<std::string>> filter_names;
   CallMask mask;
-  /// Keeps the rows whose ALT alleles together have at most this AF, after the mask.
-  std::optional<double> max_frequency;
+  FrequencyFilter frequency_filter;
 
   /// Whether the stored rows or their GT change with the values of the cells.
-  bool depends_on_calls() const { return mask.has_minimum() || max_frequency; }
+  bool depends_on_calls() const { return mask.has_minimum() || frequency_filter.is_active(); }
 };
 
 /// For a query in which the unlisted samples of an undeclared batch left AF undefined.

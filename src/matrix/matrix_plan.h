@@ -18,6 +18,8 @@
 
 namespace fidelis {
 
+class VariantMatches;
+
 /// How the records of one batch enter the matrix of one query.
 class BatchRules {
  public:
@@ -53,6 +55,7 @@ class BatchRules {
   void select_coverage_fields(RowForm row_form);
 
   RecordSchema schema;
+  /// 0 for a batch that only contributes rows.
   uint32_t sample_count = 0;
   /// The query's value, or else the batch's; absent when neither has one.
   std::optional<Unlisted> unlisted;
@@ -87,8 +90,11 @@ struct MatrixPlan {
   /// Set when the blocks may have rows or alleles outside these requested regions.
   std::optional<RegionSet> regions;
   std::optional<Shard> shard;
-  /// As in MatrixOptions.
-  std::optional<double> max_frequency;
+  /// Of all batches.
+  uint32_t sample_count = 0;
+  FrequencyFilter frequency_filter;
+  /// Unless it is null, only these split rows are requested.
+  std::shared_ptr<const VariantMatches> variants;
   /// Whether the blocks have their context. Without it, every absent cell is unlisted.
   bool has_context = false;
   /// Null unless the query derives calls.
@@ -119,14 +125,15 @@ struct MatrixPlan {
       }
     }
   }
-  /// Calls `visit_batch` with the index of each batch that is not among the ascending `sources`.
+  /// Calls `visit_batch` with the index of each batch that has samples, and is not among the
+  /// ascending `sources`.
   template <typename Sources, typename Visitor>
   void visit_absent_batches(const Sources& sources, const Visitor& visit_batch) const {
     auto source = sources.begin();
     for (uint32_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
       if (source != sources.end() && source->batch_index == batch_index) {
         ++source;
-      } else {
+      } else if (batches[batch_index].sample_count > 0) {
         visit_batch(batch_index);
       }
     }

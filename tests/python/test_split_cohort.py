@@ -135,3 +135,17 @@ def test_python_equals_the_joint_file(store, kind, layout):
     names = [[f"{kind}{sample}" for sample in samples] for samples in carriers]
     assert [row.tolist() for row in table["CARRIERS"]] == names
     assert [arrays["sample_id"][row].tolist() for row in (calls == 1).any(axis=2)] == names
+
+
+@pytest.mark.parametrize("form", [[], ["--split-alleles"], ["--merge-alleles"]], ids=str)
+def test_all_sites_gives_a_sample_its_calls_among_all_samples(store, kind, form):
+    def list_calls(column_index, *arguments):
+        records = store.view_records("-H", "--fields=GT", *form, *arguments)
+        # A missing call has the ploidy of the selected calls.
+        rows = (record.replace("./.", ".").split("\t") for record in records)
+        return [(*row[:5], row[column_index]) for row in rows]
+
+    first_index = 9 + KINDS.index(kind) * COHORT.sample_count
+    for sample in (0, 7):
+        expected = list_calls(first_index + sample)
+        assert list_calls(9, "--all-sites", "-s", f"{kind}{sample}") == expected

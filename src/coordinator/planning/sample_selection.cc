@@ -139,4 +139,19 @@ Result<std::vector<SelectedBatch>> select_samples(const MatrixIndex& index,
              : exclude_samples(batches, samples, request);
 }
 
+void add_unselected_batches(std::span<const IndexedBatch* const> batches,
+                            std::vector<SelectedBatch>& selection) {
+  if (selection.empty()) return;
+  std::vector<SelectedBatch> all_batches;
+  auto selected = selection.begin();
+  for (const IndexedBatch* batch : batches) {
+    if (selected != selection.end() && selected->batch == batch) {
+      all_batches.push_back(std::move(*selected++));
+    } else if (!batch->sample_indexes.empty()) {
+      all_batches.push_back({batch, std::vector<uint32_t>()});
+    }
+  }
+  selection = std::move(all_batches);
+}
+
 }  // namespace fidelis

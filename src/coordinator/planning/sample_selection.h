@@ -35,4 +35,9 @@ Result<std::vector<SelectedBatch>> select_samples(const MatrixIndex& index,
                                                   std::span<const IndexedBatch* const> batches,
                                                   const proto::PlanScanRequest& request);
 
+/// Unless `selection` is empty, inserts the other `batches` that have a remaining sample, each with
+/// an empty subset.
+void add_unselected_batches(std::span<const IndexedBatch* const> batches,
+                            std::vector<SelectedBatch>& selection);
+
 }  // namespace fidelis

@@ -178,7 +178,8 @@ Result<proto::SerializedPlan> plan_scan(const CatalogSnapshot& snapshot, const M
   const auto batches = FIDELIS_TRY(set.select_batches(request.batch_names()));
   const RegionSet regions = parse_regions(request.regions());
   FIDELIS_TRY(check_contigs(regions, set));
-  const std::vector<SelectedBatch> selection = FIDELIS_TRY(select_samples(index, batches, request));
+  std::vector<SelectedBatch> selection = FIDELIS_TRY(select_samples(index, batches, request));
+  if (request.includes_all_sites()) add_unselected_batches(set.batches, selection);
 
   proto::SerializedPlan response;
   response.add_parts(set.serialized_definitions);

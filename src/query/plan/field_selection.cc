@@ -31,6 +31,7 @@ std::vector<FieldId> list_local_allele_fields(const ScanBatch& batch,
 std::vector<FieldId> list_needed_fields(const ScanBatch& batch, const BatchRules& rules,
                                         const ScanRequest& request, bool derives_cells,
                                         std::vector<FieldId> field_ids) {
+  if (batch.sample_indexes.empty()) return {};
   const auto is_requested = [&](std::string_view name) {
     return !request.field_names || std::ranges::count(*request.field_names, name) > 0;
   };

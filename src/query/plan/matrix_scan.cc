@@ -3,15 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <set>
 
+#include "matrix/frequency_filter.h"
 #include "query/exec/located_sites.h"
 #include "query/plan/block_span_check.h"
 #include "query/plan/field_selection.h"
 #include "query/plan/profile_correction.h"
 #include "query/plan/region_context.h"
 #include "query/plan/span_probe.h"
+#include "query/plan/variant_search.h"
 #include "query/selection/shard_selection.h"
 
 namespace fidelis {
@@ -26,7 +27,7 @@ bool needs_context(const MatrixPlan& plan, const MatrixOptions& options, MatrixU
   }
   if (plan.row_form != RowForm::kStored || plan.has_block_lengths()) return true;
   const auto resolves_absent_cells = [&](const BatchRules& batch) {
-    return options.filter_names || options.max_frequency || batch.unlisted ||
+    return options.filter_names || options.frequency_filter.is_active() || batch.unlisted ||
            batch.may_have_reference_blocks;
   };
   return use == MatrixUse::kCalls && std::ranges::any_of(plan.batches, resolves_absent_cells);
@@ -42,7 +43,12 @@ void add_shard_options(const MatrixOptions& options, ScanRequest& request) {
   if (options.mask.min_depth) add_option("min_dp", *options.mask.min_depth);
   if (options.mask.absent_field != AbsentMaskField::kError)
     add_option("absent_mask_field", static_cast<int>(options.mask.absent_field));
-  if (options.max_frequency) add_option("max_af", *options.max_frequency);
+  for (const FrequencyOption& option : kFrequencyOptions) {
+    const std::optional<FrequencyBound>& bound = options.frequency_filter.*option.bound;
+    std::string name(option.name);
+    std::ranges::replace(name, '-', '_');
+    if (bound) add_option(name + (bound->is_minor ? "_minor" : ""), bound->value);
+  }
   if (!options.filter_names) return;
   for (const std::string& name :
        std::set(options.filter_names->begin(), options.filter_names->end())) {
@@ -57,9 +63,10 @@ Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
   // Only the records of different batches are merged.
   plan->row_form =
       row_form == RowForm::kMerged && snapshot.batches.size() < 2 ? RowForm::kStored : row_form;
-  plan->max_frequency = options.max_frequency;
+  plan->frequency_filter = options.frequency_filter;
   for (const ScanBatch& batch : snapshot.batches) {
     plan->batches.emplace_back(batch.manifest, batch.sample_indexes, options);
+    plan->sample_count += batch.sample_indexes.size();
   }
   if (!plan->batches.empty() &&
       std::ranges::none_of(plan->batches, &BatchRules::may_pass_filters)) {
@@ -90,8 +97,10 @@ Status correct_profiles(ScanClient& client, const ScanPlan& plan, const RegionSe
     for (const ScanBatch& batch : batches)
       FIDELIS_TRY(check_length_spans(client, plan.request, batch));
   }
-  for (size_t index = 0; batches.size() > 1 && index < batches.size(); ++index)
+  for (size_t index = 0; batches.size() > 1 && index < batches.size(); ++index) {
+    if (batches[index].sample_indexes.empty()) continue;
     FIDELIS_TRY(correct_batch_profile(client, plan.request, batches[index], matrix.batches[index]));
+  }
   return find_structural_starts(client, plan.request, long_spans, plan.snapshot, matrix);
 }
 
@@ -131,6 +140,7 @@ Result<std::shared_ptr<MatrixPlan>> plan_matrix_scan(
   plan.expects_split_rows = row_form == RowForm::kSplit;
   matrix->regions = std::move(requested_regions);
   if (!matrix->regions && row_form == RowForm::kSplit) matrix->regions = plan.request.regions;
+  matrix->variants = plan.request.variants;
   matrix->shard = plan.request.shard;
   return matrix;
 }
@@ -143,13 +153,12 @@ Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
   if (options.filter_names && options.filter_names->empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the filter list is empty");
   }
-  if (const double frequency = options.max_frequency.value_or(0);
-      std::isnan(frequency) || frequency < 0 || frequency > 1) {
-    return make_error(ErrorCode::kInvalidArgument, "--max-af={} is not from 0 to 1", frequency);
-  }
+  FIDELIS_TRY(resolve_variants(client, request));
+  FIDELIS_CHECK(!request.variants || row_form == RowForm::kSplit);
+  if (request.variants) request.add_info_keys(kAlleleKeyNames);
   add_shard_options(options, request);
   if (options.filter_names) request.site_columns |= kSiteFilters;
-  if (row_form == RowForm::kSplit || options.max_frequency) {
+  if (row_form == RowForm::kSplit || options.frequency_filter.is_active()) {
     request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
     if (request.info_key_names) request.add_info_keys(kAlleleKeyNames);
   }

@@ -41,6 +41,7 @@ Result<proto::PlanScanRequest> make_plan_request(Session& session, const ScanReq
   FIDELIS_TRY(add_sample_selection(session, request.sample_names, message));
   message.mutable_batch_names()->Add(request.batch_names.begin(), request.batch_names.end());
   message.set_freeze_name(request.freeze_name);
+  message.set_includes_all_sites(request.includes_all_sites);
   if (request.field_names) {
     message.mutable_field_names()->Add(request.field_names->begin(), request.field_names->end());
   }
@@ -154,7 +155,8 @@ Result<std::vector<ScanBatch>> load_batches(
     batch.description = std::move(contents[index].description);
     batch.manifest = {batch.description, &batch.description->get_manifest()};
     if (batch.sample_names.empty()) batch.sample_names = std::move(contents[index].sample_names);
-    batch.field_ids = FIDELIS_TRY(select_fields(request, *batch.manifest));
+    if (!batch.sample_indexes.empty())
+      batch.field_ids = FIDELIS_TRY(select_fields(request, *batch.manifest));
     choose_count_source(request, batches.size(), batch);
     choose_redactions(request, batch);
     batch.requires_stored_ploidy =
@@ -203,6 +205,22 @@ void order_contigs(std::span<const std::string> first_names, std::vector<proto::
   std::ranges::sort(contigs, {}, [&](const proto::Contig& contig) { return ranks[contig.name()]; });
 }
 
+/// Errors: kNotFound if a later batch has a sample that `request` names.
+Status omit_later_batches(const ScanRequest& request, proto::PlanScanResponse& response) {
+  if (!request.known_attempt_ids) return {};
+  auto& batches = *response.mutable_batches();
+  for (auto batch = batches.begin(); batch != batches.end();) {
+    if (std::ranges::binary_search(*request.known_attempt_ids, batch->attempt_id())) {
+      ++batch;
+    } else if (request.names_samples() && !batch->sample_runs().empty()) {
+      return make_error(ErrorCode::kNotFound, "a sample's name is now that of a later batch");
+    } else {
+      batch = batches.erase(batch);
+    }
+  }
+  return {};
+}
+
 /// With `is_repeated` the plan includes the descriptions, which a series of withdrawals would
 /// replace before every separate call.
 Result<ScanSnapshot> fetch_plan(ScanResources& resources, const ScanRequest& request,
@@ -215,6 +233,7 @@ Result<ScanSnapshot> fetch_plan(ScanResources& resources, const ScanRequest& req
                                                       !message.sample_names().empty()));
   proto::PlanScanResponse response = FIDELIS_TRY(
       request_scan_plan(*resources.session, message, resources.options.thread_pool.get()));
+  FIDELIS_TRY(omit_later_batches(request, response));
   size_t slot_count = 0;
   for (const proto::BatchPlan& plan : response.batches()) slot_count += plan.slots_size();
   // Handshakes with nodes then overlap with the loading of the manifests.

@@ -82,6 +82,12 @@ Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField>
     field.is_temporary = true;
   }
   FIDELIS_TRY(choose_shapes(record));
+  // Only batches without a selected sample list the row, and no call is derived.
+  if (row.sources.empty() && record.fields.empty() && plan_.genotype_key_index != kNoKey) {
+    OutputField& field = record.fields.emplace_back();
+    field.key_index = plan_.genotype_key_index;
+    field.shape = {ValueType::kInt8, 2};
+  }
   keep_dosages_diploid(row, record);
   joins_runs_ ? join_runs(record) : convert_runs(record);
   if (!plan_.sample_order.empty()) reorder_samples(plan_.sample_order, arena_, record);

@@ -50,6 +50,7 @@ Status DerivedCells::derive_cells(const MatrixRow& row) {
   arena_.release_bytes();
   resolver_.start_row(row.sources, row.split_allele);
   for (const SiteSource& source : row.sources) {
+    if (matrix.batches[source.batch_index].sample_count == 0) continue;
     if (is_remapped && !source.allele_map.empty() &&
         resolver_.lists_allele_elsewhere(source.batch_index, source.site_index)) {
       samples_.defines_frequency = false;

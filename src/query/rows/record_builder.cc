@@ -34,27 +34,29 @@ class RecordBuilder {
       record_.run_sample_counts.push_back(plan.batches[index].sample_count);
   }
 
-  Status visit_row(const MatrixRow& row) {
+  Status visit_row(const MatrixRow& listed_row) {
     arena_.release_bytes();
+    const MatrixRow& row = select_sources_with_samples(listed_row);
     if (checks_mask_fields_) {
       for (const SiteSource& source : row.sources)
         FIDELIS_TRY(check_mask_fields(*plan_.matrix, block_, source.batch_index, source.site_index,
                                       arena_));
     }
     if (packed_runs_) FIDELIS_TRY(packed_runs_->start_row(row));
-    const bool filters_frequency = plan_.matrix->max_frequency.has_value();
+    const bool filters_frequency = plan_.matrix->frequency_filter.is_active();
     const bool needs_counts = plan_.counts_alleles || filters_frequency;
     if (needs_counts || plan_.options.is_non_reference_only) {
       const bool has_all_genotypes =
           packed_runs_
               ? packed_runs_->count_alleles(row, allele_counts_)
               : FIDELIS_TRY(count_row_alleles(*plan_.matrix, block_, row, allele_counts_, arena_));
+      if (row.sources.empty()) allele_counts_.resize(row.allele_count);
       if (plan_.options.is_non_reference_only &&
           !may_have_carrier(row.allele_count, allele_counts_, has_all_genotypes)) {
         return {};
       }
     }
-    if (reads_cells_) FIDELIS_TRY(derived_cells_.derive_cells(row));
+    if (reads_cells_) FIDELIS_TRY(derived_cells_.derive_cells(listed_row));
     const AbsentSamples& absent_samples = derived_cells_.get_samples();
     if (needs_counts && absent_samples.called_allele_count > 0) {
       allele_counts_.resize(row.allele_count);
@@ -62,9 +64,9 @@ class RecordBuilder {
     }
     if (needs_counts && !allele_counts_.empty())
       allele_counts_[0] -= derived_cells_.get_removed_reference_count();
-    if (filters_frequency && !FIDELIS_TRY(is_rare_row(row, absent_samples))) return {};
-    site_merger_.merge_site(row, record_.site);
-    info_merger_.merge_info(row, allele_counts_, absent_samples, record_.site);
+    if (filters_frequency && !FIDELIS_TRY(passes_filter(listed_row, absent_samples))) return {};
+    site_merger_.merge_site(listed_row, record_.site);
+    info_merger_.merge_info(listed_row, allele_counts_, absent_samples, record_.site);
     if (packed_runs_) {
       record_.packed_runs = packed_runs_->get_runs();
     } else if (const Status status =
@@ -77,7 +79,40 @@ class RecordBuilder {
   }
 
  private:
-  Result<bool> is_rare_row(const MatrixRow& row, const AbsentSamples& absent_samples) const {
+  bool has_samples(const SiteSource& source) const {
+    return plan_.batches[source.batch_index].sample_count > 0;
+  }
+
+  /// The result may have no source, and is valid until the next call.
+  const MatrixRow& select_sources_with_samples(const MatrixRow& row) {
+    const auto lacks_samples = [&](const SiteSource& source) { return !has_samples(source); };
+    if (std::ranges::none_of(row.sources, lacks_samples)) return row;
+    sampled_row_ = row;
+    std::erase_if(sampled_row_.sources, lacks_samples);
+    return sampled_row_;
+  }
+
+  Result<uint32_t> count_called_source_samples(const MatrixRow& row) {
+    uint32_t sample_count = 0;
+    for (const SiteSource& source : row.sources) {
+      if (!has_samples(source)) continue;
+      if (packed_runs_) {
+        sample_count += count_called_samples(*packed_runs_->get_runs()[source.batch_index].calls,
+                                             row.allele_count);
+        continue;
+      }
+      const BatchRows& rows = block_.batches[source.batch_index];
+      const FieldCells genotypes =
+          FIDELIS_TRY(plan_.matrix->batches[source.batch_index].read_genotypes(
+              rows.cells, source.site_index, arena_));
+      if (!genotypes.has_integers()) continue;
+      sample_count += count_called_samples(genotypes.get_cells(rows.cells.sample_count),
+                                           rows.sites->allele_counts[source.site_index]);
+    }
+    return sample_count;
+  }
+
+  Result<bool> passes_filter(const MatrixRow& row, const AbsentSamples& absent_samples) {
     const SiteSource& source = row.sources[0];
     if (allele_counts_.empty() || row.allele_count < 2 ||
         plan_.matrix->get_record(block_, source.batch_index, source.site_index)
@@ -85,9 +120,13 @@ class RecordBuilder {
       return false;
     }
     const uint32_t total = std::reduce(allele_counts_.begin(), allele_counts_.end());
+    uint32_t called_sample_count = absent_samples.derived_count + absent_samples.assumed_count;
+    if (plan_.matrix->frequency_filter.max_missing_fraction)
+      called_sample_count += FIDELIS_TRY(count_called_source_samples(row));
     return passes_frequency_filter(*plan_.matrix,
                                    {plan_.matrix->contigs[block_.contig_index].name(), row.position,
-                                    total - allele_counts_[0], total, absent_samples});
+                                    total - allele_counts_[0], total, absent_samples,
+                                    called_sample_count, std::ranges::min(allele_counts_)});
   }
 
   const ViewPlan& plan_;
@@ -102,6 +141,7 @@ class RecordBuilder {
   const bool checks_mask_fields_;
   ScratchArena arena_;
   std::vector<uint32_t> allele_counts_;
+  MatrixRow sampled_row_;
   OutputRecord record_;
 };
 

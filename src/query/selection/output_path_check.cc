@@ -27,10 +27,11 @@ Status check_output_path(const std::string& output_path, const std::string& stat
   const auto resolve_input_path = [](const std::string& path) -> std::string {
     return path == "-" ? "/dev/stdin" : path;
   };
-  const std::array<std::pair<const char*, std::string>, 4> other_files = {
+  const std::array<std::pair<const char*, std::string>, 5> other_files = {
       {{"--stats", stats_path},
        {"--groups", resolve_input_path(groups_path)},
        {"--samples-file", resolve_input_path(selection.samples_file.value_or(""))},
+       {"--variants-file", resolve_input_path(selection.variants_file.value_or(""))},
        {"--regions-file", resolve_input_path(selection.regions_file.value_or(""))}}};
   for (const auto& [option, path] : other_files) {
     if (!is_same_regular_file(output_path, path)) continue;

@@ -10,6 +10,7 @@
 #include "proto/genes.pb.h"
 #include "query/selection/shard_selection.h"
 #include "query/selection/store_assembly.h"
+#include "query/selection/variant_selection.h"
 
 namespace fidelis {
 namespace {
@@ -153,7 +154,13 @@ Result<ScanRequest> resolve_selection(Session& session, const Selection& selecti
   if (selection.ignores_unknown_samples && !request.sample_names.empty()) {
     FIDELIS_TRY(remove_unknown_samples(session, request));
   }
-  if (selection.shard) FIDELIS_TRY(select_shard(session, *selection.shard, request));
+  request.includes_all_sites = selection.includes_all_sites;
+  FIDELIS_TRY(select_variants(session, selection, request));
+  if (!selection.shard) return request;
+  FIDELIS_TRY(select_shard(session, *selection.shard, request));
+  if (request.includes_all_sites) add_shard_option("all_sites", "1", request);
+  if (request.variant_query)
+    add_shard_option("variants", request.variant_query->list.compute_digest().format_hex(), request);
   return request;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +10,8 @@
 #include "query/selection/sample_file.h"
 
 namespace fidelis {
+
+struct TableRow;
 
 /// The rows and samples that a user asks for, as typed. An absent member selects everything; a
 /// present but empty one is an error. At most one member of each group may be present.
@@ -34,6 +37,16 @@ struct Selection {
   std::optional<std::string> shard;
   /// Of `regions_file`, as for parse_regions_format().
   std::optional<std::string> regions_format;
+
+  /// Each as for parse_variant_identifier(). The regions restrict them by their position.
+  std::optional<std::vector<std::string>> variant_names;
+  /// As for read_variant_file(), with `visit_variant_entry`.
+  std::optional<std::string> variants_file;
+  std::function<Status(const TableRow&)> visit_variant_entry;
+  /// Skips, with a warning on stderr, the variants that no batch lists.
+  bool ignores_unknown_variants = false;
+  /// As in ScanRequest. Variants imply it.
+  bool includes_all_sites = false;
 };
 
 /// Splits at commas, trims white space and drops empty names.

@@ -11,14 +11,16 @@
 namespace fidelis {
 namespace {
 
-Status check_options(const ViewOptions& options) {
+Status check_options(const ScanRequest& request, const ViewOptions& options) {
   const MatrixOptions& matrix = options.matrix;
   const std::pair<std::string_view, bool> refused_options[] = {
       {"unlisted", matrix.unlisted.has_value()},
       {"min_gq", matrix.mask.min_quality.has_value()},
       {"min_dp", matrix.mask.min_depth.has_value()},
       {"absent_mask_field", matrix.mask.absent_field != AbsentMaskField::kError},
-      {"max_af", matrix.max_frequency.has_value()},
+      {"a filter such as max_af", matrix.frequency_filter.is_active()},
+      {"variants", request.variant_query != nullptr},
+      {"all_sites", request.includes_all_sites},
       {"merge_alleles", options.row_form == RowForm::kMerged},
       {"split_alleles", options.row_form == RowForm::kSplit},
       {"INFO key N_UNLISTED", options.info_key_names && options.includes_info_key("N_UNLISTED")}};
@@ -130,7 +132,7 @@ BatchSchema::BatchSchema(ViewPlan view_plan)
       site_schema(plan) {}
 
 Result<BatchScan> open_batch_scan(ScanClient& client, ScanRequest request, ViewOptions options) {
-  FIDELIS_TRY(check_options(options));
+  FIDELIS_TRY(check_options(request, options));
   // A record keeps its LGT, and needs no memory for padding.
   options.returns_arrays = false;
   options.completes_named_counts = !list_named_counts(options).empty();

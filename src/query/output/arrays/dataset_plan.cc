@@ -65,7 +65,8 @@ bool selects_string_info_key(const ScanSnapshot& snapshot, const ViewOptions& op
 DatasetPlan make_dataset_plan(const View& view) {
   const std::vector<ScanBatch>& batches = view.scan->get_snapshot().batches;
   DatasetPlan plan{.contig_order = view.plan.header.contig_names,
-                   .has_implicit_info_keys = !view.plan.options.info_key_names};
+                   .has_implicit_info_keys = !view.plan.options.info_key_names,
+.variants = view.plan.matrix->variants};
   for (size_t index = 0; index < batches.size(); ++index) {
     const ScanBatch& batch = batches[index];
     const proto::Manifest& manifest = *batch.manifest;
@@ -78,7 +79,7 @@ DatasetPlan make_dataset_plan(const View& view) {
     if (batches.size() == 1) continue;
     if (batch.withdrawn_sample_count == 0)
       plan.stored_ploidy_batch_names.push_back(manifest.batch_name());
-    if (!view.plan.matrix->batches[index].assumption) continue;
+    if (!view.plan.matrix->batches[index].assumption || batch.sample_indexes.empty()) continue;
     proto::PloidyDependencies& ploidies = *dependencies.mutable_ploidies();
     for (const auto& [contig, ranges] : list_known_ploidies(manifest, manifest.ploidy_zones())) {
       proto::KnownPloidies& known = *ploidies.add_contigs();
@@ -113,6 +114,14 @@ Result<View> open_dataset_view(ScanClient& client, ScanRequest request, const Vi
   request.contig_order = plan.contig_order;
   request.stored_ploidy_batch_names = plan.stored_ploidy_batch_names;
   request.key_versions = plan.key_versions;
+  request.variants = plan.variants;
+  if (plan.variants || request.includes_all_sites) {
+    request.includes_all_sites = true;
+    request.known_attempt_ids.emplace();
+    for (const proto::BatchDependencies& batch : plan.dependencies.batches())
+      request.known_attempt_ids->push_back(batch.attempt_id());
+    std::ranges::sort(*request.known_attempt_ids);
+  }
   ViewOptions part_options = options;
   part_options.is_dataset_part = true;
   part_options.has_implicit_info_keys = plan.has_implicit_info_keys;

@@ -20,6 +20,8 @@ struct DatasetPlan {
   std::vector<double> stored_site_sizes;
   /// For ViewOptions.
   bool has_implicit_info_keys = false;
+  /// For ScanRequest; null without a variant list.
+  std::shared_ptr<const VariantMatches> variants;
 };
 
 /// The result does not depend on spans.

@@ -243,7 +243,7 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
                  .plan = make_dataset_plan(view),
                  .warnings = view.warnings};
   for (const ScanBatch& batch : view.scan->get_snapshot().batches) {
-    index.batch_names.push_back(batch.manifest->batch_name());
+    if (!batch.sample_indexes.empty()) index.batch_names.push_back(batch.manifest->batch_name());
   }
   list_keys(schema, index);
   if (chunk_row_count == 0) {
@@ -280,7 +280,7 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
   }
 
   infer_format_extents(view, schema, shapes,
-                       options.row_form == RowForm::kSplit ? biallelic_shapes : shapes,
+                       view.plan.matrix->row_form == RowForm::kSplit ? biallelic_shapes : shapes,
                        FIDELIS_TRY(find_max_assumed_ploidy(client, request, view)), index.extents);
   if (const auto keys = list_oversized_keys(schema, index.extents); !keys.empty()) {
     NamedExtents extents = index.extents;

@@ -9,6 +9,7 @@
 #include "query/exec/memory_limit_check.h"
 #include "query/output/count/allele_group.h"
 #include "query/plan/matrix_scan.h"
+#include "query/plan/variant_search.h"
 
 namespace fidelis {
 namespace {
@@ -50,7 +51,7 @@ uint64_t measure_sites(const RowBlock& block) {
 }
 
 bool needs_exact_counts(const CountOptions& options) {
-  return !options.locates_calls || options.matrix.max_frequency;
+  return !options.locates_calls || options.matrix.frequency_filter.is_active();
 }
 
 SampleMemory get_sample_memory(const CountOptions& options) {
@@ -175,7 +176,8 @@ class CountPipeline {
     AlleleCount total = group.take_total_count();
     if (options_.is_non_reference_only && total.tally.copy_count == 0) return {};
     const RowFrequency frequency{total.contig, total.allele.position, total.tally.copy_count,
-                                 total.called_allele_count, total.absent_samples};
+                                 total.called_allele_count, total.absent_samples,
+ total.tally.count_carriers() + total.non_carrier_count};
     if (!FIDELIS_TRY(passes_frequency_filter(plan_, frequency))) return {};
     ++allele_count_;
     if (sample_groups_.names.empty()) alleles_.push_back(std::move(total));
@@ -214,6 +216,9 @@ Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
   request.lists_tile_slots = true;
   request.loads_sample_names = options.lists_carriers || options.groups || options.locates_calls;
   request.is_ordered = true;
+  // Only the batch of a carrier is needed for its rows.
+  if (options.locates_calls) request.includes_all_sites = false;
+  FIDELIS_TRY(resolve_variants(client, request));
   CountScan scan;
   scan.client_ = &client;
   scan.matrix_ = FIDELIS_TRY(

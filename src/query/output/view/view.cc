@@ -13,6 +13,7 @@
 #include "query/output/view/vcf_block.h"
 #include "query/plan/matrix_scan.h"
 #include "query/plan/site_probe.h"
+#include "query/plan/variant_search.h"
 #include "query/rows/absent_info.h"
 #include "query/rows/count_completion.h"
 
@@ -172,6 +173,15 @@ Status check_view_memory(const View& view, const ViewOptions& options,
 }
 
 Result<View> plan_view(ScanClient& client, ScanRequest request, ViewOptions options) {
+  if (request.variant_query || request.variants) {
+    if (options.row_form == RowForm::kMerged) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--variants and --variants-file select split rows, and so exclude "
+                        "--merge-alleles");
+    }
+    options.row_form = RowForm::kSplit;
+    FIDELIS_TRY(resolve_variants(client, request));
+  }
   if (options.writes_pgen) {
     FIDELIS_TRY(prepare_pgen_view(client, request, options));
   } else if (options.half_call_mode != pgen::HalfCallMode::kError) {

@@ -56,7 +56,7 @@ struct ViewOptions {
   bool includes_info_key(std::string_view name) const;
   bool reads_genotypes() const {
     return forces_computed_keys || completes_named_counts || is_non_reference_only ||
-           matrix.max_frequency || includes_field("GT");
+           matrix.frequency_filter.is_active() || includes_field("GT");
   }
   bool changes_stored_rows() const {
     return forces_computed_keys || row_form == RowForm::kSplit || matrix.depends_on_calls();

@@ -1,0 +1,181 @@
+#include "formats/tables/variant_list.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "base/byte_io.h"
+#include "model/record_id.h"
+
+namespace fidelis {
+namespace {
+
+constexpr size_t kNotFound = std::string_view::npos;
+
+std::pair<uint32_t, int64_t> get_sort_key(const VariantList::StoredPattern& pattern) {
+  return {pattern.contig_index, pattern.key};
+}
+
+/// Parses POS, REF and ALT.
+bool parse_allele_parts(std::string_view text, VariantPattern& pattern) {
+  uint64_t position = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), position);
+  text = {end, text.end()};
+  if (error != std::errc() || position > INT64_MAX / 2 || text.find_first_of(":-_") != 0)
+    return false;
+  const size_t reference_end = text.find_first_of(":-_/>", 1);
+  if (reference_end == kNotFound) return false;
+  pattern.position = static_cast<int64_t>(position) - 1;
+  pattern.reference = text.substr(1, reference_end - 1);
+  pattern.alternate = text.substr(reference_end + 1);
+  return is_base_sequence(pattern.reference) &&
+         (is_base_sequence(pattern.alternate) || pattern.alternate == "*" ||
+          (pattern.alternate.starts_with('<') && pattern.alternate.ends_with('>')) ||
+          pattern.alternate.find_first_of("[]") != kNotFound);
+}
+
+bool is_spelled_in_bases(std::string_view allele) {
+  return !allele.empty() && std::ranges::all_of(allele, [](char base) {
+    return base == kUnknownBase || (base >= 'A' && base <= 'Z');
+  });
+}
+
+bool matches_bases(std::string_view pattern, std::string_view bases) {
+  return pattern.empty() || std::ranges::equal(pattern, bases, [](char expected, char base) {
+           return expected == kUnknownBase || expected == base;
+         });
+}
+
+}  // namespace
+
+bool is_base_sequence(std::string_view text) {
+  return !text.empty() && text.find_first_not_of("ACGTNacgtn") == kNotFound;
+}
+
+VariantPattern parse_variant_identifier(std::string_view text) {
+  // The name of a contig may have separators too.
+  for (size_t end = text.find_first_of(":-_", 1); end != kNotFound;
+       end = text.find_first_of(":-_", end + 1)) {
+    VariantPattern pattern{.contig = text.substr(0, end)};
+    if (parse_allele_parts(text.substr(end + 1), pattern)) return pattern;
+  }
+  return {.id = text};
+}
+
+void VariantList::add_entry(std::span<const VariantPattern> patterns) {
+  for (const VariantPattern& pattern : patterns) {
+    StoredPattern stored{pattern.position, kIdContigIndex,     entry_count_,
+                         text_.size(),     pattern.is_swapped, pattern.is_fallback};
+    std::array alleles = {convert_to_upper_case(pattern.reference),
+                          convert_to_upper_case(pattern.alternate)};
+    if (std::ranges::all_of(alleles, is_spelled_in_bases))
+      stored.key += static_cast<int64_t>(trim_alleles(alleles, SIZE_MAX));
+    if (!pattern.id.empty()) {
+      stored.key = static_cast<int64_t>(hash_record_id(pattern.id));
+    } else if (const auto contig = contig_indexes_.find(pattern.contig);
+               contig != contig_indexes_.end()) {
+      stored.contig_index = contig->second;
+    } else {
+      stored.contig_index = contig_indexes_.size();
+      contig_indexes_.emplace(pattern.contig, stored.contig_index);
+    }
+    for (const std::string_view part : {pattern.id, {alleles[0]}, {alleles[1]}})
+      text_.append(part).push_back('\0');
+    patterns_.push_back(stored);
+  }
+  ++entry_count_;
+}
+
+void VariantList::index_patterns(
+    const std::function<std::string(const std::string&)>& find_store_name) {
+  // Two spellings of a contig get one index.
+  std::vector<uint32_t> indexes(contig_indexes_.size());
+  store_contigs_.resize(indexes.size());
+  for (const auto& [name, index] : contig_indexes_) {
+    const std::string& contig = store_contigs_[index] = find_store_name(name);
+    indexes[index] =
+        contig.empty() ? index : store_contig_indexes_.try_emplace(contig, index).first->second;
+  }
+  for (StoredPattern& pattern : patterns_) {
+    if (pattern.contig_index != kIdContigIndex) pattern.contig_index = indexes[pattern.contig_index];
+  }
+  std::ranges::sort(patterns_, {}, [](const StoredPattern& pattern) {
+    return std::pair(get_sort_key(pattern), pattern.text_offset);
+  });
+}
+
+std::span<const VariantList::StoredPattern> VariantList::get_id_patterns() const {
+  return std::ranges::equal_range(patterns_, kIdContigIndex, {}, &StoredPattern::contig_index);
+}
+
+std::optional<uint32_t> VariantList::find_contig_index(std::string_view store_contig) const {
+  const auto contig = store_contig_indexes_.find(store_contig);
+  return contig == store_contig_indexes_.end() ? std::nullopt : std::optional(contig->second);
+}
+
+Digest VariantList::compute_digest() const {
+  DigestBuilder builder;
+  builder.add_bytes(view_as_bytes(text_));
+  for (const std::string& contig : store_contigs_) builder.add_bytes(view_as_bytes(contig + '\n'));
+  Bytes bytes;
+  for (const StoredPattern& pattern : patterns_) {
+    bytes.clear();
+    append_fixed(bytes, pattern.key);
+    append_fixed(bytes, pattern.contig_index);
+    append_fixed(bytes, pattern.text_offset);
+    builder.add_bytes(bytes);
+  }
+  return builder.get_digest();
+}
+
+std::span<const VariantList::StoredPattern> VariantList::find_patterns(uint32_t contig_index,
+                                                                       int64_t position) const {
+  return std::ranges::equal_range(patterns_, std::pair(contig_index, position), {}, get_sort_key);
+}
+
+std::span<const VariantList::StoredPattern> VariantList::find_id_patterns(
+    std::string_view id) const {
+  return find_patterns(kIdContigIndex, static_cast<int64_t>(hash_record_id(id)));
+}
+
+VariantPattern VariantList::read_pattern(const StoredPattern& stored) const {
+  VariantPattern pattern{.id = &text_[stored.text_offset], .position = stored.key};
+  pattern.reference = pattern.id.end() + 1;
+  pattern.alternate = pattern.reference.end() + 1;
+  return pattern;
+}
+
+bool VariantList::matches_row(const StoredPattern& stored, std::string_view id,
+                              const NormalizedAllele& allele) const {
+  const VariantPattern pattern = read_pattern(stored);
+  if (pattern.id != id) return false;
+  if (allele.is_symbolic()) {
+    // The REF base does not separate such rows.
+    return pattern.alternate.empty() ? pattern.reference.empty()
+                                     : pattern.alternate == convert_to_upper_case(allele.alternate);
+  }
+  if (pattern.alternate.starts_with(kUnknownBase) && allele.alternate[0] != allele.reference[0])
+    return false;
+  return matches_bases(pattern.reference, allele.reference) &&
+         matches_bases(pattern.alternate, allele.alternate);
+}
+
+std::string VariantList::describe_entry(uint32_t entry_index) const {
+  const StoredPattern* first = nullptr;
+  for (const StoredPattern& stored : patterns_) {
+    if (stored.entry_index == entry_index &&
+        (first == nullptr || stored.text_offset < first->text_offset))
+      first = &stored;
+  }
+  FIDELIS_CHECK(first != nullptr);
+  const VariantPattern pattern = read_pattern(*first);
+  std::string text(pattern.id);
+  for (const auto& [contig, index] : contig_indexes_) {
+    if (index == first->contig_index) text = fmt::format("{}:{}", contig, pattern.position + 1);
+  }
+  if (pattern.reference.empty() && pattern.alternate.empty()) return text;
+  return fmt::format("{}:{:.60}:{:.60}", text, pattern.reference.empty() ? "?" : pattern.reference,
+                     pattern.alternate.empty() ? "?" : pattern.alternate);
+}
+
+}  // namespace fidelis

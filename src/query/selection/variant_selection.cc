@@ -1,0 +1,91 @@
+#include "query/selection/variant_selection.h"
+
+#include <set>
+
+#include "executor/catalog_queries.h"
+#include "formats/tables/text_lines.h"
+#include "formats/tables/variant_table.h"
+#include "query/selection/store_assembly.h"
+
+namespace fidelis {
+namespace {
+
+/// Returns the store's spelling of a contig, or "". PLINK numbers the last chromosomes, and names
+/// the pseudoautosomal regions.
+std::string find_store_contig(const std::set<std::string>& store_names, const std::string& name) {
+  static const std::map<std::string, std::string> kAliases = {
+      {"23", "X"},   {"24", "Y"},   {"25", "X"}, {"26", "MT"}, {"XY", "X"},
+      {"PAR1", "X"}, {"PAR2", "X"}, {"M", "MT"}, {"MT", "MT"}};
+  const std::string code = convert_to_lower_case(name).starts_with("chr") ? name.substr(3) : name;
+  std::vector<std::string> candidates = {name, code, "chr" + code};
+  // In another species, 23 is an autosome.
+  if (const auto alias = kAliases.find(code); alias != kAliases.end()) {
+    candidates.insert(candidates.end(), {alias->second, "chr" + alias->second});
+    if (alias->second == "MT") candidates.insert(candidates.end(), {"M", "chrM"});
+  }
+  for (const std::string& candidate : candidates) {
+    if (store_names.contains(candidate)) return candidate;
+  }
+  return "";
+}
+
+Status read_entries(Session& session, const Selection& selection, VariantList& list) {
+  if (selection.variant_names && selection.variants_file) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "variants and a variants file exclude each other");
+  }
+  if (selection.variants_file) {
+    const StatedAssembly assembly = FIDELIS_TRY(
+        read_variant_file(*selection.variants_file, selection.visit_variant_entry, list));
+    const Status status = assembly.is_empty() ? Status() : check_store_assembly(session, assembly);
+    return status ? status : status.get_error().add_context(*selection.variants_file);
+  }
+  if (selection.variant_names->empty())
+    return make_error(ErrorCode::kInvalidArgument, "the variant list is empty");
+  for (const std::string& name : *selection.variant_names) {
+    if (name.empty() || name == ".")
+      return make_error(ErrorCode::kInvalidArgument, "the ID \"{}\" names no variant", name);
+    list.add_entry(std::array{parse_variant_identifier(name)});
+  }
+  return {};
+}
+
+RegionSet list_positions(const VariantQuery& query) {
+  RegionSet::RangesByContig ranges;
+  // The plan refuses an unknown contig of the selected regions.
+  if (query.regions) {
+    for (const auto& entry : query.regions->get_contigs()) ranges.try_emplace(entry.first);
+  }
+  for (const VariantList::StoredPattern& pattern : query.list.get_patterns()) {
+    const std::string& contig = query.list.get_store_contig(pattern.contig_index);
+    if (!contig.empty() && contains_position(query.regions, contig, pattern.key))
+      ranges[contig].push_back({pattern.key, pattern.key + 1});
+  }
+  return RegionSet(std::move(ranges));
+}
+
+}  // namespace
+
+bool contains_position(const std::optional<RegionSet>& regions, std::string_view contig,
+                       int64_t position) {
+  return !regions ||
+         !find_overlapping_ranges(regions->get_ranges(contig), {position, position + 1}).empty();
+}
+
+Status select_variants(Session& session, const Selection& selection, ScanRequest& request) {
+  if (!selection.variant_names && !selection.variants_file) return {};
+  const auto query = std::make_shared<VariantQuery>();
+  query->regions = request.regions;
+  query->ignores_unknown_variants = selection.ignores_unknown_variants;
+  FIDELIS_TRY(read_entries(session, selection, query->list));
+  std::set<std::string> store_names;
+  for (const proto::Contig& contig : FIDELIS_TRY(list_contigs(session, request.freeze_name)))
+    store_names.insert(contig.name());
+  query->list.index_patterns(std::bind_front(find_store_contig, std::cref(store_names)));
+  if (query->list.get_id_patterns().empty()) request.regions = list_positions(*query);
+  request.variant_query = query;
+  request.includes_all_sites = true;
+  return {};
+}
+
+}  // namespace fidelis
