@@ -25,7 +25,15 @@ except ImportError as error:
     raise ImportError("open_dataset() needs the packages dask and xarray") from error
 
 # The chunks and the pinned samples replace these.
-RESOLVED_OPTIONS = ("regions_file", "regions_format", "genes", "samples_file", "force_samples", "variants", "variants_file",)
+RESOLVED_OPTIONS = (
+    "regions_file",
+    "regions_format",
+    "genes",
+    "samples_file",
+    "force_samples",
+    "variants",
+    "variants_file",
+)
 # They give the ploidy and the local alleles, by which other fields are remapped.
 ALLELE_FIELDS = ("GT", "LGT", "LA", "LAA")
 # Up to this size, opening a dataset reads its GT. The site arrays of a row count as some calls.

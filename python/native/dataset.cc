@@ -101,12 +101,13 @@ PlainPlan convert_plan(const DatasetIndex& index) {
           plan.stored_ploidy_batch_names,
           plan.key_versions,
           plan.stored_site_sizes,
-          plan.has_implicit_info_keys, variants};
+          plan.has_implicit_info_keys,
+          variants};
 }
 
 DatasetPlan restore_plan(const PlainPlan& plain) {
-  const auto& [token, contig_order, batch_names, key_versions, site_sizes, has_implicit_info_keys, variants] =
-      plain;
+  const auto& [token, contig_order, batch_names, key_versions, site_sizes, has_implicit_info_keys,
+               variants] = plain;
   DatasetPlan plan{{}, contig_order, batch_names, key_versions, site_sizes, has_implicit_info_keys};
   if (!plan.dependencies.ParseFromArray(token.c_str(), static_cast<int>(token.size())))
     throw nb::value_error("invalid snapshot token");

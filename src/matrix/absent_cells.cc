@@ -120,7 +120,8 @@ Absence AbsenceResolver::resolve_batch(uint32_t batch_index) {
 
 std::optional<Absence> AbsenceResolver::resolve_source(uint32_t batch_index, uint32_t site_index) {
   const BatchRules& rules = plan_.batches[batch_index];
-  if (!resolves_sources_ || !rules.schema.fields.block_length || rules.sample_count == 0 || is_block_)
+  if (!resolves_sources_ || !rules.schema.fields.block_length || rules.sample_count == 0 ||
+      is_block_)
     return std::nullopt;
   // Only has_unknown_coverage() needs every record.
   find_overlaps(batch_index, get_context_end(span_.start, span_.end) < span_.end);

@@ -48,10 +48,10 @@ std::optional<double> measure_row(const MatrixPlan& plan, const RowFrequency& ro
                                   const FrequencyOption& option, bool is_minor) {
   if (is_missing_fraction(option))
     return static_cast<double>(plan.sample_count - row.called_sample_count) / plan.sample_count;
-  const uint32_t copy_count =
-      is_minor ? row.minor_copy_count.value_or(
-                     std::min(row.copy_count, row.called_allele_count - row.copy_count))
-               : row.copy_count;
+  const uint32_t copy_count = is_minor
+                                  ? row.minor_copy_count.value_or(std::min(
+                                        row.copy_count, row.called_allele_count - row.copy_count))
+                                  : row.copy_count;
   if (option.is_count) return copy_count;
   return compute_allele_frequency(copy_count, row.called_allele_count);
 }
@@ -92,14 +92,15 @@ Status set_frequency_bound(std::string_view name, std::string_view text, Frequen
   const auto [end, error] = std::from_chars(text.begin(), text.end(), bound.value);
   const std::string_view suffix(end, text.end());
   bound.is_minor = suffix == ":minor";
-  if (error != std::errc() ||
-      (!suffix.empty() && (is_missing_fraction(*option) || (!bound.is_minor && suffix != ":nref")))) {
+  if (error != std::errc() || (!suffix.empty() && (is_missing_fraction(*option) ||
+                                                   (!bound.is_minor && suffix != ":nref")))) {
     return make_error(ErrorCode::kInvalidArgument, "--{}={} is not a number{}", name, text,
                       is_missing_fraction(*option) ? "" : ", or a number with \":minor\"");
   }
   const uint32_t max_value = option->is_count ? UINT32_MAX : 1;
   if (std::isnan(bound.value) || bound.value < 0 || bound.value > max_value)
-    return make_error(ErrorCode::kInvalidArgument, "--{}={} is not from 0 to {}", name, text, max_value);
+    return make_error(ErrorCode::kInvalidArgument, "--{}={} is not from 0 to {}", name, text,
+                      max_value);
   if (option->is_count && bound.value != std::floor(bound.value))
     return make_error(ErrorCode::kInvalidArgument, "--{}={} is not an integer", name, text);
   filter.*option->bound = bound;

@@ -31,6 +31,8 @@ class VariantMatches {
   /// The matches may be unsorted and repeated.
   explicit VariantMatches(MatchesByContig matches);
 
+  /// Sorted and distinct.
+  const MatchesByContig& get_matches() const { return matches_; }
   /// Ascending by entry.
   std::span<const VariantMatch> find_matches(std::string_view contig,
                                              const NormalizedAllele& allele) const;

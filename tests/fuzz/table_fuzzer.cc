@@ -2,6 +2,7 @@
 #include "formats/tables/gene_table.h"
 #include "formats/tables/region_table.h"
 #include "formats/tables/sample_table.h"
+#include "formats/tables/variant_table.h"
 #include "tests/fuzz/memory_file.h"
 
 namespace fidelis {
@@ -18,6 +19,8 @@ void read_tables(ByteSpan content) {
   for (const RegionsFormat format : {RegionsFormat::kTable, RegionsFormat::kUsuallyBed})
     static_cast<void>(visit_regions_file(path, format, check_interval));
   static_cast<void>(read_gene_file(path));
+  VariantList variants;
+  if (read_variant_file(path, {}, variants)) variants.describe_entry(0);
   static_cast<void>(read_sample_table(path, SampleColumns::kName));
   const auto samples = read_sample_table(path, SampleColumns::kNameAndGroup);
   FIDELIS_CHECK(!samples || samples->groups.size() == samples->names.size());

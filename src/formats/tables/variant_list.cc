@@ -21,7 +21,7 @@ bool parse_allele_parts(std::string_view text, VariantPattern& pattern) {
   uint64_t position = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), position);
   text = {end, text.end()};
-  if (error != std::errc() || position > INT64_MAX / 2 || text.find_first_of(":-_") != 0)
+  if (error != std::errc() || position > kMaxVariantPosition || text.find_first_of(":-_") != 0)
     return false;
   const size_t reference_end = text.find_first_of(":-_/>", 1);
   if (reference_end == kNotFound) return false;
@@ -97,7 +97,8 @@ void VariantList::index_patterns(
         contig.empty() ? index : store_contig_indexes_.try_emplace(contig, index).first->second;
   }
   for (StoredPattern& pattern : patterns_) {
-    if (pattern.contig_index != kIdContigIndex) pattern.contig_index = indexes[pattern.contig_index];
+    if (pattern.contig_index != kIdContigIndex)
+      pattern.contig_index = indexes[pattern.contig_index];
   }
   std::ranges::sort(patterns_, {}, [](const StoredPattern& pattern) {
     return std::pair(get_sort_key(pattern), pattern.text_offset);

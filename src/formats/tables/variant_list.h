@@ -16,6 +16,9 @@ namespace fidelis {
 /// In a VariantPattern, any base. At the start of ALT, the first base of REF.
 inline constexpr char kUnknownBase = '?';
 
+/// Leaves room for the length of any allele.
+inline constexpr uint64_t kMaxVariantPosition = INT64_MAX / 2;
+
 /// One way in which an entry of a variant list may describe a split row.
 struct VariantPattern {
   /// Unless it is empty, it replaces the contig and the position.

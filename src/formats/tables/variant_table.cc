@@ -19,12 +19,11 @@ const ColumnChoices kContigColumn = {
     {"hmchr"}, {"chrom", "chr", "chrname", "chromosome", "chromosomename", "contig", "seqnames"}};
 const ColumnChoices kPositionColumn = {
     {"hmpos"}, {"pos", "position", "chrposition", "bp", "basepairlocation", "genpos"}};
-const ColumnChoices kIdColumn = {
-    {"hmrsid"},
-    {"variant", "variants", "variantid", "varid", "snp", "snps", "snpid", "marker", "markerid",
-     "markername"},
-    {"id", "ids"},
-    {"rsid", "rsids"}};
+const ColumnChoices kIdColumn = {{"hmrsid"},
+                                 {"variant", "variants", "variantid", "varid", "snp", "snps",
+                                  "snpid", "marker", "markerid", "markername"},
+                                 {"id", "ids"},
+                                 {"rsid", "rsids"}};
 const ColumnChoices kReferenceColumn = {{"ref", "reference", "refallele", "referenceallele"}};
 const ColumnChoices kAlternateColumn = {
     {"alt", "alternate", "altallele", "alternateallele", "alternativeallele"}};
@@ -122,8 +121,9 @@ Result<Columns> infer_columns(const TableRow& row, std::string_view suffix) {
   const auto is_bim_allele = [&](size_t index) {
     return is_allele(row.get_cell(index)) || is_missing_value(row.get_cell(index));
   };
-  if (suffix == ".bim" || (row.cells.size() == 6 && is_integer(row.cells[3]) && is_bim_allele(4) &&
-                           is_bim_allele(5) && parse_variant_identifier(row.cells[0]).id.size() < 6)) {
+  if (suffix == ".bim" ||
+      (row.cells.size() == 6 && is_integer(row.cells[3]) && is_bim_allele(4) && is_bim_allele(5) &&
+       parse_variant_identifier(row.cells[0]).id.size() < 6)) {
     return Columns{.contig = 0,
                    .position = 3,
                    .id = 1,
@@ -141,6 +141,11 @@ Result<Columns> infer_columns(const TableRow& row, std::string_view suffix) {
   return make_error(ErrorCode::kInvalidArgument,
                     "without a header row, each line is CHROM:POS:REF:ALT, an ID, or CHROM POS REF "
                     "ALT; -R selects positions without alleles");
+}
+
+Status check_position(uint64_t position) {
+  if (position <= kMaxVariantPosition) return {};
+  return make_error(ErrorCode::kInvalidArgument, "position={} is too large", position);
 }
 
 Status check_alleles(const VariantPattern& pattern) {
@@ -171,10 +176,12 @@ class VariantParser final : public TableParser {
   }
 
   bool is_data(const TableCells& cells) const override {
-    return std::ranges::any_of(cells, [](const std::string& cell) {
-      return parse_variant_identifier(cell).id.empty() ||
-             (cell.starts_with("rs") && is_integer(cell.substr(2)));
-    }) || (cells.size() > 3 && (is_integer(cells[1]) || is_integer(cells[3])));
+    return std::ranges::any_of(cells,
+                               [](const std::string& cell) {
+                                 return parse_variant_identifier(cell).id.empty() ||
+                                        (cell.starts_with("rs") && is_integer(cell.substr(2)));
+                               }) ||
+           (cells.size() > 3 && (is_integer(cells[1]) || is_integer(cells[3])));
   }
 
   // Spaces show no empty cell.
@@ -262,6 +269,7 @@ class VariantParser final : public TableParser {
     }
     if (columns.has_positions() && !(is_missing_value(position_text) && !is_missing_value(id))) {
       const uint64_t position = FIDELIS_TRY(parse_position(position_text));
+      FIDELIS_TRY(check_position(position));
       if (row.get_cell(columns.contig).empty())
         return make_error(ErrorCode::kInvalidArgument, "the contig name is empty");
       return VariantPattern{.contig = row.get_cell(columns.contig),
@@ -326,12 +334,14 @@ class VariantParser final : public TableParser {
     last_vep_key_ = std::move(key);
     const proto::Interval span = FIDELIS_TRY(parse_region(row.get_cell(columns.location)));
     const uint64_t length = span.end() - span.start();
-    if (length > kMaxVepSpanLength || (allele != "-" && allele != "*" && !is_base_sequence(allele))) {
+    if (length > kMaxVepSpanLength ||
+        (allele != "-" && allele != "*" && !is_base_sequence(allele))) {
       return make_error(ErrorCode::kInvalidArgument,
                         "Location=\"{:.60}\" and Allele=\"{:.60}\" identify no allele in bases; "
                         "for structural variants, use VEP's --vcf",
                         row.get_cell(columns.location), allele);
     }
+    FIDELIS_TRY(check_position(span.end()));
     const auto start = static_cast<int64_t>(span.start());
     const std::string padded_allele = kUnknownBase + std::string(allele == "-" ? "" : allele);
     const VariantPattern insertion{
@@ -376,6 +386,10 @@ Result<StatedAssembly> read_variant_file(const std::filesystem::path& path,
   FIDELIS_TRY(read_table(path, parser));
   if (list.get_entry_count() > 0) return parser.get_assembly();
   return make_error(ErrorCode::kInvalidArgument, "variants file {} has no variant", path.string());
+}
+
+bool has_effect_allele_column(const TableHeader& header) {
+  return has_column(header, kEffectColumn);
 }
 
 }  // namespace fidelis

@@ -14,4 +14,7 @@ Result<StatedAssembly> read_variant_file(const std::filesystem::path& path,
                                          const std::function<Status(const TableRow&)>& visit_entry,
                                          VariantList& list);
 
+/// Whether the entries under `header` can match with VariantMatch::is_swapped.
+bool has_effect_allele_column(const TableHeader& header);
+
 }  // namespace fidelis

@@ -122,12 +122,13 @@ Status check_unmatched_entries(const VariantQuery& query, const std::optional<Re
     if (is_unmatched[index]) examples.push_back(query.list.describe_entry(index));
   }
   if (examples.empty()) return {};
-  const std::string message = fmt::format(
-      "{} of {} listed variants are in no batch{}, such as {}", std::ranges::count(is_unmatched, true),
-      is_unmatched.size(), query.regions ? " within the regions" : "", fmt::join(examples, ", "));
+  const std::string message =
+      fmt::format("{} of {} listed variants are in no batch{}, such as {}",
+                  std::ranges::count(is_unmatched, true), is_unmatched.size(),
+                  query.regions ? " within the regions" : "", fmt::join(examples, ", "));
   if (!query.ignores_unknown_variants) {
-    return make_error(ErrorCode::kNotFound,
-                      "{}; --force-variants (force_variants=True) skips them", message);
+    return make_error(ErrorCode::kNotFound, "{}; --force-variants (force_variants=True) skips them",
+                      message);
   }
   log_warning("{}", message);
   return {};

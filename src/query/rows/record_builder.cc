@@ -36,7 +36,7 @@ class RecordBuilder {
 
   Status visit_row(const MatrixRow& listed_row) {
     arena_.release_bytes();
-    const MatrixRow& row = select_sources_with_samples(listed_row);
+    const MatrixRow& row = select_sources_with_samples(listed_row) ? sampled_row_ : listed_row;
     if (checks_mask_fields_) {
       for (const SiteSource& source : row.sources)
         FIDELIS_TRY(check_mask_fields(*plan_.matrix, block_, source.batch_index, source.site_index,
@@ -83,13 +83,13 @@ class RecordBuilder {
     return plan_.batches[source.batch_index].sample_count > 0;
   }
 
-  /// The result may have no source, and is valid until the next call.
-  const MatrixRow& select_sources_with_samples(const MatrixRow& row) {
+  /// Sets `sampled_row_`, which may have no source. Returns false if it would equal `row`.
+  bool select_sources_with_samples(const MatrixRow& row) {
     const auto lacks_samples = [&](const SiteSource& source) { return !has_samples(source); };
-    if (std::ranges::none_of(row.sources, lacks_samples)) return row;
+    if (std::ranges::none_of(row.sources, lacks_samples)) return false;
     sampled_row_ = row;
     std::erase_if(sampled_row_.sources, lacks_samples);
-    return sampled_row_;
+    return true;
   }
 
   Result<uint32_t> count_called_source_samples(const MatrixRow& row) {
@@ -123,10 +123,10 @@ class RecordBuilder {
     uint32_t called_sample_count = absent_samples.derived_count + absent_samples.assumed_count;
     if (plan_.matrix->frequency_filter.max_missing_fraction)
       called_sample_count += FIDELIS_TRY(count_called_source_samples(row));
-    return passes_frequency_filter(*plan_.matrix,
-                                   {plan_.matrix->contigs[block_.contig_index].name(), row.position,
-                                    total - allele_counts_[0], total, absent_samples,
-                                    called_sample_count, std::ranges::min(allele_counts_)});
+    return passes_frequency_filter(
+        *plan_.matrix,
+        {plan_.matrix->contigs[block_.contig_index].name(), row.position, total - allele_counts_[0],
+         total, absent_samples, called_sample_count, std::ranges::min(allele_counts_)});
   }
 
   const ViewPlan& plan_;

@@ -160,7 +160,8 @@ Result<ScanRequest> resolve_selection(Session& session, const Selection& selecti
   FIDELIS_TRY(select_shard(session, *selection.shard, request));
   if (request.includes_all_sites) add_shard_option("all_sites", "1", request);
   if (request.variant_query)
-    add_shard_option("variants", request.variant_query->list.compute_digest().format_hex(), request);
+    add_shard_option("variants", request.variant_query->list.compute_digest().format_hex(),
+                     request);
   return request;
 }
 

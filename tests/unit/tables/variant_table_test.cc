@@ -121,12 +121,11 @@ TEST_F(VariantFile, VepAllelesLackThePaddingBase) {
 }
 
 TEST_F(VariantFile, EffectAlleleMayBeEitherAllele) {
-  EXPECT_EQ(
-      match_rows("pgs.txt",
-                 "#genome_build=GRCh37\n#HmPOS_build=GRCh38\n"
-                 "rsID\tchr_name\tchr_position\teffect_allele\tother_allele\thm_chr\thm_pos\n"
-                 "rs9\t1\t5\tA\tG\t1\t100\nrs5\t1\t300\tG\tA\t\t\nrs9\t1\t7\tT\t\t1\t100\n"),
-      "0s 1");
+  EXPECT_EQ(match_rows("pgs.txt",
+                       "#genome_build=GRCh37\n#HmPOS_build=GRCh38\n"
+                       "rsID\tchr_name\tchr_position\teffect_allele\tother_allele\thm_chr\thm_pos\n"
+                       "rs9\t1\t5\tA\tG\t1\t100\nrs5\t1\t300\tG\tA\t\t\nrs9\t1\t7\tT\t\t1\t100\n"),
+            "0s 1");
   EXPECT_EQ(entry_count_, 3);
   EXPECT_EQ(assembly_.names, std::set<std::string>{"GRCh38"});
   EXPECT_EQ(match_rows("pgs.txt", "#genome_build=GRCh37\nrsID\teffect_allele\nrs1\tA\n"), "0s 1s");

@@ -66,7 +66,7 @@ DatasetPlan make_dataset_plan(const View& view) {
   const std::vector<ScanBatch>& batches = view.scan->get_snapshot().batches;
   DatasetPlan plan{.contig_order = view.plan.header.contig_names,
                    .has_implicit_info_keys = !view.plan.options.info_key_names,
-.variants = view.plan.matrix->variants};
+                   .variants = view.plan.matrix->variants};
   for (size_t index = 0; index < batches.size(); ++index) {
     const ScanBatch& batch = batches[index];
     const proto::Manifest& manifest = *batch.manifest;

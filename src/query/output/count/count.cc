@@ -175,9 +175,10 @@ class CountPipeline {
     group.advance_allele();
     AlleleCount total = group.take_total_count();
     if (options_.is_non_reference_only && total.tally.copy_count == 0) return {};
-    const RowFrequency frequency{total.contig, total.allele.position, total.tally.copy_count,
-                                 total.called_allele_count, total.absent_samples,
- total.tally.count_carriers() + total.non_carrier_count};
+    const RowFrequency frequency{
+        total.contig,           total.allele.position,
+        total.tally.copy_count, total.called_allele_count,
+        total.absent_samples,   total.tally.count_carriers() + total.non_carrier_count};
     if (!FIDELIS_TRY(passes_frequency_filter(plan_, frequency))) return {};
     ++allele_count_;
     if (sample_groups_.names.empty()) alleles_.push_back(std::move(total));

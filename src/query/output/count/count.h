@@ -17,8 +17,8 @@ struct CountOptions {
   /// Gives each allele one count per group, in place of that of all selected samples, which still
   /// decides whether the allele is returned. See resolve_grouped_selection().
   std::optional<SampleList> groups;
-  /// For a CallScan: fills AlleleCount::records. Unless `matrix.frequency_filter` needs them, the mask
-  /// and the absent cells are ignored, so the carrier counts are upper bounds.
+  /// For a CallScan: fills AlleleCount::records. Unless `matrix.frequency_filter` needs them, the
+  /// mask and the absent cells are ignored, so the carrier counts are upper bounds.
   bool locates_calls = false;
 };
 

@@ -11,6 +11,7 @@
 #include "query/output/count/allele_group.h"
 #include "query/output/count/allele_row_size.h"
 #include "query/output/samples/term_builder.h"
+#include "query/plan/variant_search.h"
 
 namespace fidelis {
 namespace {
@@ -148,8 +149,10 @@ class SumPipeline {
         RowWeight& weight = **next_weight++;
         if (count.tally.heterozygous_count + count.tally.homozygous_count == 1)
           weight.allele_flags |= kSingletonFlag;
-        const RowFrequency frequency{count.contig, count.allele.position, count.tally.copy_count,
-                                     count.called_allele_count, count.absent_samples};
+        const RowFrequency frequency{
+            count.contig,           count.allele.position,
+            count.tally.copy_count, count.called_allele_count,
+            count.absent_samples,   count.tally.count_carriers() + count.non_carrier_count};
         if (!FIDELIS_TRY(passes_frequency_filter(plan_, frequency))) weight.call_weight = 0;
       }
     }
@@ -237,6 +240,7 @@ Result<SampleSumTable> sum_samples(ScanClient& client, ScanRequest request,
   request.lists_tile_slots = true;
   request.loads_sample_names = true;
   request.is_ordered = true;
+  FIDELIS_TRY(resolve_variants(client, request));
   const MatrixScan matrix = FIDELIS_TRY(
       open_matrix_scan(client, request, options.matrix, RowForm::kSplit, MatrixUse::kCalls));
   FIDELIS_TRY(check_summed_fields(request, matrix, /*sums_depths=*/!options.score_rows));
