@@ -7,6 +7,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cohort, read_bcftools_records, wait_until
+from harness.chunk_files import list_chunks
 from harness.deployment import end_servers
 
 COHORT = Cohort(samples_per_batch=600, site_count=3000)
@@ -55,7 +56,7 @@ def test_growth_drains_and_a_rolling_restart_fail_no_scan(start_cluster, tmp_pat
     batch = COHORT.write_batch(tmp_path)
     cluster.ingest_batch("first", "--samples-per-tile=2", "--extent-size=1K", batch, wait=True)
     # Rebalancing tolerates a deviation of three chunks, which must be well below 10% of a disk.
-    assert len(list(cluster.directory.glob("machines/*/chunks/*/*.chunk"))) >= 45 * 36
+    assert sum(not chunk.is_sparse for chunk in list_chunks(cluster)) >= 45 * 36
     with run_checked_scans(cluster, batch):
         cluster.machine_count = 36
         cluster.start_cluster()

@@ -35,6 +35,12 @@ def list_chunk_files(cluster, machine="*", pattern="*"):
     return sorted(cluster.directory.glob(f"machines/{machine}/chunks/*/{pattern}.chunk"))
 
 
+def list_stripe_files(cluster, pattern):
+    """Omits sparse chunks and counts chunks, which other rules repair."""
+    paths = (chunk.path for chunk in list_chunks(cluster) if not chunk.is_sparse)
+    return [path for path in paths if path.match(f"{pattern}.chunk")]
+
+
 def assert_complete(cluster, batch_path):
     """Each chunk is on disk exactly once, and each layout alone returns the batch."""
     status = cluster.get_status()
@@ -158,7 +164,7 @@ def test_chunk_that_scans_are_missing_is_rebuilt_within_the_grace_period(
 
     def list_new_secondaries():
         assert cluster.view_records(*lookup) == expected
-        return set(list_chunk_files(cluster, pattern="*-secondary-*")) - files
+        return set(list_stripe_files(cluster, "*-secondary-*")) - files
 
     wait_until(list_new_secondaries)
 
@@ -169,7 +175,7 @@ def test_tile_that_a_node_decodes_is_rebuilt_within_the_grace_period(start_clust
     cluster.ingest_batch("batch", *geometry, batch_path, wait=True)
     lookup = ("-r", ":".join(read_bcftools_records(batch_path)[1].split("\t")[:2]))
     expected = cluster.view_records(*lookup)
-    secondaries = list_chunk_files(cluster, pattern="*-secondary-*")
+    secondaries = list_stripe_files(cluster, "*-secondary-*")
     slot = max(secondaries, key=lambda path: path.stat().st_size).name.split("-secondary-")[0]
     files = list_chunk_files(cluster, pattern=f"{slot}-*")
     cluster.kill_machines(path.parents[2].name for path in files)
@@ -199,7 +205,7 @@ def test_scrub_finds_damage_that_no_scan_has_read(start_store, batch_path):
     cluster = start_store(coordinator_options={"maintenance.scrub_interval_seconds": 0})
     cluster.run_command("admin", "pause-maintenance")
     for role in ("primary", "secondary"):
-        with list_chunk_files(cluster, pattern=f"*-{role}-*")[0].open("r+b") as file:
+        with list_stripe_files(cluster, f"*-{role}-*")[0].open("r+b") as file:
             file.write(b"damage")
     assert "; 2 corrupt;" in cluster.run_command("admin", "scrub").stdout
     assert cluster.get_status()["corrupt_chunk_count"] == 2

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from harness import Cohort, get_program_path, run_program
+from harness import Cohort, get_program_path, run_program, wait_until
 from harness.chunk_files import list_chunks
 from harness.literal_batches import COMMON_KEYS, LiteralBatches
 
@@ -78,6 +78,17 @@ def run_query(cluster, directory, suffix, *arguments):
     return outputs, json.loads(stats_path.read_text())
 
 
+def wait_for_query_stats(query, expected_outputs, has_expected_stats):
+    """Repeats `query`, since one slow read makes it use the tiles. Every answer must be right."""
+
+    def check_query():
+        outputs, stats = run_query(*query)
+        assert outputs == expected_outputs
+        return has_expected_stats(stats)
+
+    wait_until(check_query, description="a query that reads the expected chunks")
+
+
 def draw_selection(generator, store):
     start = generator.randrange(1, 100)
     names = generator.sample(store.names, generator.randint(1, 3))
@@ -91,12 +102,16 @@ def test_counts_equal_those_of_tasks(store, tmp_path, seed):
     names, options = draw_selection(generator, store)
     if mask := MASKS[seed % len(MASKS)]:
         options += [*mask, "--absent-mask-field", generator.choice(["keep", "mask"])]
-    expected, tile_stats = run_query(store.cluster, tmp_path, "tsv", "count", *options, TILES)
-    actual, stats = run_query(store.cluster, tmp_path, "tsv", "count", *options)
-    assert actual == expected and tile_stats["chunk_site_count"] == 0
+    query = (store.cluster, tmp_path, "tsv", "count", *options)
+    expected, tile_stats = run_query(*query, TILES)
+    assert tile_stats["chunk_site_count"] == 0
     is_in_grid = mask != MASKS[-1] or store.names[-1] in names
-    assert (stats["chunk_site_count"] > 0) == is_in_grid
-    assert stats["tile_request_count"] == 0 or len(names) > 1 or not is_in_grid
+
+    def has_expected_stats(stats):
+        has_no_extra_task = stats["tile_request_count"] == 0 or len(names) > 1 or not is_in_grid
+        return (stats["chunk_site_count"] > 0) == is_in_grid and has_no_extra_task
+
+    wait_for_query_stats(query, expected, has_expected_stats)
 
 
 @pytest.mark.parametrize("seed", range(25))
@@ -114,10 +129,11 @@ def test_packed_pgen_equals_that_of_cells(store, tmp_path, seed):
     query = (store.cluster, tmp_path, "pgen", "view", *options)
     # No record has DS, but its selection keeps GT as cells.
     expected, _ = run_query(*query, "--fields=GT,DS")
-    actual, stats = run_query(*query)
-    assert actual == expected
     needs_block_depths = store.names[1] in names and len(names) > 1
-    assert (stats["bytes_read"]["position_major"] > 0) == (mask == MASKS[-1] or needs_block_depths)
+    reads_tiles = mask == MASKS[-1] or needs_block_depths
+    wait_for_query_stats(
+        query, expected, lambda stats: (stats["bytes_read"]["position_major"] > 0) == reads_tiles
+    )
     assert run_query(*query, generator.choice([TILES, "--layout=sample"]))[0] == expected
 
 
@@ -156,13 +172,14 @@ def test_withdrawal_and_lost_chunks_change_no_answer(cluster, tmp_path):
                 results.append(stats["tile_request_count"] == 0)
         return results
 
-    assert all(compare_with_tiles())
+    # One slow read makes a query use the tiles.
+    wait_until(lambda: all(compare_with_tiles()))
     cluster.run_command("admin", "pause-maintenance")
     cluster.run_command("withdraw", "--yes", cohort.get_sample_names(0)[70])
     assert not any(compare_with_tiles())
     cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks()
-    assert all(compare_with_tiles())
+    wait_until(lambda: all(compare_with_tiles()))
 
     cluster.run_command("admin", "pause-maintenance")
     paths = [chunk.path for chunk in list_chunks(cluster) if chunk.is_sparse]

@@ -10,6 +10,7 @@ import time
 
 import corruption
 import pytest
+from history.model import Matrix
 from scenario import TIMEOUT_SECONDS
 
 from harness import REPOSITORY_DIRECTORY, wait_until
@@ -17,6 +18,7 @@ from harness import REPOSITORY_DIRECTORY, wait_until
 # These failpoints are in the client, which has no disk to lose.
 CLIENT_PREFIX = "ingest."
 RECOVERY_FAILPOINT = "recovery_before_end"
+SPARSE_PREFIX = "sparse_"
 GROUP_COUNT = 5
 PROVOCATION_INTERVAL_SECONDS = 3
 
@@ -25,8 +27,8 @@ def find_failpoint_names():
     sources = (path.read_text() for path in (REPOSITORY_DIRECTORY / "src").rglob("*.cc"))
     calls = (call for text in sources for call in re.findall(r" hit_failpoint\(([^;{]*);", text))
     names = {name for call in calls for name in re.findall(r'"([\w.]+)"', call)}
-    # The others need `admin recover-catalog`, or the larger batches of test_sparse_chunks.py.
-    return sorted(name for name in names if not name.startswith(("recovery_", "sparse_")))
+    # Only `admin recover-catalog` reaches the others.
+    return sorted(name for name in names if not name.startswith("recovery_"))
 
 
 def lose_parity_chunk(scenario):
@@ -68,10 +70,7 @@ def wait_for_failpoint(scenario, name, action="kill"):
     wait_until(lambda: hit_path.exists() or provoke_and_check(), TIMEOUT_SECONDS, name)
 
 
-@pytest.mark.parametrize("group_index", range(GROUP_COUNT))
-def test_power_fails_at_each_failpoint(start_scenario, group_index):
-    scenario = start_scenario(withdraws_samples=True)
-    names = find_failpoint_names()[group_index::GROUP_COUNT]
+def cut_power_at_failpoints(scenario, names):
     assert names
     for name in names:
         print(f"failpoint {name}")
@@ -86,6 +85,28 @@ def test_power_fails_at_each_failpoint(start_scenario, group_index):
     wait_until(
         lambda: not list(scenario.cluster.directory.glob("machines/*/chunks/*/*.partial")), 120
     )
+
+
+@pytest.mark.parametrize("group_index", range(GROUP_COUNT))
+def test_power_fails_at_each_failpoint(start_scenario, group_index):
+    names = [name for name in find_failpoint_names() if not name.startswith(SPARSE_PREFIX)]
+    scenario = start_scenario(withdraws_samples=True)
+    cut_power_at_failpoints(scenario, names[group_index::GROUP_COUNT])
+
+
+# A smaller batch has neither sparse chunks nor counts chunks.
+@pytest.mark.parametrize(
+    "matrix", [Matrix(seed=1, samples_per_batch=128, site_count=100)], ids=["wide_batches"]
+)
+def test_power_fails_at_each_sparse_failpoint(start_scenario):
+    names = [name for name in find_failpoint_names() if name.startswith(SPARSE_PREFIX)]
+    scenario = start_scenario(withdraws_samples=True, runs_all_commands=True)
+    scenario.client.ingest_options = ["--threads=2", "--samples-per-tile=64"]
+    cut_power_at_failpoints(scenario, names)
+    assert scenario.cluster.get_status()["storage"]["sparse_bytes"] > 0
+    scenario.client.count_alleles()
+    scenario.client.list_calls(min_depth=10)
+    scenario.assert_promises()
 
 
 @pytest.mark.parametrize("name", ["maintenance_before_publish", "maintenance_before_delete"])

@@ -30,29 +30,36 @@ WIDE_WINDOW = "--write-window=64"
 UNBUILT_CHUNK_ERROR = 'batch "parted".* the position-major chunk does not exist yet'
 
 
-def scan_layout(cluster, layout):
+def scan_layout(cluster, layout, commit_event):
     """A commit does not await the second layout, so the scan may have to."""
+    errors = []
 
     def try_scan():
         try:
             return cluster.view_records("--layout", layout)
         except RuntimeError as error:
-            if layout == "position" and re.search(UNBUILT_CHUNK_ERROR, str(error)):
+            is_unbuilt = layout == "position" and re.search(UNBUILT_CHUNK_ERROR, str(error))
+            if is_unbuilt and commit_event.is_set():
+                errors.append(error)
                 return None
             raise
 
-    return wait_until(try_scan, 30, "the position-major chunks of the new batch")
+    records = wait_until(try_scan, 30, "the position-major chunks of the new batch")
+    # The error has shown the new batch, so its samples must stay visible.
+    assert not errors or "sample0" in records[0].split(), errors
+    return records
 
 
 @contextlib.contextmanager
-def record_scans(cluster):
+def record_scans(cluster, commit_event):
     """Yields a list that receives the records of consecutive scans. No scan may fail."""
     scans = []
     is_stopping = threading.Event()
 
     def scan_repeatedly():
         while not is_stopping.wait(0.05):
-            scans.append(scan_layout(cluster, ("position", "sample")[len(scans) % 2]))
+            layout = ("position", "sample")[len(scans) % 2]
+            scans.append(scan_layout(cluster, layout, commit_event))
 
     with ThreadPoolExecutor(1) as pool:
         future = pool.submit(scan_repeatedly)
@@ -81,10 +88,11 @@ def test_batch_is_all_or_nothing_and_equals_one_ingest(start_cluster, tmp_path, 
     victims = [leader, *generator.sample(sorted(set(list_voters(cluster)) - {leader}), 2)]
 
     part_count = len(WRITER_FAILPOINTS)
+    commit_event = threading.Event()
     with (
         PartedBatch(cluster) as batch,
         PartedBatch(cluster) as stale_batch,
-        record_scans(cluster) as scans,
+        record_scans(cluster, commit_event) as scans,
     ):
         batch.paths = split_vcf(path, part_count)
         stale_batch.paths = split_vcf(stale_path, part_count)
@@ -113,6 +121,7 @@ def test_batch_is_all_or_nothing_and_equals_one_ingest(start_cluster, tmp_path, 
             batch.start_ingest("--commit", failpoint="ingest.before_commit").kill()
             paused_committer = batch.start_ingest("--commit", failpoint="ingest.before_commit")
             assert cluster.view_records() == records_before
+            commit_event.set()
             for committer in [
                 *(batch.start_ingest("--commit") for _ in range(2)),
                 paused_committer,

@@ -372,7 +372,8 @@ def test_overloaded_servers_fail_no_scan(directory, start_cluster, variant):
         cluster.ingest_batch(f"batch-{index}", directory / "a.bcf", wait=True)
     user_count = 80
     users = [add_user(cluster, f"user{index}", "reader") for index in range(user_count)]
-    queries = [[command, "-r", "chr17", "--min-dp=10"] for command in ("view", "count", "calls")]
+    # No sparse chunk or counts chunk stores this mask, so the nodes decode the tiles.
+    queries = [[command, "-r", "chr17", "--min-dp=11"] for command in ("view", "count", "calls")]
     expected = [cluster.run_command(*query).stdout for query in queries]
     os.sched_setaffinity(0, other_cpus)
     for machine in cluster.get_machine_names():
