@@ -177,3 +177,30 @@ at lower loads.
 
 So suspending the clients does not make the test short. The store still grows during the faults and
 the repairs, and the cost of checking a query is proportional to its size.
+
+## A second review of the changed tests
+
+A model that had written none of them read the changes since 94cd9eca. The move of the regression scripts has [its own review](ci.md).
+No timeout or seed had changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `conftest.py`, `history/workload.py` | Racks, and scans without a forced layout | As strict: the defaults draw the same random numbers |
+| `history/client.py`, `disk_images.py` | `--commit-at-eof` | The same ingest |
+| `test_pending_events.py`, `test_failed_disks.py`, `test_reissued_identifiers.py`, `promises/run.py` | `has_erased_cells` for `is_complete` | The former formula under a new name |
+| `test_reissued_identifiers.py` | Versions without bit 31 | Necessary: that bit is a format, and would hide a reissued version |
+| `test_failed_disks.py`, `test_slow_disk_maintenance.py` | No sparse chunk among a stripe's primaries | Necessary: the victims would hold fewer than 3 primaries |
+| The other files of `tests/promises` | The rules of W92 to W95, and refusals | They follow `docs/matrix.md`, and a missing refusal is now a violation. A mask of an absent field is always `mask`, so only other tests check that refusal |
+| `test_unfenced_sibling_renews_no_replaced_epoch` | The nodes that it pauses are down during the ingest | The fault and the assertions are the same. Not run against a build without the fix |
+| `test_part_faults.py` | Repeats a scan for 30 s after "does not exist yet" | Too lax: that error shows the batch, and was also accepted before the commit or before a scan without the batch. Both now fail. The rest is documented behavior |
+| `test_crash_points.py` | Skipped the `sparse_` failpoints | A gap: they now have their power cut, with batches of 128 samples |
+| `test_overloaded_servers_fail_no_scan` | None, but counts chunks answered its `--min-dp=10` | A lighter workload. The mask is now 11, which the nodes compute |
+
+The other scenarios have batches of 24 samples, so no sparse chunk.
+
+| Other finding | Outcome |
+|---|---|
+| `test_lost_machine_is_rebuilt_from_one_source_per_chunk` counted 35 sparse builds instead of 2 | Inferred, since no log was kept: from 2e027841 until e5df2c5f it did not subtract the 33 first builds. No fault of `wait` or of the totals was found |
+| `test_sparse_genotypes.py` asserted that a query read no tile | A node that pauses for 1.5 s makes it read some. The query is now repeated, and each answer is checked |
+| Three tests of `test_maintenance.py` could pick a sparse chunk | They would have passed without testing a stripe's chunk, and now skip those |
+| `test_count_bypasses_damaged_genotypes` | No race with a rebuild, since the pause survives the restart |

@@ -39,7 +39,8 @@ Status check_not_widened(const proto::Manifest& declaration, const RecordedDecla
   const bool omits_ranges = !header.omitted_range_digests.empty();
   if (!was_missing && !omits_ranges && recorded.callable_ranges().empty()) return {};
   const std::string_view remedy =
-      omits_ranges ? "Pass that batch's --callable" : "Omit --unlisted and --callable";
+      omits_ranges && !was_missing ? "Pass that batch's --callable"
+                                   : "Omit --unlisted and --callable";
   std::string difference;
   if (was_missing) {
     difference = "--unlisted missing, which --unlisted reference would widen";

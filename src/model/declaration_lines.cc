@@ -67,6 +67,14 @@ bool parse_policy(std::string_view text, proto::Manifest& manifest) {
   return text == get_policy_name(manifest.unlisted_policy());
 }
 
+HeaderLine format_callable_digest_line(const proto::Manifest& manifest) {
+  return {fmt::format("{}{}", kCallableDigestPrefix, compute_callable_digest(manifest))};
+}
+
+HeaderLine format_policy_line(proto::UnlistedPolicy policy) {
+  return {fmt::format("{}{}", kUnlistedPrefix, get_policy_name(policy))};
+}
+
 }  // namespace
 
 std::string_view get_policy_name(proto::UnlistedPolicy policy) {
@@ -105,15 +113,10 @@ std::string compute_callable_digest(const proto::Manifest& manifest) {
   return compute_digest(view_as_bytes(text)).format_hex();
 }
 
-HeaderLine format_callable_digest_line(const proto::Manifest& manifest) {
-  return {fmt::format("{}{}", kCallableDigestPrefix, compute_callable_digest(manifest))};
-}
-
 std::vector<HeaderLine> format_declaration_lines(const proto::Manifest& manifest,
                                                  bool is_whole_batch) {
   if (manifest.unlisted_policy() == proto::UNLISTED_POLICY_UNDECLARED) return {};
-  const HeaderLine policy_line{
-      fmt::format("{}{}", kUnlistedPrefix, get_policy_name(manifest.unlisted_policy()))};
+  const HeaderLine policy_line = format_policy_line(manifest.unlisted_policy());
   if (!is_whole_batch) {
     if (manifest.unlisted_policy() == proto::UNLISTED_POLICY_MISSING) return {policy_line};
     if (manifest.callable_ranges().empty()) return {};
@@ -129,6 +132,26 @@ std::vector<HeaderLine> format_declaration_lines(const proto::Manifest& manifest
       if (starts_line) lines.push_back({fmt::format("{}{}", kCallablePrefix, ranges.contig())});
       fmt::format_to(std::back_inserter(lines.back().text), "{}{}-{}", starts_line ? ':' : ',',
                      std::max<int64_t>(ranges.bounds(index), 0) + 1, ranges.bounds(index + 1));
+    }
+  }
+  return lines;
+}
+
+std::vector<HeaderLine> format_joint_declaration_lines(
+    std::span<const proto::Manifest* const> manifests) {
+  const auto has_fixed_sites = [](const proto::Manifest* manifest) {
+    return manifest->unlisted_policy() == proto::UNLISTED_POLICY_MISSING;
+  };
+  const bool records_policy = std::ranges::any_of(manifests, has_fixed_sites);
+  std::vector<HeaderLine> lines;
+  if (records_policy) lines.push_back(format_policy_line(proto::UNLISTED_POLICY_MISSING));
+  for (const proto::Manifest* manifest : manifests) {
+    if (has_fixed_sites(manifest) || (manifest->callable_ranges().empty() && !records_policy)) {
+      continue;
+    }
+    HeaderLine line = format_callable_digest_line(*manifest);
+    if (std::ranges::count(lines, line.text, &HeaderLine::text) == 0) {
+      lines.push_back(std::move(line));
     }
   }
   return lines;

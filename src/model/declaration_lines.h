@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -33,8 +34,10 @@ std::string compute_callable_digest(const proto::Manifest& manifest);
 /// ingest must not widen, and have a digest instead of the ranges.
 std::vector<HeaderLine> format_declaration_lines(const proto::Manifest& manifest,
                                                  bool is_whole_batch);
-/// Returns the line with that digest. `manifest` has callable ranges.
-HeaderLine format_callable_digest_line(const proto::Manifest& manifest);
+/// Returns the lines that show what an ingest must not widen in an export of several batches. They
+/// declare a policy only if all have --unlisted missing, since a digest line leaves it undeclared.
+std::vector<HeaderLine> format_joint_declaration_lines(
+    std::span<const proto::Manifest* const> manifests);
 
 /// Removes those lines from `header_text`, each of whose lines ends with '\n', and returns them.
 std::string extract_declaration_lines(std::string& header_text);

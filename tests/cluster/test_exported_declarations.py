@@ -113,6 +113,25 @@ def test_export_of_several_batches_is_not_widened(batches, tmp_path):
     assert get_declaration(batches) == (None, None)
 
 
+@pytest.mark.parametrize(
+    ("other_policy", "expected_policy"), [("missing", "missing"), ("reference", None)]
+)
+def test_fixed_site_list_among_several_batches_does_not_become_reference(
+    batches, other_policy, expected_policy
+):
+    """Regression test for W105."""
+    batches.add_batch(RECORDS, "--unlisted=missing")
+    batches.add_batch(RECORDS, f"--unlisted={other_policy}")
+    path = batches.directory / "export.bcf"
+    batches.cluster.run_command("view", "-o", path)
+    while batches.names:
+        batches.cluster.run_command("withdraw", "--yes", "--batch", batches.names.pop())
+    error = ingest_export(batches, path, "--unlisted=reference")
+    assert error and "would widen. Omit --unlisted" in error
+    assert ingest_export(batches, path) is None
+    assert get_declaration(batches) == (expected_policy, None)
+
+
 def test_region_of_a_fixed_site_list_does_not_become_reference(batches):
     batches.add_batch(RECORDS, "--unlisted=missing")
     path = export_and_withdraw(batches, "export.bcf", "-r", "chr1:150")

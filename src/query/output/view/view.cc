@@ -114,13 +114,11 @@ Result<View> plan_rows(ScanClient& client, ScanRequest request, const ViewOption
     std::ranges::move(format_declaration_lines(*batches[0].manifest, is_whole_batch),
                       std::back_inserter(plan.header.lines));
   } else {
-    for (const ScanBatch& batch : batches) {
-      if (batch.manifest->callable_ranges().empty()) continue;
-      HeaderLine line = format_callable_digest_line(*batch.manifest);
-      if (std::ranges::count(plan.header.lines, line.text, &HeaderLine::text) == 0) {
-        plan.header.lines.push_back(std::move(line));
-      }
-    }
+    std::vector<const proto::Manifest*> manifests(batches.size());
+    std::ranges::transform(batches, manifests.begin(),
+                           [](const ScanBatch& batch) { return batch.manifest.get(); });
+    std::ranges::move(format_joint_declaration_lines(manifests),
+                      std::back_inserter(plan.header.lines));
   }
   // make_column_batch() needs columns only to convert LGT, and to find the no-calls beside LEN.
   if (plan.site_mode != SiteMode::kMerged && !plan.batches.empty() &&
