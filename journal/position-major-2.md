@@ -29,3 +29,7 @@ Two comparisons mask that bit: a grant's least version, and a catalog recovery, 
 A job of low priority builds version 2 from the primary, on the node that has version 1, and publishes it. Version 1 is then a surplus copy. So no margin
 changes, and a full disk only postpones the upgrade. A chunk that still lagged at the upgrade is built twice. The first store above took
 27 s on 7 loaded machines, with its sparse chunks.
+
+Another model stored four public files with 94cd9eca, left one erasure pending, and upgraded the store while 3 random machines were killed or paused
+five times. 18 queries kept the release's answers before and after the upgrade, and without most tile primaries; 4 of them were checked during each fault. PGEN
+files, also masked ones, had the genotypes that plink2 imports from the inputs. This was one run.

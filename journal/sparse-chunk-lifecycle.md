@@ -77,3 +77,11 @@ So storage is no argument for the separate pass, and summing the counts of store
 
 The coordinator's cache (1.08 to 1.14 GB) and etcd's file (1.38 GB) did not change measurably. With 4 clients on the coordinator's 4 shared cores, the
 elapsed p99 was 29 to 38 ms in all variants, and 217 ms in one run with sparse slots beside a test suite. So these runs do not show the target of 20 ms.
+
+## Tested by another model
+
+About 1,500 random `count`, `calls`, PGEN and GT queries had the answers of a forced layout, and each `count` the AC and AN of `view --split-alleles`.
+The 9 generated batches had 40 to 2,100 samples, up to 255 alleles, overlapping indels, half calls, blocks, LEN, LGT, RGQ, chrX and chrY. They ran healthy,
+with a pending and a finished erasure, with 3 machines down, and with flipped bits or the bytes from before the erasure in the chunk files.
+32 PGEN files equalled plink2's import of the same query's VCF, 34 queries gave the same records in every compression, and 4.3 million cells of
+`scan_batches()` equalled the input. No answer was wrong.

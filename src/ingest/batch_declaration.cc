@@ -38,9 +38,8 @@ Status check_not_widened(const proto::Manifest& declaration, const RecordedDecla
   const bool was_missing = recorded.unlisted_policy() == proto::UNLISTED_POLICY_MISSING;
   const bool omits_ranges = !header.omitted_range_digests.empty();
   if (!was_missing && !omits_ranges && recorded.callable_ranges().empty()) return {};
-  const std::string_view remedy =
-      omits_ranges && !was_missing ? "Pass that batch's --callable"
-                                   : "Omit --unlisted and --callable";
+  const std::string_view remedy = omits_ranges && !was_missing ? "Pass that batch's --callable"
+                                                               : "Omit --unlisted and --callable";
   std::string difference;
   if (was_missing) {
     difference = "--unlisted missing, which --unlisted reference would widen";
