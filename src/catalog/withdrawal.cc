@@ -67,11 +67,6 @@ void redact_ploidies(const proto::BatchRecord& record, const proto::Manifest& ma
   }
 }
 
-uint64_t hash_sample_name(std::string_view name) {
-  const Digest digest = compute_digest(view_as_bytes(name));
-  return ByteReader(digest.bytes).read_fixed<uint64_t>();
-}
-
 std::vector<std::string> list_undecided_info_keys(const proto::Manifest& manifest,
                                                   const proto::BatchRecord& record) {
   if (std::cmp_equal(record.decided_withdrawal_count(), record.withdrawn_sample_indexes_size())) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "catalog/catalog_snapshot.h"
+#include "model/sample_name_hash.h"
 #include "proto/access.pb.h"
 
 /// What a withdrawal of samples means for their batch and for their names; no I/O.
@@ -37,8 +38,6 @@ std::vector<int32_t> find_erased_key_indexes(const proto::Manifest& manifest,
 /// and the names in the header lines of find_naming_lines().
 proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::BatchRecord& record,
                                 std::span<const uint32_t> naming_line_indexes);
-
-uint64_t hash_sample_name(std::string_view name);
 
 /// Returns a hash of each name that was withdrawn from `batch`. The hashes outlive its manifest.
 std::vector<uint64_t> hash_withdrawn_names(const Batch& batch);

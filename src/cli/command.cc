@@ -23,6 +23,7 @@ CLI::App& get_or_add_group(CLI::App& application, const std::string& name) {
   }
   const std::map<std::string, std::string> descriptions = {
       {"admin", "Control maintenance and recovery"},
+      {"backup", "Copy the store to a directory, and back"},
       {"cluster", "Set up, start or stop a cluster"},
       {"freeze", "Name the current set of batches"},
       {"genes", "Manage the gene names that --gene accepts"},

@@ -1,9 +1,7 @@
 #include <fmt/format.h>
 
-#include <iostream>
-
-#include "base/text.h"
 #include "cli/command.h"
+#include "cli/confirmation.h"
 #include "cli/literal_arguments.h"
 #include "cli/standard_streams.h"
 #include "client/data_management.h"
@@ -40,11 +38,7 @@ Status confirm_withdrawal(const std::vector<std::string>& sample_names,
     if (std::ranges::binary_search(scope.former_name_indexes(), index)) continue;
     print_diagnostic("  {}\n", sample_names[index]);
   }
-  print_diagnostic("Continue? [y/N] ");
-  std::string line;
-  std::getline(std::cin, line);
-  const std::string_view answer = trim_whitespace(line);
-  if (answer == "y" || answer == "Y" || answer == "yes") return {};
+  if (read_confirmation()) return {};
   return make_error(ErrorCode::kCancelled, "nothing was withdrawn: answer yes, or pass --yes");
 }
 

@@ -5,6 +5,8 @@
 #include "catalog/catalog_guard.h"
 #include "catalog/catalog_recovery.h"
 #include "catalog/request_log.h"
+#include "coordinator/backup/export_service.h"
+#include "coordinator/backup/import_service.h"
 #include "coordinator/data_management_service.h"
 #include "coordinator/gene_service.h"
 #include "coordinator/heartbeat_service.h"
@@ -154,6 +156,8 @@ Status run_coordinator(const std::filesystem::path& config_path,
   IngestService ingests(context, indexes, placer);
   DataManagementService data_management(context, indexes, access);
   GeneService genes(context, indexes);
+  ExportService exports(context);
+  ImportService imports(context, indexes, access);
   HeartbeatService heartbeats(context, *supervisor, access, clock);
   add_recovery_method(context, etcd, *supervisor, voter_check);
 

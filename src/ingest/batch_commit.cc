@@ -102,7 +102,7 @@ class PartCommit {
         if (stripe.slots(slot_index).kind() != proto::SLOT_KIND_SITE) continue;
         const ByteSource chunk = FIDELIS_TRY(
             repeat_on_conflict([&] { return read_sites(response.nodes(), stripe, slot_index); }));
-        FIDELIS_TRY(add_pages(FIDELIS_TRY(chunk.load_all()), references));
+        FIDELIS_TRY(references.add_site_chunk(manifest_, FIDELIS_TRY(chunk.load_all())));
       }
     }
     return {};
@@ -120,19 +120,6 @@ class PartCommit {
       options.access.is_grant_renewed = true;
     }
     return read_site_chunk(session_.get_rpc_client(), nodes, stripe, slot_index, options);
-  }
-
-  /// Copies the two columns that the comparison reads, and decodes nothing.
-  Status add_pages(const Buffer& chunk, ReferenceIndex& references) const {
-    const auto reader = FIDELIS_TRY(SiteChunkReader::open_index(chunk));
-    const ChunkFragments fragments(chunk);
-    for (uint32_t page_index = 0; page_index < reader->get_pages().size(); ++page_index) {
-      const StoredPage page =
-          FIDELIS_TRY(reader->open_page(page_index, {.columns = kSiteAlleles}, fragments));
-      const auto contig_index = static_cast<int>(page.page.contig_index);
-      FIDELIS_TRY(references.add_page(manifest_.contigs().at(contig_index).name(), page));
-    }
-    return {};
   }
 
   Session& session_;

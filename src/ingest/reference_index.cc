@@ -65,6 +65,18 @@ Status ReferenceIndex::compare_sites(const std::string& contig_name, const SiteB
   return {};
 }
 
+Status ReferenceIndex::add_site_chunk(const proto::Manifest& manifest, const Buffer& chunk) {
+  const auto reader = FIDELIS_TRY(SiteChunkReader::open_index(chunk));
+  const ChunkFragments fragments(chunk);
+  for (uint32_t page_index = 0; page_index < reader->get_pages().size(); ++page_index) {
+    const StoredPage page =
+        FIDELIS_TRY(reader->open_page(page_index, {.columns = kSiteAlleles}, fragments));
+    const auto contig_index = static_cast<int>(page.page.contig_index);
+    FIDELIS_TRY(add_page(manifest.contigs().at(contig_index).name(), page));
+  }
+  return {};
+}
+
 RegionSet::RangesByContig ReferenceIndex::list_ranges(
     const std::vector<proto::Contig>& known_contigs) const {
   RegionSet::RangesByContig ranges;

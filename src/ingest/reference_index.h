@@ -24,6 +24,8 @@ class ReferenceIndex {
   Status add_page(const std::string& contig_name, const EncodedSitePage& page) {
     return add_page(contig_name, StoredPage::view_page(page));
   }
+  /// Copies the two columns that the comparison reads from each page, and decodes nothing.
+  Status add_site_chunk(const proto::Manifest& manifest, const Buffer& chunk);
 
   /// Compares with the sites of another batch, which need the allele column. Two REF alleles at
   /// one position agree when one is a prefix of the other; case does not count, and N matches any

@@ -78,6 +78,7 @@ Result<proto::Stripe> StripeWriter::store_stripe(const PendingStripe& chunks) {
   auto [record, parity_chunks] = FIDELIS_TRY(add_verified_parity(chunks, store_, parity_pool_));
   record.set_attempt_id(attempt_.get_attempt_id());
   record.set_writer_id(attempt_.get_writer_id());
+  record.MergeFrom(record_fields_);
   record.set_stripe_index(FIDELIS_TRY(allocator_.allocate_stripe()));
   PreparedStripe stripe{.chunks = chunks,
                         .parity_chunks = std::move(parity_chunks),

@@ -38,6 +38,9 @@ class StripeWriter {
                WriteWindow window, const MemoryPlan& memory, SpillStore& store,
                ThreadPool& thread_pool);
 
+  /// Merges `fields` into each stripe's record. Call it before add_chunk().
+  void set_record_fields(proto::Stripe fields) { record_fields_ = std::move(fields); }
+
   /// Blocks while too many stripes are waiting.
   Status add_chunk(PendingChunk chunk);
   /// Returns once every chunk is durable and recorded.
@@ -63,6 +66,7 @@ class StripeWriter {
   /// Of one stripe: its chunks that are written at one time, and the pending calls of each.
   const unsigned concurrent_chunk_count_;
   const unsigned pending_part_count_;
+  proto::Stripe record_fields_;
   StripePacker packer_;
   StripeTotals totals_;
   std::atomic<uint64_t> written_bytes_ = 0;

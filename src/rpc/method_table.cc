@@ -62,6 +62,14 @@ FIDELIS_METHOD(WithdrawRequest, kWrite, kNormal);
 FIDELIS_METHOD(ImportGenesRequest, kWrite, kNormal);
 FIDELIS_METHOD(ConfirmGenesRequest, kWrite, kNormal);
 
+// Coordinators: backups.
+FIDELIS_METHOD(ExportCatalogRequest, kRead, kNormal);
+FIDELIS_METHOD(ExportManifestRequest, kRead, kNormal);
+FIDELIS_METHOD(ExportStripesRequest, kRead, kNormal);
+FIDELIS_METHOD(CommitImportRequest, kIdempotentWrite, kNormal);
+FIDELIS_METHOD(ImportWithdrawalRequest, kIdempotentWrite, kNormal);
+FIDELIS_METHOD(ImportFreezeRequest, kIdempotentWrite, kNormal);
+
 // Coordinators: users.
 FIDELIS_METHOD(AddUserRequest, kWrite, kNormal);
 FIDELIS_METHOD(RenewUserRequest, kWrite, kNormal);

@@ -164,3 +164,33 @@ def test_stored_deployment_is_read_repaired_and_recovered(
     assert_store_is_whole()
     run_as_user("ingester", "ingest", "--batch=uncommitted", "--commit")
     assert cluster.view_records("--batch=uncommitted") == expected["uncommitted_records"]
+
+
+def restore_backup(cluster, start_cluster, backup):
+    cluster.run_command("admin", "resume-maintenance")
+    cluster.run_command("backup", "create", backup)
+    cluster.stop_cluster()
+    restored = start_cluster(machine_count=7)
+    restored.run_command("backup", "restore", backup, "--yes")
+    restored.wait_for_chunks()
+    return restored
+
+
+def test_stored_catalog_is_backed_up_and_restored(
+    stored_cluster, fixture_directory, start_cluster, directory
+):
+    stored_cluster.run_command("admin", "recover-catalog")
+    stored_cluster.wait_for_chunks()
+    restored = restore_backup(stored_cluster, start_cluster, directory / "backup")
+    assert_expected_output(restored, fixture_directory)
+
+
+@pytest.mark.parametrize("fixture_directory", ["format-2", "format-3"], indirect=True)
+def test_stored_deployment_is_backed_up_and_restored(
+    deployment_directory, fixture_directory, start_cluster, directory
+):
+    options = {"maintenance.erasure_delay_seconds": 0}
+    cluster = start_cluster(deployment_directory, machine_count=8, coordinator_options=options)
+    restored = restore_backup(cluster, start_cluster, directory / "backup")
+    for command, lines in read_json(fixture_directory / "expected.json.gz")["outputs"].items():
+        assert split_records(restored.run_command(*command.split()).stdout) == lines, command

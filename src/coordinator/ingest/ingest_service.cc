@@ -1,13 +1,13 @@
 #include "coordinator/ingest/ingest_service.h"
 
 #include "base/failpoint.h"
-#include "base/log.h"
 #include "catalog/attempt_evidence.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/withdrawal_migration.h"
 #include "coordinator/add_method.h"
 #include "coordinator/ingest/batch_conflicts.h"
+#include "coordinator/ingest/batch_publication.h"
 #include "coordinator/ingest/part_transitions.h"
 #include "coordinator/ingest/placed_content.h"
 #include "coordinator/ingest/stripe_confirmation.h"
@@ -15,7 +15,6 @@
 #include "maintenance/maintenance_keys.h"
 #include "maintenance/placement/stripe_placer.h"
 #include "model/disk_speed.h"
-#include "model/format_version.h"
 #include "model/manifest_encoding.h"
 #include "model/part_limits.h"
 #include "model/record_span.h"
@@ -210,7 +209,7 @@ Status IngestService::reserve_names(const CatalogSnapshot& snapshot,
     add_record_change(batch, batch.record, creation.put_value(make_lease_key(attempt_id), ""));
     batch.mod_revision = FIDELIS_TRY(context_.catalog.commit_transaction(std::move(creation)));
   }
-  *batch.record.mutable_manifest() = FIDELIS_TRY(write_manifest(manifest));
+  *batch.record.mutable_manifest() = FIDELIS_TRY(write_manifest(context_.catalog, manifest));
   hit_failpoint("begin_before_transaction");
   FIDELIS_TRY(check_connected(call, attempt_id));
 
@@ -347,22 +346,20 @@ Result<proto::Empty> IngestService::commit_batch(const proto::CommitBatchRequest
                      unchecked->record.batch_name());
       return {};
     }
-    return publish_batch(snapshot, batch,
-                         FIDELIS_TRY(decompress_manifest(request.manifest_frame())));
+    return publish_ingest(snapshot, batch,
+                          FIDELIS_TRY(decompress_manifest(request.manifest_frame())));
   }));
   if (!reference_check) {
     // The client can compare only a published batch.
     FIDELIS_TRY(context_.event_log.complete_pending_events(*context_.catalog.get_snapshot()));
     return reference_check.get_error();
   }
-  FIDELIS_TRY(context_.event_log.replicate_events());
-  FIDELIS_TRY(AttemptEvidence(context_, request.attempt_id()).check_not_aborted());
-  hit_failpoint("commit_after_records");
+  FIDELIS_TRY(replicate_commit(context_, request.attempt_id()));
   return proto::Empty();
 }
 
-Status IngestService::publish_batch(const CatalogSnapshot& snapshot, Batch batch,
-                                    proto::Manifest manifest) {
+Status IngestService::publish_ingest(const CatalogSnapshot& snapshot, Batch batch,
+                                     proto::Manifest manifest) {
   redact_block_ends(manifest);
   manifest.clear_part_writer_ids();
   if (const auto parts = PartSet::load_parts(snapshot, batch.record.attempt_id())) {
@@ -375,46 +372,10 @@ Status IngestService::publish_batch(const CatalogSnapshot& snapshot, Batch batch
       manifest.add_part_writer_ids(part.writer().writer_id());
     }
   }
-  proto::BatchRecord record = batch.record;
-  if (!record.has_manifest() || manifest.attempt_id() != record.attempt_id() ||
-      manifest.batch_name() != record.batch_name()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the manifest of batch_name={} attempt_id={:016x} matches no reservation",
-                      manifest.batch_name(), manifest.attempt_id());
-  }
-  FIDELIS_TRY(BatchIndex::build_index(manifest, batch));
+  FIDELIS_TRY(check_final_manifest(batch, manifest));
   const auto index = FIDELIS_TRY(indexes_.get_index(snapshot));
   FIDELIS_TRY(check_batch_conflicts(manifest, snapshot, *index));
-  *record.mutable_manifest() = FIDELIS_TRY(write_manifest(manifest));
-  FIDELIS_TRY(confirm_primaries(context_, batch));
-
-  record.set_state(proto::BATCH_STATE_COMMITTED);
-  record.set_commit_sequence(snapshot.get_last_sequence() + 1);
-  record.set_commit_unix_seconds(get_unix_seconds());
-  Transaction transaction;
-  add_record_change(batch, record, transaction);
-  // A stripe recorded since the snapshot would not be in the manifest.
-  transaction.delete_key(make_lease_key(record.attempt_id()))
-      .delete_prefix(PartKeys(record.attempt_id()).prefix)
-      .delete_prefix(make_placement_prefix(record.attempt_id()))
-      .deletions.push_back({make_stripe_key(record.attempt_id(), manifest.stripe_count()),
-                            get_prefix_end(make_stripe_prefix(record.attempt_id()))});
-  if (batch.record.manifest().digest() != record.manifest().digest()) {
-    transaction.delete_prefix(batch.record.manifest().key_prefix());
-  }
-  hit_failpoint("commit_before_transaction");
-  FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(transaction)));
-  hit_failpoint("commit_after_transaction");
-  log_info("committed batch_name={} attempt_id={:016x}", record.batch_name(), record.attempt_id());
-  return {};
-}
-
-Result<proto::PagedValue> IngestService::write_manifest(const proto::Manifest& manifest) {
-  FIDELIS_TRY(check_format_version(kManifestFormat, manifest.format_version()));
-  const std::string frame = FIDELIS_TRY(compress_new_manifest(manifest));
-  return context_.catalog.write_paged_value(
-      make_manifest_prefix(manifest.attempt_id()), frame,
-      Transaction().require_presence(make_lease_key(manifest.attempt_id())));
+  return publish_batch(context_, snapshot, batch, manifest);
 }
 
 Result<proto::Empty> IngestService::abort_ingest(const proto::AbortIngestRequest& request) {

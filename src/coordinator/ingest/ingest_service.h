@@ -45,8 +45,7 @@ class IngestService {
                       proto::BeginIngestResponse& response);
   Status reserve_names(const CatalogSnapshot& snapshot, const proto::BeginIngestRequest& request,
                        const ServerCall& call);
-  Status publish_batch(const CatalogSnapshot& snapshot, Batch batch, proto::Manifest manifest);
-  Result<proto::PagedValue> write_manifest(const proto::Manifest& manifest);
+  Status publish_ingest(const CatalogSnapshot& snapshot, Batch batch, proto::Manifest manifest);
 
   const CoordinatorContext& context_;
   MatrixIndexCache& indexes_;

@@ -1,0 +1,249 @@
+#include "backup/backup_creation.h"
+
+#include <algorithm>
+#include <cstdio>
+#include <map>
+#include <set>
+#include <thread>
+
+#include "backup/backup_verification.h"
+#include "backup/batch_export.h"
+#include "backup/catalog_export.h"
+#include "backup/snapshot_merge.h"
+#include "base/failpoint.h"
+
+namespace fidelis {
+namespace {
+
+constexpr Duration kMinRetryDelay = 500ms;
+/// A chunk that has just moved or been erased looks lost, until its stripe is exported again.
+constexpr int kMaxLossRetryCount = 3;
+
+struct BatchProgress {
+  bool is_finished() const {
+    return outcome && (outcome->is_complete() || loss_count > kMaxLossRetryCount);
+  }
+
+  /// The withdrawals that preceded the run, or the batch's first export.
+  ErasureCounts required_counts;
+  std::optional<ExportOutcome> outcome;
+  /// The successive attempts that found only lost chunks.
+  int loss_count = 0;
+};
+
+class BackupCreation {
+ public:
+  BackupCreation(Session& session, const CreationOptions& options, const BackupDirectory& directory)
+      : session_(session), options_(options), directory_(directory) {}
+
+  Result<BackupReport> run_backup(proto::BackupSnapshot catalog) {
+    FIDELIS_TRY(claim_directory(catalog.cluster_id()));
+    epoch_ = catalog.epoch();
+    FIDELIS_TRY(apply_catalog(catalog, options_.pruned_batch_names));
+    while (!FIDELIS_TRY(export_batches())) {
+      FIDELIS_TRY(apply_catalog(FIDELIS_TRY(export_catalog(session_, true)), {}));
+    }
+    snapshot_.set_run_number(snapshot_.run_number() + 1);
+    hit_failpoint("backup.before_commit");
+    FIDELIS_TRY(directory_.commit_snapshot(snapshot_));
+    hit_failpoint("backup.after_commit");
+    FIDELIS_TRY(delete_obsolete_files());
+    report_.unix_seconds = snapshot_.unix_seconds();
+    for (const proto::BackupBatch& batch : snapshot_.batches()) report_batch(batch);
+    return report_;
+  }
+
+ private:
+  Status claim_directory(const std::string& cluster_id) {
+    Result<proto::BackupSnapshot> previous = directory_.load_snapshot();
+    if (previous.has_code(ErrorCode::kNotFound)) {
+      snapshot_.set_cluster_id(cluster_id);
+      return directory_.commit_snapshot(snapshot_);
+    }
+    snapshot_ = FIDELIS_TRY(previous);
+    if (snapshot_.cluster_id() == cluster_id) return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is the backup of another cluster: cluster_id={} expected={}",
+                      directory_.get_path().string(), snapshot_.cluster_id(), cluster_id);
+  }
+
+  Status apply_catalog(const proto::BackupSnapshot& catalog,
+                       const std::vector<std::string>& pruned_names) {
+    if (catalog.epoch() != epoch_) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the catalog was recovered during the backup; run it again");
+    }
+    const NameHashes withdrawn_names = find_added_withdrawals(catalog, snapshot_);
+    snapshot_ = merge_catalog(snapshot_, catalog);
+    for (const std::string& name : pruned_names) FIDELIS_TRY(prune_named_batch(name));
+    if (withdrawn_names.empty()) return {};
+    // A name means one person, and no erasure reaches the batches that only the backup has.
+    for (proto::BackupBatch& batch : *snapshot_.mutable_batches()) {
+      if (follows_cluster(batch) || !batch.has_files()) continue;
+      withdraw_names(withdrawn_names, FIDELIS_TRY(directory_.load_manifest(batch)), batch);
+    }
+    return {};
+  }
+
+  Status prune_named_batch(const std::string& name) {
+    std::vector<const proto::BackupBatch*> kept_batches;
+    std::vector<const proto::BackupBatch*> removed_batches;
+    for (const proto::BackupBatch& batch : snapshot_.batches()) {
+      if (batch.divergence() == proto::DIVERGENCE_OMITTED || !is_committed(batch))
+        (batch.has_files() ? kept_batches : removed_batches).push_back(&batch);
+    }
+    const auto batch = select_batch(kept_batches, name);
+    if (batch) {
+      prune_batch((*batch)->batch_id(), snapshot_);
+      return {};
+    }
+    if (!batch.has_code(ErrorCode::kNotFound)) return batch.get_error();
+    // The repetition of a run succeeds.
+    if (!select_batch(removed_batches, name).has_code(ErrorCode::kNotFound)) return {};
+    return batch.get_error().add_context(
+        "--prune-batch takes a batch that the cluster has withdrawn or lost");
+  }
+
+  /// Returns whether `snapshot_` is ready for its commit.
+  Result<bool> export_batches() {
+    const TimePoint start_time = Clock::now();
+    std::vector<proto::BackupBatch*> batches;
+    for (proto::BackupBatch& batch : *snapshot_.mutable_batches()) {
+      if (!follows_cluster(batch)) continue;
+      const auto [progress, is_new] = progress_.try_emplace(batch.batch_id());
+      if (is_new) {
+        progress->second.required_counts = ErasureCounts::describe_record(batch.record());
+        total_chunk_count_ += batch.chunk_count();
+      }
+      if (!progress->second.is_finished() && (is_new || !has_timed_out_)) batches.push_back(&batch);
+    }
+    bool is_outdated = false;
+    const proto::BackupBatch* waiting_batch = nullptr;
+    for (proto::BackupBatch* batch : batches) {
+      BatchProgress& progress = progress_[batch->batch_id()];
+      FIDELIS_TRY(attempt_export(*batch, progress));
+      is_outdated |= progress.outcome->is_record_outdated;
+      if (!progress.is_finished() && waiting_batch == nullptr) waiting_batch = batch;
+    }
+    if (waiting_batch == nullptr) return !is_outdated;
+    has_timed_out_ = has_timed_out_ || Clock::now() - progress_time_ >= options_.timeout;
+    if (has_timed_out_ || is_outdated) return !is_outdated;
+    if (!std::exchange(has_reported_wait_, true)) {
+      options_.observer.report_notice("waiting: " + describe_incomplete_batch(*waiting_batch));
+    }
+    // Each attempt checks all files of a batch, so a large one is polled less often.
+    std::this_thread::sleep_for(std::max(
+        kMinRetryDelay, std::min<Duration>(Clock::now() - start_time, options_.timeout / 8)));
+    return false;
+  }
+
+  Status attempt_export(proto::BackupBatch& batch, BatchProgress& progress) {
+    const auto count_pending = [](const ExportOutcome& outcome) {
+      return outcome.unerased_chunk_count + outcome.unreadable_chunk_count;
+    };
+    const auto report_chunk = [&] {
+      if (!progress.outcome)
+        options_.observer.report_progress(++visited_chunk_count_, total_chunk_count_);
+    };
+    const ExportOutcome outcome = FIDELIS_TRY(
+        export_batch(session_, directory_, epoch_, progress.required_counts, report_chunk, batch));
+    if (!progress.outcome || count_pending(outcome) < count_pending(*progress.outcome))
+      progress_time_ = Clock::now();
+    const bool has_only_losses = outcome.unerased_chunk_count == 0 && outcome.read_error &&
+                                 outcome.read_error->code == ErrorCode::kCorruption;
+    progress.loss_count = has_only_losses ? progress.loss_count + 1 : 0;
+    progress.outcome = outcome;
+    report_.chunk_count += outcome.copied_chunk_count;
+    report_.size_bytes += outcome.copied_bytes;
+    return {};
+  }
+
+  std::string describe_incomplete_batch(const proto::BackupBatch& batch) const {
+    const ExportOutcome& outcome = *progress_.at(batch.batch_id()).outcome;
+    const std::string name = describe_batch(snapshot_, batch);
+    if (outcome.read_error) {
+      return fmt::format("the cluster cannot read {} chunks of {}: {:.600}",
+                         outcome.unreadable_chunk_count, name, outcome.read_error->message);
+    }
+    return fmt::format("the erasure of {} chunks of {} is pending; `fidelis wait` waits for it",
+                       outcome.unerased_chunk_count, name);
+  }
+
+  Status delete_obsolete_files() {
+    const UnlistedFiles files = FIDELIS_TRY(directory_.list_unlisted_files(snapshot_));
+    std::set<std::filesystem::path> changed_directories;
+    for (const std::filesystem::path& path : files.obsolete_paths) {
+      if (std::remove(path.c_str()) != 0) return make_errno_error("delete", path);
+      hit_failpoint("backup.file_deleted");
+      changed_directories.erase(path);
+      changed_directories.insert(path.parent_path());
+    }
+    for (const auto& path : changed_directories) FIDELIS_TRY(sync_directory(path));
+    report_unknown_files(files, options_.observer);
+    return {};
+  }
+
+  void report_batch(const proto::BackupBatch& batch) {
+    const std::string name = describe_batch(snapshot_, batch);
+    std::vector<std::string>& failures = report_.failures;
+    const bool has_unerased_files =
+        batch.has_files() &&
+        !ErasureCounts::describe_files(batch.files())
+             .covers_counts(follows_cluster(batch)
+                                ? progress_.at(batch.batch_id()).required_counts
+                                : ErasureCounts::describe_record(batch.record()));
+    if (is_committed(batch)) ++report_.batch_count;
+    if (follows_cluster(batch)) {
+      if (progress_.at(batch.batch_id()).outcome->is_complete()) return;
+      failures.push_back(describe_incomplete_batch(batch) +
+                         (!batch.has_files() || batch.files().missing_chunk_count() != 0
+                              ? ". The backup cannot restore that batch"
+                              : ". The backup keeps their earlier versions") +
+                         (has_unerased_files ? ", which hold withdrawn values" : ""));
+      return;
+    }
+    if (batch.divergence() == proto::DIVERGENCE_LOST_WITHDRAWAL) {
+      failures.push_back(fmt::format(
+          "the cluster has lost a withdrawal of {}, which the backup keeps; repeat it", name));
+    } else if (batch.divergence() == proto::DIVERGENCE_OMITTED) {
+      failures.push_back(fmt::format(
+          "the cluster has lost {}, which the backup keeps; restore it, or pass --prune-batch",
+          name));
+    } else if (has_unerased_files) {
+      failures.push_back(fmt::format(
+          "the files of the withdrawn {} hold values of withdrawn samples; pass --prune-batch",
+          name));
+    } else if (batch.has_files()) {
+      options_.observer.report_notice(
+          fmt::format("the withdrawn {} stays in the backup until --prune-batch names it", name));
+    }
+  }
+
+  Session& session_;
+  const CreationOptions& options_;
+  const BackupDirectory& directory_;
+  uint64_t epoch_ = 0;
+  /// The previous snapshot, and then the next one.
+  proto::BackupSnapshot snapshot_;
+  /// By batch ID.
+  std::map<uint64_t, BatchProgress> progress_;
+  uint64_t visited_chunk_count_ = 0;
+  uint64_t total_chunk_count_ = 0;
+  TimePoint progress_time_ = Clock::now();
+  bool has_reported_wait_ = false;
+  bool has_timed_out_ = false;
+  BackupReport report_;
+};
+
+}  // namespace
+
+Result<BackupReport> create_backup(Session& session, const CreationOptions& options) {
+  // A caller without the role creates no directory.
+  FIDELIS_TRY(export_catalog(session, false));
+  const auto directory = FIDELIS_TRY(BackupDirectory::open_for_writing(options.directory));
+  // A catalog from before the lock could be older than the previous snapshot.
+  return BackupCreation(session, options, directory)
+      .run_backup(FIDELIS_TRY(export_catalog(session, true)));
+}
+
+}  // namespace fidelis

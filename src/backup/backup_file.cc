@@ -1,0 +1,98 @@
+#include "backup/backup_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/failpoint.h"
+
+namespace fidelis {
+namespace {
+
+constexpr uint64_t kReadSizeBytes = 1 << 20;
+
+Status compare_digest(const BackupFile& file, const Digest& digest) {
+  if (digest == file.digest) return {};
+  return make_error(ErrorCode::kCorruption, "{} is damaged or foreign: its content has digest={}",
+                    file.path.string(), digest.format_hex());
+}
+
+Result<File> open_file(const BackupFile& file) {
+  FIDELIS_TRY(file.check_size());
+  return File::open_path(file.path, O_RDONLY);
+}
+
+Result<File> open_verified_file(const BackupFile& file) {
+  File input = FIDELIS_TRY(open_file(file));
+  const Buffer buffer = Buffer::allocate_recycled(std::min(file.size_bytes, kReadSizeBytes));
+  DigestBuilder digest;
+  for (uint64_t offset = 0; offset < file.size_bytes; offset += buffer.size()) {
+    const MutableByteSpan part =
+        buffer.get_span().first(std::min<uint64_t>(buffer.size(), file.size_bytes - offset));
+    FIDELIS_TRY(input.read_at(offset, part));
+    digest.add_bytes(part);
+  }
+  FIDELIS_TRY(compare_digest(file, digest.get_digest()));
+  return input;
+}
+
+/// A backup would otherwise displace the whole page cache, and a verification would read no disk.
+void discard_cached_pages(const File& file) {
+  posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
+}  // namespace
+
+Status BackupFile::check_size() const {
+  struct stat attributes{};
+  if (stat(path.c_str(), &attributes) != 0) {
+    if (errno == ENOENT) return make_error(ErrorCode::kNotFound, "{} is missing", path.string());
+    return make_errno_error("stat", path);
+  }
+  if (S_ISREG(attributes.st_mode) && std::cmp_equal(attributes.st_size, size_bytes)) return {};
+  return make_error(ErrorCode::kCorruption, "{} is damaged or foreign: size_bytes={} expected={}",
+                    path.string(), attributes.st_size, size_bytes);
+}
+
+Status BackupFile::verify_content() const {
+  discard_cached_pages(FIDELIS_TRY(open_verified_file(*this)));
+  return {};
+}
+
+Result<ByteSource> BackupFile::open_verified_content() const {
+  const auto file = std::make_shared<const File>(FIDELIS_TRY(open_verified_file(*this)));
+  return ByteSource(size_bytes, [file](ByteRange range) -> Result<Buffer> {
+    Buffer bytes = Buffer::allocate_recycled(range.size);
+    FIDELIS_TRY(file->read_at(range.offset, bytes.get_span()));
+    return bytes;
+  });
+}
+
+Result<Buffer> BackupFile::load_content() const {
+  const File file = FIDELIS_TRY(open_file(*this));
+  Buffer content = Buffer::allocate(size_bytes);
+  FIDELIS_TRY(file.read_at(0, content.get_span()));
+  FIDELIS_TRY(compare_digest(*this, compute_digest(content)));
+  return content;
+}
+
+bool BackupFile::adopt_content() const {
+  const Result<File> file = open_verified_file(*this);
+  return file && file->sync_to_disk();
+}
+
+Status BackupFile::store_content(ByteSpan content) const {
+  FIDELIS_TRY(fidelis::create_directories(path.parent_path()));
+  unlink(path.c_str());
+  const File file = FIDELIS_TRY(File::open_path(path, O_WRONLY | O_CREAT | O_EXCL));
+  hit_failpoint("backup.file_created");
+  Status status = file.write_at(0, content);
+  if (status) status = file.sync_to_disk();
+  if (!status) unlink(path.c_str());
+  discard_cached_pages(file);
+  return status;
+}
+
+}  // namespace fidelis

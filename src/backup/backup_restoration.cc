@@ -1,0 +1,228 @@
+#include "backup/backup_restoration.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "backup/backup_verification.h"
+#include "backup/batch_import.h"
+#include "backup/catalog_export.h"
+#include "backup/snapshot_merge.h"
+#include "base/compression.h"
+#include "base/failpoint.h"
+#include "model/sample_name_hash.h"
+#include "proto/genes.pb.h"
+
+namespace fidelis {
+namespace {
+
+/// Only parity and the transfers are in memory. Parity beyond its share is spilled.
+constexpr uint64_t kMaxMemoryLimitBytes = uint64_t{2} << 30;
+/// At most 80 machines are written at once, as by the parts of an ingest.
+constexpr unsigned kWriteWindow = 4;
+constexpr size_t kMaxListedSampleCount = 20;
+
+Result<IngestOptions> make_write_options() {
+  IngestOptions options = FIDELIS_TRY(complete_options({.write_window = kWriteWindow}));
+  options.memory_limit_bytes = std::min(options.memory_limit_bytes, kMaxMemoryLimitBytes);
+  return options;
+}
+
+class BackupRestoration {
+ public:
+  BackupRestoration(const std::shared_ptr<Session>& session, const RestoreOptions& options,
+                    const BackupDirectory& directory, proto::BackupSnapshot snapshot)
+      : session_(session),
+        options_(options),
+        directory_(directory),
+        snapshot_(std::move(snapshot)) {}
+
+  Result<BackupReport> run_restore() {
+    const IngestOptions write_options = FIDELIS_TRY(make_write_options());
+    catalog_ = FIDELIS_TRY(export_catalog(*session_, true));
+    const std::vector<const proto::BackupBatch*> batches = FIDELIS_TRY(select_batches());
+    RestorePlan plan{.cluster_id = snapshot_.cluster_id(),
+                     .unix_seconds = snapshot_.unix_seconds()};
+    for (const proto::BackupBatch* batch : batches) {
+      FIDELIS_TRY(check_complete_batch(snapshot_, *batch));
+      plan.batch_descriptions.push_back(describe_batch(snapshot_, *batch) +
+                                        (is_committed(*batch) ? "" : ", which was withdrawn"));
+      plan.size_bytes += batch->files().size_bytes();
+    }
+    if (options_.confirm_plan) FIDELIS_TRY(options_.confirm_plan(plan));
+    report_.unix_seconds = snapshot_.unix_seconds();
+    const bool is_whole = options_.batch_names.empty();
+    if (is_whole) FIDELIS_TRY(import_withdrawals());
+    for (const proto::BackupBatch* batch : batches) {
+      const Status status = import_batch(*batch, write_options, plan.size_bytes);
+      if (status) continue;
+      const Error error = status.get_error().add_context(
+          fmt::format("{} is not restored", describe_batch(snapshot_, *batch)));
+      // Another ingest may have replaced a batch that the catalog had lost.
+      if (batch->divergence() != proto::DIVERGENCE_OMITTED) return error;
+      report_.failures.push_back(error.message);
+    }
+    if (is_whole) {
+      FIDELIS_TRY(import_annotation());
+      FIDELIS_TRY(import_freezes());
+    }
+    return report_;
+  }
+
+ private:
+  /// Returns the batches that the cluster lacks, in commit order.
+  Result<std::vector<const proto::BackupBatch*>> select_batches() const {
+    std::vector<const proto::BackupBatch*> candidates;
+    for (const proto::BackupBatch& batch : snapshot_.batches()) {
+      if (batch.has_files() || is_committed(batch)) candidates.push_back(&batch);
+    }
+    std::set<uint64_t> selected_ids;
+    for (const std::string& name : options_.batch_names) {
+      selected_ids.insert(FIDELIS_TRY(select_batch(candidates, name))->batch_id());
+    }
+    const bool is_whole = options_.batch_names.empty();
+    std::vector<const proto::BackupBatch*> batches;
+    for (const proto::BackupBatch& batch : snapshot_.batches()) {
+      if (!is_whole && !selected_ids.contains(batch.batch_id())) continue;
+      const proto::BackupBatch* stored = find_batch(catalog_, batch.batch_id());
+      if (stored == nullptr) {
+        if (!is_whole || is_committed(batch)) batches.push_back(&batch);
+      } else if (is_committed(*stored)) {
+        FIDELIS_TRY(check_stored_withdrawals(batch, *stored));
+      } else if (!is_whole) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "the cluster has withdrawn {}, which a restore never undoes; restore it "
+                          "to a new cluster, before any other restore",
+                          describe_batch(snapshot_, batch));
+      } else if (is_committed(batch)) {
+        options_.observer.report_notice(
+            fmt::format("{} is left out, because the cluster has withdrawn it",
+                        describe_batch(snapshot_, batch)));
+      }
+    }
+    return batches;
+  }
+
+  /// A restore erases nothing that the cluster has.
+  Status check_stored_withdrawals(const proto::BackupBatch& batch,
+                                  const proto::BackupBatch& stored) const {
+    const std::string name = describe_batch(snapshot_, batch);
+    if (!is_committed(batch) && !stored.was_withdrawn()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the backup has withdrawn {}, and the cluster has not; run `fidelis "
+                        "withdraw --batch` first",
+                        name);
+    }
+    NameHashes hashes(batch.withdrawn_name_hashes().begin(), batch.withdrawn_name_hashes().end());
+    for (const uint64_t hash : stored.withdrawn_name_hashes()) hashes.erase(hash);
+    if (hashes.empty()) return {};
+    std::vector<std::string> sample_names;
+    const proto::Manifest manifest =
+        batch.has_files() ? FIDELIS_TRY(directory_.load_manifest(batch)) : proto::Manifest();
+    for (const std::string& sample_name : manifest.sample_names()) {
+      if (sample_names.size() < kMaxListedSampleCount &&
+          hashes.contains(hash_sample_name(sample_name))) {
+        sample_names.push_back(sample_name);
+      }
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the backup has withdrawn {} samples of {} that the cluster has, among them "
+                      "[{}]; run `fidelis withdraw` first",
+                      hashes.size(), name, fmt::join(sample_names, ", "));
+  }
+
+  /// They come first, since they hide the header lines that name their samples in every batch.
+  Status import_withdrawals() {
+    for (const proto::BackupBatch& batch : snapshot_.batches()) {
+      if (is_committed(batch) || find_batch(catalog_, batch.batch_id()) != nullptr) continue;
+      proto::ImportWithdrawalRequest request;
+      proto::BatchRecord& record = *request.mutable_record();
+      record.set_attempt_id(batch.batch_id());
+      record.set_batch_name(batch.record().batch_name());
+      record.set_state(batch.record().state());
+      record.set_commit_unix_seconds(batch.record().commit_unix_seconds());
+      *record.mutable_withdrawn_name_hashes() = batch.withdrawn_name_hashes();
+      FIDELIS_TRY(session_->call_coordinator<proto::Empty>(request));
+      hit_failpoint("restore.withdrawal_imported");
+    }
+    return {};
+  }
+
+  Status import_batch(const proto::BackupBatch& batch, const IngestOptions& write_options,
+                      uint64_t total_bytes) {
+    FIDELIS_TRY(
+        BatchImport(session_, write_options, directory_, snapshot_, batch, options_.observer)
+            .import_batch([&](uint64_t size_bytes) {
+              ++report_.chunk_count;
+              options_.observer.report_progress(report_.size_bytes += size_bytes, total_bytes);
+            }));
+    ++report_.batch_count;
+    hit_failpoint("restore.batch_imported");
+    return {};
+  }
+
+  Status import_annotation() {
+    if (snapshot_.annotation_frame().empty()) return {};
+    const auto decompress_frame = [](const proto::BackupSnapshot& snapshot) {
+      return decompress_zstd(view_as_bytes(snapshot.annotation_frame()), kMaxMessageBytes);
+    };
+    const Buffer bytes = FIDELIS_TRY(decompress_frame(snapshot_));
+    if (!catalog_.annotation_frame().empty()) {
+      if (!std::ranges::equal(bytes, FIDELIS_TRY(decompress_frame(catalog_)))) {
+        options_.observer.report_notice(
+            "the cluster keeps its gene annotation, which differs from the backup's");
+      }
+      return {};
+    }
+    proto::ImportGenesRequest request;
+    if (!request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      return make_error(ErrorCode::kCorruption, "the backup's gene annotation is invalid");
+    }
+    FIDELIS_TRY(session_->call_coordinator<proto::Empty>(request));
+    return {};
+  }
+
+  Status import_freezes() {
+    const proto::BackupSnapshot catalog = FIDELIS_TRY(export_catalog(*session_, false));
+    for (const proto::BackupFreeze& freeze : snapshot_.freezes()) {
+      const auto is_missing = [&](uint64_t batch_id) {
+        const proto::BackupBatch* batch = find_batch(snapshot_, batch_id);
+        return batch != nullptr && is_committed(*batch) && find_batch(catalog, batch_id) == nullptr;
+      };
+      if (const auto missing = std::ranges::find_if(freeze.batch_ids(), is_missing);
+          missing != freeze.batch_ids().end()) {
+        report_.failures.push_back(fmt::format(
+            "freeze \"{}\" is not restored, because the cluster lacks {}", freeze.record().name(),
+            describe_batch(snapshot_, *find_batch(snapshot_, *missing))));
+        continue;
+      }
+      proto::ImportFreezeRequest request;
+      *request.mutable_freeze() = freeze;
+      const auto response = session_->call_coordinator<proto::Empty>(request);
+      if (!response && !response.has_code(ErrorCode::kAlreadyExists)) return response.get_error();
+      if (!response) report_.failures.push_back(response.get_error().message);
+    }
+    return {};
+  }
+
+  const std::shared_ptr<Session> session_;
+  const RestoreOptions& options_;
+  const BackupDirectory& directory_;
+  const proto::BackupSnapshot snapshot_;
+  /// Of the cluster, before any change.
+  proto::BackupSnapshot catalog_;
+  BackupReport report_;
+};
+
+}  // namespace
+
+Result<BackupReport> restore_backup(const std::shared_ptr<Session>& session,
+                                    const RestoreOptions& options) {
+  const auto directory = FIDELIS_TRY(BackupDirectory::open_for_reading(options.directory));
+  return BackupRestoration(session, options, directory,
+                           FIDELIS_TRY(directory.load_committed_snapshot()))
+      .run_restore();
+}
+
+}  // namespace fidelis

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "backup/backup_report.h"
+#include "executor/session.h"
+
+namespace fidelis {
+
+struct RestorePlan {
+  /// Of the backup.
+  std::string cluster_id;
+  int64_t unix_seconds = 0;
+  /// Describes each batch that is to be written.
+  std::vector<std::string> batch_descriptions;
+  uint64_t size_bytes = 0;
+};
+
+struct RestoreOptions {
+  std::filesystem::path directory;
+  /// The names or IDs of the only batches to restore, also withdrawn ones. Empty for the whole
+  /// snapshot.
+  std::vector<std::string> batch_names;
+  /// Called before any change. Its error ends the restore. May be empty.
+  std::function<Status(const RestorePlan&)> confirm_plan;
+  /// Its progress counts bytes.
+  BackupObserver observer;
+};
+
+/// Adds what the cluster lacks of the backup's snapshot (docs/backup.md). It stops at the first
+/// batch that fails, so a repetition keeps the order of the batches. Errors: kPermissionDenied;
+/// kFailedPrecondition for a withdrawal that only one side knows; those of BatchImport.
+Result<BackupReport> restore_backup(const std::shared_ptr<Session>& session,
+                                    const RestoreOptions& options);
+
+}  // namespace fidelis

@@ -1,0 +1,181 @@
+#include "backup/snapshot_merge.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/text.h"
+#include "model/sample_name_hash.h"
+
+namespace fidelis {
+namespace {
+
+template <typename List>
+void append_missing(const List& source, List& target) {
+  std::set<typename List::value_type> present(target.begin(), target.end());
+  for (const auto& element : source) {
+    if (present.insert(element).second) *target.Add() = element;
+  }
+}
+
+template <typename List>
+bool is_subset(const List& subset, List list) {
+  const int size = list.size();
+  append_missing(subset, list);
+  return list.size() == size;
+}
+
+bool is_prefix(const auto& prefix, const auto& list) {
+  return std::ranges::mismatch(prefix, list).in1 == prefix.end();
+}
+
+bool has_lost_withdrawal(const proto::BackupBatch& previous, const proto::BackupBatch& current) {
+  return !is_committed(previous) ||
+         !is_subset(previous.record().withdrawn_sample_indexes(),
+                    current.record().withdrawn_sample_indexes()) ||
+         !is_subset(previous.record().erased_info_keys(), current.record().erased_info_keys());
+}
+
+void merge_batch(const proto::BackupBatch& previous, proto::BackupBatch& current) {
+  if (!is_committed(current)) {
+    proto::BackupBatch merged = previous;
+    merged.mutable_record()->set_state(current.record().state());
+    merged.clear_divergence();
+    append_missing(current.withdrawn_name_hashes(), *merged.mutable_withdrawn_name_hashes());
+    current = std::move(merged);
+  } else if (has_lost_withdrawal(previous, current)) {
+    current = previous;
+    current.set_divergence(proto::DIVERGENCE_LOST_WITHDRAWAL);
+  } else if (previous.has_files()) {
+    proto::BatchFiles& files = *current.mutable_files() = previous.files();
+    const proto::BatchRecord& former = previous.record();
+    // The counts refer to the order of the lists, which a merge of histories can change.
+    if (!is_prefix(former.withdrawn_sample_indexes(), current.record().withdrawn_sample_indexes()))
+      files.clear_erased_sample_count();
+    if (!is_prefix(former.erased_info_keys(), current.record().erased_info_keys()))
+      files.clear_erased_info_key_count();
+  }
+}
+
+void merge_freeze(proto::BackupFreeze previous, proto::BackupSnapshot& catalog) {
+  const auto find_freeze = [&] {
+    return std::ranges::find(*catalog.mutable_freezes(), previous.record().name(),
+                             [](const auto& freeze) { return freeze.record().name(); });
+  };
+  auto current = find_freeze();
+  const int64_t creation_time = previous.record().creation_unix_seconds();
+  if (current != catalog.freezes().end() &&
+      current->record().creation_unix_seconds() != creation_time) {
+    // The catalog has lost the freeze, and its name has been used again.
+    *previous.mutable_record()->mutable_name() += fmt::format(".recovered-{:08x}", creation_time);
+    current = find_freeze();
+  }
+  if (current == catalog.freezes().end()) {
+    *catalog.add_freezes() = std::move(previous);
+  } else {
+    append_missing(previous.batch_ids(), *current->mutable_batch_ids());
+  }
+}
+
+}  // namespace
+
+const proto::BackupBatch* find_batch(const proto::BackupSnapshot& snapshot, uint64_t batch_id) {
+  const auto found = std::ranges::find(snapshot.batches(), batch_id, &proto::BackupBatch::batch_id);
+  return found == snapshot.batches().end() ? nullptr : &*found;
+}
+
+std::string describe_batch(const proto::BackupSnapshot& snapshot, const proto::BackupBatch& batch) {
+  const std::string& name = batch.record().batch_name();
+  const bool is_ambiguous = std::ranges::any_of(snapshot.batches(), [&](const auto& other) {
+    return other.has_files() && other.batch_id() != batch.batch_id() &&
+           other.record().batch_name() == name;
+  });
+  return fmt::format("batch \"{}\"{}", name,
+                     is_ambiguous ? fmt::format(" (ID {:016x})", batch.batch_id()) : "");
+}
+
+Result<const proto::BackupBatch*> select_batch(
+    std::span<const proto::BackupBatch* const> candidates, const std::string& name) {
+  const proto::BackupBatch* selected = nullptr;
+  std::vector<std::string> names;
+  std::vector<std::string> matches;
+  for (const proto::BackupBatch* batch : candidates) {
+    const std::string id = fmt::format("{:016x}", batch->batch_id());
+    if (names.emplace_back(batch->record().batch_name()) != name && id != name) continue;
+    selected = batch;
+    matches.push_back(id + (is_committed(*batch) ? "" : " (withdrawn)"));
+  }
+  if (matches.size() == 1) return selected;
+  if (matches.empty()) {
+    return make_error(ErrorCode::kNotFound, "unknown batch \"{}\"{}", name,
+                      suggest_near_match(name, names));
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "several batches have the name \"{}\"; pass one of their IDs, in commit order: "
+                    "{}",
+                    name, fmt::join(matches, ", "));
+}
+
+proto::BackupSnapshot merge_catalog(const proto::BackupSnapshot& previous,
+                                    proto::BackupSnapshot catalog) {
+  for (proto::BackupBatch& batch : *catalog.mutable_batches()) {
+    if (const auto* former = find_batch(previous, batch.batch_id())) merge_batch(*former, batch);
+  }
+  for (const proto::BackupBatch& batch : previous.batches()) {
+    if (find_batch(catalog, batch.batch_id()) != nullptr) continue;
+    if (is_committed(batch) && !batch.has_files()) continue;
+    proto::BackupBatch& omitted = *catalog.add_batches() = batch;
+    omitted.set_divergence(is_committed(batch) ? proto::DIVERGENCE_OMITTED
+                                               : proto::DIVERGENCE_NONE);
+  }
+  for (const proto::BackupFreeze& freeze : previous.freezes()) merge_freeze(freeze, catalog);
+  if (catalog.annotation_frame().empty()) catalog.set_annotation_frame(previous.annotation_frame());
+  catalog.set_run_number(previous.run_number());
+  *catalog.mutable_pruned_batch_ids() = previous.pruned_batch_ids();
+  return catalog;
+}
+
+void prune_batch(uint64_t batch_id, proto::BackupSnapshot& snapshot) {
+  auto& batches = *snapshot.mutable_batches();
+  const auto batch = std::ranges::find(batches, batch_id, &proto::BackupBatch::batch_id);
+  snapshot.add_pruned_batch_ids(batch_id);
+  if (is_committed(*batch)) {
+    batches.erase(batch);
+    return;
+  }
+  batch->clear_files();
+  batch->mutable_record()->clear_withdrawn_sample_indexes();
+}
+
+NameHashes find_added_withdrawals(const proto::BackupSnapshot& snapshot,
+                                  const proto::BackupSnapshot& reference) {
+  NameHashes names;
+  for (const proto::BackupBatch& batch : snapshot.batches()) {
+    NameHashes added(batch.withdrawn_name_hashes().begin(), batch.withdrawn_name_hashes().end());
+    if (const proto::BackupBatch* known = find_batch(reference, batch.batch_id())) {
+      for (const uint64_t hash : known->withdrawn_name_hashes()) added.erase(hash);
+    }
+    names.merge(added);
+  }
+  return names;
+}
+
+size_t withdraw_names(const NameHashes& names, const proto::Manifest& manifest,
+                      proto::BackupBatch& batch) {
+  auto& indexes = *batch.mutable_record()->mutable_withdrawn_sample_indexes();
+  const int former_count = indexes.size();
+  google::protobuf::RepeatedField<uint32_t> added_indexes;
+  google::protobuf::RepeatedField<uint64_t> added_hashes;
+  for (int index = 0; index < manifest.sample_names_size(); ++index) {
+    const uint64_t hash = hash_sample_name(manifest.sample_names(index));
+    if (!names.contains(hash)) continue;
+    added_indexes.Add(index);
+    added_hashes.Add(hash);
+  }
+  append_missing(added_indexes, indexes);
+  append_missing(added_hashes, *batch.mutable_withdrawn_name_hashes());
+  return indexes.size() - former_count;
+}
+
+}  // namespace fidelis

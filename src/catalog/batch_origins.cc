@@ -1,0 +1,25 @@
+#include "catalog/batch_origins.h"
+
+#include <fmt/core.h>
+
+namespace fidelis {
+
+std::string make_origin_key(uint64_t attempt_id) {
+  return fmt::format("batch_origins/{:016x}", attempt_id);
+}
+
+proto::BatchOrigin get_batch_origin(const CatalogSnapshot& snapshot, const Batch& batch) {
+  const uint64_t attempt_id = batch.record.attempt_id();
+  auto origin = snapshot.parse_value<proto::BatchOrigin>(make_origin_key(attempt_id));
+  if (origin.batch_id() == 0) origin.set_batch_id(attempt_id);
+  return origin;
+}
+
+const Batch* find_batch_by_origin(const CatalogSnapshot& snapshot, uint64_t batch_id) {
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (get_batch_origin(snapshot, *batch).batch_id() == batch_id) return batch.get();
+  }
+  return nullptr;
+}
+
+}  // namespace fidelis

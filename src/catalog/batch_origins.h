@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+
+#include "catalog/catalog_snapshot.h"
+#include "proto/backup.pb.h"
+
+/// A restore gives a batch a new attempt ID, since an aborted attempt's ID is never usable again.
+/// The batch ID is the attempt ID of its ingest, and so is the same in every cluster.
+namespace fidelis {
+
+/// Holds the proto::BatchOrigin of a restored batch, also after its withdrawal.
+std::string make_origin_key(uint64_t attempt_id);
+
+proto::BatchOrigin get_batch_origin(const CatalogSnapshot& snapshot, const Batch& batch);
+
+/// Returns the attempt in any state that has `batch_id`, or null.
+const Batch* find_batch_by_origin(const CatalogSnapshot& snapshot, uint64_t batch_id);
+
+}  // namespace fidelis

@@ -1,0 +1,135 @@
+#include "coordinator/backup/export_service.h"
+
+#include "catalog/batch_origins.h"
+#include "catalog/batch_transitions.h"
+#include "catalog/catalog_keys.h"
+#include "catalog/withdrawal_migration.h"
+#include "coordinator/add_method.h"
+#include "coordinator/planning/grant_issuer.h"
+#include "model/manifest_encoding.h"
+
+namespace fidelis {
+namespace {
+
+/// A withdrawal from any batch outdates the grants of a page.
+constexpr int kPageStripeCount = 32;
+
+Result<const Batch*> get_committed_batch(const CatalogSnapshot& snapshot, uint64_t attempt_id) {
+  const Batch* batch = snapshot.find_batch(attempt_id);
+  if (batch != nullptr && batch->is_committed()) return batch;
+  return make_error(ErrorCode::kNotFound, "no committed batch has attempt_id={:016x}", attempt_id);
+}
+
+void add_batches(const CatalogSnapshot& snapshot, proto::BackupSnapshot& response) {
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (!batch->is_committed() && batch->record.state() != proto::BATCH_STATE_WITHDRAWN &&
+        batch->record.withdrawn_name_hashes().empty()) {
+      continue;
+    }
+    proto::BackupBatch& entry = *response.add_batches();
+    const proto::BatchOrigin origin = get_batch_origin(snapshot, *batch);
+    entry.set_batch_id(origin.batch_id());
+    entry.set_was_withdrawn(origin.was_withdrawn());
+    *entry.mutable_record() = batch->record;
+    entry.mutable_record()->clear_withdrawn_name_hashes();
+    const std::vector<uint64_t> hashes = hash_withdrawn_names(*batch);
+    entry.mutable_withdrawn_name_hashes()->Assign(hashes.begin(), hashes.end());
+    for (const auto& stripe : batch->stripes) {
+      if (stripe) entry.set_chunk_count(entry.chunk_count() + stripe->data_slots.size());
+    }
+  }
+  std::ranges::sort(*response.mutable_batches(), {}, [](const proto::BackupBatch& entry) {
+    return std::pair(entry.record().commit_sequence(), entry.batch_id());
+  });
+}
+
+void add_freezes(const CatalogSnapshot& snapshot, proto::BackupSnapshot& response) {
+  std::vector<proto::FreezeRecord> records;
+  for (const KeyValue* entry : snapshot.list_values(kFreezePrefix)) {
+    records.emplace_back().ParseFromString(entry->value);
+  }
+  std::ranges::sort(records, {}, &proto::FreezeRecord::sequence);
+  for (proto::FreezeRecord& record : records) {
+    proto::BackupFreeze& freeze = *response.add_freezes();
+    for (const proto::BackupBatch& batch : response.batches()) {
+      if (batch.record().state() == proto::BATCH_STATE_COMMITTED &&
+          is_in_freeze(batch.record(), record)) {
+        freeze.add_batch_ids(batch.batch_id());
+      }
+    }
+    record.clear_sequence();
+    record.clear_excluded_attempt_ids();
+    *freeze.mutable_record() = std::move(record);
+  }
+}
+
+}  // namespace
+
+ExportService::ExportService(const CoordinatorContext& context) : context_(context) {
+  constexpr Access kAccess = Access::kAdminOrServer;
+  add_method(context, kAccess, Audit::kRecorded, *this, &ExportService::export_catalog);
+  add_method(context, kAccess, Audit::kRecorded, *this, &ExportService::export_manifest);
+  add_method(context, kAccess, Audit::kRecorded, *this, &ExportService::export_stripes);
+}
+
+Result<proto::BackupSnapshot> ExportService::export_catalog(
+    const proto::ExportCatalogRequest& request) {
+  FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& current) -> Status {
+    FIDELIS_TRY(migrate_withdrawn_names(context_, current));
+    // A restore that was killed in a commit must see that batch.
+    return context_.event_log.complete_pending_events(current);
+  }));
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+  proto::BackupSnapshot response;
+  response.set_cluster_id(context_.config.cluster_id);
+  response.set_epoch(snapshot->get_epoch());
+  response.set_sequence(snapshot->get_last_sequence());
+  response.set_unix_seconds(get_unix_seconds());
+  response.set_withdrawal_digest(compute_withdrawal_digest(*snapshot));
+  add_batches(*snapshot, response);
+  add_freezes(*snapshot, response);
+  if (request.includes_annotation() && snapshot->find_value(kAnnotationKey) != nullptr) {
+    response.set_annotation_frame(FIDELIS_TRY(
+        snapshot->read_paged_value(snapshot->parse_value<proto::PagedValue>(kAnnotationKey))));
+  }
+  return response;
+}
+
+Result<proto::ExportManifestResponse> ExportService::export_manifest(
+    const proto::ExportManifestRequest& request) {
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+  const Batch& batch = *FIDELIS_TRY(get_committed_batch(*snapshot, request.attempt_id()));
+  proto::ExportManifestResponse response;
+  // The stored frame of an earlier version has exact block ends.
+  response.set_manifest_frame(compress_manifest(*batch.manifest));
+  return response;
+}
+
+Result<proto::ExportStripesResponse> ExportService::export_stripes(
+    const proto::ExportStripesRequest& request, const ServerCall& call) {
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+  const Batch& batch = *FIDELIS_TRY(get_committed_batch(*snapshot, request.attempt_id()));
+  const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, call.get_peer()));
+  InfoRedaction redaction = make_info_redaction(*batch.manifest, batch.record);
+  redaction.has_undecided_keys = false;
+  proto::ExportStripesResponse response;
+  for (uint32_t index = request.first_stripe_index();
+       index < batch.stripes.size() && response.stripes_size() < kPageStripeCount; ++index) {
+    const StoredStripe* stored = batch.find_stripe(index);
+    if (stored == nullptr) continue;
+    proto::Stripe& stripe = *response.add_stripes() = stored->parse_stripe();
+    stripe.clear_sparse_slots();
+    std::vector<SlotPosition> slots;
+    for (uint32_t slot_index = 0; slot_index < stored->data_slots.size(); ++slot_index) {
+      slots.push_back({index, slot_index});
+    }
+    issuer.add_grants(batch, redaction, slots, *response.mutable_grants());
+  }
+  context_.registry.add_endpoints(*response.mutable_nodes());
+  response.set_withdrawn_sample_count(batch.record.withdrawn_sample_indexes_size());
+  response.set_erased_info_key_count(batch.record.erased_info_keys_size());
+  response.set_epoch(snapshot->get_epoch());
+  return response;
+}
+
+}  // namespace fidelis

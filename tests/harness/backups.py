@@ -1,0 +1,66 @@
+"""Stores with every kind of content that a backup holds, and their answers."""
+
+import random
+import re
+from collections.abc import Sequence
+from pathlib import Path
+
+from harness.cluster import Cluster
+
+SMALL_TILES = ("--samples-per-tile", 4, "--extent-size", 1)
+HEADER = """##fileformat=VCFv4.2
+##contig=<ID=chr1,length=1000000>
+##contig=<ID=chr2,length=1000000>
+##INFO=<ID=AC,Number=A,Type=Integer,Description="Allele count">
+##INFO=<ID=AN,Number=1,Type=Integer,Description="Allele number">
+##INFO=<ID=MQ,Number=1,Type=Integer,Description="Mapping quality">
+##INFO=<ID=QD,Number=1,Type=Integer,Description="Quality by depth">
+##FORMAT=<ID=GT,Number=1,Type=String,Description="Genotype">
+##FORMAT=<ID=DP,Number=1,Type=Integer,Description="Depth">
+#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t"""
+
+
+def list_sample_names(prefix: str, sample_count: int = 12) -> list[str]:
+    return [f"{prefix}{index}" for index in range(sample_count)]
+
+
+def write_batch(
+    path: Path,
+    samples: Sequence[str],
+    contigs: Sequence[str] = ("chr1", "chr2"),
+    *,
+    site_count: int = 1200,
+    reference: str = "A",
+) -> Path:
+    """Each contig has `site_count` sites, of which about half are in another batch too."""
+    generator = random.Random(path.name)
+    lines = [HEADER + "\t".join(samples)]
+    for contig in contigs:
+        for position in sorted(generator.sample(range(1, 2 * site_count), site_count)):
+            alleles = [int(generator.random() < 0.2) for _ in samples]
+            calls = [f"0/{allele}:{generator.randrange(60)}" for allele in alleles]
+            info = f"AC={sum(alleles)};AN={2 * len(samples)};MQ={position % 60};QD=7"
+            columns = [contig, str(position), ".", reference, "G", ".", ".", info, "GT:DP"]
+            lines.append("\t".join([*columns, *calls]))
+    path.write_text("\n".join(lines) + "\n")
+    return path
+
+
+def ingest_samples(
+    cluster: Cluster, directory: Path, name: str, *options: object, samples: Sequence[str] = ()
+) -> None:
+    path = write_batch(directory / f"{name}.vcf", samples or list_sample_names(name))
+    cluster.ingest_batch(name, *SMALL_TILES, *options, path)
+
+
+def read_answers(cluster: Cluster, *queries: str) -> dict[str, list[str]]:
+    """Returns the lines of the listings and of `queries`, without those that name the command."""
+    answers = {}
+    for command in ("batches", "samples", "freeze list", *queries):
+        lines = cluster.run_command(*command.split()).stdout.splitlines()
+        answers[command] = [line for line in lines if not re.match("##fidelis.*Command", line)]
+    return answers
+
+
+def list_backup_chunks(backup: Path) -> set[Path]:
+    return set(backup.glob("batches/*/*/*"))
