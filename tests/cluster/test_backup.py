@@ -72,7 +72,8 @@ def run_paused(cluster, directory, failpoint, *arguments):
 
 
 def list_batch_names(cluster):
-    return [line.split()[0] for line in cluster.run_command("batches").stdout.splitlines()[1:]]
+    lines = cluster.run_command("batches").stdout.splitlines()
+    return [line.split()[0] for line in lines if not line.startswith("#")]
 
 
 def fill_store(cluster, directory):

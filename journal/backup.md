@@ -1,0 +1,40 @@
+# Backup and restore
+
+## The problem
+
+An export lost declarations, freezes and withdrawals: one allele's AF went from 0.75 to 0.375 after `view` and a new ingest, without a
+warning. Nothing else could copy a store.
+
+## Decisions
+
+None of the rejected options was built.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| What is copied | The primary data chunks, and the state that the events have produced | The events themselves: they name attempt IDs, stripe counts, users and drains of the old cluster, and a restore would have to rewrite each and its digest chain |
+| The unit of a file | One chunk, named by its position and digest | One stripe: 17 times fewer files, but an erasure changes nearly every stripe and few tiles, and a restore regroups the chunks anyway |
+| Writing a chunk | Under its final name; a later run verifies an unlisted file before it keeps it | A temporary name: a rename copies the object on an object-store mount |
+| The commit | One renamed file | Writing it in place: a torn file looks like a damaged one, and falling back to the earlier snapshot would return withdrawn samples |
+| Copies of the snapshot file | One | Two: a kill between them looks like a missing file |
+| A lost snapshot file | Run 0 claims the directory, so `batches/` without a snapshot is refused | Treating it as a first run would delete the withdrawn batches that only the backup has |
+| The attempt ID of a restored batch | A new one, and a key with the original | The original: an interrupted restore aborts it, and nodes refuse an aborted attempt for good. A field in the manifest would vanish with the batch's withdrawal |
+| Withdrawals in a restore | In the commit's event, guarded by the sequence of the catalog that the client has compared | `withdraw` after the commit: the samples would be visible in between, and for good after a kill |
+| Freezes | Lists of batch IDs, created last, with `excluded_attempt_ids` | Creating each between the batches, which needs an empty cluster and no interruption |
+| Resuming a restore | By batch | By stripe: an attempt expires after 60 s, and the packer's stripes would have to be repeatable |
+
+## One snapshot during erasures
+
+A run takes hours, and an erasure deletes the versions that it started with. So it does not pin a catalog. A chunk may have fewer erasures than the
+record, since a restored stripe carries its erasure counts, and grants hide the rest until maintenance has erased it. A chunk must not have more: a site
+chunk's AC reflects every withdrawal at the time of its erasure, whatever its stripe's count says. So a run exports the catalog again whenever a page of
+stripes came with more withdrawals than its record, and then copies only the batches that are new.
+
+## Which withdrawals apply to a batch that only the backup has
+
+Applying every withdrawn name would erase a name that was deliberately reused. Comparing commit sequences fails after an incomplete recovery, which
+issues them again. The rule compares pairs of a batch ID and a name's hash: a pair that only the other side has is a later withdrawal of that person.
+`create` applies it to withdrawn and omitted batches, and `restore` to each batch that it commits.
+
+## Tests
+
+`tests/cluster/test_backup.py`, the two restores in `tests/cluster/test_stored_formats.py`, and `backup_test`.
