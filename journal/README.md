@@ -106,6 +106,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [Hung disks](hung-disks.md)
 - [Deletion needs evidence from the nodes](deletion.md)
 - [Erasing withdrawn samples](erasure.md)
+- [Backup and restore](backup.md)
 
 ## Access and privacy
 

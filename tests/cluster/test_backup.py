@@ -293,7 +293,9 @@ def test_later_runs_copy_only_changes_and_drop_withdrawn_cells(start_cluster, di
     fresh = directory / "fresh"
     cluster.run_command("backup", "create", fresh)
     paths = [{p.relative_to(root) for p in root.glob("batches/**/*.*")} for root in (backup, fresh)]
-    assert {p for p in paths[0] if p.stem != "chunks"} == {p for p in paths[1] if p.stem != "chunks"}
+    assert {p for p in paths[0] if p.stem != "chunks"} == {
+        p for p in paths[1] if p.stem != "chunks"
+    }
 
 
 def test_withdrawn_batch_stays_until_it_is_pruned(start_cluster, directory):
