@@ -45,6 +45,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [The counts chunk](counts-chunk.md)
 - [Split and masked PGEN on packed bits](packed-pgen.md)
 - [Finding carriers on the nodes](sparse-calls.md)
+- [The carrier section, and `calls` on it](sparse-chunk.md)
 - [The query plan](query-plan.md)
 - [Shards](shards.md)
 - [Arrays for Python](python-arrays.md)

@@ -19,6 +19,13 @@ class RequestedAlleles {
  public:
   explicit RequestedAlleles(const proto::CallsOperator& request) : request_(request) {}
 
+  /// `allele_index` is an element of a result of take_site_alleles().
+  uint32_t get_frame_index(const uint32_t& allele_index) const {
+    if (request_.frame_indexes().empty()) return 0;
+    return request_.frame_indexes(
+        static_cast<int>(&allele_index - request_.allele_indexes().data()));
+  }
+
   std::span<const uint32_t> take_site_alleles() {
     const uint32_t* const first = request_.allele_indexes().data() + next_allele_index_;
     const uint32_t count = request_.allele_counts(next_site_index_++);
@@ -50,12 +57,18 @@ FieldCells pad_local_genotypes(const FieldCells& genotypes, FieldShape local_sha
   return {shape, cells};
 }
 
+uint64_t count_frames(const proto::CallsOperator& request) {
+  return request.frame_indexes().empty() ? 1
+                                         : uint64_t{std::ranges::max(request.frame_indexes())} + 1;
+}
+
 class CallsWriter {
  public:
   CallsWriter(const proto::CallsOperator& request, std::span<const uint32_t> site_indexes)
       : request_(request),
         call_fields_(decode_call_fields(request.call_fields())),
-        streams_(kFirstCallFieldStream + 1 + request.returned_field_ids_size()),
+        frame_stream_count_(kFirstCallFieldStream + 1 + request.returned_field_ids_size()),
+        streams_(count_frames(request) * frame_stream_count_),
         remaining_sites_(site_indexes),
         alleles_(request) {}
 
@@ -80,7 +93,7 @@ class CallsWriter {
     const PackedRow genotypes = packer_.pack_row(fields_[0].get_cells(cells.sample_count),
                                                  cells.sample_count, allele_count);
     uint32_t previous_index = 0;
-    for (const uint32_t allele_index : alleles) {
+    for (const uint32_t& allele_index : alleles) {
       if (allele_index <= std::exchange(previous_index, allele_index) ||
           allele_index >= allele_count) {
         return make_error(ErrorCode::kInvalidArgument,
@@ -89,7 +102,7 @@ class CallsWriter {
       }
       carriers_.clear();
       append_carriers(genotypes, allele_index, 0, carriers_);
-      add_carriers(carriers_);
+      add_carriers(alleles_.get_frame_index(allele_index), carriers_);
     }
     return {};
   }
@@ -98,7 +111,8 @@ class CallsWriter {
   void skip_sites(uint32_t end_site_index) {
     for (; !remaining_sites_.empty() && remaining_sites_[0] < end_site_index;
          remaining_sites_ = remaining_sites_.subspan(1)) {
-      for (size_t count = alleles_.take_site_alleles().size(); count > 0; --count) add_carriers({});
+      for (const uint32_t& allele_index : alleles_.take_site_alleles())
+        add_carriers(alleles_.get_frame_index(allele_index), {});
     }
   }
 
@@ -106,7 +120,8 @@ class CallsWriter {
     Bytes result;
     for (size_t index = 0; index < streams_.size(); ++index) {
       // The other streams have few repeats, and the search would take a tenth of the task's time.
-      const bool has_repeats = index == kCallAlleleStream || index == kFirstCallFieldStream;
+      const size_t kind = index % frame_stream_count_;
+      const bool has_repeats = kind == kCallAlleleStream || kind == kFirstCallFieldStream;
       const Bytes frame =
           has_repeats ? compress_zstd(streams_[index], 1) : compress_zstd_literals(streams_[index]);
       append_varint(result, frame.size());
@@ -116,22 +131,25 @@ class CallsWriter {
   }
 
  private:
-  void add_carriers(std::span<const uint32_t> carriers) {
-    append_varint(streams_[kCallAlleleStream], carriers.size());
+  void add_carriers(uint32_t frame_index, std::span<const uint32_t> carriers) {
+    const std::span streams = std::span(streams_).subspan(frame_index * frame_stream_count_);
+    append_varint(streams[kCallAlleleStream], carriers.size());
     if (carriers.empty()) return;
     uint32_t previous = 0;
     for (const uint32_t carrier : carriers) {
-      append_varint(streams_[kCallSampleStream], carrier - std::exchange(previous, carrier));
+      append_varint(streams[kCallSampleStream], carrier - std::exchange(previous, carrier));
     }
     for (size_t index = 0; index < fields_.size(); ++index) {
-      append_type_descriptor(streams_[kCallAlleleStream], fields_[index].shape);
-      append_bytes(streams_[kFirstCallFieldStream + index],
+      append_type_descriptor(streams[kCallAlleleStream], fields_[index].shape);
+      append_bytes(streams[kFirstCallFieldStream + index],
                    select_cells(fields_[index], carriers, arena_).get_cells(carriers.size()).data);
     }
   }
 
   const proto::CallsOperator& request_;
   const CallFields call_fields_;
+  const size_t frame_stream_count_;
+  /// By frame.
   std::vector<Bytes> streams_;
   std::vector<FieldCells> fields_;
   ScratchArena arena_;
@@ -173,6 +191,13 @@ Result<Bytes> run_calls_operator(const proto::CallsOperator& request, const Sele
     return make_error(ErrorCode::kInvalidArgument,
                       "allele_counts does not fit site_count={} and allele_indexes_size={}",
                       tile.selection.site_indexes.size(), request.allele_indexes_size());
+  }
+  if (count_frames(request) > kMaxCallFrameCount ||
+      (!request.frame_indexes().empty() &&
+       request.frame_indexes_size() != request.allele_indexes_size())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "frame_indexes needs allele_indexes_size={} elements below {}",
+                      request.allele_indexes_size(), kMaxCallFrameCount);
   }
   const std::span field_ids = tile.selection.field_ids;
   if (!std::ranges::is_sorted(request.returned_field_ids()) ||

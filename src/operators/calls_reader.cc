@@ -10,15 +10,19 @@
 
 namespace fidelis {
 
-Result<TileCalls> TileCalls::open_result(ByteSpan result, size_t field_count,
-                                         uint32_t first_sample_index, uint32_t sample_count) {
+Result<TileCalls> TileCalls::take_frame(Buffer& result, size_t field_count,
+                                        uint32_t first_sample_index, uint32_t sample_count) {
   constexpr size_t kMaxStreamBytes = size_t{1} << 31;
   TileCalls calls{.first_sample_index = first_sample_index, .sample_count = sample_count};
-  ByteReader frames(result);
+  ByteReader reader(result.get_span());
   for (size_t index = 0; index < kFirstCallFieldStream + field_count; ++index) {
-    const ByteSpan frame = frames.read_bytes(frames.read_varint());
-    calls.streams.push_back(FIDELIS_TRY(decompress_zstd(frame, kMaxStreamBytes)));
+    const ByteSpan stream = reader.read_bytes(reader.read_varint());
+    calls.streams.push_back(FIDELIS_TRY(decompress_zstd(stream, kMaxStreamBytes)));
   }
+  const size_t remaining_bytes = reader.get_remaining().size();
+  result = remaining_bytes == 0
+               ? Buffer()
+               : result.get_slice(result.size() - remaining_bytes, remaining_bytes);
   return calls;
 }
 

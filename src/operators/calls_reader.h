@@ -9,12 +9,13 @@
 
 namespace fidelis {
 
-/// One tile's decompressed result of run_calls_operator().
+/// A decompressed frame of one tile's result of run_calls_operator().
 struct TileCalls {
-  /// `field_count` includes GT. The task selected `sample_count` samples, which the reader numbers
-  /// from `first_sample_index`. Errors: kCorruption.
-  static Result<TileCalls> open_result(ByteSpan result, size_t field_count,
-                                       uint32_t first_sample_index, uint32_t sample_count);
+  /// Removes the first frame from `result`. `field_count` includes GT. The task selected
+  /// `sample_count` samples, which the reader numbers from `first_sample_index`.
+  /// Errors: kCorruption.
+  static Result<TileCalls> take_frame(Buffer& result, size_t field_count,
+                                      uint32_t first_sample_index, uint32_t sample_count);
 
   std::vector<Buffer> streams;
   uint32_t first_sample_index = 0;

@@ -17,9 +17,9 @@ namespace {
 /// since the other tiles may have fewer carriers, and merging saves bytes.
 constexpr uint64_t kSectionSizeDivisor = 16;
 constexpr uint64_t kPartSizeDivisor = 8;
-/// A part that omits its common carriers still has those of nearly every site that is rare in the
+/// A part that omits its common carriers still has those of nearly every allele that is rare in the
 /// merged section.
-constexpr uint32_t kPartCommonSiteDivisor = 8;
+constexpr uint32_t kPartCommonAlleleDivisor = 8;
 /// Each chunk of a tile takes at least one page of a disk, so no tile counts as smaller than this.
 constexpr uint64_t kMinTileBytes = kSectionSizeDivisor * 4096;
 
@@ -83,7 +83,7 @@ class CarrierEncoder final : public SparseSectionEncoder {
       return std::pair(field.role, field.id);
     });
     writer_.emplace(CarrierHeader{tile_size_bytes_, std::move(schema)},
-                    CarrierWriter::Options{codec::FitEffort::kFast, kPartCommonSiteDivisor,
+                    CarrierWriter::Options{codec::FitEffort::kFast, kPartCommonAlleleDivisor,
                                            tile_size_bytes_ / kPartSizeDivisor},
                     storage_);
   }
@@ -127,12 +127,18 @@ class CarrierEncoder final : public SparseSectionEncoder {
 /// Concatenates the carriers of one site in several parts.
 class SiteJoiner {
  public:
-  void clear_site() { sample_indexes_.clear(); }
-  bool is_empty() const { return sample_indexes_.empty(); }
+  void clear_site() {
+    sample_indexes_.clear();
+    joined_.sample_indexes = {};
+    joined_.omitted_alleles = 0;
+  }
+  bool is_empty() const { return sample_indexes_.empty() && joined_.omitted_alleles == 0; }
 
   /// Returns false if the shapes differ from the earlier parts', or the site is too large.
   bool add_part(const SiteCarriers& part, uint32_t first_sample_index) {
-    if (is_empty()) {
+    joined_.omitted_alleles |= part.omitted_alleles;
+    if (part.sample_indexes.empty()) return true;
+    if (sample_indexes_.empty()) {
       joined_.cells = part.cells;
       cells_.resize(part.cells.columns.size());
       for (Bytes& bytes : cells_) bytes.clear();
@@ -218,20 +224,14 @@ Result<OptionalSection> merge_carrier_sections(std::span<const SparseSource> par
   SiteJoiner joiner;
   for (uint32_t site = 0; site < parts[0].index->get_geometry().site_count; ++site) {
     joiner.clear_site();
-    bool is_omitted = false;
+
     for (uint32_t first_sample_index = 0; PartReader & part : readers) {
-      if (const SiteCarriers* const carriers = FIDELIS_TRY(part.reader.find_carriers(site))) {
-        is_omitted |= carriers->sample_indexes.empty();
-        if (!is_omitted && !joiner.add_part(*carriers, first_sample_index))
-          return OptionalSection();
-      }
+      const SiteCarriers* const carriers = FIDELIS_TRY(part.reader.find_carriers(site));
+      if (carriers != nullptr && !joiner.add_part(*carriers, first_sample_index))
+        return OptionalSection();
       first_sample_index += part.header.schema.sample_count;
     }
-    if (is_omitted) {
-      FIDELIS_TRY(writer.add_site(site, {}));
-    } else if (!joiner.is_empty()) {
-      FIDELIS_TRY(writer.add_site(site, joiner.get_carriers()));
-    }
+    if (!joiner.is_empty()) FIDELIS_TRY(writer.add_site(site, joiner.get_carriers()));
     if (writer.is_too_large()) return OptionalSection();
   }
   return std::move(writer).finish_section();

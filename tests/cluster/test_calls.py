@@ -133,7 +133,7 @@ def read_stats(store, tmp_path):
 
 
 def test_memory_limit_cuts_the_requests(read_stats):
-    whole, cut = read_stats(), read_stats("--memory-limit=1M")
+    whole, cut = read_stats(), read_stats("--memory-limit=200K")
     assert cut["tile_request_count"] > 5 * whole["tile_request_count"]
     assert cut["call_count"] == whole["call_count"]
 

@@ -169,10 +169,12 @@ bool CarrierBlock::decode_positions(ByteSpan stream, uint32_t first_site_index,
       read_rice_array(reader, parameter, {&gaps[offset], gap_counts[parameter]});
     offset += gap_counts[parameter];
   }
+  const Plane<int32_t> omitted_alleles = read_column();
   if (reader.has_failed()) return false;
   sample_indexes_ = Buffer::allocate(total_count * sizeof(uint32_t));
   auto* output = reinterpret_cast<uint32_t*>(sample_indexes_.data());
   for (size_t rank = 0; rank < site_count; ++rank) {
+    sites_[rank].omitted_alleles = omitted_alleles[rank];
     const std::span site_sample_gaps(next_gaps[parameters[rank]], sites_[rank].carrier_count);
     next_gaps[parameters[rank]] += site_sample_gaps.size();
     uint64_t end_index = 0;
@@ -232,6 +234,7 @@ void CarrierBlock::view_site(size_t rank, SiteCarriers& carriers) const {
   carriers.sample_indexes = {
       reinterpret_cast<const uint32_t*>(sample_indexes_.data()) + site.first_carrier_index,
       site.carrier_count};
+  carriers.omitted_alleles = site.omitted_alleles;
   CellBlock& cells = carriers.cells;
   cells.sample_count = site.carrier_count;
   if (site.carrier_count == 0) return;

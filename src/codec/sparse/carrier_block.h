@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -24,12 +25,21 @@ struct CarrierSchema {
   std::vector<codec::ChunkField> fields;
 };
 
+/// A set of ALT alleles of a record. Those from 32 on share a bit.
+using AlleleMask = uint32_t;
+inline constexpr AlleleMask kAllAlleles = UINT32_MAX;
+constexpr AlleleMask make_allele_mask(uint32_t allele_index) {
+  return 1U << (std::min(allele_index, 32U) - 1);
+}
+
 /// The carriers of one site. It does not own them.
 struct SiteCarriers {
-  /// Ascending. Empty for a site whose carriers are stored elsewhere.
+  /// Ascending.
   std::span<const uint32_t> sample_indexes;
-  /// One site, with one sample per carrier.
+  /// One site, with one sample per carrier. Meaningless without a carrier.
   CellBlock cells;
+  /// A sample that has only these alleles is left out.
+  AlleleMask omitted_alleles = 0;
 };
 
 /// Collects the sites of one block. Not thread-safe.
@@ -62,10 +72,11 @@ class CarrierBlockBuilder {
 
   std::vector<FieldId> field_ids_;
   std::vector<ShapeClass> classes_;
-  /// These three are by site.
+  /// These four are by site.
   std::vector<uint32_t> site_indexes_;
   std::vector<int32_t> carrier_counts_;
   std::vector<int32_t> class_indexes_;
+  std::vector<int32_t> omitted_alleles_;
   std::vector<uint32_t> sample_indexes_;
   /// With a row of padding per class.
   uint64_t cell_bytes_ = 0;
@@ -96,6 +107,7 @@ class CarrierBlock {
     uint32_t first_cell_index;
     uint32_t carrier_count;
     uint32_t class_index;
+    AlleleMask omitted_alleles;
   };
 
   /// These two return whether the streams are valid.

@@ -47,11 +47,12 @@ size_t CarrierBlockBuilder::find_class(const CellBlock& cells) const {
 }
 
 void CarrierBlockBuilder::add_site(uint32_t site_index, const SiteCarriers& carriers) {
-  const auto& [sample_indexes, cells] = carriers;
+  const auto& [sample_indexes, cells, omitted_alleles] = carriers;
   const size_t class_index = sample_indexes.empty() ? 0 : find_class(cells);
   site_indexes_.push_back(site_index);
   carrier_counts_.push_back(static_cast<int32_t>(sample_indexes.size()));
   class_indexes_.push_back(static_cast<int32_t>(class_index));
+  omitted_alleles_.push_back(static_cast<int32_t>(omitted_alleles));
   if (sample_indexes.empty()) return;
   if (class_index == classes_.size()) {
     ShapeClass& added = classes_.emplace_back(cells.allele_counts[0]);
@@ -117,6 +118,7 @@ Bytes CarrierBlockBuilder::encode_positions(uint32_t sample_count) const {
     if (!sample_gaps[parameter].empty())
       codec::write_rice_array(sample_gaps[parameter], parameter, writer);
   }
+  codec::write_site_column(omitted_alleles_, writer);
   return {writer.get_bytes().begin(), writer.get_bytes().end()};
 }
 
@@ -149,8 +151,10 @@ bool CarrierBlockBuilder::matches_block(const CarrierSchema& schema, ByteSpan bl
   for (size_t rank = 0; rank < site_indexes_.size(); ++rank) {
     decoded->view_site(rank, carriers);
     const size_t carrier_count = carrier_counts_[rank];
-    if (!std::ranges::equal(carriers.sample_indexes, remaining_samples.first(carrier_count)))
+    if (!std::ranges::equal(carriers.sample_indexes, remaining_samples.first(carrier_count)) ||
+        static_cast<int32_t>(carriers.omitted_alleles) != omitted_alleles_[rank]) {
       return false;
+    }
     if (carrier_count == 0) continue;
     remaining_samples = remaining_samples.subspan(carrier_count);
     const ShapeClass& shape_class = classes_[class_indexes_[rank]];

@@ -100,12 +100,12 @@ Status CarrierCursor::list_blocks(const SparsePage& page) {
   return {};
 }
 
-Result<const SiteCarriers*> CarrierReader::find_carriers(uint32_t site_index) {
+Result<const SiteCarriers*> CarrierReader::find_carriers(uint32_t site_index, AlleleMask alleles) {
   const SiteCarriers* carriers = FIDELIS_TRY(rare_.find_site(site_index));
-  if (carriers == nullptr || !carriers->sample_indexes.empty() || !has_common_carriers_)
+  if (carriers == nullptr || (carriers->omitted_alleles & alleles) == 0 || !has_common_carriers_)
     return carriers;
   carriers = FIDELIS_TRY(common_.find_site(site_index));
-  if (carriers != nullptr && !carriers->sample_indexes.empty()) return carriers;
+  if (carriers != nullptr && carriers->omitted_alleles == 0) return carriers;
   return make_error(ErrorCode::kCorruption, "the common extent lacks site_index={}", site_index);
 }
 

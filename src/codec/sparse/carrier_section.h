@@ -7,9 +7,10 @@
 #include "codec/sparse/carrier_block.h"
 #include "codec/sparse/sparse_index.h"
 
-/// The carrier section of a sparse chunk: all fields of each cell that has an ALT allele. A site's
-/// carriers are in one of two extents, so that a query of rare alleles reads few of the common
-/// ones. The rare extent also lists the common sites, without their carriers.
+/// The carrier section of a sparse chunk: all fields of each cell that has an ALT allele. The rare
+/// extent lists each site that has one, with the carriers of its rare alleles. The common extent
+/// has all carriers of each site with a common allele. So a query of rare alleles reads only the
+/// first.
 namespace fidelis {
 
 inline constexpr uint32_t kCarrierSectionVersion = 1;
@@ -19,9 +20,9 @@ inline constexpr size_t kCarrierExtentCount = 2;
 /// The most blocks in a page, by extent. Longer pages shorten the index, which every query reads.
 inline constexpr std::array<uint32_t, kCarrierExtentCount> kCarrierPageBlockCounts = {1, 4};
 
-/// A site is common if more than one in this many samples are carriers, which is twice the share at
-/// an allele frequency of 1%.
-inline constexpr uint32_t kCommonSiteDivisor = 25;
+/// An allele is common if more than one in this many samples are carriers, which is twice the share
+/// at an allele frequency of 1%.
+inline constexpr uint32_t kCommonAlleleDivisor = 25;
 
 /// The section's header.
 struct CarrierHeader {
@@ -91,9 +92,10 @@ class CarrierReader {
         rare_(header.schema, section.extents[kRareCarrierExtent], field_ids, load_page),
         common_(header.schema, section.extents[kCommonCarrierExtent], field_ids, load_page) {}
 
-  /// Returns null if the site has no carrier. It loads a common page only for a common site.
-  /// Without CarrierHeader::has_common_carriers, the result for such a site has no samples.
-  Result<const SiteCarriers*> find_carriers(uint32_t site_index);
+  /// Returns at least the carriers of `alleles`, or null if the site has none. It loads a common
+  /// page only for a common allele. Without CarrierHeader::has_common_carriers, such an allele is
+  /// among the result's `omitted_alleles`.
+  Result<const SiteCarriers*> find_carriers(uint32_t site_index, AlleleMask alleles = kAllAlleles);
   void release_blocks() {
     rare_.release_block();
     common_.release_block();

@@ -3,18 +3,83 @@
 #include "base/byte_io.h"
 #include "codec/chunk/segment_encoder.h"
 #include "codec/simd/scratch_memory.h"
+#include "codec/typed_value.h"
 
 namespace fidelis {
+namespace {
+
+/// Returns cells without integers if the record has only LGT.
+TypedValue find_genotypes(const CarrierSchema& schema, const SiteCarriers& carriers) {
+  if (carriers.sample_indexes.empty() || schema.fields[0].role != codec::FieldRole::kGenotype)
+    return {};
+  const FieldColumn& column =
+      *std::ranges::find(carriers.cells.columns, schema.fields[0].id, &FieldColumn::field_id);
+  const size_t size_bytes = carriers.sample_indexes.size() * column.shapes[0].get_cell_size();
+  return size_bytes == 0 ? TypedValue()
+                         : TypedValue{column.shapes[0], {column.rows[0], size_bytes}};
+}
+
+AlleleMask read_cell_alleles(const TypedValue& genotypes, size_t cell_index) {
+  AlleleMask alleles = 0;
+  const size_t value_count = genotypes.shape.value_count;
+  for (size_t index = cell_index * value_count; index < (cell_index + 1) * value_count; ++index) {
+    const int32_t allele_index = (genotypes.get_integer(index) >> 1) - 1;
+    if (allele_index > 0) alleles |= make_allele_mask(allele_index);
+  }
+  return alleles;
+}
+
+}  // namespace
+
+AlleleMask CarrierWriter::find_common_alleles(const SiteCarriers& carriers) const {
+  // So that chance makes few alleles common among few samples.
+  constexpr uint32_t kExtraRareCount = 4;
+  const uint32_t max_rare_count =
+      kExtraRareCount + (header_.schema.sample_count / options_.common_allele_divisor);
+  AlleleMask common_alleles = carriers.omitted_alleles;
+  if (carriers.sample_indexes.size() <= max_rare_count) return common_alleles;
+  if (carriers.cells.allele_counts[0] == 2) return make_allele_mask(1);
+  const TypedValue genotypes = find_genotypes(header_.schema, carriers);
+  if (!genotypes.is_integer()) return kAllAlleles;
+  std::array<uint32_t, 32> carrier_counts{};
+  for (size_t index = 0; index < carriers.sample_indexes.size(); ++index) {
+    for (AlleleMask alleles = read_cell_alleles(genotypes, index); alleles != 0;
+         alleles &= alleles - 1) {
+      const int bit = std::countr_zero(alleles);
+      if (++carrier_counts[bit] > max_rare_count) common_alleles |= 1U << bit;
+    }
+  }
+  return common_alleles;
+}
+
+Status CarrierWriter::add_rare_carriers(uint32_t site_index, const SiteCarriers& carriers,
+                                        AlleleMask common_alleles) {
+  const TypedValue genotypes = find_genotypes(header_.schema, carriers);
+  if (!genotypes.is_integer() && !carriers.sample_indexes.empty()) common_alleles = kAllAlleles;
+  if (!genotypes.is_integer() || carriers.cells.allele_counts[0] == 2)
+    return add_to_extent(kRareCarrierExtent, site_index, {.omitted_alleles = common_alleles});
+  CellBlock cells = carriers.cells;
+  std::vector<uint32_t> sample_indexes;
+  std::vector<Bytes> storage(cells.columns.size());
+  for (size_t rank = 0; rank < carriers.sample_indexes.size(); ++rank) {
+    if ((read_cell_alleles(genotypes, rank) & ~common_alleles) == 0) continue;
+    sample_indexes.push_back(carriers.sample_indexes[rank]);
+    for (size_t index = 0; index < storage.size(); ++index) {
+      const FieldColumn& source = carriers.cells.columns[index];
+      const size_t cell_size = source.shapes[0].get_cell_size();
+      append_bytes(storage[index], {source.rows[0] + (rank * cell_size), cell_size});
+      cells.columns[index].rows[0] = storage[index].data();
+    }
+  }
+  return add_to_extent(kRareCarrierExtent, site_index,
+                       {sample_indexes, std::move(cells), common_alleles});
+}
 
 Status CarrierWriter::add_site(uint32_t site_index, const SiteCarriers& carriers) {
-  // So that chance makes few sites common among few samples.
-  constexpr uint32_t kExtraRareCount = 4;
-  const size_t carrier_count = carriers.sample_indexes.size();
-  if (carrier_count > 0 && carrier_count <= kExtraRareCount + (header_.schema.sample_count /
-                                                               options_.common_site_divisor)) {
+  if (const AlleleMask common_alleles = find_common_alleles(carriers); common_alleles == 0) {
     FIDELIS_TRY(add_to_extent(kRareCarrierExtent, site_index, carriers));
   } else {
-    FIDELIS_TRY(add_to_extent(kRareCarrierExtent, site_index, {}));
+    FIDELIS_TRY(add_rare_carriers(site_index, carriers, common_alleles));
     if (header_.has_common_carriers)
       FIDELIS_TRY(add_to_extent(kCommonCarrierExtent, site_index, carriers));
   }

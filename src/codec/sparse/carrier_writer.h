@@ -16,7 +16,7 @@ class CarrierWriter {
  public:
   struct Options {
     codec::FitEffort fit_effort = codec::FitEffort::kThorough;
-    uint32_t common_site_divisor = kCommonSiteDivisor;
+    uint32_t common_allele_divisor = kCommonAlleleDivisor;
     /// Above this size the section omits its common carriers, and then is omitted itself.
     uint64_t max_size_bytes = UINT64_MAX;
   };
@@ -34,9 +34,8 @@ class CarrierWriter {
   }
 
   /// Takes the sites that have a carrier, in ascending order and with all fields of the schema.
-  /// After omit_common_carriers(), a site without samples is a common one.
+  /// Only without CarrierHeader::has_common_carriers may they omit alleles, which count as common.
   Status add_site(uint32_t site_index, const SiteCarriers& carriers);
-  void omit_common_carriers();
   /// Whether finish_section() will return nothing, whichever sites follow.
   bool is_too_large() const { return section_.count_bytes() > options_.max_size_bytes; }
   Result<std::optional<SparseSectionWriter>> finish_section() &&;
@@ -50,6 +49,10 @@ class CarrierWriter {
     uint32_t end_site_index = 0;
   };
 
+  AlleleMask find_common_alleles(const SiteCarriers& carriers) const;
+  Status add_rare_carriers(uint32_t site_index, const SiteCarriers& carriers,
+                           AlleleMask common_alleles);
+  void omit_common_carriers();
   Status add_to_extent(size_t extent_index, uint32_t site_index, const SiteCarriers& carriers);
   void close_block(size_t extent_index);
   Status encode_closed_blocks();

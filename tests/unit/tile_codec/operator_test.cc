@@ -147,9 +147,11 @@ TEST(TileOperators, CallsAreTheCarriersAndTheSameBytesFromEitherLayout) {
 
   const CellBlock cells = select_cells(stored.tile.cells, selection);
   const size_t field_count = 1 + cells.columns.size();
-  CallsReader reader({expect_value(TileCalls::open_result(view_as_bytes(bytes), field_count, 0,
-                                                          cells.sample_count))},
-                     field_count);
+  Buffer result = Buffer::copy_from(view_as_bytes(bytes));
+  Buffer truncated = result.get_slice(0, result.size() - 1);
+  CallsReader reader(
+      {expect_value(TileCalls::take_frame(result, field_count, 0, cells.sample_count))},
+      field_count);
   size_t carrier_count = 0;
   for (uint32_t site = 0; site < cells.site_count; ++site) {
     const FieldCells genotypes = find_field_cells(cells, site, stored.find_genotype_field());
@@ -176,9 +178,26 @@ TEST(TileOperators, CallsAreTheCarriersAndTheSameBytesFromEitherLayout) {
   }
   EXPECT_GT(carrier_count, 50U);
   EXPECT_TRUE(reader.read_allele().has_code(ErrorCode::kCorruption));
-  EXPECT_TRUE(TileCalls::open_result(view_as_bytes(bytes).first(bytes.size() - 1), field_count, 0,
-                                     cells.sample_count)
+  EXPECT_TRUE(TileCalls::take_frame(truncated, field_count, 0, cells.sample_count)
                   .has_code(ErrorCode::kCorruption));
+}
+
+TEST(TileOperators, EachFrameOfCallsEqualsATaskOfItsAlleles) {
+  constexpr uint32_t kFrameCount = 3;
+  const StoredTestTile stored(generate_realistic_tile(1, 100, 8));
+  OwnedSelection selection = select_all(stored.tile.cells);
+  proto::TileTask task = make_calls_task(stored, selection);
+  std::vector<std::vector<uint32_t>> frame_sites(kFrameCount);
+  for (const uint32_t site : selection.site_indexes) {
+    task.mutable_calls()->add_frame_indexes(site % kFrameCount);
+    frame_sites[site % kFrameCount].push_back(site);
+  }
+  std::string expected;
+  for (const std::vector<uint32_t>& sites : frame_sites) {
+    selection.site_indexes = sites;
+    expected += expect_value(stored.run_task(make_calls_task(stored, selection), 1));
+  }
+  EXPECT_EQ(expect_value(stored.run_task(task, 1)), expected);
 }
 
 /// Returns a tile of 10 samples with one allele, whose one carrier has the `cell` of one field.
@@ -208,11 +227,13 @@ TEST(TileOperators, CallsOfSeveralTilesAreJoinedUnlessTheyDisagree) {
 
 TEST(TileOperators, InvalidAllelesAndGroupsAreRefused) {
   const StoredTestTile stored(generate_realistic_tile(1, 100, 8));
-  std::vector tasks(4, make_calls_task(stored, select_all(stored.tile.cells)));
+  std::vector tasks(6, make_calls_task(stored, select_all(stored.tile.cells)));
   tasks[0].mutable_calls()->set_allele_counts(0, 2);
   tasks[1].mutable_calls()->set_allele_indexes(0, 0);
   tasks[2].mutable_calls()->set_allele_indexes(0, 1000);
   tasks[3].mutable_calls()->add_returned_field_ids(77);
+  tasks[4].mutable_calls()->add_frame_indexes(0);
+  tasks[5].mutable_calls()->mutable_frame_indexes()->Resize(100, UINT32_MAX);
   for (const proto::TileTask& task : tasks) {
     EXPECT_TRUE(stored.run_task(task, 1).has_code(ErrorCode::kInvalidArgument));
   }

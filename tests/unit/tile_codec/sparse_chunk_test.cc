@@ -1,3 +1,6 @@
+#include <fstream>
+
+#include "base/files.h"
 #include "codec/simd/dispatch.h"
 #include "codec/sparse/carrier_section.h"
 #include "matrix/field_cells.h"
@@ -16,14 +19,16 @@ bool has_carrier_section(const Buffer& chunk) {
              ->find_section(SparseSectionKind::kCarriers, kCarrierSectionVersion) != nullptr;
 }
 
-std::vector<uint32_t> list_expected_carriers(const CellBlock& cells, uint32_t site) {
+std::vector<uint32_t> list_expected_carriers(const CellBlock& cells, uint32_t site,
+                                             AlleleMask alleles) {
   const FieldCells genotypes = find_field_cells(cells, site, kGenotypeId);
   std::vector<uint32_t> carriers;
   for (uint32_t sample = 0; sample < cells.sample_count && genotypes.has_integers(); ++sample) {
     bool is_carrier = false;
     for (size_t index = 0; index < genotypes.shape.value_count; ++index) {
       const int32_t allele = decode_allele(genotypes.get_cell(sample).get_integer(index));
-      is_carrier |= allele > 0 && allele < cells.allele_counts[site];
+      is_carrier |= allele > 0 && allele < cells.allele_counts[site] &&
+                    (make_allele_mask(allele) & alleles) != 0;
     }
     if (is_carrier) carriers.push_back(sample);
   }
@@ -44,12 +49,21 @@ Status visit_carriers(const Buffer& chunk, std::span<const uint32_t> site_indexe
   return {};
 }
 
-void expect_carriers(const Buffer& chunk, const CellBlock& cells, const OwnedSelection& selection) {
+/// The chunk omits the alleles with more than `max_carrier_count` carriers.
+void expect_carriers(const Buffer& chunk, const CellBlock& cells, const OwnedSelection& selection,
+                     size_t max_carrier_count = SIZE_MAX) {
   const auto check_site = [&](uint32_t site, const SiteCarriers* carriers) {
-    const std::vector<uint32_t> expected = list_expected_carriers(cells, site);
-    ASSERT_EQ(carriers == nullptr, expected.empty()) << "site=" << site;
+    AlleleMask omitted_alleles = 0;
+    for (AlleleMask allele = 1; allele < 256 && max_carrier_count != SIZE_MAX; allele *= 2) {
+      if (list_expected_carriers(cells, site, allele).size() > max_carrier_count)
+        omitted_alleles |= allele;
+    }
+    const std::vector<uint32_t> expected = list_expected_carriers(cells, site, ~omitted_alleles);
+    ASSERT_EQ(carriers == nullptr, expected.empty() && omitted_alleles == 0) << "site=" << site;
     if (carriers == nullptr) return;
+    ASSERT_EQ(carriers->omitted_alleles, omitted_alleles) << "site=" << site;
     ASSERT_TRUE(std::ranges::equal(carriers->sample_indexes, expected)) << "site=" << site;
+    if (expected.empty()) return;
     ASSERT_TRUE(has_same_cells(select_cells(cells, {{site}, expected, selection.field_ids}),
                                carriers->cells));
   };
@@ -93,16 +107,7 @@ TEST(CarrierSection, OmitsCommonCarriersUnlessMuchSmallerThanTheTiles) {
   for (const uint32_t size_factor : {6, 12, 20}) {
     batch.declared_tile_bytes = size_factor * chunk_bytes / batch.tiles.size();
     const Buffer chunk = SparseTestBatch::merge_parts(batch.encode_parts());
-    ASSERT_TRUE(has_carrier_section(chunk));
-    OwnedSelection stored{.field_ids = all.field_ids};
-    const auto classify_site = [&](uint32_t site, const SiteCarriers* carriers) {
-      const bool is_omitted = carriers != nullptr && carriers->sample_indexes.empty();
-      EXPECT_EQ(is_omitted,
-                size_factor < 16 && list_expected_carriers(batch.whole.cells, site).size() > 9);
-      if (!is_omitted) stored.site_indexes.push_back(site);
-    };
-    ASSERT_TRUE(visit_carriers(chunk, all.site_indexes, {}, classify_site).is_ok());
-    expect_carriers(chunk, batch.whole.cells, stored);
+    expect_carriers(chunk, batch.whole.cells, all, size_factor < 16 ? 4 + (128 / 25) : SIZE_MAX);
   }
 }
 
@@ -110,6 +115,28 @@ TEST(CarrierSection, IsOmittedIfItsRareCarriersAreTooLarge) {
   SparseTestBatch batch(generate_realistic_tile(3, 1500, 16), 16);
   batch.declared_tile_bytes = 0;
   EXPECT_FALSE(has_carrier_section(SparseTestBatch::merge_parts(batch.encode_parts())));
+}
+
+/// Stored chunks of version 1, which are also the fuzzer's seeds.
+std::vector<std::pair<std::string, TestTile>> list_golden_tiles() {
+  const std::string directory = FIDELIS_SOURCE_DIRECTORY "/tests/fuzz/corpus/sparse_chunk/";
+  return {{directory + "realistic", generate_realistic_tile(1, 24, 60)},
+          {directory + "irregular", generate_irregular_tile(2, 10, 12)}};
+}
+
+TEST(CarrierSection, DecodesStoredChunksOfVersion1) {
+  for (const auto& [path, tile] : list_golden_tiles()) {
+    expect_carriers(Buffer::copy_from(view_as_bytes(expect_value(read_file(path)))), tile.cells,
+                    select_all(tile.cells));
+  }
+}
+
+// Run with --gtest_also_run_disabled_tests, and only for the files of a new version.
+TEST(CarrierSection, DISABLED_WritesTheStoredChunks) {
+  for (const auto& [path, tile] : list_golden_tiles()) {
+    const Buffer chunk = SparseTestBatch::merge_parts(SparseTestBatch(tile, 32).encode_parts());
+    ASSERT_TRUE(std::ofstream(path, std::ios::binary) << view_as_text(chunk.get_span()));
+  }
 }
 
 TEST(SparseChunk, OfGenotypesAloneHasNoSection) {

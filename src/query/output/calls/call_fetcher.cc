@@ -1,13 +1,10 @@
 #include "query/output/calls/call_fetcher.h"
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
+#include "base/allocation_failure.h"
 #include "executor/scan_resources.h"
-#include "operators/calls_reader.h"
-#include "operators/count_request.h"
-#include "operators/task_selection.h"
 #include "query/rows/local_allele_remap.h"
 
 namespace fidelis {
@@ -78,157 +75,142 @@ Status set_columns(const CallSchema& schema, const FetchedFields& fetched, const
   return {};
 }
 
-/// Repeats the record's keys, because the records of one batch are far apart in memory.
-struct RequestedCalls {
-  uint32_t site_index;
-  uint32_t allele_index;
-  BatchCalls* calls;
-
-  auto operator<=>(const RequestedCalls&) const = default;
-};
+std::vector<CallBatch> describe_batches(const CountScan& scan, const CallSchema& schema) {
+  std::vector<CallBatch> batches;
+  batches.reserve(schema.batches.size());
+  for (size_t index = 0; index < schema.batches.size(); ++index)
+    batches.emplace_back(scan, schema, index);
+  return batches;
+}
 
 }  // namespace
 
-/// The calls in one site group of one batch.
-struct CallFetcher::SiteGroupCalls {
-  uint32_t batch_index = 0;
-  uint32_t site_group_index = 0;
-  /// Ascending by site and allele.
-  std::vector<RequestedCalls> calls;
-  /// Of the cells in BCF's layout, which are about twice their compressed size.
-  uint64_t cell_bytes = 0;
-  /// By tile.
-  std::vector<Buffer> results;
-};
+bool PlannedFetch::is_sent() const {
+  return std::ranges::all_of(frames, [](const Frame& frame) { return frame.request->is_sent(); });
+}
+
+void PlannedFetch::send_requests() const {
+  for (const Frame& frame : frames) frame.request->send_request();
+}
 
 CallFetcher::CallFetcher(ScanResources& resources, ThreadPool& thread_pool, const CountScan& scan,
                          const CallSchema& schema)
     : scan_(scan),
       schema_(schema),
       thread_pool_(thread_pool),
-      executor_(resources, scan.get_request(), scan.get_snapshot()) {
-  for (const ScanBatch& batch : scan.get_snapshot().batches)
-    tiles_.push_back(list_tile_samples(batch));
+      batches_(describe_batches(scan, schema)),
+      executor_(resources, scan.get_request(), scan.get_snapshot()),
+      chunks_(executor_, scan, batches_),
+      open_requests_(batches_.size()) {}
+
+Status CallFetcher::add_row(const AlleleCount& row) {
+  for (const CarrierRecord& record : open_fetch_.rows.emplace_back(row).records) {
+    CallRequest* const& request = open_requests_[record.batch_index].framed_request;
+    if (request == nullptr || !request->admits_record(record)) FIDELIS_TRY(open_frame(record));
+    std::vector<uint32_t>& offsets = open_fetch_.call_offsets;
+    open_fetch_.compressed_bytes += request->add_record(record, offsets.size() - 1);
+    offsets.push_back(offsets.back() + request->get_source_count());
+  }
+  return {};
 }
 
-Result<FetchedCalls> CallFetcher::fetch_calls(std::vector<AlleleCount> rows) {
-  FetchedCalls fetched{std::move(rows)};
-  size_t record_count = 0;
-  for (const AlleleCount& row : fetched.rows) record_count += row.records.size();
-  fetched.calls.reserve(record_count);
+Status CallFetcher::open_frame(const CarrierRecord& record) {
+  const CallBatch& batch = batches_[record.batch_index];
+  if (!batch.tiles) return batch.tiles.get_error();
+  OpenRequest& open = open_requests_[record.batch_index];
+  std::shared_ptr<CallRequest> request = open.request.lock();
+  if (!request || !request->admits_record(record)) {
+    if (request) request->send_request();
+    request = std::make_shared<CallRequest>(executor_, batch, chunks_, record.site_key >> 32);
+  }
+  open = {request, request.get()};
+  open_fetch_.frames.push_back({request, request->add_frame()});
+  return {};
+}
+
+PlannedFetch CallFetcher::close_fetch() {
+  for (OpenRequest& open : open_requests_) open.framed_request = nullptr;
+  return std::exchange(open_fetch_, {});
+}
+
+Result<FetchedCalls> CallFetcher::fetch_calls(PlannedFetch planned) {
+  FIDELIS_TRY(fetch_status_);
+  FetchedCalls fetched{std::move(planned.rows)};
+  fetched.calls.reserve(planned.call_offsets.back());
+  auto end_offset = planned.call_offsets.begin();
   for (const AlleleCount& row : fetched.rows) {
     for (const CarrierRecord& record : row.records) {
-      fetched.calls.push_back({&row, &record, &scan_.get_snapshot().batches[record.batch_index]});
+      const ScanBatch& batch = scan_.get_snapshot().batches[record.batch_index];
+      fetched.calls.resize(*++end_offset,
+                           {.row = &row,
+                            .record = &record,
+                            .batch = &batch,
+                            .has_phase_prefixes = batch.manifest->has_phase_prefixes()});
     }
   }
-  std::vector<SiteGroupCalls> groups;
-  std::map<std::pair<uint32_t, uint32_t>, size_t> group_indexes;
-  // By batch, so that the map is searched only where the site group changes.
-  std::vector<size_t> latest_indexes(tiles_.size(), SIZE_MAX);
-  for (BatchCalls& calls : fetched.calls) {
-    const std::pair key(calls.record->batch_index,
-                        static_cast<uint32_t>(calls.record->site_key >> 32));
-    size_t& index = latest_indexes[key.first];
-    if (index == SIZE_MAX || groups[index].site_group_index != key.second) {
-      index = group_indexes.try_emplace(key, groups.size()).first->second;
-      if (index == groups.size()) groups.push_back({key.first, key.second});
-    }
-    SiteGroupCalls& group = groups[index];
-    group.calls.push_back(
-        {static_cast<uint32_t>(calls.record->site_key), calls.record->allele_index, &calls});
-    group.cell_bytes += calls.record->carrier_count * calls.record->cell_size_bytes;
-  }
-  fetched.storage.resize(groups.size());
-  // The caller bounds the results through `rows`.
-  TileTaskStream stream(thread_pool_);
-  for (size_t index = 0; index < groups.size(); ++index)
-    FIDELIS_TRY(submit_tasks(groups[index], fetched.storage[index], index, stream));
-  FIDELIS_TRY(stream.merge_results());
+  fetch_status_ = catch_allocation_failure([&] { return read_frames(planned, fetched); });
+  FIDELIS_TRY(fetch_status_);
   return fetched;
 }
 
-Status CallFetcher::submit_tasks(SiteGroupCalls& group, CallStorage& storage,
-                                 size_t partition_index, TileTaskStream& stream) {
-  const Result<std::vector<TileSamples>>& tiles = tiles_[group.batch_index];
-  if (!tiles) return tiles.get_error();
-  if (!std::ranges::is_sorted(group.calls)) std::ranges::sort(group.calls);
-  proto::TileTask task;
-  proto::CallsOperator& request = *task.mutable_calls();
-  std::vector<uint32_t> site_indexes;
-  const bool may_fill_gaps =
-      group.calls.back().site_index - group.calls.front().site_index < kMaxTaskSiteCount;
-  for (const auto [site_index, allele_index, calls] : group.calls) {
-    // A site without alleles takes less time than another run of sites, and none to decode.
-    constexpr uint32_t kMaxGapSiteCount = 8;
-    const bool fills_gap = may_fill_gaps && !site_indexes.empty() &&
-                           site_index - site_indexes.back() <= kMaxGapSiteCount;
-    while (fills_gap && site_indexes.back() + 1 < site_index) {
-      site_indexes.push_back(site_indexes.back() + 1);
-      request.add_allele_counts(0);
-    }
-    if (site_indexes.empty() || site_indexes.back() != site_index) {
-      site_indexes.push_back(site_index);
-      request.add_allele_counts(0);
-    }
-    ++*request.mutable_allele_counts()->rbegin();
-    request.add_allele_indexes(allele_index);
-  }
-  set_task_sites(site_indexes, task);
-  const CallFields& call_fields = scan_.get_plan().batches[group.batch_index].schema.fields;
-  const std::vector<FieldId>& returned_ids = schema_.batches[group.batch_index].field_ids;
-  *request.mutable_call_fields() = encode_call_fields(call_fields);
-  request.mutable_returned_field_ids()->Assign(returned_ids.begin(), returned_ids.end());
-  std::vector<FieldId> field_ids;
-  std::ranges::set_union(returned_ids, call_fields.list_field_ids(), std::back_inserter(field_ids));
-  task.mutable_field_ids()->Assign(field_ids.begin(), field_ids.end());
-  const uint64_t result_bytes = (group.cell_bytes / 2 / tiles->size()) + group.calls.size();
-  const auto merge_result = [this, &group, &storage, &tiles](Buffer result) {
-    group.results.push_back(std::move(result));
-    return group.results.size() == tiles->size() ? join_results(group, storage) : Status();
+Status CallFetcher::read_frames(const PlannedFetch& planned, FetchedCalls& fetched) {
+  struct SourceRead {
+    const PlannedFetch::Frame* frame;
+    size_t source_index;
+    size_t storage_index;
+    bool is_complete = false;
   };
-  for (const TileSamples& samples : *tiles) {
-    FIDELIS_TRY(stream.add_task(executor_.submit_task(group.batch_index, group.site_group_index,
-                                                      samples, task, result_bytes),
-                                partition_index, result_bytes, merge_result));
+  std::vector<SourceRead> reads;
+  for (const PlannedFetch::Frame& frame : planned.frames) {
+    for (size_t index = 0; index < frame.request->get_source_count(); ++index)
+      reads.push_back({&frame, index, reads.size()});
+  }
+  fetched.storage.resize(reads.size());
+  while (!reads.empty()) {
+    // Only this thread waits, so that the pool's threads stay free for formatting.
+    for (const PlannedFetch::Frame& frame : planned.frames) frame.request->wait_for_pages();
+    for (const PlannedFetch::Frame& frame : planned.frames)
+      FIDELIS_TRY(frame.request->wait_for_tasks());
+    FIDELIS_TRY(thread_pool_.run_parallel(reads.size(), [&](size_t index) -> Status {
+      SourceRead& read = reads[index];
+      read.is_complete =
+          FIDELIS_TRY(read_source(planned, *read.frame, read.source_index, fetched.calls,
+                                  fetched.storage[read.storage_index]));
+      return {};
+    }));
+    std::erase_if(reads, [](const SourceRead& read) { return read.is_complete; });
   }
   return {};
 }
 
-Status CallFetcher::join_results(SiteGroupCalls& group, CallStorage& storage) const {
-  const std::vector<TileSamples>& tiles = *tiles_[group.batch_index];
-  const FetchedFields& fetched = schema_.batches[group.batch_index];
-  const size_t field_count = fetched.dependences.size();
-  std::vector<TileCalls> tile_calls(tiles.size());
-  FIDELIS_TRY(thread_pool_.run_parallel(tiles.size(), [&](size_t index) -> Status {
-    const Buffer result = std::exchange(group.results[index], {});
-    tile_calls[index] = FIDELIS_TRY(TileCalls::open_result(result.get_span(), field_count,
-                                                           tiles[index].first_output_sample,
-                                                           tiles[index].sample_indexes.size()));
-    return {};
-  }));
-  CallsReader reader(std::move(tile_calls), field_count);
-  storage.joined_cells = reader.get_storage();
-  const proto::Manifest& manifest = *scan_.get_snapshot().batches[group.batch_index].manifest;
+Result<bool> CallFetcher::read_source(const PlannedFetch& planned, const PlannedFetch::Frame& frame,
+                                      size_t source_index, std::span<BatchCalls> all_calls,
+                                      CallStorage& storage) const {
+  CallRequest& request = *frame.request;
   const size_t column_count = schema_.columns.size();
-  storage.columns.resize(group.calls.size() * column_count);
-  for (size_t index = 0; index < group.calls.size(); ++index) {
-    constexpr size_t kPrefetchDistance = 8;
-    if (index + (2 * kPrefetchDistance) < group.calls.size()) {
-      __builtin_prefetch(group.calls[index + (2 * kPrefetchDistance)].calls);
-      const BatchCalls& later = *group.calls[index + kPrefetchDistance].calls;
-      __builtin_prefetch(&later.record->allele_count);
-      __builtin_prefetch(&later.row->allele);
-    }
-    BatchCalls& calls = *group.calls[index].calls;
-    calls.sample_indexes = FIDELIS_TRY(reader.read_allele());
-    if (calls.sample_indexes.empty()) continue;
-    const auto columns = std::span(storage.columns).subspan(index * column_count, column_count);
-    FIDELIS_TRY(
-        set_columns(schema_, fetched, calls, reader.get_fields(), storage.split_cells, columns));
+  storage.arena.release_bytes();
+  storage.columns.resize(request.get_allele_count(frame.frame_index) * column_count);
+  std::vector<BatchCalls*> filled_calls;
+  const CarrierSink fill_calls = [&](const RequestedAllele& allele,
+                                     std::span<const uint32_t> sample_indexes,
+                                     std::span<const FieldCells> fields) {
+    const auto columns =
+        std::span(storage.columns).subspan(filled_calls.size() * column_count, column_count);
+    BatchCalls& calls = all_calls[planned.call_offsets[allele.record_index] + source_index];
+    filled_calls.push_back(&calls);
+    calls.sample_indexes = sample_indexes;
     calls.columns = columns;
-    calls.has_phase_prefixes = manifest.has_phase_prefixes();
+    return set_columns(schema_, request.get_batch().fetched_fields, calls, fields, storage.arena,
+                       columns);
+  };
+  if (FIDELIS_TRY(
+          request.read_frame(source_index, frame.frame_index, thread_pool_, storage, fill_calls)))
+    return true;
+  for (BatchCalls* const calls : filled_calls) {
+    calls->sample_indexes = {};
+    calls->columns = {};
   }
-  return {};
+  return false;
 }
 
 }  // namespace fidelis

@@ -1,16 +1,14 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
-#include "executor/task_executor.h"
-#include "query/exec/tile_task_stream.h"
-#include "query/output/calls/call_schema.h"
-#include "query/output/count/count.h"
+#include "query/output/calls/call_request.h"
 
 namespace fidelis {
 
-/// The carriers of one allele in one batch.
+/// The carriers of one allele in adjacent tiles of one batch.
 struct BatchCalls {
   /// Only its contig and allele are meaningful.
   const AlleleCount* row = nullptr;
@@ -25,48 +23,84 @@ struct BatchCalls {
   bool has_phase_prefixes = false;
 };
 
-/// What the BatchCalls of one site group point to.
-struct CallStorage {
-  Buffer joined_cells;
-  ScratchArena split_cells;
-  std::vector<FieldCells> columns;
-};
-
 /// The calls of consecutive alleles.
 struct FetchedCalls {
   std::vector<AlleleCount> rows;
-  /// By row, and then by batch.
+  /// By row, and then by batch and sample.
   std::vector<BatchCalls> calls;
   std::vector<CallStorage> storage;
 };
 
-/// Fetches calls with one Calls task per tile, and joins the results. Thread-safe.
+/// Consecutive alleles whose calls are decoded at once.
+struct PlannedFetch {
+  struct Frame {
+    std::shared_ptr<CallRequest> request;
+    size_t frame_index = 0;
+  };
+
+  bool is_sent() const;
+  void send_requests() const;
+
+  std::vector<AlleleCount> rows;
+  std::vector<Frame> frames;
+  /// Per record of `rows`, its first element in FetchedCalls::calls, and then their number.
+  std::vector<uint32_t> call_offsets = {0};
+  /// About its share of the pages and task results of its requests.
+  uint64_t compressed_bytes = 0;
+};
+
+/// Adds the records of rows to each batch's CallRequest, and decodes their calls.
 class CallFetcher {
  public:
   /// All arguments must outlive the fetcher.
   CallFetcher(ScanResources& resources, ThreadPool& thread_pool, const CountScan& scan,
               const CallSchema& schema);
 
-  /// `rows` come from the scan. Blocks. Errors: those of a TaskFuture; kFailedPrecondition for a
-  /// field that cannot be remapped.
-  Result<FetchedCalls> fetch_calls(std::vector<AlleleCount> rows);
+  /// A CarrierEstimator.
+  CarrierEstimates estimate_carriers(std::span<const BatchQuery> queries) {
+    return chunks_.estimate_carriers(queries);
+  }
+
+  /// Adds the scan's next row to the open fetch, and sends the requests that it completes. One
+  /// thread calls it and close_fetch(). Errors: those of list_tile_samples().
+  Status add_row(const AlleleCount& row);
+  const PlannedFetch& get_open_fetch() const { return open_fetch_; }
+  PlannedFetch close_fetch();
+
+  /// Takes the fetches in order and one at a time, on any thread, once they are sent. Blocks.
+  /// Errors: those of a TaskFuture; kFailedPrecondition for a field that cannot be remapped. After
+  /// one, all later calls return it too.
+  Result<FetchedCalls> fetch_calls(PlannedFetch planned);
 
   /// As TaskExecutor::finish_tasks().
   const TaskStats& finish_tasks() { return executor_.finish_tasks(); }
 
  private:
-  struct SiteGroupCalls;
+  /// A batch's latest request.
+  struct OpenRequest {
+    std::weak_ptr<CallRequest> request;
+    /// The same, if the open fetch has a frame of it.
+    CallRequest* framed_request = nullptr;
+  };
 
-  Status submit_tasks(SiteGroupCalls& group, CallStorage& storage, size_t partition_index,
-                      TileTaskStream& stream);
-  Status join_results(SiteGroupCalls& group, CallStorage& storage) const;
+  /// Gives the open fetch a frame of a request that admits `record`.
+  Status open_frame(const CarrierRecord& record);
+  Status read_frames(const PlannedFetch& planned, FetchedCalls& fetched);
+  /// As CallRequest::read_frame().
+  Result<bool> read_source(const PlannedFetch& planned, const PlannedFetch::Frame& frame,
+                           size_t source_index, std::span<BatchCalls> all_calls,
+                           CallStorage& storage) const;
 
   const CountScan& scan_;
   const CallSchema& schema_;
   ThreadPool& thread_pool_;
-  /// By batch.
-  std::vector<Result<std::vector<TileSamples>>> tiles_;
+  const std::vector<CallBatch> batches_;
   TaskExecutor executor_;
+  CarrierChunks chunks_;
+  std::vector<OpenRequest> open_requests_;
+  PlannedFetch open_fetch_;
+  /// Of the latest fetch_calls().
+  Status fetch_status_;
 };
 
 }  // namespace fidelis

@@ -206,12 +206,13 @@ std::string format_calls_stats_json(const CallScanStats& stats) {
     object[key] = object.value(key, uint64_t{0}) + value;
   };
   const ScanStats& reads = stats.tasks.reads;
+  const uint64_t call_bytes = reads.task_result_bytes + reads.bytes_read.sparse;
   add_value("total_bytes", reads.bytes_read.get_total());
-  add_value("fallback_bytes", reads.bytes_read.get_total() - reads.task_result_bytes);
+  add_value("fallback_bytes", reads.bytes_read.get_total() - call_bytes);
   add_value("tile_request_count", reads.node_task_count);
   add_value("fallback_tile_count", stats.tasks.fallback_task_count);
   add_value("call_count", stats.call_count);
-  add_value("call_bytes", reads.task_result_bytes);
+  add_value("call_bytes", call_bytes);
   return object.dump(2) + "\n";
 }
 

@@ -1,6 +1,7 @@
 #include "query/output/calls/call_scan.h"
 
 #include <algorithm>
+#include <deque>
 #include <optional>
 #include <utility>
 
@@ -14,21 +15,25 @@
 namespace fidelis {
 namespace {
 
-/// Several fetches are in flight, so that the nodes work while the client formats.
-constexpr unsigned kMaxPendingFetchCount = 4;
-/// A fetch holds its cells up to four times: compressed, by tile, joined and remapped. Together the
-/// fetches get half of the memory limit.
-constexpr uint64_t kFetchLimitDivisor = uint64_t{2} * 4 * kMaxPendingFetchCount;
-/// The client formats one fetch while the next arrives, so a gene's cells should take several. But
-/// each has a task per tile, and decodes the codec units at its ends again.
+/// One fetch is decoded while the others are formatted.
+constexpr unsigned kMaxPendingFetchCount = 2;
+/// A fetch holds its cells up to three times: by tile, joined and remapped. Together the fetches
+/// get about a quarter of the memory limit.
+constexpr uint64_t kFetchLimitDivisor = 32;
+/// Bounds the rows, pages and task results of the fetches that wait to be decoded. A request keeps
+/// its bytes until its last fetch ends, which may take as much again.
+constexpr uint64_t kQueueLimitDivisor = 8;
+constexpr uint64_t kMaxQueuedBytes = uint64_t{2} << 30;
+/// The client formats one fetch while it decodes the next, so a gene's cells should take several.
+/// But each has a frame in the result of each task.
 constexpr uint64_t kFetchCellBytesPerTile = 64 << 10;
 constexpr uint64_t kMinFetchCellBytes = 6 << 20;
 /// Writing the output takes the longest, so the first fetches are smaller and start it early.
 constexpr uint64_t kFirstFetchDivisor = 4;
 constexpr uint64_t kMaxFetchBytes = 64 << 20;
-/// About the size of a row's or a record's structures, and of each of its columns.
+/// About the size of a record with its share of a row, and of a BatchCalls with its padding.
 constexpr uint64_t kRecordOverheadBytes = 256;
-constexpr uint64_t kColumnOverheadBytes = 32;
+constexpr uint64_t kCallsOverheadBytes = 192;
 
 /// Returns about the size of one call's line.
 uint64_t estimate_output_bytes(const BatchCalls& calls) {
@@ -73,9 +78,11 @@ class CallPipeline {
   CallPipeline(CallFetcher& fetcher, const CountScan& scan, size_t column_count,
                ThreadPool& thread_pool, const CallScan::ProcessFunction& process)
       : fetcher_(fetcher),
-        record_overhead_bytes_(kRecordOverheadBytes + (column_count * kColumnOverheadBytes)),
+        calls_overhead_bytes_(kCallsOverheadBytes + (column_count * sizeof(FieldCells))),
         max_fetch_bytes_(
             std::min(scan.get_request().memory_limit_bytes / kFetchLimitDivisor, kMaxFetchBytes)),
+        max_queued_bytes_(
+            std::min(scan.get_request().memory_limit_bytes / kQueueLimitDivisor, kMaxQueuedBytes)),
         max_fetch_cell_bytes_(choose_fetch_cell_size(scan.get_snapshot())),
         fetch_cell_bytes_(max_fetch_cell_bytes_ / kFirstFetchDivisor),
         process_(process),
@@ -86,41 +93,89 @@ class CallPipeline {
 
   Status add_alleles(std::span<const AlleleCount> alleles) {
     for (const AlleleCount& allele : alleles) {
-      open_rows_.push_back(allele);
-      open_record_bytes_ += (allele.records.size() * record_overhead_bytes_) +
-                            allele.allele.reference.size() + allele.allele.alternate.size();
+      FIDELIS_TRY(fetcher_.add_row(allele));
+      open_row_bytes_ += (allele.records.size() * kRecordOverheadBytes) +
+                         allele.allele.reference.size() + allele.allele.alternate.size();
       for (const CarrierRecord& record : allele.records)
         open_cell_bytes_ += record.carrier_count * (sizeof(uint32_t) + record.cell_size_bytes);
+      const PlannedFetch& fetch = fetcher_.get_open_fetch();
+      const uint64_t decoded_bytes =
+          open_cell_bytes_ + (fetch.call_offsets.back() * calls_overhead_bytes_);
       if (open_cell_bytes_ >= fetch_cell_bytes_ ||
-          open_cell_bytes_ + open_record_bytes_ >= max_fetch_bytes_) {
-        FIDELIS_TRY(start_fetch());
+          open_row_bytes_ + std::max(decoded_bytes, fetch.compressed_bytes) >= max_fetch_bytes_) {
+        close_fetch();
+        FIDELIS_TRY(advance_queues(max_queued_bytes_));
       }
     }
-    return fetches_.consume_finished();
+    return advance_queues(max_queued_bytes_);
   }
 
   /// Returns the number of calls delivered in all.
   Result<uint64_t> finish_calls() {
-    FIDELIS_TRY(start_fetch());
+    close_fetch();
+    FIDELIS_TRY(advance_queues(0));
     FIDELIS_TRY(fetches_.consume_all());
     FIDELIS_TRY(blocks_.consume_all());
     return call_count_;
   }
 
+  /// Of the alleles with a call.
+  uint64_t get_allele_count() const { return allele_count_; }
+
  private:
-  Status start_fetch() {
-    open_cell_bytes_ = open_record_bytes_ = 0;
+  struct FetchQueue {
+    void push_fetch(PlannedFetch fetch, uint64_t fetch_bytes) {
+      fetches.emplace_back(std::move(fetch), fetch_bytes);
+      size_bytes += fetch_bytes;
+    }
+    std::pair<PlannedFetch, uint64_t> pop_fetch() {
+      std::pair<PlannedFetch, uint64_t> oldest = std::move(fetches.front());
+      fetches.pop_front();
+      size_bytes -= oldest.second;
+      return oldest;
+    }
+
+    std::deque<std::pair<PlannedFetch, uint64_t>> fetches;
+    uint64_t size_bytes = 0;
+  };
+
+  void close_fetch() {
+    PlannedFetch fetch = fetcher_.close_fetch();
+    const uint64_t size_bytes = std::exchange(open_row_bytes_, 0) + fetch.compressed_bytes;
+    unsent_.push_fetch(std::move(fetch), size_bytes);
+    open_cell_bytes_ = 0;
     fetch_cell_bytes_ = std::min(2 * fetch_cell_bytes_, max_fetch_cell_bytes_);
-    return fetches_.submit_task(1, [this, rows = std::exchange(open_rows_, {})]() mutable {
-      return fetcher_.fetch_calls(std::move(rows));
-    });
+  }
+
+  /// Blocks until the queues have less than `max_bytes`, or are empty. Requests grow within half of
+  /// that, so that the nodes work on them while the other half is decoded.
+  Status advance_queues(uint64_t max_bytes) {
+    while (!unsent_.fetches.empty() &&
+           (unsent_.size_bytes >= max_bytes / 2 || unsent_.fetches.front().first.is_sent())) {
+      auto [fetch, size_bytes] = unsent_.pop_fetch();
+      fetch.send_requests();
+      sent_.push_fetch(std::move(fetch), size_bytes);
+    }
+    FIDELIS_TRY(fetches_.consume_finished());
+    while (!sent_.fetches.empty() && (unsent_.size_bytes + sent_.size_bytes >= max_bytes ||
+                                      pending_fetch_count_ < kMaxPendingFetchCount)) {
+      ++pending_fetch_count_;
+      FIDELIS_TRY(fetches_.submit_task(1, [this, fetch = sent_.pop_fetch().first]() mutable {
+        return fetcher_.fetch_calls(std::move(fetch));
+      }));
+    }
+    return {};
   }
 
   Status cut_blocks(FetchedCalls fetched_calls) {
+    --pending_fetch_count_;
     const auto fetched = std::make_shared<const FetchedCalls>(std::move(fetched_calls));
     std::vector<CallRun> runs;
     uint64_t block_bytes = 0;
+    const AlleleCount* latest_row = nullptr;
     for (const BatchCalls& calls : fetched->calls) {
+      if (calls.sample_indexes.empty()) continue;
+      allele_count_ += std::exchange(latest_row, calls.row) != calls.row;
       const uint64_t call_bytes = estimate_output_bytes(calls);
       const uint64_t carrier_count = calls.sample_indexes.size();
       call_count_ += carrier_count;
@@ -142,18 +197,23 @@ class CallPipeline {
   }
 
   CallFetcher& fetcher_;
-  const uint64_t record_overhead_bytes_;
+  const uint64_t calls_overhead_bytes_;
   const uint64_t max_fetch_bytes_;
+  const uint64_t max_queued_bytes_;
   const uint64_t max_fetch_cell_bytes_;
   uint64_t fetch_cell_bytes_;
   const CallScan::ProcessFunction& process_;
-  std::vector<AlleleCount> open_rows_;
+  /// The fetches with a request that may still grow, and the earlier ones.
+  FetchQueue unsent_;
+  FetchQueue sent_;
+  unsigned pending_fetch_count_ = 0;
   uint64_t open_cell_bytes_ = 0;
-  uint64_t open_record_bytes_ = 0;
+  uint64_t open_row_bytes_ = 0;
+  uint64_t allele_count_ = 0;
   uint64_t call_count_ = 0;
   TaskWindow<Scan::ConsumeFunction> blocks_;
-  /// Its threads mostly wait for the nodes.
-  ThreadPool fetch_pool_{kMaxPendingFetchCount};
+  /// Its thread waits for the nodes, and shares the decoding with the other pool.
+  ThreadPool fetch_pool_{1};
   TaskWindow<FetchedCalls> fetches_{fetch_pool_, kMaxPendingFetchCount,
                                     std::bind_front(&CallPipeline::cut_blocks, this)};
 };
@@ -182,9 +242,11 @@ Result<CallScanStats> CallScan::run_scan(const ProcessFunction& process,
   CallPipeline pipeline(fetcher, counts_, schema_.columns.size(), threads.get_pool(), process);
   const ScopedCancellation cancellation(counts_.get_stop_token(), [&] { fetcher.finish_tasks(); });
   CallScanStats stats;
-  stats.counts = FIDELIS_TRY(
-      counts_.run_scan(std::bind_front(&CallPipeline::add_alleles, &pipeline), progress));
+  stats.counts =
+      FIDELIS_TRY(counts_.run_scan(std::bind_front(&CallPipeline::add_alleles, &pipeline), progress,
+                                   std::bind_front(&CallFetcher::estimate_carriers, &fetcher)));
   stats.call_count = FIDELIS_TRY(catch_allocation_failure([&] { return pipeline.finish_calls(); }));
+  stats.counts.allele_count = pipeline.get_allele_count();
   stats.tasks = fetcher.finish_tasks();
   stats.counts.has_corrupt_reads |= stats.tasks.reads.corrupt_read_count > 0;
   return stats;

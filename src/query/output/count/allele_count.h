@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -22,7 +23,16 @@ struct CarrierRecord {
   uint32_t carrier_count = 0;
   /// Of all fields of one sample.
   uint64_t cell_size_bytes = 0;
+  /// Whether `carrier_count` is from a CarrierEstimator.
+  bool has_estimated_count = false;
 };
+
+struct BatchQuery;
+/// Per batch, about the number of carriers at each site of its query, which is 0 only if the site
+/// has none. Empty for a batch that has to be counted.
+using CarrierEstimates = std::vector<std::vector<uint32_t>>;
+/// Takes one query per batch. Thread-safe, and may block.
+using CarrierEstimator = std::function<CarrierEstimates(const std::vector<BatchQuery>&)>;
 
 /// One ALT allele's counts over the selected samples. Each of them is a carrier, a non-carrier,
 /// missing or unlisted. The views are valid only during the callback that receives this.

@@ -33,6 +33,19 @@ void select_counts(std::span<const size_t> site_indexes, BatchCounts& counts) {
   for (BatchCounts& group : counts.groups) select_counts(site_indexes, group);
 }
 
+GenotypeCounts convert_estimates(std::span<const CountedSite> sites,
+                                 std::span<const uint32_t> estimates) {
+  std::vector<uint16_t> allele_counts(sites.size());
+  std::ranges::transform(sites, allele_counts.begin(), &CountedSite::allele_count);
+  GenotypeCounts counts(allele_counts, /*lists_carriers=*/false);
+  for (size_t site = 0; site < sites.size(); ++site) {
+    std::fill(counts.alleles.begin() + counts.allele_offsets[site],
+              counts.alleles.begin() + counts.allele_offsets[site + 1],
+              AlleleTally{.copy_count = estimates[site], .heterozygous_count = estimates[site]});
+  }
+  return counts;
+}
+
 }  // namespace
 
 AlleleGroup::AlleleGroup(const ScanSnapshot& snapshot, const CountedGroups& groups, Options options)
@@ -62,10 +75,29 @@ Result<std::vector<AlleleGroup>> AlleleGroup::count_alleles(const MatrixPlan& pl
   return counted_groups;
 }
 
+Status AlleleGroup::count_batches(NodeCounter& counter) {
+  CarrierEstimates estimates(queries_.size());
+  if (options_.estimate_carriers) estimates = options_.estimate_carriers(queries_);
+  // Only counts tell whether such a record has a call.
+  for (const auto& [site, undecided] : undecided_masks_) estimates[site.first].clear();
+  std::vector<BatchQuery> estimated_queries(queries_.size());
+  for (size_t index = 0; index < queries_.size(); ++index) {
+    has_estimates_.push_back(!estimates[index].empty());
+    if (has_estimates_[index]) std::swap(queries_[index], estimated_queries[index]);
+  }
+  counts_ = FIDELIS_TRY(counter.count_batches(queries_));
+  for (size_t index = 0; index < queries_.size(); ++index) {
+    if (!has_estimates_[index]) continue;
+    queries_[index] = std::move(estimated_queries[index]);
+    counts_[index].sites = convert_estimates(queries_[index].sites, estimates[index]);
+  }
+  return {};
+}
+
 Status AlleleGroup::count_rows(const MatrixPlan& plan, NodeCounter& counter) {
   FIDELIS_TRY(plan.get_status());
   finish_queries();
-  counts_ = FIDELIS_TRY(counter.count_batches(queries_));
+  FIDELIS_TRY(count_batches(counter));
   for (const auto& [site, undecided] : std::exchange(undecided_masks_, {})) {
     const size_t site_index = queries_[site.first].find_site_index(site.second);
     if (counts_[site.first].sites.sites[site_index].called_allele_count > 0)
@@ -331,8 +363,10 @@ AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> grou
     count.called_allele_count += site.called_allele_count;
     count.non_carrier_count += site.called_sample_count - tally.count_carriers();
     count.missing_count += sample_count - site.called_sample_count;
-    if (options_.locates_calls && tally.count_carriers() > 0)
+    if (options_.locates_calls && tally.count_carriers() > 0) {
       count.records.emplace_back(record).carrier_count = tally.count_carriers();
+      count.records.back().has_estimated_count = has_estimates_[record.batch_index];
+    }
   }
   count.missing_count -= absent.inside_block_count;
   return count;

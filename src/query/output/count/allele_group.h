@@ -28,6 +28,8 @@ class AlleleGroup {
     bool locates_calls = false;
     /// A group ends with the row at which its queries and their counts exceed this size.
     uint64_t max_query_bytes = UINT64_MAX;
+    /// May be empty.
+    CarrierEstimator estimate_carriers;
   };
 
   /// Counts `parts` as one or more groups, one at a time. `snapshot` and `groups` must outlive the
@@ -81,6 +83,8 @@ class AlleleGroup {
   /// Returns the bytes of `derivation` in the query, in its tasks and in their requests.
   uint64_t measure_derivation(uint32_t batch_index, const Derivation& derivation) const;
   Status count_rows(const MatrixPlan& plan, NodeCounter& counter);
+  /// Sets `counts_`. An estimate becomes that many heterozygous carriers of each allele.
+  Status count_batches(NodeCounter& counter);
   /// Keeps only what the delivery of the rows needs: the counts of their sources.
   void release_queries();
   /// These two make AF undefined in the last row, and in its groups with an affected sample.
@@ -116,10 +120,11 @@ class AlleleGroup {
   std::vector<DerivedTerm> derived_terms_;
   /// By batch index and site key.
   std::map<std::pair<uint32_t, uint64_t>, UndecidedMask> undecided_masks_;
-  /// These three are by batch.
+  /// These four are by batch.
   std::vector<BatchQuery> queries_;
   std::vector<std::map<Derivation, uint32_t>> derivation_indexes_;
   std::vector<BatchCounts> counts_;
+  std::vector<bool> has_estimates_;
   /// Into BatchQuery::length_records, by batch and site key.
   std::vector<std::unordered_map<uint64_t, size_t>> length_record_indexes_;
   uint64_t query_bytes_ = 0;

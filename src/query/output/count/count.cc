@@ -50,7 +50,7 @@ uint64_t measure_sites(const RowBlock& block) {
   return size_bytes;
 }
 
-bool needs_exact_counts(const CountOptions& options) {
+bool has_exact_counts(const CountOptions& options) {
   return !options.locates_calls || options.matrix.frequency_filter.is_active();
 }
 
@@ -89,7 +89,7 @@ class CountPipeline {
  public:
   CountPipeline(const MatrixScan& matrix, const CountedGroups& sample_groups, NodeCounter& counter,
                 const CountOptions& options, uint64_t memory_limit_bytes,
-                const AlleleConsumer& consume)
+                const AlleleConsumer& consume, const CarrierEstimator& estimate_carriers)
       : plan_(*matrix.plan),
         snapshot_(matrix.scan->get_snapshot()),
         counter_(counter),
@@ -104,7 +104,8 @@ class CountPipeline {
                              ? std::min(kFirstCallGroupRowCount, max_group_row_count_)
                              : max_group_row_count_),
         max_delivered_carrier_count_(memory_limit_bytes / kDeliveredCarrierBytes),
-        consume_(consume) {}
+        consume_(consume),
+        estimate_carriers_(estimate_carriers) {}
 
   Status add_alleles(BlockAlleles alleles) {
     // The rows keep their block, which may have far more reference blocks than alleles.
@@ -141,10 +142,10 @@ class CountPipeline {
     open_row_count_ = open_bytes_ = 0;
     group_row_count_ = std::min(2 * group_row_count_, max_group_row_count_);
     return groups_.submit_task(1, [this, parts = std::exchange(open_parts_, {})]() mutable {
-      return AlleleGroup::count_alleles(
-          plan_, snapshot_, sample_groups_, counter_,
-          {needs_exact_counts(options_), options_.locates_calls, max_group_bytes_},
-          std::move(parts));
+      return AlleleGroup::count_alleles(plan_, snapshot_, sample_groups_, counter_,
+                                        {has_exact_counts(options_), options_.locates_calls,
+                                         max_group_bytes_, estimate_carriers_},
+                                        std::move(parts));
     });
   }
 
@@ -198,6 +199,7 @@ class CountPipeline {
   uint64_t group_row_count_;
   const uint64_t max_delivered_carrier_count_;
   const AlleleConsumer& consume_;
+  const CarrierEstimator& estimate_carriers_;
   std::vector<BlockAlleles> open_parts_;
   uint64_t open_row_count_ = 0;
   uint64_t open_bytes_ = 0;
@@ -224,7 +226,7 @@ Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
   scan.client_ = &client;
   scan.matrix_ = FIDELIS_TRY(
       open_matrix_scan(client, request, options.matrix, RowForm::kSplit,
-                       needs_exact_counts(options) ? MatrixUse::kCalls : MatrixUse::kSites));
+                       has_exact_counts(options) ? MatrixUse::kCalls : MatrixUse::kSites));
   for (size_t index = 0; index < scan.get_plan().batches.size(); ++index) {
     CallFields fields = scan.get_plan().batches[index].schema.fields;
     // A forced layout does not apply to them.
@@ -240,15 +242,19 @@ Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
   return scan;
 }
 
+bool CountScan::needs_exact_counts() const { return has_exact_counts(options_); }
+
 Result<CountStats> CountScan::run_scan(const AlleleConsumer& consume,
-                                       const ProgressCallback& progress) {
+                                       const ProgressCallback& progress,
+                                       const CarrierEstimator& estimate_carriers) {
   const std::unique_ptr<Scan>& scan = matrix_.scan;
   NodeCounter counter(*client_, request_, get_snapshot(), options_.lists_carriers, groups_);
-  if (needs_exact_counts(options_)) {
+  if (has_exact_counts(options_)) {
     for (size_t index = 0; const BatchRules& rules : get_plan().batches)
       counter.set_call_fields(index++, rules.schema.fields);
   }
-  CountPipeline pipeline(matrix_, groups_, counter, options_, request_.memory_limit_bytes, consume);
+  CountPipeline pipeline(matrix_, groups_, counter, options_, request_.memory_limit_bytes, consume,
+                         estimate_carriers);
   const ScopedCancellation cancellation(stop_token_, [&] { counter.finish_counting(); });
   const auto split_block = [&](RowBlock& block) -> Result<BlockAlleles> {
     std::vector<AlleleRow> rows = split_alleles(get_plan(), block);

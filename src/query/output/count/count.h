@@ -39,7 +39,11 @@ class CountScan {
 
   /// Alleles arrive in position order, and `consume` is called at least once on success. `progress`
   /// counts sites. Errors: those of Scan::run_scan() and passes_frequency_filter().
-  Result<CountStats> run_scan(const AlleleConsumer& consume, const ProgressCallback& progress = {});
+  /// Estimates replace the counts of their batches, so they need CountOptions::locates_calls.
+  Result<CountStats> run_scan(const AlleleConsumer& consume, const ProgressCallback& progress = {},
+                              const CarrierEstimator& estimate_carriers = {});
+  /// Whether the counts do more than locate calls.
+  bool needs_exact_counts() const;
 
   /// A stop ends the reading of sites, and cancels the tasks in flight.
   void set_stop_token(const std::stop_token& stop_token) {

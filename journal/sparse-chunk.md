@@ -1,0 +1,59 @@
+# The carrier section, and `calls` on it
+
+**Problem.** `calls` decoded every cell on the nodes to return 1.9% of them, after a counting pass. With a tile's position-major chunk
+lost, each 64 MiB fetch decoded the same sample-major unit again. A review's prototype stored each tile's carriers as a tile of 64
+lanes, which cut a gene's disk bytes from 3.8 to 0.18 GB. [The format](../docs/format/sparse-chunk.md) keeps that encoding.
+
+## Format
+
+`fidelis-codec` on `fidelis-generate --realistic --samples 20000 --sites 16000 --genes 1`, which has 1.86% carriers; single runs on a
+loaded host. All figures on this page are from before rare alleles were separated by allele.
+
+| Tiles per chunk | % of sample-major | Bytes per carrier | Decoding, ns per carrier | Parts; merge, ns per cell | Chunks per gene of 500,000 samples |
+|---|---|---|---|---|---|
+| 1 | 3.47 | 3.76 | 17.9 | 14.3; 3.3 | 1,975 |
+| **17** | 3.33 | 3.63 | 11.4 | 12.3; 1.7 | 125 |
+
+The merge decodes and encodes the carriers again, so that a site's are contiguous and its columns are stored once.
+
+**Wrong guess: one size limit for the whole section.** The real files are small call sets, and a far larger share of their cells are
+carriers. Each would have had no section. So rare and common carriers have separate extents, and a large section keeps the rare one.
+
+| File | Samples | Carriers | Rare, % of sample-major | Common |
+|---|---|---|---|---|
+| Generated | 20,000 | 1.9% | 0.24 | 3.1 |
+| `cyvcf2_joint` | 189 | 21% | 2.0 | 35 |
+| `hail_joint` | 100 | 20% | 0.7 | 41 |
+| `glow_joint`, its 16 complete sites | 2,535 | 31% | 1.0 | 37 |
+| `gwasurvivr_imputed` | 500 | 6.2% | 3.0 | 39 |
+
+The limit of 1/16 does not by itself keep a store within 2.2 times one layout. The generated batch takes 2.105 without sparse chunks,
+but a batch whose layouts have equal sizes takes 2.18.
+
+**Wrong guess: rare and common sites.** With that split, masked `--max-af` still read 76% of the disk bytes of all calls. A rare allele
+at a multi-allelic site with a common one needs a common page, and a second round trip. The split is now by allele. In a test with
+2,560 samples and 300 sites, that and a higher threshold for reading common pages ahead cut `--max-af 0.005` from 90,112 to 32,768 bytes.
+
+## Client
+
+- A request covers one batch's records up to the end of a 4,096-site unit, and serves several fetches. A task compresses one frame per
+  fetch, so its result waits compressed. The prototype enlarged the fetch instead, which took 1.2 GB for 0.7.
+- Fetches are decoded one at a time, in parallel across chunks, so that each chunk's cursor keeps the block that two fetches share.
+- Without counts, each page's capacity is divided among its requested sites. A fetch can exceed that estimate by a page per chunk, so
+  a memory limit without room for those pages keeps the counting pass.
+- Tasks serve a selection of less than 1/16 of a chunk's samples. That threshold is an estimate from the sizes, not a measurement.
+
+`bench/one_query.py --machines 12 --batches 6`, 470 M stored cells on 4 cores of a loaded host. Ranges of 3 runs into a file, in CPU ns
+per cell; the two versions ran one after the other, not alternately.
+
+| Query | Before: client; nodes | After | Disk bytes per cell: before | After |
+|---|---|---|---|---|
+| `calls` | 4.57; 8.87 (medians) | 3.8–5.0; 0.25–0.36 | 2.1 | 0.068 |
+| `calls`, into a pipe | 4.27; 8.23 (medians) | 2.8–3.1; 0.27–0.28 | 2.0 | 0.068 |
+| Masked `--max-af` | 0.91–1.23; 13.0–15.3 | 0.80–0.83; 0.21–0.25 | 3.8 | 0.052 |
+| `calls`, 3 machines down | 4.3–7.0; 25.5–29.9 | 4.0–6.2; 3.0–3.4 | 6.6 | 0.65 |
+| Masked `--max-af`, 3 down | 3.1–4.8; 21.7–24.9 | 0.78–1.05; 2.3–2.5 | 5.6 | 0.64 |
+
+The masked rows include the gain of the [counts chunk](counts-chunk.md). The unit boundaries were not measured by themselves. Decoding
+is now about 0.2 ns of a cell, and the client's system time 0.9 to 3.1. The client has not been profiled since, and its formatter is
+unchanged.
