@@ -114,7 +114,7 @@ Result<std::shared_ptr<const SparseIndex>> SparseIndex::open_index(const Buffer&
   const auto version = prefix.read_fixed<uint8_t>();
   const auto checksum = prefix.read_fixed<uint32_t>();
   const auto size_bytes = prefix.read_fixed<uint32_t>();
-  if (magic_number == kSparseMagicNumber && version > kSparseFormatVersion) {
+  if (magic_number == kSparseMagicNumber && version != kSparseFormatVersion) {
     return make_error(ErrorCode::kUnsupported, "sparse chunk has format_version={}", version);
   }
   const auto make_index_error = [&] {
@@ -122,7 +122,7 @@ Result<std::shared_ptr<const SparseIndex>> SparseIndex::open_index(const Buffer&
                       "invalid sparse chunk index: size_bytes={} available_bytes={}", size_bytes,
                       index.size());
   };
-  if (magic_number != kSparseMagicNumber || version == 0 || size_bytes < kSparsePrefixBytes ||
+  if (magic_number != kSparseMagicNumber || size_bytes < kSparsePrefixBytes ||
       size_bytes > index.size()) {
     return make_index_error();
   }

@@ -16,7 +16,7 @@ namespace fidelis {
 enum class SparseSectionKind : uint8_t { kCounts, kCarriers, kGenotypes };
 
 inline constexpr uint32_t kSparseMagicNumber = 0x52505346;  // "FSPR"
-inline constexpr uint8_t kSparseFormatVersion = 1;
+inline constexpr uint8_t kSparseFormatVersion = 2;
 /// The magic number, the version, the index's checksum, and its size.
 inline constexpr size_t kSparseChecksumOffset = 5;
 inline constexpr size_t kSparseIndexSizeOffset = 9;
