@@ -71,6 +71,26 @@ def test_compressed_view_fits_low_limit(directory, start_cluster):
         raise PromiseViolationError(f"{peaks_mib=} at {limit_mib=}")
 
 
+def test_least_limit_includes_predictor_fields(cluster):
+    """Regression test for M36. GQ is decoded from GT, AD and PL, whose compressed bytes the least
+    limit omitted, so a scan of GQ or with `--min-gq` took 1.37 times a limit that it accepted.
+    """
+    command = [*Cohort(samples_per_batch=60_000, site_count=160).get_generate_command(0), "-Ou"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
+        options = ["--batch=a", "--threads=2", "--commit-at-eof", "-"]
+        cluster.run_command("ingest", *options, stdin=generator.stdout)
+
+    def find_least_limit(*options):
+        arguments = ["view", "-Ou", "-o/dev/null", "--memory-limit=64M", *options]
+        message = cluster.run_command(*arguments, check=False).stderr
+        return re.findall(r"at least --memory-limit (\d+)M", message)
+
+    expected = find_least_limit("--fields=GT,AD,PL,GQ")
+    assert len(expected) == 1
+    assert find_least_limit("--fields=GQ") == expected
+    assert find_least_limit("--fields=GT", "--min-gq=25") == expected
+
+
 def run_view(cluster, limit_mib):
     """Returns the peak RSS in MiB, and the message of a failure."""
     pipes = {"stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE, "text": True}

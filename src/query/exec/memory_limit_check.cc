@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "codec/field/field_role.h"
 #include "executor/batch_description.h"
 #include "executor/scan_request.h"
 
@@ -35,6 +36,21 @@ struct SelectionSize {
   std::string_view count_name;
   std::string_view plural_name;
 };
+
+/// A scan also reads the fields that predict the selected ones, such as PL, AD and GT for GQ.
+uint64_t count_decoded_fields(const ScanBatch& batch) {
+  std::vector<codec::FieldRole> roles;
+  for (const proto::KeyDefinition& key : batch.manifest->format_keys())
+    roles.push_back(codec::get_field_role(key.name()));
+  const size_t genotype_id = std::ranges::find(roles, codec::FieldRole::kGenotype) - roles.begin();
+  std::set<size_t> field_ids;
+  for (const FieldId selected_id : batch.field_ids) {
+    if (genotype_id < roles.size()) field_ids.insert(genotype_id);
+    for (std::optional<size_t> id = selected_id; id; id = find_source_field(roles[*id], roles))
+      field_ids.insert(*id);
+  }
+  return field_ids.size();
+}
 
 double estimate_sample_size(const SampleMemory& memory, uint64_t field_count, double site_count) {
   const uint64_t further_count = std::clamp<uint64_t>(field_count, 1, kMaxFieldCount) - 1;
@@ -119,10 +135,10 @@ Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMe
     if (batch.field_ids.empty() && !memory.runs_tasks) continue;
     sample_count += batch.sample_indexes.size();
     const uint64_t name_bytes = estimate_long_name_bytes(batch, memory);
+    const uint64_t field_count = count_decoded_fields(batch);
     const auto estimate_batch_size = [&](const SampleMemory& model) {
-      return name_bytes +
-             static_cast<uint64_t>(batch.sample_indexes.size() *
-                                   estimate_sample_size(model, batch.field_ids.size(), site_count));
+      return name_bytes + static_cast<uint64_t>(batch.sample_indexes.size() *
+                                                estimate_sample_size(model, field_count, site_count));
     };
     sample_bytes += estimate_batch_size(memory);
     degraded_bytes += estimate_batch_size(degraded_memory);
