@@ -9,9 +9,11 @@ namespace fidelis::cell_deflate {
 /// Writes a DEFLATE bit stream. Each write may overwrite the 8 bytes that follow the stream.
 class BitWriter {
  public:
+  static constexpr uint32_t kMaxBitCount = 56;
+
   explicit BitWriter(uint8_t* output) : end_(output) {}
 
-  /// `bit_count` is at most 56, and the higher bits of `value` are zero.
+  /// `bit_count` is at most kMaxBitCount, and the higher bits of `value` are zero.
   void write_bits(uint64_t value, uint32_t bit_count) {
     pending_bits_ |= value << pending_count_;
     pending_count_ += bit_count;

@@ -1,14 +1,17 @@
 #include "formats/deflate/token_writer.h"
 
+#include <utility>
+
 #include "codec/simd/dispatch.h"
+#include "formats/deflate/literal_writer.h"
 #include "formats/deflate/match_symbols.h"
 
 namespace fidelis::cell_deflate {
 namespace {
 
-constexpr size_t kMaxWriteBitCount = 56;
 /// This many literals nearly always fit one write, and half as many always do.
 constexpr size_t kLiteralsPerWrite = 8;
+constexpr ptrdiff_t kMinGroupedLiteralCount = LiteralWriter::kGroupLiteralCount;
 
 /// Collects the bits of one BitWriter::write_bits().
 struct BitString {
@@ -25,7 +28,8 @@ struct BitString {
 /// Holds the BitWriter by value, so that its stores cannot alias its state.
 class TokenWriter {
  public:
-  TokenWriter(const BlockCodes& codes, BitWriter writer) : codes_(codes), writer_(writer) {}
+  TokenWriter(const BlockCodes& codes, const LiteralWriter& literal_writer, BitWriter writer)
+      : codes_(codes), literal_writer_(literal_writer), writer_(writer) {}
 
   [[gnu::always_inline]] void write_any_tokens(TokenRange tokens) {
     visit_tokens(
@@ -43,6 +47,8 @@ class TokenWriter {
       const uint8_t* const start = tokens.cells + match.offset;
       // Before the branch, so that it is ready when that is mispredicted.
       const BitString string = encode_match(match);
+      if (start - cursor >= kMinGroupedLiteralCount) [[unlikely]]
+        write_literals(std::exchange(cursor, start), start);
 #pragma clang loop unroll(disable)
       for (; cursor != start; cursor += kCellSize) write_literals<kCellSize>(cursor);
       write_string(string);
@@ -58,6 +64,8 @@ class TokenWriter {
     for (const Match match : tokens.matches) {
       const uint8_t* const start = tokens.cells + match.offset;
       const BitString match_string = encode_match(match);
+      if (start - cursor >= kMinGroupedLiteralCount) [[unlikely]]
+        write_literals(std::exchange(cursor, start), start);
 #pragma clang loop unroll(disable)
       for (; start - cursor > kCount; cursor += kCount)
         write_string(encode_literals<kCount>(cursor));
@@ -114,13 +122,19 @@ class TokenWriter {
     const BitString first = encode_literals<kFirstCount>(literals);
     const BitString second = encode_literals<kCount - kFirstCount>(literals + kFirstCount);
     const uint32_t bit_count = first.bit_count + second.bit_count;
-    if (bit_count <= kMaxWriteBitCount) [[likely]]
+    if (bit_count <= BitWriter::kMaxBitCount) [[likely]]
       return writer_.write_bits(first.bits | (second.bits << first.bit_count), bit_count);
     write_string(first);
     write_string(second);
   }
 
   [[gnu::always_inline]] void write_literals(const uint8_t* cursor, const uint8_t* end) {
+    if (end - cursor >= kMinGroupedLiteralCount) {
+      // A copy, so that the address of `writer_` does not escape.
+      BitWriter writer = writer_;
+      cursor += literal_writer_.write_groups({cursor, end}, writer);
+      writer_ = writer;
+    }
     for (; end - cursor >= ptrdiff_t{kLiteralsPerWrite}; cursor += kLiteralsPerWrite)
       write_literals<kLiteralsPerWrite>(cursor);
 #pragma clang loop unroll(disable)
@@ -128,15 +142,17 @@ class TokenWriter {
   }
 
   const BlockCodes& codes_;
+  const LiteralWriter& literal_writer_;
   BitWriter writer_;
 };
 
 }  // namespace
 
 void write_tokens(TokenRange tokens, size_t cell_size, const BlockCodes& codes, BitWriter& writer) {
+  const LiteralWriter literal_writer(codes);
   // The gain is that of BMI2's shifts.
-  writer = codec::run_vectorized([&codes, tokens, cell_size, writer] {
-    TokenWriter token_writer(codes, writer);
+  writer = codec::run_vectorized([&codes, &literal_writer, tokens, cell_size, writer] {
+    TokenWriter token_writer(codes, literal_writer, writer);
     TokenRange remaining = tokens;
     // PL of 8 and of 16 bits, and DS.
     if (cell_size == 3) remaining = token_writer.write_cell_tokens<3>(tokens);

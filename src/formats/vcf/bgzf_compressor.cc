@@ -176,6 +176,24 @@ bool suits_text_matcher(ByteSpan input) {
              kMaxSizePercent;
 }
 
+/// `has_sample_columns` selects the blocks for which CellDeflater is tried.
+OutputBuffer compress_text(const OutputBuffer& text, bool (*has_sample_columns)(ByteSpan)) {
+  const std::vector<OutputBuffer::Piece> pieces = text.list_pieces();
+  OutputBuffer output = reserve_output(pieces, /*expected_ratio=*/3);
+  std::optional<bool> deflates_cells;
+  append_blocks(pieces, kDefaultCompressionLevel, output, [&](ByteSpan input, size_t) {
+    const bool is_candidate = has_sample_columns(input);
+    if (is_candidate && !deflates_cells && input.size() >= kComparedTextBytes)
+      deflates_cells = suits_text_matcher(input);
+    if (is_candidate && deflates_cells.value_or(false)) {
+      if (const ByteSpan deflated = deflate_text(input); deflated.size() <= kMaxPayloadBytes)
+        return append_deflated_block(input, deflated, output);
+    }
+    append_libdeflate_block(input, kDefaultCompressionLevel, output);
+  });
+  return output;
+}
+
 /// Removes the first `size_bytes` from `sections`, and returns them.
 std::vector<Section> take_sections(std::span<Section>& sections, size_t size_bytes) {
   std::vector<Section> taken;
@@ -245,19 +263,13 @@ OutputBuffer compress_bcf_records(const OutputBuffer& records) {
 }
 
 OutputBuffer compress_vcf_records(const OutputBuffer& records) {
-  const std::vector<OutputBuffer::Piece> pieces = records.list_pieces();
-  OutputBuffer output = reserve_output(pieces, /*expected_ratio=*/3);
-  std::optional<bool> deflates_cells;
-  append_blocks(pieces, kDefaultCompressionLevel, output, [&](ByteSpan input, size_t) {
-    if (!deflates_cells && input.size() >= kComparedTextBytes)
-      deflates_cells = suits_text_matcher(input);
-    if (deflates_cells.value_or(false)) {
-      if (const ByteSpan deflated = deflate_text(input); deflated.size() <= kMaxPayloadBytes)
-        return append_deflated_block(input, deflated, output);
-    }
-    append_libdeflate_block(input, kDefaultCompressionLevel, output);
+  return compress_text(records, [](ByteSpan) { return true; });
+}
+
+OutputBuffer compress_header(const OutputBuffer& header) {
+  return compress_text(header, [](ByteSpan input) {
+    return view_as_text(input).find('\n') == std::string_view::npos;
   });
-  return output;
 }
 
 ByteSpan get_bgzf_eof_block() { return kEofBlock; }

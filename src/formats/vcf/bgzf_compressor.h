@@ -17,6 +17,9 @@ OutputBuffer compress_bcf_records(const OutputBuffer& records);
 /// The same for whole lines of VCF.
 OutputBuffer compress_vcf_records(const OutputBuffer& records);
 
+/// The same for the header of VCF or BCF, which may be mostly sample names.
+OutputBuffer compress_header(const OutputBuffer& header);
+
 /// Returns the empty block that marks a BGZF file as complete.
 ByteSpan get_bgzf_eof_block();
 

@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "codec/simd/dispatch.h"
 #include "formats/deflate/cell_deflater.h"
 #include "formats/deflate/huffman_code.h"
 #include "formats/vcf/bcf_encoder.h"
@@ -91,7 +92,7 @@ void append_test_record(uint32_t sample_count, const std::vector<Bytes>& fields,
   append_bytes(output, join_spans(buffer));
 }
 
-TEST(CellDeflater, ZlibRestoresRandomSections) {
+TEST(CellDeflater, RandomSectionsAreValidAndEqualOnEveryInstructionSet) {
   CellDeflater deflater;
   for (unsigned seed = 0; seed < 600; ++seed) {
     std::mt19937 random(seed);
@@ -108,6 +109,12 @@ TEST(CellDeflater, ZlibRestoresRandomSections) {
     padded.shrink_to_fit();
     const ByteSpan deflated = deflater.deflate_sections(padded.data(), sections);
     ASSERT_EQ(inflate_with_zlib(deflated, kRawWindowBits), input) << "seed=" << seed;
+    const Bytes expected(deflated.begin(), deflated.end());
+    const codec::SimdLevel level = codec::get_simd_level();
+    codec::limit_simd_level(codec::SimdLevel::kBaseline);
+    const ByteSpan scalar = deflater.deflate_sections(padded.data(), sections);
+    codec::limit_simd_level(level);
+    ASSERT_TRUE(std::ranges::equal(scalar, expected)) << "seed=" << seed;
   }
 }
 
@@ -207,6 +214,22 @@ TEST(CellDeflater, ZlibRestoresText) {
         inflate_with_zlib(deflater.deflate_sections(input.data(), {&section, 1}), kRawWindowBits),
         Bytes(input.begin(), input.end()))
         << "seed=" << seed;
+  }
+}
+
+TEST(HeaderCompression, HashedAndNumberedNamesKeepTheirBytesAndSize) {
+  std::mt19937_64 random(1);
+  for (const bool is_hashed : {false, true}) {
+    std::string text;
+    for (int index = 0; index < 3000; ++index) text += fmt::format("##contig=<ID=c{}>\n", index);
+    for (int index = 0; text.size() < 400'000; ++index)
+      text += is_hashed ? fmt::format("\t{:016x}", random()) : fmt::format("\tS{:07}", index);
+    OutputBuffer header;
+    header.append_text(text + '\n');
+    const OutputBuffer compressed = compress_header(header);
+    EXPECT_EQ(inflate_bgzf(compressed), join_spans(header));
+    EXPECT_LE(compressed.get_copied_size(),
+              1.06 * compress_bgzf(header, kDefaultCompressionLevel).get_copied_size());
   }
 }
 

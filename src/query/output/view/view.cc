@@ -26,7 +26,8 @@ OutputBuffer format_header(const OutputHeader& header, const OutputFormat& forma
   OutputBuffer buffer;
   format.is_bcf ? append_bcf_header(header, buffer) : append_vcf_header(header, buffer);
   if (!format.compression_level) return buffer;
-  return compress_bgzf(buffer, *format.compression_level);
+  return format.has_explicit_level ? compress_bgzf(buffer, *format.compression_level)
+                                   : compress_header(buffer);
 }
 
 /// `row_size_estimate` passes from block to block, and saves the copies of a growing buffer.
