@@ -69,22 +69,33 @@ Result<OutputFile> OutputFile::open_path(const std::filesystem::path& path) {
 }
 
 Status OutputFile::write_spans(std::span<const ByteSpan> spans,
-                               std::span<const size_t> excluded_ends) const {
+                               std::span<const size_t> excluded_ends,
+                               const SplicedRepetitions* repetitions) const {
+  if (!S_ISFIFO(mode_)) repetitions = nullptr;
+  const auto is_spliced = [&](const iovec& vector) {
+    return repetitions != nullptr && repetitions->contains_address(vector.iov_base);
+  };
   std::vector<iovec> vectors;
   for (const ByteSpan span : spans)
     vectors.push_back({const_cast<uint8_t*>(span.data()), span.size()});
   size_t offset = 0;
   for (std::span<iovec> remaining = vectors; !remaining.empty();) {
+    const bool splices = is_spliced(remaining[0]);
+    size_t count = 0;
     size_t max_size_bytes = 0;
-    for (const iovec& vector : remaining.first(std::min<size_t>(remaining.size(), IOV_MAX)))
-      max_size_bytes += vector.iov_len;
+    while (count < std::min<size_t>(remaining.size(), IOV_MAX) &&
+           is_spliced(remaining[count]) == splices) {
+      max_size_bytes += remaining[count++].iov_len;
+    }
     // A span may end a record, where a signal between two system calls must not end the output.
-    if (remaining.size() > IOV_MAX && max_size_bytes > 1) --max_size_bytes;
+    if (count == IOV_MAX && remaining.size() > count && max_size_bytes > 1) --max_size_bytes;
     // A socket cuts a larger write by the size of its buffer.
     if (S_ISSOCK(mode_) && !excluded_ends.empty())
       max_size_bytes = std::min<size_t>(max_size_bytes, PIPE_BUF);
-    const ssize_t size_bytes = write_leading_bytes(
-        get_descriptor(), remaining, choose_write_size(offset, max_size_bytes, excluded_ends));
+    const ssize_t size_bytes = 
+        splices ? vmsplice(get_descriptor(), remaining.data(), count, 0)
+                : write_leading_bytes(get_descriptor(), remaining,
+                                      choose_write_size(offset, max_size_bytes, excluded_ends));
     if (size_bytes >= 0) {
       remaining = skip_written_bytes(remaining, size_bytes);
       offset += size_bytes;
@@ -93,6 +104,9 @@ Status OutputFile::write_spans(std::span<const ByteSpan> spans,
     } else if (errno == EAGAIN) {
       pollfd request{.fd = get_descriptor(), .events = POLLOUT};
       poll(&request, 1, -1);
+    } else if (errno != EINTR && splices) {
+      // A container may forbid the system call. writev(2) reports any other error again.
+      repetitions = nullptr;
     } else if (errno != EINTR) {
       return make_errno_error("write", name_);
     }

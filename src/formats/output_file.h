@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/files.h"
+#include "formats/spliced_repetitions.h"
 #include "formats/vcf/output_buffer.h"
 
 namespace fidelis {
@@ -19,10 +20,12 @@ class OutputFile {
 
   /// If the process is killed, a pipe ends at none of the ascending `excluded_ends`, which are
   /// offsets into `spans` and not adjacent.
+  /// A pipe gets the spans in the pages of `repetitions` without a copy. They must not reach one of
+  /// `excluded_ends`.
   /// Errors: kCancelled when the reader of a pipe has closed it (SIGPIPE must be ignored); those of
   /// make_errno_error().
-  Status write_spans(std::span<const ByteSpan> spans,
-                     std::span<const size_t> excluded_ends = {}) const;
+  Status write_spans(std::span<const ByteSpan> spans, std::span<const size_t> excluded_ends = {},
+                     const SplicedRepetitions* repetitions = nullptr) const;
   Status write_buffer(const OutputBuffer& buffer) const { return write_spans(buffer.list_spans()); }
   Status write_text(std::string_view text) const;
 

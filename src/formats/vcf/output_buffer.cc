@@ -3,7 +3,6 @@
 #include <algorithm>
 
 namespace fidelis {
-namespace {
 
 void fill_repetitions(ByteSpan pattern, MutableByteSpan output) {
   if (output.empty()) return;
@@ -11,8 +10,6 @@ void fill_repetitions(ByteSpan pattern, MutableByteSpan output) {
   for (size_t size = pattern.size(); size < output.size(); size *= 2)
     std::copy_n(output.data(), std::min(size, output.size() - size), output.data() + size);
 }
-
-}  // namespace
 
 void OutputBuffer::append_repetitions(ByteSpan pattern, size_t count) {
   // Pieces have few distinct sizes, so that their compressed blocks can be reused.

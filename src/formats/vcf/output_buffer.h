@@ -11,6 +11,9 @@
 
 namespace fidelis {
 
+/// `output` has a multiple of the size of `pattern`.
+void fill_repetitions(ByteSpan pattern, MutableByteSpan output);
+
 /// A sequence of output bytes. Small pieces are copied; large ones may stay where they were
 /// decoded and reach the kernel through writev(2). Not thread-safe.
 class OutputBuffer {

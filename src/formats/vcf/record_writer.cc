@@ -78,7 +78,9 @@ RecordWriter::Records RecordWriter::prepare_records(OutputBuffer buffer) const {
 }
 
 Status RecordWriter::write_records(const Records& records) {
-  return write_spans(records.buffer.list_spans(), records.start_offsets);
+  return write_spans(
+      file_.is_pipe() ? repetitions_.list_spans(records.buffer) : records.buffer.list_spans(),
+      records.start_offsets);
 }
 
 Status RecordWriter::write_spans(std::vector<ByteSpan> spans,
@@ -89,7 +91,7 @@ Status RecordWriter::write_spans(std::vector<ByteSpan> spans,
     spans.back() = spans.back().first(spans.back().size() - 1);
   }
   if (first_byte) spans.insert(spans.begin(), {&*first_byte, 1});
-  write_status_ = file_.write_spans(spans, start_offsets);
+  write_status_ = file_.write_spans(spans, start_offsets, &repetitions_);
   return write_status_;
 }
 

@@ -41,6 +41,7 @@ class RecordWriter {
   std::optional<uint64_t> version_offset_;
   /// The last byte of uncompressed BCF so far.
   std::optional<uint8_t> pending_byte_;
+  SplicedRepetitions repetitions_;
   Status write_status_;
 };
 
