@@ -60,7 +60,10 @@ BatchContext::BatchContext(FetchContext& fetch_context, const ScanRequest& scan_
       site_request(make_site_request(request, plan)),
       estimated_site_count(estimate_site_count(plan)),
       caches_site_pages(estimated_site_count * tuning::kDecodedSiteBytes <=
-                        fetch.resources.options.site_cache_bytes / 2) {}
+                        fetch.resources.options.site_cache_bytes / 2),
+      seed_(estimated_site_count >= tuning::kMinFixedCopySiteCount
+                ? 0
+                : Clock::now().time_since_epoch().count()) {}
 
 std::shared_ptr<SlotState> BatchContext::get_slot_state(const proto::LocatedSlot& located) {
   return share_slot_state(*plan.batch, located, slot_states_[&located]);

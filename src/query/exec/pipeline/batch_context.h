@@ -20,7 +20,8 @@ class BatchContext {
   std::shared_ptr<SlotState> get_slot_state(const proto::LocatedSlot& located);
   std::shared_ptr<SlotRead> start_index_read(const std::shared_ptr<const SlotSources>& sources);
 
-  /// A random choice that is the same for every read of a site group.
+  /// The same for every read of a site group. Short scans choose at random, which spreads a hot
+  /// region. Long ones all choose alike, so that the nodes read and cache only one copy.
   bool prefers_site_replica(uint32_t site_group_index) const {
     return (mix_bits(seed_ + site_group_index) & 1) != 0;
   }
@@ -38,7 +39,7 @@ class BatchContext {
   ByteBudget long_unit_budget{limits.max_stage_size_bytes};
 
  private:
-  const uint64_t seed_ = Clock::now().time_since_epoch().count();
+  const uint64_t seed_;
   std::map<const proto::LocatedSlot*, std::weak_ptr<SlotState>> slot_states_;
 };
 

@@ -40,6 +40,9 @@ inline constexpr size_t kMaxInlineResultBytes = 2 << 10;
 
 // Site pages.
 
+/// Scans of at least this many sites of a batch, which is more than any gene has, all read the same
+/// copy of a site chunk.
+inline constexpr uint64_t kMinFixedCopySiteCount = 128 << 10;
 /// Copying this many sites of a cached page, or keeping all of it, takes less than the trip through
 /// a busy pool.
 inline constexpr uint32_t kMaxInlineSiteCount = 1024;
