@@ -92,7 +92,7 @@ Status OutputFile::write_spans(std::span<const ByteSpan> spans,
     // A socket cuts a larger write by the size of its buffer.
     if (S_ISSOCK(mode_) && !excluded_ends.empty())
       max_size_bytes = std::min<size_t>(max_size_bytes, PIPE_BUF);
-    const ssize_t size_bytes = 
+    const ssize_t size_bytes =
         splices ? vmsplice(get_descriptor(), remaining.data(), count, 0)
                 : write_leading_bytes(get_descriptor(), remaining,
                                       choose_write_size(offset, max_size_bytes, excluded_ends));

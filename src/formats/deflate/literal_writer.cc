@@ -31,8 +31,8 @@ struct BitStrings {
 template <int kIndex>
 [[FIDELIS_AVX512]] inline BitStrings extract_codewords(__m512i low_bytes, __m512i high_bytes,
                                                        __m512i bit_counts) {
-  const __m512i indexes = _mm512_add_epi8(
-      _mm512_set4_epi32(0x0c0c0c0c, 0x08080808, 0x04040404, 0), _mm512_set1_epi8(kIndex));
+  const __m512i indexes = _mm512_add_epi8(_mm512_set4_epi32(0x0c0c0c0c, 0x08080808, 0x04040404, 0),
+                                          _mm512_set1_epi8(kIndex));
   constexpr __mmask64 kFirstBytes = 0x1111111111111111;
   return {_mm512_mask_shuffle_epi8(_mm512_maskz_shuffle_epi8(kFirstBytes, low_bytes, indexes),
                                    kFirstBytes << 1, high_bytes, indexes),
@@ -89,8 +89,8 @@ struct StringList {
   const BitStrings joined = join_64_bit_lanes(even, odd);
   if (_mm512_cmpgt_epu64_mask(joined.bit_counts, _mm512_set1_epi64(BitWriter::kMaxBitCount)) == 0)
     return list.append_strings(joined);
-  for (const __m512i lanes :
-       {_mm512_setr_epi64(0, 8, 1, 9, 2, 10, 3, 11), _mm512_setr_epi64(4, 12, 5, 13, 6, 14, 7, 15)}) {
+  for (const __m512i lanes : {_mm512_setr_epi64(0, 8, 1, 9, 2, 10, 3, 11),
+                              _mm512_setr_epi64(4, 12, 5, 13, 6, 14, 7, 15)}) {
     list.append_strings({_mm512_permutex2var_epi64(even.bits, lanes, odd.bits),
                          _mm512_permutex2var_epi64(even.bit_counts, lanes, odd.bit_counts)});
   }

@@ -137,8 +137,9 @@ Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMe
     const uint64_t name_bytes = estimate_long_name_bytes(batch, memory);
     const uint64_t field_count = count_decoded_fields(batch);
     const auto estimate_batch_size = [&](const SampleMemory& model) {
-      return name_bytes + static_cast<uint64_t>(batch.sample_indexes.size() *
-                                                estimate_sample_size(model, field_count, site_count));
+      return name_bytes +
+             static_cast<uint64_t>(batch.sample_indexes.size() *
+                                   estimate_sample_size(model, field_count, site_count));
     };
     sample_bytes += estimate_batch_size(memory);
     degraded_bytes += estimate_batch_size(degraded_memory);
