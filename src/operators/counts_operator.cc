@@ -35,7 +35,7 @@ Result<Bytes> run_counts_operator(const proto::CountsOperator& request, const Se
   }
   const auto [derivations, length_records] = FIDELIS_TRY(decode_derivations(request, sample_count));
   DerivationCounter derivation_counter(derivations, length_records, fields);
-  FIDELIS_TRY(derivation_counter.check_cell_count(sample_count));
+  FIDELIS_TRY(check_evidence_size(derivation_counter.get_site_count(), sample_count));
   const SampleSubsets groups = FIDELIS_TRY(decode_groups(request, sample_count));
   const GroupTallyLimit limit(groups, request.lists_carriers());
   uint64_t allele_count = 0;

@@ -18,11 +18,11 @@ DerivationCounter::DerivationCounter(std::span<const Derivation> derivations,
   }
 }
 
-Status DerivationCounter::check_cell_count(size_t sample_count) const {
-  if (cells_by_key_.size() * sample_count <= kMaxEvidenceCellCount) return {};
+Status check_evidence_size(size_t site_count, size_t sample_count) {
+  if (site_count * sample_count <= kMaxEvidenceCellCount) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "the evidence has site_count={} and sample_count={}; the limit is {} cells",
-                    cells_by_key_.size(), sample_count, kMaxEvidenceCellCount);
+                    site_count, sample_count, kMaxEvidenceCellCount);
 }
 
 Status DerivationCounter::add_tile_evidence(const SelectedTile& tile) {

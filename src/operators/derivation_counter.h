@@ -12,6 +12,9 @@ namespace fidelis {
 
 struct SelectedTile;
 
+/// Errors: kInvalidArgument for more than kMaxEvidenceCellCount cells.
+Status check_evidence_size(size_t site_count, size_t sample_count);
+
 /// Tallies the calls of derivations whose evidence arrives in several decoded blocks.
 class DerivationCounter {
  public:
@@ -19,8 +22,8 @@ class DerivationCounter {
   DerivationCounter(std::span<const Derivation> derivations,
                     std::span<const Evidence> length_records, const CallFields& fields);
 
-  /// Errors: kInvalidArgument if the evidence has more than kMaxEvidenceCellCount cells.
-  Status check_cell_count(size_t sample_count) const;
+  /// The number of different records among the evidence.
+  size_t get_site_count() const { return cells_by_key_.size(); }
 
   /// Decodes and adds the selected sites of `tile` whose index is the key of an Evidence.
   Status add_tile_evidence(const SelectedTile& tile);

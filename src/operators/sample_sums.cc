@@ -12,9 +12,8 @@ namespace fidelis {
 namespace {
 
 constexpr size_t kWordSampleCount = GenotypeWord::kSampleCount;
-constexpr auto kFirstCountColumn = static_cast<size_t>(SampleColumn::kHeterozygous);
-constexpr size_t kCountColumnCount =
-    static_cast<size_t>(SampleColumn::kSingleton) + 1 - kFirstCountColumn;
+constexpr uint32_t kAlleleFlagSetCount = 2 * kSingletonFlag;
+constexpr std::array kCarrierColumns = {SampleColumn::kHeterozygous, SampleColumn::kHomozygous};
 
 /// Adds `value` to the element of `sums` for each bit of `sample_bits`.
 void add_to_samples(uint64_t* sums, uint64_t sample_bits, uint64_t value) {
@@ -106,24 +105,57 @@ TileSummer::TileSummer(size_t sample_count, bool computes_scores)
       sums_(sample_count),
       called_(sums_.get_column(SampleColumn::kCalled)),
       scores_(sums_.get_column(SampleColumn::kScore)),
-      counters_(computes_scores ? 0 : kCountColumnCount * word_count_) {}
+      counters_(computes_scores ? 0 : kAlleleFlagSetCount * word_count_) {}
 
-void TileSummer::count_samples(SampleColumn column, size_t word_index, uint64_t sample_bits) {
-  BitCounters& counters =
-      counters_[((static_cast<size_t>(column) - kFirstCountColumn) * word_count_) + word_index];
-  // A task has fewer than 2^32 rows, so the carry ends within the array.
-  for (uint64_t* plane = counters.data(); sample_bits != 0; ++plane)
-    sample_bits &= std::exchange(*plane, *plane ^ sample_bits);
+void TileSummer::add_carriers(SampleColumn column, size_t word_index, uint64_t sample_bits,
+                              uint32_t allele_flags, uint64_t count) {
+  if (sample_bits == 0) return;
+  const size_t first_sample = word_index * kWordSampleCount;
+  add_to_samples(&sums_.get_column(column)[first_sample], sample_bits, count);
+  for (uint32_t flags = allele_flags % kAlleleFlagSetCount; flags != 0; flags &= flags - 1) {
+    const int flag_column = static_cast<int>(SampleColumn::kTransition) + std::countr_zero(flags);
+    add_to_samples(&sums_.get_column(static_cast<SampleColumn>(flag_column))[first_sample],
+                   sample_bits, count);
+  }
 }
 
-void TileSummer::count_carriers(size_t word_index, uint64_t heterozygous, uint64_t homozygous,
-                                uint64_t hemizygous, uint32_t allele_flags) {
-  count_samples(SampleColumn::kHeterozygous, word_index, heterozygous);
-  count_samples(SampleColumn::kHomozygous, word_index, homozygous);
-  count_samples(SampleColumn::kHemizygous, word_index, hemizygous);
-  for (uint32_t flags = allele_flags & ((2 * kSingletonFlag) - 1); flags != 0; flags &= flags - 1) {
-    const int column = static_cast<int>(SampleColumn::kTransition) + std::countr_zero(flags);
-    count_samples(static_cast<SampleColumn>(column), word_index, heterozygous | homozygous);
+void TileSummer::add_row_carriers(std::span<const GenotypeWord> words, uint32_t allele_flags) {
+  CounterPlanes* const counters = &counters_[allele_flags % kAlleleFlagSetCount * word_count_];
+  // Most words have no carrier, but a branch on that would be unpredictable.
+  for (size_t index = 0; index < words.size(); ++index) {
+    const auto [first_alternates, last_alternates, diploid, flags] = words[index];
+    const uint64_t all_copies = first_alternates & last_alternates;
+    std::array carries = {first_alternates ^ last_alternates, all_copies & diploid};
+    for (auto& planes : counters[index]) {
+      for (size_t kind = 0; kind < carries.size(); ++kind)
+        carries[kind] &= std::exchange(planes[kind], planes[kind] ^ carries[kind]);
+    }
+    const uint64_t hemizygous = all_copies & ~diploid;
+    if ((carries[0] | carries[1] | hemizygous) == 0) continue;
+    add_carriers(SampleColumn::kHemizygous, index, hemizygous, 0, 1);
+    for (size_t kind = 0; kind < carries.size(); ++kind) {
+      add_carriers(kCarrierColumns[kind], index, carries[kind], allele_flags,
+                   uint64_t{1} << std::tuple_size_v<CounterPlanes>);
+    }
+  }
+}
+
+void TileSummer::add_row_scores(std::span<const GenotypeWord> words, uint64_t score) {
+  for (size_t index = 0; const GenotypeWord& word : words) {
+    uint64_t* const sums = &scores_[index++ * kWordSampleCount];
+    add_to_samples(sums, word.first_alternates ^ word.last_alternates, score);
+    add_to_samples(sums, word.first_alternates & word.last_alternates, 2 * score);
+  }
+}
+
+void TileSummer::subtract_missing_calls(const PackedRow& row, const RowWeight& weight) {
+  for (size_t index = 0; index < row.words.size(); ++index) {
+    for (uint64_t bits = ~row.words[index].get_called() & get_sample_mask(row.word_sample_counts[index]);
+         bits != 0; bits &= bits - 1) {
+      const size_t sample = (index * kWordSampleCount) + std::countr_zero(bits);
+      called_[sample] -= weight.call_weight;
+      scores_[sample] -= weight.reference_score;
+    }
   }
 }
 
@@ -132,29 +164,10 @@ void TileSummer::add_row(const PackedRow& row, uint32_t allele_index, uint32_t a
   if (row.words.empty()) return;
   reference_call_weight_ += weight.call_weight;
   reference_score_ += weight.reference_score;
+  subtract_missing_calls(row, weight);
   // The calls of ALT 1 are reference in the row of another allele.
-  const uint64_t allele_mask = allele_index == 1 ? UINT64_MAX : 0;
-  for (size_t index = 0; index < row.words.size(); ++index) {
-    const GenotypeWord& word = row.words[index];
-    const size_t first_sample = index * kWordSampleCount;
-    const uint64_t missing = ~word.get_called() & get_sample_mask(row.word_sample_counts[index]);
-    add_to_samples(&called_[first_sample], missing, 0 - uint64_t{weight.call_weight});
-    if (weight.reference_score != 0) {
-      add_to_samples(&scores_[first_sample], missing,
-                     0 - static_cast<uint64_t>(weight.reference_score));
-    }
-    const uint64_t one_copy = (word.first_alternates ^ word.last_alternates) & allele_mask;
-    const uint64_t all_copies = word.first_alternates & word.last_alternates & allele_mask;
-    if ((one_copy | all_copies) == 0) continue;
-    if (computes_scores_) {
-      const auto score = static_cast<uint64_t>(weight.alternate_score);
-      add_to_samples(&scores_[first_sample], one_copy, score);
-      add_to_samples(&scores_[first_sample], all_copies, 2 * score);
-    } else {
-      count_carriers(index, one_copy, all_copies & word.diploid, all_copies & ~word.diploid,
-                     weight.allele_flags);
-    }
-  }
+  if (allele_index == 1 && computes_scores_) add_row_scores(row.words, weight.alternate_score);
+  if (allele_index == 1 && !computes_scores_) add_row_carriers(row.words, weight.allele_flags);
   for (std::span<const ListedCode> codes = row.listed_codes; !codes.empty();)
     add_listed_cell(take_listed_cell(codes), allele_index, allele_count, weight);
 }
@@ -175,18 +188,16 @@ void TileSummer::add_listed_cell(std::span<const ListedCode> cell, uint32_t alle
   const uint32_t sample = cell[0].sample_index;
   called_[sample] += weight.call_weight;
   scores_[sample] += weight.reference_score;
-  if (copy_count == 0) return;
+  if (copy_count == 0 || allele_index == 0) return;
   if (computes_scores_) {
     scores_[sample] +=
         static_cast<uint64_t>(__int128_t{weight.alternate_score} * 2 * copy_count / ploidy);
     return;
   }
-  const auto select_sample_if = [&](bool condition) {
-    return condition ? uint64_t{1} << (sample % kWordSampleCount) : 0;
-  };
-  count_carriers(sample / kWordSampleCount, select_sample_if(copy_count < ploidy),
-                 select_sample_if(copy_count == ploidy && ploidy > 1),
-                 select_sample_if(ploidy == 1), weight.allele_flags);
+  const SampleColumn column =
+      ploidy == 1 ? SampleColumn::kHemizygous : kCarrierColumns[copy_count == ploidy ? 1 : 0];
+  add_carriers(column, sample / kWordSampleCount, uint64_t{1} << (sample % kWordSampleCount),
+               ploidy == 1 ? 0 : weight.allele_flags, 1);
 }
 
 void TileSummer::add_depths(const FieldCells& depths, uint32_t row_count) {
@@ -209,10 +220,12 @@ SampleSums TileSummer::take_sums() {
   for (uint64_t& sum : called_) sum += reference_call_weight_;
   for (uint64_t& sum : scores_) sum += reference_score_;
   for (size_t index = 0; index < counters_.size(); ++index) {
-    const auto column = static_cast<SampleColumn>(kFirstCountColumn + (index / word_count_));
-    uint64_t* const sums = &sums_.get_column(column)[index % word_count_ * kWordSampleCount];
-    for (size_t bit = 0; bit < counters_[index].size(); ++bit)
-      add_to_samples(sums, counters_[index][bit], uint64_t{1} << bit);
+    for (size_t bit = 0; bit < counters_[index].size(); ++bit) {
+      for (size_t kind = 0; kind < kCarrierColumns.size(); ++kind) {
+        add_carriers(kCarrierColumns[kind], index % word_count_, counters_[index][bit][kind],
+                     index / word_count_, uint64_t{1} << bit);
+      }
+    }
   }
   return std::move(sums_);
 }

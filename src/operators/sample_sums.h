@@ -78,15 +78,14 @@ class SampleSums {
   std::array<std::vector<uint64_t>, kSampleColumnCount> columns_;
 };
 
-/// Sums the stored calls of one tile. Its time depends on the rows and on the calls that are not
-/// reference. Not thread-safe.
+/// Sums the calls of one tile. Not thread-safe.
 class TileSummer {
  public:
   /// It fills kCalled, and either kScore or the genotype counts.
   TileSummer(size_t sample_count, bool computes_scores);
 
   /// Adds the split row of ALT allele `allele_index` of a record with `allele_count` alleles. Each
-  /// word of `row` but the last has 64 samples.
+  /// word of `row` but the last has 64 samples. An `allele_index` of 0 adds a row without carriers.
   void add_row(const PackedRow& row, uint32_t allele_index, uint32_t allele_count,
                const RowWeight& weight);
   /// Adds `row_count` times each value of `depths` that is not negative.
@@ -94,12 +93,17 @@ class TileSummer {
   SampleSums take_sums();
 
  private:
-  /// A counter per sample of a word: element i has bit i of all of them.
-  using BitCounters = std::array<uint64_t, 32>;
+  /// Counts the heterozygous and the homozygous calls of 64 samples in the rows of one set of
+  /// allele flags. Element i has bit i of all counters. A counter that overflows is added to the
+  /// sums.
+  using CounterPlanes = std::array<std::array<uint64_t, 2>, 4>;
 
-  void count_samples(SampleColumn column, size_t word_index, uint64_t sample_bits);
-  void count_carriers(size_t word_index, uint64_t heterozygous, uint64_t homozygous,
-                      uint64_t hemizygous, uint32_t allele_flags);
+  void subtract_missing_calls(const PackedRow& row, const RowWeight& weight);
+  void add_row_scores(std::span<const GenotypeWord> words, uint64_t score);
+  void add_row_carriers(std::span<const GenotypeWord> words, uint32_t allele_flags);
+  /// Adds `count` to `column` and to the columns of `allele_flags`, for each of the samples.
+  void add_carriers(SampleColumn column, size_t word_index, uint64_t sample_bits,
+                    uint32_t allele_flags, uint64_t count);
   void add_listed_cell(std::span<const ListedCode> cell, uint32_t allele_index,
                        uint32_t allele_count, const RowWeight& weight);
 
@@ -112,8 +116,8 @@ class TileSummer {
   /// What a sample gets that is reference in every row.
   uint64_t reference_call_weight_ = 0;
   uint64_t reference_score_ = 0;
-  /// By column and word.
-  std::vector<BitCounters> counters_;
+  /// By allele flags and word.
+  std::vector<CounterPlanes> counters_;
 };
 
 }  // namespace fidelis

@@ -5,6 +5,7 @@
 
 #include "operators/count_request.h"
 #include "operators/derivation_counter.h"
+#include "operators/packed_deriver.h"
 
 namespace fidelis {
 namespace {
@@ -45,6 +46,11 @@ class TermCursor {
       : terms_(terms), summer_(summer) {}
 
   bool has_terms() const { return next_index_ < terms_.site_gaps_size(); }
+  Status check_end() const {
+    if (!has_terms()) return {};
+    return make_error(ErrorCode::kInvalidArgument, "site_gaps[{}] gives no selected site",
+                      next_index_);
+  }
   bool is_at_site(uint32_t site_index) const {
     return has_terms() && site_index_ + terms_.site_gaps(next_index_) == site_index;
   }
@@ -68,27 +74,44 @@ class TermCursor {
   uint32_t site_index_ = 0;
 };
 
-/// Sums the stored GT from its bits. Only the evidence needs cells.
-Status sum_packed_genotypes(const SelectedTile& tile, FieldId genotype_id, TermCursor& cursor,
-                            DerivationCounter& derivation_counter) {
+/// Sums the stored GT from its bits.
+Result<SampleSums> sum_packed_genotypes(const SelectedTile& tile, const proto::SampleTerms& terms,
+                                        std::span<const Derivation> derivations,
+                                        TileSummer& summer) {
+  const size_t sample_count = tile.selection.sample_indexes.size();
+  PackedDeriver evidence(derivations, sample_count);
+  FIDELIS_TRY(check_evidence_size(evidence.get_site_count(), sample_count));
+  TermCursor cursor(terms, summer);
   FIDELIS_TRY(tile.decode_packed_slices(
-      genotype_id, [&](auto site_indexes, auto allele_counts, std::span<const PackedRow> rows) {
-        for (size_t site = 0; site < rows.size(); ++site)
+      tile.selection.field_ids[0],
+      [&](auto site_indexes, auto allele_counts, std::span<const PackedRow> rows) {
+        for (size_t site = 0; site < rows.size(); ++site) {
           cursor.add_site(site_indexes[site], allele_counts[site], rows[site]);
+          evidence.add_site(site_indexes[site], rows[site]);
+        }
         return Status();
       }));
-  return derivation_counter.add_tile_evidence(tile);
+  FIDELIS_TRY(cursor.check_end());
+  for (int index = 0; const Derivation& derivation : derivations) {
+    summer.add_row(evidence.derive_row(derivation).calls, /*allele_index=*/0, /*allele_count=*/1,
+                             get_weight(terms.derived_weights(), index++));
+  }
+  return summer.take_sums();
 }
 
-Status sum_cells(const SelectedTile& tile, const CallFields& fields,
-                 std::optional<FieldId> depth_id, TermCursor& cursor, TileSummer& summer,
-                 DerivationCounter& derivation_counter) {
+Result<SampleSums> sum_cells(const SelectedTile& tile, const proto::SampleTerms& terms,
+                             const DecodedDerivations& derived, const CallFields& fields,
+                             std::optional<FieldId> depth_id, TileSummer& summer) {
+  const size_t sample_count = tile.selection.sample_indexes.size();
+  DerivationCounter evidence(derived.derivations, derived.length_records, fields);
+  FIDELIS_TRY(check_evidence_size(evidence.get_site_count(), sample_count));
+  TermCursor cursor(terms, summer);
   ScratchArena arena;
   GenotypePacker packer;
-  return tile.decode_slices(
+  FIDELIS_TRY(tile.decode_slices(
       [&](std::span<const uint32_t> site_indexes, const CellBlock& cells) -> Status {
         for (uint32_t site = 0; site < cells.site_count; ++site) {
-          FIDELIS_TRY(derivation_counter.add_site(site_indexes[site], cells, site));
+          FIDELIS_TRY(evidence.add_site(site_indexes[site], cells, site));
           if (!cursor.is_at_site(site_indexes[site])) continue;
           arena.release_bytes();
           const FieldCells genotypes = FIDELIS_TRY(read_genotypes(cells, site, fields, arena));
@@ -98,7 +121,13 @@ Status sum_cells(const SelectedTile& tile, const CallFields& fields,
                             cursor.add_site(site_indexes[site], cells.allele_counts[site], row));
         }
         return {};
-      });
+      }));
+  FIDELIS_TRY(cursor.check_end());
+  SampleSums sums = summer.take_sums();
+  evidence.visit_calls(0, sample_count, [&](size_t index, std::span<const DerivedCall> calls) {
+    sums.add_derived_calls(calls, get_weight(terms.derived_weights(), static_cast<int>(index)));
+  });
+  return sums;
 }
 
 std::optional<FieldId> get_depth_id(const proto::SampleSumsOperator& request) {
@@ -142,10 +171,8 @@ Result<Bytes> run_sample_sums_operator(const proto::SampleSumsOperator& request,
                       "field_ids differs from call_fields and depth_field_id");
   }
   const CallFields fields = decode_call_fields(request.calls().call_fields());
-  const auto [derivations, length_records] =
-      FIDELIS_TRY(decode_derivations(request.calls(), sample_count));
-  DerivationCounter derivation_counter(derivations, length_records, fields);
-  FIDELIS_TRY(derivation_counter.check_cell_count(sample_count));
+  const DecodedDerivations derived = FIDELIS_TRY(decode_derivations(request.calls(), sample_count));
+  const std::span derivations = derived.derivations;
   proto::SampleTerms terms;
   if (!terms.ParseFromString(request.terms()) ||
       terms.allele_indexes_size() != terms.site_gaps_size() ||
@@ -156,20 +183,12 @@ Result<Bytes> run_sample_sums_operator(const proto::SampleSumsOperator& request,
                       terms.site_gaps_size(), derivations.size());
   }
   TileSummer summer(sample_count, request.computes_scores());
-  TermCursor cursor(terms, summer);
-  const bool sums_stored_bits = fields.genotype && !fields.computes_genotypes() &&
-                                !request.has_depth_field_id() && tile.hidden_sample_indexes.empty();
-  FIDELIS_TRY(
-      sums_stored_bits
-          ? sum_packed_genotypes(tile, *fields.genotype, cursor, derivation_counter)
-          : sum_cells(tile, fields, get_depth_id(request), cursor, summer, derivation_counter));
-  if (cursor.has_terms())
-    return make_error(ErrorCode::kInvalidArgument, "site_gaps has a site that is not selected");
-  SampleSums sums = summer.take_sums();
-  derivation_counter.visit_calls(
-      0, sample_count, [&](size_t index, std::span<const DerivedCall> calls) {
-        sums.add_derived_calls(calls, get_weight(terms.derived_weights(), static_cast<int>(index)));
-      });
+  const bool sums_stored_bits = fields.genotype && tile.selection.field_ids.size() == 1 &&
+                                !fields.computes_genotypes() && derived.length_records.empty() &&
+                                tile.hidden_sample_indexes.empty();
+  const SampleSums sums = FIDELIS_TRY(
+      sums_stored_bits ? sum_packed_genotypes(tile, terms, derivations, summer)
+                       : sum_cells(tile, terms, derived, fields, get_depth_id(request), summer));
   return sums.encode_result();
 }
 
