@@ -220,3 +220,10 @@ def count_samples(
     execution: ExecutionOptions,
     /,
 ) -> tuple[list[NamedArray], Shard | None]: ...
+def compute_scores(
+    connection: Connection,
+    selection: Selection,
+    matrix: MatrixOptions,
+    execution: ExecutionOptions,
+    /,
+) -> tuple[tuple[list[NamedArray], Shard | None], str]: ...

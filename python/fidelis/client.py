@@ -19,6 +19,7 @@ from fidelis.query import (
     HalfCall,
     Names,
     QueryOptions,
+    ScoreOptions,
     SelectionOptions,
     Unlisted,
     check_option_names,
@@ -40,6 +41,7 @@ from fidelis.results import (
     make_count_table,
     mask_undefined_values,
 )
+from fidelis.table_files import Table, open_table_path
 
 if TYPE_CHECKING:
     import pyarrow
@@ -222,6 +224,32 @@ class Client:
             )
         )
         table["MEAN_DP"] = mask_undefined_values(table["MEAN_DP"])
+        return table
+
+    def score(
+        self,
+        weights: Table,
+        regions: Names | None = None,
+        samples: Names | None = None,
+        **options: Unpack[ScoreOptions],
+    ) -> Arrays:
+        """Returns the columns of `fidelis score`, with a row per sample.
+
+        `weights` is a file, or a data frame with the same columns. The result's `stats` has
+        `weight_count` and `scored_weight_count`.
+        """
+        check_option_names(options, ScoreOptions.__optional_keys__)
+        selection = make_selection(regions, samples, options)
+        with open_table_path(weights, "weights") as path:
+            selection.variants_file = path
+            columns, stats_text = _native.compute_scores(
+                self._get_connection(),
+                selection,
+                make_matrix_options(options),
+                make_execution_options(options),
+            )
+        table = Arrays(*columns)
+        table.stats = json.loads(stats_text)
         return table
 
     def calls(

@@ -34,12 +34,8 @@ class SelectionOptions(TypedDict, total=False):
     shard: tuple[int, int] | str | None
 
 
-class CountOptions(SelectionOptions, total=False):
-    # Each is CHROM:POS:REF:ALT or an ID.
-    variants: Names | None
-    variants_file: FilePath | None
+class ScoreOptions(SelectionOptions, total=False):
     force_variants: bool
-    all_sites: bool
     unlisted: Unlisted | None
     apply_filters: Names | None
     min_gq: int | None
@@ -52,6 +48,13 @@ class CountOptions(SelectionOptions, total=False):
     max_missing_fraction: float | None
     layout: Literal["auto", "position", "sample"]
     memory_limit_bytes: int | None
+
+
+class CountOptions(ScoreOptions, total=False):
+    # Each is CHROM:POS:REF:ALT or an ID.
+    variants: Names | None
+    variants_file: FilePath | None
+    all_sites: bool
 
 
 class QueryOptions(CountOptions, total=False):
@@ -125,7 +128,7 @@ def make_selection(
     return selection
 
 
-def make_matrix_options(options: CountOptions) -> _native.MatrixOptions:
+def make_matrix_options(options: ScoreOptions) -> _native.MatrixOptions:
     for name, value in (("min_gq", options.get("min_gq")), ("min_dp", options.get("min_dp"))):
         if value is not None and not 0 <= value < 2**32:
             raise InvalidArgumentError(f"{name}={value} is not from 0 to {2**32 - 1}")
@@ -143,7 +146,7 @@ def make_matrix_options(options: CountOptions) -> _native.MatrixOptions:
     )
 
 
-def make_execution_options(options: CountOptions) -> _native.ExecutionOptions:
+def make_execution_options(options: ScoreOptions) -> _native.ExecutionOptions:
     return _native.ExecutionOptions(
         layout=options.get("layout", "auto"), memory_limit_bytes=options.get("memory_limit_bytes")
     )

@@ -29,7 +29,7 @@ class Arrays(DeferredArrayDict):
         self.dimensions: dict[str, list[str]] = {}
         """The dimension names of each array."""
         self.stats: dict[str, Any] = {}
-        """For the result of Client.read(), the content of `fidelis view --stats`."""
+        """For the results of Client.read() and score(), the content of the command's `--stats`."""
         self.snapshot_digest: str | None = None if shard is None else shard.digest
         """With `shard=`, a value that is equal for shards that fit together."""
         for name, dimensions, values in arrays:

@@ -8,6 +8,7 @@
 #include "conversion.h"
 #include "query.h"
 #include "query/output/samples/sample_counts.h"
+#include "query/output/samples/score.h"
 #include "string_caster.h"
 
 namespace fidelis::python {
@@ -71,11 +72,27 @@ nanobind::tuple run_sample_count(const Connection& connection, const Selection& 
   return columns.finish_columns();
 }
 
+nanobind::tuple run_score(const Connection& connection, const Selection& selection,
+                          const MatrixOptions& matrix, const ExecutionOptions& execution) {
+  const ScoreTable table =
+      call_cancellable([=](const std::stop_token& stop_token) -> Result<ScoreTable> {
+        ScoreRequest score = FIDELIS_TRY(resolve_score_selection(*connection.session, selection));
+        score.request = FIDELIS_TRY(execution.apply_options(std::move(score.request)));
+        return compute_scores(*connection.scan_client, std::move(score),
+                              {.matrix = matrix, .stop_token = stop_token});
+      });
+  SampleColumns columns(table.sums);
+  columns.add_column("ALLELE_CT", [&](size_t index) { return table.get_allele_count(index); });
+  columns.add_column("SCORE_SUM", [&](size_t index) { return table.compute_score(index); });
+  return nanobind::make_tuple(columns.finish_columns(), convert_text(format_score_stats_json(table)));
+}
+
 }  // namespace
 
 void bind_sample_tables(nanobind::module_& module) {
   using nanobind::arg;
   module.def("count_samples", run_sample_count, arg(), arg(), arg(), arg());
+  module.def("compute_scores", run_score, arg(), arg(), arg(), arg());
 }
 
 }  // namespace fidelis::python

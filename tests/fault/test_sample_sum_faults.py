@@ -1,14 +1,18 @@
-"""`count --per-sample` of real batches, with machines down and with a pending withdrawal."""
+"""`count --per-sample` and `score` of real batches, with machines down and with a pending withdrawal."""
 
 import pytest
 
 from harness import SHARED_INPUT_DIRECTORY, run_program
 from harness.sample_sums import (
     assert_sample_counts,
+    assert_scores,
+    choose_weights,
     count_with_bcftools,
     ingest_joint_call,
     parse_sample_table,
+    score_with_plink2,
     split_joint_call,
+    write_catalog_weights,
     write_joint_call,
 )
 
@@ -19,9 +23,15 @@ pytestmark = pytest.mark.skipif(not SOURCE_PATH.exists(), reason=f"{SOURCE_PATH}
 
 
 def assert_joint_answers(cluster, joint_path, *view_options):
+    """Returns the text of the scores."""
     vcf_text = split_joint_call(joint_path, *view_options)
     actual = parse_sample_table(cluster.run_command("count", "--per-sample").stdout)
     assert_sample_counts(actual, count_with_bcftools(vcf_text), has_depths=False)
+    weights = choose_weights(vcf_text, seed=1)
+    path = write_catalog_weights(joint_path.with_name("weights.txt"), weights)
+    text = cluster.run_command("score", "--weights", path).stdout
+    assert_scores(parse_sample_table(text), score_with_plink2(vcf_text, weights, path.parent))
+    return text
 
 
 def test_machines_down_and_pending_withdrawal(cluster, directory):
@@ -35,7 +45,7 @@ def test_machines_down_and_pending_withdrawal(cluster, directory):
     withdrawn_samples = [samples[3], samples[150], samples[151]]
     cluster.run_command("withdraw", "--yes", *withdrawn_samples, "--keep-info", "none")
     remaining_samples = ["-s", "^" + ",".join(withdrawn_samples)]
-    assert_joint_answers(cluster, joint_path, *remaining_samples)
+    scores = assert_joint_answers(cluster, joint_path, *remaining_samples)
 
     cluster.kill_machines(cluster.get_machine_names()[1:4])
-    assert_joint_answers(cluster, joint_path, *remaining_samples)
+    assert assert_joint_answers(cluster, joint_path, *remaining_samples) == scores

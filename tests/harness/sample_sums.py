@@ -1,9 +1,13 @@
 """The answers of bcftools and plink2 to `count --per-sample` and `score`."""
 
+import collections
 import itertools
+import math
+import random
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from harness.cluster import Cluster
 from harness.commands import run_program
@@ -125,3 +129,83 @@ def ingest_joint_call(
         options = ["--unlisted=reference", "--allow-reused-names", "--extent-size=1"]
         cluster.ingest_batch(names[-1], *options, "--samples-per-tile=100", batch_path)
     return names
+
+
+class Weight(NamedTuple):
+    contig: str
+    position: int
+    reference: str
+    alternate: str
+    effect_allele: str
+    weight: float
+
+
+def choose_weights(vcf_text: str, seed: int) -> list[Weight]:
+    """Returns about half of the biallelic records in bases, with either effect allele."""
+    generator = random.Random(seed)
+    records = [line.split("\t", 5) for line in vcf_text.splitlines() if not line.startswith("#")]
+    alleles = [(row[0], *trim_allele(int(row[1]), row[3], row[4])) for row in records]
+    # An insertion and a deletion may have the same two alleles.
+    counts = collections.Counter((*allele[:2], *sorted(allele[2:])) for allele in alleles)
+    return [
+        Weight(*allele, generator.choice(allele[2:]), round(generator.gauss(0, 0.1), 6))
+        for allele in alleles
+        if allele[3].isalpha()
+        and counts[(*allele[:2], *sorted(allele[2:]))] == 1
+        and generator.random() < 0.5
+    ]
+
+
+def write_catalog_weights(path: Path, weights: Sequence[Weight]) -> Path:
+    """Writes a scoring file of the PGS Catalog."""
+    lines = [
+        "###PGS CATALOG SCORING FILE",
+        "#format_version=2.0",
+        f"#variants_number={len(weights)}",
+        "chr_name\tchr_position\teffect_allele\tother_allele\teffect_weight",
+    ]
+    for contig, position, reference, alternate, effect_allele, weight in weights:
+        other_allele = alternate if effect_allele == reference else reference
+        cells = (contig.removeprefix("chr"), position, effect_allele, other_allele, weight)
+        lines.append("\t".join(map(str, cells)))
+    path.write_text("\n".join(lines) + "\n")
+    return path
+
+
+def run_plink2_score(vcf_path: Path, weights_path: Path, *options: object) -> SampleTable:
+    prefix = vcf_path.with_suffix("")
+    inputs = ["--vcf", vcf_path, "--vcf-half-call", "missing", "--memory", 1024, "--threads", 1]
+    run_program("plink2", *inputs, *options, "--make-pgen", "--out", prefix)
+    # No call is imputed, but plink2 refuses to estimate the frequencies of a few samples.
+    score = ["--score", weights_path, "no-mean-imputation", "cols=nallele,scoresums", "--bad-freqs"]
+    run_program("plink2", "--pfile", prefix, *inputs[4:], *score, "--out", prefix)
+    text = prefix.with_suffix(".sscore").read_text()
+    return parse_sample_table(text.replace("SCORE1_SUM", "SCORE_SUM"))
+
+
+def score_with_plink2(
+    vcf_text: str, weights: Sequence[Weight], directory: Path, *options: object
+) -> SampleTable:
+    """`vcf_text` has biallelic records."""
+    lines = []
+    for line in vcf_text.splitlines():
+        columns = line.split("\t", 5)
+        if not line.startswith("#"):
+            position, reference, alternate = trim_allele(int(columns[1]), *columns[3:5])
+            name = f"{columns[0]}:{position}:{reference}:{alternate}"
+            columns[2:5] = name, reference, alternate
+        lines.append("\t".join(columns) + "\n")
+    (directory / "plink.vcf").write_text("".join(lines))
+    (directory / "plink.weights").write_text(
+        "".join("{}:{}:{}:{} {} {}\n".format(*weight) for weight in weights)
+    )
+    return run_plink2_score(directory / "plink.vcf", directory / "plink.weights", *options)
+
+
+def assert_scores(actual: SampleTable, expected: SampleTable) -> None:
+    """plink2 prints 6 digits."""
+    assert list(actual) == list(expected)
+    for sample, row in actual.items():
+        assert row["ALLELE_CT"] == expected[sample]["ALLELE_CT"], sample
+        score = expected[sample]["SCORE_SUM"]
+        assert math.isclose(row["SCORE_SUM"], score, rel_tol=6e-6, abs_tol=1e-9), sample

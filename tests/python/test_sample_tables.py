@@ -2,6 +2,7 @@
 
 import numpy as np
 import pandas
+import polars
 import pytest
 
 import fidelis
@@ -46,3 +47,28 @@ def test_count_samples_warns_and_refuses(client):
     assert client.count_samples("chr2")["N_CALLED"].tolist() == [0, 0, 0]
     with pytest.raises(TypeError, match="carriers"):
         client.count_samples(carriers=True)
+
+
+def test_score(store, client, tmp_path):
+    columns = {"id": ["1:10:A:G", "1:20:C:CT"], "effect_allele": ["A", "CT"], "beta": [0.1, 1e-5]}
+    frame = pandas.DataFrame(columns)
+    frame.to_csv(tmp_path / "weights.csv", index=False)
+    arguments = ["--weights", tmp_path / "weights.csv", "--unlisted=reference"]
+    expected = parse_sample_table(store.run_command("score", *arguments).stdout)
+    assert expected["a1"] == {"ALLELE_CT": 4, "SCORE_SUM": 0.10001}
+    for weights in (tmp_path / "weights.csv", frame, frame.set_index("id"), polars.DataFrame(columns)):
+        table = client.score(weights, unlisted="reference")
+        assert convert_table(table) == expected
+        assert table.stats["scored_weight_count"] == 2
+
+
+def test_score_refuses(client):
+    frame = pandas.DataFrame({"id": ["1:10:A:G", "rs1"], "a1": ["G", "T"], "weight": [1, 2]})
+    with pytest.raises(fidelis.NotFoundError, match="rs1"):
+        client.score(frame)
+    table = client.score(frame, samples="a2", force_variants=True)
+    assert (table["SCORE_SUM"].tolist(), table.stats["scored_weight_count"]) == ([2], 1)
+    with pytest.raises(fidelis.InvalidArgumentError, match="dict"):
+        client.score({"rs1": 1})
+    with pytest.raises(TypeError, match="variants"):
+        client.score(frame, variants="rs1")

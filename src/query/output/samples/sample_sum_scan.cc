@@ -10,7 +10,6 @@
 #include "query/exec/memory_limit_check.h"
 #include "query/output/count/allele_group.h"
 #include "query/output/count/allele_row_size.h"
-#include "query/output/samples/term_builder.h"
 #include "query/plan/variant_search.h"
 
 namespace fidelis {
@@ -29,7 +28,7 @@ constexpr SampleMemory kSummedSampleMemory = {260, 30, 0, true};
 /// Consecutive rows of one block, and one weight for each.
 struct WeightedRows {
   BlockAlleles alleles;
-  std::vector<RowWeight> weights;
+  std::vector<RowWeights> weights;
 };
 
 /// As `bcftools stats` classifies a biallelic record.
@@ -52,10 +51,10 @@ uint32_t classify_allele(const NormalizedAllele& allele) {
   return reference_index / 2 == alternate_index / 2 ? kTransitionFlag : kTransversionFlag;
 }
 
-std::vector<RowWeight> weigh_counted_rows(std::span<const AlleleRow> rows) {
-  std::vector<RowWeight> weights;
+std::vector<RowWeights> weigh_counted_rows(std::span<const AlleleRow> rows) {
+  std::vector<RowWeights> weights;
   weights.reserve(rows.size());
-  for (const AlleleRow& row : rows) weights.push_back({1, classify_allele(row.allele)});
+  for (const AlleleRow& row : rows) weights.push_back({{1, classify_allele(row.allele)}});
   return weights;
 }
 
@@ -76,16 +75,16 @@ class SumPipeline {
   }
 
   Status add_alleles(BlockAlleles alleles) {
-    const std::vector<RowWeight> weights =
+    const std::vector<RowWeights> weights =
         options_.score_rows ? FIDELIS_TRY(options_.score_rows(plan_, *alleles.block, alleles.rows))
                             : weigh_counted_rows(alleles.rows);
     // The rows keep their block.
     const uint64_t row_site_bytes =
         measure_sites(*alleles.block) /
         std::max<size_t>(1,
-                         weights.size() - std::ranges::count(weights, 0U, &RowWeight::call_weight));
+                         std::ranges::count_if(weights, &RowWeights::is_summed));
     for (size_t index = 0; index < weights.size(); ++index) {
-      if (weights[index].call_weight == 0) continue;
+      if (!weights[index].is_summed()) continue;
       if (open_parts_.empty() || open_parts_.back().alleles.block != alleles.block)
         open_parts_.push_back({{alleles.block}});
       open_bytes_ += measure_row(alleles.rows[index]) + row_site_bytes;
@@ -134,7 +133,7 @@ class SumPipeline {
     std::vector<RowWeight*> weights;
     for (WeightedRows& part : parts) {
       alleles.push_back(part.alleles);
-      for (RowWeight& weight : part.weights) weights.push_back(&weight);
+      for (RowWeights& row_weights : part.weights) weights.push_back(&row_weights.common);
     }
     std::vector<AlleleGroup> groups = FIDELIS_TRY(
         AlleleGroup::count_alleles(plan_, snapshot_, no_groups_, *counter_,
@@ -172,7 +171,7 @@ class SumPipeline {
     for (const auto& [alleles, weights] : parts) {
       if (builder) builder->start_block(*alleles.block);
       for (size_t index = 0; index < weights.size(); ++index) {
-        if (weights[index].call_weight == 0) continue;
+        if (!weights[index].is_summed()) continue;
         if (!builder) builder.emplace(plan_, snapshot_).start_block(*alleles.block);
         builder->add_row(alleles.rows[index], weights[index]);
         ++row_count;

@@ -4,16 +4,14 @@
 #include <stop_token>
 #include <vector>
 
-#include "matrix/allele_split.h"
-#include "operators/sample_sums.h"
 #include "query/output/count/allele_count.h"
+#include "query/output/samples/term_builder.h"
 #include "query/plan/matrix_scan.h"
 
 namespace fidelis {
 
-/// Returns the weight of each of `rows`, which are those of `block`. A row with a zero
-/// `call_weight` is omitted. It is called for the blocks in order, on the thread of the query.
-using RowScorer = std::function<Result<std::vector<RowWeight>>(
+/// Returns the weights of each of `rows`, which are those of `block`. It is called for the blocks in order, on the thread of the query.
+using RowScorer = std::function<Result<std::vector<RowWeights>>(
     const MatrixPlan& plan, const RowBlock& block, std::span<const AlleleRow> rows)>;
 
 /// The sums of the selected samples.

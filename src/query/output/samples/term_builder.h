@@ -9,6 +9,18 @@
 
 namespace fidelis {
 
+/// What the calls of one split row add to the sums.
+struct RowWeights {
+  bool is_summed() const { return common.call_weight > 0; }
+  const RowWeight& get_weight(size_t batch_index) const {
+    return by_batch.empty() ? common : by_batch[batch_index];
+  }
+
+  RowWeight common;
+  /// Unless it is empty, it replaces `common` in the sums.
+  std::vector<RowWeight> by_batch;
+};
+
 /// Turns consecutive split rows into the terms of each batch. Not thread-safe.
 class TermBuilder {
  public:
@@ -17,7 +29,7 @@ class TermBuilder {
 
   /// The following rows are those of `block`, which must outlive their add_row().
   void start_block(const RowBlock& block);
-  void add_row(const AlleleRow& row, const RowWeight& weight);
+  void add_row(const AlleleRow& row, const RowWeights& weights);
 
   uint64_t get_size_bytes() const { return queries_.get_size_bytes() + term_bytes_; }
   /// Call it once, after the last row. Errors: those of MatrixPlan::get_status().

@@ -1,0 +1,157 @@
+#include "query/output/samples/entry_scorer.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "matrix/ploidy_zones.h"
+
+namespace fidelis {
+namespace {
+
+/// Below this, the rounding of a double does not change the digits of its integer.
+constexpr long double kMaxScaledWeight = 0x1p50L;
+/// A call scores up to 4 times its weight's integer, and the sum must fit in 63 bits.
+constexpr long double kMaxScaledTotal = 0x1p60L;
+
+/// Removes and returns the leading `elements` for which `get_key` is equal.
+template <typename Element>
+std::span<const Element> take_run(std::span<const Element>& elements, const auto& get_key) {
+  size_t count = 1;
+  while (count < elements.size() &&
+         std::invoke(get_key, elements[count]) == std::invoke(get_key, elements[0]))
+    ++count;
+  return std::exchange(elements, elements.subspan(count)).first(count);
+}
+
+/// plink2 scales each call of chrY and chrM to one allele, and any other to two.
+uint32_t get_scored_ploidy(const proto::Contig& contig) {
+  const PloidyZones zones(contig.name(), contig.length());
+  return zones.is_autosome() || zones.is_chromosome_x() ? 2 : 1;
+}
+
+/// A row counts once in ALLELE_CT, even if both of its alleles have a weight.
+void add_weight(const RowWeight& added, RowWeight& weight) {
+  weight.call_weight = std::max(weight.call_weight, added.call_weight);
+  weight.reference_score += added.reference_score;
+  weight.alternate_score += added.alternate_score;
+}
+
+}  // namespace
+
+ScoreScale::ScoreScale(std::span<const double> weights) {
+  long double maximum = 0;
+  long double total = 0;
+  for (const double weight : weights) {
+    maximum = std::max<long double>(maximum, std::abs(weight));
+    total += std::abs(weight);
+  }
+  if (total == 0) return;
+  const long double factor = std::min(kMaxScaledWeight / maximum, kMaxScaledTotal / total);
+  factor_ = std::pow(10.0L, std::floor(std::log10(factor)));
+}
+
+int64_t ScoreScale::convert_weight(double weight) const { return std::llround(weight * factor_); }
+
+double ScoreScale::convert_sum(int64_t sum) const {
+  return static_cast<double>(static_cast<long double>(sum) / 2 / factor_);
+}
+
+EntryScorer::EntryScorer(std::span<const double> weights, const VariantMatches& matches,
+                         bool filters_rows)
+    : weights_(weights), matches_(matches), scale_(weights), states_(weights.size()) {
+  for (const auto& [contig, contig_matches] : matches.get_matches()) {
+    for (std::span<const VariantMatch> remaining = contig_matches; !remaining.empty();)
+      check_position(take_run(remaining, &VariantMatch::position), filters_rows);
+  }
+}
+
+void EntryScorer::refuse_entry(uint32_t entry_index, EntryState state) {
+  states_[entry_index] = std::max(states_[entry_index], state);
+  has_refused_entry_ = true;
+}
+
+void EntryScorer::check_position(std::span<const VariantMatch> matches, bool filters_rows) {
+  for (const VariantMatch& match : matches) {
+    if (states_[match.entry_index] != EntryState::kUnmatched)
+      refuse_entry(match.entry_index, EntryState::kAmbiguous);
+  }
+  std::map<uint32_t, const VariantMatch*> first_matches;
+  std::map<std::pair<uint64_t, bool>, uint32_t> effect_entries;
+  for (const VariantMatch& match : matches) {
+    states_[match.entry_index] = std::max(states_[match.entry_index], EntryState::kMatched);
+    const auto [first, is_first] = first_matches.try_emplace(match.entry_index, &match);
+    if (!is_first && (filters_rows || !match.is_swapped || !first->second->is_swapped))
+      refuse_entry(match.entry_index, EntryState::kAmbiguous);
+    const auto [effect, is_new] =
+        effect_entries.try_emplace({match.allele_hash, match.is_swapped}, match.entry_index);
+    if (is_new) continue;
+    refuse_entry(effect->second, EntryState::kRepeated);
+    refuse_entry(match.entry_index, EntryState::kRepeated);
+  }
+}
+
+std::vector<RowWeights> EntryScorer::score_rows(const MatrixPlan& plan, const RowBlock& block,
+                                                std::span<const AlleleRow> rows) {
+  const proto::Contig& contig = plan.contigs[block.contig_index];
+  std::vector<EntryRow> entry_rows;
+  for (uint32_t index = 0; index < rows.size(); ++index) {
+    for (const VariantMatch& match : matches_.find_matches(contig.name(), rows[index].allele)) {
+      if (states_[match.entry_index] == EntryState::kMatched)
+        entry_rows.push_back({match.entry_index, index, match.is_swapped});
+    }
+  }
+  std::ranges::sort(entry_rows);
+  std::vector<RowWeights> row_weights(rows.size());
+  const uint32_t ploidy = get_scored_ploidy(contig);
+  for (std::span<const EntryRow> remaining = entry_rows; !remaining.empty();) {
+    score_entry(take_run(remaining, &EntryRow::entry_index), rows, ploidy, plan.batches.size(),
+                row_weights);
+  }
+  return row_weights;
+}
+
+void EntryScorer::score_entry(std::span<const EntryRow> entry_rows, std::span<const AlleleRow> rows,
+                              uint32_t ploidy, size_t batch_count,
+                              std::span<RowWeights> row_weights) {
+  const auto [entry_index, first_row_index, is_swapped] = entry_rows[0];
+  const int64_t score = scale_.convert_weight(weights_[entry_index]) * ploidy;
+  const RowWeight weight{.call_weight = ploidy,
+                         .reference_score = is_swapped ? 2 * score : 0,
+                         .alternate_score = is_swapped ? -score : score};
+  states_[entry_index] = EntryState::kScored;
+  if (entry_rows.size() == 1) {
+    add_weight(weight, row_weights[first_row_index].common);
+    for (RowWeight& batch_weight : row_weights[first_row_index].by_batch)
+      add_weight(weight, batch_weight);
+    return;
+  }
+  // The copies of REF are those that no ALT allele takes. So in each batch one row gives the
+  // reference score, and the others only subtract. That needs the same samples to be called in all
+  // of them, as they are in one record.
+  std::vector<const AlleleSource*> first_sources(batch_count);
+  std::vector<uint32_t> reference_rows(batch_count, first_row_index);
+  for (const EntryRow& entry_row : entry_rows) {
+    for (const AlleleSource& source : rows[entry_row.row_index].sources) {
+      const AlleleSource*& first = first_sources[source.batch_index];
+      if (first == nullptr) {
+        first = &source;
+        reference_rows[source.batch_index] = entry_row.row_index;
+      } else if (!is_swapped || first->site_index != source.site_index) {
+        return refuse_entry(entry_index, EntryState::kAmbiguous);
+      }
+    }
+  }
+  for (const EntryRow& entry_row : entry_rows) {
+    RowWeights& weights = row_weights[entry_row.row_index];
+    weights.by_batch.resize(batch_count, weights.common);
+    weights.common.call_weight = ploidy;
+    for (size_t index = 0; index < batch_count; ++index) {
+      const bool is_reference_row = reference_rows[index] == entry_row.row_index;
+      add_weight(is_reference_row ? weight : RowWeight{.alternate_score = -score},
+                 weights.by_batch[index]);
+    }
+  }
+}
+
+}  // namespace fidelis

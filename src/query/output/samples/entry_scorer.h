@@ -1,0 +1,77 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "matrix/variant_matches.h"
+#include "query/output/samples/term_builder.h"
+
+namespace fidelis {
+
+/// Converts weights to integers with a common power of ten, so that their sums are exact.
+class ScoreScale {
+ public:
+  /// The largest weight keeps at least 14 digits, unless over 1,024 weights are near it.
+  explicit ScoreScale(std::span<const double> weights);
+
+  /// Returns the score of one copy in a contig of which plink2 counts one. Twice that is the score
+  /// of a copy in a diploid call.
+  int64_t convert_weight(double weight) const;
+  double convert_sum(int64_t sum) const;
+
+ private:
+  long double factor_ = 1;
+};
+
+/// Decides the weight of each row from the entries of a weights file that match it
+/// (docs/score.md). Not thread-safe.
+class EntryScorer {
+ public:
+  enum class EntryState : uint8_t {
+    /// It matches no row in the regions.
+    kUnmatched,
+    /// It matches a row that has not been scored, or whose records all fail the filters.
+    kMatched,
+    kScored,
+    /// Another entry has the same row and effect allele.
+    kRepeated,
+    /// It matches several rows that are not the alleles of one record.
+    kAmbiguous,
+  };
+
+  /// `weights` is by entry. Both arguments must outlive the scorer. With `filters_rows`, each entry
+  /// needs a single row, since a frequency filter could drop one of several.
+  EntryScorer(std::span<const double> weights, const VariantMatches& matches, bool filters_rows);
+
+  /// Takes the blocks in order. It may find further ambiguous entries.
+  std::vector<RowWeights> score_rows(const MatrixPlan& plan, const RowBlock& block,
+                                     std::span<const AlleleRow> rows);
+
+  const ScoreScale& get_scale() const { return scale_; }
+  std::span<const EntryState> get_states() const { return states_; }
+  /// Whether an entry is repeated or ambiguous.
+  bool has_refused_entry() const { return has_refused_entry_; }
+
+ private:
+  struct EntryRow {
+    uint32_t entry_index = 0;
+    uint32_t row_index = 0;
+    bool is_swapped = false;
+
+    auto operator<=>(const EntryRow&) const = default;
+  };
+
+  void refuse_entry(uint32_t entry_index, EntryState state);
+  void check_position(std::span<const VariantMatch> matches, bool filters_rows);
+  /// `entry_rows` are those of one entry.
+  void score_entry(std::span<const EntryRow> entry_rows, std::span<const AlleleRow> rows,
+                   uint32_t ploidy, size_t batch_count, std::span<RowWeights> row_weights);
+
+  const std::span<const double> weights_;
+  const VariantMatches& matches_;
+  const ScoreScale scale_;
+  std::vector<EntryState> states_;
+  bool has_refused_entry_ = false;
+};
+
+}  // namespace fidelis
