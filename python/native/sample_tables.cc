@@ -84,7 +84,8 @@ nanobind::tuple run_score(const Connection& connection, const Selection& selecti
   SampleColumns columns(table.sums);
   columns.add_column("ALLELE_CT", [&](size_t index) { return table.get_allele_count(index); });
   columns.add_column("SCORE_SUM", [&](size_t index) { return table.compute_score(index); });
-  return nanobind::make_tuple(columns.finish_columns(), convert_text(format_score_stats_json(table)));
+  return nanobind::make_tuple(columns.finish_columns(),
+                              convert_text(format_score_stats_json(table)));
 }
 
 }  // namespace

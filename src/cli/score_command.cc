@@ -22,9 +22,9 @@ Status run_score(const CommandLine& command_line, const ScoreArguments& argument
   ScoreRequest score = FIDELIS_TRY(resolve_score_selection(*session, arguments.selection));
   FIDELIS_TRY(arguments.configure_request(score.request));
   ScanClient client(session, make_query_client_options(arguments.memory_limit_bytes, thread_count));
-  const ScoreTable table = FIDELIS_TRY(
-      compute_scores(client, std::move(score),
-                     {.matrix = arguments.matrix, .progress = make_progress_bar("score", "sites")}));
+  const ScoreTable table = FIDELIS_TRY(compute_scores(
+      client, std::move(score),
+      {.matrix = arguments.matrix, .progress = make_progress_bar("score", "sites")}));
   FIDELIS_TRY(write_sample_table(arguments, table.sums, kScoreHeader,
                                  std::bind_front(append_score_row, std::cref(table)), output));
   return stats_file.write_json(format_score_stats_json(table));

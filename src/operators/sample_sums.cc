@@ -150,7 +150,8 @@ void TileSummer::add_row_scores(std::span<const GenotypeWord> words, uint64_t sc
 
 void TileSummer::subtract_missing_calls(const PackedRow& row, const RowWeight& weight) {
   for (size_t index = 0; index < row.words.size(); ++index) {
-    for (uint64_t bits = ~row.words[index].get_called() & get_sample_mask(row.word_sample_counts[index]);
+    for (uint64_t bits =
+             ~row.words[index].get_called() & get_sample_mask(row.word_sample_counts[index]);
          bits != 0; bits &= bits - 1) {
       const size_t sample = (index * kWordSampleCount) + std::countr_zero(bits);
       called_[sample] -= weight.call_weight;

@@ -94,7 +94,7 @@ Result<SampleSums> sum_packed_genotypes(const SelectedTile& tile, const proto::S
   FIDELIS_TRY(cursor.check_end());
   for (int index = 0; const Derivation& derivation : derivations) {
     summer.add_row(evidence.derive_row(derivation).calls, /*allele_index=*/0, /*allele_count=*/1,
-                             get_weight(terms.derived_weights(), index++));
+                   get_weight(terms.derived_weights(), index++));
   }
   return summer.take_sums();
 }

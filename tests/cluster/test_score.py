@@ -93,8 +93,7 @@ def test_multiallelic_and_haploid_calls_equal_plink2(literal_store, tmp_path):
     path = tmp_path / "weights"
     text = "rs1 A 0.25\nrs1 G 3\nrs2 C -1.5\nrs3 T 7\nrs10 A 0.125\n"
     actual = parse_sample_table(
-        "#SAMPLE\tALLELE_CT\tSCORE_SUM\n"
-        + run_score(literal_store, path, text, "--batch=a").stdout
+        "#SAMPLE\tALLELE_CT\tSCORE_SUM\n" + run_score(literal_store, path, text, "--batch=a").stdout
     )
     vcf_path = write_records(tmp_path / "a.vcf", "a", RECORDS_BY_BATCH["a"])
     assert_scores(actual, run_plink2_score(vcf_path, path))
@@ -220,5 +219,8 @@ def test_result_does_not_depend_on_the_execution(batches, tmp_path):
         batches.names.append(f"cohort-{index}")
     batches.cluster.wait_for_chunks()
     command, text = assert_equals_view(batches.cluster, tmp_path)
-    for options in (["--layout=sample"], ["--layout=position", "--memory-limit=64M", "--threads=1"]):
+    for options in (
+        ["--layout=sample"],
+        ["--layout=position", "--memory-limit=64M", "--threads=1"],
+    ):
         assert batches.cluster.run_command(*command, *options).stdout == text

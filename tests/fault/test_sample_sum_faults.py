@@ -1,4 +1,4 @@
-"""`count --per-sample` and `score` of real batches, with machines down and with a pending withdrawal."""
+"""Sums by sample of real batches, with machines down and with a pending withdrawal."""
 
 import pytest
 

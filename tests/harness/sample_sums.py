@@ -4,6 +4,7 @@ import collections
 import itertools
 import math
 import random
+import re
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
@@ -149,8 +150,10 @@ def choose_weights(vcf_text: str, seed: int) -> list[Weight]:
     counts = collections.Counter((*allele[:2], *sorted(allele[2:])) for allele in alleles)
     return [
         Weight(*allele, generator.choice(allele[2:]), round(generator.gauss(0, 0.1), 6))
-        for allele in alleles
+        for allele, record in zip(alleles, records, strict=True)
         if allele[3].isalpha()
+        # plink2 has no triploid call.
+        and not re.search("/./", record[5])
         and counts[(*allele[:2], *sorted(allele[2:]))] == 1
         and generator.random() < 0.5
     ]

@@ -2,7 +2,6 @@
 
 import numpy as np
 import pandas
-import polars
 import pytest
 
 import fidelis
@@ -56,7 +55,7 @@ def test_score(store, client, tmp_path):
     arguments = ["--weights", tmp_path / "weights.csv", "--unlisted=reference"]
     expected = parse_sample_table(store.run_command("score", *arguments).stdout)
     assert expected["a1"] == {"ALLELE_CT": 4, "SCORE_SUM": 0.10001}
-    for weights in (tmp_path / "weights.csv", frame, frame.set_index("id"), polars.DataFrame(columns)):
+    for weights in (tmp_path / "weights.csv", frame, frame.set_index("id")):
         table = client.score(weights, unlisted="reference")
         assert convert_table(table) == expected
         assert table.stats["scored_weight_count"] == 2

@@ -38,7 +38,8 @@ Status WeightColumn::read_header(const TableHeader& header) {
   }
   model_indexes_.clear();
   for (const std::string_view name : kModelColumns) {
-    if (header.has_column({name})) model_indexes_.push_back(FIDELIS_TRY(header.find_column({name})));
+    if (header.has_column({name}))
+      model_indexes_.push_back(FIDELIS_TRY(header.find_column({name})));
   }
   const ColumnNames& column =
       header.has_column(kCatalogWeightColumn) ? kCatalogWeightColumn : kWeightColumn;

@@ -81,8 +81,7 @@ class SumPipeline {
     // The rows keep their block.
     const uint64_t row_site_bytes =
         measure_sites(*alleles.block) /
-        std::max<size_t>(1,
-                         std::ranges::count_if(weights, &RowWeights::is_summed));
+        std::max<size_t>(1, std::ranges::count_if(weights, &RowWeights::is_summed));
     for (size_t index = 0; index < weights.size(); ++index) {
       if (!weights[index].is_summed()) continue;
       if (open_parts_.empty() || open_parts_.back().alleles.block != alleles.block)

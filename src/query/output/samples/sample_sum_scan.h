@@ -10,7 +10,8 @@
 
 namespace fidelis {
 
-/// Returns the weights of each of `rows`, which are those of `block`. It is called for the blocks in order, on the thread of the query.
+/// Returns the weights of each of `rows`, which are those of `block`. It is called for the blocks
+/// in order, on the thread of the query.
 using RowScorer = std::function<Result<std::vector<RowWeights>>(
     const MatrixPlan& plan, const RowBlock& block, std::span<const AlleleRow> rows)>;
 

@@ -20,7 +20,9 @@ struct ScoreRequest {
 Result<ScoreRequest> resolve_score_selection(Session& session, Selection selection);
 
 struct ScoreTable {
-  int64_t get_allele_count(size_t index) const { return sums.get_sum(SampleColumn::kCalled, index); }
+  int64_t get_allele_count(size_t index) const {
+    return sums.get_sum(SampleColumn::kCalled, index);
+  }
   double compute_score(size_t index) const {
     return scale.convert_sum(sums.get_sum(SampleColumn::kScore, index));
   }

@@ -14,15 +14,16 @@ void TermBuilder::start_block(const RowBlock& block) {
 
 void TermBuilder::add_row(const AlleleRow& row, const RowWeights& weights) {
   for (const auto [batch_index, site_index, allele_index] : row.sources) {
-    terms_[batch_index].listed_terms.push_back(
-        {queries_.request_site(batch_index, site_index), allele_index, weights.get_weight(batch_index)});
+    terms_[batch_index].listed_terms.push_back({queries_.request_site(batch_index, site_index),
+                                                allele_index, weights.get_weight(batch_index)});
     term_bytes_ += 2 * sizeof(ListedTerm);
   }
   if (row.sources.size() == plan_.batches.size() && !resolver_->resolves_sources()) return;
   resolver_->start_row(row.sources, &row.allele);
   plan_.visit_absent_batches(row.sources, [&](uint32_t batch_index) {
     if (plan_.batches[batch_index].sample_count == 0) return;
-    if (has_derivation(resolver_->resolve_batch(batch_index))) add_derivation(batch_index, weights.get_weight(batch_index));
+    if (has_derivation(resolver_->resolve_batch(batch_index)))
+      add_derivation(batch_index, weights.get_weight(batch_index));
   });
   for (const AlleleSource& source : row.sources) {
     if (resolver_->resolve_source(source.batch_index, source.site_index) == Absence::kInsideBlocks)
