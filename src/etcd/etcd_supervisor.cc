@@ -157,6 +157,12 @@ VoterSet EtcdSupervisor::get_voter_set() const {
   return voters;
 }
 
+std::vector<std::string> EtcdSupervisor::list_fallback_addresses(
+    const std::set<std::string>& known_addresses) const {
+  if (known_addresses.empty()) return {};
+  return select_fallback_addresses(state_->directory->list_reachable_candidates(), known_addresses);
+}
+
 uint64_t EtcdSupervisor::get_cold_start_id() const {
   return state_->directory->get_own_report().cold_start_id();
 }

@@ -36,6 +36,9 @@ class EtcdSupervisor {
   std::vector<std::string> get_coordinator_addresses() const;
   std::vector<std::string> get_voter_machines() const;
   VoterSet get_voter_set() const;
+  /// As select_fallback_addresses(), of the coordinators that this one hears.
+  std::vector<std::string> list_fallback_addresses(
+      const std::set<std::string>& known_addresses) const;
 
   /// Changes when a member is started without a running quorum, the first start included; all
   /// supervisors converge on one value. The catalog may then lack acknowledged keys, and must be

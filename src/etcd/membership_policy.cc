@@ -224,6 +224,23 @@ std::vector<proto::Candidate> select_voters(std::vector<Report> reports,
   return voters;
 }
 
+std::vector<std::string> select_fallback_addresses(const std::vector<proto::Candidate>& candidates,
+                                                   const std::set<std::string>& known_addresses) {
+  std::set<std::string> known_racks;
+  for (const proto::Candidate& candidate : candidates) {
+    if (known_addresses.contains(candidate.coordinator_address()))
+      known_racks.insert(candidate.rack());
+  }
+  if (known_racks.size() != 1 || known_racks.contains("")) return {};
+  Topology topology;
+  std::vector<std::string> addresses;
+  for (const proto::Candidate& candidate : candidates) {
+    if (candidate.rack().empty() || known_racks.contains(candidate.rack())) continue;
+    topology.set_rack(addresses.emplace_back(candidate.coordinator_address()), candidate.rack());
+  }
+  return FaultPolicy(topology).select_replicas(addresses, kVoterCount);
+}
+
 std::optional<MembershipChange> plan_membership_change(
     const std::vector<MemberHealth>& members, const std::vector<proto::Candidate>& standbys) {
   using Kind = MembershipChange::Kind;

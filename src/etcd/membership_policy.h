@@ -117,6 +117,11 @@ bool improves_rack_spread(const std::vector<MemberHealth>& members,
 std::vector<proto::Candidate> select_voters(std::vector<proto::SupervisorReport> reports,
                                             const proto::Membership& former);
 
+/// If those of `candidates` with `known_addresses` all have one rack label, returns the addresses
+/// of up to 7 coordinators with other labels, spread over the racks.
+std::vector<std::string> select_fallback_addresses(const std::vector<proto::Candidate>& candidates,
+                                                   const std::set<std::string>& known_addresses);
+
 struct MembershipChange {
   enum class Kind : uint8_t { kAddLearner, kPromoteLearner, kRemoveMember };
   Kind kind;

@@ -146,6 +146,15 @@ std::map<std::string, PeerState> PeerTable::list_peers() const {
   return peers;
 }
 
+std::vector<proto::Candidate> PeerTable::list_reachable_candidates() const {
+  std::vector<proto::Candidate> candidates;
+  const MutexLock lock(mutex_);
+  for (const auto& [address, peer] : peers_) {
+    if (!monitor_.is_down(address)) candidates.push_back(peer.report.candidate());
+  }
+  return candidates;
+}
+
 bool PeerTable::is_revoked(const proto::Candidate& candidate) const {
   if (candidate.supervisor_address() == own_address_) return false;
   const MutexLock lock(mutex_);

@@ -58,6 +58,7 @@ class PeerTable {
 
   /// Every supervisor that has been heard from, this one included, by supervisor address.
   std::map<std::string, PeerState> list_peers() const;
+  std::vector<proto::Candidate> list_reachable_candidates() const;
   /// A candidate that has sent no probe is judged by its machine's name.
   bool is_revoked(const proto::Candidate& candidate) const;
   bool has_revoked_member() const;

@@ -7,6 +7,16 @@
 #include "proto/request_log.pb.h"
 
 namespace fidelis {
+namespace {
+
+std::vector<std::string> list_configured_addresses(const SessionConfig& config) {
+  std::vector<std::string> addresses = config.coordinator_addresses;
+  addresses.insert(addresses.end(), config.standby_addresses.begin(),
+                   config.standby_addresses.end());
+  return addresses;
+}
+
+}  // namespace
 
 std::filesystem::path resolve_config_path(const std::filesystem::path& path) {
   const char* const environment_path = std::getenv("FIDELIS_CONFIG");
@@ -32,6 +42,8 @@ Result<SessionConfig> SessionConfig::load_file(const std::filesystem::path& path
   const ConfigFile file = FIDELIS_TRY(ConfigFile::load_file(resolved_path));
   SessionConfig config = FIDELIS_TRY(parse_config(file));
   FIDELIS_TRY(file.check_unknown_keys());
+  std::error_code error;
+  config.fallback_file = absolute(resolved_path, error) += ".coordinators";
   return config;
 }
 
@@ -50,6 +62,7 @@ Session::Session(SessionConfig config, std::unique_ptr<RpcClient> rpc_client)
       coordinator_addresses_(config_.coordinator_addresses),
       preferred_address_(
           coordinator_addresses_[generate_random_id() % coordinator_addresses_.size()]),
+      fallback_coordinators_(config_.fallback_file, list_configured_addresses(config_)),
       rpc_client_(std::move(rpc_client)) {}
 
 std::vector<std::string> Session::get_coordinator_addresses() const {
@@ -70,7 +83,8 @@ CoordinatorList Session::get_call_order() const {
   }
   std::ranges::rotate(addresses, std::ranges::find(addresses, preferred_address_));
   const size_t voter_count = addresses.size();
-  for (const auto* fallback : {&config_.coordinator_addresses, &config_.standby_addresses}) {
+  for (const auto* fallback : {&config_.coordinator_addresses, &config_.standby_addresses,
+                               &fallback_coordinators_.get_addresses()}) {
     for (const std::string& address : *fallback) {
       if (std::ranges::find(addresses, address) == addresses.end()) addresses.push_back(address);
     }
@@ -87,10 +101,12 @@ Result<Reply<Buffer>> Session::call_raw(CoordinatorRequest request) {
   }
   const std::string first_address = get_call_order().addresses.front();
   revocation_poller_.poll_server(*rpc_client_, first_address);
+  fallback_coordinators_.update_file(*rpc_client_, first_address);
   CoordinatorReply reply = call_any_coordinator(
       *rpc_client_, retry_budget_, [this] { return get_call_order(); }, request);
   if (!reply.address.empty() && reply.address != first_address) {
     revocation_poller_.poll_server(*rpc_client_, reply.address);
+    fallback_coordinators_.update_file(*rpc_client_, reply.address);
   }
   const MutexLock lock(mutex_);
   if (!reply.address.empty()) preferred_address_ = reply.address;

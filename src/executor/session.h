@@ -8,6 +8,7 @@
 #include "base/config_file.h"
 #include "base/mutex.h"
 #include "executor/coordinator_call.h"
+#include "executor/fallback_coordinators.h"
 #include "rpc/revocation_poller.h"
 #include "rpc/rpc_client.h"
 
@@ -24,6 +25,8 @@ struct SessionConfig {
   std::vector<std::string> standby_addresses;
   /// `tls.ca_file`, `tls.certificate_file`, `tls.key_file`.
   TlsFiles tls;
+  /// Of FallbackCoordinators. Only load_file() sets it.
+  std::filesystem::path fallback_file;
 
   static Result<SessionConfig> parse_config(const ConfigFile& file);
   /// Reads a client's file; an empty `path` means $FIDELIS_CONFIG.
@@ -68,6 +71,7 @@ class Session {
   std::string preferred_address_ FIDELIS_GUARDED_BY(mutex_);
   RetryBudget retry_budget_;
   RevocationPoller revocation_poller_;
+  const FallbackCoordinators fallback_coordinators_;
   std::unique_ptr<RpcClient> rpc_client_;
 };
 

@@ -3,10 +3,11 @@
 import itertools
 import signal
 from collections import defaultdict
+from pathlib import Path
 
 import pytest
 
-from harness import Cohort, read_bcftools_records, wait_until
+from harness import Cohort, get_program_path, read_bcftools_records, run_program, wait_until
 from harness.alerts import check_alerts
 from harness.deployment import fetch_metrics, fetch_page, read_server_config
 
@@ -72,6 +73,25 @@ def test_rack_is_destroyed_after_the_acknowledgment(start_cluster, batch_paths, 
 
     cluster.ingest_batch("b", batch_paths[1], *SMALL_TILES)
     assert_batch_matches(cluster, "b", batch_paths[1])
+
+
+def test_user_file_with_one_racks_coordinators_survives_that_rack(start_cluster):
+    cluster = start_cluster(machine_count=7, rack_count=7)
+    address = read_server_config(cluster, "machine-00", "coordinator")["advertise_address"]
+    tls_table = "".join((cluster.directory / "client.toml").read_text().partition("[tls]")[1:])
+    config_path = cluster.directory / "user.toml"
+    config_path.write_text(f'coordinators = ["{address}"]\n{tls_table}')
+    command = [get_program_path("fidelis"), "batches", "--config", config_path]
+    wait_until(lambda: run_program(*command) and Path(f"{config_path}.coordinators").exists())
+    cluster.kill_machines(cluster.get_rack_machines("rack-0"))
+    assert run_program(*command).stdout == cluster.run_command("batches").stdout
+
+    # The saved addresses are not those of whichever cluster the file names next.
+    config_path.write_text(f'coordinators = ["{address}", "{address}"]\n{tls_table}')
+    result = run_program(
+        get_program_path("fidelis"), "wait", "--timeout=2", "--config", config_path, check=False
+    )
+    assert result.returncode != 0 and address in result.stderr
 
 
 def test_labelled_store_survives_two_racks_after_wait(start_cluster, batch_paths):

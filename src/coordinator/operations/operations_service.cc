@@ -20,10 +20,16 @@ struct OperationsService::State {
   State(const CoordinatorContext& coordinator_context, EtcdSupervisor& etcd_supervisor)
       : context(coordinator_context), supervisor(etcd_supervisor) {}
 
-  proto::GetMembershipResponse describe_membership() const {
+  proto::GetMembershipResponse describe_membership(
+      const proto::GetMembershipRequest& request) const {
     proto::GetMembershipResponse response;
     for (const std::string& machine : supervisor.get_voter_machines()) {
       response.add_voter_machines(machine);
+    }
+    const auto& known_addresses = request.known_addresses();
+    for (std::string& address :
+         supervisor.list_fallback_addresses({known_addresses.begin(), known_addresses.end()})) {
+      response.add_fallback_addresses(std::move(address));
     }
     response.set_needs_reset(supervisor.needs_reset());
     return response;
@@ -95,8 +101,8 @@ Result<std::unique_ptr<OperationsService>> OperationsService::start_service(
       [self = state.get()] { self->update_metrics(); },
       {{"/", {"text/html; charset=utf-8", [self = state.get()] { return self->render_page(); }}}}));
   context.server.add_async_method<proto::GetMembershipRequest>(
-      Access::kAnyRole, [self = state.get()](const auto&, const auto& call) {
-        call->send_response(self->describe_membership());
+      Access::kAnyRole, [self = state.get()](const auto& request, const auto& call) {
+        call->send_response(self->describe_membership(request));
       });
   state->task = std::make_unique<PeriodicTask>(1s, [self = state.get()] { self->apply_catalog(); });
   // A drain is an event, and must not wait for the interval.
