@@ -25,7 +25,8 @@ detected, was wrong.
   A follower now counts only if its messages arrived in 4 of them, where the last one sufficed.
 - **A lost proposal fails early.** After 0.5 s, and 1 s more per MB, the coordinator reads its member linearizably. A new term, or no answer within
   1 s, ends the transaction with an unknown outcome, as its timeout did. Every request already needs such a read before its transaction.
-  Recoveries keep the whole timeout, because a retry repeats all of their work.
+  Recoveries keep the whole timeout, because a retry repeats all of their work. The first version also ended the maintenance leader's
+  transactions after a failed read. An overloaded machine then discarded finished transfers, with no other member to turn to, so only a new term ends those.
 
 | Ingest in that test, 4 at once on 5 loaded cores | Runs | Failed | Least | Median | Greatest |
 |---|---|---|---|---|---|

@@ -10,6 +10,8 @@ Status: fixed.
 - **Fix.** The leader's probe response also counts the reachable machines that `MachineExclusions` excludes, and has a checksum of the
   unreachable ones' names. If both counts together exceed H88's threshold, a follower takes over that misses fewer machines, or as many but
   not the same.
+- **A later change.** A target's success with another stripe ended its exclusion, and restarted the followers' delay of 8 s. So the
+  second test kept its leader for up to 83 s. A follower now counts an exclusion for 15 s after the leader last reported it.
 - **Why elections end.** The earlier rules for reachability lower the leader's count of unreachable machines, and this one never raises it. A former
   leader does not apply it until no leader has reported an exclusion for 5 minutes, so lasting failures elect each process at most once.
   Coordinators that miss the same machines never replace each other. A successful transfer ends its target's exclusion.

@@ -79,7 +79,8 @@ Result<int64_t> Catalog::commit_idempotent_transaction(Transaction transaction) 
 
 Result<int64_t> Catalog::commit_in_load(uint64_t load_id, Transaction transaction) {
   transaction.require_revision(kRecoveryKey, 0);
-  const int64_t revision = FIDELIS_TRY(etcd_.commit_retryable_transaction(transaction));
+  const int64_t revision = FIDELIS_TRY(
+      etcd_.commit_retryable_transaction(transaction, /*can_fail_over=*/is_executing_write()));
   FIDELIS_TRY(watcher_.wait_for_revision(load_id, revision, kWatchTimeout));
   return revision;
 }

@@ -164,6 +164,8 @@ Status RequestLog::replay_outcome(const CatalogSnapshot& snapshot, const Request
   return make_durable_();
 }
 
+bool is_executing_write() { return Execution::current != nullptr; }
+
 bool is_replaying_write() { return Execution::current != nullptr && Execution::current->is_replay; }
 
 Status add_request_guards(const CatalogSnapshot& snapshot, Transaction& transaction) {

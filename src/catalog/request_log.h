@@ -43,6 +43,8 @@ class RequestLog {
   const size_t capacity_;
 };
 
+/// Whether this thread runs the handler of a write, which its client can send elsewhere.
+bool is_executing_write();
 /// Whether this thread runs the handler of a write that has succeeded, only for its response.
 bool is_replaying_write();
 

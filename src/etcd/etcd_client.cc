@@ -170,7 +170,8 @@ Result<int64_t> EtcdClient::commit_transaction(const Transaction& transaction, D
       FIDELIS_TRY(post_body("/v3/kv/txn", format_transaction(transaction), timeout)));
 }
 
-Result<int64_t> EtcdClient::commit_retryable_transaction(const Transaction& transaction) {
+Result<int64_t> EtcdClient::commit_retryable_transaction(const Transaction& transaction,
+                                                         bool can_fail_over) {
   std::string body = format_transaction(transaction);
   const TimePoint check_time =
       Clock::now() + kProposalCheckDelay + (std::ssize(body) * kProposalCheckDelayPerByte);
@@ -181,7 +182,7 @@ Result<int64_t> EtcdClient::commit_retryable_transaction(const Transaction& tran
     // A new leader serves reads only after it has committed every entry that it inherited.
     const Result<uint64_t> term = term_request_.get_result();
     if (!term) {
-      loss_reason = term.get_error().message;
+      if (can_fail_over) loss_reason = term.get_error().message;
     } else if (initial_term != 0 && *term != initial_term) {
       loss_reason = fmt::format("etcd's term has changed from {} to {}", initial_term, *term);
     }

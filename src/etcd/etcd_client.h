@@ -75,8 +75,9 @@ class EtcdClient {
                                      Duration timeout = kDefaultTimeout);
 
   /// As commit_transaction(), but fails with kUnavailable once the proposal is probably lost, for
-  /// which etcd reports no error: the term has changed, or the member no longer reaches its leader.
-  Result<int64_t> commit_retryable_transaction(const Transaction& transaction);
+  /// which etcd reports no error: the term has changed or, if `can_fail_over` to another member,
+  /// this one answers no read within 1 s.
+  Result<int64_t> commit_retryable_transaction(const Transaction& transaction, bool can_fail_over);
 
   /// Passes an entry that changes nothing through the Raft log, and returns the revision there. It
   /// works at the quota too.

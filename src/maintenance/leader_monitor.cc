@@ -10,6 +10,9 @@ namespace {
 
 /// Exceeds the time until a failed transfer fails again, also under a new leader.
 constexpr Duration kCooldownDuration = 5min;
+/// A target's success with one stripe ends its exclusion, although other stripes keep failing. That
+/// must not restart kMaintenanceTransferDelay.
+constexpr Duration kExclusionHoldDuration = 15s;
 constexpr const char* kLeaderName = "leader";
 
 LeaderCandidate make_candidate(std::string name, size_t unreachable_count, size_t tolerated_count) {
@@ -35,8 +38,15 @@ void LeaderMonitor::set_term(int64_t term_revision, bool is_own) {
 
 void LeaderMonitor::record_probe(const LeaderReport& report) {
   const MutexLock lock(mutex_);
+  const TimePoint now = clock_.get_time();
   term_.report = report;
-  term_.observations.record_response(clock_.get_time());
+  term_.observations.record_response(now);
+  if (report.excluded_machine_count != 0) {
+    term_.recent_exclusion_count = report.excluded_machine_count;
+    term_.exclusion_end_time = now + kExclusionHoldDuration;
+  } else if (now < term_.exclusion_end_time) {
+    term_.report.excluded_machine_count = term_.recent_exclusion_count;
+  }
 }
 
 void LeaderMonitor::record_failed_probe() {

@@ -51,6 +51,9 @@ class LeaderMonitor {
     bool is_own = false;
     PeerObservations observations;
     LeaderReport report;
+    /// The latest `excluded_machine_count` other than 0, and when it stops counting.
+    size_t recent_exclusion_count = 0;
+    TimePoint exclusion_end_time;
     LeaderHysteresis hysteresis;
     /// The result of the latest comparison.
     bool is_transfer_due = false;

@@ -144,6 +144,22 @@ TEST(LeaderElection, RackThatNobodyReachesCausesNoElection) {
   });
 }
 
+TEST(LeaderElection, TransfersThatSucceedBetweenFailuresDoNotKeepTheLeader) {
+  run_seeds(20, [](SeededRandom& random) {
+    ElectionSimulation simulation(random);
+    for (uint32_t checksum = 0; Coordinator & coordinator : simulation.coordinators) {
+      coordinator.report = {{3, ++checksum}, 0};
+    }
+    Coordinator& leader = simulation.get_leader();
+    int64_t election_count = 0;
+    for (const size_t excluded_count : {1, 0, 1, 0}) {
+      leader.report.excluded_machine_count = excluded_count;
+      election_count += simulation.run_for(4s);
+    }
+    EXPECT_EQ(election_count, 1);
+  });
+}
+
 TEST(LeaderElection, FailingTransfersElectEachCoordinatorOnce) {
   run_seeds(20, [](SeededRandom& random) {
     ElectionSimulation simulation(random);
