@@ -80,6 +80,11 @@ No rule can replace 4 absent members safely: they are a read quorum of 7, and wo
 | 12 members on 7 racks | Rejected: a recovery without two racks would have to be forced |
 | Faster replacement | Not needed: the audit runs within a second of a change in a node's liveness or writability |
 | A preallocated file that a node deletes at ENOSPC | Not built. Chunks already leave 256 MiB free, and another program that fills the disk would take the freed space too |
+| A set that grows with the cluster, with a read quorum of all but f and a write quorum of f + 1 | Not built. 21 members on 7 racks with f = 6 would tolerate 14 failures, but each acknowledgment would need 7 machines, and the earlier lists a third rule |
+| The voters as members | Not built. 5 of 8 members down would then imply 4 voters down, which stopped the release too. But each replacement of a voter would change the set, and a node can fail without its coordinator |
+
+The remaining limit is smaller than that of the voters. If a random 10 of 400 machines fail at once, 5 of 8 members are among them with a
+probability of 1.6e-7, and 4 of 7 voters with 6.7e-6 (hypergeometric). [P5](../docs/guarantees.md#p5-scans-succeed-with-3-machines-down) states it.
 
 `rack_margin` and `check-stop` counted full members, and the union of a set and its successor. They now count the writable members of each.
 

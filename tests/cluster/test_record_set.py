@@ -1,6 +1,8 @@
 """The machines that hold the commit records, and the voters, with and without racks."""
 
+import os
 import shutil
+import signal
 
 from harness import run_program, wait_until
 from harness.rpc import encode_message, fetch_final_response, open_connection, parse_fields
@@ -161,3 +163,20 @@ def test_later_member_gets_the_recorded_aborts(start_cluster):
     cluster.start_cluster()
     wait_until(lambda: later_member in cluster.get_status()["record_machines"])
     wait_until(lambda: fetch_abort_evidence(cluster, later_member))
+
+
+def test_catalog_stops_while_all_but_three_members_are_down(start_cluster):
+    """The limit of P5: the 7 voters and 9 of the 14 nodes keep running."""
+    cluster = start_cluster(machine_count=14, rack_count=7)
+    cluster.wait_for_chunks()
+    members = cluster.get_status()["record_machines"]
+    assert len(members) == 8
+    process_ids = [cluster.get_process_ids(machine, "node-0")[0] for machine in members[:5]]
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGKILL)
+    cluster.wait_for_exit(process_ids)
+    wait_for_error(cluster, "recover-catalog --allow-incomplete", "wait")
+
+    cluster.start_cluster("--no-wait", "--only", members[0])
+    wait_until(lambda: not set(members[1:5]) & set(cluster.get_status()["record_machines"]))
+    cluster.run_command("freeze", "create", "later")
