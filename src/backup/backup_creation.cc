@@ -11,6 +11,7 @@
 #include "backup/catalog_export.h"
 #include "backup/snapshot_merge.h"
 #include "base/failpoint.h"
+#include "ingest/damage_query.h"
 
 namespace fidelis {
 namespace {
@@ -50,6 +51,8 @@ class BackupCreation {
     FIDELIS_TRY(delete_obsolete_files());
     report_.unix_seconds = snapshot_.unix_seconds();
     for (const proto::BackupBatch& batch : snapshot_.batches()) report_batch(batch);
+    report_damage();
+    if (report_.failures.empty()) record_backup(catalog.withdrawal_digest());
     return report_;
   }
 
@@ -216,6 +219,35 @@ class BackupCreation {
     } else if (batch.has_files()) {
       options_.observer.report_notice(
           fmt::format("the withdrawn {} stays in the backup until --prune-batch names it", name));
+    }
+  }
+
+  /// The run has read no chunk that the backup already had.
+  void report_damage() {
+    const Result<std::vector<proto::LostSlot>> slots = list_lost_slots(session_);
+    if (!slots) {
+      options_.observer.report_notice("cannot check the cluster for lost chunks: " +
+                                      slots.get_error().message);
+      return;
+    }
+    std::map<std::string, size_t> chunk_counts;
+    for (const proto::LostSlot& slot : *slots) ++chunk_counts[slot.batch_name()];
+    for (const auto& [name, count] : chunk_counts) {
+      report_.failures.push_back(
+          fmt::format("the cluster has lost {} chunks of batch \"{}\"; the backup keeps its copies "
+                      "for `fidelis backup restore --damaged-only`",
+                      count, name));
+    }
+  }
+
+  void record_backup(uint64_t withdrawal_digest) const {
+    proto::RecordBackupRequest request;
+    request.mutable_record()->set_unix_seconds(snapshot_.unix_seconds());
+    request.mutable_record()->set_sequence(snapshot_.sequence());
+    request.mutable_record()->set_withdrawal_digest(withdrawal_digest);
+    if (const auto response = session_.call_coordinator<proto::Empty>(request); !response) {
+      options_.observer.report_notice("`fidelis status` will not show this backup: " +
+                                      response.get_error().message);
     }
   }
 

@@ -3,6 +3,7 @@
 #include "backup/backup_creation.h"
 #include "backup/backup_restoration.h"
 #include "backup/backup_verification.h"
+#include "backup/damage_repair.h"
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/confirmation.h"
@@ -99,6 +100,7 @@ void add_restore_command(CommandLine& command_line) {
   struct Arguments {
     std::string directory;
     std::vector<std::string> batch_names;
+    bool restores_only_damage = false;
     bool is_confirmed = false;
   };
   const auto arguments = std::make_shared<Arguments>();
@@ -107,7 +109,9 @@ void add_restore_command(CommandLine& command_line) {
                            .batch_names = arguments->batch_names,
                            .observer = make_observer("restore", "B")};
     if (!arguments->is_confirmed) options.confirm_plan = confirm_restore;
-    return restore_backup(FIDELIS_TRY(command_line.open_session()), options);
+    const auto session = FIDELIS_TRY(command_line.open_session());
+    return arguments->restores_only_damage ? restore_lost_chunks(*session, options)
+                                           : restore_backup(session, options);
   };
   CLI::App& command = command_line.add_command(
       "backup restore", "Add what the cluster lacks of a backup", [run_restore]() -> Status {
@@ -119,6 +123,8 @@ void add_restore_command(CommandLine& command_line) {
                   "Restore only this batch, also a withdrawn one; can be repeated")
       ->type_name("BATCH")
       ->allow_extra_args(false);
+  command.add_flag("--damaged-only", arguments->restores_only_damage,
+                   "Restore only the chunks that `admin list-damage` lists");
   command.add_flag("--yes", arguments->is_confirmed, "Do not ask for confirmation");
 }
 

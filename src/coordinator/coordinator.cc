@@ -5,6 +5,7 @@
 #include "catalog/catalog_guard.h"
 #include "catalog/catalog_recovery.h"
 #include "catalog/request_log.h"
+#include "coordinator/backup/damage_service.h"
 #include "coordinator/backup/export_service.h"
 #include "coordinator/backup/import_service.h"
 #include "coordinator/data_management_service.h"
@@ -156,6 +157,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
   IngestService ingests(context, indexes, placer);
   DataManagementService data_management(context, indexes, access);
   GeneService genes(context, indexes);
+  DamageService damage(context);
   ExportService exports(context);
   ImportService imports(context, indexes, access);
   HeartbeatService heartbeats(context, *supervisor, access, clock);

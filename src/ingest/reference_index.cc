@@ -5,7 +5,9 @@
 #include <utility>
 
 #include "base/failpoint.h"
+#include "base/log.h"
 #include "codec/site_page.h"
+#include "ingest/damage_query.h"
 #include "matrix/reference_conflict.h"
 
 namespace fidelis {
@@ -18,6 +20,21 @@ ScanRequest make_site_request() {
           .is_ordered = false,
           .memory_limit_bytes = size_t{64} << 20,
           .traffic_class = proto::TRAFFIC_CLASS_INGEST};
+}
+
+RegionSet::RangesByContig subtract_regions(const RegionSet::RangesByContig& ranges,
+                                           const RegionSet& excluded) {
+  RegionSet::RangesByContig remainder;
+  for (const auto& [contig, contig_ranges] : ranges) {
+    for (PositionRange range : contig_ranges) {
+      for (const PositionRange gap : find_overlapping_ranges(excluded.get_ranges(contig), range)) {
+        if (range.start < gap.start) remainder[contig].push_back({range.start, gap.start});
+        range.start = gap.end;
+      }
+      if (range.start < range.end) remainder[contig].push_back(range);
+    }
+  }
+  return remainder;
 }
 
 }  // namespace
@@ -91,7 +108,7 @@ RegionSet::RangesByContig ReferenceIndex::list_ranges(
 }
 
 Status ReferenceIndex::compare_batches(ScanClient& scan_client,
-                                       std::vector<uint64_t>& checked_attempt_ids) const {
+                                       std::vector<uint64_t>& checked_attempt_ids) {
   auto batches = FIDELIS_TRY(list_batches(scan_client.get_session()));
   for (bool has_failed = false;;) {
     Status status = scan_batches(scan_client, batches, checked_attempt_ids);
@@ -103,9 +120,33 @@ Status ReferenceIndex::compare_batches(ScanClient& scan_client,
       return std::ranges::count(batches, batch.attempt_id(), &proto::BatchSummary::attempt_id) == 0;
     };
     if (std::ranges::none_of(listed_batches, is_withdrawn) && std::exchange(has_failed, true)) {
-      return status;
+      if (status.has_code(ErrorCode::kFailedPrecondition)) return status;
+      FIDELIS_TRY(skip_accepted_damage(scan_client.get_session(), status.get_error()));
     }
   }
+}
+
+Status ReferenceIndex::skip_accepted_damage(Session& session, const Error& error) {
+  if (!skipped_ranges_.empty()) return error;
+  const Result<std::vector<proto::LostSlot>> slots = list_lost_slots(session);
+  if (!slots) return error;
+  for (const proto::LostSlot& lost : *slots) {
+    if (lost.slot().kind() != proto::SLOT_KIND_SITE) continue;
+    if (!lost.is_accepted()) {
+      return error.add_context(
+          fmt::format("cannot compare REF with an unreadable site chunk of batch \"{}\"; if its "
+                      "machines are lost, run `fidelis backup restore --damaged-only` or `fidelis "
+                      "admin accept-damage`",
+                      lost.batch_name()));
+    }
+    if (!skipped_ranges_.contains(lost.attempt_id()))
+      log_warning("REF is not compared with the lost sites of batch \"{}\"", lost.batch_name());
+    for (const proto::Interval& region : lost.regions()) {
+      skipped_ranges_[lost.attempt_id()][region.contig()].push_back(
+          {static_cast<int64_t>(region.start()), static_cast<int64_t>(region.end())});
+    }
+  }
+  return skipped_ranges_.empty() ? error : Status();
 }
 
 Status ReferenceIndex::scan_batches(ScanClient& scan_client,
@@ -122,7 +163,12 @@ Status ReferenceIndex::scan_batches(ScanClient& scan_client,
   // A scan of several batches would merge their rows, in more than linear time.
   for (const proto::BatchSummary& batch : batches) {
     hit_failpoint("ingest.before_comparison");
-    if (!ranges.empty()) FIDELIS_TRY(scan_batch(scan_client, batch.name(), ranges));
+    const auto skipped = skipped_ranges_.find(batch.attempt_id());
+    const RegionSet::RangesByContig compared_ranges =
+        skipped == skipped_ranges_.end() ? ranges
+                                         : subtract_regions(ranges, RegionSet(skipped->second));
+    if (!compared_ranges.empty())
+      FIDELIS_TRY(scan_batch(scan_client, batch.name(), compared_ranges));
     checked_attempt_ids.push_back(batch.attempt_id());
   }
   return {};

@@ -33,8 +33,9 @@ class ReferenceIndex {
   Status compare_sites(const std::string& contig_name, const SiteBlock& sites,
                        const std::string& batch_name) const;
 
-  /// Compares with every committed batch that is not in `checked_attempt_ids`, and adds those.
-  Status compare_batches(ScanClient& scan_client, std::vector<uint64_t>& checked_attempt_ids) const;
+  /// Compares with every committed batch that is not in `checked_attempt_ids`, and adds those. It
+  /// skips the lost site chunks that `admin accept-damage` has listed.
+  Status compare_batches(ScanClient& scan_client, std::vector<uint64_t>& checked_attempt_ids);
 
  private:
   struct Page {
@@ -52,11 +53,15 @@ class ReferenceIndex {
                       std::vector<uint64_t>& checked_attempt_ids) const;
   Status scan_batch(ScanClient& scan_client, const std::string& batch_name,
                     const RegionSet::RangesByContig& ranges) const;
+  /// Returns `error` with the remedy for a lost site chunk, or success if more are now skipped.
+  Status skip_accepted_damage(Session& session, const Error& error);
   RegionSet::RangesByContig list_ranges(const std::vector<proto::Contig>& known_contigs) const;
 
   SpillStore& store_;
   /// By contig name, then by last position.
   std::map<std::string, std::multimap<int64_t, Page>> pages_;
+  /// By attempt ID.
+  std::map<uint64_t, RegionSet::RangesByContig> skipped_ranges_;
   /// Each page is compared with every batch, in several blocks.
   mutable LruCache<const Page*, std::shared_ptr<const SiteBlock>> decoded_pages_{
       kDecodedPageCacheBytes};

@@ -10,6 +10,10 @@
 
 namespace fidelis {
 
+/// Holds a proto::AcceptedDamage.
+inline const std::string kAcceptedDamageKey = "maintenance/accepted_damage";
+/// Holds a proto::BackupRecord.
+inline const std::string kBackupKey = "maintenance/backup";
 /// Holds a proto::ScrubClock.
 inline const std::string kScrubClockKey = "maintenance/scrub_clock";
 /// Holds `is_paused` of proto::MaintenanceSettings. Unlike kDrainsKey it is in no event, since a

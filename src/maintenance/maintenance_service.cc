@@ -118,6 +118,15 @@ struct MaintenanceService::Leader {
     return response;
   }
 
+  Result<proto::ListDamageResponse> list_damage(const proto::ListDamageRequest& request) {
+    proto::GetStatusRequest status_request;
+    status_request.set_is_fresh(request.first_attempt_id() == 0);
+    if (status_request.is_fresh()) FIDELIS_TRY(reconciler.refresh_inventories());
+    // It fails until the table has the inventories and the catalog's changes.
+    FIDELIS_TRY(reconciler.get_status(status_request));
+    return reconciler.list_damage(request);
+  }
+
   Result<proto::Empty> set_paused(const proto::SetMaintenancePausedRequest& request) {
     FIDELIS_TRY(set_maintenance_paused(context.catalog, term, request));
     return proto::Empty();
@@ -185,6 +194,7 @@ MaintenanceService::MaintenanceService(const CoordinatorContext& context,
       });
   add_leader_method(Access::kAnyRole, &Leader::get_status);
   add_leader_method(Access::kAdminOrServer, &Leader::check_stop);
+  add_leader_method(Access::kIngesterOrAbove, &Leader::list_damage);
   add_leader_method(Access::kAdminOrServer, &Leader::set_paused);
   add_leader_method(Access::kAdminOrServer, &Leader::wait_until_idle);
   add_leader_method(Access::kAdminOrServer, &Leader::set_drained);

@@ -142,6 +142,11 @@ std::vector<std::string> Reconciler::list_stop_obstacles(const MachineSet& machi
   return list_storage_obstacles(machines, *snapshot_, scheduler_.get_table());
 }
 
+proto::ListDamageResponse Reconciler::list_damage(const proto::ListDamageRequest& request) {
+  const MutexLock lock(mutex_);
+  return list_lost_slots(*snapshot_, scheduler_.get_table(), request);
+}
+
 bool Reconciler::is_settled() const {
   return scheduler_.is_settled() && !collector_.has_due_deletion() &&
          (!poller_.has_undecided_retirement() || find_withdrawal_revision(*snapshot_) == 0);

@@ -7,6 +7,7 @@
 #include "catalog/node_list.h"
 #include "cluster/topology.h"
 #include "maintenance/attempt_collector.h"
+#include "maintenance/damage_listing.h"
 #include "maintenance/erasure_delays.h"
 #include "maintenance/grace_suspension.h"
 #include "maintenance/job_executor.h"
@@ -31,6 +32,8 @@ class Reconciler {
   Status refresh_inventories();
   /// As list_storage_obstacles().
   std::vector<std::string> list_stop_obstacles(const MachineSet& machines);
+  /// As list_lost_slots().
+  proto::ListDamageResponse list_damage(const proto::ListDamageRequest& request);
 
   /// Returns once a round has seen `revision` and no job is running. Errors: kUnavailable.
   Status wait_until_idle(int64_t revision, Duration timeout);

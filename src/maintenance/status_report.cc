@@ -5,6 +5,7 @@
 #include "catalog/part_set.h"
 #include "catalog/withdrawal.h"
 #include "maintenance/rack_status.h"
+#include "proto/backup.pb.h"
 #include "rpc/expired_servers.h"
 
 namespace fidelis {
@@ -126,6 +127,19 @@ proto::StorageStatus describe_storage(const CatalogSnapshot& snapshot, const Tot
   return storage;
 }
 
+proto::BackupStatus describe_backup(const CatalogSnapshot& snapshot) {
+  const auto record = snapshot.parse_value<proto::BackupRecord>(kBackupKey);
+  proto::BackupStatus status;
+  status.set_unix_seconds(record.unix_seconds());
+  status.set_later_batch_count(std::ranges::count_if(
+      snapshot.list_committed_batches(),
+      [&](const Batch* batch) { return batch->record.commit_sequence() > record.sequence(); }));
+  status.set_has_later_withdrawal(record.unix_seconds() != 0 &&
+                                  record.withdrawal_digest() !=
+                                      compute_withdrawal_digest(snapshot));
+  return status;
+}
+
 proto::PartProgress describe_parts(const PartSet& parts) {
   proto::PartProgress progress;
   progress.set_batch_name(parts.plan.reservation().batch_name());
@@ -172,6 +186,7 @@ void describe_cluster(const CatalogSnapshot& snapshot, std::span<const NodeStatu
   describe_racks(scheduler.get_table().get_nodes(), status);
   describe_chunks(scheduler.get_table(), status);
   *status.mutable_storage() = describe_storage(snapshot, scheduler.get_table().get_totals());
+  *status.mutable_backup() = describe_backup(snapshot);
 
   const TransferLimiter& limiter = scheduler.get_limiter();
   proto::RepairStatus& repair = *status.mutable_repair();

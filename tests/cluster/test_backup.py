@@ -265,6 +265,7 @@ def test_later_runs_copy_only_changes_and_drop_withdrawn_cells(start_cluster, di
     inodes = {path: path.stat().st_ino for path in list_backup_chunks(backup)}
 
     ingest_samples(cluster, directory, "b")
+    assert cluster.get_status()["backup"]["later_batch_count"] == 1
     limited = run_program(
         *("sh", "-c", 'trap "" XFSZ; ulimit -f 2; exec "$@"', "sh", cluster.program_path, *create),
         env=cluster.environment,
@@ -277,17 +278,22 @@ def test_later_runs_copy_only_changes_and_drop_withdrawn_cells(start_cluster, di
     assert "2 batches; copied 0 chunks" in cluster.run_command(*create).stderr
     assert inodes.items() < {p: p.stat().st_ino for p in list_backup_chunks(backup)}.items()
 
+    assert cluster.get_status()["backup"]["later_batch_count"] == 0
+    assert not cluster.get_status()["backup"]["has_later_withdrawal"]
+
     cluster.run_command("admin", "pause-maintenance")
     cluster.run_command("withdraw", "--yes", "a5", "--keep-info", "none")
     error_text = run_failing(cluster, *create, "--timeout", 0)
     assert 'of batch "a" is pending' in error_text
     assert "hold withdrawn values" in error_text
+    assert "a withdrawal has followed it" in cluster.run_command("status").stdout
     cluster.run_command("backup", "verify", backup)
     cluster.run_command("admin", "resume-maintenance")
     for failpoint in ("backup.after_commit", "backup.file_deleted"):
         run_killed(cluster, directory, failpoint, *create)
         cluster.run_command("backup", "verify", backup)
     cluster.run_command(*create)
+    assert not cluster.get_status()["backup"]["has_later_withdrawal"]
     # Only the tiles of a5's sample group and the site chunks have changed.
     assert {path.stem for path in inodes if not path.exists()} == {"00000001", "sites"}
     fresh = directory / "fresh"

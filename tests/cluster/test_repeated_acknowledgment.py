@@ -7,7 +7,6 @@ import pytest
 
 from harness import wait_until
 from harness.deployment import end_servers
-from harness.errors import require_condition
 from harness.small_vcf import write_small_vcf
 
 
@@ -41,16 +40,16 @@ def test_batch_that_was_lost_with_its_disks_is_withdrawn_before_the_next_ingest(
     assert len(cluster.view_records()) == 21
 
 
-@pytest.mark.xfail(reason="H103", strict=True, raises=AssertionError)
 def test_unreadable_stripe_does_not_prevent_the_ingest_of_another_batch(cluster, tmp_path):
+    """Regression test for H103. Only the operator can tell replaced disks from unmounted ones."""
     cluster.ingest_batch("lost", write_small_vcf(tmp_path / "lost.vcf", ["A"]), wait=True)
     destroy_disks(cluster, cluster.get_machine_names())
     cluster.start_cluster()
     path = write_small_vcf(tmp_path / "next.vcf", ["B"])
     wait_until(lambda: cluster.get_status()["unreadable_stripe_count"] > 0)
     result = cluster.run_command("ingest", "--batch=next", path, check=False)
-    require_condition(
-        result.returncode == 0 or 'batch "lost" is unreadable' in result.stderr, result.stderr
-    )
-    assert result.returncode == 0, result.stderr
+    assert result.returncode == 1 and "admin accept-damage" in result.stderr
+    cluster.run_command("admin", "accept-damage", "--yes")
+    result = cluster.run_command("ingest", "--batch=next", path)
+    assert 'REF is not compared with the lost sites of batch "lost"' in result.stderr
     assert len(cluster.view_records("--batch=next")) == 21

@@ -8,10 +8,20 @@
 #include "base/text.h"
 #include "client/maintenance/space_format.h"
 #include "model/machine_list_version.h"
+#include "rpc/certificate.h"
 #include "rpc/message_json.h"
 
 namespace fidelis {
 namespace {
+
+std::string format_backup(const proto::BackupStatus& backup) {
+  if (backup.unix_seconds() == 0) return "none is recorded";
+  std::string text = format_unix_time(backup.unix_seconds());
+  if (backup.later_batch_count() != 0)
+    text += fmt::format("; lacks {} later batches", backup.later_batch_count());
+  if (backup.has_later_withdrawal()) text += "; a withdrawal has followed it";
+  return text;
+}
 
 std::string format_machines(const proto::ClusterStatus& status) {
   std::string text =
@@ -199,6 +209,7 @@ std::string format_status_text(const proto::ClusterStatus& status) {
   for (const std::string& attempt_id : status.erasure().unlisted_attempt_ids()) {
     append_line("  unlisted chunks", attempt_id + "-*.chunk, of an ingest that the catalog lost");
   }
+  append_line("backup", format_backup(status.backup()));
   const proto::ScrubStatus& scrub = status.scrub();
   append_line("scrub", !scrub.is_running() && scrub.completed_pass_count() == 0
                            ? "no pass under this leader"

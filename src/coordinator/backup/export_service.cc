@@ -6,6 +6,7 @@
 #include "catalog/withdrawal_migration.h"
 #include "coordinator/add_method.h"
 #include "coordinator/planning/grant_issuer.h"
+#include "maintenance/maintenance_keys.h"
 #include "model/manifest_encoding.h"
 
 namespace fidelis {
@@ -70,6 +71,7 @@ ExportService::ExportService(const CoordinatorContext& context) : context_(conte
   add_method(context, kAccess, Audit::kRecorded, *this, &ExportService::export_catalog);
   add_method(context, kAccess, Audit::kRecorded, *this, &ExportService::export_manifest);
   add_method(context, kAccess, Audit::kRecorded, *this, &ExportService::export_stripes);
+  add_method(context, kAccess, Audit::kRecorded, *this, &ExportService::record_backup);
 }
 
 Result<proto::BackupSnapshot> ExportService::export_catalog(
@@ -130,6 +132,19 @@ Result<proto::ExportStripesResponse> ExportService::export_stripes(
   response.set_erased_info_key_count(batch.record.erased_info_keys_size());
   response.set_epoch(snapshot->get_epoch());
   return response;
+}
+
+Result<proto::Empty> ExportService::record_backup(const proto::RecordBackupRequest& request) {
+  FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) -> Status {
+    const auto latest = snapshot.parse_value<proto::BackupRecord>(kBackupKey);
+    if (latest.sequence() > request.record().sequence()) return {};
+    FIDELIS_TRY(context_.catalog.commit_transaction(
+        Transaction()
+            .require_revision(kBackupKey, snapshot.get_mod_revision(kBackupKey))
+            .put_value(kBackupKey, request.record().SerializeAsString())));
+    return {};
+  }));
+  return proto::Empty();
 }
 
 }  // namespace fidelis

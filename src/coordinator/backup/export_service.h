@@ -17,6 +17,7 @@ class ExportService {
       const proto::ExportManifestRequest& request);
   Result<proto::ExportStripesResponse> export_stripes(const proto::ExportStripesRequest& request,
                                                       const ServerCall& call);
+  Result<proto::Empty> record_backup(const proto::RecordBackupRequest& request);
 
   const CoordinatorContext& context_;
 };

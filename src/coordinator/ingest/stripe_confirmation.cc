@@ -7,6 +7,7 @@
 #include "maintenance/cluster_placer.h"
 #include "maintenance/maintenance_keys.h"
 #include "model/stripe_record.h"
+#include "proto/damage.pb.h"
 #include "proto/maintenance.pb.h"
 #include "proto/node.pb.h"
 
@@ -64,9 +65,10 @@ int64_t get_commit_revision(const CatalogSnapshot& snapshot, const Batch& batch)
 
 /// Adds the chunks of those stripes of `batch` that new disks could leave unreadable. A node is
 /// registered again when its disk changes, so only later registrations than the batch's commit
-/// need a look.
-void add_suspect_chunks(const CatalogSnapshot& snapshot, const Batch& batch, NodeChunks& chunks) {
-  const int64_t commit_revision = get_commit_revision(snapshot, batch);
+/// and than `accepted_revision` need a look.
+void add_suspect_chunks(const CatalogSnapshot& snapshot, const Batch& batch,
+                        int64_t accepted_revision, NodeChunks& chunks) {
+  const int64_t known_revision = std::max(get_commit_revision(snapshot, batch), accepted_revision);
   for (const auto& stored : batch.stripes) {
     if (!stored) continue;
     const proto::Stripe stripe = stored->parse_stripe();
@@ -74,7 +76,7 @@ void add_suspect_chunks(const CatalogSnapshot& snapshot, const Batch& batch, Nod
     const size_t slot_count = count_lost_slots(stripe, [&](uint32_t node_id, const ChunkKey& key) {
       const auto node = snapshot.get_nodes().find(node_id);
       const bool is_suspect =
-          node != snapshot.get_nodes().end() && node->second.mod_revision > commit_revision;
+          node != snapshot.get_nodes().end() && node->second.mod_revision > known_revision;
       if (is_suspect) suspect_chunks[node_id].insert(key);
       return is_suspect;
     });
@@ -141,10 +143,12 @@ Status check_replaced_disks(const CoordinatorContext& context) {
   for (const auto& [node_id, node] : snapshot->get_nodes())
     revision = std::max(revision, node.mod_revision);
   if (revision == context.registry.get_checked_revision()) return {};
+  const auto accepted_revision = static_cast<int64_t>(
+      snapshot->parse_value<proto::AcceptedDamage>(kAcceptedDamageKey).revision());
   NodeChunks chunks;
   for (const Batch* batch : snapshot->list_committed_batches()) {
-    if (get_commit_revision(*snapshot, *batch) > revision) continue;
-    add_suspect_chunks(*snapshot, *batch, chunks);
+    if (std::max(get_commit_revision(*snapshot, *batch), accepted_revision) >= revision) continue;
+    add_suspect_chunks(*snapshot, *batch, accepted_revision, chunks);
   }
   if (chunks.empty()) return {};
   const std::set<uint32_t> node_ids = erase_intact_chunks(context, /*attempt_id=*/0, chunks);
@@ -175,7 +179,8 @@ Status check_replaced_disks(const CoordinatorContext& context) {
         ErrorCode::kFailedPrecondition,
         "batch \"{}\" is unreadable, because machines=[{}] run on other data directories than "
         "before. "
-        "Mount their disks; if those are lost, withdraw that batch before the next ingest",
+        "Mount their disks; if those are lost, run `fidelis backup restore --damaged-only` or "
+        "`fidelis admin accept-damage`, or withdraw that batch",
         batch->record.batch_name(), fmt::join(machines, ", "));
   }
   if (is_conclusive) context.registry.set_checked_revision(revision);

@@ -166,6 +166,15 @@ uint32_t StripeTable::find_blocked_erasure_slot_count() const {
   return max_slot_count;
 }
 
+std::vector<StripeId> StripeTable::list_unreadable_stripes(StripeId first_stripe_id) const {
+  std::vector<StripeId> stripe_ids;
+  if (!margin_counts_.contains(-1)) return stripe_ids;
+  for (auto entry = entries_.lower_bound(first_stripe_id); entry != entries_.end(); ++entry) {
+    if (entry->second.margin < 0) stripe_ids.push_back(entry->first);
+  }
+  return stripe_ids;
+}
+
 size_t StripeTable::count_unreadable_stripes(const std::set<uint32_t>& stopped_node_ids) const {
   std::set<uint32_t> machine_indexes;
   std::set<uint32_t> rack_indexes;

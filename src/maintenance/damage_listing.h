@@ -1,0 +1,13 @@
+#pragma once
+
+#include "catalog/catalog_snapshot.h"
+#include "maintenance/placement/stripe_table.h"
+#include "proto/damage.pb.h"
+
+namespace fidelis {
+
+/// Returns one page of the lost slots, with whole stripes. `table` reflects `snapshot`.
+proto::ListDamageResponse list_lost_slots(const CatalogSnapshot& snapshot, const StripeTable& table,
+                                          const proto::ListDamageRequest& request);
+
+}  // namespace fidelis

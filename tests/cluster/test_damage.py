@@ -1,0 +1,100 @@
+"""After a loss beyond the promises, the damage is listed, and restored from a backup."""
+
+import collections
+import json
+
+from harness.backups import (
+    ingest_samples,
+    list_backup_chunks,
+    list_sample_names,
+    read_answers,
+)
+from harness.chunk_files import list_chunks
+from harness.small_vcf import write_small_vcf
+
+NO_DELAY = {"maintenance.erasure_delay_seconds": 0}
+QUERIES = ("view --layout sample", "view --layout position", "count")
+
+
+def list_damage(cluster):
+    return json.loads(cluster.run_command("admin", "list-damage", "--json").stdout)
+
+
+def delete_chunks(cluster, is_deleted):
+    cluster.stop_cluster()
+    for chunk in list_chunks(cluster):
+        if is_deleted(chunk):
+            chunk.path.unlink()
+    cluster.start_cluster()
+
+
+def test_lost_tiles_are_listed_and_restored_with_later_erasures(start_cluster, directory):
+    cluster = start_cluster(machine_count=8, coordinator_options=NO_DELAY)
+    backup = directory / "backup"
+    restore = ("backup", "restore", backup, "--damaged-only", "--yes")
+    ingest_samples(cluster, directory, "a")
+    cluster.run_command("withdraw", "--yes", "a4", "--keep-info", "MQ,QD")
+    cluster.run_command("backup", "create", backup)
+    for name in ("a6", "a5"):
+        cluster.run_command("withdraw", "--yes", name, "--keep-info", "MQ,QD")
+        cluster.wait_for_chunks()
+    answers = read_answers(cluster, *QUERIES)
+    assert list_damage(cluster) == []
+    assert "restored 0 chunks" in cluster.run_command(*restore).stderr
+
+    # Only the two chunks of a site slot start with the same bytes. All tiles and all parity are deleted.
+    prefixes = collections.defaultdict(list)
+    for chunk in list_chunks(cluster):
+        prefixes[chunk.stripe, chunk.slot_index].append(chunk.path.read_bytes()[:256])
+    site_slots = {slot for slot, starts in prefixes.items() if starts == [starts[0]] * 2}
+    delete_chunks(cluster, lambda chunk: (chunk.stripe, chunk.slot_index) not in site_slots)
+    damage = list_damage(cluster)
+    assert {row["kind"] for row in damage} == {"tile"}
+    assert {tuple(row["samples"]) for row in damage} == {
+        ("a0", "a1", "a2", "a3"),
+        ("a7",),
+        ("a8", "a9", "a10", "a11"),
+    }
+    result = cluster.run_command("backup", "create", directory / "backup", check=False)
+    assert result.returncode == 1 and "--damaged-only" in result.stderr
+
+    # Only the lost chunks' files are read.
+    paths = sorted(list_backup_chunks(backup))
+    for path in paths:
+        if path.stem == "sites":
+            path.unlink()
+    missing_path = next(path for path in paths if path.stem == "00000002")
+    missing_path.rename(directory / "saved")
+    result = cluster.run_command(*restore, check=False)
+    assert result.returncode == 1 and f"{missing_path} is missing" in result.stderr
+    (row,) = list_damage(cluster)
+    assert row["samples"] == ["a8", "a9", "a10", "a11"]
+    assert cluster.view_records("-s", "a0,a7")
+    (directory / "saved").rename(missing_path)
+    cluster.run_command(*restore)
+    cluster.wait_for_chunks()
+    assert read_answers(cluster, *QUERIES) == answers
+    assert cluster.get_status()["erasure"]["is_complete"]
+
+
+def test_lost_store_is_restored_without_a_machine_and_then_erased(start_cluster, directory):
+    cluster = start_cluster(machine_count=10, coordinator_options=NO_DELAY)
+    backup = directory / "backup"
+    ingest_samples(cluster, directory, "a")
+    cluster.wait_for_chunks()
+    cluster.run_command("backup", "create", backup)
+    samples = ",".join(list_sample_names("a")[1:])
+    records = cluster.view_records("--no-info", "-s", samples)
+
+    machine = next(chunk.machine for chunk in list_chunks(cluster) if chunk.slot_index == 0)
+    delete_chunks(cluster, lambda _: True)
+    cluster.kill_machines([machine])
+    assert list_damage(cluster)
+    cluster.run_command("withdraw", "--yes", "a0", "--keep-info", "none")
+
+    cluster.run_command("backup", "restore", backup, "--damaged-only", "--yes")
+    assert list_damage(cluster) == []
+    assert cluster.view_records("--no-info", "-s", samples) == records
+    cluster.ingest_batch("b", write_small_vcf(directory / "b.vcf", ["b0"]))
+    cluster.wait_for_chunks()
+    assert cluster.view_records("--no-info", "-s", samples) == records
