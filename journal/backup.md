@@ -35,6 +35,19 @@ Applying every withdrawn name would erase a name that was deliberately reused. C
 issues them again. The rule compares pairs of a batch ID and a name's hash: a pair that only the other side has is a later withdrawal of that person.
 `create` applies it to withdrawn and omitted batches, and `restore` to each batch that it commits.
 
+## Lost chunks
+
+`--damaged-only` changes no record. It writes each lost data chunk, with the digest in its stripe's record, to some node. On the recorded node that is the
+recorded copy; elsewhere maintenance adopts it, as it does a returning machine's. Parity and the second layout are then ordinary repairs.
+
+The plan was to import whole stripes at a new version, with the backup's lower erasure counts. That was not built, since it puts withdrawn cells back on the disks, and
+a running scan's grant has only a least version per slot: it would cover the new version, with no hidden samples and no redacted INFO. Instead the client repeats
+the erasure of a tile, whose result depends only on the remaining cells, and compares the digest. A site chunk's erasure needs a scan of its site group, which needs
+that chunk, so it cannot be repeated in this way.
+
+With 9 of 16 machines' disks replaced before the second layout was built, 27 of 44 chunks were lost. Of 30 lookups of a random sample and site, the 21 that
+`list-damage` predicted failed, and no other. After the restore, `view` returned the same records and a scrub found nothing.
+
 ## Tests
 
-`tests/cluster/test_backup.py`, the two restores in `tests/cluster/test_stored_formats.py`, and `backup_test`.
+`tests/cluster/test_backup.py`, `tests/cluster/test_damage.py`, the two restores in `tests/cluster/test_stored_formats.py`, and `backup_test`.
