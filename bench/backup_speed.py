@@ -70,7 +70,9 @@ def main() -> None:
     parser.add_argument("--output", type=Path, required=True, help="JSON file")
     arguments = parser.parse_args()
     report = Report(arguments, arguments.output)
-    cohort = Cohort(arguments.samples, int(arguments.cells / arguments.samples), seed=arguments.seed)
+    cohort = Cohort(
+        arguments.samples, int(arguments.cells / arguments.samples), seed=arguments.seed
+    )
     with (
         open_store(arguments) as source,
         tempfile.TemporaryDirectory(dir=arguments.target) as target,

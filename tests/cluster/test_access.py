@@ -36,6 +36,7 @@ INGESTER_METHODS = READER_METHODS | {
     *("WriteChunk", "VerifyStripe", "BeginIngest", "RenewIngest", "PlaceStripe", "RecordStripe"),
     *("CommitBatch", "AbortIngest", "CreateFreeze", "ImportGenes", "ConfirmGenes"),
     *("ExtendDictionary", "AllocateIndexes", "FinishPart", "GetParts", "GetSiteGrant"),
+    "ListDamage",
 }
 
 

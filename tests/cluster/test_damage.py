@@ -42,7 +42,7 @@ def test_lost_tiles_are_listed_and_restored_with_later_erasures(start_cluster, d
     assert list_damage(cluster) == []
     assert "restored 0 chunks" in cluster.run_command(*restore).stderr
 
-    # Only the two chunks of a site slot start with the same bytes. All tiles and all parity are deleted.
+    # Only the two chunks of a site slot start with the same bytes. All others are deleted.
     prefixes = collections.defaultdict(list)
     for chunk in list_chunks(cluster):
         prefixes[chunk.stripe, chunk.slot_index].append(chunk.path.read_bytes()[:256])
