@@ -85,3 +85,5 @@ The 9 generated batches had 40 to 2,100 samples, up to 255 alleles, overlapping 
 with a pending and a finished erasure, with 3 machines down, and with flipped bits or the bytes from before the erasure in the chunk files.
 32 PGEN files equalled plink2's import of the same query's VCF, 34 queries gave the same records in every compression, and 4.3 million cells of
 `scan_batches()` equalled the input. No answer was wrong.
+Later, about 1,800 `calls` queries that could read carrier sections had the answers of the sample-major layout: healthy, before an erasure, and with 3 machines down.
+`test_random_faults` and `test_repeated_recoveries` passed with seed 5 and batches of 130 samples.

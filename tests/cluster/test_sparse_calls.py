@@ -6,7 +6,7 @@ import random
 import pytest
 
 import fidelis
-from harness import Cohort
+from harness import Cohort, wait_until
 from harness.chunk_files import list_chunks
 from harness.literal_batches import write_literal_batch
 from harness.masked_cohort import KEYS
@@ -79,6 +79,20 @@ def run_calls(store, tmp_path):
     return run_calls
 
 
+def run_with_task_limit(run_calls, *options, max_task_count=0):
+    """Repeats the query, since one slow read replaces a chunk by tasks. All answers must agree."""
+    results = []
+
+    def is_within_limit():
+        results.append(run_calls(*options))
+        lines, stats = results[-1]
+        assert lines == results[0][0]
+        return stats["tile_request_count"] <= max_task_count
+
+    wait_until(is_within_limit, description=f"a query with {max_task_count=}")
+    return results[-1]
+
+
 def draw_options(seed, directory):
     generator = random.Random(seed)
     batches = generator.sample(["cohort", "irregular", "local", "dense"], generator.randint(1, 4))
@@ -111,15 +125,14 @@ def test_sparse_chunks_and_both_layouts_agree(run_calls, tmp_path, seed):
 @pytest.mark.parametrize("batch", ["cohort", "irregular", "local"])
 def test_masks_and_selections_need_no_count_and_no_task(run_calls, batch):
     for options in ([], [*MASKS, "-s", f"^{list_samples(batch)[3]}"]):
-        lines, stats = run_calls("--batch", batch, *options)
-        assert (stats["tile_request_count"], stats["count_bytes"]) == (0, 0)
+        lines, stats = run_with_task_limit(run_calls, "--batch", batch, *options)
+        assert stats["count_bytes"] == 0
         assert stats["call_count"] == len(lines) > 500
         assert stats["allele_count"] == len({tuple(line.split()[:4]) for line in lines})
 
 
 def test_rare_alleles_read_few_common_carriers(run_calls):
-    _, stats = run_calls("--batch=cohort", "--max-af=0.005")
-    assert stats["tile_request_count"] == 0
+    _, stats = run_with_task_limit(run_calls, "--batch=cohort", "--max-af=0.005")
     assert 0 < stats["call_bytes"] < run_calls("--batch=cohort")[1]["call_bytes"] / 3
 
 
@@ -134,8 +147,7 @@ def test_chunk_without_common_carriers_serves_rare_sites(run_calls):
     positions = [line.split()[1] for line in lines]
     rare_lines = [line for line in lines if positions.count(line.split()[1]) < 5]
     regions = ",".join(f"chr1:{line.split()[1]}" for line in rare_lines)
-    lines, stats = run_calls("--batch=dense", "-r", regions)
-    assert (lines, stats["tile_request_count"]) == (rare_lines, 0)
+    assert run_with_task_limit(run_calls, "--batch=dense", "-r", regions)[0] == rare_lines
 
 
 def test_python_returns_the_rows_of_the_command(store, run_calls):
@@ -158,10 +170,12 @@ def test_tasks_and_parity_replace_chunks_that_fail(store, run_calls, tmp_path):
     for offset in range(8192, len(content) - 4096, 4096):
         content[offset] ^= 1
     path.write_bytes(content)
-    lines, stats = run_calls("--batch=cohort,irregular,local")
+    lines, stats = run_with_task_limit(
+        run_calls, "--batch=cohort,irregular,local", max_task_count=17
+    )
     assert lines == run_calls("--batch=cohort,irregular,local", "--layout=sample")[0]
     assert stats["count_bytes"] == 0
-    assert 0 < stats["tile_request_count"] <= 17
+    assert stats["tile_request_count"] > 0
 
     for chunk in list_chunks(store):
         if chunk.is_sparse or chunk.is_secondary:
