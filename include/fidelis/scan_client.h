@@ -7,6 +7,7 @@
 #include "fidelis/scan.h"
 #include "fidelis/scan_request.h"
 #include "fidelis/session.h"
+#include "fidelis/tables.h"
 
 #pragma GCC visibility push(default)
 namespace fidelis::api {
@@ -35,6 +36,16 @@ class ScanClient {
   /// Pins a catalog snapshot. Errors: kInvalidArgument or kNotFound, with a suggestion, for an
   /// unknown contig, sample, batch, freeze or field; kPermissionDenied; kUnavailable.
   Result<std::unique_ptr<Scan>> open_scan(const ScanRequest& request);
+
+  /// These two run `fidelis count` and `fidelis calls` on one snapshot, in their order of rows.
+  /// They use the request's regions, samples, batches, freeze, layout and memory limit. The second
+  /// also returns its `field_names`, by default none, which must not have GT.
+  /// Errors: those of open_scan() and Scan::run_scan(); kFailedPrecondition where a frequency bound
+  /// needs an undefined AF.
+  Status count_alleles(const ScanRequest& request, const TableOptions& options,
+                       const CountConsumer& consume);
+  Status list_calls(const ScanRequest& request, const TableOptions& options,
+                    const CallConsumer& consume);
 
  private:
   struct State;

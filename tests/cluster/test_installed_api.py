@@ -147,6 +147,24 @@ def test_example_prints_sites_and_cells(program_directory, store):
     assert result.returncode == 1 and "chr17" in result.stderr
 
 
+def test_example_prints_counts_and_calls(program_directory, store):
+    program = program_directory / "print_carriers"
+    assert run_program(program, "chr17", 0.3, env=store.environment).stdout.splitlines() == [
+        "43000000 A C AC=2 AN=8",
+        "43000000 A GT AC=1 AN=8",
+        "43000002 T A AC=2 AN=8",
+        "43200001 G A AC=1 AN=8",
+        "43000000 A C first-a 0/1 DP=10",
+        "43000000 A C first-b 1/0 DP=300",
+        "43000000 A GT first-b 0/1 DP=300",
+        "43000002 T A second-a 0/1 DP=1",
+        "43000002 T A second-b 0/1 DP=2",
+        "43200001 G A first-a 0/1",
+    ]
+    result = run_program(program, "chr17", 2, env=store.environment, check=False)
+    assert result.returncode == 1 and "max-af" in result.stderr
+
+
 def test_counts_omit_a_withdrawn_sample_before_its_erasure(program_directory, cluster, tmp_path):
     for name in ("first", "second"):
         samples, records = [f"{name}-a", f"{name}-b"], ["7 A C . AN=4 GT:DP 0/1:10 1/1:5"]

@@ -36,6 +36,8 @@ struct Scan::State {
   ScanSnapshot snapshot;
 };
 
+fidelis::ScanRequest convert_request(const ScanRequest& request);
+
 /// Moves the data of `block`.
 RowBlock convert_block(fidelis::RowBlock block);
 

@@ -5,6 +5,18 @@
 namespace fidelis::api {
 namespace {
 
+/// Returns the size of the headers that Scan::get_snapshot() holds.
+uint64_t measure_header_texts(const fidelis::ScanSnapshot& snapshot) {
+  uint64_t size_bytes = 0;
+  for (const fidelis::ScanBatch& batch : snapshot.batches) {
+    size_bytes += batch.manifest->header_text().size() +
+                  batch.description->get_contigs().message.header_text().size();
+  }
+  return size_bytes;
+}
+
+}  // namespace
+
 fidelis::ScanRequest convert_request(const ScanRequest& request) {
   fidelis::ScanRequest result{.sample_names = request.sample_names,
                               .excludes_samples = request.excludes_samples,
@@ -24,18 +36,6 @@ fidelis::ScanRequest convert_request(const ScanRequest& request) {
   if (request.memory_limit_bytes) result.memory_limit_bytes = *request.memory_limit_bytes;
   return result;
 }
-
-/// Returns the size of the headers that Scan::get_snapshot() holds.
-uint64_t measure_header_texts(const fidelis::ScanSnapshot& snapshot) {
-  uint64_t size_bytes = 0;
-  for (const fidelis::ScanBatch& batch : snapshot.batches) {
-    size_bytes += batch.manifest->header_text().size() +
-                  batch.description->get_contigs().message.header_text().size();
-  }
-  return size_bytes;
-}
-
-}  // namespace
 
 ScanClient::ScanClient(const std::shared_ptr<Session>& session, const ScanClientOptions& options) {
   fidelis::ScanClientOptions result{.hedges_slow_reads = options.hedges_slow_reads};
