@@ -7,8 +7,6 @@ warning. Nothing else could copy a store.
 
 ## Decisions
 
-None of the rejected options was built.
-
 | Question | Choice | Rejected, and why |
 |---|---|---|
 | What is copied | The primary data chunks, and the state that the events have produced | The events themselves: they name attempt IDs, stripe counts, users and drains of the old cluster, and a restore would have to rewrite each and its digest chain |
@@ -20,6 +18,7 @@ None of the rejected options was built.
 | The attempt ID of a restored batch | A new one, and a key with the original | The original: an interrupted restore aborts it, and nodes refuse an aborted attempt for good. A field in the manifest would vanish with the batch's withdrawal |
 | Withdrawals in a restore | In the commit's event, guarded by the sequence of the catalog that the client has compared | `withdraw` after the commit: the samples would be visible in between, and for good after a kill |
 | Freezes | Lists of batch IDs, created last, with `excluded_attempt_ids` | Creating each between the batches, which needs an empty cluster and no interruption |
+| A batch with a damaged file | Left out; the rest is restored | Stopping there, which keeps the order of the batches, was built first. A model that tested it found that one lost chunk then made every freeze and the annotation unreachable |
 | Resuming a restore | By batch | By stripe: an attempt expires after 60 s, and the packer's stripes would have to be repeatable |
 
 ## One snapshot during erasures

@@ -41,11 +41,15 @@ class BackupRestoration {
   Result<BackupReport> run_restore() {
     const IngestOptions write_options = FIDELIS_TRY(make_write_options());
     catalog_ = FIDELIS_TRY(export_catalog(*session_, true));
-    const std::vector<const proto::BackupBatch*> batches = FIDELIS_TRY(select_batches());
+    std::vector<const proto::BackupBatch*> batches = FIDELIS_TRY(select_batches());
+    std::erase_if(batches, [&](const proto::BackupBatch* batch) {
+      const Status status = check_complete_batch(snapshot_, *batch);
+      if (!status) report_.failures.push_back(status.get_error().message);
+      return !status;
+    });
     RestorePlan plan{.cluster_id = snapshot_.cluster_id(),
                      .unix_seconds = snapshot_.unix_seconds()};
     for (const proto::BackupBatch* batch : batches) {
-      FIDELIS_TRY(check_complete_batch(snapshot_, *batch));
       plan.batch_descriptions.push_back(describe_batch(snapshot_, *batch) +
                                         (is_committed(*batch) ? "" : ", which was withdrawn"));
       plan.size_bytes += batch->files().size_bytes();
@@ -56,11 +60,17 @@ class BackupRestoration {
     if (is_whole) FIDELIS_TRY(import_withdrawals());
     for (const proto::BackupBatch* batch : batches) {
       const Status status = import_batch(*batch, write_options, plan.size_bytes);
-      if (status) continue;
+      if (status) {
+        report_changed_order(*batch);
+        continue;
+      }
       const Error error = status.get_error().add_context(
           fmt::format("{} is not restored", describe_batch(snapshot_, *batch)));
-      // Another ingest may have replaced a batch that the catalog had lost.
-      if (batch->divergence() != proto::DIVERGENCE_OMITTED) return error;
+      // No repetition cures a damaged file, or an ingest that has replaced an omitted batch.
+      if (error.code != ErrorCode::kNotFound && error.code != ErrorCode::kCorruption &&
+          batch->divergence() != proto::DIVERGENCE_OMITTED) {
+        return error;
+      }
       report_.failures.push_back(error.message);
     }
     if (is_whole) {
@@ -160,6 +170,20 @@ class BackupRestoration {
     ++report_.batch_count;
     hit_failpoint("restore.batch_imported");
     return {};
+  }
+
+  void report_changed_order(const proto::BackupBatch& batch) const {
+    const auto& batches = snapshot_.batches();
+    const auto position =
+        std::ranges::find(batches, batch.batch_id(), &proto::BackupBatch::batch_id);
+    const auto later = std::find_if(position, batches.end(), [&](const proto::BackupBatch& other) {
+      const proto::BackupBatch* stored = find_batch(catalog_, other.batch_id());
+      return stored != nullptr && is_committed(*stored);
+    });
+    if (later == batches.end()) return;
+    options_.observer.report_notice(
+        fmt::format("{} now follows {}, so the order of the samples differs from the backup's",
+                    describe_batch(snapshot_, batch), describe_batch(snapshot_, *later)));
   }
 
   Status import_annotation() {

@@ -31,8 +31,9 @@ struct RestoreOptions {
   BackupObserver observer;
 };
 
-/// Adds what the cluster lacks of the backup's snapshot (docs/backup.md). It stops at the first
-/// batch that fails, so a repetition keeps the order of the batches. Errors: kPermissionDenied;
+/// Adds what the cluster lacks of the backup's snapshot (docs/backup.md). The report's
+/// failures name each batch with a missing or damaged file. Any other batch's failure ends it, so
+/// that a repetition keeps the order of the batches. Errors: kPermissionDenied;
 /// kFailedPrecondition for a withdrawal that only one side knows; those of BatchImport.
 Result<BackupReport> restore_backup(const std::shared_ptr<Session>& session,
                                     const RestoreOptions& options);

@@ -164,7 +164,9 @@ def test_restore_to_a_smaller_cluster_resumes_after_each_failure(
     chunk_paths = sorted(list_backup_chunks(backup_copy))
     for path in chunk_paths:
         path.write_bytes(bytes(reversed(path.read_bytes())))
-    assert "is damaged or foreign" in run_failing(cluster, *command)
+    error_text = run_failing(cluster, *command)
+    assert error_text.count("is damaged or foreign") == 4
+    assert 'freeze "first" is not restored' in error_text
     assert list_batch_names(cluster) == []
     shutil.copytree(source.backup, backup_copy, dirs_exist_ok=True)
 
@@ -194,7 +196,10 @@ def test_restore_keeps_the_withdrawals_and_references_of_the_cluster(source, clu
     ingest_samples(cluster, directory, "own", samples=["plain5", "y"])
     assert 'sample "plain5" already exists' in run_failing(cluster, *command, "plain")
     cluster.run_command("withdraw", "--yes", "plain5")
-    assert "stay withdrawn" in cluster.run_command(*command, "plain").stderr
+    cluster.run_command(*command, "late")
+    error_text = cluster.run_command(*command, "plain").stderr
+    assert "stay withdrawn" in error_text
+    assert 'batch "plain" now follows batch "late"' in error_text
     names = set(list_sample_names("plain")) - {"plain1", "plain5"}
     assert set(cluster.view_records("--batch", "plain")[0].split()[9:]) == names
     query = ("--batch", "plain", "--no-info", "-s", ",".join(sorted(names)))
