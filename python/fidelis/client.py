@@ -1,10 +1,12 @@
 """The client of a cluster."""
 
+import importlib.metadata
 import json
 import os
+import reprlib
 import warnings
-from collections.abc import Generator, Iterable
-from typing import TYPE_CHECKING, Any, Self, Unpack, cast
+from collections.abc import Generator, Iterable, Mapping
+from typing import TYPE_CHECKING, Any, Literal, Self, Unpack, cast
 
 from fidelis import _native
 from fidelis.batch_scan import BatchRows, iterate_batch_rows
@@ -145,6 +147,8 @@ class Client:
         output_type: str = "",
         half_call: HalfCall | None = None,
         allow_ploidy_conflicts: bool = False,
+        write_index: bool | Literal["csi", "tbi"] = False,
+        no_version: bool = False,
         **options: Unpack[QueryOptions],
     ) -> None:
         """Writes VCF, BCF or PGEN, as `fidelis view -o path -O output_type` does.
@@ -161,9 +165,13 @@ class Client:
             get_path_text(path), output_type, make_selection(None, None, input_files)
         )
         query = make_query(regions, samples, fields, options)
-        query.configure_export(get_path_text(path), output_type, half_call)
+        arguments = {"regions": regions, "samples": samples, "fields": fields, **options}
+        command = "" if no_version else _format_export_call(arguments)
+        version = importlib.metadata.version("fidelis")
+        query.configure_export(get_path_text(path), output_type, half_call, command, version)
         cursor = _native.open_cursor(self._get_connection(), query)
-        cursor.write_file(get_path_text(path), output_type, allow_ploidy_conflicts)
+        index_type = "csi" if write_index is True else write_index or ""
+        cursor.write_file(get_path_text(path), output_type, allow_ploidy_conflicts, index_type)
         _finish_scan(cursor)
 
     def count(
@@ -174,15 +182,19 @@ class Client:
         carriers: bool = False,
         non_reference: bool = False,
         groups: Groups | None = None,
+        group_column: str | None = None,
         **options: Unpack[CountOptions],
     ) -> Arrays:
         """Returns the columns of `fidelis count`, which the nodes compute, with a row per allele.
 
         AF is masked where it is undefined. With `carriers`, CARRIERS holds arrays of sample names.
-        `groups` is a file, or maps each group to its samples; it gives a row per allele and GROUP.
+        `groups` is a file or a data frame, or maps each group to its samples; it gives a row per
+        allele and GROUP. `group_column` names the table's column of groups.
         """
         arrays, shard = _native.count_alleles(
-            *self._make_count_arguments(regions, samples, carriers, non_reference, groups, options)
+            *self._make_count_arguments(
+                regions, samples, carriers, non_reference, groups, group_column, options
+            )
         )
         return make_count_table(arrays, carriers, shard)
 
@@ -194,13 +206,16 @@ class Client:
         carriers: bool = False,
         non_reference: bool = False,
         groups: Groups | None = None,
+        group_column: str | None = None,
         **options: Unpack[CountOptions],
     ) -> "pyarrow.RecordBatchReader":
         """As count(), as Arrow record batches and in bounded memory."""
         from fidelis import arrow
 
         stream = _native.stream_counts(
-            *self._make_count_arguments(regions, samples, carriers, non_reference, groups, options)
+            *self._make_count_arguments(
+                regions, samples, carriers, non_reference, groups, group_column, options
+            )
         )
         return arrow.read_counts(stream, carriers)
 
@@ -386,6 +401,7 @@ class Client:
         carriers: bool,
         non_reference: bool,
         groups: Groups | None,
+        group_column: str | None,
         options: CountOptions,
     ) -> tuple[
         _native.Connection, _native.Selection, _native.CountOptions, _native.ExecutionOptions
@@ -393,7 +409,11 @@ class Client:
         check_option_names(options, CountOptions.__optional_keys__)
         connection = self._get_connection()
         freeze = options.get("freeze")
-        table = None if groups is None else make_group_table(connection, groups, freeze)
+        if group_column is not None and (groups is None or isinstance(groups, Mapping)):
+            raise InvalidArgumentError("group_column needs a file or a data frame as groups")
+        table = (
+            None if groups is None else make_group_table(connection, groups, group_column, freeze)
+        )
         return (
             connection,
             make_selection(regions, samples, options),
@@ -410,6 +430,18 @@ class Client:
     ) -> _native.Cursor:
         query = make_query(regions, samples, fields, options)
         return _native.open_cursor(self._get_connection(), query)
+
+
+def _format_export_call(arguments: Mapping[str, object]) -> str:
+    """Shortens long values, and omits the arguments that do not change the records."""
+    shortener = reprlib.Repr()
+    shortener.maxstring = shortener.maxother = 200
+    texts = [
+        f"{name}={shortener.repr(value)}"
+        for name, value in arguments.items()
+        if value is not None and name not in ("layout", "memory_limit_bytes")
+    ]
+    return f"export({', '.join(texts)})"
 
 
 def _finish_scan(cursor: _native.Cursor, stack_level: int = 3) -> dict[str, Any]:

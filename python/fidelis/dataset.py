@@ -57,7 +57,7 @@ def open_dataset(
     # An iterator could be neither read twice nor pickled.
     options["apply_filters"] = convert_names(options.get("apply_filters"))
     if not isinstance(info := options.get("info"), bool | str | None):
-        options["info"] = list(info)
+        options["info"] = convert_names(info) or []
     fields = convert_names(fields)
     if options.get("variants") is not None or options.get("variants_file") is not None:
         options["split_alleles"] = not options.get("merge_alleles")

@@ -6,12 +6,20 @@ from typing import Literal, TypedDict, cast
 
 from fidelis import _native
 from fidelis.errors import InvalidArgumentError
+from fidelis.tables import (
+    DataFrame,
+    Table,
+    convert_integer,
+    convert_variants,
+    is_data_frame,
+    list_group_rows,
+)
+from fidelis.tables import Names as Names
+from fidelis.tables import convert_names as convert_names
 
-# A comma-separated string, or one name per element.
-Names = str | Iterable[str]
 FilePath = str | os.PathLike[str]
 # A table of samples and groups, or the samples of each group.
-Groups = FilePath | Mapping[str, Iterable[str]]
+Groups = FilePath | DataFrame | Mapping[str, Iterable[str | int]]
 Unlisted = Literal["missing", "reference"]
 HalfCall = Literal["error", "haploid", "missing", "reference"]
 # A number, or a text such as "0.01:minor".
@@ -51,8 +59,8 @@ class ScoreOptions(SelectionOptions, total=False):
 
 
 class CountOptions(ScoreOptions, total=False):
-    # Each is CHROM:POS:REF:ALT or an ID.
-    variants: Names | None
+    # Each is CHROM:POS:REF:ALT or an ID. A table has those columns.
+    variants: Names | Table | None
     variants_file: FilePath | None
     all_sites: bool
 
@@ -63,6 +71,7 @@ class QueryOptions(CountOptions, total=False):
     non_reference: bool
     merge_alleles: bool
     split_alleles: bool
+    set_id: str | None
 
 
 class BatchScanOptions(SelectionOptions, total=False):
@@ -73,12 +82,6 @@ class BatchScanOptions(SelectionOptions, total=False):
     apply_filters: Names | None
     layout: Literal["auto", "position", "sample"]
     memory_limit_bytes: int | None
-
-
-def convert_names(names: Names | None) -> list[str] | None:
-    if names is None:
-        return None
-    return _native.split_name_list(names) if isinstance(names, str) else list(names)
 
 
 def get_path_text(path: FilePath) -> str:
@@ -108,7 +111,9 @@ def make_selection(
     selection = _native.Selection()
     if regions is not None:
         # The space keeps a contig such as "100" apart from the preceding position.
-        selection.regions = regions if isinstance(regions, str) else ", ".join(regions)
+        selection.regions = (
+            regions if isinstance(regions, str) else ", ".join(convert_names(regions) or [])
+        )
     selection.regions_file = convert_path(options.get("regions_file"))
     selection.regions_format = options.get("regions_format")
     selection.gene_names = convert_names(options.get("genes"))
@@ -119,24 +124,29 @@ def make_selection(
     selection.batch_names = convert_names(options.get("batches"))
     selection.freeze_name = options.get("freeze")
     row_options = cast(CountOptions, options)
-    selection.variant_names = convert_names(row_options.get("variants"))
+    selection.variant_names = convert_variants(row_options.get("variants"))
     selection.variants_file = convert_path(row_options.get("variants_file"))
     selection.ignores_unknown_variants = row_options.get("force_variants", False)
     selection.includes_all_sites = row_options.get("all_sites", False)
     if (shard := options.get("shard")) is not None:
-        selection.shard = shard if isinstance(shard, str) else "/".join(map(str, shard))
+        selection.shard = shard if isinstance(shard, str) else "/".join(convert_names(shard) or [])
     return selection
 
 
+def convert_unsigned(value: object, parameter_name: str, bit_count: int = 32) -> int | None:
+    if value is None:
+        return None
+    if not 0 <= (number := convert_integer(value, parameter_name)) < 2**bit_count:
+        raise InvalidArgumentError(f"{parameter_name}={value} is not from 0 to {2**bit_count - 1}")
+    return number
+
+
 def make_matrix_options(options: ScoreOptions) -> _native.MatrixOptions:
-    for name, value in (("min_gq", options.get("min_gq")), ("min_dp", options.get("min_dp"))):
-        if value is not None and not 0 <= value < 2**32:
-            raise InvalidArgumentError(f"{name}={value} is not from 0 to {2**32 - 1}")
     return _native.MatrixOptions(
         unlisted=options.get("unlisted"),
         filter_names=convert_names(options.get("apply_filters")),
-        min_quality=options.get("min_gq"),
-        min_depth=options.get("min_dp"),
+        min_quality=convert_unsigned(options.get("min_gq"), "min_gq"),
+        min_depth=convert_unsigned(options.get("min_dp"), "min_dp"),
         absent_mask_field=options.get("absent_mask_field"),
         frequency_bounds={
             name.replace("_", "-"): str(value)
@@ -148,19 +158,28 @@ def make_matrix_options(options: ScoreOptions) -> _native.MatrixOptions:
 
 def make_execution_options(options: ScoreOptions) -> _native.ExecutionOptions:
     return _native.ExecutionOptions(
-        layout=options.get("layout", "auto"), memory_limit_bytes=options.get("memory_limit_bytes")
+        layout=options.get("layout", "auto"),
+        memory_limit_bytes=convert_unsigned(
+            options.get("memory_limit_bytes"), "memory_limit_bytes", 64
+        ),
     )
 
 
 def make_group_table(
-    connection: _native.Connection, groups: Groups, freeze: str | None
+    connection: _native.Connection, groups: Groups, group_column: str | None, freeze: str | None
 ) -> _native.GroupTable:
     if isinstance(groups, str | os.PathLike):
-        return _native.load_group_table(connection, get_path_text(groups), freeze or "")
+        return _native.load_group_table(
+            connection, get_path_text(groups), freeze or "", group_column or ""
+        )
+    if is_data_frame(groups):
+        return _native.GroupTable(*list_group_rows(groups, group_column))
+    if not isinstance(groups, Mapping):
+        raise InvalidArgumentError("groups is not a file, a data frame or a mapping")
     sample_names: list[str] = []
     group_names: list[str] = []
     for group, samples in groups.items():
-        if isinstance(samples, str) or not (names := list(samples)):
+        if isinstance(samples, str) or not (names := convert_names(samples)):
             raise InvalidArgumentError(f"groups[{group!r}] is not a list of at least one sample")
         sample_names += names
         group_names += [str(group)] * len(names)
@@ -191,6 +210,7 @@ def make_query(
         matrix=make_matrix_options(options),
     )
     view_options.returns_arrays = True
+    view_options.id_format = options.get("set_id")
     if not isinstance(info, bool):
         view_options.info_key_names = convert_names(info)
     return _native.Query(

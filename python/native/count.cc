@@ -172,9 +172,10 @@ TableStream stream_counts(const Connection& connection, const Selection& selecti
 }
 
 SampleList load_group_table(const Connection& connection, const std::string& path,
-                            const std::string& freeze_name) {
+                            const std::string& freeze_name, const std::string& group_column) {
   return call_blocking([=] {
-    return load_sample_table(*connection.session, path, SampleColumns::kNameAndGroup, freeze_name);
+    return load_sample_table(*connection.session, path, SampleColumns::kNameAndGroup, freeze_name,
+                             group_column);
   });
 }
 

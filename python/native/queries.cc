@@ -43,18 +43,23 @@ nb::list read_all_rows(const Cursor& cursor) {
 }
 
 void configure_export(Query& query, const std::string& path, const std::string& output_type,
-                      const std::optional<std::string>& half_call) {
+                      const std::optional<std::string>& half_call, const std::string& command,
+                      const std::string& version) {
   const OutputFormat format = take_value(choose_output_format(output_type, path));
   ViewOptions& options = query.options;
   options.field_names = take_value(choose_output_fields(format, options.field_names));
   options.returns_arrays = false;
-  options.writes_pgen = format.is_pgen;
+  options.writes_pgen = query.selection.loads_pedigrees = format.is_pgen;
+  options.command = command;
+  options.version = version;
   options.compresses_records = format.compression_level.has_value();
   options.half_call_mode = take_value(pgen::parse_half_call_mode(half_call));
 }
 
 void write_file(const Cursor& cursor, const std::string& path, const std::string& output_type,
-                bool allows_ploidy_conflicts) {
+                bool allows_ploidy_conflicts, const std::string& index_type) {
+  std::optional<IndexFormat> index_format;
+  if (!index_type.empty()) index_format = take_value(parse_index_format(index_type));
   const OutputFormat format = take_value(choose_output_format(output_type, path));
   std::error_code error;
   // A writer that outlived the call would damage the next export to the same file. The writer of a
@@ -65,6 +70,7 @@ void write_file(const Cursor& cursor, const std::string& path, const std::string
         cursor.view->scan->set_stop_token(stop_token);
         return write_view(*cursor.view, {.path = path,
                                          .format = format,
+                                         .index_format = index_format,
                                          .allows_ploidy_conflicts = allows_ploidy_conflicts,
                                          .stop_token = stop_token});
       },
@@ -146,6 +152,7 @@ void bind_parameters(nb::module_& module) {
            nb::arg("field_names"), nb::arg("includes_info"), nb::arg("is_non_reference_only"),
            nb::arg("row_form"), nb::arg("matrix"))
       .def_rw("info_key_names", &ViewOptions::info_key_names)
+      .def_rw("id_format", &ViewOptions::id_format)
       .def_rw("returns_arrays", &ViewOptions::returns_arrays);
   nb::class_<ExecutionOptions>(module, "ExecutionOptions")
       .def(nb::init<std::string, std::optional<size_t>>(), nb::arg("layout"),
@@ -154,7 +161,7 @@ void bind_parameters(nb::module_& module) {
       .def(nb::init<Selection, ViewOptions, ExecutionOptions>(), nb::arg("selection"),
            nb::arg("options"), nb::arg("execution"))
       .def("configure_export", configure_export, nb::arg("path"), nb::arg("output_type"),
-           nb::arg("half_call").none());
+           nb::arg("half_call").none(), nb::arg("command"), nb::arg("version"));
 }
 
 }  // namespace

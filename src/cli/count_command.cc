@@ -16,6 +16,7 @@ namespace {
 struct CountArguments : TableArguments {
   CountOptions options;
   std::optional<std::string> groups_path;
+  std::string group_column;
   bool counts_per_sample = false;
 };
 
@@ -40,9 +41,9 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
   const std::shared_ptr<Session> session = FIDELIS_TRY(command_line.open_session(thread_count));
   CountOptions options = arguments.options;
   if (arguments.groups_path) {
-    options.groups = FIDELIS_TRY(load_sample_table(*session, *arguments.groups_path,
-                                                   SampleColumns::kNameAndGroup,
-                                                   arguments.selection.freeze_name.value_or("")));
+    options.groups = FIDELIS_TRY(
+        load_sample_table(*session, *arguments.groups_path, SampleColumns::kNameAndGroup,
+                          arguments.selection.freeze_name.value_or(""), arguments.group_column));
   }
   ScanRequest request =
       FIDELIS_TRY(resolve_grouped_selection(*session, arguments.selection, options.groups));
@@ -84,6 +85,12 @@ void add_count_command(CommandLine& command_line) {
           "--groups", [arguments](const std::string& path) { arguments->groups_path = path; },
           "Table of samples and groups; gives each allele a row per group")
       ->type_name("FILE");
+  command
+      .add_option("--group-column", arguments->group_column,
+                  "The column of --groups that has the groups")
+      ->type_name("NAME")
+      ->check(refuse_empty_value)
+      ->needs("--groups");
   command.add_flag("--carriers", arguments->options.lists_carriers,
                    "Add a column with the samples that carry the allele");
   command.add_flag("--non-reference", arguments->options.is_non_reference_only,

@@ -17,6 +17,7 @@ struct ViewArguments {
   ViewOptions view;
   OutputOptions output;
   bool drops_genotypes = false;
+  bool omits_version = false;
   std::string output_type;
   std::string half_call = "error";
   std::string layout = "auto";
@@ -43,6 +44,7 @@ Status complete_arguments(ViewArguments& arguments) {
   arguments.view.field_names =
       FIDELIS_TRY(choose_output_fields(arguments.output.format, arguments.view.field_names));
   arguments.view.writes_pgen = arguments.output.format.is_pgen;
+  arguments.selection.loads_pedigrees = arguments.output.format.is_pgen;
   arguments.view.compresses_records = arguments.output.format.compression_level.has_value();
   arguments.view.half_call_mode = FIDELIS_TRY(pgen::parse_half_call_mode(arguments.half_call));
   for (const auto& path : list_output_paths(arguments.output.format, arguments.output.path)) {
@@ -62,6 +64,19 @@ bool is_lookup(const ScanRequest& request) {
     }
   }
   return true;
+}
+
+/// Omits the options that do not change the records, so that equal queries give equal files.
+std::string format_command(const CLI::App& command) {
+  std::string text = "view";
+  for (const CLI::Option* option : command.get_options()) {
+    if (option->count() == 0 ||
+        (option->get_group() != "Selection" && option->get_group() != "Content"))
+      continue;
+    text += " " + option->get_name();
+    if (option->get_expected_max() > 0) text += "=" + option->results().back();
+  }
+  return text;
 }
 
 Status run_view(const CommandLine& command_line, ViewArguments& arguments, StatsFile& stats_file) {
@@ -109,6 +124,11 @@ void add_content_options(CLI::App& command, ViewArguments& arguments) {
       ->excludes(info);
   command.add_flag("--non-reference", view.is_non_reference_only,
                    "Keep the rows in which a selected sample carries an ALT allele");
+  command
+      .add_option_function<std::string>(
+          "--set-id", [&](const std::string& text) { view.id_format = text; },
+          "Replace each ID, as in %CHROM:%POS:%REF:%ALT; with a leading +, each missing one")
+      ->type_name("FORMAT");
   CLI::Option* const merge_alleles = command.add_flag_callback(
       "--merge-alleles", [&] { view.row_form = RowForm::kMerged; },
       "Join rows whose ALT lists differ between batches, as bcftools merge does");
@@ -134,6 +154,16 @@ void add_output_options(CLI::App& command, ViewArguments& arguments) {
   command.add_option_function<std::string>(
       "-o,--output", [&](const std::string& text) { output.path = text; },
       "Output file, whose suffix (.vcf, .vcf.gz, .bcf, .pgen) selects the type; default: stdout");
+  const auto set_index_format = [&](const std::string& text) {
+    const Result<IndexFormat> format = parse_index_format(text);
+    if (!format) throw CLI::ValidationError(format.get_error().message);
+    output.index_format = *format;
+  };
+  command.add_flag("-W{csi},--write-index{csi}")
+      ->description("Index the compressed output; --write-index=tbi selects TBI")
+      ->each(set_index_format);
+  command.add_flag("--no-version", arguments.omits_version,
+                   "Omit the version, the command and the freeze from the header");
   command
       .add_option("--half-call", arguments.half_call,
                   "What a call such as 0/. becomes in PGEN; default: error")
@@ -150,6 +180,11 @@ void add_view_command(CommandLine& command_line) {
         return run_with_stats_file(
             [&](StatsFile& file) { return run_view(command_line, *arguments, file); });
       });
+  command.parse_complete_callback([&command, arguments] {
+    if (arguments->omits_version) return;
+    arguments->view.command = format_command(command);
+    arguments->view.version = FIDELIS_VERSION;
+  });
   command.set_help_flag("--help", "Print this help message and exit");
   add_selection_options(command, arguments->selection);
   add_matrix_options(command, arguments->view.matrix);

@@ -20,6 +20,7 @@ namespace fidelis {
 
 class SnapshotToken;
 class VariantMatches;
+struct PedigreeTable;
 struct VariantQuery;
 
 /// When a scan reads the values of AC, AN and AF, which describe a batch's remaining samples.
@@ -46,6 +47,8 @@ struct ScanRequest {
   std::vector<std::string> sample_names;
   /// Selects every sample but `sample_names`.
   bool excludes_samples = false;
+  /// For PGEN output; null unless the table of `sample_names` has FID or SEX.
+  std::shared_ptr<const PedigreeTable> pedigrees;
   /// Empty for all batches.
   std::vector<std::string> batch_names;
   /// Adds the other batches of the freeze or catalog, without samples, for their rows.
@@ -86,6 +89,9 @@ struct ScanRequest {
   /// Lets a scan of one batch without context omit rows at which no selected sample has an ALT
   /// allele in GT. It may keep any of them.
   bool needs_only_carrier_rows = false;
+  /// Lets the scan omit the records that have no ID with one of these ascending values of
+  /// hash_record_id(). It may keep any of them. Empty for no limit.
+  std::vector<uint32_t> id_hashes;
   /// Makes a site-only scan list the tile slots in ScanBatch::slots too.
   bool lists_tile_slots = false;
   /// False leaves ScanBatch::sample_names empty, which saves fetching them.

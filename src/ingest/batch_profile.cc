@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "matrix/genotype_code.h"
+#include "matrix/local_alleles.h"
 #include "model/contig_name.h"
 #include "model/profile_version.h"
 
@@ -77,6 +79,7 @@ Status BatchProfile::add_block(const RecordBlock& block) {
     has_reference_blocks_ =
         has_reference_blocks_ || record.is_coverage_block(block.locus_key_indexes);
     add_structural_start(record);
+    if (!has_unphased_calls_) add_phases(block.cells, site_index);
     if (declaration_.unlisted_policy() == proto::UNLISTED_POLICY_REFERENCE) {
       FIDELIS_TRY(check_left_alignment(record));
     }
@@ -93,6 +96,29 @@ Status BatchProfile::add_block(const RecordBlock& block) {
     tracker->add_record(record.get_position(), block.cells, site_index, schema_.fields, arena_);
   }
   return {};
+}
+
+void BatchProfile::add_phases(const CellBlock& cells, uint32_t site_index) {
+  const Result<FieldCells> genotypes = read_genotypes(cells, site_index, schema_.fields, arena_);
+  if (!genotypes || !genotypes->has_integers()) return;
+  const TypedValue codes = genotypes->get_cells(cells.sample_count);
+  // Bit 0 is for an unphased call, and bit 1 for a phased one.
+  unsigned kinds = 0;
+  const auto add_pair = [&](int32_t previous, int32_t code) {
+    kinds |= std::min(previous, code) >= encode_allele(0) ? 1 + (code & 1) : 0;
+  };
+  if (codes.shape == FieldShape{ValueType::kInt8, 2}) {
+    // The same result, in a form that is vectorized.
+    for (size_t index = 0; index < codes.data.size(); index += 2)
+      add_pair(static_cast<int8_t>(codes.data[index]), static_cast<int8_t>(codes.data[index + 1]));
+  } else {
+    const size_t width = codes.shape.value_count;
+    for (size_t index = 0; index < cells.sample_count * width; ++index) {
+      if (index % width > 0) add_pair(codes.get_integer(index - 1), codes.get_integer(index));
+    }
+  }
+  has_unphased_calls_ |= (kinds & 1) != 0;
+  has_phased_calls_ |= (kinds & 2) != 0;
 }
 
 void BatchProfile::add_structural_start(const Record& record) {
@@ -136,6 +162,8 @@ Digest add_declaration_to_digest(const Digest& input_digest, const proto::Manife
 void BatchProfile::describe_part(proto::PartDescription& part) const {
   part.set_profile_version(kProfileVersion);
   part.set_has_reference_blocks(has_reference_blocks_);
+  part.set_has_phased_calls(has_phased_calls_);
+  part.set_has_unphased_calls(has_unphased_calls_);
   for (const auto& [contig, positions] : structural_starts_) {
     proto::StructuralStarts& starts = *part.add_structural_starts();
     starts.set_contig(contig);
@@ -152,6 +180,11 @@ void merge_part_profiles(std::span<const proto::PartDescription> parts, proto::M
   std::map<std::pair<int, int64_t>, std::vector<const proto::PloidyCounts*>> counts_by_zone;
   merge_structural_starts(parts, manifest);
   manifest.set_profile_version(kProfileVersion);
+  manifest.set_is_fully_phased(
+      std::ranges::any_of(parts, &proto::PartDescription::has_phased_calls) &&
+      std::ranges::all_of(parts, [](const proto::PartDescription& part) {
+        return part.has_has_unphased_calls() && !part.has_unphased_calls();
+      }));
   for (const proto::PartDescription& part : parts) {
     manifest.set_profile_version(std::min(manifest.profile_version(), part.profile_version()));
     if (part.has_reference_blocks()) manifest.set_has_reference_blocks(true);

@@ -16,7 +16,8 @@
 namespace fidelis {
 
 /// Collects what queries need for the rows that a batch lacks: the declaration of its unlisted
-/// sites, whether it has reference blocks, and its samples' ploidies. Not thread-safe.
+/// sites, whether it has reference blocks, its samples' ploidies, and whether it is phased. Not
+/// thread-safe.
 class BatchProfile {
  public:
   BatchProfile() = default;
@@ -38,11 +39,14 @@ class BatchProfile {
   void close_tracker();
   Status add_block(const RecordBlock& block);
   Status check_left_alignment(const Record& record);
+  void add_phases(const CellBlock& cells, uint32_t site_index);
   void add_structural_start(const Record& record);
 
   proto::Manifest declaration_;
   bool is_part_ = false;
   bool has_reference_blocks_ = false;
+  bool has_phased_calls_ = false;
+  bool has_unphased_calls_ = false;
   std::map<std::string, std::set<int64_t>> structural_starts_;
   std::vector<HeaderContig> contigs_;
   RecordSchema schema_;

@@ -180,7 +180,7 @@ class AbsenceResolver {
   /// Calls `visit_part` with a resolver for each block of the span, after its find_overlaps().
   bool visit_span(uint32_t batch_index, const SpanVisitor& visit_part) const;
   Result<std::vector<EvidenceCells>> read_evidence(uint32_t batch_index, ScratchArena& arena) const;
-  void set_final_calls(std::vector<DerivedCall> calls);
+  void set_final_calls(uint32_t batch_index, std::vector<DerivedCall> calls);
   Absence resolve_span_by_blocks(uint32_t batch_index);
   Absence resolve_unlisted_span(uint32_t batch_index);
 

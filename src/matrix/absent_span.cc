@@ -42,9 +42,10 @@ Result<std::vector<EvidenceCells>> AbsenceResolver::read_evidence(uint32_t batch
   return cells;
 }
 
-void AbsenceResolver::set_final_calls(std::vector<DerivedCall> calls) {
+void AbsenceResolver::set_final_calls(uint32_t batch_index, std::vector<DerivedCall> calls) {
   derivation_ = {.rule = DerivationRule::kAssumedReference,
-                 .reference_calls = std::make_shared<ReferenceCalls>(std::move(calls))};
+                 .reference_calls = std::make_shared<ReferenceCalls>(
+                     std::move(calls), plan_.batches[batch_index].is_fully_phased)};
   final_calls_.push_back(derivation_.reference_calls);
 }
 
@@ -66,7 +67,7 @@ Absence AbsenceResolver::resolve_span_by_blocks(uint32_t batch_index) {
   calls.reserve(coverages.size());
   for (const SampleCoverage& coverage : coverages)
     calls.push_back(coverage.get_call(span_.end - span_.start));
-  set_final_calls(std::move(calls));
+  set_final_calls(batch_index, std::move(calls));
   return Absence::kDerived;
 }
 
@@ -95,7 +96,7 @@ Absence AbsenceResolver::resolve_unlisted_span(uint32_t batch_index) {
   };
   if (!visit_span(batch_index, add_part)) return Absence::kUnknownOverlap;
   if (has_filtered_record) return Absence::kNotCalled;
-  set_final_calls(std::move(calls));
+  set_final_calls(batch_index, std::move(calls));
   return Absence::kAssumed;
 }
 

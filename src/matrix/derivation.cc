@@ -163,24 +163,28 @@ FieldShape choose_genotype_shape(std::span<const DerivedCall> calls) {
   return {ValueType::kInt8, ploidy};
 }
 
-void write_genotypes(std::span<const DerivedCall> calls, FieldShape shape, uint8_t* output) {
+void write_genotypes(std::span<const DerivedCall> calls, FieldShape shape, bool is_phased,
+                     uint8_t* output) {
   for (const DerivedCall call : calls) {
+    const bool has_phase = is_phased && call.called_count > 0 && call.called_count == call.ploidy;
     for (uint32_t index = 0; index < shape.value_count; ++index) {
       const bool is_padding = call.ploidy > 0 && index >= call.ploidy;
-      *output++ = is_padding ? kEndOfVectorInt8 : encode_allele(index < call.called_count ? 0 : -1);
+      *output++ = is_padding
+                      ? kEndOfVectorInt8
+                      : encode_allele(index < call.called_count ? 0 : -1, has_phase && index > 0);
     }
   }
 }
 
-ReferenceCalls::ReferenceCalls(std::span<const uint8_t> ploidies)
-    : ReferenceCalls(make_reference_calls(ploidies)) {}
+ReferenceCalls::ReferenceCalls(std::span<const uint8_t> ploidies, bool is_phased)
+    : ReferenceCalls(make_reference_calls(ploidies), is_phased) {}
 
-ReferenceCalls::ReferenceCalls(std::vector<DerivedCall> derived_calls)
+ReferenceCalls::ReferenceCalls(std::vector<DerivedCall> derived_calls, bool is_phased)
     : calls(std::move(derived_calls)) {
   tally = tally_calls(calls);
   genotype_shape = choose_genotype_shape(calls);
   genotypes = Buffer::allocate(calls.size() * genotype_shape.get_cell_size());
-  write_genotypes(calls, genotype_shape, genotypes.data());
+  write_genotypes(calls, genotype_shape, is_phased, genotypes.data());
 }
 
 std::span<const Evidence> LengthRange::select_records(

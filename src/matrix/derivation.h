@@ -28,14 +28,15 @@ SiteTally tally_calls(std::span<const DerivedCall> calls, std::span<const uint32
 
 /// The result has no value when no ploidy is known.
 FieldShape choose_genotype_shape(std::span<const DerivedCall> calls);
-/// Writes unphased GT cells of that shape.
-void write_genotypes(std::span<const DerivedCall> calls, FieldShape shape, uint8_t* output);
+/// Writes GT cells of that shape. A call with a missing allele is never phased.
+void write_genotypes(std::span<const DerivedCall> calls, FieldShape shape, bool is_phased,
+                     uint8_t* output);
 
 /// The reference calls of a batch's selected samples, each with its own ploidy. Immutable.
 struct ReferenceCalls {
-  explicit ReferenceCalls(std::span<const uint8_t> ploidies);
+  explicit ReferenceCalls(std::span<const uint8_t> ploidies, bool is_phased = false);
   /// For a derivation without evidence, whose calls are final.
-  explicit ReferenceCalls(std::vector<DerivedCall> derived_calls);
+  explicit ReferenceCalls(std::vector<DerivedCall> derived_calls, bool is_phased = false);
 
   bool has_one_ploidy() const {
     return tally.called_allele_count == calls.size() * genotype_shape.value_count;

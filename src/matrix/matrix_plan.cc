@@ -34,6 +34,7 @@ BatchRules::BatchRules(const std::shared_ptr<const proto::Manifest>& manifest,
       unlisted(options.unlisted ? options.unlisted : get_declaration(*manifest)),
       has_fixed_sites(get_declaration(*manifest) == Unlisted::kMissing),
       has_one_sample(std::ranges::equal(manifest->sample_group_starts(), std::array{0U, 1U})),
+      is_fully_phased(manifest->is_fully_phased()),
       has_reference_blocks(manifest->has_reference_blocks()),
       may_have_reference_blocks(has_reference_blocks || schema.fields.block_length ||
                                 has_info_key(*manifest, "END")),

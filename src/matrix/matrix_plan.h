@@ -65,6 +65,8 @@ class BatchRules {
   bool has_fixed_sites = false;
   /// Whether the batch was ingested with one sample, whose FORMAT/LEN is then the record's span.
   bool has_one_sample = false;
+  /// Its derived and assumed calls are then phased too.
+  bool is_fully_phased = false;
   bool has_reference_blocks = false;
   /// Also true where only the header tells: for FORMAT/LEN, for a monomorphic locus, and for a
   /// manifest without a profile.

@@ -15,8 +15,8 @@ ReferenceAssumption::ReferenceAssumption(std::shared_ptr<const proto::Manifest> 
                                          std::vector<uint32_t> sample_indexes)
     : manifest_(std::move(manifest)),
       sample_indexes_(std::move(sample_indexes)),
-      diploid_calls_(
-          std::make_shared<ReferenceCalls>(std::vector<uint8_t>(sample_indexes_.size(), 2))) {
+      diploid_calls_(std::make_shared<ReferenceCalls>(
+          std::vector<uint8_t>(sample_indexes_.size(), 2), manifest_->is_fully_phased())) {
   std::vector<bool> has_records(manifest_->contigs_size());
   for (const proto::SiteGroup& group : manifest_->site_groups()) {
     for (const proto::SiteSpan& span : group.spans()) {
@@ -84,7 +84,7 @@ ReferenceAssumption::CallRange ReferenceAssumption::select_calls(const proto::Pl
     if (!sample.empty()) ploidies[sample.begin() - sample_indexes_.begin()] = exception.ploidy();
   }
   if (!has_known_ploidy) return {range, nullptr};
-  return {range, std::make_shared<ReferenceCalls>(ploidies)};
+  return {range, std::make_shared<ReferenceCalls>(ploidies, manifest_->is_fully_phased())};
 }
 
 }  // namespace fidelis

@@ -10,8 +10,8 @@
 namespace fidelis {
 
 /// Clients and nodes must agree on it.
-inline uint64_t hash_record_id(std::string_view id) {
-  return load_unaligned<uint64_t>(compute_digest(view_as_bytes(id)).bytes.data());
+inline uint32_t hash_record_id(std::string_view id) {
+  return load_unaligned<uint32_t>(compute_digest(view_as_bytes(id)).bytes.data());
 }
 
 /// Calls `visit_id` with each of the semicolon-separated IDs of a record. `sites` has kSiteIds.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/record_id.h"
 #include "operators/sites_operator.h"
 
 namespace fidelis {
@@ -38,6 +39,8 @@ struct SearchPlan {
   SearchPlan(SearchPlan&&) = default;
 
   SiteRequest request;
+  /// For what decides whether a site is found.
+  SiteRequest search_request;
   std::vector<std::vector<PositionRange>> regions;
   std::vector<Page> pages;
   /// Zero if the sites are not returned, however few they are.
@@ -49,6 +52,14 @@ Result<SearchPlan> make_search_plan(const proto::SitesOperator& message,
                                     const SiteChunkReader& reader) {
   SearchPlan plan;
   plan.request = FIDELIS_TRY(SiteRequest::parse_request(message));
+  plan.search_request = plan.request.make_span_request();
+  if (!message.id_hashes().empty()) {
+    if (!std::ranges::is_sorted(message.id_hashes()) ||
+        !plan.request.projection.has_column(kSiteIds))
+      return make_error(ErrorCode::kInvalidArgument,
+                        "id_hashes are unsorted, or lack the ID column");
+    plan.search_request.projection.columns |= kSiteIds;
+  }
   uint64_t end_index = 0;
   if (message.has_max_returned_bytes()) plan.max_returned_bytes = message.max_returned_bytes();
   uint64_t inner_site_count = 0;
@@ -78,6 +89,22 @@ Result<SearchPlan> make_search_plan(const proto::SitesOperator& message,
     plan.max_returned_site_count = limit;
   }
   return plan;
+}
+
+std::vector<SiteRange> select_sites_by_id(const SiteBlock& sites, std::span<const SiteRange> ranges,
+                                          std::span<const uint32_t> id_hashes) {
+  std::vector<SiteRange> selected;
+  for (const uint32_t site_index : list_range_sites(ranges)) {
+    bool has_id = false;
+    visit_record_ids(sites, site_index, [&](std::string_view id) {
+      has_id = has_id || std::ranges::binary_search(id_hashes, hash_record_id(id));
+    });
+    if (!has_id) continue;
+    if (selected.empty() || selected.back().get_end() != site_index)
+      selected.push_back({site_index, 0});
+    ++selected.back().count;
+  }
+  return selected;
 }
 
 void describe_page(const SitePage& page, proto::FoundSitePage& found) {
@@ -121,25 +148,27 @@ Result<TaskPlan> plan_site_search(const proto::SitesOperator& message,
   const bool reads_sites = plan.max_returned_site_count > 0;
   std::vector<uint32_t> page_indexes;
   for (const SearchPlan::Page& page : plan.pages) {
-    if (reads_sites || !page.edge_regions.empty()) page_indexes.push_back(page.page_index);
+    if (reads_sites || !page.edge_regions.empty() || !message.id_hashes().empty())
+      page_indexes.push_back(page.page_index);
   }
-  const SiteRequest request = reads_sites ? plan.request : plan.request.make_span_request();
+  const SiteRequest& request = reads_sites ? plan.request : plan.search_request;
   return plan_site_pages(reader, page_indexes, request.projection);
 }
 
 Result<TaskResult> run_site_search(const proto::SitesOperator& message,
                                    const SiteChunkReader& reader, const ChunkFragments& fragments) {
   const SearchPlan plan = FIDELIS_TRY(make_search_plan(message, reader));
-  const SiteRequest span_request = plan.request.make_span_request();
+  const std::span id_hashes(message.id_hashes().data(), message.id_hashes().size());
   proto::SiteSearchResult result;
   uint64_t site_count = 0;
   for (const SearchPlan::Page& entry : plan.pages) {
     const SitePage& page = reader.get_pages()[entry.page_index];
     std::vector<SiteRange> ranges = {{0, page.site_count}};
-    if (!entry.edge_regions.empty()) {
-      ranges = find_overlapping_sites(
-          FIDELIS_TRY(span_request.decode_page(reader, entry.page_index, fragments)),
-          entry.edge_regions);
+    if (!entry.edge_regions.empty() || !id_hashes.empty()) {
+      const SiteBlock sites =
+          FIDELIS_TRY(plan.search_request.decode_page(reader, entry.page_index, fragments));
+      if (!entry.edge_regions.empty()) ranges = find_overlapping_sites(sites, entry.edge_regions);
+      if (!id_hashes.empty()) ranges = select_sites_by_id(sites, ranges, id_hashes);
     }
     if (ranges.empty()) continue;
     site_count += count_range_sites(ranges);

@@ -1,6 +1,7 @@
 """A local cluster of real processes."""
 
 import contextlib
+import functools
 import json
 import os
 import shutil
@@ -22,6 +23,11 @@ def read_start_time(process_id: int) -> int | None:
         return None
     state, thread_count, start_time = fields[0], int(fields[17]), int(fields[19])
     return start_time if state not in "ZX" or thread_count > 1 else None
+
+
+@functools.cache
+def has_no_version_option(program_path: Path) -> bool:
+    return "--no-version" in run_program(program_path, "view", "--help").stdout
 
 
 class Cluster:
@@ -87,14 +93,25 @@ class Cluster:
     def stop_cluster(self) -> None:
         self.run_command("cluster", "down", self.directory)
 
+    def make_command(self, arguments: Iterable[object]) -> list[str]:
+        """Tests compare the output of different queries, so `view` does not record its command.
+
+        The programs of earlier versions, which write the fixtures, lack the option.
+        """
+        command = [str(argument) for argument in (self.program_path, *arguments)]
+        if command[1:2] == ["view"] and has_no_version_option(self.program_path):
+            command.insert(2, "--no-version")
+        return command
+
     def run_command(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[Any]:
         """Runs `fidelis ARGUMENTS` as the administrator; `options` are those of run_program."""
-        return run_program(self.program_path, *arguments, **{"env": self.environment, **options})
+        return run_program(*self.make_command(arguments), **{"env": self.environment, **options})
 
     def start_command(self, *arguments: object, **options: Any) -> subprocess.Popen[Any]:
         """Starts `fidelis ARGUMENTS`; `options` are those of subprocess.Popen."""
-        command = [str(argument) for argument in (self.program_path, *arguments)]
-        return subprocess.Popen(command, **{"env": self.environment, **options})
+        return subprocess.Popen(
+            self.make_command(arguments), **{"env": self.environment, **options}
+        )
 
     def ingest_batch(self, batch_name: str, *arguments: object, wait: bool = False) -> None:
         self.run_command("ingest", "--batch", batch_name, *arguments)

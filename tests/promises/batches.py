@@ -65,6 +65,9 @@ class Batch:
                     self.records[columns[0]].append(parse_record(columns))
         all_records = [record for records in self.records.values() for record in records]
         self.has_blocks = any(record.is_block for record in all_records)
+        calls = {cell.split(":", 1)[0] for record in all_records for cell in record.cells}
+        separators = {call[1] for call in calls if len(call) > 1 and "." not in call}
+        self.is_fully_phased = separators == {"|"}
         self.field_names = {name for record in all_records for name in record.field_names}
         self.max_span = max(record.end - record.position for record in all_records)
         self.positions = {

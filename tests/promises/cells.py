@@ -189,6 +189,11 @@ def list_cells(
         ]
     else:
         cells = list_absent_cells(row, selected, query)
+        if selected.batch.is_fully_phased:
+            cells = [
+                (origin, fields | {"GT": "0|0"} if fields["GT"] == "0/0" else fields)
+                for origin, fields in cells
+            ]
     if row.span.contig == "chrY":
         cells = [(origin, {"GT": "."} if fields is NO_CALL else fields) for origin, fields in cells]
     return cells

@@ -153,7 +153,7 @@ def test_export_equals_view(store, client, tmp_path):
 
 
 def test_export_writes_the_pgen_of_view(store, client, tmp_path):
-    client.export(tmp_path / "actual.pgen", "chr2", half_call="missing")
+    client.export(tmp_path / "actual.pgen", "chr2", half_call="missing", no_version=True)
     store.run_command("view", "-rchr2", "--half-call=missing", "-o", tmp_path / "expected.pgen")
     for suffix in ("pgen", "pvar", "psam"):
         expected = (tmp_path / f"expected.{suffix}").read_bytes()

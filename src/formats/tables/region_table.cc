@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "formats/tables/text_lines.h"
+#include "formats/tables/variant_list.h"
 #include "model/assembly_names.h"
 #include "model/header_line.h"
 
@@ -150,19 +151,30 @@ class RegionParser final : public IntervalParser {
   }
 
   Status parse_row(const TableRow& row) override {
+    if (!has_alleles_) has_alleles_ = has_allele_cells(row);
     proto::Interval interval = FIDELIS_TRY(is_vcf_ ? parse_record(row) : parse_interval(row));
     if (interval.start() < interval.end() || !is_bed(row.header))
       visit_interval_(std::move(interval));
     return {};
   }
 
+  bool has_alleles() const { return has_alleles_.value_or(false); }
+
  private:
+  bool has_allele_cells(const TableRow& row) const {
+    if (row.header.is_present())
+      return row.header.has_column({"ref"}) && row.header.has_column({"alt"});
+    return is_vcf_ || (is_base_sequence(row.get_cell(2)) && is_base_sequence(row.get_cell(3)));
+  }
+
   static Result<proto::Interval> parse_record(const TableRow& row) {
     const uint64_t position = FIDELIS_TRY(parse_position(row.get_cell(1)));
     return make_inclusive_interval(row.get_cell(0), position, position);
   }
 
   bool is_vcf_;
+  /// Of the first row.
+  std::optional<bool> has_alleles_;
   const std::function<void(proto::Interval)> visit_interval_;
 };
 
@@ -356,13 +368,14 @@ Result<RegionsFormat> parse_regions_format(std::string_view text) {
 
 Result<StatedAssembly> visit_regions_file(
     const std::filesystem::path& path, RegionsFormat format,
-    const std::function<void(proto::Interval)>& visit_interval) {
+    const std::function<void(proto::Interval)>& visit_interval, bool* has_alleles) {
   bool has_interval = false;
   RegionParser parser(path, format, [&](proto::Interval interval) {
     has_interval = true;
     visit_interval(std::move(interval));
   });
   FIDELIS_TRY(read_table(path, parser));
+  if (has_alleles != nullptr) *has_alleles = parser.has_alleles();
   if (has_interval) return parser.get_assembly();
   return make_error(ErrorCode::kInvalidArgument, "regions file {} has no non-empty region",
                     path.string());

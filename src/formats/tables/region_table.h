@@ -24,10 +24,11 @@ enum class RegionsFormat : uint8_t {
 Result<RegionsFormat> parse_regions_format(std::string_view text);
 
 /// Reads a BED file, a VCF file or a table of regions. A file without a non-empty region is an
-/// error. The caller passes the result to check_assembly().
+/// error. The caller passes the result to check_assembly(). `has_alleles`, unless it is null, tells
+/// whether the file has REF and ALT.
 Result<StatedAssembly> visit_regions_file(
     const std::filesystem::path& path, RegionsFormat format,
-    const std::function<void(proto::Interval)>& visit_interval);
+    const std::function<void(proto::Interval)>& visit_interval, bool* has_alleles = nullptr);
 
 /// The base of the tables in which each row has an interval.
 class IntervalParser : public TableParser {

@@ -23,8 +23,10 @@ constexpr size_t kFamColumnCount = 6;
 
 class SampleParser final : public TableParser {
  public:
-  SampleParser(const std::filesystem::path& path, SampleColumns columns)
-      : has_groups_(columns == SampleColumns::kNameAndGroup),
+  SampleParser(const std::filesystem::path& path, SampleColumns columns,
+               const std::string& group_column)
+      : group_column_(group_column),
+        has_groups_(columns == SampleColumns::kNameAndGroup),
         is_csv_(get_format_suffix(path) == ".csv") {}
 
   bool is_header(const TableHeader& header) const override {
@@ -78,6 +80,7 @@ class SampleParser final : public TableParser {
     if (row.may_have_row_name) ignore_other_name(std::string(row.get_cell(index + 1)));
     if (has_groups_) return add_groups(row, index);
     add_plink_identifier(row);
+    add_pedigree(row);
     for (size_t other = 1; other < row.cells.size(); ++other) {
       if (!header.is_present() || header.get_names()[other].empty())
         ignore_other_name(row.cells[other]);
@@ -102,11 +105,20 @@ class SampleParser final : public TableParser {
   }
 
   /// Beside the samples, a single other column holds the groups whatever its name.
-  static Result<size_t> find_group_column(const TableHeader& header, size_t sample_index) {
+  Result<size_t> find_group_column(const TableHeader& header, size_t sample_index) const {
+    if (!group_column_.empty()) {
+      const TableHeader named({group_column_}, /*is_comment=*/false);
+      const ColumnNames column = {named.get_names()[0]};
+      if (header.has_column(column)) return header.find_column(column);
+      return make_error(ErrorCode::kInvalidArgument, "no header row names the group column \"{}\"",
+                        group_column_);
+    }
     if (!header.is_present()) return 1;
     const std::vector<std::string>& names = header.get_names();
     if (names.size() == 2 && !names[1 - sample_index].empty()) return 1 - sample_index;
-    return header.find_column(kGroupColumn);
+    if (header.has_column(kGroupColumn)) return header.find_column(kGroupColumn);
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the header has no column \"group\"; --group-column names another");
   }
 
   /// A --keep list has the columns FID and IID, and a .fam file four more.
@@ -119,7 +131,21 @@ class SampleParser final : public TableParser {
         (cells->size() != 2 && cells->size() != kFamColumnCount)) {
       return identifiers.clear();
     }
-    identifiers.push_back({(*cells)[0], (*cells)[1]});
+    identifiers.push_back({(*cells)[0], (*cells)[1], cells->size() == 2 ? "" : (*cells)[4]});
+  }
+
+  void add_pedigree(const TableRow& row) {
+    static const ColumnNames kFamilyColumn = {"fid"};
+    static const ColumnNames kSexColumn = {"sex"};
+    if (!row.header.has_column(kFamilyColumn) && !row.header.has_column(kSexColumn) &&
+        table_.pedigrees.empty())
+      return;
+    table_.pedigrees.resize(table_.names.size());
+    const auto get_cell = [&](const ColumnNames& column) {
+      const Result<std::string_view> cell = row.find_cell(column, SIZE_MAX);
+      return std::string(cell ? *cell : "");
+    };
+    table_.pedigrees.back() = {get_cell(kFamilyColumn), get_cell(kSexColumn)};
   }
 
   Status add_groups(const TableRow& row, size_t sample_index) {
@@ -174,6 +200,7 @@ class SampleParser final : public TableParser {
       table_.ignored_names.push_back(name);
   }
 
+  const std::string group_column_;
   const bool has_groups_;
   const bool is_csv_;
   /// Whether spaces separate the header's columns, as PLINK and R write them.
@@ -199,8 +226,9 @@ Status check_unterminated_label(const std::filesystem::path& path,
 
 }  // namespace
 
-Result<SampleList> read_sample_table(const std::filesystem::path& path, SampleColumns columns) {
-  SampleParser parser(path, columns);
+Result<SampleList> read_sample_table(const std::filesystem::path& path, SampleColumns columns,
+                                     const std::string& group_column) {
+  SampleParser parser(path, columns, group_column);
   FIDELIS_TRY(read_table(path, parser));
   SampleList table = parser.take_table();
   if (table.has_unterminated_row && !table.groups.empty() &&

@@ -14,6 +14,14 @@ enum class SampleColumns : uint8_t { kName, kNameAndGroup };
 struct PlinkIdentifier {
   std::string family_id;
   std::string individual_id;
+  /// Of a .fam file.
+  std::string sex;
+};
+
+/// Cells of a sample's row, or "".
+struct Pedigree {
+  std::string family_id;
+  std::string sex;
 };
 
 struct SampleList {
@@ -28,10 +36,14 @@ struct SampleList {
   bool has_unterminated_row = false;
   /// Parallel to `names` if the file also reads as one of PLINK without a header; otherwise empty.
   std::vector<PlinkIdentifier> plink_identifiers;
+  /// Parallel to `names` with SampleColumns::kName, if there is a column FID or SEX.
+  std::vector<Pedigree> pedigrees;
 };
 
 /// Reads one sample per line, or a table with a column of samples (docs/tables.md).
 /// load_sample_table() also checks `ignored_names`, so commands call that.
-Result<SampleList> read_sample_table(const std::filesystem::path& path, SampleColumns columns);
+/// `group_column`, unless it is empty, is the header name of the groups.
+Result<SampleList> read_sample_table(const std::filesystem::path& path, SampleColumns columns,
+                                     const std::string& group_column = "");
 
 }  // namespace fidelis

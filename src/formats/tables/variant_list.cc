@@ -81,6 +81,7 @@ void VariantList::add_entry(std::span<const VariantPattern> patterns) {
     }
     for (const std::string_view part : {pattern.id, {alleles[0]}, {alleles[1]}})
       text_.append(part).push_back('\0');
+    has_alleles_ |= !pattern.alternate.empty();
     patterns_.push_back(stored);
   }
   ++entry_count_;

@@ -62,6 +62,8 @@ class VariantList {
   void index_patterns(const std::function<std::string(const std::string&)>& find_store_name);
 
   uint32_t get_entry_count() const { return entry_count_; }
+  /// False for a list of only IDs.
+  bool has_alleles() const { return has_alleles_; }
   /// Ascending by contig index and key.
   std::span<const StoredPattern> get_patterns() const { return patterns_; }
   std::span<const StoredPattern> get_id_patterns() const;
@@ -86,6 +88,7 @@ class VariantList {
   VariantPattern read_pattern(const StoredPattern& stored) const;
 
   uint32_t entry_count_ = 0;
+  bool has_alleles_ = false;
   std::vector<StoredPattern> patterns_;
   /// For each pattern its ID, REF and ALT, each followed by a NUL.
   std::string text_;

@@ -85,11 +85,24 @@ class BlockMatcher {
   std::vector<FoundRow> rows_;
 };
 
+/// Returns none if some entry has no ID, or if a task would be too large.
+std::vector<uint32_t> list_id_hashes(const VariantList& list) {
+  constexpr size_t kMaxIdCount = 1 << 16;
+  std::vector<uint32_t> hashes;
+  if (list.get_id_patterns().size() != list.get_patterns().size()) return hashes;
+  for (const StoredPattern& pattern : list.get_id_patterns()) {
+    if (hashes.empty() || hashes.back() != pattern.key) hashes.push_back(pattern.key);
+    if (hashes.size() > kMaxIdCount) return {};
+  }
+  return hashes;
+}
+
 /// It keeps the samples, so that their names are valid for the same batches.
 ScanRequest make_search_request(const ScanRequest& request) {
   const bool has_ids = !request.variant_query->list.get_id_patterns().empty();
   ScanRequest search = request;
   if (has_ids) search.regions = request.variant_query->regions;
+  search.id_hashes = list_id_hashes(request.variant_query->list);
   search.includes_all_sites = true;
   search.field_names.emplace();
   search.returns_alternate_counts = search.needs_only_carrier_rows = false;

@@ -296,7 +296,8 @@ CellRun CellMerger::convert_cells(const BatchField& source, FieldShape shape) {
   if (source.calls != nullptr) {
     input.shape.value_count = shape.value_count;
     uint8_t* const codes = arena_.allocate_bytes(sample_count * input.shape.get_cell_size());
-    write_genotypes({source.calls, sample_count}, input.shape, codes);
+    write_genotypes({source.calls, sample_count}, input.shape,
+                    plan_.matrix->batches[source.batch_index].is_fully_phased, codes);
     if (input.shape == shape) return {codes, true};
     input.data = codes;
   }

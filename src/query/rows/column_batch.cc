@@ -211,6 +211,12 @@ Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& bloc
   if (const auto selected = select_rows(plan, block, counts)) keep_rows(*selected, batch, counts);
   if (completes_counts)
     batch.sites = FIDELIS_TRY(complete_named_counts(plan, *batch.sites, counts));
+  if (plan.id_format) {
+    const auto sites = std::make_shared<SiteBlock>(*batch.sites);
+    sites->ids = plan.id_format->format_ids(plan.header.contig_names[batch.contig_index], *sites);
+    batch.sites = sites;
+    for (FormatColumn& field : batch.fields) field.format_indexes = sites->format_indexes;
+  }
   add_info(plan, std::move(counts), parts, batch);
   add_formats(plan.batches[0], batch);
   return batch;

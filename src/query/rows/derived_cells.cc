@@ -183,7 +183,7 @@ Result<SiteTally> DerivedCells::add_genotypes(uint32_t batch_index, const Deriva
   if (key_index != kNoKey) {
     const FieldShape shape = choose_genotype_shape(calls_);
     uint8_t* const cells = arena_.allocate_bytes(calls_.size() * shape.get_cell_size());
-    write_genotypes(calls_, shape, cells);
+    write_genotypes(calls_, shape, rules.is_fully_phased, cells);
     auto* const calls =
         reinterpret_cast<DerivedCall*>(arena_.allocate_bytes(std::span(calls_).size_bytes()));
     std::ranges::copy(calls_, calls);

@@ -30,6 +30,12 @@ void SiteMerger::merge_site(const MatrixRow& row, OutputSite& site) {
           .id = sites.ids.get_value(index),
           .alleles = row.alleles.empty() ? sites.alleles.get_value(index) : ByteSpan(row.alleles)};
   merge_ids(row, site);
+  if (plan_.id_format) {
+    formatted_id_.clear();
+    plan_.id_format->append_id(plan_.header.contig_names[site.contig_index], site.position,
+                               site.reference_length, site.id, site.alleles, formatted_id_);
+    site.id = formatted_id_;
+  }
   merge_qualities(row, site);
   merge_filters(row, site);
 }

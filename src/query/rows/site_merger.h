@@ -26,6 +26,7 @@ class SiteMerger {
   const ViewPlan& plan_;
   const RowBlock& block_;
   Bytes id_;
+  Bytes formatted_id_;
   Bytes filters_;
   std::vector<uint32_t> filter_indexes_;
 };

@@ -36,6 +36,7 @@ Status resolve_plink_identifiers(Session& session, SampleList& table) {
   table.ignored_names.clear();
   std::unordered_set<std::string_view> seen_names(table.names.begin(), table.names.end());
   for (const PlinkIdentifier& row : table.plink_identifiers) {
+    table.pedigrees.push_back({row.family_id, row.sex});
     if (seen_names.insert(row.family_id).second) table.ignored_names.push_back(row.family_id);
   }
   return {};
@@ -74,8 +75,9 @@ Status check_no_withdrawn_individual(Session& session, const std::filesystem::pa
 }  // namespace
 
 Result<SampleList> load_sample_table(Session& session, const std::filesystem::path& path,
-                                     SampleColumns columns, const std::string& freeze_name) {
-  SampleList table = FIDELIS_TRY(read_sample_table(path, columns));
+                                     SampleColumns columns, const std::string& freeze_name,
+                                     const std::string& group_column) {
+  SampleList table = FIDELIS_TRY(read_sample_table(path, columns, group_column));
   FIDELIS_TRY(resolve_names(session, path, freeze_name, table));
   return table;
 }

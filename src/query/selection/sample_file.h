@@ -10,7 +10,8 @@ namespace fidelis {
 /// header, a title or another column names a sample of the store, or of the given freeze.
 Result<SampleList> load_sample_table(Session& session, const std::filesystem::path& path,
                                      SampleColumns columns = SampleColumns::kName,
-                                     const std::string& freeze_name = "");
+                                     const std::string& freeze_name = "",
+                                     const std::string& group_column = "");
 
 /// As load_sample_table(), for a destructive command. It also refuses a last line without a
 /// terminator whose name is a prefix of another sample's.

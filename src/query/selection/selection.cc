@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "executor/catalog_queries.h"
 #include "formats/tables/region_table.h"
+#include "formats/tables/variant_table.h"
 #include "proto/genes.pb.h"
 #include "query/selection/shard_selection.h"
 #include "query/selection/store_assembly.h"
@@ -40,6 +41,22 @@ Result<Intervals> find_gene_intervals(Session& session, const std::vector<std::s
   return Intervals(response.intervals().begin(), response.intervals().end());
 }
 
+/// Points to --variants-file if the file has alleles.
+Result<StatedAssembly> read_regions_file(const std::string& path, RegionsFormat format,
+                                         const std::function<void(proto::Interval)>& add_interval) {
+  bool has_alleles = false;
+  Result<StatedAssembly> assembly = visit_regions_file(path, format, add_interval, &has_alleles);
+  if (assembly && has_alleles) {
+    log_warning("-R ignores REF and ALT of {}; --variants-file selects only those alleles", path);
+  }
+  std::error_code error;
+  if (assembly || !std::filesystem::is_regular_file(path, error)) return assembly;
+  VariantList list;
+  if (!read_variant_file(path, {}, list) || !list.has_alleles()) return assembly;
+  return make_error(assembly.get_error().code, "{}; the file has alleles, so use --variants-file",
+                    assembly.get_error().message);
+}
+
 Result<std::optional<RegionSet>> resolve_rows(Session& session, const Selection& selection,
                                               uint64_t& listed_region_count) {
   const int source_count = selection.regions.has_value() + selection.regions_file.has_value() +
@@ -64,7 +81,7 @@ Result<std::optional<RegionSet>> resolve_rows(Session& session, const Selection&
                                      ? FIDELIS_TRY(parse_regions_format(*selection.regions_format))
                                      : RegionsFormat::kDetected;
     const StatedAssembly assembly =
-        FIDELIS_TRY(visit_regions_file(*selection.regions_file, format, add_interval));
+        FIDELIS_TRY(read_regions_file(*selection.regions_file, format, add_interval));
     if (!assembly.is_empty()) {
       const Status status = check_store_assembly(session, assembly);
       if (!status) return status.get_error().add_context(*selection.regions_file);
@@ -78,8 +95,8 @@ Result<std::optional<RegionSet>> resolve_rows(Session& session, const Selection&
   return RegionSet(std::move(ranges));
 }
 
-Result<std::vector<std::string>> resolve_sample_names(Session& session,
-                                                      const Selection& selection) {
+Result<std::vector<std::string>> resolve_sample_names(Session& session, const Selection& selection,
+                                                      ScanRequest& request) {
   if (!selection.sample_names && !selection.samples_file) return std::vector<std::string>();
   if (selection.sample_names && selection.samples_file) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -87,9 +104,16 @@ Result<std::vector<std::string>> resolve_sample_names(Session& session,
   }
   std::vector<std::string> names = selection.sample_names.value_or(std::vector<std::string>());
   if (selection.samples_file) {
-    names = FIDELIS_TRY(load_sample_table(session, *selection.samples_file, SampleColumns::kName,
-                                          selection.freeze_name.value_or("")))
-                .names;
+    SampleList table =
+        FIDELIS_TRY(load_sample_table(session, *selection.samples_file, SampleColumns::kName,
+                                      selection.freeze_name.value_or("")));
+    if (selection.loads_pedigrees && !selection.excludes_samples && !table.pedigrees.empty()) {
+      const auto pedigrees = std::make_shared<PedigreeTable>();
+      for (size_t index = 0; index < table.pedigrees.size(); ++index)
+        pedigrees->rows.emplace(table.names[index], std::move(table.pedigrees[index]));
+      request.pedigrees = pedigrees;
+    }
+    names = std::move(table.names);
   }
   if (names.empty()) return make_empty_list_error("sample");
   std::unordered_set<std::string_view> seen_names;
@@ -146,7 +170,7 @@ Result<ScanRequest> resolve_selection(Session& session, const Selection& selecti
     return make_error(ErrorCode::kInvalidArgument, "the freeze name is empty");
   }
   ScanRequest request;
-  request.sample_names = FIDELIS_TRY(resolve_sample_names(session, selection));
+  request.sample_names = FIDELIS_TRY(resolve_sample_names(session, selection, request));
   request.excludes_samples = selection.excludes_samples && !request.sample_names.empty();
   request.regions = FIDELIS_TRY(resolve_rows(session, selection, request.listed_region_count));
   if (selection.batch_names) request.batch_names = *selection.batch_names;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "executor/scan_request.h"
@@ -12,6 +13,11 @@
 namespace fidelis {
 
 struct TableRow;
+
+/// By sample name.
+struct PedigreeTable {
+  std::unordered_map<std::string, Pedigree> rows;
+};
 
 /// The rows and samples that a user asks for, as typed. An absent member selects everything; a
 /// present but empty one is an error. At most one member of each group may be present.
@@ -37,6 +43,8 @@ struct Selection {
   std::optional<std::string> shard;
   /// Of `regions_file`, as for parse_regions_format().
   std::optional<std::string> regions_format;
+  /// Sets ScanRequest::pedigrees.
+  bool loads_pedigrees = false;
 
   /// Each as for parse_variant_identifier(). The regions restrict them by their position.
   std::optional<std::vector<std::string>> variant_names;

@@ -59,8 +59,9 @@ SiteLocator::SiteLocator(BatchContext& context, const GroupPlan& group,
   LocatedBatch* const located = context.plan.located;
   if (located != nullptr && !located->groups.empty()) {
     adopt_pages(std::move(located->groups.at(&group - context.plan.groups.data())));
-  } else if (suits_node_search() &&
-             ((located != nullptr && located->has_node_search) || !record_repetition())) {
+  } else if (suits_id_search() ||
+             (suits_node_search() &&
+              ((located != nullptr && located->has_node_search) || !record_repetition()))) {
     start_node_search();
   } else {
     read_ = context.start_index_read(sources_);
@@ -69,6 +70,13 @@ SiteLocator::SiteLocator(BatchContext& context, const GroupPlan& group,
 
 bool SiteLocator::has_short_regions() const {
   return group_.estimated_site_count < group_.region_count * tuning::kMaxShortRegionSiteCount;
+}
+
+bool SiteLocator::suits_id_search() const {
+  // A hash takes about half the bytes of a site.
+  const size_t id_count = context_.request.id_hashes.size();
+  return id_count > 0 && id_count <= group_.estimated_site_count &&
+         group_.region_count <= tuning::kMaxSearchedRegionCount;
 }
 
 bool SiteLocator::suits_node_search() const {
@@ -104,6 +112,8 @@ void SiteLocator::start_node_search() {
   context_.site_request->set_request(*task->mutable_sites());
   // parse_found_pages() would discard more.
   task->mutable_sites()->set_max_returned_bytes(context_.limits.max_page_size_bytes);
+  if (const std::vector<uint32_t>& hashes = context_.request.id_hashes; suits_id_search())
+    task->mutable_sites()->mutable_id_hashes()->Assign(hashes.begin(), hashes.end());
   for (const SelectedSpan& span : group_.spans) {
     proto::SiteSpanRegions& message = *task->mutable_sites()->add_spans();
     message.set_first_site_index(span.span->first_site_index());

@@ -52,6 +52,7 @@ class SiteLocator : public std::enable_shared_from_this<SiteLocator> {
 
   bool has_short_regions() const;
   bool suits_node_search() const;
+  bool suits_id_search() const;
   /// Notes the request, and returns whether the client has recently made a similar one.
   bool record_repetition() const;
   void start_node_search();

@@ -4,9 +4,11 @@
 
 #include "formats/output_file.h"
 #include "formats/pgen/pgen_file.h"
+#include "formats/tables/text_lines.h"
 #include "formats/vcf/vcf_formatter.h"
 #include "query/output/view/sample_sexes.h"
 #include "query/rows/record_builder.h"
+#include "query/selection/selection.h"
 #include "query/selection/shard_selection.h"
 
 namespace fidelis {
@@ -52,15 +54,44 @@ Status check_sample_names(std::span<const std::string> sample_names) {
   return {};
 }
 
+/// Returns the FID and the SEX that `pedigrees`, which may be null, give each sample.
+Result<std::vector<StatedPedigree>> read_pedigrees(std::span<const std::string> sample_names,
+                                                   const PedigreeTable* pedigrees) {
+  static const std::map<std::string, Sex> kSexes = {
+      {"1", Sex::kMale},        {"m", Sex::kMale},          {"male", Sex::kMale},
+      {"1.0", Sex::kMale},      {"2", Sex::kFemale},        {"f", Sex::kFemale},
+      {"female", Sex::kFemale}, {"2.0", Sex::kFemale},      {"0", Sex::kUnknown},
+      {"u", Sex::kUnknown},     {"unknown", Sex::kUnknown}, {"0.0", Sex::kUnknown},
+      {"", Sex::kUnknown},      {"na", Sex::kUnknown},      {"nan", Sex::kUnknown},
+      {".", Sex::kUnknown},     {"-9", Sex::kUnknown}};
+  std::vector<StatedPedigree> result;
+  if (pedigrees == nullptr) return result;
+  for (const std::string& name : sample_names) {
+    const Pedigree& row = pedigrees->rows.at(name);
+    const auto sex = kSexes.find(convert_to_lower_case(row.sex));
+    if (sex == kSexes.end() || row.family_id.starts_with('#') ||
+        row.family_id.find_first_of(" \t") != std::string::npos) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "PLINK 2 cannot read FID=\"{}\" and SEX=\"{}\" of sample \"{}\"; FID has "
+                        "no space or leading #, and SEX is 1, 2, M, F, male, female or NA",
+                        row.family_id, row.sex, name);
+    }
+    result.push_back({row.family_id.empty() ? std::string_view("0") : row.family_id, sex->second});
+  }
+  return result;
+}
+
 /// regenie needs the column FID, and PLINK 2 reads an absent one as 0.
-std::string format_psam(std::span<const std::string> sample_names, std::span<const Sex> sexes) {
+std::string format_psam(std::span<const std::string> sample_names, std::span<const Sex> sexes,
+                        std::span<const StatedPedigree> pedigrees) {
   constexpr std::array<std::string_view, 3> kLineEnds = {"\tNA\n", "\t1\n", "\t2\n"};
   std::string text = "#FID\tIID\tSEX\n";
   size_t size_bytes = text.size();
   for (const std::string& name : sample_names) size_bytes += name.size() + sizeof("0\t\tNA");
   text.reserve(size_bytes);
   for (size_t index = 0; index < sexes.size(); ++index) {
-    text.append("0\t")
+    text.append(pedigrees.empty() ? "0" : pedigrees[index].family_id)
+        .append("\t")
         .append(sample_names[index])
         .append(kLineEnds[static_cast<size_t>(sexes[index])]);
   }
@@ -206,6 +237,8 @@ Status write_pgen_files(const View& view, const OutputOptions& options,
   }
   const std::vector<std::string>& sample_names = view.plan.header.sample_names;
   FIDELIS_TRY(check_sample_names(sample_names));
+  const std::vector<StatedPedigree> pedigrees =
+      FIDELIS_TRY(read_pedigrees(sample_names, view.scan->get_request().pedigrees.get()));
   const std::vector<std::filesystem::path> paths = list_output_paths(options.format, options.path);
   auto pgen_file = FIDELIS_TRY(pgen::PgenFile::create_file(paths[0], sample_names.size()));
   const OutputFile pvar_file = FIDELIS_TRY(OutputFile::open_path(paths[1]));
@@ -215,7 +248,7 @@ Status write_pgen_files(const View& view, const OutputOptions& options,
   append_vcf_header(pvar_header, header_text);
   FIDELIS_TRY(pvar_file.write_buffer(header_text));
   const ViewPlan plan = choose_genotype_form(view);
-  const SampleSexes sample_sexes(plan, view.scan->get_snapshot());
+  const SampleSexes sample_sexes(plan, view.scan->get_snapshot(), pedigrees);
   SexChromosomeCalls calls;
   FIDELIS_TRY(view.scan->run_scan<PgenBlock>(
       [&](RowBlock& block) { return encode_block(plan, pvar_header, sample_sexes, block); },
@@ -230,7 +263,7 @@ Status write_pgen_files(const View& view, const OutputOptions& options,
       progress));
   const std::vector<Sex> sexes = sample_sexes.choose_sexes(calls);
   if (!options.allows_ploidy_conflicts) FIDELIS_TRY(check_ploidy_conflicts(view, calls, sexes));
-  FIDELIS_TRY(psam_file.write_text(format_psam(sample_names, sexes)));
+  FIDELIS_TRY(psam_file.write_text(format_psam(sample_names, sexes, pedigrees)));
   FIDELIS_TRY(psam_file.finish_output());
   FIDELIS_TRY(pvar_file.finish_output());
   return pgen_file.finish_file(options.stop_token);

@@ -98,7 +98,8 @@ SampleCalls get_sample_calls(const SexChromosomeCalls& calls, size_t sample_inde
 
 }  // namespace
 
-SampleSexes::SampleSexes(const ViewPlan& plan, const ScanSnapshot& snapshot) {
+SampleSexes::SampleSexes(const ViewPlan& plan, const ScanSnapshot& snapshot,
+                         std::span<const StatedPedigree> pedigrees) {
   std::optional<PloidyZones> known_zones;
   for (const proto::Contig& contig : snapshot.contigs) {
     const PloidyZones zones(contig.name(), contig.length());
@@ -116,6 +117,8 @@ SampleSexes::SampleSexes(const ViewPlan& plan, const ScanSnapshot& snapshot) {
   for (size_t index = 0; index < samples.size(); ++index) {
     stored_sexes_.push_back(
         samples[plan.sample_order.empty() ? index : plan.sample_order[index]].infer_sex());
+    if (!pedigrees.empty() && pedigrees[index].sex != Sex::kUnknown)
+      stored_sexes_.back() = pedigrees[index].sex;
     may_have_males |= stored_sexes_.back() == Sex::kMale;
   }
   if (may_have_males) hemizygous_range_ = find_hemizygous_range(samples, known_zones);

@@ -13,6 +13,12 @@ namespace fidelis {
 /// With the codes of a .psam file.
 enum class Sex : uint8_t { kUnknown = 0, kMale = 1, kFemale = 2 };
 
+/// What the user's table says of a sample.
+struct StatedPedigree {
+  std::string_view family_id;
+  Sex sex = Sex::kUnknown;
+};
+
 /// The parts of the genome whose ploidy PLINK 2 distinguishes. On the first two, it depends on sex.
 enum class PloidyRegion : uint8_t { kX, kY, kPar1, kPar2, kOther };
 
@@ -23,7 +29,9 @@ using SexChromosomeCalls = std::array<std::optional<pgen::ObservedPloidies>, 2>;
 /// view its ploidy. docs/output.md has the rules. Immutable.
 class SampleSexes {
  public:
-  SampleSexes(const ViewPlan& plan, const ScanSnapshot& snapshot);
+  /// `pedigrees` is empty or by output sample. A stated sex replaces the stored one.
+  SampleSexes(const ViewPlan& plan, const ScanSnapshot& snapshot,
+              std::span<const StatedPedigree> pedigrees);
 
   /// `contig_index` is into ScanSnapshot::contigs.
   PloidyRegion find_region(uint32_t contig_index, int64_t position) const;

@@ -42,17 +42,19 @@ Result<OutputBuffer> format_block(const ViewPlan& plan, const RowBlock& block,
 }
 
 Status write_records(const View& view, const OutputFormat& format, RecordWriter& writer,
-                     const ProgressCallback& progress) {
+                     std::optional<IndexBuilder>& index, const ProgressCallback& progress) {
   std::optional<SegmentCompressor> compressor;
   if (format.compression_level) {
     // Two segments, or a record.
     const size_t thread_bytes =
         std::max<size_t>(2 << 20, 32 * view.plan.header.sample_names.size());
-    compressor.emplace(
-        format, *view.thread_pool,
-        std::min(view.memory_limit_bytes / 20,
-                 thread_bytes * view.thread_pool->get_max_thread_count()),
-        [&](OutputBuffer buffer) { return writer.write_records({std::move(buffer)}); });
+    compressor.emplace(format, *view.thread_pool,
+                       std::min(view.memory_limit_bytes / 20,
+                                thread_bytes * view.thread_pool->get_max_thread_count()),
+                       [&](OutputBuffer buffer) -> Status {
+                         if (index) FIDELIS_TRY(index->add_blocks(buffer));
+                         return writer.write_records({std::move(buffer)});
+                       });
   }
   std::atomic<size_t> row_size_estimate = 0;
   const Status status = view.scan->run_scan<RecordWriter::Records>(
@@ -61,6 +63,7 @@ Status write_records(const View& view, const OutputFormat& format, RecordWriter&
             FIDELIS_TRY(format_block(view.plan, block, format, row_size_estimate)));
       },
       [&](RecordWriter::Records records) {
+        if (index) index->add_records(records.buffer, records.start_offsets);
         return compressor ? compressor->add_records(std::move(records))
                           : writer.write_records(records);
       },
@@ -95,7 +98,26 @@ bool uses_calls(const ViewOptions& options) {
          std::ranges::any_of(kComputedInfoKeyNames, is_named);
 }
 
+/// Replaces the lines of a batch that was ingested from an export.
+void record_command(const ViewOptions& options, const std::string& freeze_name,
+                    OutputHeader& header) {
+  if (options.command.empty()) return;
+  const std::pair<std::string_view, const std::string&> lines[] = {
+      {"fidelis_viewVersion", options.version},
+      {"fidelis_viewCommand", options.command},
+      {"fidelis_freeze", freeze_name}};
+  for (const auto& [kind, value] : lines) {
+    std::erase_if(header.lines, [&](const HeaderLine& line) { return line.get_kind() == kind; });
+    if (value.empty()) continue;
+    std::string text = fmt::format("##{}={}", kind, value);
+    std::ranges::replace_if(text, [](unsigned char byte) { return byte < ' '; }, ' ');
+    header.lines.push_back({std::move(text)});
+  }
+}
+
 Result<View> plan_rows(ScanClient& client, ScanRequest request, const ViewOptions& options) {
+  std::optional<IdFormat> id_format;
+  if (options.id_format) id_format = FIDELIS_TRY(IdFormat::parse_format(*options.id_format));
   options.configure_request(request);
   const std::vector<std::string> sample_order =
       request.excludes_samples ? std::vector<std::string>() : request.sample_names;
@@ -121,6 +143,8 @@ Result<View> plan_rows(ScanClient& client, ScanRequest request, const ViewOption
     std::ranges::move(format_joint_declaration_lines(manifests),
                       std::back_inserter(plan.header.lines));
   }
+  plan.id_format = std::move(id_format);
+  record_command(options, scan->get_request().freeze_name, plan.header);
   // make_column_batch() needs columns only to convert LGT, and to find the no-calls beside LEN.
   if (plan.site_mode != SiteMode::kMerged && !plan.batches.empty() &&
       !plan.matrix->batches[0].schema.fields.computes_genotypes() &&
@@ -146,6 +170,29 @@ Result<bool> needs_genotypes_for_counts(ScanClient& client, ScanRequest request,
                              [&](const Record& record) {
                                return lacks_named_count(plan, record.sites, record.site_index);
                              });
+}
+
+/// An index of the file's former content would give wrong records.
+Status prepare_index(const OutputOptions& options) {
+  if (!options.index_format) return {};
+  std::error_code error;
+  if (options.format.is_pgen || !options.format.compression_level || !options.includes_header ||
+      options.path == "-" || std::filesystem::is_other(options.path, error)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--write-index needs -o with a regular .vcf.gz or compressed .bcf file, and "
+                      "its header");
+  }
+  if (options.format.is_bcf && options.index_format == IndexFormat::kTbi)
+    return make_error(ErrorCode::kInvalidArgument, "BCF has no TBI index; use --write-index=csi");
+  for (const IndexFormat format : {IndexFormat::kCsi, IndexFormat::kTbi}) {
+    const std::filesystem::path path = get_index_path(options.path, format);
+    std::filesystem::remove(path, error);
+    if (error) {
+      return make_error(ErrorCode::kIoError, "cannot remove {}: {}", path.string(),
+                        error.message());
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -207,16 +254,24 @@ Result<View> plan_view(ScanClient& client, ScanRequest request, ViewOptions opti
 
 Status write_view(const View& view, const OutputOptions& options,
                   const ProgressCallback& progress) {
+  FIDELIS_TRY(prepare_index(options));
   if (options.format.is_pgen) return write_pgen_files(view, options, progress);
   if (options.format.is_bcf && !options.includes_header) {
     return make_error(ErrorCode::kInvalidArgument, "BCF output cannot omit the header");
   }
   RecordWriter writer(FIDELIS_TRY(OutputFile::open_path(options.path)), options.format);
+  std::optional<IndexBuilder> index;
+  if (options.index_format)
+    index.emplace(view.plan.header, *options.index_format, options.format.is_bcf);
   if (options.includes_header) {
-    FIDELIS_TRY(writer.write_header(format_header(view.plan.header, options.format)));
+    const OutputBuffer header = format_header(view.plan.header, options.format);
+    if (index) index->add_header(header);
+    FIDELIS_TRY(writer.write_header(header));
   }
-  return writer.finish_output(
-      options.includes_records ? write_records(view, options.format, writer, progress) : Status());
+  FIDELIS_TRY(writer.finish_output(
+      options.includes_records ? write_records(view, options.format, writer, index, progress)
+                               : Status()));
+  return index ? index->write_index(options.path) : Status();
 }
 
 }  // namespace fidelis

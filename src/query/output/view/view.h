@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "formats/output_format.h"
+#include "formats/vcf/index_builder.h"
 #include "query/output/view/view_plan.h"
 #include "query/plan/scan_client.h"
 
@@ -41,6 +42,7 @@ struct OutputOptions {
   /// BCF always has its header.
   bool includes_header = true;
   bool includes_records = true;
+  std::optional<IndexFormat> index_format;
   /// Writes PGEN even if a sample's calls on chrX or chrY contradict its SEX.
   bool allows_ploidy_conflicts = false;
   /// Cancels the work that follows the scan.

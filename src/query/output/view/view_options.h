@@ -51,6 +51,11 @@ struct ViewOptions {
   /// `info_key_names` selects arrays of a dataset whose query named no keys, so a record that lacks
   /// AC, AN or AF does not get it.
   bool has_implicit_info_keys = false;
+  /// As for IdFormat::parse_format().
+  std::optional<std::string> id_format;
+  /// Unless `command` is empty, the header records these two and the freeze.
+  std::string command;
+  std::string version;
 
   bool includes_field(std::string_view name) const;
   bool includes_info_key(std::string_view name) const;

@@ -9,6 +9,7 @@
 #include "matrix/matrix_plan.h"
 #include "query/output/view/view_options.h"
 #include "query/rows/allele_dependence.h"
+#include "query/rows/id_format.h"
 #include "query/rows/missing_cells.h"
 
 namespace fidelis {
@@ -79,6 +80,8 @@ struct BatchMapping {
 /// How the blocks of one scan become records. Immutable once made.
 struct ViewPlan {
   ViewOptions options;
+  /// Set from `options` by plan_view().
+  std::optional<IdFormat> id_format;
   std::shared_ptr<const MatrixPlan> matrix;
   OutputHeader header;
   SiteMode site_mode = SiteMode::kUnchanged;
