@@ -48,6 +48,15 @@ def test_invalid_query_raises_at_the_call(client, options, error_class, message)
             function(**options)
 
 
+def test_second_scan_takes_its_site_pages_from_the_cache(client):
+    """Regression test for D71. Every site page counted as too large to decode whole, and so
+    none that a scan had decoded was cached."""
+    first, second = (client.read(samples=["S0000001"]) for _ in range(2))
+    assert first.stats["bytes_read"]["site"] > 0
+    assert second.stats["bytes_read"]["site"] == 0
+    assert np.array_equal(first["variant_position"], second["variant_position"])
+
+
 def test_missing_configuration_is_named(tmp_path):
     with pytest.raises(fidelis.FidelisError, match="absent.toml"):
         fidelis.connect(tmp_path / "absent.toml")

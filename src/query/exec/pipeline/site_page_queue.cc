@@ -218,7 +218,8 @@ SitePageQueue::PageDecode SitePageQueue::take_input(Entry& entry) {
           batch.has_alternate_counts,
           load.span->contig_index,
           load.span->site_group_index,
-          defers_columns};
+          defers_columns,
+          context_.limits.max_page_size_bytes};
 }
 
 void SitePageQueue::start_task(std::vector<PageDecode> decodes) {
