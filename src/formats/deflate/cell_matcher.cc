@@ -200,17 +200,40 @@ size_t find_tabs(ByteSpan text, uint16_t* offsets) {
   return tab_count;
 }
 
-/// For VCF text: at most one match per cell, with the latest cell that has the same first 16 bytes,
-/// or else the same first 8.
+/// Fewer literals take fewer bits than a match.
+constexpr size_t kMinTextMatchBytes = 5;
+
+/// Finds repeated sequences of at least kWordBytes in `text`, from `start` on. A word may be read
+/// at each offset.
+Match* match_cell_remainder(ByteSpan text, size_t start, OffsetTable& table, Match* matches) {
+  const uint8_t* const bytes = text.data();
+  for (size_t offset = start; offset + kMinTextMatchBytes <= text.size();) {
+    const uint64_t word = load_word(bytes + offset);
+    const size_t source = table.exchange_offset(word, offset);
+    const size_t distance = offset - source;
+    if (load_word(bytes + source) != word || distance == 0 || distance > kMaxDistance) {
+      ++offset;
+      continue;
+    }
+    while (offset > std::max(start, distance) && bytes[offset - 1] == bytes[offset - 1 - distance])
+      --offset;
+    *matches = measure_match(text, offset - distance, offset);
+    start = offset += matches++->length;
+  }
+  return matches;
+}
+
+/// For VCF text: one match per cell, with the latest cell that has the same first 16 bytes, or else
+/// the same first 8. Only long cells, such as those of 3 alleles, get further ones.
 Match* match_text_cells(ByteSpan text, Match* matches) {
-  // Fewer literals take fewer bits than a match.
-  constexpr size_t kMinTextMatchBytes = 5;
+  constexpr size_t kMinLongCellBytes = 34;
   const uint8_t* const bytes = text.data();
   thread_local std::vector<uint16_t> tab_storage(0x10000 + 4);
   uint16_t* const tab_offsets = tab_storage.data();
   const size_t tab_count = find_tabs(text, tab_offsets);
   OffsetTable word_table(4 * tab_count);
   OffsetTable pair_table(4 * tab_count);
+  OffsetTable value_table(text.size());
   for (size_t index = 1; index + 1 < tab_count;) {
     const size_t offset = tab_offsets[index++];
     const uint64_t word = load_word(bytes + offset);
@@ -223,7 +246,14 @@ Match* match_text_cells(ByteSpan text, Match* matches) {
     const size_t source = __builtin_unpredictable(has_pair) ? pair_source : word_source;
     Match match = make_match(offset, count_equal_prefix_bytes(bytes + source, bytes + offset),
                              offset - source);
-    if (match.length < kMinTextMatchBytes || offset - source > kMaxDistance) continue;
+    const bool is_match = match.length >= kMinTextMatchBytes && offset - source <= kMaxDistance;
+    if (const size_t end = tab_offsets[index]; end - offset >= kMinLongCellBytes) {
+      if (is_match) *matches++ = measure_match(text.first(end), source, offset);
+      matches = match_cell_remainder(text.first(end), offset + (is_match ? matches[-1].length : 0),
+                                     value_table, matches);
+      continue;
+    }
+    if (!is_match) continue;
     if (match.length == kInputPaddingBytes) match = measure_match(text, source, offset);
     // A match that enters another cell ends with the last whole one.
     while (index + 1 < tab_count && tab_offsets[index + 1] <= offset + match.length) ++index;

@@ -38,6 +38,8 @@ constexpr size_t kMaxSizePercent = 105;
 constexpr size_t kMinComparedInputBytes = 3 * kMaxInputBytes;
 /// For VCF text the encoders are compared once per call, on this many bytes.
 constexpr size_t kComparedTextBytes = 16 << 10;
+/// So short a text understates CellDeflater by about 4%.
+constexpr size_t kMaxTextSizePercent = 110;
 
 constexpr std::array<uint8_t, 28> kEofBlock = {0x1f, 0x8b, 8,   4,   0, 0, 0,  0, 0, 0xff,
                                                6,    0,    'B', 'C', 2, 0, 27, 0, 3, 0,
@@ -173,7 +175,7 @@ bool suits_text_matcher(ByteSpan input) {
   return deflate_text(input).size() * 100 <=
          libdeflate_deflate_compress(get_thread_compressor(kDefaultCompressionLevel), input.data(),
                                      input.size(), deflated.data(), deflated.size()) *
-             kMaxSizePercent;
+             kMaxTextSizePercent;
 }
 
 /// `has_sample_columns` selects the blocks for which CellDeflater is tried.

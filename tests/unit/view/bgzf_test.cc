@@ -217,6 +217,24 @@ TEST(CellDeflater, ZlibRestoresText) {
   }
 }
 
+TEST(CellDeflater, LongCellsGetSeveralMatches) {
+  std::mt19937 random(1);
+  std::string text;
+  while (text.size() < 60'000) {
+    text += fmt::format("\t{}", random());
+    for (int index = 0; index < 3; ++index) text += fmt::format(":{0},{0},{0},{0}", random());
+    if (random() % 50 == 0) text += text.substr(text.size() / 2, 600);
+  }
+  const Bytes expected(text.begin(), text.end());
+  text.append(cell_deflate::kInputPaddingBytes, '\0');
+  CellDeflater deflater;
+  const Section section{expected.size(), 0, cell_deflate::kTextCellSize};
+  const ByteSpan deflated = deflater.deflate_sections(view_as_bytes(text).data(), {&section, 1});
+  EXPECT_EQ(inflate_with_zlib(deflated, kRawWindowBits), expected);
+  // Literals alone take 3.5 bits each.
+  EXPECT_LT(deflated.size(), expected.size() / 4);
+}
+
 TEST(HeaderCompression, HashedAndNumberedNamesKeepTheirBytesAndSize) {
   std::mt19937_64 random(1);
   for (const bool is_hashed : {false, true}) {
