@@ -82,20 +82,21 @@ struct IntegerRun {
   static constexpr T kEndOfVector = std::numeric_limits<T>::min() + 1;
   static constexpr T kHasSentinelValue = 1;
   static constexpr T kHasVectorEnd = 2;
+  static constexpr T kHasNegativeValue = 4;
 
   T get_value(size_t index) const { return load_unaligned<T>(data + (index * sizeof(T))); }
   void set_value(size_t index, T value) const {
     store_unaligned(data + (index * sizeof(T)), value);
   }
 
-  /// Returns a combination of the two flags.
+  /// Returns a combination of the flags.
   T inspect_values() const {
     T result = 0;
     codec::run_vectorized_if_long(value_count, [run = *this, &result] {
       T min_value = 0;
       for (size_t index = 0; index < run.value_count; ++index)
         min_value = std::min(min_value, run.get_value(index));
-      T flags = 0;
+      T flags = min_value < 0 ? kHasNegativeValue : 0;
       for (size_t index = 0; min_value < 0 && index < run.value_count; ++index) {
         const T value = run.get_value(index);
         flags |= ((value | 1) == -1 ? kHasSentinelValue : 0) |
@@ -111,6 +112,26 @@ struct IntegerRun {
     codec::run_vectorized_if_long(value_count, [run = *this] {
       for (size_t index = 0; index < run.value_count; ++index)
         run.set_value(index, Convert(run.get_value(index)));
+    });
+  }
+
+  /// Whether a value follows the end of its vector. That is rare, and this test takes a tenth of the
+  /// time of clear_stale_values().
+  bool has_stale_values(size_t vector_length) const {
+    constexpr size_t kMinStepValueCount = 2048;
+    std::vector<T> is_inner(
+        std::min(value_count, ((kMinStepValueCount / vector_length) + 1) * vector_length), 1);
+    for (size_t first = 0; first < is_inner.size(); first += vector_length) is_inner[first] = 0;
+    return codec::run_vectorized([run = *this, is_inner = std::span<const T>(is_inner)] {
+      T result = 0;
+      for (size_t first = 0; first < run.value_count; first += is_inner.size()) {
+        const size_t count = std::min(is_inner.size(), run.value_count - first);
+        for (size_t index = 1; index < count; ++index) {
+          result |= is_inner[index] & (run.get_value(first + index - 1) == kEndOfVector) &
+                    (run.get_value(first + index) != kEndOfVector);
+        }
+      }
+      return result != 0;
     });
   }
 
@@ -207,8 +228,10 @@ class IntegerConverter {
   template <typename T>
   void convert_numbers(size_t row, IntegerRun<T> run) {
     const T flags = run.inspect_values();
-    if ((flags & run.kHasVectorEnd) != 0 && array_.rows[row].value_count > 2)
-      run.clear_stale_values(array_.rows[row].value_count);
+    if (const size_t length = array_.rows[row].value_count;
+        (flags & run.kHasVectorEnd) != 0 && length > 2 && run.has_stale_values(length)) {
+      run.clear_stale_values(length);
+    }
     if ((flags & run.kHasSentinelValue) != 0 && flags_.rows.empty()) {
       flags_ = allocate_flags(array_.name + "_mask", array_.is_scalar, array_.rows, sample_count_);
       // In the converted rows, each -1 and -2 is a sentinel.
@@ -217,7 +240,7 @@ class IntegerConverter {
       });
     }
     if (!flags_.rows.empty()) run.write_mask(run.kEndOfVector, get_row_data(flags_, row));
-    run.template convert_values<convert_sentinel<T>>();
+    if ((flags & run.kHasNegativeValue) != 0) run.template convert_values<convert_sentinel<T>>();
   }
 
   const bool is_genotype_;
