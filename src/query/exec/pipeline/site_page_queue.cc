@@ -158,7 +158,13 @@ void SitePageQueue::start_decodes(uint32_t min_site_count) {
     ++started_count_;
     const uint32_t site_count = entry.sites.range.count;
     started_site_count_ += site_count;
-    PageDecode decode = take_input(entry);
+    // The pages beyond the limit's number share the memory of one, by their sites.
+    const uint32_t sharing_site_count =
+        started_count_ <= context_.limits.decoded_page_count
+            ? site_count
+            : std::max({site_count, min_site_count, tuning::kPageTaskSiteCount});
+    PageDecode decode =
+        take_input(entry, context_.limits.max_page_size_bytes / sharing_site_count * site_count);
     if (decode.task.sites &&
         (site_count <= tuning::kMaxInlineSiteCount || site_count == decode.task.page.site_count)) {
       decode.store_page(*this, decode.decode_page());
@@ -198,7 +204,7 @@ void SitePageQueue::start_part_decodes() {
   }
 }
 
-SitePageQueue::PageDecode SitePageQueue::take_input(Entry& entry) {
+SitePageQueue::PageDecode SitePageQueue::take_input(Entry& entry, uint64_t max_size_bytes) {
   SitePageLoad& load = entry.load;
   SitePageTask task(load);
   task.interleaves_info = context_.limits.interleaves_info;
@@ -219,7 +225,7 @@ SitePageQueue::PageDecode SitePageQueue::take_input(Entry& entry) {
           load.span->contig_index,
           load.span->site_group_index,
           defers_columns,
-          context_.limits.max_page_size_bytes};
+          max_size_bytes};
 }
 
 void SitePageQueue::start_task(std::vector<PageDecode> decodes) {

@@ -58,7 +58,8 @@ class SitePageQueue {
   };
 
   void start_part_decodes();
-  PageDecode take_input(Entry& entry);
+  /// A page of over `max_size_bytes` is large.
+  PageDecode take_input(Entry& entry, uint64_t max_size_bytes);
   void start_task(std::vector<PageDecode> decodes);
 
   BatchContext& context_;

@@ -115,8 +115,8 @@ struct IntegerRun {
     });
   }
 
-  /// Whether a value follows the end of its vector. That is rare, and this test takes a tenth of the
-  /// time of clear_stale_values().
+  /// Whether a value follows the end of its vector. That is rare, and this test takes a tenth of
+  /// the time of clear_stale_values().
   bool has_stale_values(size_t vector_length) const {
     constexpr size_t kMinStepValueCount = 2048;
     std::vector<T> is_inner(
