@@ -41,6 +41,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [A genome by column](column-batch.md)
 - [One sample without a shape and an address per field](sample-slots.md)
 - [A gene of 500,000 samples](dense-gene.md)
+- [Dense outputs and genomes, second pass](dense-outputs.md)
 - [Allele counts on the nodes](count.md)
 - [The counts chunk](counts-chunk.md)
 - [Split and masked PGEN on packed bits](packed-pgen.md)

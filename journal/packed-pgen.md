@@ -37,7 +37,7 @@ The first two columns alternated, and the third ran later. System time varied fr
 
 A later alternating series of `--split-alleles` gave 2,343, 2,233 and 2,095 ms of all CPU time before, and 721, 771 and 651 after.
 With `--min-gq 25`, which no list serves, user time fell only from 5.1 to 3.9 s, and peak memory at `--memory-limit 600M` rose from
-592 to 696 MiB.
+592 to 696 MiB. That limit should have been refused ([M36](bugs/M36-least-limit-omits-predictor-fields.md)).
 
 After change 1 no function had over 4.1%.
 

@@ -32,4 +32,4 @@ alternated, and include the interpreter's start.
 | Peak memory, GB | 2.1 | 0.6 |
 
 The medians differ by 3.4 times, which misses the target. The rest has not been profiled, and neither a small query nor
-batches of 20,000 samples have been measured.
+batches of 20,000 samples had been measured. [The second pass](dense-outputs.md) has those.
