@@ -5,6 +5,7 @@
 #include "executor/fetch_context.h"
 #include "model/position_major_version.h"
 #include "operators/count_request.h"
+#include "operators/sample_sums_operator.h"
 #include "operators/tile_task.h"
 #include "proto/tile_task.pb.h"
 #include "tests/unit/node/node_fixture.h"
@@ -53,7 +54,7 @@ class TileStripeFixture : public NodeFixture {
     }
     for (const uint32_t sample_index : {1, 2, 9, 23}) selection.add_sample_indexes(sample_index);
     selection.add_field_ids(0);
-    std::vector<proto::TileTask> tasks(5, selection);
+    std::vector<proto::TileTask> tasks(6, selection);
     tasks[0].mutable_cells()->set_frame_site_count(256);
     *tasks[1].mutable_counts()->mutable_call_fields() = encode_call_fields({.genotype = 0});
     tasks[1].mutable_counts()->set_lists_carriers(true);
@@ -63,6 +64,14 @@ class TileStripeFixture : public NodeFixture {
     calls.mutable_allele_indexes()->Resize(300, 1);
     *tasks[3].mutable_carriers()->mutable_call_fields() = calls.call_fields();
     tasks[4].mutable_usage()->set_reads_block_lengths(true);
+    proto::SampleSumsOperator& sums = *tasks[5].mutable_sample_sums();
+    *sums.mutable_calls()->mutable_call_fields() = calls.call_fields();
+    std::vector<ListedTerm> terms;
+    for (const uint32_t first_site : selection.first_site_indexes()) {
+      for (uint32_t offset = 0; offset < 100; ++offset)
+        terms.push_back({first_site + offset, 1, {.call_weight = 1, .allele_flags = offset % 16}});
+    }
+    sums.set_terms(encode_sample_terms(terms, {}));
     // Only the Sites operator, which reads no cell, is left out.
     const auto& descriptor = *proto::TileTask::descriptor();
     size_t operator_count = 0;
