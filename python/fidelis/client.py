@@ -174,6 +174,21 @@ class Client:
         cursor.write_file(get_path_text(path), output_type, allow_ploidy_conflicts, index_type)
         _finish_scan(cursor)
 
+    def estimate(
+        self,
+        regions: Names | None = None,
+        samples: Names | None = None,
+        fields: Names | None = None,
+        *,
+        suffix: Literal[".bcf", ".vcf", ".pgen"] = ".bcf",
+        **options: Unpack[QueryOptions],
+    ) -> dict[str, int]:
+        """Returns the keys of `fidelis view --dry-run` for an export to a file with `suffix`."""
+        query = make_query(regions, samples, fields, options)
+        query.configure_export(f"output{suffix}", "", None, "", "")
+        text = _native.estimate_query(self._get_connection(), query, f"output{suffix}")
+        return cast(dict[str, int], json.loads(text))
+
     def count(
         self,
         regions: Names | None = None,

@@ -10,6 +10,7 @@
 #include "matrix/frequency_filter.h"
 #include "query.h"
 #include "query/output/arrays/array_layout.h"
+#include "query/output/query_estimate.h"
 #include "query/output/view/stats_json.h"
 #include "string_caster.h"
 
@@ -32,6 +33,16 @@ Cursor open_cursor(const Connection& connection, const Query& query) {
     View view = FIDELIS_TRY(open_view(*connection.scan_client, std::move(request), query.options));
     const auto owner = std::make_shared<std::pair<Connection, View>>(connection, std::move(view));
     return Cursor{{bind_to_process(owner), &owner->second}, connection.pool};
+  });
+}
+
+std::string estimate_query(const Connection& connection, const Query& query,
+                           const std::string& path) {
+  return call_blocking([=]() -> Result<std::string> {
+    ScanRequest request = FIDELIS_TRY(query.make_request(*connection.session));
+    const OutputFormat format = FIDELIS_TRY(choose_output_format("", path));
+    return format_estimate_json(FIDELIS_TRY(
+        estimate_view(*connection.scan_client, std::move(request), query.options, format)));
   });
 }
 
@@ -199,6 +210,7 @@ void bind_queries(nb::module_& module) {
       .def("format_stats",
            [](const Cursor& cursor) { return format_stats_json(cursor.view->scan->get_stats()); });
   module.attr("UNDECLARED_BATCH_WARNING") = kUndeclaredBatchWarning;
+  module.def("estimate_query", estimate_query);
   module.def("open_cursor", open_cursor);
   module.def("split_name_list", [](const std::string& text) { return split_name_list(text); });
 }

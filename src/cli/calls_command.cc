@@ -3,9 +3,11 @@
 #include "cli/command.h"
 #include "cli/output_paths.h"
 #include "cli/query_process.h"
+#include "cli/selection_options.h"
 #include "cli/table_arguments.h"
 #include "formats/text_output.h"
 #include "query/output/calls/call_format.h"
+#include "query/output/query_estimate.h"
 #include "query/selection/shard_selection.h"
 
 namespace fidelis {
@@ -16,6 +18,7 @@ constexpr unsigned kWaitingThreadCount = 8;
 
 struct CallsArguments : TableArguments {
   CallScanOptions options;
+  bool is_dry_run = false;
 };
 
 Status run_calls(const CommandLine& command_line, const CallsArguments& arguments,
@@ -29,6 +32,10 @@ Status run_calls(const CommandLine& command_line, const CallsArguments& argument
   ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
   FIDELIS_TRY(arguments.configure_request(request));
   ScanClient client(session, make_query_client_options(arguments.memory_limit_bytes, thread_count));
+  if (arguments.is_dry_run) {
+    return print_estimate(estimate_calls(client, std::move(request), arguments.options.matrix,
+                                         arguments.options.field_names));
+  }
   const std::string shard_header = format_shard_header(request.shard);
   CallScan scan = FIDELIS_TRY(CallScan::open_scan(client, std::move(request), arguments.options));
   // The header waits for the first calls, so that a refused --max-af leaves the file as it was.
@@ -68,6 +75,7 @@ void add_calls_command(CommandLine& command_line) {
         arguments->options.field_names = split_name_list(text);
       },
       "Comma-separated FORMAT fields, such as GT,DP, and END; default: all FORMAT fields");
+  add_dry_run_option(command, arguments->is_dry_run);
 }
 
 const CommandRegistration kRegistration(add_calls_command);

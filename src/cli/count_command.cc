@@ -1,12 +1,16 @@
+#include <set>
+
 #include "cli/command.h"
 #include "cli/output_paths.h"
 #include "cli/progress_bar.h"
 #include "cli/query_process.h"
 #include "cli/sample_table_output.h"
+#include "cli/selection_options.h"
 #include "cli/table_arguments.h"
 #include "formats/text_output.h"
 #include "query/output/count/count.h"
 #include "query/output/count/count_format.h"
+#include "query/output/query_estimate.h"
 #include "query/output/samples/sample_counts.h"
 #include "query/selection/shard_selection.h"
 
@@ -18,6 +22,7 @@ struct CountArguments : TableArguments {
   std::optional<std::string> groups_path;
   std::string group_column;
   bool counts_per_sample = false;
+  bool is_dry_run = false;
 };
 
 Result<CountStats> write_sample_counts(ScanClient& client, ScanRequest request,
@@ -49,6 +54,13 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
       FIDELIS_TRY(resolve_grouped_selection(*session, arguments.selection, options.groups));
   FIDELIS_TRY(arguments.configure_request(request));
   ScanClient client(session, make_query_client_options(arguments.memory_limit_bytes, thread_count));
+  if (arguments.is_dry_run) {
+    const size_t group_count =
+        options.groups
+            ? std::set(options.groups->groups.begin(), options.groups->groups.end()).size()
+            : 1;
+    return print_estimate(estimate_count(client, std::move(request), options.matrix, group_count));
+  }
   if (arguments.counts_per_sample) {
     return stats_file.write_json(format_count_stats_json(
         FIDELIS_TRY(write_sample_counts(client, std::move(request), arguments, output))));
@@ -99,6 +111,7 @@ void add_count_command(CommandLine& command_line) {
       .add_flag("--per-sample", arguments->counts_per_sample,
                 "Count each sample's genotypes over the alleles, in place of each allele's")
       ->excludes("--groups", "--carriers", "--non-reference");
+  add_dry_run_option(command, arguments->is_dry_run)->excludes("--per-sample");
 }
 
 const CommandRegistration kRegistration(add_count_command);

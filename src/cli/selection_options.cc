@@ -1,6 +1,9 @@
 #include "cli/selection_options.h"
 
+#include <iostream>
+
 #include "matrix/frequency_filter.h"
+#include "query/output/query_estimate.h"
 
 namespace fidelis {
 namespace {
@@ -129,6 +132,18 @@ void add_matrix_options(CLI::App& command, MatrixOptions& options) {
   add_bound("max-ac", "N[:minor]", "Keep the rows with at most this AC");
   add_bound("max-missing-fraction", "X",
             "Keep the rows with at most this fraction of samples without a call");
+}
+
+CLI::Option* add_dry_run_option(CLI::App& command, bool& is_dry_run) {
+  return command
+      .add_flag("--dry-run", is_dry_run, "Only print the rows and estimated bytes, as JSON")
+      ->excludes("--stats");
+}
+
+Status print_estimate(const Result<QueryEstimate>& estimate) {
+  if (!estimate) return estimate.get_error();
+  std::cout << format_estimate_json(*estimate);
+  return {};
 }
 
 void add_memory_limit_option(CLI::App& command, size_t& memory_limit_bytes) {

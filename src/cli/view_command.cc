@@ -6,6 +6,7 @@
 #include "cli/query_process.h"
 #include "cli/selection_options.h"
 #include "cli/standard_streams.h"
+#include "query/output/query_estimate.h"
 #include "query/output/view/stats_json.h"
 #include "query/output/view/view.h"
 
@@ -18,6 +19,7 @@ struct ViewArguments {
   OutputOptions output;
   bool drops_genotypes = false;
   bool omits_version = false;
+  bool is_dry_run = false;
   std::string output_type;
   std::string half_call = "error";
   std::string layout = "auto";
@@ -90,6 +92,9 @@ Status run_view(const CommandLine& command_line, ViewArguments& arguments, Stats
   request.loads_sample_names = arguments.output.includes_header;
   ScanClient client(
       session, make_query_client_options(arguments.memory_limit_bytes, arguments.thread_count));
+  if (arguments.is_dry_run)
+    return print_estimate(
+        estimate_view(client, std::move(request), arguments.view, arguments.output.format));
   const View view = FIDELIS_TRY(open_view(client, std::move(request), arguments.view));
   const bool writes_to_terminal = arguments.output.path == "-" && isatty(STDOUT_FILENO) != 0;
   const Status status =
@@ -171,6 +176,7 @@ void add_output_options(CLI::App& command, ViewArguments& arguments) {
   command.add_flag("--allow-ploidy-conflicts", output.allows_ploidy_conflicts,
                    "Write PGEN even if calls on chrX or chrY contradict a sample's SEX");
   command.add_option("--stats", arguments.stats_path, "Write times and bytes read to a JSON file");
+  add_dry_run_option(command, arguments.is_dry_run);
 }
 
 void add_view_command(CommandLine& command_line) {

@@ -1,5 +1,6 @@
 """The options that make an export ready for other tools, and Python's forms of the arguments."""
 
+import json
 import random
 
 import pandas as pd
@@ -174,6 +175,32 @@ def test_regions_file_with_alleles_points_to_variants_file(cluster, client, tmp_
         result = cluster.run_command("count", "-R", tmp_path / name, check=False)
         assert (result.returncode == 0) == is_accepted
         assert "--variants-file" in result.stderr
+
+
+def test_dry_run_estimates_the_query_and_writes_nothing(cluster, tmp_path):
+    cohort = Cohort(samples_per_batch=300, site_count=2000)
+    for index in range(2):
+        path = cohort.write_batch(tmp_path, index)
+        cluster.ingest_batch(f"b{index}", "--allow-reused-names", path, wait=True)
+    client = fidelis.connect(cluster.config_path, thread_count=2)
+    for command, name, options in (
+        ("view", "x.bcf", ["-Ou"]),
+        ("view", "x.vcf", ["--split-alleles", "--fields=GT,DP", "-rchr17:43.0M-43.1M"]),
+        ("count", "x.tsv", []),
+    ):
+        arguments = [command, *options, "-o", tmp_path / name]
+        estimate = json.loads(cluster.run_command(*arguments, "--dry-run").stdout)
+        assert not (tmp_path / name).exists()
+        cluster.run_command(*arguments, "--stats", tmp_path / "stats.json")
+        assert 0.5 < estimate["output_bytes"] / (tmp_path / name).stat().st_size < 2
+        lines = cluster.run_command(command, "-H", *set(options) - {"-Ou"}).stdout.splitlines()
+        assert (estimate["row_count"], estimate["sample_count"]) == (len(lines), 600)
+        if name == "x.bcf":
+            stats = json.loads((tmp_path / "stats.json").read_text())
+            assert 0.5 < estimate["tile_bytes"] / stats["useful_bytes"] < 2
+            assert client.estimate()["output_bytes"] == estimate["output_bytes"]
+    estimate = json.loads(cluster.run_command("calls", "--dry-run", "--fields=END,DP").stdout)
+    assert (estimate["row_count"], estimate["output_bytes"]) == (len(lines), None)
 
 
 def test_pgen_shards_merge_in_plink2(start_cluster, tmp_path):
