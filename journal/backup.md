@@ -47,6 +47,31 @@ that chunk, so it cannot be repeated in this way.
 With 9 of 16 machines' disks replaced before the second layout was built, 27 of 44 chunks were lost. Of 30 lookups of a random sample and site, the 21 that
 `list-damage` predicted failed, and no other. After the restore, `view` returned the same records and a scrub found nothing.
 
+## Speed
+
+`backup_speed.py --cells 1e9 --machines 12` gave a backup of 1.95 GB on a virtual ext4 disk. The client and all 12 machines shared 3 cores of a host with a load average
+above 300, so the CPUs were the limit, and the target of 0.8 of the disk is not shown. Three runs:
+
+| Command | MB/s | Direct I/O, MB/s | Ratio | Client's core-seconds per GB | Peak RSS, MB |
+|---|---|---|---|---|---|
+| `create` | 519, 575, 651 | 1,428, 1,415, 1,369 | 0.36, 0.41, 0.48 | 2.5, 2.1, 2.0 | 422 |
+| `verify` | 3,457, 3,542, 3,211 | 1,614, 1,627, 1,683 | 2.1, 2.2, 1.9 | 0.33, 0.35, 0.36 | 59 |
+| `restore` | 247, 230, 223 | the same | 0.15, 0.14, 0.13 | 2.6, 2.9, 2.7 | 608 |
+
+`verify` exceeds the direct reads, probably because the host caches the virtual disk. The largest item in the profile of `create` is TLS, with 16%. In that of `restore` it is the zeroing of
+new pages, with 25%, mostly for the parity buffers; at k = 6 parity is half of the data, and at k = 17 a sixth.
+
+## Not built: replacing a batch's stripes
+
+`admin restripe`, S39 and S44 need a manifest that can be replaced. Until then, a restore to a new cluster is the way to wider stripes. Two designs were examined in the code:
+
+| Design | What it must change |
+|---|---|
+| A new attempt takes the old one's commit sequence, in one event | Running scans identify a batch by its attempt, and would fail as after a withdrawal. Freezes exclude attempt IDs. The merge of histories treats the old attempt's removal as a withdrawal of that content |
+| The same attempt gets further stripes, and the earlier ones become `abandoned_stripe_bounds` | Stripes are written only under an ingest's lease, and `BatchIndex` holds for a batch's lifetime. A running scan must plan again when a stripe has gone. An erasure must reach both sets, and a recovery must take the manifest from a later event than the commit |
+
+The second reuses the deletion of abandoned stripes, and keeps every scan's snapshot.
+
 ## Tests
 
 `tests/cluster/test_backup.py`, `tests/cluster/test_damage.py`, the two restores in `tests/cluster/test_stored_formats.py`, and `backup_test`.

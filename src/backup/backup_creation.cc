@@ -19,6 +19,8 @@ namespace {
 constexpr Duration kMinRetryDelay = 500ms;
 /// A chunk that has just moved or been erased looks lost, until its stripe is exported again.
 constexpr int kMaxLossRetryCount = 3;
+/// While 3 machines are down, one late answer of another node looks like a loss.
+constexpr Duration kDamageConfirmationDelay = 3s;
 
 struct BatchProgress {
   bool is_finished() const {
@@ -32,6 +34,22 @@ struct BatchProgress {
   int loss_count = 0;
 };
 
+/// Returns null for a withdrawn batch without files, so that the repetition of a run succeeds.
+Result<const proto::BackupBatch*> select_pruned_batch(const proto::BackupSnapshot& snapshot,
+                                                      const std::string& name) {
+  std::vector<const proto::BackupBatch*> kept_batches;
+  std::vector<const proto::BackupBatch*> removed_batches;
+  for (const proto::BackupBatch& batch : snapshot.batches()) {
+    if (batch.divergence() == proto::DIVERGENCE_OMITTED || !is_committed(batch))
+      (batch.has_files() ? kept_batches : removed_batches).push_back(&batch);
+  }
+  auto batch = select_batch(kept_batches, name);
+  if (!batch.has_code(ErrorCode::kNotFound)) return batch;
+  if (!select_batch(removed_batches, name).has_code(ErrorCode::kNotFound)) return nullptr;
+  return batch.get_error().add_context(
+      "--prune-batch takes a batch that the cluster has withdrawn or lost");
+}
+
 class BackupCreation {
  public:
   BackupCreation(Session& session, const CreationOptions& options, const BackupDirectory& directory)
@@ -40,15 +58,12 @@ class BackupCreation {
   Result<BackupReport> run_backup(proto::BackupSnapshot catalog) {
     FIDELIS_TRY(claim_directory(catalog.cluster_id()));
     epoch_ = catalog.epoch();
-    FIDELIS_TRY(apply_catalog(catalog, options_.pruned_batch_names));
+    FIDELIS_TRY(prune_batches(catalog));
+    FIDELIS_TRY(apply_catalog(catalog));
     while (!FIDELIS_TRY(export_batches())) {
-      FIDELIS_TRY(apply_catalog(FIDELIS_TRY(export_catalog(session_, true)), {}));
+      FIDELIS_TRY(apply_catalog(FIDELIS_TRY(export_catalog(session_, true))));
     }
-    snapshot_.set_run_number(snapshot_.run_number() + 1);
-    hit_failpoint("backup.before_commit");
-    FIDELIS_TRY(directory_.commit_snapshot(snapshot_));
-    hit_failpoint("backup.after_commit");
-    FIDELIS_TRY(delete_obsolete_files());
+    report_unknown_files(FIDELIS_TRY(commit_snapshot()), options_.observer);
     report_.unix_seconds = snapshot_.unix_seconds();
     for (const proto::BackupBatch& batch : snapshot_.batches()) report_batch(batch);
     report_damage();
@@ -70,15 +85,13 @@ class BackupCreation {
                       directory_.get_path().string(), snapshot_.cluster_id(), cluster_id);
   }
 
-  Status apply_catalog(const proto::BackupSnapshot& catalog,
-                       const std::vector<std::string>& pruned_names) {
+  Status apply_catalog(const proto::BackupSnapshot& catalog) {
     if (catalog.epoch() != epoch_) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the catalog was recovered during the backup; run it again");
     }
     const NameHashes withdrawn_names = find_added_withdrawals(catalog, snapshot_);
     snapshot_ = merge_catalog(snapshot_, catalog);
-    for (const std::string& name : pruned_names) FIDELIS_TRY(prune_named_batch(name));
     if (withdrawn_names.empty()) return {};
     // A name means one person, and no erasure reaches the batches that only the backup has.
     for (proto::BackupBatch& batch : *snapshot_.mutable_batches()) {
@@ -88,23 +101,16 @@ class BackupCreation {
     return {};
   }
 
-  Status prune_named_batch(const std::string& name) {
-    std::vector<const proto::BackupBatch*> kept_batches;
-    std::vector<const proto::BackupBatch*> removed_batches;
-    for (const proto::BackupBatch& batch : snapshot_.batches()) {
-      if (batch.divergence() == proto::DIVERGENCE_OMITTED || !is_committed(batch))
-        (batch.has_files() ? kept_batches : removed_batches).push_back(&batch);
+  /// Commits the previous snapshot without them, so that their space is free for this run.
+  Status prune_batches(const proto::BackupSnapshot& catalog) {
+    const proto::BackupSnapshot merged = merge_catalog(snapshot_, catalog);
+    std::set<const proto::BackupBatch*> batches;
+    for (const std::string& name : options_.pruned_batch_names) {
+      if (const auto* batch = FIDELIS_TRY(select_pruned_batch(merged, name))) batches.insert(batch);
     }
-    const auto batch = select_batch(kept_batches, name);
-    if (batch) {
-      prune_batch((*batch)->batch_id(), snapshot_);
-      return {};
-    }
-    if (!batch.has_code(ErrorCode::kNotFound)) return batch.get_error();
-    // The repetition of a run succeeds.
-    if (!select_batch(removed_batches, name).has_code(ErrorCode::kNotFound)) return {};
-    return batch.get_error().add_context(
-        "--prune-batch takes a batch that the cluster has withdrawn or lost");
+    for (const proto::BackupBatch* batch : batches) prune_batch(*batch, snapshot_);
+    if (!batches.empty()) FIDELIS_TRY(commit_snapshot());
+    return {};
   }
 
   /// Returns whether `snapshot_` is ready for its commit.
@@ -172,8 +178,13 @@ class BackupCreation {
                        outcome.unerased_chunk_count, name);
   }
 
-  Status delete_obsolete_files() {
-    const UnlistedFiles files = FIDELIS_TRY(directory_.list_unlisted_files(snapshot_));
+  /// Also deletes the obsolete files.
+  Result<UnlistedFiles> commit_snapshot() {
+    snapshot_.set_run_number(snapshot_.run_number() + 1);
+    hit_failpoint("backup.before_commit");
+    FIDELIS_TRY(directory_.commit_snapshot(snapshot_));
+    hit_failpoint("backup.after_commit");
+    UnlistedFiles files = FIDELIS_TRY(directory_.list_unlisted_files(snapshot_));
     std::set<std::filesystem::path> changed_directories;
     for (const std::filesystem::path& path : files.obsolete_paths) {
       if (std::remove(path.c_str()) != 0) return make_errno_error("delete", path);
@@ -182,8 +193,7 @@ class BackupCreation {
       changed_directories.insert(path.parent_path());
     }
     for (const auto& path : changed_directories) FIDELIS_TRY(sync_directory(path));
-    report_unknown_files(files, options_.observer);
-    return {};
+    return files;
   }
 
   void report_batch(const proto::BackupBatch& batch) {
@@ -224,7 +234,11 @@ class BackupCreation {
 
   /// The run has read no chunk that the backup already had.
   void report_damage() {
-    const Result<std::vector<proto::LostSlot>> slots = list_lost_slots(session_);
+    Result<std::vector<proto::LostSlot>> slots = list_lost_slots(session_);
+    if (slots && !slots->empty()) {
+      std::this_thread::sleep_for(kDamageConfirmationDelay);
+      slots = list_lost_slots(session_);
+    }
     if (!slots) {
       options_.observer.report_notice("cannot check the cluster for lost chunks: " +
                                       slots.get_error().message);

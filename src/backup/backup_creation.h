@@ -20,9 +20,9 @@ struct CreationOptions {
 };
 
 /// Brings the backup in `options.directory` up to date (docs/backup.md). A report means that a new
-/// snapshot is committed; an error, that the previous one still applies or that obsolete files
-/// remain. Errors: kPermissionDenied; kBusy; kFailedPrecondition for a foreign directory; those of
-/// the directory and the coordinators.
+/// snapshot is committed; an error, that the previous one still applies, perhaps without the pruned
+/// batches, or that obsolete files remain. Errors: kPermissionDenied; kBusy; kFailedPrecondition
+/// for a foreign directory; those of the directory and the coordinators.
 Result<BackupReport> create_backup(Session& session, const CreationOptions& options);
 
 }  // namespace fidelis

@@ -30,6 +30,15 @@ struct SlotOutcome {
   std::optional<Error> read_error;
 };
 
+/// Returns any other error than a missing or damaged file. It may be transient, so the next
+/// snapshot must not drop that file.
+template <typename T>
+Result<bool> is_file_intact(const Result<T>& read) {
+  if (read || read.has_code(ErrorCode::kNotFound) || read.has_code(ErrorCode::kCorruption))
+    return read.is_ok();
+  return read.get_error();
+}
+
 ErasureCounts select_least_counts(ErasureCounts left, ErasureCounts right) {
   return {std::min(left.sample_count, right.sample_count),
           std::min(left.info_key_count, right.info_key_count)};
@@ -74,8 +83,11 @@ class BatchExport {
     FIDELIS_TRY(copy_manifest());
     if (batch_.has_files()) {
       Result<ChunkList> chunks = directory_.load_chunk_list(batch_);
-      if (chunks) earlier_chunks_ = chunks.take_value();
-      if (!chunks) log_warning("replacing a chunk list: {}", chunks.get_error().message);
+      if (FIDELIS_TRY(is_file_intact(chunks))) {
+        earlier_chunks_ = chunks.take_value();
+      } else {
+        log_warning("replacing a chunk list: {}", chunks.get_error().message);
+      }
     }
     FIDELIS_TRY(copy_chunks(epoch));
     std::ranges::sort(chunks_, {}, &BackupChunk::get_position);
@@ -158,8 +170,10 @@ class BatchExport {
     const auto chunk = BackupChunk::describe_slot(stripe.slots(static_cast<int>(slot_index)));
     const BackupChunk* earlier = find_chunk(earlier_chunks_, chunk);
     SlotOutcome kept{.erasure_counts = ErasureCounts::describe_files(batch_.files())};
-    if (earlier != nullptr && directory_.get_chunk_file(batch_.batch_id(), *earlier).check_size())
-      kept.chunk = *earlier;
+    if (earlier != nullptr) {
+      const Status status = directory_.get_chunk_file(batch_.batch_id(), *earlier).check_size();
+      if (FIDELIS_TRY(is_file_intact(status))) kept.chunk = *earlier;
+    }
     SlotOutcome current{.chunk = chunk, .erasure_counts = get_erasure_counts(stripe)};
     const bool is_erased = current.erasure_counts.covers_counts(get_due_counts(page));
     if (kept.chunk && kept.chunk->digest == chunk.digest &&

@@ -158,7 +158,7 @@ Status BatchImport::commit_batch() {
   proto::CommitImportRequest request;
   request.set_attempt_id(attempt_.get_attempt_id());
   request.mutable_origin()->set_batch_id(batch_.batch_id());
-  request.mutable_origin()->set_was_withdrawn(!is_committed(batch_));
+  request.mutable_origin()->set_was_withdrawn(batch_.was_withdrawn() || !is_committed(batch_));
   request.set_manifest_frame(FIDELIS_TRY(compress_new_manifest(manifest_)));
   // Each conflict means that another event was appended, so their number has no limit.
   for (Backoff backoff(10ms, 100ms);; std::this_thread::sleep_for(backoff.take_delay())) {

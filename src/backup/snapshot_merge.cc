@@ -136,15 +136,17 @@ proto::BackupSnapshot merge_catalog(const proto::BackupSnapshot& previous,
   return catalog;
 }
 
-void prune_batch(uint64_t batch_id, proto::BackupSnapshot& snapshot) {
+void prune_batch(const proto::BackupBatch& merged, proto::BackupSnapshot& snapshot) {
+  const uint64_t batch_id = merged.batch_id();
   auto& batches = *snapshot.mutable_batches();
   const auto batch = std::ranges::find(batches, batch_id, &proto::BackupBatch::batch_id);
   snapshot.add_pruned_batch_ids(batch_id);
-  if (is_committed(*batch)) {
+  if (is_committed(merged)) {
     batches.erase(batch);
     return;
   }
   batch->clear_files();
+  batch->mutable_record()->set_state(merged.record().state());
   batch->mutable_record()->clear_withdrawn_sample_indexes();
 }
 

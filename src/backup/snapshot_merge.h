@@ -37,8 +37,8 @@ Result<const proto::BackupBatch*> select_batch(
 proto::BackupSnapshot merge_catalog(const proto::BackupSnapshot& previous,
                                     proto::BackupSnapshot catalog);
 
-/// Drops the files of a batch that does not follow the cluster.
-void prune_batch(uint64_t batch_id, proto::BackupSnapshot& snapshot);
+/// Drops the files of `merged`, a withdrawn or omitted batch of merge_catalog(`snapshot`, ...).
+void prune_batch(const proto::BackupBatch& merged, proto::BackupSnapshot& snapshot);
 
 /// Returns the names of the withdrawals in `snapshot` that `reference` lacks. A name that both
 /// have withdrawn from one batch may have been reused by another, so it is not among them.

@@ -1,6 +1,7 @@
 """Promise P7: a backup restores one snapshot to a cluster of any size, or fails by name."""
 
 import contextlib
+import hashlib
 import json
 import os
 import shutil
@@ -10,7 +11,7 @@ import types
 
 import pytest
 
-from harness import run_program, wait_until
+from harness import REPOSITORY_DIRECTORY, run_program, split_records, wait_until
 from harness.backups import (
     SMALL_TILES,
     ingest_samples,
@@ -19,6 +20,7 @@ from harness.backups import (
     read_answers,
     write_batch,
 )
+from harness.modes import WRITES_FIXTURE
 from harness.users import add_user, run_as
 
 QUERIES = (
@@ -333,11 +335,12 @@ def test_withdrawn_batch_stays_until_it_is_pruned(start_cluster, directory):
     other.run_command("backup", "restore", backup, "--yes")
     assert list_batch_names(other) == ["a", "b"]
 
-    for _ in range(2):
-        cluster.run_command(*create, "--prune-batch", "a")
-    assert not any(path.parents[1].exists() for path in paths)
+    # A full disk gets the batch's space before the run needs any.
     cluster.run_command("withdraw", "--yes", "b1")
-    cluster.run_command(*create)
+    run_killed(cluster, directory, "backup.file_created", *create, "--prune-batch", "a")
+    assert not any(path.parents[1].exists() for path in paths)
+    cluster.run_command("backup", "verify", backup)
+    cluster.run_command(*create, "--prune-batch", "a")
     assert "[b1]" in run_failing(other, "backup", "restore", backup, "--yes", "--batch", "b")
 
 
@@ -363,3 +366,26 @@ def test_backup_keeps_a_batch_that_a_recovery_has_omitted(cluster, directory):
     assert 'freeze "first"' in run_failing(cluster, "backup", "restore", backup, "--yes")
     assert cluster.view_records() == records
     assert "copied 0 chunks" in cluster.run_command("backup", "create", backup).stderr
+
+
+def compute_record_digest(cluster, query):
+    records = split_records(cluster.run_command(*query.split()).stdout)
+    return hashlib.sha256("\n".join(records).encode()).hexdigest()
+
+
+def test_stored_backup_is_restored(cluster, directory):
+    """Every release reads this fixture, which never changes."""
+    archive_path = REPOSITORY_DIRECTORY / "tests" / "fixtures" / "backup-1.tar.xz"
+    if WRITES_FIXTURE:
+        fill_store(cluster, directory)
+        cluster.run_command("backup", "create", directory / "backup")
+        queries = [query for query in QUERIES if query.startswith("view")]
+        digests = {query: compute_record_digest(cluster, query) for query in queries}
+        (directory / "expected.json").write_text(json.dumps(digests))
+        run_program("tar", "-cJf", archive_path, "-C", directory, "backup", "expected.json")
+        return
+    run_program("tar", "-xf", archive_path, "-C", directory)
+    cluster.run_command("backup", "verify", directory / "backup")
+    cluster.run_command("backup", "restore", directory / "backup", "--yes")
+    for query, digest in json.loads((directory / "expected.json").read_text()).items():
+        assert compute_record_digest(cluster, query) == digest, query

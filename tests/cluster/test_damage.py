@@ -20,10 +20,16 @@ def list_damage(cluster):
     return json.loads(cluster.run_command("admin", "list-damage", "--json").stdout)
 
 
-def delete_chunks(cluster, is_deleted):
+def delete_chunks(cluster, *, keeps_replicas):
+    """With `keeps_replicas`, the site slots stay: both of their chunks have the same payload."""
     cluster.stop_cluster()
-    for chunk in list_chunks(cluster):
-        if is_deleted(chunk):
+    chunks = list_chunks(cluster)
+    keys = [(chunk.stripe, chunk.slot_index, chunk.path.read_bytes()[:256]) for chunk in chunks]
+    roles = collections.defaultdict(set)
+    for chunk, key in zip(chunks, keys, strict=True):
+        roles[key].add(chunk.is_secondary)
+    for chunk, key in zip(chunks, keys, strict=True):
+        if not keeps_replicas or roles[key] != {False, True}:
             chunk.path.unlink()
     cluster.start_cluster()
 
@@ -42,12 +48,7 @@ def test_lost_tiles_are_listed_and_restored_with_later_erasures(start_cluster, d
     assert list_damage(cluster) == []
     assert "restored 0 chunks" in cluster.run_command(*restore).stderr
 
-    # Only the two chunks of a site slot start with the same bytes. All others are deleted.
-    prefixes = collections.defaultdict(list)
-    for chunk in list_chunks(cluster):
-        prefixes[chunk.stripe, chunk.slot_index].append(chunk.path.read_bytes()[:256])
-    site_slots = {slot for slot, starts in prefixes.items() if starts == [starts[0]] * 2}
-    delete_chunks(cluster, lambda chunk: (chunk.stripe, chunk.slot_index) not in site_slots)
+    delete_chunks(cluster, keeps_replicas=True)
     damage = list_damage(cluster)
     assert {row["kind"] for row in damage} == {"tile"}
     assert {tuple(row["samples"]) for row in damage} == {
@@ -87,7 +88,7 @@ def test_lost_store_is_restored_without_a_machine_and_then_erased(start_cluster,
     records = cluster.view_records("--no-info", "-s", samples)
 
     machine = next(chunk.machine for chunk in list_chunks(cluster) if chunk.slot_index == 0)
-    delete_chunks(cluster, lambda _: True)
+    delete_chunks(cluster, keeps_replicas=False)
     cluster.kill_machines([machine])
     assert list_damage(cluster)
     cluster.run_command("withdraw", "--yes", "a0", "--keep-info", "none")
