@@ -34,6 +34,9 @@ Applying every withdrawn name would erase a name that was deliberately reused. C
 issues them again. The rule compares pairs of a batch ID and a name's hash: a pair that only the other side has is a later withdrawal of that person.
 `create` applies it to withdrawn and omitted batches, and `restore` to each batch that it commits.
 
+A restore that left out a batch at first lost its withdrawn names, so another batch's `##PEDIGREE` line showed one; a model that tested it found that. They are now pages of
+hashes with other IDs. Each page names its batch, since its pairs would otherwise look like later withdrawals of reused names.
+
 ## Lost chunks
 
 `--damaged-only` changes no record. It writes each lost data chunk, with the digest in its stripe's record, to some node. On the recorded node that is the
@@ -74,4 +77,8 @@ The second reuses the deletion of abandoned stripes, and keeps every scan's snap
 
 ## Tests
 
-`tests/cluster/test_backup.py`, `tests/cluster/test_damage.py`, the two restores in `tests/cluster/test_stored_formats.py`, and `backup_test`.
+`tests/cluster/test_backup.py`, `tests/cluster/test_backup_losses.py`, `tests/cluster/test_damage.py`, the two restores in `tests/cluster/test_stored_formats.py`, and `backup_test`.
+
+A second model found the two faults above, and no other in: 20 stores of 0.1.0 and of formats 2 and 3; `create` killed at random during a series of withdrawals; a backup of a restored
+cluster; a full file system at 10 sizes; 3 concurrent restores with 3 machines killed; empty and wholly withdrawn batches; and 4 losses of 6 or 7 of 13 machines, in which `list-damage`
+predicted all 64 scans and `--damaged-only` restored every answer.

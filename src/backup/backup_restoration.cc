@@ -11,6 +11,7 @@
 #include "backup/snapshot_merge.h"
 #include "base/compression.h"
 #include "base/failpoint.h"
+#include "base/random.h"
 #include "model/sample_name_hash.h"
 #include "proto/genes.pb.h"
 
@@ -22,6 +23,8 @@ constexpr uint64_t kMaxMemoryLimitBytes = uint64_t{2} << 30;
 /// At most 80 machines are written at once, as by the parts of an ingest.
 constexpr unsigned kWriteWindow = 4;
 constexpr size_t kMaxListedSampleCount = 20;
+/// 4 MiB in a transaction, which has the record and its event.
+constexpr int kPageHashCount = 1 << 18;
 
 Result<IngestOptions> make_write_options() {
   IngestOptions options = FIDELIS_TRY(complete_options({.write_window = kWriteWindow}));
@@ -57,7 +60,15 @@ class BackupRestoration {
     if (options_.confirm_plan) FIDELIS_TRY(options_.confirm_plan(plan));
     report_.unix_seconds = snapshot_.unix_seconds();
     const bool is_whole = options_.batch_names.empty();
-    if (is_whole) FIDELIS_TRY(import_withdrawals());
+    // These come first, since they hide the header lines that name their samples in every batch.
+    for (const proto::BackupBatch& batch : snapshot_.batches()) {
+      if (find_batch(catalog_, batch.batch_id()) != nullptr ||
+          std::ranges::count(batches, &batch) != 0) {
+        continue;
+      }
+      FIDELIS_TRY(is_whole && !is_committed(batch) ? import_withdrawal(batch)
+                                                   : import_withdrawn_names(batch));
+    }
     for (const proto::BackupBatch* batch : batches) {
       const Status status = import_batch(*batch, write_options, plan.size_bytes);
       if (status) {
@@ -72,6 +83,7 @@ class BackupRestoration {
         return error;
       }
       report_.failures.push_back(error.message);
+      FIDELIS_TRY(import_withdrawn_names(*batch));
     }
     if (is_whole) {
       FIDELIS_TRY(import_annotation());
@@ -142,19 +154,34 @@ class BackupRestoration {
                       hashes.size(), name, fmt::join(sample_names, ", "));
   }
 
-  /// They come first, since they hide the header lines that name their samples in every batch.
-  Status import_withdrawals() {
-    for (const proto::BackupBatch& batch : snapshot_.batches()) {
-      if (is_committed(batch) || find_batch(catalog_, batch.batch_id()) != nullptr) continue;
-      proto::ImportWithdrawalRequest request;
-      proto::BatchRecord& record = *request.mutable_record();
-      record.set_attempt_id(batch.batch_id());
-      record.set_batch_name(batch.record().batch_name());
-      record.set_state(batch.record().state());
-      record.set_commit_unix_seconds(batch.record().commit_unix_seconds());
-      *record.mutable_withdrawn_name_hashes() = batch.withdrawn_name_hashes();
-      FIDELIS_TRY(session_->call_coordinator<proto::Empty>(request));
-      hit_failpoint("restore.withdrawal_imported");
+  Status import_withdrawal(const proto::BackupBatch& batch) {
+    proto::ImportWithdrawalRequest request;
+    request.set_source_batch_id(batch.source_batch_id());
+    proto::BatchRecord& record = *request.mutable_record();
+    record.set_attempt_id(batch.batch_id());
+    record.set_batch_name(batch.record().batch_name());
+    record.set_state(batch.record().state());
+    record.set_commit_unix_seconds(batch.record().commit_unix_seconds());
+    *record.mutable_withdrawn_name_hashes() = batch.withdrawn_name_hashes();
+    FIDELIS_TRY(session_->call_coordinator<proto::Empty>(request));
+    hit_failpoint("restore.withdrawal_imported");
+    return {};
+  }
+
+  /// For a batch that is left out. The pages have other IDs, so it can still be restored.
+  Status import_withdrawn_names(const proto::BackupBatch& batch) {
+    const auto& hashes = batch.withdrawn_name_hashes();
+    for (int offset = 0; offset < hashes.size(); offset += kPageHashCount) {
+      proto::BackupBatch page;
+      page.set_source_batch_id(get_source_batch_id(batch));
+      page.mutable_record()->set_batch_name(batch.record().batch_name());
+      page.mutable_record()->set_state(proto::BATCH_STATE_ABORTED);
+      page.set_batch_id(mix_bits(batch.batch_id()));
+      for (int index = offset; index < std::min(hashes.size(), offset + kPageHashCount); ++index) {
+        page.add_withdrawn_name_hashes(hashes[index]);
+        page.set_batch_id(mix_bits(page.batch_id() + hashes[index]));
+      }
+      FIDELIS_TRY(import_withdrawal(page));
     }
     return {};
   }

@@ -155,8 +155,9 @@ NameHashes find_added_withdrawals(const proto::BackupSnapshot& snapshot,
   NameHashes names;
   for (const proto::BackupBatch& batch : snapshot.batches()) {
     NameHashes added(batch.withdrawn_name_hashes().begin(), batch.withdrawn_name_hashes().end());
-    if (const proto::BackupBatch* known = find_batch(reference, batch.batch_id())) {
-      for (const uint64_t hash : known->withdrawn_name_hashes()) added.erase(hash);
+    for (const proto::BackupBatch& known : reference.batches()) {
+      if (get_source_batch_id(known) != get_source_batch_id(batch)) continue;
+      for (const uint64_t hash : known.withdrawn_name_hashes()) added.erase(hash);
     }
     names.merge(added);
   }

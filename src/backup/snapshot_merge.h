@@ -21,6 +21,11 @@ inline bool follows_cluster(const proto::BackupBatch& batch) {
   return is_committed(batch) && batch.divergence() == proto::DIVERGENCE_NONE;
 }
 
+/// Returns the ID of the batch from which the names of `batch` were withdrawn.
+inline uint64_t get_source_batch_id(const proto::BackupBatch& batch) {
+  return batch.source_batch_id() != 0 ? batch.source_batch_id() : batch.batch_id();
+}
+
 /// Returns null for an unknown `batch_id`.
 const proto::BackupBatch* find_batch(const proto::BackupSnapshot& snapshot, uint64_t batch_id);
 

@@ -31,6 +31,7 @@ void add_batches(const CatalogSnapshot& snapshot, proto::BackupSnapshot& respons
     const proto::BatchOrigin origin = get_batch_origin(snapshot, *batch);
     entry.set_batch_id(origin.batch_id());
     entry.set_was_withdrawn(origin.was_withdrawn());
+    entry.set_source_batch_id(origin.source_batch_id());
     *entry.mutable_record() = batch->record;
     entry.mutable_record()->clear_withdrawn_name_hashes();
     const std::vector<uint64_t> hashes = hash_withdrawn_names(*batch);

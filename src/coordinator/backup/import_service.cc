@@ -131,6 +131,11 @@ Result<proto::Empty> ImportService::import_withdrawal(
     if (!is_page) record.set_commit_sequence(snapshot.get_last_sequence() + 1);
     Transaction creation;
     add_record_change({}, record, creation);
+    if (request.source_batch_id() != 0) {
+      proto::BatchOrigin origin;
+      origin.set_source_batch_id(request.source_batch_id());
+      creation.put_value(make_origin_key(record.attempt_id()), origin.SerializeAsString());
+    }
     FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(creation)));
     return {};
   }));

@@ -87,6 +87,7 @@ TEST(SnapshotMerge, OnlyALaterWithdrawalAppliesToAReusedName) {
   proto::BackupSnapshot catalog;
   add_batch(catalog, 1, {0, 1});
   add_batch(catalog, 3, {1});
+  add_batch(catalog, 4, {0}).set_source_batch_id(1);
   const NameHashes names = find_added_withdrawals(catalog, backup);
   ASSERT_EQ(withdraw_names(names, manifest, reusing_batch), 1);
   EXPECT_EQ(reusing_batch.record().withdrawn_sample_indexes(0), 1);
