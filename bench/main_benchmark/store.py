@@ -29,6 +29,8 @@ CACHE_SHARE = 0.04
 THREADS_PER_INGEST = 3
 # More network threads would exhaust one machine's threads.
 MIN_SINGLE_THREAD_MACHINE_COUNT = 100
+# Concurrent additions share one announcement of the access list to every server.
+CONCURRENT_USER_ADDITION_COUNT = 64
 
 
 def ingest_batch(
@@ -131,12 +133,16 @@ class Store:
 
     def add_users(self, cluster: Cluster, user_indexes: Iterable[int]) -> None:
         shutil.rmtree(self.directory / "users", ignore_errors=True)
-        for index in user_indexes:
+
+        def add_user(index: int) -> None:
             # An existing cluster still lists the users of earlier runs.
             cluster.run_command(
                 *("user", "add", f"benchmark-{secrets.token_hex(8)}", "--role=reader"),
                 f"--output-directory={self.get_user_config_path(index).parent}",
             )
+
+        with ThreadPoolExecutor(CONCURRENT_USER_ADDITION_COUNT) as executor:
+            list(executor.map(add_user, user_indexes))
 
     @contextlib.contextmanager
     def run_cluster(self, node_options: Mapping[str, object]) -> Iterator[Cluster]:
