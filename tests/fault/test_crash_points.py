@@ -27,8 +27,10 @@ def find_failpoint_names():
     sources = (path.read_text() for path in (REPOSITORY_DIRECTORY / "src").rglob("*.cc"))
     calls = (call for text in sources for call in re.findall(r" hit_failpoint\(([^;{]*);", text))
     names = {name for call in calls for name in re.findall(r'"([\w.]+)"', call)}
-    # Only `admin recover-catalog` reaches the others.
-    return sorted(name for name in names if not name.startswith("recovery_"))
+    # Only `admin recover-catalog`, `backup create` and `backup restore` reach the others.
+    return sorted(
+        name for name in names if not name.startswith(("recovery_", "backup.", "restore."))
+    )
 
 
 def lose_parity_chunk(scenario):
