@@ -32,8 +32,20 @@ detected, was wrong.
 |---|---|---|---|---|---|
 | Before | 20 | 5 | 12.8 s | 20.5 s | 30 s |
 | After | 32 | 0 | 4.1 s | 6.2 s | 14.2 s |
+| After, 2 at once beside 4 other fault tests | 24 | 0 | 6.2 s | 11.2 s | 21.3 s |
 
-The three changes were measured only together, and the two series one after the other. Each further faulty leader now costs about 4 s.
+In the last series the slowest single request took 18.2 s. The three changes were measured only together, and the series one after the other. Each further faulty leader now costs about 4 s.
+
+## The margins of other tests
+
+A client that logged each slow request ran about 100 fault tests of etcd and the coordinators once. These used the largest shares of their timeouts:
+
+| Test | Seconds | Timeout |
+|---|---|---|
+| `test_commit_with_unreachable_repair_source` | 46 to 104 in 8 runs; 36 to 54 in 8 after [a change](bugs/H97-partitioned-repair-target.md) | 120, and more while repair advances |
+| `test_start_beside_broken_links` | 25 and over 30 | The test repeats its scan for 80 |
+| `test_catalog_caches_do_not_reload_together` | 59 | 120 |
+| `test_writes_survive_leader_with_slow_fsync`, `test_stall_of_all_disks_fails_no_scan_and_starts_no_repair` | 14 and 15 | 30 |
 
 ## Rejected, by reasoning
 

@@ -97,3 +97,15 @@ withdrawals succeeded. 22 scans with `--layout position` failed, as they may. Th
 - **`check-stop` claimed no more than held.** Three random sets were extended while it allowed them, to 6, 9 and 8 of 28 machines. A scan and an
   ingest succeeded without each. The two sets that were paused, not killed, delayed the scan to 24 and 27 s: they exceed 3 machines besides one rack.
 - **Also passed:** labelling while 3 machines were down, and a rack wiped between the two parts of an ingest.
+
+## A third model's tests
+
+Each ran once on real processes, with small batches, and passed:
+
+- **7, 10 and 25 unequal racks in rack order,** 18 to 32 machines, under the checked workload. In each, a rack was killed, paused, partitioned or destroyed at 8
+  failpoints of an ingest, a build and an erasure: that of etcd's leader, of the maintenance leader or of the paused process. These are 24
+  samples of the combinations. Ingests resumed within 13 s. Of 2,147 scans, 12 failed, each for the withdrawal of a sample that it had selected.
+- **A store of the release** on 36 machines was labelled with 10 unequal racks under scans, and reached a rack margin of 2. Each rack was then
+  restarted after `check-stop`, which failed no scan and rebuilt no byte. Four cold starts, each without one rack, served after 6 to 13 s.
+- **A change of the record set** was paused after its successor was stored. The leader's rack was then killed, partitioned, paused, and left off after a power cut.
+- **The promise check** with `--machines 28 --racks 7` had 8 rounds that failed a rack, and no violation.

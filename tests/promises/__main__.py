@@ -21,6 +21,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=300, help="of faults")
     parser.add_argument("--machines", type=int, default=13)
     parser.add_argument("--nodes-per-machine", type=int, default=1)
+    parser.add_argument("--racks", type=int, help="at least 7; half of the rounds then fail one")
     parser.add_argument("--processes", type=int, default=4, help="that check the record")
     return parser.parse_args()
 
@@ -33,7 +34,7 @@ def main() -> int:
         with enter_private_network() as is_private:
             if not is_private:
                 sys.exit("the check needs the right to create a network namespace")
-            topology = arguments.machines, arguments.nodes_per_machine
+            topology = arguments.machines, arguments.nodes_per_machine, arguments.racks
             record_run(record, arguments.seed, arguments.seconds, *topology)
     run = json.loads((record.path / "run.json").read_text())
     # The model's objects form no cycles, and traversing them would double the time.

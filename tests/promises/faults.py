@@ -1,4 +1,4 @@
-"""Gives 3 machines at a time one fault each, and lets the cluster heal between the rounds."""
+"""Gives 3 machines or those of a rack one fault each, and lets the cluster heal between rounds."""
 
 import json
 import random
@@ -85,7 +85,7 @@ class FaultInjector:
             if read_server_config(self.cluster, machine, "coordinator")["listen_address"] == address
         ]
 
-    def choose_victims(self) -> list[str]:
+    def choose_victims(self, rack_probability: float = 0.5) -> list[str]:
         """Prefers voters, the maintenance leader, and the first node of each 64, which relays."""
         machines = self.cluster.get_machine_names()
         groups = [machines, list_etcd_machines(self.cluster), self.find_leader_machines()]
@@ -94,6 +94,9 @@ class FaultInjector:
         while len(victims) < 3:
             machine = self.generator.choice(self.generator.choice(groups) or machines)
             victims += [machine] * (machine not in victims)
+        racks = self.cluster.get_racks()
+        if racks and self.generator.random() < rack_probability:
+            return next(rack for rack in racks.values() if victims[0] in rack)
         return victims
 
     def damage_machine(self, machine: str, generator: random.Random, seconds: float) -> None:
@@ -206,7 +209,7 @@ class FaultInjector:
         self.log_fault(",".join(victims), f"rounds with {voter_count} voters")
         seeds = [self.generator.random() for _ in victims]
         if self.generator.random() < 0.3:
-            # All 3 machines get the same fault at the same time.
+            # All victims get the same fault at the same time.
             seeds = seeds[:1] * len(victims)
         identities = {m: read_identities(self.cluster.get_machine_directory(m)) for m in victims}
         with ThreadPoolExecutor() as pool:

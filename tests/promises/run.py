@@ -51,15 +51,15 @@ def read_whole_store(client: RecordingClient, layouts: list[str]) -> None:
 
 
 def verify_final_state(injector: FaultInjector) -> None:
-    """Reads every cell from both layouts, and again after a power cut that loses 3 disks."""
+    """Reads every cell from both layouts, and again after a power cut that loses the victims."""
     client, cluster = injector.client, injector.cluster
     injector.wait_for_health()
     read_whole_store(client, ["sample", "position"])
     status = cluster.get_status()
     if not status["erasure"]["has_erased_cells"] or status["missing_chunk_count"]:
         raise RuntimeError(f"the settled cluster has erasure={status['erasure']}")
-    victims = injector.choose_victims()
-    injector.log_fault(",".join(victims), "all machines killed, and 3 lost")
+    victims = injector.choose_victims(rack_probability=1)
+    injector.log_fault(",".join(victims), f"all machines killed, and {len(victims)} lost")
     cluster.kill_machines(cluster.get_machine_names())
     survivors = ",".join(name for name in cluster.get_machine_names() if name not in victims)
     client.run_write(Change("start"), "cluster", "up", cluster.directory, f"--only={survivors}")
@@ -89,7 +89,12 @@ def list_server_crashes(cluster: Cluster) -> list[str]:
 
 
 def record_run(
-    record: RecordDirectory, seed: int, seconds: float, machine_count: int, nodes_per_machine: int
+    record: RecordDirectory,
+    seed: int,
+    seconds: float,
+    machine_count: int,
+    nodes_per_machine: int,
+    rack_count: int | None,
 ) -> None:
     """Writes the fault counts, and what the harness itself has noticed, to run.json."""
     foreign_directory = record.path / "foreign"
@@ -101,6 +106,7 @@ def record_run(
         # Without a cache, scans read the damaged files.
         node_options={"cache_size_bytes": 0} if seed % 2 else {},
         coordinator_options=COORDINATOR_OPTIONS,
+        rack_count=rack_count,
     )
     errors: list[str] = []
     node_counters: Counter[str] = Counter()

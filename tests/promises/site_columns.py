@@ -43,7 +43,8 @@ def compute_site_columns(
     infos = [list_visible_info(record, selection[i]) for i, (record, _) in row.sources.items()]
     info = infos[0]
     if len(selection) == 1 and query.form != "split" and not (query.min_gq or query.min_dp):
-        tallies = {key: tallies[key] for key in map(get_key, info) if key in tallies}
+        keys = [*map(get_key, info), *(query.info_keys or [])]
+        tallies = {key: tallies[key] for key in keys if key in tallies}
     else:
         first, *others = map(index_first_values, infos)
         info = [entry for key, entry in first.items() if all(o.get(key) == entry for o in others)]
