@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "fidelis/scan_stats.h"
 #include "matrix/allele.h"
 #include "model/region_set.h"
 
@@ -23,7 +24,7 @@ struct VariantMatch {
   auto operator<=>(const VariantMatch&) const = default;
 };
 
-/// The split rows that a variant list selects. Immutable.
+/// The split rows that a variant list selects.
 class VariantMatches {
  public:
   using MatchesByContig = std::map<std::string, std::vector<VariantMatch>, std::less<>>;
@@ -43,6 +44,9 @@ class VariantMatches {
   std::string serialize_bytes() const;
   /// Errors: kCorruption.
   static Result<VariantMatches> parse_bytes(std::string_view bytes);
+
+  /// The reads that found the matches. They are not serialized.
+  ScanStats search_stats;
 
  private:
   MatchesByContig matches_;

@@ -254,6 +254,18 @@ def test_shards_of_a_variant_list_concatenate(store, tmp_path, row_format):
     assert list(itertools.chain(*shards)) == read_table(store, *options)
 
 
+def test_nodes_return_only_the_sites_of_an_id(store, client):
+    sites = client.read(fields=[], info=False, batches="batch0")
+    ids = sites["variant_id"].tolist()
+    found = client.read(fields=[], info=False, variants=ids[100])
+    assert set(found["variant_id"].tolist()) == {ids[100]}
+    # An allele among the entries makes the client search.
+    searched = client.read(
+        fields=[], info=False, variants=[ids[100], "7:1:A:G"], force_variants=True
+    )
+    assert found.stats["bytes_read"]["total"] < searched.stats["bytes_read"]["total"] / 4
+
+
 def test_python_methods_agree(store, client, tmp_path):
     sites_path = write_sites(store, tmp_path / "sites.vcf", 2)
     samples = store.samples[:60]

@@ -5,6 +5,7 @@
 
 #include "executor/batch_tiles.h"
 #include "matrix/matrix_rows.h"
+#include "matrix/variant_matches.h"
 #include "query/output/view/view.h"
 #include "query/plan/variant_search.h"
 
@@ -87,6 +88,7 @@ Result<QueryEstimate> estimate_view(ScanClient& client, ScanRequest request, Vie
   const ScanSnapshot& snapshot = view.scan->get_snapshot();
   // The same rows, from the same batches.
   ScanPlan site_plan{view.scan->get_request(), snapshot};
+  if (request.variants) site_plan.probe_stats = request.variants->search_stats;
   site_plan.includes_context = view.plan.matrix->has_context;
   site_plan.snapshot.recount_snapshot.reset();
   for (ScanBatch& batch : site_plan.snapshot.batches) {

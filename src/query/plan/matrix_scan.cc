@@ -6,6 +6,7 @@
 #include <set>
 
 #include "matrix/frequency_filter.h"
+#include "matrix/variant_matches.h"
 #include "query/exec/located_sites.h"
 #include "query/plan/block_span_check.h"
 #include "query/plan/field_selection.h"
@@ -163,6 +164,7 @@ Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
     if (request.info_key_names) request.add_info_keys(kAlleleKeyNames);
   }
   ScanPlan plan{std::move(request)};
+  if (plan.request.variants) plan.probe_stats = plan.request.variants->search_stats;
   const std::shared_ptr<MatrixPlan> matrix =
       FIDELIS_TRY(plan_matrix_scan(client, options, row_form, use, converts_genotypes, plan));
   std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_planned_scan(std::move(plan)));

@@ -200,7 +200,11 @@ Status resolve_variants(ScanClient& client, ScanRequest& request) {
     }
   }
   FIDELIS_TRY(check_unmatched_entries(query, scan->get_request().regions, entry_kinds));
-  request.variants = std::make_shared<VariantMatches>(std::move(matches));
+  const auto variants = std::make_shared<VariantMatches>(std::move(matches));
+  ScanStats& stats = variants->search_stats = scan->get_stats();
+  stats.useful_bytes = stats.row_count = stats.cell_count = 0;
+  stats.first_block_seconds = 0;
+  request.variants = variants;
   request.regions = request.variants->list_positions();
   pin_batches(snapshot, request);
   request.variant_query.reset();
