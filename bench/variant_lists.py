@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 from harness import Cluster, Cohort, run_program
-from harness.vcf_text import format_vcf
+from harness.vcf_text import format_header
 
 WIDE_BATCH_COUNT = 25
 LONG_BATCH_COUNT = 4
@@ -35,8 +35,7 @@ def ingest_batches(cluster: Cluster, directory: Path) -> None:
         for index in range(SITE_COUNT)
     )
     for index in range(LONG_BATCH_COUNT):
-        contig_lines = ["##contig=<ID=chr1,length=248956422>"]
-        path.write_text(format_vcf([], [f"long{index}"], [], contig_lines=contig_lines) + lines)
+        path.write_text(format_header(["chr1,length=248956422"], [f"long{index}"]) + lines)
         cluster.ingest_batch(f"long{index}", "--unlisted=reference", path)
     cluster.wait_for_chunks(1200)
 
@@ -78,7 +77,9 @@ def main() -> None:
         for _ in range(REPEAT_COUNT):
             for label, entries in lists.items():
                 (directory / "list.txt").write_text("\n".join(entries) + "\n")
-                result = measure_count(cluster, directory, "--variants-file", directory / "list.txt")
+                result = measure_count(
+                    cluster, directory, "--variants-file", directory / "list.txt"
+                )
                 print(json.dumps({"list": label, **result}), flush=True)
 
 

@@ -48,6 +48,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [Finding carriers on the nodes](sparse-calls.md)
 - [The carrier section, and `calls` on it](sparse-chunk.md)
 - [The query plan](query-plan.md)
+- [Variant lists and export options](variant-lists.md)
 - [Shards](shards.md)
 - [Arrays for Python](python-arrays.md)
 - [Stored rows for Python](python-stored-rows.md)

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace fidelis {
 namespace {
@@ -81,7 +82,14 @@ void select_decimal_integers(CLI::App& command) {
 void parse_arguments(CLI::App& application, std::span<const char* const> arguments) {
   check_option_values(application, arguments.subspan(1));
   select_decimal_integers(application);
-  application.parse(static_cast<int>(arguments.size()), arguments.data());
+  // CLI11 takes them in reverse order.
+  std::vector<std::string> texts(arguments.rbegin(), std::prev(arguments.rend()));
+  const bool is_view = std::ranges::count(texts, "view") > 0;
+  for (std::string& text : texts) {
+    // bcftools' spelling. CLI11 gives a short flag no value.
+    if (is_view && text.starts_with("-W=")) text.replace(0, 2, "--write-index");
+  }
+  application.parse(texts);
 }
 
 }  // namespace fidelis

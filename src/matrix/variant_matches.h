@@ -45,8 +45,11 @@ class VariantMatches {
   /// Errors: kCorruption.
   static Result<VariantMatches> parse_bytes(std::string_view bytes);
 
-  /// The reads that found the matches. They are not serialized.
+  /// The reads that found the matches. These members are not serialized.
   ScanStats search_stats;
+  /// The list's entries, and the peak memory of the list, the matches and their regions.
+  uint32_t entry_count = 0;
+  uint64_t peak_bytes = 0;
 
  private:
   MatchesByContig matches_;

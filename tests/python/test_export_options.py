@@ -8,6 +8,7 @@ import pytest
 
 import fidelis
 from harness import Cohort, run_program
+from harness.literal_batches import LiteralBatches
 from harness.vcf_text import define_key, write_chr1_vcf, write_vcf
 
 pytestmark = pytest.mark.shares_cluster
@@ -92,6 +93,7 @@ def test_index_finds_what_the_index_of_bcftools_does(cluster, tmp_path):
         ("x.bcf", "-W", "csi"),
         ("x.vcf.gz", "--write-index", "csi"),
         ("x.vcf.gz", "--write-index=tbi", "tbi"),
+        ("x.vcf.gz", "-W=tbi", "tbi"),
     ):
         cluster.run_command("view", "-o", tmp_path / name, option)
         assert [path.name for path in tmp_path.glob(f"{name}.*")] == [f"{name}.{suffix}"]
@@ -228,3 +230,47 @@ def test_pgen_shards_merge_in_plink2(start_cluster, tmp_path):
     options = ["--memory", 1024, "--out", tmp_path / "merged"]
     run_program("plink2", "--pmerge-list", tmp_path / "list", *options)
     assert read_calls("merged") == read_calls("whole")
+
+
+@pytest.mark.filterwarnings("ignore:some rows have no AF")
+def test_all_sites_with_length_blocks_local_alleles_and_withdrawals(start_cluster, tmp_path):
+    cluster = start_cluster()
+    batches = LiteralBatches(cluster, tmp_path)
+    local_keys = ["FORMAT LGT 1 String", "FORMAT LAA . Integer", "FORMAT LEN 1 Integer"]
+    batches.add_batch(["10 A G . . GT 0/1", "30 A T . . GT 1/1"])
+    batches.add_batch(
+        ["5 A <*> . . LGT:LEN 0/0:20 0/0:60", "20 A C,G . . LGT:LAA . 0/1:2"], keys=local_keys
+    )
+    batches.add_batch(["40 A G . . DS 0.5"], keys=["FORMAT DS A Float"])
+    batches.add_batch(["50 A G . . GT 0/1"])
+    samples = cluster.run_command("samples").stdout.split()
+    client = fidelis.connect(cluster.config_path, thread_count=2)
+    dataset = client.open_dataset(samples=samples[:1], all_sites=True, split_alleles=True)
+    batches.add_batch(["60 A G . . GT 0/1"])
+    assert dataset["variant_position"].values.tolist() == [10, 20, 20, 30, 40, 50]
+    assert dataset["call_genotype"].values[:, 0, 1].tolist() == [1, -1, -1, 1, -1, -1]
+
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("withdraw", "--yes", samples[2], samples[4])
+    result = cluster.run_command("view", "--variants=chr1:50:A:G", check=False)
+    assert "1 of 1 listed variants are in no batch" in result.stderr
+
+    def list_calls(sample):
+        options = ["-H", "--all-sites", "--split-alleles", "--fields=GT", "-s", sample]
+        return [(int(row[1]), row[9]) for row in map(str.split, cluster.view_records(*options))]
+
+    positions = [10, 20, 20, 30, 40, 60]
+    for sample, calls in (
+        (samples[0], "0/1 ./. ./. 1/1 ./. ./."),
+        (samples[1], "0/0 0/0 0/0 ./. ./. ./."),
+    ):
+        assert list_calls(sample) == list(zip(positions, calls.split(), strict=True))
+        counts = client.count(samples=sample, all_sites=True, unlisted="missing")
+        assert counts["AN"].tolist() == [2 - call.count(".") for call in calls.split()]
+
+
+def test_least_memory_limit_covers_the_variant_list(cluster, client, tmp_path):
+    path = tmp_path / "list.txt"
+    path.write_text("".join(f"rs{number} A\n" for number in range(400_000)))
+    options = ["--variants-file", path, "--force-variants", "--memory-limit=64M"]
+    assert "variant_count=400000" in cluster.run_command("count", *options, check=False).stderr

@@ -255,8 +255,7 @@ def test_shards_of_a_variant_list_concatenate(store, tmp_path, row_format):
 
 
 def test_nodes_return_only_the_sites_of_an_id(store, client):
-    sites = client.read(fields=[], info=False, batches="batch0")
-    ids = sites["variant_id"].tolist()
+    ids = run_program("bcftools", "query", "-f", "%ID\n", store.joint_path).stdout.split()
     found = client.read(fields=[], info=False, variants=ids[100])
     assert set(found["variant_id"].tolist()) == {ids[100]}
     # An allele among the entries makes the client search.

@@ -6,6 +6,7 @@
 #include "codec/field/field_role.h"
 #include "executor/batch_description.h"
 #include "executor/scan_request.h"
+#include "matrix/variant_matches.h"
 
 namespace fidelis {
 namespace {
@@ -149,8 +150,11 @@ Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMe
       scan.count_regions() * kRegionBytes,
       request.listed_region_count * (request.shard ? kShardedRegionBytes : kListedRegionBytes));
   const uint64_t region_count = std::max(scan.count_regions(), request.listed_region_count);
+  const uint64_t variant_count = request.variants ? request.variants->entry_count : 0;
+  const uint64_t variant_bytes = request.variants ? request.variants->peak_bytes : 0;
   const uint64_t contig_bytes = estimate_contig_list_bytes(scan.get_snapshot());
-  const uint64_t fixed_bytes = kProcessBytes + region_bytes + contig_bytes + consumer_bytes;
+  const uint64_t fixed_bytes =
+      kProcessBytes + std::max(region_bytes, variant_bytes) + contig_bytes + consumer_bytes;
   degraded_bytes = static_cast<uint64_t>(degraded_bytes * kDegradedFactor);
   // The pages are measured only if the largest possible ones would exceed the limit.
   const uint64_t max_site_column_bytes = batch_count * estimate_site_column_size(1, UINT32_MAX);
@@ -168,6 +172,7 @@ Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMe
   const SelectionSize largest = std::ranges::max(
       {SelectionSize{sample_bytes, sample_count, "sample_count", "samples"},
        SelectionSize{region_bytes, region_count, "region_count", "regions"},
+       SelectionSize{variant_bytes, variant_count, "variant_count", "variants"},
        SelectionSize{site_column_bytes, batch_count, "batch_count", "batches"},
        SelectionSize{contig_bytes, scan.get_snapshot().batches.size(), "batch_count", "batches"}},
       {}, &SelectionSize::size_bytes);

@@ -16,6 +16,10 @@ namespace {
 
 using StoredPattern = VariantList::StoredPattern;
 
+/// Fitted to the peaks in journal/variant-lists.md. Each is in vectors that double.
+constexpr uint64_t kPatternBytes = 64;
+constexpr uint64_t kMatchBytes = 160;
+
 /// Ascending by preference.
 enum class MatchKind : uint8_t { kNone, kFallback, kPrimary };
 
@@ -204,6 +208,10 @@ Status resolve_variants(ScanClient& client, ScanRequest& request) {
   ScanStats& stats = variants->search_stats = scan->get_stats();
   stats.useful_bytes = stats.row_count = stats.cell_count = 0;
   stats.first_block_seconds = 0;
+  variants->entry_count = query.list.get_entry_count();
+  variants->peak_bytes = query.list.get_patterns().size() * kPatternBytes;
+  for (const auto& [contig, rows] : variants->get_matches())
+    variants->peak_bytes += rows.size() * kMatchBytes;
   request.variants = variants;
   request.regions = request.variants->list_positions();
   pin_batches(snapshot, request);

@@ -16,7 +16,9 @@ std::string find_store_contig(const std::set<std::string>& store_names, const st
   static const std::map<std::string, std::string> kAliases = {
       {"23", "X"},   {"24", "Y"},   {"25", "X"}, {"26", "MT"}, {"XY", "X"},
       {"PAR1", "X"}, {"PAR2", "X"}, {"M", "MT"}, {"MT", "MT"}};
-  const std::string code = convert_to_lower_case(name).starts_with("chr") ? name.substr(3) : name;
+  std::string code = convert_to_lower_case(name).starts_with("chr") ? name.substr(3) : name;
+  // pandas writes a numeric column with missing values as floats.
+  if (code.ends_with(".0")) code.resize(code.size() - 2);
   std::vector<std::string> candidates = {name, code, "chr" + code};
   // In another species, 23 is an autosome.
   if (const auto alias = kAliases.find(code); alias != kAliases.end()) {
