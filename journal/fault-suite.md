@@ -195,12 +195,13 @@ No timeout or seed had changed.
 | `test_part_faults.py` | Repeats a scan for 30 s after "does not exist yet" | Too lax: that error shows the batch, and was also accepted before the commit or before a scan without the batch. Both now fail. The rest is documented behavior |
 | `test_crash_points.py` | Skipped the `sparse_` failpoints | A gap: they now have their power cut, with batches of 128 samples |
 | `test_overloaded_servers_fail_no_scan` | None, but counts chunks answered its `--min-dp=10` | A lighter workload. The mask is now 11, which the nodes compute |
+| `test_unreadable_stripe_does_not_prevent_the_ingest_of_another_batch` (H103) | Runs `admin accept-damage` first | A changed requirement, and so less strict: an unmounted disk looks like a replaced one, so only the operator can end the refusal |
 
 The other scenarios have batches of 24 samples, so no sparse chunk.
 
 | Other finding | Outcome |
 |---|---|
 | `test_lost_machine_is_rebuilt_from_one_source_per_chunk` counted 35 sparse builds instead of 2 | Inferred, since no log was kept: from 2e027841 until e5df2c5f it did not subtract the 33 first builds. No fault of `wait` or of the totals was found |
-| `test_sparse_genotypes.py` asserted that a query read no tile | A node that pauses for 1.5 s makes it read some. The query is now repeated, and each answer is checked |
+| `test_sparse_genotypes.py` and `test_sparse_calls.py` asserted that a query read no tile | A node that pauses for 1.5 s makes it read some. The query is now repeated, and each answer is checked |
 | Three tests of `test_maintenance.py` could pick a sparse chunk | They would have passed without testing a stripe's chunk, and now skip those |
 | `test_count_bypasses_damaged_genotypes` | No race with a rebuild, since the pause survives the restart |
