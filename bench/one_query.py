@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import IO
 
 from ingest_runs import compute_record_digest, measure_node_seconds, measure_process
-from main_benchmark.devices import read_device_counters
+from main_benchmark.devices import DeviceSpeed, read_device_counters
 from main_benchmark.programs import TOOL_DIRECTORY, select_programs
 from main_benchmark.queries import CHECKSUM_MODULUS, FILTER_OPTIONS, SPARSE_COMMANDS, format_region
 from main_benchmark.shape import StoreShape, add_shape_options
@@ -290,7 +290,7 @@ def main() -> None:
             FIDELIS_CONFIG=str(store.get_user_config_path(0)), OPENBLAS_NUM_THREADS="1"
         )
         commands = {form: factory.make_command(form, arguments.batches) for form in arguments.forms}
-        with store.open_copy({}) as cluster:
+        with store.open_copy({}, DeviceSpeed()) as cluster:
             timer = CommandTimer(cluster, report, factory.output_path)
             for form, command in commands.items():
                 timer.measure_command(form, command, command.sinks)

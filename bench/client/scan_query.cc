@@ -114,6 +114,14 @@ Result<uint64_t> run_scan_query(ScanClient& client, const nlohmann::json& query,
                  {"read_bytes", stats.bytes_read.get_total()},
                  {"hedged_read_count", stats.hedged_read_count},
                  {"degraded_read_count", stats.degraded_read_count}});
+  double max_seconds = 0;
+  for (const auto& [node_id, node] : stats.nodes) {
+    if (node.request_seconds <= max_seconds * node.request_count) continue;
+    max_seconds = node.request_seconds / node.request_count;
+    record.update({{"slowest_machine", node.machine},
+                   {"slowest_request_seconds", max_seconds},
+                   {"slowest_machine_bytes", node.bytes_read}});
+  }
   return checksum;
 }
 

@@ -176,6 +176,9 @@ class Store:
             ingest_batches(cluster, [self.shape.make_genome_batch()])
             self.add_users(cluster, range(self.user_count))
             cluster.wait_for_chunks(WAIT_TIMEOUT)
+        # A new leader rebalances, which would otherwise be repeated in every copy.
+        with self.run_cluster({}) as cluster:
+            cluster.wait_for_chunks(WAIT_TIMEOUT)
         for path in list_disk_paths(cluster):
             set_device_speed(path, DeviceSpeed())
         self.cluster_directory.rename(self.snapshot_directory)
@@ -184,8 +187,10 @@ class Store:
         return sum(path.stat().st_size for path in self.snapshot_directory.rglob("*.chunk"))
 
     @contextlib.contextmanager
-    def open_copy(self, node_options: Mapping[str, object]) -> Iterator[Cluster]:
-        """Yields a settled cluster with empty caches, whose disks have no limit yet."""
+    def open_copy(
+        self, node_options: Mapping[str, object], disk_speed: DeviceSpeed
+    ) -> Iterator[Cluster]:
+        """Yields a settled cluster with empty caches, whose nodes have only seen `disk_speed`."""
         if not self.snapshot_directory.exists():
             self.build_snapshot()
         self.delete_cluster()
@@ -196,6 +201,8 @@ class Store:
             ignore=shutil.ignore_patterns("*.location", "logs"),
             copy_function=copy_cluster_file,
         )
+        for path in list_disk_paths(Cluster(self.cluster_directory)):
+            set_device_speed(path, disk_speed)
         cache_bytes = int(CACHE_SHARE * self.get_stored_bytes() / self.shape.machines)
         with self.run_cluster({"cache_size_bytes": cache_bytes, **node_options}) as cluster:
             cluster.wait_for_chunks(WAIT_TIMEOUT)

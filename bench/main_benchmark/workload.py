@@ -120,8 +120,9 @@ class Workload:
                 run_program(program, "--drop-caches", env=self.existing_cluster.environment)
             yield self.existing_cluster
             return
-        with self.store.open_copy(self.arguments.node_options | node_options) as cluster:
-            self.set_disk_speed(cluster, self.disk_speed)
+        with self.store.open_copy(
+            self.arguments.node_options | node_options, self.disk_speed
+        ) as cluster:
             yield cluster
 
     def set_disk_speed(

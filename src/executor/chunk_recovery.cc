@@ -83,7 +83,7 @@ class ChunkRecovery {
         return transpose_chunk(source.bytes, cell_digest, options_.storage,
                                get_position_major_format(slot));
       };
-      chunk = options_.traffic_class == proto::TRAFFIC_CLASS_SCAN
+      chunk = options_.get_scheduled_class() == proto::TRAFFIC_CLASS_SCAN
                   ? transpose_source()
                   : run_at_background_priority(transpose_source);
       hit_failpoint("build_after_transposition");

@@ -24,7 +24,7 @@ template <typename StartPart, typename FinishPart>
 Status transfer_parts(PageRange pages, const TransferOptions& options, StartPart start_part,
                       FinishPart finish_part) {
   std::deque<std::pair<PageRange, decltype(start_part(pages).take_value())>> pending_parts;
-  PartWindow window(options.traffic_class, options.max_pending_part_count);
+  PartWindow window(options.get_scheduled_class(), options.max_pending_part_count);
   uint64_t next_page = pages.first_page;
   while (next_page < pages.get_end_page() || !pending_parts.empty()) {
     if (options.stop_token.stop_requested()) {
@@ -101,6 +101,7 @@ Status read_chunk_range(RpcClient& rpc_client, const std::string& address, const
   const auto start_part = [&](PageRange part) -> Result<PendingReply<proto::ReadChunksResponse>> {
     proto::ReadChunksRequest request;
     request.set_traffic_class(options.traffic_class);
+    request.set_is_demanded(options.is_demanded);
     proto::ChunkRead& read = *request.add_reads();
     *read.mutable_chunk_id() = make_chunk_id(chunk);
     options.access.fill_message(*read.mutable_access());

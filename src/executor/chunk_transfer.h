@@ -29,6 +29,12 @@ struct TransferOptions {
   size_t max_pending_part_count = 4;
   /// A write uses only its grant.
   ChunkAccess access = {};
+  /// As in proto::BuildChunkRequest.
+  bool is_demanded = false;
+
+  proto::TrafficClass get_scheduled_class() const {
+    return is_demanded ? proto::TRAFFIC_CLASS_SCAN : traffic_class;
+  }
 };
 
 /// Errors: kUnavailable when `nodes` lacks `node_id`.

@@ -16,6 +16,8 @@ struct SourceLoad {
   double backlog_bytes = 0;
   /// What the disk transfers in the time of a seek.
   double seek_bytes = 0;
+  /// As DiskSpeeds::is_slow().
+  bool is_slow = false;
 };
 
 struct ReadCost {
@@ -23,6 +25,8 @@ struct ReadCost {
   Duration time{};
   /// What it reads from all disks together.
   double size_bytes = 0;
+  /// `time` adds up the work of all disks; this is the wait for the slowest of them.
+  Duration parallel_time{};
 };
 
 /// Returns the cost of reading `fraction` of the selection of `ranked`.

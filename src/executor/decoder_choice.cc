@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "executor/source_choice.h"
 #include "executor/tuning.h"
 #include "model/stripe_record.h"
 
@@ -20,14 +19,17 @@ std::deque<uint32_t> rank_decoder_nodes(const proto::Stripe& stripe, uint32_t sl
   return node_ids;
 }
 
-uint32_t choose_delegate_node(const std::deque<uint32_t>& decoder_node_ids, uint64_t page_index) {
+uint32_t choose_delegate_node(const std::deque<uint32_t>& decoder_node_ids, uint64_t page_index,
+                              bool has_rotating_disks) {
+  const uint64_t block_page_count = has_rotating_disks ? tuning::kRotatingDelegatedBlockPageCount
+                                                       : tuning::kDelegatedBlockPageCount;
   const size_t delegate_count = std::min(tuning::kMaxDelegateCount, decoder_node_ids.size() - 1);
-  return decoder_node_ids[1 + (page_index / tuning::kDelegatedBlockPageCount % delegate_count)];
+  return decoder_node_ids[1 + (page_index / block_page_count % delegate_count)];
 }
 
-bool prefers_decoder_node(const proto::Slot& slot, double cost_bytes) {
+bool prefers_decoder_node(const proto::Slot& slot, const RankedSource& parity) {
   return slot.kind() == proto::SLOT_KIND_SITE ||
-         cost_bytes <= kParityCostFactor * tuning::kMaxNodeDecodedBytes;
+         parity.cost_bytes <= parity.chunk_count * tuning::kMaxNodeDecodedBytes;
 }
 
 }  // namespace fidelis

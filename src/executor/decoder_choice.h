@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "executor/source_choice.h"
 #include "proto/stripe.pb.h"
 #include "reed_solomon/reed_solomon.h"
 
@@ -17,9 +18,10 @@ std::deque<uint32_t> rank_decoder_nodes(const proto::Stripe& stripe, uint32_t sl
 
 /// Returns the one of `decoder_node_ids` to which the first delegates `page_index`. Any long read
 /// is spread over several. `decoder_node_ids` is from rank_decoder_nodes(), and has at least 2.
-uint32_t choose_delegate_node(const std::deque<uint32_t>& decoder_node_ids, uint64_t page_index);
+uint32_t choose_delegate_node(const std::deque<uint32_t>& decoder_node_ids, uint64_t page_index,
+                              bool has_rotating_disks);
 
-/// Whether a node should decode the pages of a parity source with RankedSource::cost_bytes.
-bool prefers_decoder_node(const proto::Slot& slot, double cost_bytes);
+/// Whether a node should decode the pages of a parity source.
+bool prefers_decoder_node(const proto::Slot& slot, const RankedSource& parity);
 
 }  // namespace fidelis

@@ -44,9 +44,12 @@ void FetchContext::run_events(bool waits_for_event) {
   fetcher.check_requests(resources.hedge_policy.get_inactivity_timeout() + (2 * link_delay));
   base_latency_ = std::max(
       {tuning::kMinBaseLatency, p90_latency, link_delay, fetcher.get_common_request_age(now)});
+  const TimePoint late_time =
+      now - std::chrono::duration_cast<Duration>(tuning::kMinSwitchGain * base_latency_);
+  if (resources.options.hedges_slow_reads)
+    fetcher.probe_late_nodes(std::min(late_time, now - tuning::kMinInactivityTimeout));
   const auto read_count = static_cast<int64_t>(timed_reads_.size());
-  if (!fetcher.has_late_request(
-          now - std::chrono::duration_cast<Duration>(tuning::kMinSwitchGain * base_latency_)) &&
+  if (!fetcher.has_late_request(late_time) &&
       now < read_check_time_ + (read_count * tuning::kIdleCheckIntervalPerRead)) {
     return;
   }
@@ -70,6 +73,16 @@ void FetchContext::check_timed_reads(TimePoint now) {
   }
 }
 
+std::vector<RankedSource> FetchContext::rank_sources(const proto::LocatedSlot& located,
+                                                     TileReadShape shape,
+                                                     std::optional<Layout> forced_layout) const {
+  shape.data_slot_count = located.data_slot_count();
+  const proto::NodeLoad& load = fetcher.get_disk_speeds().get_median_load();
+  if (load.disk_seek_seconds() >= convert_to_seconds(tuning::kMinRankedSeekTime))
+    shape.seek_bytes = load.disk_seek_seconds() * load.disk_bytes_per_second();
+  return rank_tile_sources(located.slot(), shape, forced_layout);
+}
+
 double FetchContext::estimate_switch_gain(const ReadCost& current, const ReadCost& next) const {
   if (!resources.options.hedges_slow_reads) return 0;
   // From any source, the read arrives after those that the scan has already queued.
@@ -89,9 +102,19 @@ bool FetchContext::exempt_node(uint32_t node_id) {
   return exempt_machines_.contains(machine);
 }
 
-bool FetchContext::admit_switch(uint32_t node_id, double extra_bytes) {
+bool FetchContext::admit_switch(uint32_t node_id, const ReadCost& current, const ReadCost& next) {
+  const double extra_bytes = next.size_bytes - current.size_bytes;
   const bool is_admitted =
-      extra_bytes <= 0 || exempt_node(node_id) || resources.hedge_policy.take_tokens(extra_bytes);
+      extra_bytes <= 0 ||
+      (current.time > tuning::kUnbudgetedGain * next.time && exempt_node(node_id)) ||
+      resources.hedge_policy.take_tokens(extra_bytes);
+  stats.hedged_read_count += is_admitted;
+  return is_admitted;
+}
+
+bool FetchContext::admit_slow_disk_read(uint32_t node_id, const ReadCost& cost) {
+  const bool is_admitted =
+      exempt_node(node_id) || resources.hedge_policy.take_tokens(cost.size_bytes);
   stats.hedged_read_count += is_admitted;
   return is_admitted;
 }

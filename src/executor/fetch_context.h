@@ -38,13 +38,18 @@ class FetchContext {
   /// waits for one.
   void run_events(bool waits_for_event);
 
+  /// As rank_tile_sources(), with the stripe's width and the measured disks.
+  std::vector<RankedSource> rank_sources(const proto::LocatedSlot& located, TileReadShape shape,
+                                         std::optional<Layout> forced_layout) const;
+
   /// Returns how many times sooner an unsent read would end from `next` than from `current`.
   double estimate_switch_gain(const ReadCost& current, const ReadCost& next) const;
   /// The same for a read that was sent `age` ago, which is taken to need as long again.
   double estimate_hedge_gain(Duration age, const ReadCost& next) const;
-  /// Decides on moving an unsent read from `node_id` to a source that reads `extra_bytes` more,
-  /// and counts it as a hedge.
-  bool admit_switch(uint32_t node_id, double extra_bytes);
+  /// Decides on moving an unsent read from `node_id`, and counts it as a hedge.
+  bool admit_switch(uint32_t node_id, const ReadCost& current, const ReadCost& next);
+  /// Decides on replacing or racing a read from the slow disk of `node_id`, and counts it likewise.
+  bool admit_slow_disk_read(uint32_t node_id, const ReadCost& cost);
   /// Decides on a hedge of a read from `node_id`, as HedgePolicy does, and counts it.
   bool admit_hedge(uint32_t node_id, double gain, const ReadCost& cost);
 

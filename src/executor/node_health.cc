@@ -6,6 +6,23 @@
 #include "rpc/retry_policy.h"
 
 namespace fidelis {
+namespace {
+
+constexpr FailureThresholds kThresholds{.down_failure_count = 1};
+
+}  // namespace
+
+void NodeHealth::record_failure(TimePoint now) {
+  const MutexLock lock(mutex_);
+  observations_.record_failure(now);
+  health_ = observations_.get_health(kThresholds, now);
+}
+
+void NodeHealth::record_response(TimePoint now) {
+  const MutexLock lock(mutex_);
+  observations_.record_response(now);
+  health_ = observations_.get_health(kThresholds, now);
+}
 
 void NodeHealth::probe_node(Transport& transport, const TimeSource& get_time,
                             const std::string& address) {
@@ -16,9 +33,11 @@ void NodeHealth::probe_node(Transport& transport, const TimeSource& get_time,
   }
   const auto record_reply = [health = shared_from_this(),
                              get_time](const Result<Reply<Buffer>>& reply) {
-    if (reply || !may_be_server_fault(reply.get_error())) health->record_response();
-    // The jitter depends only on the time, so that a simulation repeats it.
     const TimePoint now = get_time();
+    if (reply || !may_be_server_fault(reply.get_error())) health->record_response(now);
+    if (const auto parsed = RpcClient::parse_reply<proto::ReadChunksResponse>(reply))
+      health->set_disk_slowdown(parsed->message.load().disk_slowdown());
+    // The jitter depends only on the time, so that a simulation repeats it.
     const Duration jitter(mix_bits(now.time_since_epoch().count()) %
                           tuning::kProbeInterval.count());
     health->next_probe_time_ = now + (tuning::kProbeInterval / 2) + jitter;

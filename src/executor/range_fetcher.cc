@@ -84,22 +84,18 @@ void RangeFetcher::update_nodes(const NodeEndpoints& endpoints) {
   // A coordinator that has just started or is overloaded misses the heartbeats of many machines.
   const bool trusts_hints =
       failed_machines.is_plausible() || failed_machines.get_machine_count() <= machines.size() / 4;
+  const TimePoint now = resources_.get_time();
   for (const proto::NodeEndpoint& endpoint : endpoints) {
     Node& node = nodes_[endpoint.node_id()];
     node.endpoint = endpoint;
     if (!node.health) node.health = resources_.node_health.get_health(endpoint.node_id());
-    if (trusts_hints) node.health->record_hint(endpoint.is_live());
+    if (trusts_hints) node.health->record_hint(endpoint.is_live(), now);
+    node.health->set_disk_slowdown(endpoint.load().disk_slowdown());
   }
-  double user_count = 0;
-  double seconds_per_byte = 0;
-  for (const auto& [node_id, node] : nodes_) {
-    user_count += node.endpoint.load().active_user_count();
-    seconds_per_byte += 1 / get_disk_rate(node.endpoint.load());
-  }
-  if (nodes_.empty()) return;
-  const auto node_count = static_cast<double>(nodes_.size());
-  mean_load_.set_active_user_count(static_cast<float>(user_count / node_count));
-  mean_load_.set_disk_bytes_per_second(static_cast<float>(node_count / seconds_per_byte));
+  std::vector<const proto::NodeLoad*> loads;
+  loads.reserve(nodes_.size());
+  for (const auto& [node_id, node] : nodes_) loads.push_back(&node.endpoint.load());
+  disk_speeds_ = DiskSpeeds(loads);
 }
 
 std::string RangeFetcher::get_machine(uint32_t node_id) const {
@@ -107,13 +103,24 @@ std::string RangeFetcher::get_machine(uint32_t node_id) const {
   return found != nodes_.end() ? found->second.endpoint.machine() : "";
 }
 
-SourceLoad RangeFetcher::get_source_load(uint32_t node_id) const {
+bool RangeFetcher::check_slow_disk(Node& node) {
+  node.endpoint.mutable_load()->set_disk_slowdown(node.health->get_disk_slowdown());
+  if (!disk_speeds_.is_slow(node.endpoint.load())) return false;
+  node.health->probe_node(transport_, resources_.get_time, node.endpoint.address());
+  return true;
+}
+
+SourceLoad RangeFetcher::get_source_load(uint32_t node_id) {
   const auto found = nodes_.find(node_id);
   const bool is_known = found != nodes_.end();
-  const proto::NodeLoad& load = is_known ? found->second.endpoint.load() : mean_load_;
-  return {load.active_user_count(), get_disk_rate(load),
+  const bool is_slow = is_known && check_slow_disk(found->second);
+  const proto::NodeLoad& median_load = disk_speeds_.get_median_load();
+  const proto::NodeLoad& load = is_known ? found->second.endpoint.load() : median_load;
+  // The slowdowns of healthy disks differ only by noise.
+  const double slowdown = std::max(1.0F, (is_slow ? load : median_load).disk_slowdown());
+  return {load.active_user_count(), get_disk_rate(load) / slowdown,
           is_known ? static_cast<double>(found->second.backlog_bytes) : 0,
-          static_cast<double>(resources_.read_sizer.get_request_cost_bytes())};
+          load.disk_seek_seconds() * get_disk_rate(load), is_slow};
 }
 
 bool RangeFetcher::is_node_healthy(uint32_t node_id) {
@@ -159,7 +166,11 @@ template <typename Response, typename Request, typename Verify, typename Deliver
 void RangeFetcher::send_message(CallIterator call, Request message, Verify verify,
                                 Deliver deliver) {
   message.set_traffic_class(traffic_class_);
-  message.set_scan_id(scan_id_);
+  // A disk serves the requests of one scan ID in order, so in a decoder node, which has no
+  // session and serves all users, short ones get an ID of their own.
+  constexpr uint64_t kMaxShortCallBytes = 128 << 10;
+  const bool is_short_decode = !resources_.session && call->size_bytes <= kMaxShortCallBytes;
+  message.set_scan_id(is_short_decode ? ~scan_id_ : scan_id_);
   const bool is_small = traffic_class_ == proto::TRAFFIC_CLASS_SCAN && !call->reads_tile_pages &&
                         call->size_bytes <= Transport::kMaxSmallCallBytes;
   (transport_.*(is_small ? &Transport::start_small_call : &Transport::start_call))(
@@ -177,7 +188,10 @@ void RangeFetcher::send_message(CallIterator call, Request message, Verify verif
         auto result = reply ? verify(*reply) : reply.get_error();
         loop->post_event([this, call, deliver, latency, node_time, result = std::move(result),
                           load = reply ? reply->message.load() : proto::NodeLoad()]() mutable {
-          if (result) *call->node->endpoint.mutable_load() = load;
+          if (result) {
+            *call->node->endpoint.mutable_load() = load;
+            call->node->health->set_disk_slowdown(load.disk_slowdown());
+          }
           const Call finished =
               finish_call(call, latency, node_time, result ? Status() : result.get_error());
           if (!finished.reads.empty()) deliver(finished, std::move(result));
@@ -325,14 +339,16 @@ RangeFetcher::Call RangeFetcher::finish_call(CallIterator call_iterator, Duratio
   ++node_stats.request_count;
   node_stats.request_seconds += convert_to_seconds(latency);
   if (status) {
-    node.health->record_response();
-    resources_.hedge_policy.record_response({latency, call.longest_inactivity}, call.size_bytes);
+    node.health->record_response(call.start_time + latency);
+    // A few slow disks would otherwise decide the typical latency, and so prevent their own hedges.
+    if (!disk_speeds_.is_slow(node.endpoint.load()))
+      resources_.hedge_policy.record_response({latency, call.longest_inactivity}, call.size_bytes);
     link_share_.record_response(call.size_bytes, latency - node_time, call.start_time + latency);
     return call;
   }
   ++node_stats.failed_request_count;
   if (status.has_code(ErrorCode::kCancelled) || may_be_server_fault(status.get_error())) {
-    node.health->record_failure();
+    node.health->record_failure(call.start_time + latency);
   }
   return call;
 }
@@ -397,6 +413,13 @@ void RangeFetcher::check_requests(Duration inactivity_timeout) {
   }
 }
 
+void RangeFetcher::probe_late_nodes(TimePoint start_time) {
+  for (const Call& call : calls_) {
+    if (call.start_time >= start_time) return;
+    call.node->health->probe_node(transport_, resources_.get_time, call.node->endpoint.address());
+  }
+}
+
 Duration RangeFetcher::get_common_request_age(TimePoint now) const {
   FailedMachines machines;
   for (const Call& call : calls_) {
@@ -411,7 +434,8 @@ void RangeFetcher::detect_unresponsive_nodes(Duration inactivity_timeout) {
   FailedMachines failed_machines;
   stalled_bytes_ = 0;
   for (auto& [node_id, node] : nodes_) {
-    if (node.health->is_suspect()) stalled_bytes_ += node.pending_bytes;
+    if (node.pending_bytes > 0 && (node.health->is_suspect() || check_slow_disk(node)))
+      stalled_bytes_ += node.pending_bytes;
     node.inactivity = node.pending_bytes > 0
                           ? transport_.get_inactivity_duration(node.endpoint.address())
                           : Duration::zero();
@@ -426,7 +450,7 @@ void RangeFetcher::detect_unresponsive_nodes(Duration inactivity_timeout) {
   if (!failed_machines.is_plausible()) return;
   for (Node* node : unresponsive_nodes) {
     if (!node->health->is_suspect()) stalled_bytes_ += node->pending_bytes;
-    node->health->record_failure();
+    node->health->record_failure(resources_.get_time());
   }
 }
 

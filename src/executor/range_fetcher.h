@@ -9,6 +9,7 @@
 
 #include "executor/chunk_transfer.h"
 #include "executor/cost_model.h"
+#include "executor/disk_speeds.h"
 #include "executor/event_loop.h"
 #include "executor/link_share.h"
 #include "executor/range_read.h"
@@ -50,8 +51,9 @@ class RangeFetcher {
   /// Returns "" for an unknown node.
   std::string get_machine(uint32_t node_id) const;
 
-  /// Returns the load of `node_id`, or the mean load for an unknown node.
-  SourceLoad get_source_load(uint32_t node_id) const;
+  /// Returns the load of `node_id`, or the median load for an unknown node.
+  SourceLoad get_source_load(uint32_t node_id);
+  const DiskSpeeds& get_disk_speeds() const { return disk_speeds_; }
 
   /// Queues a read of the sorted, disjoint `ranges`. `callback` runs as a later event, with each
   /// range inside one fragment. Errors: kCorruption; kNotFound; those of the RPC.
@@ -79,7 +81,10 @@ class RangeFetcher {
   /// Returns the bytes of the requests that have not finished, sent or not.
   uint64_t get_backlog_bytes() const { return pending_bytes_ + unsent_bytes_; }
 
-  /// Whether a request from before `start_time` is pending, or one to a suspect node.
+  /// Asks the nodes with a request from before `start_time` whether their disks have become slow.
+  void probe_late_nodes(TimePoint start_time);
+
+  /// Whether a request from before `start_time` is pending, or one to a suspect or slow node.
   bool has_late_request(TimePoint start_time) const {
     return stalled_bytes_ > 0 || (!calls_.empty() && calls_.front().start_time < start_time);
   }
@@ -139,6 +144,8 @@ class RangeFetcher {
     }
   };
 
+  /// Probes a slow disk, so that its recovery is noticed while reads avoid it.
+  bool check_slow_disk(Node& node);
   void add_part(Node& node, OpenRequest& request, std::weak_ptr<NodeRead> read, uint64_t size_bytes,
                 const ReadOrder& order);
   void close_page_request(Node& node);
@@ -168,7 +175,7 @@ class RangeFetcher {
   const uint32_t scan_id_;
   ScanStats& stats_;
   std::map<uint32_t, Node> nodes_;
-  proto::NodeLoad mean_load_;
+  DiskSpeeds disk_speeds_;
   /// Those with an open request.
   std::vector<Node*> queued_nodes_;
   /// By ReadOrder::output_fraction.
@@ -178,7 +185,7 @@ class RangeFetcher {
   /// Those that have been sent, oldest first.
   std::list<Call> calls_;
   uint64_t pending_bytes_ = 0;
-  /// The part of `pending_bytes_` that suspect nodes owed at the last check; it loads no link.
+  /// The part of `pending_bytes_` that suspect and slow nodes owed at the last check.
   uint64_t stalled_bytes_ = 0;
   LinkShare link_share_;
 };

@@ -59,10 +59,10 @@ const RankedSource* SlotRead::find_next_source(bool accepts_fallback) {
   return accepts_fallback ? fallback : nullptr;
 }
 
-const RankedSource* SlotRead::find_fastest_source() {
+const RankedSource* SlotRead::find_fastest_source(const RankedSource* excluded) {
   const RankedSource* fastest = nullptr;
   for (const RankedSource& candidate : sources_->ranking) {
-    if (is_untried(candidate.source) && is_healthy(candidate.source) &&
+    if (&candidate != excluded && is_untried(candidate.source) && is_healthy(candidate.source) &&
         (fastest == nullptr || estimate_cost(candidate).time < estimate_cost(*fastest).time)) {
       fastest = &candidate;
     }
@@ -84,15 +84,36 @@ bool SlotRead::is_healthy(Source source) {
                            : source == Source::kParity;
 }
 
+bool SlotRead::has_slow_disk(Source source) const {
+  return context_.resources.options.hedges_slow_reads &&
+         context_.fetcher.get_source_load(get_node_id(source)).is_slow;
+}
+
+bool SlotRead::has_spare_capacity(const RankedSource& current, const RankedSource& next) const {
+  return next.chunk_count * next.page_bytes <= current.chunk_count * current.page_bytes ||
+         context_.fetcher.get_source_load(get_node_id(next.source)).active_user_count <=
+             tuning::kMaxIdleUserCount;
+}
+
 const RankedSource* SlotRead::avoid_slow_node(const RankedSource* cheapest) {
   const ReadCost cost = estimate_cost(*cheapest);
-  if (context_.estimate_switch_gain(cost, {}) <= tuning::kMinSwitchGain) return cheapest;
-  const RankedSource* const next = find_fastest_source();
+  const bool is_slow = has_slow_disk(cheapest->source);
+  if (!is_slow && context_.estimate_switch_gain(cost, {}) <= tuning::kMinSwitchGain)
+    return cheapest;
+  const RankedSource* const next = find_fastest_source(cheapest);
   if (next == nullptr) return cheapest;
   const ReadCost next_cost = estimate_cost(*next);
-  if (context_.estimate_switch_gain(cost, next_cost) <= tuning::kMinSwitchGain) return cheapest;
-  const double extra_bytes = next_cost.size_bytes - cost.size_bytes;
-  return context_.admit_switch(get_node_id(cheapest->source), extra_bytes) ? next : cheapest;
+  if (is_slow) {
+    return next_cost.parallel_time + tuning::kMinBaseLatency < cost.time &&
+                   context_.admit_slow_disk_read(get_node_id(cheapest->source), next_cost)
+               ? next
+               : cheapest;
+  }
+  return context_.estimate_switch_gain(cost, next_cost) > tuning::kMinSwitchGain &&
+                 has_spare_capacity(*cheapest, *next) &&
+                 context_.admit_switch(get_node_id(cheapest->source), cost, next_cost)
+             ? next
+             : cheapest;
 }
 
 void SlotRead::advance_read() {
@@ -121,7 +142,7 @@ bool SlotRead::check_progress(TimePoint now) {
   }
   cancel_needless_attempts();
   advance_read();
-  if (is_blocking_output_ && !is_waiting_for_record_ && !attempts_.empty()) hedge_straggler(now);
+  if (!is_waiting_for_record_ && !attempts_.empty()) hedge_straggler(now);
   return true;
 }
 
@@ -152,15 +173,27 @@ void SlotRead::hedge_straggler(TimePoint now) {
   // A parity read replaces its own stragglers.
   if (attempt.get_node_read() == nullptr) return;
   const Duration age = attempt.get_node_read()->get_age(now);
-  if (context_.estimate_hedge_gain(age, {}) <= tuning::kMinSwitchGain) return;
-  const RankedSource* next = find_fastest_source();
+  const bool is_slow = has_slow_disk(attempt.get_source());
+  if (!is_slow &&
+      (!is_blocking_output_ || context_.estimate_hedge_gain(age, {}) <= tuning::kMinSwitchGain))
+    return;
+  const RankedSource& current =
+      *std::ranges::find(sources_->ranking, attempt.get_source(), &RankedSource::source);
+  const RankedSource* next = find_fastest_source(&current);
   if (next == nullptr) return;
   const ReadCost cost = estimate_cost(*next);
   const double gain = context_.estimate_hedge_gain(age, cost);
-  if (gain <= tuning::kMinSwitchGain) return;
+  // A disk that hangs reports no slowdown, so a large gain needs no idle disk.
+  const bool is_due =
+      is_slow ? age > tuning::kMinSwitchGain * (cost.parallel_time + tuning::kMinBaseLatency)
+              : gain > (has_spare_capacity(current, *next) ? tuning::kMinSwitchGain
+                                                           : tuning::kUnbudgetedGain);
+  if (!is_due || (is_slow && cost.parallel_time >= estimate_cost(current).time)) return;
   // Before the budget is taken, which would be lost while the record is on its way.
   if (!is_direct(next->source) && !state_.record) return request_record(TimePoint::min());
-  if (context_.admit_hedge(get_node_id(attempt.get_source()), gain, cost))
+  const uint32_t node_id = get_node_id(current.source);
+  if (is_slow ? context_.admit_slow_disk_read(node_id, cost)
+              : context_.admit_hedge(node_id, gain, cost))
     start_source(next->source);
 }
 

@@ -45,7 +45,7 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   /// not healthy.
   const RankedSource* find_next_source(bool accepts_fallback);
   /// Returns the healthy, untried source of the least expected time, or null.
-  const RankedSource* find_fastest_source();
+  const RankedSource* find_fastest_source(const RankedSource* excluded);
   /// Returns 0 unless one node has the chunk of `source`.
   uint32_t get_node_id(Source source) const;
   bool is_untried(Source source) const;
@@ -57,6 +57,10 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   /// Returns the share of the selection that one read takes. A long one is read in windows.
   double estimate_window_fraction() const;
   ReadCost estimate_cost(const RankedSource& ranked) const;
+  bool has_slow_disk(Source source) const;
+  /// Whether `next` reads no more bytes than `current`, or reads them from idle disks. On busy
+  /// ones, they would only lower the capacity.
+  bool has_spare_capacity(const RankedSource& current, const RankedSource& next) const;
   void hedge_straggler(TimePoint now);
   void start_source(Source source);
   void finish_source(Source source, Result<SlotData> data);

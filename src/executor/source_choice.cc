@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "executor/tuning.h"
+#include "model/position_major_version.h"
 
 namespace fidelis {
 namespace {
@@ -17,13 +18,12 @@ double estimate_site_fraction(const TileReadShape& shape, double unit_site_count
 
 /// Returns the cost of reading `chunk`'s index and `fraction` of the rest in `range_count` ranges.
 double estimate_cost(const proto::Chunk& chunk, double chunk_size_bytes, double fraction,
-                     double range_count) {
+                     double range_count, double range_cost_bytes) {
   const double skipped_bytes =
       std::max(0.0, chunk_size_bytes - chunk.index_size_bytes()) * (1 - fraction);
   // Ranges that lie closer than their cost are read as one.
   return chunk_size_bytes - skipped_bytes +
-         std::min(range_count * tuning::kRangeCostBytes,
-                  tuning::kRangeCostBytes + skipped_bytes / 2);
+         std::min(range_count * range_cost_bytes, range_cost_bytes + skipped_bytes / 2);
 }
 
 /// Returns the pages of `fraction` of the selected fields of `chunk`, in `range_count` ranges.
@@ -62,6 +62,7 @@ std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileR
                                             std::optional<Layout> forced_layout) {
   // Both layouts are costed from one size, so that the selection decides and not the compression.
   const auto chunk_size_bytes = static_cast<double>(slot.primary().size_bytes());
+  const double parity_source_count = count_parity_sources(shape.data_slot_count);
   std::vector<RankedSource> sources;
   const auto add_layout = [&](Source source, double sample_fraction, double range_count,
                               double extent_count) {
@@ -73,23 +74,32 @@ std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileR
         std::min(unit_site_count, 1.0 * shape.selected_site_count) / shape.max_decoded_site_count;
     const double page_bytes =
         estimate_page_bytes(slot, chunk, shape, fraction, range_count * extent_count);
-    sources.push_back({source, estimate_cost(chunk, chunk_size_bytes, fraction, range_count),
+    const bool reads_one_extent = source == Source::kPrimary && shape.selected_sample_count == 1;
+    sources.push_back({source,
+                       estimate_cost(chunk, chunk_size_bytes, fraction, range_count,
+                                     std::max(tuning::kRangeCostBytes, shape.seek_bytes)),
                        prefers_cells(slot, shape, page_bytes),
                        chunk_size_bytes * fraction * std::max(0.0, decode_count - 1), page_bytes,
-                       range_count * extent_count});
+                       range_count * extent_count,
+                       chunk_size_bytes * (reads_one_extent ? sample_fraction : 1)});
   };
   if (forced_layout != Layout::kSampleMajor && shape.has_position_major_fields) {
-    add_layout(Source::kSecondary, 1, shape.site_run_count, shape.selected_field_count);
+    // In format 2, the fields other than GT share one extent.
+    const uint32_t extent_count = get_position_major_format(slot) == 1
+                                      ? shape.selected_field_count
+                                      : std::min(2U, shape.selected_field_count);
+    add_layout(Source::kSecondary, 1, shape.site_run_count, extent_count);
   }
   const bool uses_primary =
       forced_layout != Layout::kPositionMajor || !shape.has_position_major_fields;
   if (uses_primary) {
     add_layout(Source::kPrimary, 1.0 * shape.selected_sample_count / shape.tile_sample_count,
                1.0 * shape.site_run_count * shape.selected_sample_count, 1);
-    const RankedSource primary = sources.back();
-    sources.push_back({Source::kParity, kParityCostFactor * primary.cost_bytes,
-                       primary.runs_on_node, primary.repeated_decode_bytes, primary.page_bytes,
-                       primary.range_count});
+    RankedSource parity = sources.back();
+    parity.source = Source::kParity;
+    parity.cost_bytes *= parity_source_count;
+    parity.chunk_count = parity_source_count;
+    sources.push_back(parity);
   }
   // A tie goes to the position-major chunk, whose order is that of the output.
   std::ranges::sort(sources, {}, [](const RankedSource& ranked) {
@@ -101,8 +111,9 @@ std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileR
   });
   if (uses_primary) {
     sources.push_back({.source = Source::kRecovery,
-                       .cost_bytes = kParityCostFactor * chunk_size_bytes,
-                       .page_bytes = chunk_size_bytes});
+                       .cost_bytes = parity_source_count * chunk_size_bytes,
+                       .page_bytes = chunk_size_bytes,
+                       .chunk_count = parity_source_count});
   }
   return sources;
 }
@@ -112,13 +123,16 @@ uint32_t estimate_amplification(std::span<const RankedSource> ranking, Source so
   return static_cast<uint32_t>(std::ceil(cost_bytes / std::max(ranking.front().cost_bytes, 1.0)));
 }
 
-std::vector<RankedSource> rank_site_sources(const proto::Slot& slot, bool prefers_replica) {
+std::vector<RankedSource> rank_site_sources(const proto::Slot& slot, bool prefers_replica,
+                                            uint32_t data_slot_count) {
   const auto size_bytes = static_cast<double>(slot.primary().size_bytes());
-  std::vector<RankedSource> sources = {{Source::kPrimary, size_bytes},
-                                       {Source::kSecondary, size_bytes},
-                                       {Source::kParity, kParityCostFactor * size_bytes},
-                                       {Source::kRecovery, kParityCostFactor * size_bytes}};
-  for (RankedSource& ranked : sources) ranked.page_bytes = tuning::kSiteReadBytes;
+  std::vector<RankedSource> sources = {
+      {Source::kPrimary}, {Source::kSecondary}, {Source::kParity}, {Source::kRecovery}};
+  for (RankedSource& ranked : sources) {
+    if (!is_direct(ranked.source)) ranked.chunk_count = count_parity_sources(data_slot_count);
+    ranked.cost_bytes = ranked.chunk_count * size_bytes;
+    ranked.page_bytes = tuning::kSiteReadBytes;
+  }
   if (prefers_replica && slot.secondary().node_id() != 0) std::swap(sources[0], sources[1]);
   return sources;
 }

@@ -28,8 +28,10 @@ constexpr bool is_direct(Source source) {
   return source == Source::kPrimary || source == Source::kSecondary;
 }
 
-/// The chunks that a parity decode reads at most. A plan does not give a stripe's width.
-inline constexpr double kParityCostFactor = kMaxDataSlotCount + 1;
+/// Returns the chunks that a parity decode reads. A `data_slot_count` of 0 is unknown.
+constexpr double count_parity_sources(uint32_t data_slot_count) {
+  return (data_slot_count == 0 ? kMaxDataSlotCount : data_slot_count) + 1;
+}
 
 struct RankedSource {
   Source source = Source::kPrimary;
@@ -42,6 +44,10 @@ struct RankedSource {
   /// The pages of the selected fields in one chunk, and the seeks between them.
   double page_bytes = 0;
   double range_count = 1;
+  /// From the first of those pages to the last.
+  double span_bytes = std::numeric_limits<double>::infinity();
+  /// The chunks from which it reads those pages.
+  double chunk_count = 1;
 };
 
 /// An estimate of what a scan selects from one tile.
@@ -60,6 +66,10 @@ struct TileReadShape {
   /// The most sites of all the batch's selected samples that the client holds decoded. It decodes a
   /// longer unit several times.
   double max_decoded_site_count = std::numeric_limits<double>::infinity();
+  /// Of the tile's stripe, or 0.
+  uint32_t data_slot_count = 0;
+  /// What the disks transfer in the time of a seek, if they rotate.
+  double seek_bytes = 0;
 };
 
 /// Returns about the sites per codec unit of `source`, a power of two, without its index.
@@ -77,6 +87,7 @@ std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileR
 uint32_t estimate_amplification(std::span<const RankedSource> ranking, Source source);
 
 /// `prefers_replica` spreads the reads of a hot site chunk over both copies.
-std::vector<RankedSource> rank_site_sources(const proto::Slot& slot, bool prefers_replica);
+std::vector<RankedSource> rank_site_sources(const proto::Slot& slot, bool prefers_replica,
+                                            uint32_t data_slot_count = 0);
 
 }  // namespace fidelis

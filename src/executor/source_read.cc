@@ -45,7 +45,7 @@ SourceRead::SourceRead(FetchContext& context, SlotState& state, const RankedSour
                                         : proto::RECONSTRUCTION_RECOVERY;
   decoder_node_ids_ = rank_decoder_nodes(record_->stripe, state.slot_index);
   const bool prefers_node = source.source == Source::kParity &&
-                            (runs_on_node_ || prefers_decoder_node(state.slot, source.cost_bytes));
+                            (runs_on_node_ || prefers_decoder_node(state.slot, source));
   // Otherwise the nodes remain for a renewed grant that no longer allows the parity.
   if (!prefers_node && grant_.allows_parity(record_->stripe)) failed_decoder_count_ = 1;
 }

@@ -97,7 +97,8 @@ SparseRead::SparseRead(FetchContext& context, const ScanBatch& batch,
                 ChunkKind::kSparse} {
   if (slot_.secondary().node_id() == 0) return;
   const auto get_user_count = [&](const proto::Chunk& copy) {
-    return context.fetcher.get_source_load(copy.node_id()).active_user_count;
+    const SourceLoad load = context.fetcher.get_source_load(copy.node_id());
+    return load.is_slow ? std::numeric_limits<double>::infinity() : load.active_user_count;
   };
   // On an idle cluster, all scans share the cached pages of one copy.
   const bool prefers_replica =

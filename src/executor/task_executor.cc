@@ -172,7 +172,7 @@ class TaskExecutor::State {
     }
     const proto::LocatedSlot& located = *tile->second.located;
     SlotSources sources{share_slot_state(batch, located, tile->second.state),
-                        rank_tile_sources(located.slot(), pending->prepared.shape, request_.layout),
+                        fetch.rank_sources(located, pending->prepared.shape, request_.layout),
                         std::move(description)};
     auto read = start_task_read(
         fetch, pending->prepared, std::move(sources), [this, &fetch, &reads, pending] {

@@ -49,6 +49,17 @@ inline constexpr Duration kInitialLatency = 100ms;
 inline constexpr double kTokenFraction = 0.02;
 inline constexpr double kMaxTokenBytes = 16 << 20;
 
+/// A node with more active users gets no read that costs more bytes than the one it replaces.
+inline constexpr double kMaxIdleUserCount = 1;
+
+// Slow disks (journal/slow-disks.md).
+
+/// A slow disk's service time exceeds the usual one by this factor, and 1 MiB takes it this long.
+inline constexpr double kSlowDiskFactor = 4;
+inline constexpr Duration kMinSlowMebibyteTime = 15ms;
+/// Shorter seeks do not change the ranking of the layouts, so that it does not follow their noise.
+inline constexpr Duration kMinRankedSeekTime = 2ms;
+
 // Failure detection.
 
 /// Longer than TCP's shortest retransmission timeout, so that one lost packet is not a failure.
@@ -116,6 +127,8 @@ inline constexpr double kMaxNodeDecodedBytes = 8 << 20;
 /// stride between a tile's samples does not select one delegate.
 inline constexpr size_t kMaxDelegateCount = 7;
 inline constexpr uint64_t kDelegatedBlockPageCount = 32;
+/// Each block costs every disk of the stripe a seek.
+inline constexpr uint64_t kRotatingDelegatedBlockPageCount = 256;
 
 // Calls to coordinators.
 

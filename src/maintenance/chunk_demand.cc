@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "executor/disk_speeds.h"
+
 namespace fidelis {
 
 std::vector<ChunkDemand> list_chunk_demands(std::span<const NodeStatus> nodes) {
@@ -14,17 +16,33 @@ std::vector<ChunkDemand> list_chunk_demands(std::span<const NodeStatus> nodes) {
     }
   }
   std::ranges::sort(reports, std::greater(),
-                    [](const auto& report) { return report.first->bytes_read(); });
+                    [](const auto& report) { return report.first->excess_bytes(); });
   reports.resize(std::min(reports.size(), kMaxDemandCount));
 
   std::vector<ChunkDemand> demands;
   demands.reserve(reports.size());
   for (const auto& [chunk, node_id] : reports) {
     const proto::ChunkId& id = chunk->chunk_id();
-    demands.push_back(
-        {{id.attempt_id(), id.stripe_index()}, {id.slot_index(), !id.is_secondary()}, node_id});
+    demands.push_back({{id.attempt_id(), id.stripe_index()},
+                       {id.slot_index(), !id.is_secondary()},
+                       node_id,
+                       chunk->excess_bytes()});
   }
   return demands;
+}
+
+std::set<uint32_t> list_slow_nodes(std::span<const NodeStatus> nodes) {
+  std::vector<const proto::NodeLoad*> loads;
+  for (const NodeStatus& node : nodes) {
+    if (node.is_live) loads.push_back(&node.heartbeat.load());
+  }
+  const DiskSpeeds speeds(loads);
+  std::set<uint32_t> node_ids;
+  for (const NodeStatus& node : nodes) {
+    if (node.is_live && speeds.is_slow(node.heartbeat.load()))
+      node_ids.insert(node.record.node_id());
+  }
+  return node_ids;
 }
 
 bool check_demanded_nodes(const StripeTable& table, ChunkDemand demand, InventoryPoller& poller) {

@@ -19,4 +19,7 @@ std::vector<ChunkDemand> list_chunk_demands(std::span<const NodeStatus> nodes);
 /// source, or the node's whole rack may be down.
 bool check_demanded_nodes(const StripeTable& table, ChunkDemand demand, InventoryPoller& poller);
 
+/// Returns the live nodes for which DiskSpeeds::is_slow() holds.
+std::set<uint32_t> list_slow_nodes(std::span<const NodeStatus> nodes);
+
 }  // namespace fidelis

@@ -98,6 +98,7 @@ class JobExecution {
       request.set_node_id(transfer.target_node_id);
       request.set_slot_index(transfer.position.slot_index);
       request.set_is_secondary(transfer.position.is_secondary);
+      request.set_is_demanded(transfer.is_demanded);
       responses.push_back(
           submit_node_call<proto::BuildChunkResponse>(transfer.target_node_id, request));
     }

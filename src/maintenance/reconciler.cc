@@ -270,6 +270,7 @@ void Reconciler::start_due_work(bool is_paused) {
       .erasure_limits =
           is_awaited ? std::nullopt : std::optional(erasure_delays_.update_limits(now)),
       .is_paused = is_paused};
+  scheduler_.update_slow_disks(list_slow_nodes(nodes_), now);
   std::vector<ChunkDemand> demands;
   for (const ChunkDemand& demand : list_chunk_demands(nodes_)) {
     if (check_demanded_nodes(scheduler_.get_table(), demand, poller_)) demands.push_back(demand);

@@ -38,15 +38,18 @@ Result<proto::BuildChunkResponse> build_chunk(const NodeContext& context,
                                               const ServerCall& call) {
   FIDELIS_TRY(check_node_identity(context, request.node_id()));
   SpillStore spill_store(context.store.get_directory(), context.build_memory_bytes);
-  const TransferOptions options{proto::TRAFFIC_CLASS_MAINTENANCE, call.get_stop_token(),
-                                std::max(1U, request.source_concurrency()),
-                                spill_store.get_storage()};
+  const TransferOptions options{.traffic_class = proto::TRAFFIC_CLASS_MAINTENANCE,
+                                .stop_token = call.get_stop_token(),
+                                .source_concurrency = std::max(1U, request.source_concurrency()),
+                                .storage = spill_store.get_storage(),
+                                .is_demanded = request.is_demanded()};
   const RecoveredChunk chunk = FIDELIS_TRY(load_chunk(context, request, options));
   proto::Stripe stripe = request.stripe();
   set_content(chunk.summary,
               get_mutable_chunk(stripe, request.slot_index(), request.is_secondary()));
   FIDELIS_TRY(context.store.store_chunk(stripe, request.slot_index(), request.is_secondary(),
-                                        request.generation(), chunk.payload));
+                                        request.generation(), chunk.payload,
+                                        request.is_demanded()));
   hit_failpoint("build_before_response");
   get_counter("fidelis_node_built_chunks_total", "Chunks transposed, rebuilt or moved here.")
       .add_value();

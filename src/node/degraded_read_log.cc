@@ -5,36 +5,49 @@
 #include <vector>
 
 namespace fidelis {
+namespace {
 
-void DegradedReadLog::record_read(const ChunkKey& key, uint64_t size_bytes) {
-  const MutexLock lock(mutex_);
-  bytes_read_[key] += size_bytes;
-}
+constexpr Duration kMinPromptInterval = 250ms;
 
-bool DegradedReadLog::record_reconstruction(ChunkKey key, uint64_t size_bytes) {
-  key.is_secondary = true;
-  const MutexLock lock(mutex_);
-  bytes_read_[key] += size_bytes * kMaxDataSlotCount;
-  if (Clock::now() < next_prompt_time_) return false;
-  next_prompt_time_ = Clock::now() + 1s;
-  return true;
-}
+}  // namespace
 
-google::protobuf::RepeatedPtrField<proto::DegradedChunk> DegradedReadLog::take_report() {
-  using Entry = std::pair<ChunkKey, uint64_t>;
+void DegradedReadLog::record_read(const ChunkKey& key, uint64_t cost_bytes, uint32_t amplification,
+                                  TimePoint now) {
   MutexLock lock(mutex_);
-  const auto bytes_read = std::exchange(bytes_read_, {});
+  Entry& entry = entries_[key];
+  entry.excess_bytes += cost_bytes - (cost_bytes / amplification);
+  const bool is_reported = now < std::exchange(entry.read_time, now) + kReportDuration;
+  if (is_reported || now < next_prompt_time_) return;
+  next_prompt_time_ = now + kMinPromptInterval;
   lock.unlock();
-  std::vector<Entry> entries(std::min(bytes_read.size(), kMaxReportedChunkCount));
-  std::partial_sort_copy(
-      bytes_read.begin(), bytes_read.end(), entries.begin(), entries.end(),
-      [](const Entry& left, const Entry& right) { return left.second > right.second; });
+  send_report_();
+}
+
+void DegradedReadLog::record_reconstruction(ChunkKey key, uint64_t size_bytes, TimePoint now) {
+  key.is_secondary = true;
+  record_read(key, size_bytes * kMaxDataSlotCount, kMaxDataSlotCount, now);
+}
+
+google::protobuf::RepeatedPtrField<proto::DegradedChunk> DegradedReadLog::make_report(
+    TimePoint now) {
+  using ChunkSum = std::pair<ChunkKey, uint64_t>;
+  std::vector<ChunkSum> sums;
+  MutexLock lock(mutex_);
+  std::erase_if(entries_, [&](const auto& entry) {
+    return now >= entry.second.read_time + kRetentionDuration;
+  });
+  for (const auto& [key, entry] : entries_) {
+    if (now < entry.read_time + kReportDuration) sums.emplace_back(key, entry.excess_bytes);
+  }
+  lock.unlock();
+  std::ranges::sort(sums, std::greater(), &ChunkSum::second);
+  sums.resize(std::min(sums.size(), kMaxReportedChunkCount));
 
   google::protobuf::RepeatedPtrField<proto::DegradedChunk> report;
-  for (const auto& [key, size_bytes] : entries) {
+  for (const auto& [key, excess_bytes] : sums) {
     proto::DegradedChunk& chunk = *report.Add();
     *chunk.mutable_chunk_id() = make_chunk_id(key);
-    chunk.set_bytes_read(size_bytes);
+    chunk.set_excess_bytes(excess_bytes);
   }
   return report;
 }

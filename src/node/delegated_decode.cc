@@ -35,9 +35,11 @@ DelegatedDecode::DelegatedDecode(FetchContext& context, std::shared_ptr<const Lo
 
 bool DelegatedDecode::check_progress(TimePoint now) {
   if (!delegated_read_ || local_read_) return false;
-  const RankedSource parity{.source = Source::kParity,
-                            .page_bytes = static_cast<double>(sum_range_sizes(ranges_)),
-                            .range_count = static_cast<double>(ranges_.size())};
+  const RankedSource parity{
+      .source = Source::kParity,
+      .page_bytes = static_cast<double>(sum_range_sizes(ranges_)),
+      .range_count = static_cast<double>(ranges_.size()),
+      .chunk_count = count_parity_sources(get_data_slot_count(record_->stripe))};
   const ReadCost cost = estimate_read_cost(parity, 1, context_.fetcher.get_source_load(0));
   if (delegated_read_->is_stalled() ||
       context_.estimate_hedge_gain(delegated_read_->get_age(now), cost) > tuning::kMinSwitchGain) {

@@ -1,7 +1,5 @@
 #include "node/read_service.h"
 
-#include <numeric>
-
 #include "base/log.h"
 #include "model/trimmed_run.h"
 #include "node/connection_quota.h"
@@ -46,6 +44,14 @@ Result<uint64_t> validate_read_request(const proto::ReadChunksRequest& request) 
                       page_count, kMaxReadPageCount);
   }
   return page_count;
+}
+
+std::vector<PageRange> parse_runs(const proto::ChunkRead& read) {
+  std::vector<PageRange> runs;
+  runs.reserve(read.first_pages_size());
+  for (int index = 0; index < read.first_pages_size(); ++index)
+    runs.push_back({read.first_pages(index), read.page_counts(index)});
+  return runs;
 }
 
 /// Returns nothing for a read of whole pages.
@@ -154,6 +160,7 @@ Status start_reads(const NodeContext& context, ConnectionQuota& quota,
   auto reservation = FIDELIS_TRY(quota.reserve_bytes(call->get_connection_id(), size_bytes));
   DiskFlow flow = FIDELIS_TRY(make_disk_flow(*call, request.traffic_class()));
   flow.scan_id = request.scan_id();
+  flow.is_demanded = request.is_demanded() && call->get_peer().role == Role::kServer;
   const auto responder =
       std::make_shared<ReadResponder>(context, call, request, std::move(reservation));
   for (int read_index = 0; read_index < request.reads_size(); ++read_index) {
@@ -169,11 +176,8 @@ Status start_reads(const NodeContext& context, ConnectionQuota& quota,
       responder->set_result(read_index, trimmed_runs.get_error());
       continue;
     }
-    PageReadRequest page_read{.flow = flow};
+    PageReadRequest page_read{.runs = parse_runs(read), .flow = flow};
     page_read.flow.amplification = read.amplification();
-    for (int index = 0; index < read.first_pages_size(); ++index) {
-      page_read.runs.push_back({read.first_pages(index), read.page_counts(index)});
-    }
     page_read.stop_token = call->get_stop_token();
     page_read.callback = [responder, read_index, key,
                           runs = trimmed_runs.take_value()](PagesResult pages) {
@@ -186,16 +190,15 @@ Status start_reads(const NodeContext& context, ConnectionQuota& quota,
   return {};
 }
 
-void record_degraded_reads(const ChunkStore& store, const proto::ReadChunksRequest& request,
+void record_degraded_reads(ChunkStore& store, const proto::ReadChunksRequest& request,
                            DegradedReadLog& log) {
   for (const proto::ChunkRead& read : request.reads()) {
     if (read.amplification() <= 1) continue;
     const ChunkKey key = make_chunk_key(read.chunk_id());
     // Stored chunks only, which bounds the log.
     if (!store.find_chunk(key)) continue;
-    const auto& page_counts = read.page_counts();
-    log.record_read(key,
-                    std::reduce(page_counts.begin(), page_counts.end(), uint64_t{0}) * kPageBytes);
+    log.record_read(key, store.get_reader().estimate_cost_bytes(parse_runs(read)),
+                    read.amplification(), Clock::now());
   }
 }
 

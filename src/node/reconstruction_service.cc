@@ -4,6 +4,7 @@
 #include "base/metrics.h"
 #include "codec/spill_store.h"
 #include "executor/decoder_choice.h"
+#include "model/disk_speed.h"
 #include "node/delegated_decode.h"
 
 namespace fidelis {
@@ -16,6 +17,8 @@ constexpr size_t kMinDelegatedPageCount = 32;
 constexpr size_t kMaxSourceBytes = size_t{64} << 20;
 /// Further reads wait while this many pages are being decoded.
 constexpr size_t kMaxPendingPageCount = 4 * kMaxDecodePageCount;
+/// The same for a short read. It exceeds what longer ones can have pending.
+constexpr size_t kMaxOvertakenPageCount = (2 * kMaxPendingPageCount) + kMaxReadPageCount;
 /// A waiting read is overtaken by those that arrive within this time per page that it is longer.
 constexpr Duration kPageDeferral = 200us;
 /// For how long a stripe's record and the failure of a recovery are reused.
@@ -137,8 +140,15 @@ class ReconstructionService::Decoder {
 
   void run_events() {
     for (auto& [reconstruction, queue] : queues_) {
-      while (!queue.reads.empty() && queue.pending_page_count < kMaxPendingPageCount) {
-        const auto [read, record] = std::move(queue.reads.extract(queue.reads.begin()).mapped());
+      for (auto next = queue.reads.begin(); next != queue.reads.end();) {
+        // One long read can fill the limit for seconds, and a lookup must not wait for it.
+        const bool is_short = next->second.first->missing_page_count < kMinDelegatedPageCount;
+        if (queue.pending_page_count >=
+            (is_short ? kMaxOvertakenPageCount : kMaxPendingPageCount)) {
+          ++next;
+          continue;
+        }
+        const auto [read, record] = std::move(queue.reads.extract(next++).mapped());
         if (!read->request.stop_token.stop_requested()) start_read(read, record);
       }
     }
@@ -246,17 +256,21 @@ class ReconstructionService::Decoder {
   }
 
   /// Groups the `pages` of one read by their delegate's node ID, which is 0 for this node.
-  static std::map<uint32_t, std::vector<PageKey>> assign_pages(const std::vector<PageKey>& pages,
-                                                               const proto::Stripe& stripe) {
+  std::map<uint32_t, std::vector<PageKey>> assign_pages(const std::vector<PageKey>& pages,
+                                                        const proto::Stripe& stripe) const {
     if (pages.size() < kMinDelegatedPageCount ||
         pages.front().reconstruction != proto::RECONSTRUCTION_PARITY) {
       return {{0, pages}};
     }
     const auto node_ids = rank_decoder_nodes(stripe, pages.front().chunk.slot_index);
+    const bool has_rotating_disks =
+        DiskSpeed::parse_load(context_.fetcher.get_disk_speeds().get_median_load()).is_rotating();
     std::map<uint32_t, std::vector<PageKey>> groups;
     for (const PageKey& page : pages) {
-      groups[node_ids.size() < 2 ? 0 : choose_delegate_node(node_ids, page.page_index)].push_back(
-          page);
+      groups[node_ids.size() < 2
+                 ? 0
+                 : choose_delegate_node(node_ids, page.page_index, has_rotating_disks)]
+          .push_back(page);
     }
     return groups;
   }

@@ -92,9 +92,7 @@ Status StorageNode::start_components() {
                             .spill_directory = store_->get_directory(),
                             .recovery_memory_bytes = config_.build_memory_bytes,
                             .report_demand = [this](const ChunkKey& key, uint64_t size_bytes) {
-                              if (degraded_reads_.record_reconstruction(key, size_bytes)) {
-                                heartbeat_sender_->trigger_heartbeat();
-                              }
+                              degraded_reads_.record_reconstruction(key, size_bytes, Clock::now());
                             }});
   // A node that has lost its own chunks of a withdrawn batch gets no deletion request.
   const auto handle_list =
@@ -201,7 +199,7 @@ Result<proto::HeartbeatRequest> StorageNode::make_heartbeat() {
   heartbeat.set_corrupt_chunk_count(static_cast<uint64_t>(get_corrupt_chunk_counter().get_value()));
   heartbeat.set_certificate_expiry_unix_seconds(read_certificate_expiry());
   heartbeat.set_is_writable(store_->is_writable());
-  *heartbeat.mutable_degraded_chunks() = degraded_reads_.take_report();
+  *heartbeat.mutable_degraded_chunks() = degraded_reads_.make_report(Clock::now());
   *heartbeat.mutable_load() = measure_load(*load_meter_, *store_);
   publish_gauges(heartbeat, summary);
   return heartbeat;

@@ -37,7 +37,7 @@ class StorageNode {
   const DataDirectory directory_;
   const uint64_t incarnation_id_;
   RecordStore records_;
-  DegradedReadLog degraded_reads_;
+  DegradedReadLog degraded_reads_{[this] { heartbeat_sender_->trigger_heartbeat(); }};
   GrantVerifier grants_{[this] { access_->request_refresh(); },
                         [this] { return access_->check_server_lease(); }};
   IndexCache indexes_{config_.store.reader.cache_size_bytes / 4};

@@ -207,8 +207,11 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
     auto reservation = service_.quota_->reserve_bytes(flow.connection_id, reserved_bytes);
     if (!reservation) return {};
     reservation_ = reservation.take_value();
-    if (flow.amplification > 1 && file_id_ != 0)
-      service_.degraded_reads_.record_read(key_, input_bytes_);
+    if (flow.amplification > 1 && file_id_ != 0) {
+      service_.degraded_reads_.record_read(key_,
+                                           context_.store.get_reader().estimate_cost_bytes(runs_),
+                                           flow.amplification, Clock::now());
+    }
     const auto store_pages = [run = shared_from_this(), cpu_time,
                               step](Result<std::vector<Buffer>> pages) {
       if (!pages) {

@@ -23,6 +23,15 @@ constexpr uint64_t kUnsentPageBytes = 16 << 20;
 /// The cache counts a read with at least this amplification this many times, because its pages hold
 /// the neighboring sites too. An export is hardly amplified, so it still cannot flush the cache.
 constexpr uint32_t kDegradedReadCount = 4;
+/// A merged request transfers for at most this many seek times, since a lookup may wait for it.
+constexpr uint64_t kMergedCostFactor = 8;
+
+bool is_awaited(const Extent& extent) {
+  return extent.state == Extent::State::kQueued &&
+         std::ranges::any_of(extent.waiting_reads, [](const auto& read) {
+           return !read->request.stop_token.stop_requested();
+         });
+}
 
 std::vector<Buffer> slice_runs(const PendingRead& read) {
   std::vector<Buffer> slices;
@@ -66,6 +75,14 @@ void ChunkReader::wait_for_pending_reads() {
                        [&]() FIDELIS_REQUIRES(mutex_) { return pending_request_count_ == 0; });
 }
 
+uint64_t ChunkReader::estimate_cost_bytes(std::span<const PageRange> runs) const {
+  const uint64_t request_cost_bytes = get_request_cost_bytes();
+  uint64_t cost_bytes = 0;
+  for (const PageRange& run : coalesce_runs(runs, request_cost_bytes / kPageBytes))
+    cost_bytes += (run.page_count * kPageBytes) + request_cost_bytes;
+  return cost_bytes;
+}
+
 void ChunkReader::start_read(PageReadRequest request) {
   const auto read = std::make_shared<PendingRead>(PendingRead{.request = std::move(request)});
   // Such a gap is cheaper to read than to skip.
@@ -99,9 +116,9 @@ std::vector<std::shared_ptr<Extent>> ChunkReader::attach_extents(
     const std::shared_ptr<PendingRead>& read, PageRange pages) {
   const PageReadRequest& request = read->request;
   const bool is_shared = shares_reads_ && !request.chunk->is_removed &&
-                         request.flow.traffic_class == proto::TRAFFIC_CLASS_SCAN;
+                         request.flow.get_scheduled_class() == proto::TRAFFIC_CLASS_SCAN;
   const uint64_t max_page_count =
-      disk_.get_scheduler().get_request_page_count(request.flow.traffic_class);
+      disk_.get_scheduler().get_request_page_count(request.flow.get_scheduled_class());
   const uint64_t end_page = pages.get_end_page();
 
   std::vector<std::shared_ptr<Extent>> queued_extents;
@@ -134,34 +151,87 @@ std::vector<std::shared_ptr<Extent>> ChunkReader::attach_extents(
   return queued_extents;
 }
 
+std::vector<std::shared_ptr<Extent>> ChunkReader::list_merged_extents(
+    const std::shared_ptr<Extent>& extent, uint64_t cost_bytes) const {
+  if (cost_bytes <= DiskSpeed::kMaxFlashCostBytes || !cache_.is_indexed(extent)) return {extent};
+  const uint64_t max_gap = cost_bytes / kPageBytes;
+  const uint64_t max_page_count = std::min(kMergedCostFactor * max_gap, kMaxReadPageCount);
+  const uint64_t end_page = extent->pages.get_end_page();
+  std::vector<std::shared_ptr<Extent>> queued;
+  for (auto next =
+           cache_.find_next_extent(extent->file_id, end_page - std::min(end_page, max_page_count));
+       next && next->pages.first_page < extent->pages.first_page + max_page_count;
+       next = cache_.find_next_extent(extent->file_id, next->pages.get_end_page())) {
+    if (next == extent || is_awaited(*next)) queued.push_back(next);
+  }
+  auto first = std::ranges::find(queued, extent);
+  auto last = first;
+  const auto get_pages = [](auto position) { return (*position)->pages; };
+  const auto can_join = [&](auto left, auto new_first, auto new_last) {
+    return get_pages(left + 1).first_page - get_pages(left).get_end_page() <= max_gap &&
+           get_pages(new_last).get_end_page() - get_pages(new_first).first_page <= max_page_count;
+  };
+  while (last + 1 != queued.end() && can_join(last, first, last + 1)) ++last;
+  while (first != queued.begin() && can_join(first - 1, first - 1, last)) --first;
+  return {first, last + 1};
+}
+
 void ChunkReader::run_disk_request(const std::shared_ptr<PendingRead>& read,
                                    const std::shared_ptr<Extent>& extent) {
+  const uint64_t cost_bytes = get_request_cost_bytes();
+  std::vector<std::shared_ptr<PendingRead>> completed_reads;
+  const auto answer_read = [&](const std::shared_ptr<PendingRead>& answered_read,
+                               const Result<Buffer>& bytes) {
+    if (!bytes) answered_read->status = bytes.get_error();
+    if (--answered_read->awaited_extent_count == 0) completed_reads.push_back(answered_read);
+  };
   MutexLock lock(mutex_);
   if (extent->state != Extent::State::kQueued) return;
-
-  std::vector<std::shared_ptr<PendingRead>> answered_reads = {read};
-  Result<Buffer> bytes = Error{ErrorCode::kCancelled, "read cancelled"};
   if (read->request.stop_token.stop_requested()) {
     std::erase(extent->waiting_reads, read);
     if (extent->waiting_reads.empty()) cache_.remove_extent(extent);
+    answer_read(read, Error{ErrorCode::kCancelled, "read cancelled"});
   } else {
-    extent->state = Extent::State::kReading;
+    const std::vector<std::shared_ptr<Extent>> extents = list_merged_extents(extent, cost_bytes);
+    for (const auto& merged : extents) merged->state = Extent::State::kReading;
     lock.unlock();
-    bytes = read_extent(read->request, extent->pages);
+    const std::vector<Result<Buffer>> results = read_extents(read->request, extents);
     lock.lock();
-    extent->state = Extent::State::kDone;
-    answered_reads = std::exchange(extent->waiting_reads, {});
-    if (bytes) extent->bytes = *bytes;
-    bytes ? cache_.admit_extent(extent) : cache_.remove_extent(extent);
+    for (size_t index = 0; index < extents.size(); ++index) {
+      const std::shared_ptr<Extent>& merged = extents[index];
+      const Result<Buffer>& bytes = results[index];
+      merged->state = Extent::State::kDone;
+      for (const auto& waiting_read : std::exchange(merged->waiting_reads, {}))
+        answer_read(waiting_read, bytes);
+      if (bytes) merged->bytes = *bytes;
+      bytes ? cache_.admit_extent(merged) : cache_.remove_extent(merged);
+    }
     cached_bytes_.set_value(static_cast<double>(cache_.get_size_bytes()));
   }
-
-  std::erase_if(answered_reads, [&](const auto& answered_read) {
-    if (!bytes) answered_read->status = bytes.get_error();
-    return --answered_read->awaited_extent_count != 0;
-  });
   lock.unlock();
-  for (const auto& completed_read : answered_reads) complete_read(*completed_read);
+  for (const auto& completed_read : completed_reads) complete_read(*completed_read);
+}
+
+std::vector<Result<Buffer>> ChunkReader::read_extents(
+    const PageReadRequest& request, std::span<const std::shared_ptr<Extent>> extents) {
+  const uint64_t first_page = extents.front()->pages.first_page;
+  const Result<Buffer> whole =
+      read_extent(request, {first_page, extents.back()->pages.get_end_page() - first_page});
+  if (extents.size() == 1) return {whole};
+  std::vector<Result<Buffer>> results;
+  for (const auto& extent : extents) {
+    if (!whole) {
+      // The error may be of another extent, or of a gap.
+      results.push_back(read_extent(request, extent->pages));
+      continue;
+    }
+    // A cached slice would keep all of `whole`.
+    Buffer bytes = arena_->allocate_pages(extent->pages.page_count);
+    std::copy_n(whole->data() + ((extent->pages.first_page - first_page) * kPageBytes),
+                bytes.size(), bytes.data());
+    results.emplace_back(std::move(bytes));
+  }
+  return results;
 }
 
 Result<Buffer> ChunkReader::read_extent(const PageReadRequest& request, PageRange pages) {

@@ -47,6 +47,8 @@ class ChunkReader {
   void clear_cache();
 
   uint64_t get_request_cost_bytes() const { return disk_.get_scheduler().get_request_cost_bytes(); }
+  /// Returns the bytes that reading `runs` from the disk takes, with its gaps and seeks.
+  uint64_t estimate_cost_bytes(std::span<const PageRange> runs) const;
   /// Bytes that were served without a disk request of their own.
   const Metric& get_hit_bytes() const { return hit_bytes_; }
 
@@ -56,6 +58,13 @@ class ChunkReader {
                                                       PageRange pages) FIDELIS_REQUIRES(mutex_);
   void run_disk_request(const std::shared_ptr<PendingRead>& read,
                         const std::shared_ptr<Extent>& extent);
+  /// Returns `extent`, and on a rotating disk the queued extents that are cheaper to read with it
+  /// than to seek to, in ascending order (journal/merged-reads.md).
+  std::vector<std::shared_ptr<Extent>> list_merged_extents(const std::shared_ptr<Extent>& extent,
+                                                           uint64_t cost_bytes) const
+      FIDELIS_REQUIRES(mutex_);
+  std::vector<Result<Buffer>> read_extents(const PageReadRequest& request,
+                                           std::span<const std::shared_ptr<Extent>> extents);
   Result<Buffer> read_extent(const PageReadRequest& request, PageRange pages);
   Result<std::shared_ptr<const File>> get_open_file(const StoredChunk& chunk);
 

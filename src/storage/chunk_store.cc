@@ -221,7 +221,7 @@ Result<std::unique_ptr<ChunkFileWriter>> ChunkStore::create_writer(const ChunkKe
 }
 
 Status ChunkStore::store_chunk(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
-                               uint64_t generation, const ByteSource& payload) {
+                               uint64_t generation, const ByteSource& payload, bool is_demanded) {
   FIDELIS_TRY(validate_stored_chunk(stripe, slot_index, is_secondary));
   const ChunkKey key = make_chunk_key(stripe, slot_index, is_secondary);
   proto::ChunkDescriptor descriptor;
@@ -231,7 +231,7 @@ Status ChunkStore::store_chunk(const proto::Stripe& stripe, uint32_t slot_index,
 
   return record_write_status([&]() -> Status {
     FIDELIS_TRY(check_free_space(payload.get_size()));
-    const auto writer = FIDELIS_TRY(create_writer(key, {}));
+    const auto writer = FIDELIS_TRY(create_writer(key, {.is_demanded = is_demanded}));
     const auto seal_part = [&](uint64_t offset) -> Result<Buffer> {
       const uint64_t size_bytes = std::min<uint64_t>(kStorePartBytes, payload.get_size() - offset);
       return seal_pages(key, writer->get_page_count(),

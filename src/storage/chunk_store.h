@@ -71,7 +71,7 @@ class ChunkStore {
                        const proto::ChunkDescriptor& descriptor, Overwrite overwrite);
   /// Writes and publishes a chunk of `stripe` in the maintenance class, replacing any other copy.
   Status store_chunk(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
-                     uint64_t generation, const ByteSource& payload);
+                     uint64_t generation, const ByteSource& payload, bool is_demanded = false);
 
   /// Marks the chunks that `tombstones` cover. A restart or a replacement removes a mark.
   void mark_chunks(std::span<const ChunkFileName> tombstones, uint64_t deletion_id);

@@ -116,7 +116,8 @@ Status Disk::write_pages(const File& file, uint64_t first_page, ByteSpan pages,
                          const DiskFlow& flow) {
   for (size_t offset = 0; offset < pages.size();) {
     const size_t size_bytes = std::min<size_t>(
-        pages.size() - offset, scheduler_.get_request_page_count(flow.traffic_class) * kPageBytes);
+        pages.size() - offset,
+        scheduler_.get_request_page_count(flow.get_scheduled_class()) * kPageBytes);
     const Buffer aligned_pages = Buffer::allocate(size_bytes, kPageBytes);
     std::ranges::copy(pages.subspan(offset, size_bytes), aligned_pages.data());
     FIDELIS_TRY(run_scheduled(scheduler_, flow, size_bytes, [&] {

@@ -1,6 +1,7 @@
 #include "storage/disk_scheduler.h"
 
 #include "model/page_format.h"
+#include "storage/user_counters.h"
 
 namespace fidelis {
 namespace {
@@ -52,10 +53,11 @@ std::optional<uint64_t> DiskScheduler::estimate_bytes(Duration duration) const {
 
 void DiskScheduler::submit_request(const DiskFlow& flow, uint64_t size_bytes,
                                    std::function<void()> perform_io) {
-  const bool is_scan = flow.traffic_class == proto::TRAFFIC_CLASS_SCAN;
+  const proto::TrafficClass traffic_class = flow.get_scheduled_class();
+  const bool is_scan = traffic_class == proto::TRAFFIC_CLASS_SCAN;
   const TimePoint now = Clock::now();
   const MutexLock lock(mutex_);
-  active_until_[flow.traffic_class] = now + kActivityDuration;
+  active_until_[traffic_class] = now + kActivityDuration;
   const bool divides_background = now < active_until_[proto::TRAFFIC_CLASS_INGEST];
   const double share = is_scan ? 1 - options_.background_share
                                : options_.background_share / (divides_background ? 2 : 1);
@@ -69,7 +71,8 @@ void DiskScheduler::submit_request(const DiskFlow& flow, uint64_t size_bytes,
        // A background request counts as a full-size one, so that small ones cannot fill the queue.
        .occupied_bytes = is_scan ? cost_bytes : settings.request_size_bytes,
        .perform_io = std::move(perform_io)},
-      flow.traffic_class, flow.user_name, std::pair(flow.connection_id, flow.scan_id));
+      traffic_class, flow.is_demanded ? kMaintenanceUserName : flow.user_name,
+      std::pair(flow.connection_id, flow.scan_id));
   start_workers();
 }
 

@@ -24,6 +24,12 @@ struct DiskFlow {
   uint32_t scan_id = 0;
   /// As in proto::ChunkRead.
   uint32_t amplification = 1;
+  /// As in proto::BuildChunkRequest. Such maintenance is scheduled as one user's scans.
+  bool is_demanded = false;
+
+  proto::TrafficClass get_scheduled_class() const {
+    return is_demanded ? proto::TRAFFIC_CLASS_SCAN : traffic_class;
+  }
 };
 
 /// A setting without a value follows from the measured speed of the disk.

@@ -47,6 +47,7 @@ class ExtentCache {
 
   /// Returns the file's first extent that ends after `page`, or null.
   std::shared_ptr<Extent> find_next_extent(uint64_t file_id, uint64_t page) const;
+  bool is_indexed(const std::shared_ptr<Extent>& extent) const;
 
   /// `extent` overlaps no indexed one.
   void add_pending_extent(const std::shared_ptr<Extent>& extent);
@@ -64,7 +65,6 @@ class ExtentCache {
   uint64_t get_size_bytes() const { return recent_.size_bytes + frequent_.size_bytes; }
 
  private:
-  bool is_indexed(const std::shared_ptr<Extent>& extent) const;
   void rank_by_frequency(const std::shared_ptr<Extent>& extent);
 
   const uint64_t capacity_bytes_;

@@ -95,20 +95,23 @@ constexpr uint32_t make_tag(uint32_t field_number, bool is_length_delimited) {
 
 /// Appends `BatchPlan.slots` in wire format, which saves parsing and serializing each slot.
 void append_slots(const std::vector<SelectedSlot>& slots, std::string& serialized_plan) {
-  constexpr size_t kTagCount = 3;
+  // The tags, and a `data_slot_count` below 128.
+  constexpr size_t kFixedBytes = 5;
   constexpr size_t kTypicalSlotBytes = 128;
   serialized_plan.reserve(serialized_plan.size() + slots.size() * kTypicalSlotBytes);
   google::protobuf::io::StringOutputStream stream(&serialized_plan);
   CodedOutputStream output(&stream);
   for (const auto& [position, stripe, bytes] : slots) {
     output.WriteTag(make_tag(proto::BatchPlan::kSlotsFieldNumber, true));
-    output.WriteVarint32(kTagCount + CodedOutputStream::VarintSize32(position.stripe_index) +
+    output.WriteVarint32(kFixedBytes + CodedOutputStream::VarintSize32(position.stripe_index) +
                          CodedOutputStream::VarintSize32(position.slot_index) +
                          CodedOutputStream::VarintSize32(bytes.size()) + bytes.size());
     output.WriteTag(make_tag(proto::LocatedSlot::kStripeIndexFieldNumber, false));
     output.WriteVarint32(position.stripe_index);
     output.WriteTag(make_tag(proto::LocatedSlot::kSlotIndexFieldNumber, false));
     output.WriteVarint32(position.slot_index);
+    output.WriteTag(make_tag(proto::LocatedSlot::kDataSlotCountFieldNumber, false));
+    output.WriteVarint32(stripe->data_slots.size());
     output.WriteTag(make_tag(proto::LocatedSlot::kSlotFieldNumber, true));
     output.WriteVarint32(bytes.size());
     output.WriteRaw(bytes.data(), static_cast<int>(bytes.size()));

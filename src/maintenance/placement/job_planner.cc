@@ -47,7 +47,7 @@ void JobPlanner::add_transfer(const ChunkNeed& need, const NodePenalty& penalty)
     --rack_limit.max_cost;
   }
   if (limiter_.is_cluster_busy(need.reason) ||
-      limiter_.is_source_busy(need.reason, *source_node_id)) {
+      limiter_.is_source_busy(need.reason, *source_node_id, need.is_demanded)) {
     is_limited_ = true;
     return;
   }
@@ -65,7 +65,8 @@ void JobPlanner::add_transfer(const ChunkNeed& need, const NodePenalty& penalty)
                             .displaces_secondary = !need.position.is_secondary &&
                                                    secondary_node_id != 0 &&
                                                    get_machine_index(secondary_node_id) ==
-                                                       get_machine_index(*target_node_id)});
+                                                       get_machine_index(*target_node_id),
+                            .is_demanded = need.is_demanded});
   limiter_.add_transfer(job_.transfers.back());
 }
 
@@ -85,6 +86,16 @@ void JobPlanner::add_upgrade(ChunkPosition position) {
   }
   job_.transfers.push_back(transfer);
   limiter_.add_transfer(transfer);
+}
+
+void JobPlanner::add_slow_disk_move(const ChunkNeed& need, bool uses_primary,
+                                    const NodePenalty& penalty) {
+  proto::Chunk& chunk = get_mutable_chunk(job_.readable_stripe, need.position);
+  const uint32_t node_id = chunk.node_id();
+  const size_t transfer_count = job_.transfers.size();
+  if (uses_primary) chunk.set_node_id(0);
+  add_transfer(need, penalty);
+  if (job_.transfers.size() == transfer_count) chunk.set_node_id(node_id);
 }
 
 void JobPlanner::add_erasure() {
@@ -157,7 +168,7 @@ std::optional<uint32_t> JobPlanner::select_target(const ChunkNeed& need, const N
     cost += 2 * kFallbackPenalty * exclusions_.get_failure_count(node.machine_index);
     if (node.node_id == holder_node_id) return cost + kAdoptionPenalty;
     if (!limiter_.is_target_busy(node.node_id)) return cost;
-    return cost + (has_reduced_margin ? kFallbackPenalty : kBusyPenalty);
+    return cost + (has_reduced_margin || need.is_demanded ? kFallbackPenalty : kBusyPenalty);
   };
   // No cost outweighs the margin, so an exclusion must be a filter. An optional move that would
   // reduce the margin is dropped, and needs none.

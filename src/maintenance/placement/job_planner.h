@@ -45,6 +45,9 @@ class JobPlanner {
   /// `penalty` is added to each candidate's cost. A move for the racks must be the job's first
   /// transfer, since each one changes the cost of the others.
   void add_transfer(const ChunkNeed& need, const NodePenalty& penalty = {});
+  /// Adds the move of a secondary that can be read, but is built from its primary if
+  /// `uses_primary`.
+  void add_slow_disk_move(const ChunkNeed& need, bool uses_primary, const NodePenalty& penalty);
   /// Adds the rewrite of the stripe if every primary is intact and the job has no other transfer.
   /// Where a primary's node cannot store the new version, it adds that primary's move instead.
   void add_erasure();

@@ -26,14 +26,15 @@ constexpr std::array kPasses = {Pass{3.5}, Pass{2.5}, Pass{1.5},
 
 }  // namespace
 
-void Rebalancer::update_state(const LoadModel& load) {
+void Rebalancer::update_state(const LoadModel& load, const SlowDisks& slow_disks) {
   if (!cursor_ && !std::exchange(is_run_allowed_, false)) return;
   const double mean_bytes = load.compute_mean_stored_bytes();
   const double start_bytes = std::max(
       kStartDeviation * mean_bytes, kStartDeviationChunkCount * load.compute_typical_chunk_bytes());
   for (const NodeLoad& node : load.get_nodes()) {
     const double deviation_bytes = std::abs(node.stored_bytes - mean_bytes);
-    if (!node.accepts_chunks || deviation_bytes <= kEndDeviation * mean_bytes) {
+    if (!node.accepts_chunks || slow_disks.has_lost_chunk(node.node_id) ||
+        deviation_bytes <= kEndDeviation * mean_bytes) {
       outlier_node_ids_.erase(node.node_id);
     } else if (deviation_bytes > start_bytes) {
       outlier_node_ids_.insert(node.node_id);
@@ -55,7 +56,8 @@ void Rebalancer::finish_pass() {
   if (!is_last_pass) ++pass_index_;
 }
 
-void Rebalancer::plan_moves(const LoadModel& load, JobPlanner& planner) {
+void Rebalancer::plan_moves(const LoadModel& load, const SlowDisks& slow_disks,
+                            JobPlanner& planner) {
   const double mean_bytes = load.compute_mean_stored_bytes();
   const Pass& pass = kPasses[pass_index_];
   const proto::Stripe& stripe = planner.get_planned_stripe();
@@ -78,7 +80,9 @@ void Rebalancer::plan_moves(const LoadModel& load, JobPlanner& planner) {
     const bool is_source_outlier =
         outlier_node_ids_.contains(load.get_nodes()[source_index].node_id);
     planner.add_transfer({position, TransferReason::kRebalance}, [&](const NodeLoad& target) {
-      if (target.stored_bytes + size_bytes / 2 >= mean_bytes) return kExcludedPenalty;
+      if (target.stored_bytes + size_bytes / 2 >= mean_bytes ||
+          slow_disks.has_lost_chunk(target.node_id))
+        return kExcludedPenalty;
       const uint32_t target_index = load.get_node_index(target.node_id);
       const double scan_gap =
           is_scanned ? (scan_bytes[source_index] - scan_bytes[target_index]) / size_bytes : 1;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "maintenance/placement/job_planner.h"
+#include "maintenance/placement/slow_disks.h"
 
 namespace fidelis {
 
@@ -14,7 +15,7 @@ class Rebalancer {
  public:
   /// Starts a run when one is allowed and a disk is far from the mean, and ends it when those
   /// disks are near.
-  void update_state(const LoadModel& load);
+  void update_state(const LoadModel& load, const SlowDisks& slow_disks);
   /// Call after a change of the nodes and after a repair. It holds until the disks are next
   /// examined, so the imbalance that an ingest leaves never moves older chunks.
   void allow_next_run() { is_run_allowed_ = true; }
@@ -28,7 +29,7 @@ class Rebalancer {
   void finish_pass();
 
   /// Adds moves from nodes above the mean to nodes below it, of which one is an outlier.
-  void plan_moves(const LoadModel& load, JobPlanner& planner);
+  void plan_moves(const LoadModel& load, const SlowDisks& slow_disks, JobPlanner& planner);
 
  private:
   std::optional<StripeId> cursor_;

@@ -6,6 +6,7 @@
 namespace fidelis {
 namespace {
 
+constexpr int kAnyMargin = std::numeric_limits<int>::max();
 /// These bound the time of one plan_jobs() call.
 constexpr size_t kMaxLimitedStripeCount = 64;
 constexpr size_t kMaxRebalancedStripeCount = 1024;
@@ -25,6 +26,27 @@ constexpr Duration kSparseSourceRetryInterval = 2s;
 constexpr Duration kExpeditedSparseSourceRetryInterval = 200ms;
 /// For a stripe without a source or a target; a change of the nodes ends the wait early.
 constexpr Duration kBlockedRetryInterval = 30s;
+/// Scans that lack one chunk of a node will soon lack the others. A restart of its process is
+/// about this short.
+constexpr Duration kDemandedGracePeriod = 1s;
+
+/// A build reads and writes the chunk once. It competes with scans once they have wasted a quarter
+/// of that, so rare reads of a large chunk do not slow the other users.
+bool justifies_priority(const ChunkDemand& demand, const proto::Stripe& stripe) {
+  return 2 * demand.excess_bytes >=
+         get_chunk(stripe, demand.position.slot_index, false).size_bytes();
+}
+
+/// Whether `need` is of a primary whose slot every scan must decode from parity.
+bool lacks_both_chunks(const proto::Stripe& stripe, const StripeAssessment& assessment,
+                       const ChunkNeed& need) {
+  const auto is_lost = [&](const ChunkNeed& other) {
+    return other.position.slot_index == need.position.slot_index &&
+           other.reason == TransferReason::kRepair;
+  };
+  return !need.position.is_secondary && has_complete_secondary(get_slot(stripe, need.position)) &&
+         std::ranges::count_if(assessment.needs, is_lost) == 2;
+}
 
 void keep_commit_repairs(StripeAssessment& assessment) {
   std::erase_if(assessment.needs, [](const ChunkNeed& need) { return !need.blocks_commit; });
@@ -58,16 +80,77 @@ std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolic
   exclusions_.set_time(now);
   limiter_.set_node_count(table_.get_nodes().size());
   rack_outages_.update_state(table_.get_load(), table_.get_inventories(), now);
-  requeue_deferred_stripes(now, has_new_topology || has_new_policy);
+  const bool has_new_demand = update_demanded_nodes(demands);
+  requeue_deferred_stripes(now, has_new_topology || has_new_policy || has_new_demand);
 
   std::vector<StripeJob> jobs;
   if (!policy.is_paused && !demands.empty()) {
+    plan_queued_stripes(kUrgentMargin - 1, now, jobs);
+    plan_demands(demands, kUrgentMargin, now, jobs);
     plan_queued_stripes(kUrgentMargin, now, jobs);
-    plan_demands(demands, now, jobs);
+    plan_demands(demands, kAnyMargin, now, jobs);
   }
-  plan_queued_stripes(std::numeric_limits<int>::max(), now, jobs);
+  plan_queued_stripes(kAnyMargin, now, jobs);
+  if (!policy.is_paused) {
+    std::vector<ChunkDemand> moves;
+    for (const ChunkKey& key : slow_disks_.take_evacuated_chunks(table_.get_inventories()))
+      moves.push_back({{key.attempt_id, key.stripe_index}, {key.slot_index, true}});
+    plan_demands(moves, kAnyMargin, now, jobs);
+  }
   if (!policy.is_paused && !has_incomplete_stripe()) plan_rebalancing(jobs);
   return jobs;
+}
+
+bool RepairScheduler::update_demanded_nodes(std::span<const ChunkDemand> demands) {
+  const auto is_unreachable = [this](uint32_t node_id) {
+    const NodeInventory* const inventory = table_.get_inventories().find_node(node_id);
+    return inventory != nullptr && inventory->unreachable_since;
+  };
+  std::erase_if(demanded_node_ids_, std::not_fn(is_unreachable));
+  const size_t node_count = demanded_node_ids_.size();
+  for (const ChunkDemand& demand : demands) {
+    const StripeRecord* const record = table_.find_record(demand.stripe_id);
+    if (record == nullptr) continue;
+    const proto::Stripe stripe = record->parse_stripe();
+    if (demand.position.slot_index >= get_slot_count(stripe)) continue;
+    const uint32_t node_id = get_chunk(stripe, demand.position).node_id();
+    if (is_unreachable(node_id)) demanded_node_ids_.insert(node_id);
+  }
+  return demanded_node_ids_.size() > node_count;
+}
+
+Duration RepairScheduler::get_derived_grace_period(uint32_t node_id) const {
+  const Duration period = std::min(options_.grace_period, options_.secondary_grace_period);
+  return demanded_node_ids_.contains(node_id) ? std::min(period, kDemandedGracePeriod) : period;
+}
+
+void RepairScheduler::update_slow_disks(const std::set<uint32_t>& slow_node_ids, TimePoint now) {
+  if (slow_disks_.update_nodes(slow_node_ids, now)) rebalancer_.allow_next_run();
+}
+
+NodePenalty RepairScheduler::make_slow_disk_penalty(double penalty) const {
+  return [this, penalty](const NodeLoad& node) {
+    return slow_disks_.is_slow(node.node_id) ? penalty : 0;
+  };
+}
+
+void RepairScheduler::plan_slow_disk_move(JobPlanner& planner, const ChunkDemand& demand) {
+  const ChunkPosition position = demand.position;
+  const StripeJob& job = planner.get_job();
+  if (!position.is_secondary || position.slot_index >= get_data_slot_count(job.stripe)) return;
+  const uint32_t node_id = get_chunk(job.stripe, position).node_id();
+  if (!slow_disks_.is_slow(node_id)) return;
+  const uint32_t primary_node_id =
+      get_chunk(job.readable_stripe, position.get_counterpart()).node_id();
+  // The repair of that primary goes first.
+  if (primary_node_id == 0) return;
+  const size_t transfer_count = job.transfers.size();
+  planner.add_slow_disk_move({.position = position,
+                              .reason = TransferReason::kSlowDisk,
+                              .is_demanded = justifies_priority(demand, job.stripe)},
+                             !slow_disks_.is_slow(primary_node_id),
+                             make_slow_disk_penalty(kExcludedPenalty));
+  if (job.transfers.size() > transfer_count) slow_disks_.record_move(node_id);
 }
 
 void RepairScheduler::finish_job(const StripeJob& job, const JobOutcome& outcome, TimePoint now) {
@@ -182,19 +265,19 @@ void RepairScheduler::plan_queued_stripes(int max_margin, TimePoint now,
   }
 }
 
-void RepairScheduler::plan_demands(std::span<const ChunkDemand> demands, TimePoint now,
-                                   std::vector<StripeJob>& jobs) {
+void RepairScheduler::plan_demands(std::span<const ChunkDemand> demands, int max_margin,
+                                   TimePoint now, std::vector<StripeJob>& jobs) {
   // A stripe has one job at a time, so that job takes all of its demands.
-  std::map<StripeId, std::vector<ChunkPosition>> positions;
-  for (const ChunkDemand& demand : demands) positions[demand.stripe_id].push_back(demand.position);
+  std::map<StripeId, std::vector<ChunkDemand>> stripe_demands;
+  for (const ChunkDemand& demand : demands) stripe_demands[demand.stripe_id].push_back(demand);
   for (const ChunkDemand& demand : demands) {
-    if (const auto entry = positions.extract(demand.stripe_id))
-      plan_stripe_demands(entry.key(), entry.mapped(), now, jobs);
+    if (const auto entry = stripe_demands.extract(demand.stripe_id))
+      plan_stripe_demands(entry.key(), entry.mapped(), max_margin, now, jobs);
   }
 }
 
-void RepairScheduler::plan_stripe_demands(StripeId stripe_id,
-                                          std::span<const ChunkPosition> positions, TimePoint now,
+void RepairScheduler::plan_stripe_demands(StripeId stripe_id, std::span<const ChunkDemand> demands,
+                                          int max_margin, TimePoint now,
                                           std::vector<StripeJob>& jobs) {
   const StripeRecord* const record = table_.find_record(stripe_id);
   const auto sparse_job = preemptible_jobs_.find(stripe_id);
@@ -205,26 +288,32 @@ void RepairScheduler::plan_stripe_demands(StripeId stripe_id,
   }
   const proto::Stripe stripe = record->parse_stripe();
   const StripeAssessment assessment = table_.assess_record(stripe, record->revision);
-  if (!assessment.unconfirmed_node_ids.empty()) return;
+  if (assessment.margin > max_margin || !assessment.unconfirmed_node_ids.empty()) return;
   JobPlanner planner(stripe, record->revision, assessment, table_.get_mutable_load(), limiter_,
                      exclusions_);
-  for (const ChunkPosition position : positions) {
-    if (!assessment.substitute_node_ids.contains(position)) continue;
+  for (const ChunkDemand& demand : demands) {
+    const ChunkPosition position = demand.position;
+    if (!assessment.substitute_node_ids.contains(position)) {
+      if (sparse_job == preemptible_jobs_.end()) plan_slow_disk_move(planner, demand);
+      continue;
+    }
     const uint32_t node_id = get_chunk(stripe, position).node_id();
     const uint64_t size_bytes = get_chunk(stripe, position).size_bytes();
     const bool is_decoded = assessment.substitute_node_ids.contains(position.get_counterpart());
     if (!is_decoded && !rack_outages_.allows_demand(node_id, size_bytes, now)) continue;
-    const ChunkNeed& need = *std::ranges::find(assessment.needs, position, &ChunkNeed::position);
+    ChunkNeed need = *std::ranges::find(assessment.needs, position, &ChunkNeed::position);
+    need.is_demanded =
+        justifies_priority(demand, stripe) || lacks_both_chunks(stripe, assessment, need);
     if (sparse_job != preemptible_jobs_.end()) {
       if (need.reason == TransferReason::kRepair) sparse_job->second.request_stop();
       continue;
     }
     const size_t transfer_count = planner.get_job().transfers.size();
-    planner.add_transfer(need);
+    planner.add_transfer(need, make_slow_disk_penalty(kFallbackPenalty));
     if (planner.get_job().transfers.size() > transfer_count)
       rack_outages_.record_demand(node_id, size_bytes);
   }
-  start_job(planner, jobs);
+  if (!planner.get_job().transfers.empty()) start_job(planner, jobs);
 }
 
 bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
@@ -284,9 +373,16 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
     jobs.back().stop_source = preemptible_jobs_[stripe_id];
     return true;
   }
-  for (const ChunkNeed& need : assessment.needs) {
+  bool has_data_transfer = false;
+  for (ChunkNeed need : assessment.needs) {
     // Its only target may fail every time, and an erasure needs a job of its own.
     if (starts_erasure && need.reason >= TransferReason::kRack) continue;
+    // A job publishes its chunks together, and a parity chunk reads k times the bytes of the
+    // others.
+    if (need.position.slot_index >= get_data_slot_count(planner.get_job().stripe) &&
+        has_data_transfer && need.reason == TransferReason::kRepair && assessment.margin > 0 &&
+        !need.blocks_commit)
+      continue;
     const TimePoint start_time =
         need.unreachable_since && !policy_.skips_grace_period
             ? compute_grace_end_time(planner.get_job().stripe, assessment, need)
@@ -294,7 +390,12 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
     if (start_time > now) {
       retry_time = std::min(retry_time, start_time);
     } else {
-      planner.add_transfer(need);
+      need.is_demanded = lacks_both_chunks(planner.get_job().stripe, assessment, need);
+      planner.add_transfer(need, make_slow_disk_penalty(kFallbackPenalty));
+      has_data_transfer |=
+          need.position.slot_index < get_data_slot_count(planner.get_job().stripe) &&
+          need.reason == TransferReason::kRepair &&
+          (planner.is_limited() || !planner.get_job().transfers.empty());
     }
   }
   if (starts_erasure) planner.add_erasure();
@@ -351,11 +452,10 @@ bool RepairScheduler::start_sparse_job(const proto::Stripe& stripe,
   for (const ChunkNeed& need : assessment.sparse_needs) {
     TimePoint start_time = sparse_scheduler_.get_backoff_end_time(stripe_id);
     if (need.unreachable_since && !policy_.skips_grace_period) {
+      const uint32_t node_id = get_chunk(stripe, need.position).node_id();
       start_time =
-          std::max({start_time,
-                    *need.unreachable_since +
-                        std::min(options_.grace_period, options_.secondary_grace_period),
-                    rack_outages_.get_grace_end_time(get_chunk(stripe, need.position).node_id())});
+          std::max({start_time, *need.unreachable_since + get_derived_grace_period(node_id),
+                    rack_outages_.get_grace_end_time(node_id)});
     }
     if (start_time <= now) {
       due_needs.push_back(need);
@@ -393,8 +493,9 @@ TimePoint RepairScheduler::compute_grace_end_time(const proto::Stripe& stripe,
            other.unreachable_since;
   });
   const Duration grace_period =
-      lacks_secondary ? std::min(options_.grace_period, options_.secondary_grace_period)
-                      : options_.grace_period;
+      lacks_secondary
+          ? get_derived_grace_period(get_chunk(stripe, need.position.slot_index, true).node_id())
+          : options_.grace_period;
   const TimePoint end_time = *need.unreachable_since + grace_period;
   const bool is_decoded = lacks_secondary && !need.position.is_secondary;
   const bool blocks_erasure = assessment.needs_erasure() && !need.position.is_secondary;
@@ -403,7 +504,7 @@ TimePoint RepairScheduler::compute_grace_end_time(const proto::Stripe& stripe,
 }
 
 void RepairScheduler::plan_rebalancing(std::vector<StripeJob>& jobs) {
-  rebalancer_.update_state(table_.get_load());
+  rebalancer_.update_state(table_.get_load(), slow_disks_);
   for (size_t count = 0; count < kMaxRebalancedStripeCount && rebalancer_.is_running() &&
                          get_job_count() < options_.get_max_job_count();
        ++count) {
@@ -419,7 +520,7 @@ void RepairScheduler::plan_rebalancing(std::vector<StripeJob>& jobs) {
       return;
     JobPlanner planner(std::move(stripe), record.revision, assessment, table_.get_mutable_load(),
                        limiter_, exclusions_);
-    rebalancer_.plan_moves(table_.get_load(), planner);
+    rebalancer_.plan_moves(table_.get_load(), slow_disks_, planner);
     const bool is_limited = planner.is_limited();
     if (!start_job(planner, jobs) && is_limited) return;
     rebalancer_.advance_past(*stripe_id);

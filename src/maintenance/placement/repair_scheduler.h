@@ -2,6 +2,7 @@
 
 #include "maintenance/placement/rack_outages.h"
 #include "maintenance/placement/rebalancer.h"
+#include "maintenance/placement/slow_disks.h"
 #include "maintenance/placement/sparse_scheduler.h"
 #include "maintenance/placement/stripe_table.h"
 
@@ -42,6 +43,8 @@ struct ChunkDemand {
   ChunkPosition position;
   /// Of the node that has served those reads.
   uint32_t reporter_node_id = 0;
+  /// As in proto::DegradedChunk.
+  uint64_t excess_bytes = 0;
 };
 
 struct JobOutcome {
@@ -66,6 +69,9 @@ class RepairScheduler {
 
   StripeTable& get_table() { return table_; }
   const StripeTable& get_table() const { return table_; }
+
+  /// Call it before each plan_jobs().
+  void update_slow_disks(const std::set<uint32_t>& slow_node_ids, TimePoint now);
 
   /// Returns the jobs to start. Each must be passed to finish_job(), once the table has the last
   /// record that it wrote. The missing chunks among `demands` are built in that order and without
@@ -95,9 +101,11 @@ class RepairScheduler {
   bool has_job_capacity(TransferReason reason) const;
   void plan_queued_stripes(int max_margin, TimePoint now, std::vector<StripeJob>& jobs);
   void requeue_limited_sparse_stripes();
-  void plan_demands(std::span<const ChunkDemand> demands, TimePoint now,
+  NodePenalty make_slow_disk_penalty(double penalty) const;
+  void plan_slow_disk_move(JobPlanner& planner, const ChunkDemand& demand);
+  void plan_demands(std::span<const ChunkDemand> demands, int max_margin, TimePoint now,
                     std::vector<StripeJob>& jobs);
-  void plan_stripe_demands(StripeId stripe_id, std::span<const ChunkPosition> positions,
+  void plan_stripe_demands(StripeId stripe_id, std::span<const ChunkDemand> demands, int max_margin,
                            TimePoint now, std::vector<StripeJob>& jobs);
   /// Returns false when the stripe stays in the queue because of the transfer limits.
   bool plan_stripe(StripePriority priority, TimePoint now, std::vector<StripeJob>& jobs);
@@ -110,6 +118,10 @@ class RepairScheduler {
   bool start_sparse_job(const proto::Stripe& stripe, const StripeAssessment& assessment,
                         TimePoint now, TimePoint& retry_time, bool& is_limited,
                         std::vector<StripeJob>& jobs);
+  /// Returns whether a node has become one of `demanded_node_ids_`.
+  bool update_demanded_nodes(std::span<const ChunkDemand> demands);
+  /// Returns how long the secondaries and sparse chunks of an unreachable node wait for it.
+  Duration get_derived_grace_period(uint32_t node_id) const;
   /// `need` must have `unreachable_since`.
   TimePoint compute_grace_end_time(const proto::Stripe& stripe, const StripeAssessment& assessment,
                                    const ChunkNeed& need) const;
@@ -121,6 +133,9 @@ class RepairScheduler {
   StripeTable table_;
   TransferLimiter limiter_;
   RackOutages rack_outages_;
+  SlowDisks slow_disks_;
+  /// The unreachable nodes of which scans have lacked a chunk.
+  std::set<uint32_t> demanded_node_ids_;
   Rebalancer rebalancer_;
   std::set<StripeId> running_stripe_ids_;
   /// Stripes that can make no progress now, by the time of their next try.

@@ -71,6 +71,8 @@ enum class TransferReason : uint8_t {
   /// Builds a position-major chunk of the latest format beside the earlier one.
   kUpgrade,
   kRebalance,
+  /// Moves a secondary off a slow disk.
+  kSlowDisk,
 };
 
 struct ChunkNeed {
@@ -81,6 +83,8 @@ struct ChunkNeed {
   /// The chunk is a primary of an open ingest, and lost or one of over 3 in a rack. The commit
   /// waits for the transfer.
   bool blocks_commit = false;
+  /// As in proto::BuildChunkRequest. Only the scheduler sets it.
+  bool is_demanded = false;
 };
 
 struct BatchPolicy {

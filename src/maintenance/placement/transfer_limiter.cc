@@ -16,7 +16,10 @@ uint32_t count_reads(uint32_t source_node_id) {
 }  // namespace
 
 size_t TransferLimiter::get_group_index(TransferReason reason) const {
-  return !limits_.max_transfer_count && reason == TransferReason::kRepair ? 1 : 0;
+  return !limits_.max_transfer_count &&
+                 (reason == TransferReason::kRepair || reason == TransferReason::kSlowDisk)
+             ? 1
+             : 0;
 }
 
 size_t TransferLimiter::get_max_transfer_count(TransferReason reason) const {
@@ -38,11 +41,13 @@ size_t TransferLimiter::get_max_read_count(TransferReason reason) const {
   return std::max<size_t>(2 * get_max_transfer_count(reason), kDecodeSourceConcurrency);
 }
 
-bool TransferLimiter::is_source_busy(TransferReason reason, uint32_t node_id) const {
-  if (groups_[get_group_index(reason)].read_count + count_reads(node_id) >
-      get_max_read_count(reason))
-    return true;
-  return node_id != 0 && is_node_busy(source_counts_, node_id);
+bool TransferLimiter::is_source_busy(TransferReason reason, uint32_t node_id,
+                                     bool is_demanded) const {
+  const double factor = is_demanded ? 1.5 : 1;
+  const size_t read_count = groups_[get_group_index(reason)].read_count + count_reads(node_id);
+  return static_cast<double>(read_count) >
+             factor * static_cast<double>(get_max_read_count(reason)) ||
+         (node_id != 0 && is_node_busy(source_counts_, node_id, factor));
 }
 
 bool TransferLimiter::is_target_busy(uint32_t node_id) const {
@@ -77,10 +82,11 @@ void TransferLimiter::remove_transfer(const Transfer& transfer) {
   }
 }
 
-bool TransferLimiter::is_node_busy(const NodeCounts& counts, uint32_t node_id) const {
+bool TransferLimiter::is_node_busy(const NodeCounts& counts, uint32_t node_id,
+                                   double factor) const {
   const auto found = counts.find(node_id);
   return limits_.max_node_transfer_count != 0 && found != counts.end() &&
-         found->second >= limits_.max_node_transfer_count;
+         found->second + 1 > factor * limits_.max_node_transfer_count;
 }
 
 }  // namespace fidelis

@@ -29,6 +29,8 @@ struct Transfer {
   bool displaces_secondary = false;
   /// Set when the chunk of a sparse slot is built from its tiles, and not copied.
   std::shared_ptr<const SparseSources> sparse_sources = {};
+  /// As in proto::BuildChunkRequest.
+  bool is_demanded = false;
 };
 
 /// Zero removes a limit. That shortens an idle rebuild, but lets it occupy every disk at once;
@@ -55,8 +57,9 @@ class TransferLimiter {
   void set_node_count(size_t node_count) { node_count_ = node_count; }
 
   bool is_cluster_busy(TransferReason reason) const;
-  /// `node_id` is as Transfer::source_node_id.
-  bool is_source_busy(TransferReason reason, uint32_t node_id) const;
+  /// `node_id` is as Transfer::source_node_id. A demanded transfer may exceed the limits of the
+  /// sources by half, since it cannot choose another, and slow transfers may hold them for minutes.
+  bool is_source_busy(TransferReason reason, uint32_t node_id, bool is_demanded = false) const;
   bool is_target_busy(uint32_t node_id) const;
   /// Of all the transfers that share the cluster's limit with `reason`.
   size_t get_max_read_count(TransferReason reason) const;
@@ -81,7 +84,7 @@ class TransferLimiter {
 
   /// Holds no zeros.
   using NodeCounts = std::map<uint32_t, uint32_t>;
-  bool is_node_busy(const NodeCounts& counts, uint32_t node_id) const;
+  bool is_node_busy(const NodeCounts& counts, uint32_t node_id, double factor = 1) const;
 
   const TransferLimits limits_;
   size_t node_count_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "executor/decoder_choice.h"
+#include "executor/disk_speeds.h"
 #include "executor/parity_read.h"
 #include "executor/slot_read.h"
 #include "executor/tuning.h"
@@ -227,6 +228,50 @@ TEST(FailoverSimulation, NodeThatReportsASlowDiskOrManyUsersGetsNoRequest) {
   EXPECT_EQ(run_with_reported_load(0, 1e4, false).degraded_read_count, 1);
   EXPECT_EQ(run_with_reported_load(100, 1e6, false).degraded_read_count, 1);
   EXPECT_EQ(run_with_reported_load(1, 1e6, false).degraded_read_count, 0);
+}
+
+/// The position-major nodes of all tiles report `load`, and the other nodes a busy SSD.
+uint64_t count_degraded_reads(const std::function<void(proto::NodeLoad&)>& change_load) {
+  FailoverSimulation simulation(2, 1);
+  for (proto::NodeEndpoint& endpoint : simulation.nodes->endpoints) {
+    endpoint.mutable_load()->set_active_user_count(10);
+    endpoint.mutable_load()->set_disk_bytes_per_second(50e6);
+    endpoint.mutable_load()->set_disk_seek_seconds(0.0005F);
+  }
+  for (uint32_t index = 0; index < SimulatedStripe::kTileCount; ++index) {
+    const uint32_t node_id = get_chunk(simulation.nodes->stripes[0], index, true).node_id();
+    change_load(*simulation.nodes->endpoints[static_cast<int>(node_id) - 1].mutable_load());
+  }
+  EXPECT_TRUE(simulation.run_tasks().is_ok());
+  return simulation.stats.degraded_read_count;
+}
+
+TEST(FailoverSimulation, NewClientAvoidsFourSlowDisksButNoBusyOrRotatingOne) {
+  EXPECT_EQ(count_degraded_reads([](auto& load) { load.set_disk_slowdown(10); }),
+            tuning::kMaxExemptMachineCount);
+  EXPECT_EQ(count_degraded_reads([](auto& load) { load.set_active_user_count(1000); }), 0);
+  EXPECT_EQ(count_degraded_reads([](auto& load) {
+              load.set_disk_bytes_per_second(10e6);
+              load.set_disk_seek_seconds(0.08F);
+            }),
+            0);
+}
+
+TEST(DiskSpeeds, DiskIsSlowOnlyComparedWithTheOthers) {
+  const auto is_slow = [](float rate, float slowdown, float other_rate, float other_slowdown) {
+    std::array<proto::NodeLoad, 2> loads;
+    loads[0].set_disk_bytes_per_second(rate);
+    loads[0].set_disk_slowdown(slowdown);
+    loads[1].set_disk_bytes_per_second(other_rate);
+    loads[1].set_disk_slowdown(other_slowdown);
+    const std::array<const proto::NodeLoad*, 3> pointers{loads.data(), &loads[1], &loads[1]};
+    return DiskSpeeds(pointers).is_slow(loads[0]);
+  };
+  EXPECT_TRUE(is_slow(500e6, 10, 500e6, 1));
+  EXPECT_TRUE(is_slow(50e6, 1, 500e6, 1));
+  EXPECT_FALSE(is_slow(500e6, 3, 500e6, 1));
+  EXPECT_FALSE(is_slow(500e6, 10, 500e6, 8));
+  EXPECT_FALSE(is_slow(500e6, 1, 5000e6, 1));
 }
 
 TEST(FailoverSimulation, EquallyBusyNodesKeepTheirReads) {

@@ -240,6 +240,40 @@ TEST(RepairScheduler, RepairsHaveAShareOfEachNodeAndANewBatchATenthOfTheNodes) {
   EXPECT_LE(transfer_counts[TransferReason::kTransposition], 40);
 }
 
+TEST(RepairScheduler, SecondariesLeaveASlowDiskAndItIsRefilledOnceItRecovers) {
+  SimulatedCluster cluster(40, 1, {}, 1);
+  cluster.ingest_batch({.sample_group_count = 34, .site_group_count = 20},
+                       /*builds_secondaries=*/true);
+  cluster.run_until_idle();
+  const proto::Stripe stripe = get_first_stripe(cluster);
+  const ChunkDemand demand{get_stripe_id(stripe), {5, true}};
+  const uint32_t node_id = get_chunk(stripe, demand.position).node_id();
+  const auto plan_jobs = [&](Duration delay) {
+    cluster.poll_nodes();
+    cluster.scheduler.update_slow_disks({node_id}, cluster.now += delay);
+    return cluster.scheduler.plan_jobs(cluster.now, {}, {&demand, 1});
+  };
+  EXPECT_TRUE(plan_jobs(0s).empty());
+  const std::vector<StripeJob> jobs = plan_jobs(SlowDisks::kDemandDelay);
+  // The demanded chunk goes first, and starts the evacuation.
+  ASSERT_GT(jobs.size(), 1);
+  ASSERT_EQ(jobs[0].transfers.size(), 1);
+  EXPECT_EQ(jobs[0].transfers[0].source_node_id, get_chunk(stripe, 5, false).node_id());
+  for (const StripeJob& job : jobs) cluster.execute_job(job);
+  for (int round = 0; round < 10; ++round) {
+    for (const StripeJob& job : plan_jobs(SlowDisks::kEvacuationDelay)) cluster.execute_job(job);
+  }
+  cluster.run_until_idle();
+  const auto& chunks = cluster.nodes.at(node_id).chunks;
+  EXPECT_TRUE(
+      std::ranges::none_of(chunks, [](const auto& entry) { return entry.first.is_secondary; }));
+  const size_t primary_count = chunks.size();
+  cluster.scheduler.update_slow_disks({}, cluster.now);
+  cluster.run_until_idle();
+  EXPECT_GT(chunks.size(), primary_count + 10);
+  expect_complete_placement(cluster);
+}
+
 TEST(RepairProgress, RateOmitsGracePeriodsAndFollowsTheLastMinute) {
   RepairProgress progress;
   TimePoint now;
@@ -283,6 +317,74 @@ TEST_F(ChunkDemandTest, MissingChunkIsBuiltFirstAndWithoutGracePeriod) {
   ASSERT_EQ(jobs.size(), 1);
   EXPECT_EQ(get_stripe_id(jobs[0].stripe), demand_.stripe_id);
   EXPECT_EQ(jobs[0].transfers.at(0).position, demand_.position);
+}
+
+TEST_F(ChunkDemandTest, BuildCompetesWithScansOnceTheyHaveWastedHalfOfTheChunk) {
+  fail_chunk_machine(5, true);
+  ChunkDemand demand = demand_;
+  const uint64_t size_bytes = get_chunk(stripe_, 5, false).size_bytes();
+  demand.excess_bytes = size_bytes / 3;
+  const StripeJob job = plan_jobs(demand).at(0);
+  EXPECT_FALSE(job.transfers.at(0).is_demanded);
+  cluster_.scheduler.finish_job(job, {}, cluster_.now);
+  demand.excess_bytes = size_bytes;
+  EXPECT_TRUE(plan_jobs(demand).at(0).transfers.at(0).is_demanded);
+}
+
+TEST_F(ChunkDemandTest, PrimaryOfASlotWithoutEitherChunkCompetesWithScans) {
+  fail_chunk_machine(5, true);
+  fail_chunk_machine(5, false);
+  const Transfer transfer = plan_jobs({demand_.stripe_id, {5, false}}).at(0).transfers.at(0);
+  EXPECT_EQ(transfer.position, (ChunkPosition{5, false}));
+  EXPECT_TRUE(transfer.is_demanded);
+}
+
+TEST_F(ChunkDemandTest, OneDemandShortensTheGracePeriodOfAllSecondariesOfItsNode) {
+  fail_chunk_machine(5, true);
+  const auto plan_undemanded_jobs = [&](Duration delay) {
+    cluster_.now += delay;
+    cluster_.poll_nodes();
+    return cluster_.scheduler.plan_jobs(cluster_.now, {});
+  };
+  EXPECT_TRUE(plan_undemanded_jobs(0s).empty());
+  EXPECT_TRUE(plan_undemanded_jobs(2s).empty());
+  cluster_.execute_job(plan_jobs(demand_).at(0));
+  const std::vector<StripeJob> jobs = plan_undemanded_jobs(0s);
+  ASSERT_EQ(jobs.size(), 1);
+  EXPECT_TRUE(jobs[0].transfers.at(0).position.is_secondary);
+}
+
+TEST(RepairScheduler, DataChunksPrecedeParityInAJobOfTheirOwnUnlessTheMarginIsZero) {
+  for (const uint32_t lost_parity_count : {2, 3}) {
+    SimulatedCluster cluster = make_settled_cluster(100, {});
+    const proto::Stripe stripe = get_first_stripe(cluster);
+    const auto fail_chunk_machine = [&](uint32_t slot_index, bool is_secondary) {
+      cluster.set_machine_state(
+          cluster.get_machine(get_chunk(stripe, slot_index, is_secondary).node_id()), false);
+    };
+    fail_chunk_machine(5, false);
+    for (uint32_t index = 0; index < lost_parity_count; ++index)
+      fail_chunk_machine(17 + index, false);
+    std::vector<std::set<bool>> job_has_parity;
+    for (int round = 0; round < 50; ++round) {
+      cluster.poll_nodes();
+      for (const StripeJob& job :
+           cluster.scheduler.plan_jobs(cluster.now, {.skips_grace_period = true})) {
+        if (get_stripe_id(job.stripe) == get_stripe_id(stripe) && !job.transfers.empty() &&
+            !job.is_sparse()) {
+          std::set<bool>& has_parity = job_has_parity.emplace_back();
+          for (const Transfer& transfer : job.transfers)
+            has_parity.insert(transfer.position.slot_index >= 17);
+        }
+        cluster.execute_job(job);
+      }
+    }
+    ASSERT_FALSE(job_has_parity.empty());
+    const std::set<bool> expected =
+        lost_parity_count == 2 ? std::set{false} : std::set{false, true};
+    EXPECT_EQ(job_has_parity.front(), expected);
+    EXPECT_EQ(cluster.get_table().get_totals()[Total::kMissingChunkCount], 0);
+  }
 }
 
 TEST_F(ChunkDemandTest, FailedJobIsRepeatedAfterItsBackoff) {

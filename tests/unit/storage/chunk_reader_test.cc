@@ -11,10 +11,10 @@ using PagesFuture = std::future<Result<std::vector<Buffer>>>;
 
 class ChunkReaderTest : public StoreFixture {
  protected:
-  void open_reader(const ChunkReaderOptions& options = {}) {
+  void open_reader(const ChunkReaderOptions& options = {}, uint64_t request_cost_bytes = 16 << 10) {
     reopen_store({.disk = {.scheduler = {.queue_depth = 1,
                                          .request_size_bytes = 1 << 20,
-                                         .request_cost_bytes = 16 << 10}},
+                                         .request_cost_bytes = request_cost_bytes}},
                   .reader = options});
     chunk_ = add_chunk(0);
   }
@@ -70,7 +70,8 @@ class ChunkReaderTest : public StoreFixture {
 };
 
 TEST_F(ChunkReaderTest, ConcurrentRandomReadsReturnTheirPagesWhileTheCacheEvicts) {
-  open_reader({.cache_size_bytes = 100 * kPageBytes});
+  // With this cost, queued reads are merged too.
+  open_reader({.cache_size_bytes = 100 * kPageBytes}, 16 * kPageBytes);
   std::vector<std::jthread> threads;
   for (unsigned seed = 0; seed < 4; ++seed) {
     threads.emplace_back([this, seed] {
@@ -91,6 +92,41 @@ TEST_F(ChunkReaderTest, OnlyUncachedPagesAndSmallGapsAreRead) {
   EXPECT_EQ(read_and_count({{10, 1}, {100, 16}}), 17);
   EXPECT_EQ(read_and_count({{90, 30}}), 14);
   EXPECT_EQ(read_and_count({{200, 1}, {203, 1}}), 4);
+}
+
+TEST_F(ChunkReaderTest, RotatingDiskReadsNearbyQueuedExtentsInOneRequest) {
+  open_reader({}, 20 * kPageBytes);
+  const Metric& request_count = get_traffic_counters(proto::TRAFFIC_CLASS_SCAN).disk_request_count;
+  read_and_count({{125, 2}});
+  const double initial_count = request_count.get_value();
+  // The third has a cached part, and the last is too far from the others.
+  const std::vector<PageRange> runs = {{100, 5}, {80, 5}, {120, 10}, {160, 5}};
+  std::vector<PagesFuture> futures;
+  {
+    const auto release = block_disk();
+    for (const PageRange& run : runs) futures.push_back(start_read({run}));
+    futures.push_back(start_read({{140, 5}}, /*is_cancelled=*/true));
+  }
+  for (size_t index = 0; index < runs.size(); ++index)
+    check_pages(std::move(futures[index]), {runs[index]});
+  EXPECT_TRUE(futures.back().get().has_code(ErrorCode::kCancelled));
+  EXPECT_EQ(request_count.get_value() - initial_count, 2);
+  EXPECT_EQ(take_disk_page_count(), 50 + 5);
+}
+
+TEST_F(ChunkReaderTest, ErrorOfOneMergedExtentFailsNoOtherRead) {
+  open_reader({}, 20 * kPageBytes);
+  const uint64_t page_count = chunk_->file_size_bytes / kPageBytes;
+  const PageRange valid_run{page_count - 12, 2};
+  PagesFuture valid;
+  PagesFuture invalid;
+  {
+    const auto release = block_disk();
+    valid = start_read({valid_run});
+    invalid = start_read({{page_count - 1, 5}});
+  }
+  check_pages(std::move(valid), {valid_run});
+  EXPECT_TRUE(invalid.get().has_code(ErrorCode::kCorruption));
 }
 
 TEST_F(ChunkReaderTest, ConcurrentReadsOfOneRangeShareOneDiskRead) {

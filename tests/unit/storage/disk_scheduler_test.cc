@@ -72,6 +72,14 @@ TEST_F(DiskSchedulerTest, MaintenanceKeepsItsShareBesideDegradedReads) {
   EXPECT_NEAR(std::ranges::count(run_requests().substr(0, 200), 'm'), 20, 1);
 }
 
+TEST_F(DiskSchedulerTest, AllDemandedBuildsTogetherGetTheShareOfOneUser) {
+  for (const char* const machine : {"machine-1", "machine-2", "machine-3"})
+    submit_requests('d', 50, {.user_name = machine, .is_demanded = true});
+  submit_requests('a', 100, {proto::TRAFFIC_CLASS_SCAN, "alice"});
+  submit_requests('b', 100, {proto::TRAFFIC_CLASS_SCAN, "bob"});
+  EXPECT_NEAR(std::ranges::count(run_requests().substr(0, 150), 'd'), 50, 1);
+}
+
 TEST_F(DiskSchedulerTest, DegradedReadIsChargedAsTheReadThatItReplaces) {
   submit_requests('h', 100, {proto::TRAFFIC_CLASS_SCAN, "alice"});
   submit_requests(

@@ -77,11 +77,11 @@ void CarrierSearch::start_tasks(proto::TileTask task, uint32_t site_count) {
     const PreparedTask prepared =
         prepare_task(manifest, located.slot().site_group_index(), context_.plan.tiles[index], task,
                      site_count / tuning::kEstimatedSitesPerCarrier);
-    reads_.push_back(
-        start_task_read(context_.fetch, prepared,
-                        {context_.get_slot_state(located),
-                         rank_tile_sources(located.slot(), prepared.shape, context_.request.layout),
-                         description_}));
+    reads_.push_back(start_task_read(
+        context_.fetch, prepared,
+        {context_.get_slot_state(located),
+         context_.fetch.rank_sources(located, prepared.shape, context_.request.layout),
+         description_}));
   }
 }
 

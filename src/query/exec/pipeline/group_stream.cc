@@ -47,7 +47,7 @@ void GroupStream::open_tile(const TileSamples& samples, const proto::LocatedSlot
     tiles_.emplace_back(
         context_,
         SlotSources{context_.get_slot_state(located),
-                    rank_tile_sources(located.slot(), shape, context_.request.layout),
+                    context_.fetch.rank_sources(located, shape, context_.request.layout),
                     description_},
         samples, field_ids, selection_, estimate_result_site_bytes(located.slot(), shape),
         sparse_source);
@@ -57,8 +57,8 @@ void GroupStream::open_tile(const TileSamples& samples, const proto::LocatedSlot
       plan.position_major_field_ids.empty()) {
     return add_stream(plan.batch->field_ids);
   }
-  const std::vector<RankedSource> ranking = rank_tile_sources(
-      located.slot(), make_shape(plan.position_major_field_ids), context_.request.layout);
+  const std::vector<RankedSource> ranking = context_.fetch.rank_sources(
+      located, make_shape(plan.position_major_field_ids), context_.request.layout);
   if (ranking.front().source != Source::kSecondary) return add_stream(plan.batch->field_ids);
   add_stream(plan.position_major_field_ids);
   add_stream(plan.sample_major_field_ids);

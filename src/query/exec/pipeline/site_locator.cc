@@ -53,9 +53,11 @@ SiteLocator::SiteLocator(BatchContext& context, const GroupPlan& group,
                          std::shared_ptr<const std::string> description)
     : context_(context), group_(group) {
   const bool prefers_replica = context.prefers_site_replica(group.spans.front().site_group_index);
-  sources_ = std::make_shared<const SlotSources>(SlotSources{
-      context.get_slot_state(*group.site_slot),
-      rank_site_sources(group.site_slot->slot(), prefers_replica), std::move(description)});
+  sources_ = std::make_shared<const SlotSources>(
+      SlotSources{context.get_slot_state(*group.site_slot),
+                  rank_site_sources(group.site_slot->slot(), prefers_replica,
+                                    group.site_slot->data_slot_count()),
+                  std::move(description)});
   LocatedBatch* const located = context.plan.located;
   if (located != nullptr && !located->groups.empty()) {
     adopt_pages(std::move(located->groups.at(&group - context.plan.groups.data())));

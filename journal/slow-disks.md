@@ -1,0 +1,34 @@
+# Slow disks, and the speed of a rebuild
+
+## Problem
+
+`runner main --machines 24 --racks 8 --batches 12 --genes 12 --gene-sites 5000 --genome-sites 1500000 --processes 6 --slowdown 2
+--seconds 30 --warmup-seconds 8 --rate 2.5 --mixes dense`, on SSDs and 4 shared cores that were 66 to 94% busy. The figures are the slowest
+of 35 genes and of 32 lookups, in seconds. No query failed.
+
+| Build | Healthy | Killed | Slow disks | Paused | Rack | Lag |
+|---|---|---|---|---|---|---|
+| Before these changes | 6.9; 2.9 | 37; 40 and 36; 41 | 38; 52 and 35; 54 | 34; 40 | 21; 27 | 6.7; 2.9 |
+| … with `background_share` 0.8 | | 35; 40 | | | | |
+| A first version of the rules below, without the nodes' disk model | 6.1; 1.8 | **39; 44** | **56; 66** | | | |
+
+The last row's nodes reported only a short-term rate and no slowdown. One query of its warm-up had 52 hedges, so healthy disks probably counted as
+slow; that was not confirmed. The rules have not been measured with the disk model.
+
+With machines killed, scans read 2.3 times their healthy bytes, and maintenance wrote only 39 MB in 30 s. Stripes with a margin of 1 rebuilt their parity at once,
+in the same jobs as the chunks that scans lacked.
+
+## Decisions
+
+None has been measured by itself.
+
+| Rule | Reason |
+|---|---|
+| Repairs have only the limits of each node | 40 transfers use a tenth of 400 nodes. First builds keep that limit, so that a new batch writes to at most 80 machines |
+| A disk is slow relative to the median | A slowdown that all disks share leaves no better source |
+| Responses of slow disks are not part of the p90 latency | 3 of 24 disks are over a tenth of the requests, and so delay their own hedges |
+| Secondaries leave a slow disk | Those of a dead node are rebuilt |
+| Data chunks are repaired before parity, in a job of their own, unless the margin is 0 | A job publishes its chunks together |
+| Short decodes overtake long ones | Several small queries took 37 to 39 s and ended together. The decoder's queue is the suspected cause |
+
+**Rejected:** a larger share for all maintenance. It wrote 6 times the bytes, but raised the median gene from 5.6 to 19 s, and left the slowest as it was.
