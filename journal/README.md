@@ -72,7 +72,9 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 ## Tail latency
 
 - [Failure detection and hedged reads](hedging.md)
-- [Slow disks, and the speed of a rebuild](slow-disks.md)
+- [Slow disks](slow-disks.md)
+- [Rebuilding what scans lack, and the designs for degraded lookups](demanded-builds.md)
+- [Merging the queued reads of a rotating disk](merged-reads.md)
 - [Tail latency with failed machines (T1)](tail-latency.md)
 - [One cost model, and the CPU of a saturated cluster](cost-model.md)
 - [Decoding parity on a node](node-parity.md)

@@ -1,4 +1,4 @@
-# Slow disks, and the speed of a rebuild
+# Slow disks
 
 ## Problem
 
@@ -13,7 +13,7 @@ of 35 genes and of 32 lookups, in seconds. No query failed.
 | A first version of the rules below, without the nodes' disk model | 6.1; 1.8 | **39; 44** | **56; 66** | | | |
 
 The last row's nodes reported only a short-term rate and no slowdown. One query of its warm-up had 52 hedges, so healthy disks probably counted as
-slow; that was not confirmed. The rules have not been measured with the disk model.
+slow; that was not confirmed.
 
 With machines killed, scans read 2.3 times their healthy bytes, and maintenance wrote only 39 MB in 30 s. Stripes with a margin of 1 rebuilt their parity at once,
 in the same jobs as the chunks that scans lacked.
@@ -29,6 +29,12 @@ None has been measured by itself.
 | Responses of slow disks are not part of the p90 latency | 3 of 24 disks are over a tenth of the requests, and so delay their own hedges |
 | Secondaries leave a slow disk | Those of a dead node are rebuilt |
 | Data chunks are repaired before parity, in a job of their own, unless the margin is 0 | A job publishes its chunks together |
+| Leaving a slow disk needs no tokens for 4 machines, as any large gain | The first version had no bound, and up to half of the disks can be slow relative to the median |
+| A client probes a node whose request is late | A queued request reports the slowdown only with its response |
+| A parity decode omits its check if only a slow disk could supply it | So it does with a dead disk or a straggler. The records' checksums then refuse wrong parity |
 | Short decodes overtake long ones | Several small queries took 37 to 39 s and ended together. The decoder's queue is the suspected cause |
+
+A node whose threads lack CPU time for 2 s on end can count as slow too, if 1 MiB then takes it 15 ms. Scans gain from avoiding it, and a move deletes
+nothing before its replacement exists. In three traced runs at load averages of 100 to 200, each moved 59 or 60 gene tiles, which is what the 3 slow disks held.
 
 **Rejected:** a larger share for all maintenance. It wrote 6 times the bytes, but raised the median gene from 5.6 to 19 s, and left the slowest as it was.

@@ -265,8 +265,10 @@ TEST(HedgePolicy, RacesOfUnresponsiveNodesLengthenTheInactivityTimeoutUntilTheyA
 
 TEST(CostModel, CostlierHedgeAndBusierClusterWaitLonger) {
   const auto is_overdue = [](Source source, double user_count, Duration base_latency) {
-    const ReadCost cost =
-        estimate_read_cost({.source = source, .page_bytes = 1e6}, 1, {user_count, 100e6});
+    const RankedSource ranked{.source = source,
+                              .page_bytes = 1e6,
+                              .chunk_count = is_direct(source) ? 1 : count_parity_sources(0)};
+    const ReadCost cost = estimate_read_cost(ranked, 1, {user_count, 100e6});
     return estimate_gain(200ms, cost, base_latency) > tuning::kMinSwitchGain;
   };
   EXPECT_TRUE(is_overdue(Source::kPrimary, 1, 40ms));
