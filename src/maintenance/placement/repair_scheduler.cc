@@ -94,7 +94,7 @@ std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolic
   if (!policy.is_paused) {
     std::vector<ChunkDemand> moves;
     for (const ChunkKey& key : slow_disks_.take_evacuated_chunks(table_.get_inventories()))
-      moves.push_back({{key.attempt_id, key.stripe_index}, {key.slot_index, true}});
+      moves.push_back({{key.attempt_id, key.stripe_index}, {key.slot_index, key.is_secondary}});
     plan_demands(moves, kAnyMargin, now, jobs);
   }
   if (!policy.is_paused && !has_incomplete_stripe()) plan_rebalancing(jobs);
@@ -313,7 +313,38 @@ void RepairScheduler::plan_stripe_demands(StripeId stripe_id, std::span<const Ch
     if (planner.get_job().transfers.size() > transfer_count)
       rack_outages_.record_demand(node_id, size_bytes);
   }
-  if (!planner.get_job().transfers.empty()) start_job(planner, jobs);
+  if (!planner.get_job().transfers.empty()) {
+    start_job(planner, jobs);
+  } else if (sparse_job == preemptible_jobs_.end()) {
+    start_sparse_moves(stripe, assessment, demands, now, jobs);
+  }
+}
+
+void RepairScheduler::start_sparse_moves(const proto::Stripe& stripe,
+                                         const StripeAssessment& assessment,
+                                         std::span<const ChunkDemand> demands, TimePoint now,
+                                         std::vector<StripeJob>& jobs) {
+  const StripeId stripe_id = get_stripe_id(stripe);
+  if (assessment.needs_erasure() || !assessment.sparse_needs.empty() ||
+      sparse_scheduler_.get_backoff_end_time(stripe_id) > now)
+    return;
+  std::map<uint32_t, ChunkNeed> needs_by_slot;
+  for (const ChunkDemand& demand : demands) {
+    const ChunkPosition position = demand.position;
+    if (position.is_sparse() && find_sparse_slot(stripe, position.slot_index) != nullptr &&
+        slow_disks_.is_slow(get_chunk(stripe, position).node_id()))
+      needs_by_slot[position.slot_index] = {position, TransferReason::kSlowDisk};
+  }
+  if (needs_by_slot.empty()) return;
+  std::vector<ChunkNeed> needs;
+  needs.reserve(needs_by_slot.size());
+  for (const auto& [slot_index, need] : needs_by_slot) needs.push_back(need);
+  SparseScheduler::Plan plan = sparse_scheduler_.plan_job(
+      stripe, table_.find_record(stripe_id)->revision, assessment, needs, now);
+  if (!plan.job) return;
+  running_stripe_ids_.insert(stripe_id);
+  plan.job->stop_source = preemptible_jobs_[stripe_id];
+  jobs.push_back(std::move(*plan.job));
 }
 
 bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,

@@ -103,6 +103,10 @@ class RepairScheduler {
   void requeue_limited_sparse_stripes();
   NodePenalty make_slow_disk_penalty(double penalty) const;
   void plan_slow_disk_move(JobPlanner& planner, const ChunkDemand& demand);
+  /// Moves the sparse chunks among `demands` that are on slow disks.
+  void start_sparse_moves(const proto::Stripe& stripe, const StripeAssessment& assessment,
+                          std::span<const ChunkDemand> demands, TimePoint now,
+                          std::vector<StripeJob>& jobs);
   void plan_demands(std::span<const ChunkDemand> demands, int max_margin, TimePoint now,
                     std::vector<StripeJob>& jobs);
   void plan_stripe_demands(StripeId stripe_id, std::span<const ChunkDemand> demands, int max_margin,
@@ -149,7 +153,7 @@ class RepairScheduler {
   /// Of the stripes that were erased recently.
   std::map<StripeId, ErasureSeries> erasure_series_;
   MachineExclusions exclusions_;
-  SparseScheduler sparse_scheduler_{table_, limiter_, exclusions_};
+  SparseScheduler sparse_scheduler_{table_, limiter_, exclusions_, slow_disks_};
   /// The running sparse jobs that yield to their stripe's next repair or erasure.
   std::map<StripeId, std::stop_source> preemptible_jobs_;
   uint64_t topology_version_ = 0;

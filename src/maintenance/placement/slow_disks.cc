@@ -51,7 +51,7 @@ std::vector<ChunkKey> SlowDisks::take_evacuated_chunks(const InventoryIndex& inv
     const auto& chunks = inventory->chunks;
     for (size_t count = 0; count < std::min(chunks.size(), kMaxExaminedChunkCount); ++count) {
       const ChunkKey& key = chunks[disk.next_chunk_index++ % chunks.size()].key;
-      if (key.is_secondary) keys.push_back(key);
+      if (key.is_secondary || is_sparse_slot_index(key.slot_index)) keys.push_back(key);
     }
   }
   return keys;

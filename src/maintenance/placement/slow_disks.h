@@ -24,7 +24,7 @@ class SlowDisks {
   bool has_lost_chunk(uint32_t node_id) const;
   void record_move(uint32_t node_id);
 
-  /// Returns the next few secondaries of each disk that is to lose all of them.
+  /// Returns the next few secondaries and sparse chunks of each disk that is to lose all of them.
   std::vector<ChunkKey> take_evacuated_chunks(const InventoryIndex& inventories);
 
  private:

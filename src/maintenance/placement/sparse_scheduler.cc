@@ -122,6 +122,7 @@ uint32_t SparseScheduler::select_target(const proto::Stripe& stripe, const Chunk
   struct Candidate {
     unsigned failure_count;
     bool shares_rack;
+    bool is_slow;
     double cost;
     uint64_t hash;
     bool is_busy;
@@ -133,6 +134,8 @@ uint32_t SparseScheduler::select_target(const proto::Stripe& stripe, const Chunk
   for (size_t node_index = 0; node_index < scan_bytes.size(); ++node_index) {
     const NodeLoad& node = load.get_nodes()[node_index];
     const bool shares_rack = other != nullptr && other->rack_index == node.rack_index;
+    const bool is_slow = slow_disks_.is_slow(node.node_id);
+    if (is_slow && need.reason == TransferReason::kSlowDisk) continue;
     if (!node.accepts_chunks || static_cast<double>(node.available_bytes) < required_bytes ||
         (other != nullptr && other->machine_index == node.machine_index) ||
         (shares_rack && need.reason >= TransferReason::kRack)) {
@@ -144,6 +147,7 @@ uint32_t SparseScheduler::select_target(const proto::Stripe& stripe, const Chunk
         exclusions_.get_failure_count(node.machine_index) +
             repair_exclusions_.get_failure_count(node.machine_index),
         shares_rack,
+        is_slow,
         (scan_bytes[node_index] / chunk_bytes) + (is_busy ? kBusyPenalty : 0) +
             (kClassWeight * static_cast<double>(get_class_bytes(node)) / class_unit_bytes),
         mix_bits(seed + node.node_id),

@@ -3,6 +3,7 @@
 #include <stop_token>
 
 #include "maintenance/placement/job_planner.h"
+#include "maintenance/placement/slow_disks.h"
 #include "maintenance/placement/sparse_sources.h"
 #include "maintenance/placement/stripe_backoffs.h"
 
@@ -23,10 +24,13 @@ class SparseScheduler {
 
   /// `repair_exclusions` are those of the other jobs.
   SparseScheduler(StripeTable& table, TransferLimiter& limiter,
-                  const MachineExclusions& repair_exclusions)
-      : table_(table), limiter_(limiter), repair_exclusions_(repair_exclusions) {}
+                  const MachineExclusions& repair_exclusions, const SlowDisks& slow_disks)
+      : table_(table),
+        limiter_(limiter),
+        repair_exclusions_(repair_exclusions),
+        slow_disks_(slow_disks) {}
 
-  /// `due_needs` are among `assessment.sparse_needs`.
+  /// `due_needs` are among `assessment.sparse_needs`, or move intact chunks off slow disks.
   Plan plan_job(const proto::Stripe& stripe, int64_t revision, const StripeAssessment& assessment,
                 std::span<const ChunkNeed> due_needs, TimePoint now);
   void finish_job(const StripeJob& job, bool has_failed,
@@ -50,6 +54,7 @@ class SparseScheduler {
   StripeTable& table_;
   TransferLimiter& limiter_;
   const MachineExclusions& repair_exclusions_;
+  const SlowDisks& slow_disks_;
   SparseSourceIndex sources_{table_};
   MachineExclusions exclusions_;
   StripeBackoffs backoffs_;

@@ -46,6 +46,28 @@ void withdraw_sample(SimulatedCluster& cluster) {
   cluster.get_table().update_batch(attempt_id, batch);
 }
 
+TEST(SparseScheduler, SparseChunksLeaveASlowDisk) {
+  SimulatedCluster cluster(24, 1, {}, 1);
+  cluster.ingest_batch(kShape);
+  cluster.run_until_idle();
+  const uint32_t node_id = get_first_stripe(cluster).sparse_slots(0).primary().node_id();
+  const auto count_sparse_chunks = [&] {
+    return std::ranges::count_if(cluster.nodes.at(node_id).chunks, [](const auto& entry) {
+      return is_sparse_slot_index(entry.first.slot_index);
+    });
+  };
+  ASSERT_GT(count_sparse_chunks(), 0);
+  for (int round = 0; round < 20; ++round) {
+    cluster.poll_nodes();
+    cluster.scheduler.update_slow_disks({node_id}, cluster.now += SlowDisks::kEvacuationDelay);
+    for (const StripeJob& job : cluster.scheduler.plan_jobs(cluster.now, {}))
+      cluster.execute_job(job);
+  }
+  cluster.run_until_idle();
+  EXPECT_EQ(count_sparse_chunks(), 0);
+  expect_sparse_chunks(cluster, kSparseChunkCount);
+}
+
 TEST(SparseLayout, RangesDivideTheTilesAndBelongToTheirFirst) {
   proto::Stripe stripe;
   stripe.add_slots()->set_kind(proto::SLOT_KIND_TILE);
