@@ -112,6 +112,10 @@ bool FetchContext::admit_switch(uint32_t node_id, const ReadCost& current, const
   return is_admitted;
 }
 
+bool FetchContext::has_slow_disk(uint32_t node_id) {
+  return resources.options.hedges_slow_reads && fetcher.get_source_load(node_id).is_slow;
+}
+
 bool FetchContext::admit_slow_disk_read(uint32_t node_id, const ReadCost& cost) {
   const bool is_admitted =
       exempt_node(node_id) || resources.hedge_policy.take_tokens(cost.size_bytes);

@@ -48,6 +48,8 @@ class FetchContext {
   double estimate_hedge_gain(Duration age, const ReadCost& next) const;
   /// Decides on moving an unsent read from `node_id`, and counts it as a hedge.
   bool admit_switch(uint32_t node_id, const ReadCost& current, const ReadCost& next);
+  /// Whether reads should avoid `node_id`, which they never do without hedging.
+  bool has_slow_disk(uint32_t node_id);
   /// Decides on replacing or racing a read from the slow disk of `node_id`, and counts it likewise.
   bool admit_slow_disk_read(uint32_t node_id, const ReadCost& cost);
   /// Decides on a hedge of a read from `node_id`, as HedgePolicy does, and counts it.

@@ -60,11 +60,6 @@ void ParityRead::prepare_part() {
   }
 }
 
-bool ParityRead::has_slow_disk(const Member& member) const {
-  const SourceLoad load = context_.fetcher.get_source_load(member.location.node_id);
-  return load.is_slow && context_.resources.options.hedges_slow_reads;
-}
-
 bool ParityRead::check_progress(TimePoint now) {
   for (Member& member : members_) {
     if (!member.read) continue;
@@ -135,7 +130,7 @@ ParityRead::Member* ParityRead::find_next_member(bool accepts_suspect_node) {
     if (member.is_started || is_slot_covered(member.location.chunk.slot_index) ||
         (!accepts_suspect_node && !context_.fetcher.is_node_healthy(member.location.node_id)))
       continue;
-    if (!has_slow_disk(member)) return &member;
+    if (!context_.has_slow_disk(member.location.node_id)) return &member;
     if (slow_member == nullptr) slow_member = &member;
   }
   return slow_member;
@@ -146,7 +141,8 @@ void ParityRead::start_members(size_t source_count, bool accepts_suspect_node) {
     Member* const member = find_next_member(accepts_suspect_node);
     if (member == nullptr) return;
     // As in check_progress(), the check is not worth a straggler.
-    if (has_slow_disk(*member) && count_expected_sources() >= get_data_slot_count(record_->stripe))
+    if (context_.has_slow_disk(member->location.node_id) &&
+        count_expected_sources() >= get_data_slot_count(record_->stripe))
       return;
     start_member(*member);
   }

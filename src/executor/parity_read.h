@@ -49,7 +49,6 @@ class ParityRead : public TimedRead, public std::enable_shared_from_this<ParityR
   bool is_slot_covered(uint32_t slot_index) const;
   Member* find_next_member(bool accepts_suspect_node);
   void start_members(size_t source_count, bool accepts_suspect_node);
-  bool has_slow_disk(const Member& member) const;
   void start_member(Member& member);
   void finish_member(size_t member_index, Result<ChunkFragments> fragments);
   void start_decode();

@@ -84,11 +84,6 @@ bool SlotRead::is_healthy(Source source) {
                            : source == Source::kParity;
 }
 
-bool SlotRead::has_slow_disk(Source source) const {
-  return context_.resources.options.hedges_slow_reads &&
-         context_.fetcher.get_source_load(get_node_id(source)).is_slow;
-}
-
 bool SlotRead::has_spare_capacity(const RankedSource& current, const RankedSource& next) const {
   return next.chunk_count * next.page_bytes <= current.chunk_count * current.page_bytes ||
          context_.fetcher.get_source_load(get_node_id(next.source)).active_user_count <=
@@ -97,7 +92,7 @@ bool SlotRead::has_spare_capacity(const RankedSource& current, const RankedSourc
 
 const RankedSource* SlotRead::avoid_slow_node(const RankedSource* cheapest) {
   const ReadCost cost = estimate_cost(*cheapest);
-  const bool is_slow = has_slow_disk(cheapest->source);
+  const bool is_slow = context_.has_slow_disk(get_node_id(cheapest->source));
   if (!is_slow && context_.estimate_switch_gain(cost, {}) <= tuning::kMinSwitchGain)
     return cheapest;
   const RankedSource* const next = find_fastest_source(cheapest);
@@ -173,7 +168,7 @@ void SlotRead::hedge_straggler(TimePoint now) {
   // A parity read replaces its own stragglers.
   if (attempt.get_node_read() == nullptr) return;
   const Duration age = attempt.get_node_read()->get_age(now);
-  const bool is_slow = has_slow_disk(attempt.get_source());
+  const bool is_slow = context_.has_slow_disk(get_node_id(attempt.get_source()));
   if (!is_slow &&
       (!is_blocking_output_ || context_.estimate_hedge_gain(age, {}) <= tuning::kMinSwitchGain))
     return;

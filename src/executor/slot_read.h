@@ -57,7 +57,6 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   /// Returns the share of the selection that one read takes. A long one is read in windows.
   double estimate_window_fraction() const;
   ReadCost estimate_cost(const RankedSource& ranked) const;
-  bool has_slow_disk(Source source) const;
   /// Whether `next` reads no more bytes than `current`, or reads them from idle disks. On busy
   /// ones, they would only lower the capacity.
   bool has_spare_capacity(const RankedSource& current, const RankedSource& next) const;
