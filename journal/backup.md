@@ -64,6 +64,9 @@ above 300, so the CPUs were the limit, and the target of 0.8 of the disk is not 
 `verify` exceeds the direct reads, probably because the host caches the virtual disk. The largest item in the profile of `create` is TLS, with 16%. In that of `restore` it is the zeroing of
 new pages, with 25%, mostly for the parity buffers; at k = 6 parity is half of the data, and at k = 17 a sixth.
 
+One run each of `create` for 1.17 GB on 14 machines without a second layout took 4.3 s, 7.0 s with 3 machines killed, and 41 s when 3 were paused as it began. A page of 32 stripes
+keeps the liveness that it came with, so each read from a paused node in it waits for a timeout. Peak RSS was at most 424 MB.
+
 ## Not built: replacing a batch's stripes
 
 `admin restripe`, S39 and S44 need a manifest that can be replaced. Until then, a restore to a new cluster is the way to wider stripes. Two designs were examined in the code:
