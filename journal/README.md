@@ -47,6 +47,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [Split and masked PGEN on packed bits](packed-pgen.md)
 - [Finding carriers on the nodes](sparse-calls.md)
 - [The carrier section, and `calls` on it](sparse-chunk.md)
+- [Frequency filters on counts first](frequency-probe.md)
 - [The query plan](query-plan.md)
 - [Variant lists and export options](variant-lists.md)
 - [Shards](shards.md)

@@ -44,12 +44,13 @@ Status run_calls(const CommandLine& command_line, const CallsArguments& argument
   const auto write_header = [&] {
     return header.empty() ? Status() : output.write_text(std::exchange(header, ""));
   };
+  CarrierNames names(scan.get_snapshot(), arguments.memory_limit_bytes);
   const auto format_block = [&](std::span<const CallRun> runs) -> Result<Scan::ConsumeFunction> {
-    return Scan::ConsumeFunction(
-        [&, buffer = output.encode_text(format_calls(scan.get_columns(), runs))]() -> Status {
-          FIDELIS_TRY(write_header());
-          return output.write_buffer(buffer);
-        });
+    return Scan::ConsumeFunction([&, buffer = output.encode_text(format_calls(
+                                         scan.get_columns(), runs, names))]() -> Status {
+      FIDELIS_TRY(write_header());
+      return output.write_buffer(buffer);
+    });
   };
   const CallScanStats stats =
       FIDELIS_TRY(scan.run_scan(format_block, arguments.make_progress_callback("calls")));

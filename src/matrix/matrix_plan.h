@@ -101,6 +101,9 @@ struct MatrixPlan {
   bool has_context = false;
   /// Null unless the query derives calls.
   std::shared_ptr<SpanReader> span_reader;
+  /// Set by a probe before the scan's first block: the rows that start elsewhere fail the filter,
+  /// and may lack their records or their context.
+  mutable std::optional<RegionSet> candidate_positions;
   /// Set once a row has left AF undefined for lack of a declaration.
   mutable std::atomic<bool> has_undeclared_cells = false;
 
@@ -150,9 +153,13 @@ struct MatrixPlan {
   /// requested regions.
   bool is_requested(const RowBlock& block, PositionRange range) const {
     if (range.start < get_shard_start(block)) return false;
-    return !regions ||
-           !find_overlapping_ranges(regions->get_ranges(contigs[block.contig_index].name()), range)
-                .empty();
+    const auto overlaps = [&](const std::optional<RegionSet>& set, PositionRange query) {
+      return !set ||
+             !find_overlapping_ranges(set->get_ranges(contigs[block.contig_index].name()), query)
+                  .empty();
+    };
+    return overlaps(regions, range) &&
+           overlaps(candidate_positions, {range.start, range.start + 1});
   }
 };
 

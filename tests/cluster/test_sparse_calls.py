@@ -1,4 +1,4 @@
-"""`calls` gives one answer from sparse chunks, from either layout and from parity."""
+"""`calls` and `count` give one answer from derived chunks, from either layout and from parity."""
 
 import json
 import random
@@ -16,6 +16,9 @@ COHORT = Cohort(samples_per_batch=2560, site_count=900)
 LITERAL_SAMPLE_COUNT = 144
 LOCAL_KEYS = [*KEYS, "FORMAT LGT 1 String", "FORMAT LAA . Integer", "FORMAT LAD . Integer"]
 MASKS = ("--min-gq=20", "--min-dp=10")
+# The last two tests withdraw these, and only the first waits for the erasure.
+ERASED_SAMPLES = (COHORT.get_sample_names()[700], "irregular-9", "local-140", "dense-0")
+PENDING_SAMPLES = (COHORT.get_sample_names()[2000], "irregular-100")
 
 
 def draw_cell(generator, weights, has_local_alleles):
@@ -93,12 +96,13 @@ def run_with_task_limit(run_calls, *options, max_task_count=0):
     return results[-1]
 
 
-def draw_options(seed, directory):
+def draw_options(seed, directory, withdrawn_samples=()):
     generator = random.Random(seed)
     batches = generator.sample(["cohort", "irregular", "local", "dense"], generator.randint(1, 4))
     options = [f"--batch={','.join(batches)}", "--unlisted=missing"]
     if (share := generator.choice([1, 1, 0.99, 0.6, 0.3])) < 1:
         names = [name for batch in batches for name in list_samples(batch)]
+        names = [name for name in names if name not in withdrawn_samples]
         path = directory / f"samples-{seed}.txt"
         path.write_text("\n".join(generator.sample(names, round(share * len(names)))) + "\n")
         options += ["-S", path]
@@ -157,8 +161,39 @@ def test_python_returns_the_rows_of_the_command(store, run_calls):
     assert lines == run_calls("--fields=GT", "--min-gq=20", "--layout=sample")[0]
 
 
+def test_sources_agree_before_and_after_an_erasure(store, run_calls, tmp_path):
+    def list_answers(queries, *layout):
+        count_options = [
+            [option for option in options if not str(option).startswith("--fields")]
+            for options in queries
+        ]
+        return [run_calls(*options, *layout)[0] for options in queries] + [
+            store.run_command("count", *options, *layout).stdout for options in count_options
+        ]
+
+    queries = [draw_options(seed, tmp_path, ERASED_SAMPLES) for seed in range(100, 106)]
+    queries += [["--unlisted=missing"], ["--unlisted=missing", *MASKS, "--max-af=0.02"]]
+    lines = run_calls()[0]
+    remaining_lines = [line for line in lines if line.split("\t")[4] not in ERASED_SAMPLES]
+    assert len(remaining_lines) < len(lines)
+    store.run_command("admin", "pause-maintenance")
+    store.run_command("withdraw", "--yes", *ERASED_SAMPLES)
+    assert run_calls()[0] == remaining_lines
+    expected = list_answers(queries, "--layout=sample")
+    assert list_answers(queries) == expected
+    assert list_answers(queries, "--layout=position") == expected
+
+    store.run_command("admin", "resume-maintenance")
+    store.wait_for_chunks()
+    assert run_calls()[0] == remaining_lines
+    run_with_task_limit(run_calls, "--batch=cohort,irregular,local")
+    assert list_answers(queries) == expected
+    assert list_answers(queries, "--layout=position") == expected
+
+
 def test_tasks_and_parity_replace_chunks_that_fail(store, run_calls, tmp_path):
-    queries = [[], *(draw_options(seed, tmp_path) for seed in range(5))]
+    withdrawn_samples = ERASED_SAMPLES + PENDING_SAMPLES
+    queries = [[], *(draw_options(seed, tmp_path, withdrawn_samples) for seed in range(5))]
     expected = [run_calls(*options)[0] for options in queries]
     store.run_command("admin", "pause-maintenance")
     # The index of the largest chunk stays readable.
@@ -186,4 +221,9 @@ def test_tasks_and_parity_replace_chunks_that_fail(store, run_calls, tmp_path):
     results = [run_calls(*options) for options in queries]
     assert [lines for lines, _ in results] == expected
     assert results[0][1]["fallback_tile_count"] > 0
+
+    store.run_command("withdraw", "--yes", *PENDING_SAMPLES)
+    lines, stats = run_calls()
+    assert lines == [line for line in expected[0] if line.split("\t")[4] not in PENDING_SAMPLES]
+    assert stats["fallback_tile_count"] > 0
     store.start_cluster()

@@ -94,15 +94,15 @@ void add_required_columns(const ScanSnapshot& snapshot, ScanRequest& request) {
     request.add_info_keys(kAlleleKeyNames);
 }
 
-Result<std::vector<BatchPlan>> plan_batches(const ScanPlan& plan) {
-  const std::optional<RegionSet>& regions = plan.request.regions;
+Result<std::vector<BatchPlan>> plan_batches(const ScanSnapshot& snapshot,
+                                            const std::optional<RegionSet>& regions) {
   ContigIndexes contig_indexes;
-  for (uint32_t index = 0; index < plan.snapshot.contigs.size(); ++index) {
-    const std::string& name = plan.snapshot.contigs[index].name();
+  for (uint32_t index = 0; index < snapshot.contigs.size(); ++index) {
+    const std::string& name = snapshot.contigs[index].name();
     if (!regions || !regions->get_ranges(name).empty()) contig_indexes.emplace(name, index);
   }
   std::vector<BatchPlan> batch_plans;
-  for (const ScanBatch& batch : plan.snapshot.batches) {
+  for (const ScanBatch& batch : snapshot.batches) {
     auto batch_plan = plan_batch(batch, contig_indexes, regions);
     if (!batch_plan) {
       return batch_plan.get_error().add_context(
@@ -135,7 +135,8 @@ Status visit_located_groups(ScanResources& resources, const ScanPlan& plan,
 
 Status locate_sites(ScanResources& resources, ScanPlan& plan) {
   add_required_columns(plan.snapshot, plan.request);
-  const std::vector<BatchPlan> batch_plans = FIDELIS_TRY(plan_batches(plan));
+  const std::vector<BatchPlan> batch_plans =
+      FIDELIS_TRY(plan_batches(plan.snapshot, plan.request.regions));
   if (!std::ranges::all_of(batch_plans, has_few_sites)) return {};
   plan.located_sites = std::make_shared<LocatedSites>();
   plan.located_sites->batches.resize(batch_plans.size());

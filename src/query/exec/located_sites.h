@@ -18,8 +18,9 @@ struct LocatedSites {
 /// Adds the site columns that a scan needs to merge and to redact the rows of `snapshot`.
 void add_required_columns(const ScanSnapshot& snapshot, ScanRequest& request);
 
-/// The results point into `plan`. Errors: those of plan_batch().
-Result<std::vector<BatchPlan>> plan_batches(const ScanPlan& plan);
+/// The results point into the arguments. Errors: those of plan_batch().
+Result<std::vector<BatchPlan>> plan_batches(const ScanSnapshot& snapshot,
+                                            const std::optional<RegionSet>& regions);
 
 /// Calls `visit_group` with the batch index and the finished locator of each GroupPlan, in order
 /// within a batch. Adds the reads to `stats`. Errors: those of Scan::run_scan().

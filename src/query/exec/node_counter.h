@@ -30,6 +30,8 @@ class NodeCounter {
 
   /// Call it after the last count_batches().
   CountStats finish_counting();
+  /// The same, as TaskExecutor::finish_tasks().
+  const TaskStats& finish_tasks() { return executor_.finish_tasks(); }
 
   /// Replaces the unmasked fields of the batch's header. Call it before counting.
   void set_call_fields(size_t batch_index, const CallFields& fields);

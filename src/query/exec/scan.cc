@@ -34,6 +34,8 @@ void Scan::pack_genotypes(std::span<const CallFields> fields) {
 
 void Scan::omit_cell_columns() { execution_->omit_cell_columns(); }
 
+void Scan::set_region_probe(RegionProbe probe) { execution_->set_region_probe(std::move(probe)); }
+
 void Scan::set_stop_token(const std::stop_token& stop_token) {
   cancellation_.emplace(stop_token, [this] {
     execution_->stop_scan({ErrorCode::kCancelled, "the scan was cancelled"});

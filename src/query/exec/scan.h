@@ -24,12 +24,23 @@ struct SitePageSize {
   uint64_t size_bytes = 0;
 };
 
+/// The parts of its regions that a scan still needs.
+struct ProbedRegions {
+  RegionSet regions;
+  /// Whether they have a small share of the bytes of GT.
+  bool has_few_genotype_bytes = false;
+};
+
 /// One planned scan, from ScanClient::open_scan(). It runs at most once, and must be destroyed
 /// before its client. Only get_snapshot() is thread-safe.
 class Scan {
  public:
   using ConsumeFunction = std::function<Status()>;
   using ProcessFunction = std::function<Result<ConsumeFunction>(RowBlock&)>;
+
+  /// Returns nothing to keep the request's regions. It adds its reads to the statistics.
+  using RegionProbe =
+      std::function<std::optional<ProbedRegions>(const std::stop_token&, ScanStats&)>;
 
   explicit Scan(std::unique_ptr<ScanExecution> execution);
   ~Scan();
@@ -54,6 +65,8 @@ class Scan {
   /// one sample longer than the cells themselves. Consecutive blocks may then also share a
   /// sequence_number. Call it before run_scan().
   void omit_cell_columns();
+  /// Makes run_scan() call `probe` first, on the calling thread.
+  void set_region_probe(RegionProbe probe);
 
   /// Calls `process` for each block on a worker thread, concurrently, straight after decoding; it
   /// may move from the block. Calls `consume` with each result on the calling thread, in row order

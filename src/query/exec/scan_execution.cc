@@ -53,7 +53,7 @@ Result<std::unique_ptr<ScanExecution>> ScanExecution::create_execution(ScanResou
   std::unique_ptr<ScanExecution> scan(new ScanExecution(resources, std::move(plan)));
   for (const ScanBatch& batch : scan->snapshot_.batches)
     scan->schemas_.push_back(make_record_schema(*batch.manifest));
-  scan->plans_ = FIDELIS_TRY(plan_batches(scan->plan_));
+  scan->plans_ = FIDELIS_TRY(plan_batches(scan->snapshot_, scan->request_.regions));
   for (size_t index = 0; scan->plan_.located_sites && index < scan->plans_.size(); ++index)
     scan->plans_[index].located = &scan->plan_.located_sites->batches[index];
   scan->stats_ = scan->plan_.probe_stats;
@@ -93,7 +93,7 @@ double ScanExecution::estimate_stored_site_size(size_t batch_index) const {
 }
 
 Result<std::vector<SitePageSize>> ScanExecution::find_largest_site_pages() const {
-  std::vector<BatchPlan> plans = FIDELIS_TRY(plan_batches(plan_));
+  std::vector<BatchPlan> plans = FIDELIS_TRY(plan_batches(snapshot_, request_.regions));
   // The result must not depend on the client's earlier searches.
   LocatedBatch located{.has_node_search = true};
   for (BatchPlan& plan : plans) plan.located = &located;
@@ -135,7 +135,23 @@ void ScanExecution::omit_cell_columns() {
 
 void ScanExecution::stop_scan(const Error& error) {
   blocks_.fail_stage(error);
+  probe_stop_source_.request_stop();
   loop_->wake_thread();
+}
+
+Status ScanExecution::run_region_probe() {
+  const std::optional<ProbedRegions> probed = region_probe_(probe_stop_source_.get_token(), stats_);
+  if (!probed) return {};
+  probed_regions_ = probed->regions;
+  std::vector<BatchPlan> plans = FIDELIS_TRY(plan_batches(snapshot_, probed_regions_));
+  for (size_t index = 0; index < plans.size(); ++index) {
+    plans[index].avoids_genotype_sections = probed->has_few_genotype_bytes;
+    plans[index].packs_genotypes = plans_[index].packs_genotypes;
+    plans[index].mask_fields = plans_[index].mask_fields;
+    plans[index].omits_cell_columns = plans_[index].omits_cell_columns;
+  }
+  plans_ = std::move(plans);
+  return {};
 }
 
 template <typename Function>
@@ -166,6 +182,7 @@ std::shared_ptr<void> ScanExecution::create_private_pool() {
 Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
                                    const ProgressCallback& progress) {
   FIDELIS_CHECK(!std::exchange(has_run_, true));
+  if (region_probe_) FIDELIS_TRY(catch_allocation_failure([&] { return run_region_probe(); }));
   loop_->register_waiting_thread();
   const std::shared_ptr<void> thread_reservation = create_private_pool();
   limits_ = choose_scan_limits(plans_, request_.memory_limit_bytes, snapshot_.nodes.size(),

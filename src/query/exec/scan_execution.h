@@ -49,6 +49,7 @@ class ScanExecution {
   uint64_t count_regions() const;
   void pack_genotypes(std::span<const CallFields> fields);
   void omit_cell_columns();
+  void set_region_probe(Scan::RegionProbe probe) { region_probe_ = std::move(probe); }
   Status run_pipeline(const Scan::ProcessFunction& process, const ProgressCallback& progress);
   /// Thread-safe.
   void stop_scan(const Error& error);
@@ -56,6 +57,8 @@ class ScanExecution {
  private:
   ScanExecution(ScanResources& resources, ScanPlan plan);
 
+  /// Plans the batches again if the probe narrows the regions.
+  Status run_region_probe();
   /// Stops the scan if `function` fails to allocate memory. Returns its CPU seconds.
   template <typename Function>
   double run_stage(const Function& function);
@@ -84,6 +87,10 @@ class ScanExecution {
   /// By batch.
   std::vector<RecordSchema> schemas_;
   std::vector<BatchPlan> plans_;
+  Scan::RegionProbe region_probe_;
+  std::stop_source probe_stop_source_;
+  /// `plans_` point into it.
+  std::optional<RegionSet> probed_regions_;
   /// Null unless the scan runs and has a ScanSnapshot::recount_snapshot.
   std::shared_ptr<InfoRecounter> recounter_;
   /// The same for a ScanSnapshot::usage_snapshot.

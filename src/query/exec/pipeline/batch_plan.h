@@ -69,6 +69,8 @@ struct BatchPlan {
   std::optional<CallFields> mask_fields;
   /// As Scan::omit_cell_columns(), where that applies to this batch.
   bool omits_cell_columns = false;
+  /// Set for scattered sites with few carriers, whose tasks return less than whole pages of GT.
+  bool avoids_genotype_sections = false;
   /// Empty when no field is read.
   std::vector<TileSamples> tiles;
   /// ScanBatch::field_ids, split by whether the position-major chunks hold them.

@@ -10,6 +10,7 @@ std::vector<std::shared_ptr<SparseGenotypeSource>> SparseGenotypeSource::open_so
     BatchContext& context, uint32_t site_group_index, const SiteSelection& selection) {
   const BatchPlan& plan = context.plan;
   std::vector<std::shared_ptr<SparseGenotypeSource>> sources(plan.tiles.size());
+  if (plan.avoids_genotype_sections) return sources;
   if (plan.mask_fields ? !find_failure_flags(plan.mask_fields->mask)
                        : !plan.batch->selects_only_genotypes()) {
     return sources;

@@ -11,15 +11,13 @@ namespace fidelis {
 namespace {
 
 /// Returns fields[field_index] for the two alleles of a split row.
-Result<FieldCells> split_field(const BatchCalls& calls, const FetchedFields& fetched,
-                               std::span<const FieldCells> fields, size_t field_index,
-                               ScratchArena& arena) {
+Result<FieldCells> split_field(const RequestedAllele& allele, uint32_t carrier_count,
+                               const FetchedFields& fetched, std::span<const FieldCells> fields,
+                               size_t field_index, ScratchArena& arena) {
   const FieldCells& cells = fields[field_index];
   const AlleleDependence dependence = fetched.dependences[field_index];
-  const auto indexes =
-      make_split_allele_map(calls.record->allele_count, calls.record->allele_index);
+  const auto indexes = make_split_allele_map(allele.allele_count, allele.allele_index);
   const AlleleMap map{indexes, 2, fields[0]};
-  const auto carrier_count = static_cast<uint32_t>(calls.sample_indexes.size());
   if (!lists_local_alleles(dependence) && !refers_to_local_alleles(dependence)) {
     return remap_cells(cells, carrier_count, dependence, map, arena);
   }
@@ -47,24 +45,23 @@ Result<FieldCells> repeat_allele_end(const BatchCalls& calls, ScratchArena& aren
   return FieldCells{{ValueType::kInt32, 1}, cells};
 }
 
-Status set_columns(const CallSchema& schema, const FetchedFields& fetched, const BatchCalls& calls,
+Status set_columns(const CallSchema& schema, const FetchedFields& fetched,
+                   const RequestedAllele& allele, const BatchCalls& calls,
                    std::span<const FieldCells> fields, ScratchArena& arena,
                    std::span<FieldCells> columns) {
-  const NormalizedAllele& allele = calls.row->allele;
-  const bool is_biallelic = calls.record->allele_count == 2;
-  const bool has_same_bases = allele.kind != AlleleKind::kSequence ||
-                              allele.reference.size() == calls.record->reference_length;
   for (size_t column = 0; column < columns.size(); ++column) {
     if (schema.columns[column].is_end)
       columns[column] = FIDELIS_TRY(repeat_allele_end(calls, arena));
     const std::optional<size_t> field_index = fetched.field_indexes[column];
     if (!field_index) continue;
     columns[column] = fields[*field_index];
-    if (!needs_remap(fetched.dependences[*field_index], is_biallelic, has_same_bases) ||
+    if (!needs_remap(fetched.dependences[*field_index], allele.allele_count == 2,
+                     allele.has_same_bases) ||
         columns[column].shape.get_cell_size() == 0) {
       continue;
     }
-    const Result<FieldCells> cells = split_field(calls, fetched, fields, *field_index, arena);
+    const Result<FieldCells> cells =
+        split_field(allele, calls.sample_indexes.size(), fetched, fields, *field_index, arena);
     if (!cells) {
       return cells.get_error().add_context(fmt::format(
           "{}:{}: cannot remap FORMAT/{}, which --fields can leave out", calls.row->contig,
@@ -108,7 +105,7 @@ Status CallFetcher::add_row(const AlleleCount& row) {
     CallRequest* const& request = open_requests_[record.batch_index].framed_request;
     if (request == nullptr || !request->admits_record(record)) FIDELIS_TRY(open_frame(record));
     std::vector<uint32_t>& offsets = open_fetch_.call_offsets;
-    open_fetch_.compressed_bytes += request->add_record(record, offsets.size() - 1);
+    open_fetch_.compressed_bytes += request->add_record(row.allele, record, offsets.back());
     offsets.push_back(offsets.back() + request->get_source_count());
   }
   return {};
@@ -143,7 +140,6 @@ Result<FetchedCalls> CallFetcher::fetch_calls(PlannedFetch planned) {
       const ScanBatch& batch = scan_.get_snapshot().batches[record.batch_index];
       fetched.calls.resize(*++end_offset,
                            {.row = &row,
-                            .record = &record,
                             .batch = &batch,
                             .has_phase_prefixes = batch.manifest->has_phase_prefixes()});
     }
@@ -173,9 +169,8 @@ Status CallFetcher::read_frames(const PlannedFetch& planned, FetchedCalls& fetch
       FIDELIS_TRY(frame.request->wait_for_tasks());
     FIDELIS_TRY(thread_pool_.run_parallel(reads.size(), [&](size_t index) -> Status {
       SourceRead& read = reads[index];
-      read.is_complete =
-          FIDELIS_TRY(read_source(planned, *read.frame, read.source_index, fetched.calls,
-                                  fetched.storage[read.storage_index]));
+      read.is_complete = FIDELIS_TRY(read_source(*read.frame, read.source_index, fetched.calls,
+                                                 fetched.storage[read.storage_index]));
       return {};
     }));
     std::erase_if(reads, [](const SourceRead& read) { return read.is_complete; });
@@ -183,25 +178,27 @@ Status CallFetcher::read_frames(const PlannedFetch& planned, FetchedCalls& fetch
   return {};
 }
 
-Result<bool> CallFetcher::read_source(const PlannedFetch& planned, const PlannedFetch::Frame& frame,
-                                      size_t source_index, std::span<BatchCalls> all_calls,
-                                      CallStorage& storage) const {
+Result<bool> CallFetcher::read_source(const PlannedFetch::Frame& frame, size_t source_index,
+                                      std::span<BatchCalls> all_calls, CallStorage& storage) const {
   CallRequest& request = *frame.request;
   const size_t column_count = schema_.columns.size();
+  const CallFrame& alleles = request.get_frame(frame.frame_index);
   storage.arena.release_bytes();
-  storage.columns.resize(request.get_allele_count(frame.frame_index) * column_count);
+  storage.columns.resize(alleles.size() * column_count);
+  for (const RequestedAllele& allele : alleles)
+    __builtin_prefetch(&all_calls[allele.call_offset + source_index], /*rw=*/1);
   std::vector<BatchCalls*> filled_calls;
   const CarrierSink fill_calls = [&](const RequestedAllele& allele,
                                      std::span<const uint32_t> sample_indexes,
                                      std::span<const FieldCells> fields) {
     const auto columns =
         std::span(storage.columns).subspan(filled_calls.size() * column_count, column_count);
-    BatchCalls& calls = all_calls[planned.call_offsets[allele.record_index] + source_index];
+    BatchCalls& calls = all_calls[allele.call_offset + source_index];
     filled_calls.push_back(&calls);
     calls.sample_indexes = sample_indexes;
     calls.columns = columns;
-    return set_columns(schema_, request.get_batch().fetched_fields, calls, fields, storage.arena,
-                       columns);
+    return set_columns(schema_, request.get_batch().fetched_fields, allele, calls, fields,
+                       storage.arena, columns);
   };
   if (FIDELIS_TRY(
           request.read_frame(source_index, frame.frame_index, thread_pool_, storage, fill_calls)))

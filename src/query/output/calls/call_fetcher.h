@@ -12,7 +12,6 @@ namespace fidelis {
 struct BatchCalls {
   /// Only its contig and allele are meaningful.
   const AlleleCount* row = nullptr;
-  const CarrierRecord* record = nullptr;
   const ScanBatch* batch = nullptr;
   /// Ascending indexes into ScanBatch::sample_names.
   std::span<const uint32_t> sample_indexes;
@@ -87,9 +86,8 @@ class CallFetcher {
   Status open_frame(const CarrierRecord& record);
   Status read_frames(const PlannedFetch& planned, FetchedCalls& fetched);
   /// As CallRequest::read_frame().
-  Result<bool> read_source(const PlannedFetch& planned, const PlannedFetch::Frame& frame,
-                           size_t source_index, std::span<BatchCalls> all_calls,
-                           CallStorage& storage) const;
+  Result<bool> read_source(const PlannedFetch::Frame& frame, size_t source_index,
+                           std::span<BatchCalls> all_calls, CallStorage& storage) const;
 
   const CountScan& scan_;
   const CallSchema& schema_;

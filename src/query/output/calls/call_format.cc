@@ -13,30 +13,14 @@
 namespace fidelis {
 namespace {
 
-/// Returns the name of each call, in `text`. With 500,000 samples a name takes two cache misses,
-/// which only loops as short as these overlap.
-std::vector<std::string_view> copy_carrier_names(std::span<const CallRun> runs, Bytes& text) {
-  size_t call_count = 0;
-  for (const CallRun& run : runs) call_count += run.end_index - run.first_index;
-  std::vector<std::string_view> names(call_count);
-  std::string_view* next_name = names.data();
-  size_t size_bytes = 0;
-  for (size_t run_index = 0; run_index < runs.size(); ++run_index) {
-    constexpr size_t kRunDistance = 8;
-    if (run_index + kRunDistance < runs.size())
-      __builtin_prefetch(runs[run_index + kRunDistance].calls->sample_indexes.data());
-    const auto& [calls, first_index, end_index] = runs[run_index];
-    const auto batch_names = calls->batch->sample_names.begin();
-    for (const uint32_t index : calls->sample_indexes.first(end_index).subspan(first_index))
-      size_bytes += (*next_name++ = batch_names[index]).size();
-  }
-  text.resize(size_bytes);
-  uint8_t* end = text.data();
-  for (std::string_view& name : names) {
-    uint8_t* const start = std::exchange(end, copy_bytes(view_as_bytes(name), end));
-    name = view_as_text(ByteSpan(start, end));
-  }
-  return names;
+/// As copy_bytes(), which calls memcpy for a name as long as a hexadecimal SHA-256.
+uint8_t* copy_name(std::string_view name, uint8_t* output) {
+  constexpr size_t kHalfBytes = 32;
+  if (name.size() <= kHalfBytes || name.size() > 2 * kHalfBytes)
+    return copy_bytes(view_as_bytes(name), output);
+  std::memcpy(output, name.data(), kHalfBytes);
+  std::memcpy(output + name.size() - kHalfBytes, name.end() - kHalfBytes, kHalfBytes);
+  return output + name.size();
 }
 
 /// Returns, by the two bytes of a diploid GT, a tab and its text; or 0, for other calls.
@@ -164,15 +148,15 @@ std::string format_calls_header(std::span<const CallColumn> columns) {
   return text + '\n';
 }
 
-OutputBuffer format_calls(std::span<const CallColumn> columns, std::span<const CallRun> runs) {
+OutputBuffer format_calls(std::span<const CallColumn> columns, std::span<const CallRun> runs,
+                          CarrierNames& carrier_names) {
   OutputBuffer output;
   // Saves the copies of a growing buffer.
   output.reserve_bytes(2 * kCallBlockBytes);
   CellTextProgram program;
   const AlleleCount* prefix_row = nullptr;
   fmt::memory_buffer prefix;
-  Bytes name_text;
-  const std::vector<std::string_view> names = copy_carrier_names(runs, name_text);
+  const std::vector<std::string_view> names = carrier_names.list_names(runs);
   auto next_name = names.begin();
   for (size_t run_index = 0; run_index < runs.size(); ++run_index) {
     prefetch_cells(runs.subspan(run_index));
@@ -188,9 +172,12 @@ OutputBuffer format_calls(std::span<const CallColumn> columns, std::span<const C
     for (const FieldCells& cells : calls->columns) max_size_bytes += get_max_text_size(cells.shape);
     const bool has_program = program.compile_columns(columns, calls->columns);
     for (size_t index = first_index, end = end_index; index < end; ++index) {
+      const std::string_view later_name = next_name[CarrierNames::kPaddingCount];
+      __builtin_prefetch(later_name.begin());
+      __builtin_prefetch(later_name.end() - (later_name.empty() ? 0 : 1));
       const std::string_view name = *next_name++;
       uint8_t* const start = output.reserve_bytes(max_size_bytes + name.size());
-      uint8_t* const cells = copy_bytes(view_as_bytes(name), copy_bytes(prefix_bytes, start));
+      uint8_t* const cells = copy_name(name, copy_bytes(prefix_bytes, start));
       uint8_t* line_end = has_program ? program.write_cells(index, cells) : nullptr;
       if (line_end == nullptr) line_end = write_call_cells(columns, *calls, index, cells);
       *line_end = '\n';

@@ -5,13 +5,14 @@
 
 #include "formats/vcf/output_buffer.h"
 #include "formats/vcf/value_text.h"
-#include "query/output/calls/call_scan.h"
+#include "query/output/calls/carrier_names.h"
 
 /// The output of `fidelis calls` (docs/calls.md).
 namespace fidelis {
 
 std::string format_calls_header(std::span<const CallColumn> columns);
-OutputBuffer format_calls(std::span<const CallColumn> columns, std::span<const CallRun> runs);
+OutputBuffer format_calls(std::span<const CallColumn> columns, std::span<const CallRun> runs,
+                          CarrierNames& carrier_names);
 std::string format_calls_stats_json(const CallScanStats& stats);
 
 /// Writes a tab and the VCF text of one cell, and returns the end. `output` has

@@ -14,8 +14,11 @@ struct RequestedAllele {
   uint32_t site_index = 0;
   /// REF is 0.
   uint32_t allele_index = 0;
-  /// Among the CarrierRecords of its fetch.
-  uint32_t record_index = 0;
+  /// Its first element in FetchedCalls::calls.
+  uint32_t call_offset = 0;
+  /// These two repeat the row and its record, which are far apart for the alleles of one frame.
+  uint16_t allele_count = 0;
+  bool has_same_bases = true;
 
   auto operator<=>(const RequestedAllele&) const = default;
 };

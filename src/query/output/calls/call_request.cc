@@ -51,9 +51,12 @@ size_t CallRequest::add_frame() {
   return frames_.size() - 1;
 }
 
-uint64_t CallRequest::add_record(const CarrierRecord& record, uint32_t record_index) {
+uint64_t CallRequest::add_record(const NormalizedAllele& allele, const CarrierRecord& record,
+                                 uint32_t call_offset) {
   const auto site_index = static_cast<uint32_t>(record.site_key);
-  frames_.back().push_back({site_index, record.allele_index, record_index});
+  frames_.back().push_back(
+      {site_index, record.allele_index, call_offset, static_cast<uint16_t>(record.allele_count),
+       allele.kind != AlleleKind::kSequence || allele.reference.size() == record.reference_length});
   ++record_count_;
   last_unit_index_ = std::max(last_unit_index_, site_index / kSegmentSiteCount);
   const uint64_t cell_bytes = record.carrier_count * record.cell_size_bytes;

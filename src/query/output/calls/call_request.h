@@ -21,7 +21,7 @@ class CallRequest {
 
   const CallBatch& get_batch() const { return batch_; }
   size_t get_source_count() const { return sources_.size(); }
-  size_t get_allele_count(size_t frame_index) const { return frames_[frame_index].size(); }
+  const CallFrame& get_frame(size_t frame_index) const { return frames_[frame_index]; }
   bool is_sent() const { return is_sent_; }
 
   /// Whether `record`, which is of the request's batch, should be added to it. A request ends with
@@ -30,7 +30,8 @@ class CallRequest {
   /// Returns the index of the frame that gets the next records.
   size_t add_frame();
   /// Returns about the compressed bytes that it adds.
-  uint64_t add_record(const CarrierRecord& record, uint32_t record_index);
+  uint64_t add_record(const NormalizedAllele& allele, const CarrierRecord& record,
+                      uint32_t call_offset);
   /// Starts the reads and the tasks, unless it has.
   void send_request();
 

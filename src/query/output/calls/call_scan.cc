@@ -10,6 +10,7 @@
 #include "base/scoped_cancellation.h"
 #include "base/task_window.h"
 #include "executor/scan_resources.h"
+#include "executor/sparse_read.h"
 #include "query/exec/memory_limit_check.h"
 
 namespace fidelis {
@@ -26,7 +27,7 @@ constexpr uint64_t kQueueLimitDivisor = 8;
 constexpr uint64_t kMaxQueuedBytes = uint64_t{2} << 30;
 /// The client formats one fetch while it decodes the next, so a gene's cells should take several.
 /// But each has a frame in the result of each task.
-constexpr uint64_t kFetchCellBytesPerTile = 64 << 10;
+constexpr uint64_t kFetchCellBytesPerSource = 64 << 10;
 constexpr uint64_t kMinFetchCellBytes = 6 << 20;
 /// Writing the output takes the longest, so the first fetches are smaller and start it early.
 constexpr uint64_t kFirstFetchDivisor = 4;
@@ -37,18 +38,30 @@ constexpr uint64_t kCallsOverheadBytes = 192;
 
 /// Returns about the size of one call's line.
 uint64_t estimate_output_bytes(const BatchCalls& calls) {
-  uint64_t size_bytes =
-      32 + calls.row->allele.reference.size() + calls.row->allele.alternate.size();
+  uint64_t size_bytes = 16 + calls.batch->sample_names[0].size() +
+                        calls.row->allele.reference.size() + calls.row->allele.alternate.size();
   for (const FieldCells& column : calls.columns)
     size_bytes += 2 + (2 * column.shape.get_cell_size());
   return size_bytes;
 }
 
+/// Returns the most sparse chunks and other tiles that a site group of `batch` has.
+uint64_t count_call_sources(const ScanBatch& batch) {
+  const uint64_t tile_count = batch.manifest->sample_group_starts_size() - 1;
+  uint64_t max_count = batch.sparse_slots.empty() ? tile_count : 0;
+  for (const proto::LocatedSparseSlot& listed : batch.sparse_slots) {
+    uint64_t count = tile_count;
+    for (const auto& chunk : list_sparse_chunks(batch, listed.slot().site_group_index()))
+      count -= chunk.slot().sample_group_count() - 1;
+    max_count = std::max(max_count, count);
+  }
+  return max_count;
+}
+
 uint64_t choose_fetch_cell_size(const ScanSnapshot& snapshot) {
-  uint64_t tile_count = 0;
-  for (const ScanBatch& batch : snapshot.batches)
-    tile_count += batch.manifest->sample_group_starts_size() - 1;
-  return std::max(tile_count * kFetchCellBytesPerTile, kMinFetchCellBytes);
+  uint64_t source_count = 0;
+  for (const ScanBatch& batch : snapshot.batches) source_count += count_call_sources(batch);
+  return std::max(source_count * kFetchCellBytesPerSource, kMinFetchCellBytes);
 }
 
 /// The client's pool, or a smaller one as in ScanExecution::create_private_pool().

@@ -40,6 +40,7 @@ class CallScan {
   static Result<CallScan> open_scan(ScanClient& client, ScanRequest request,
                                     const CallScanOptions& options);
 
+  const ScanSnapshot& get_snapshot() const { return counts_.get_snapshot(); }
   const std::vector<CallColumn>& get_columns() const { return schema_.columns; }
 
   /// Calls `process` with consecutive calls on worker threads, and each function that it returns

@@ -57,6 +57,11 @@ struct AlleleCount {
   std::string_view group;
   /// By batch; empty unless CountOptions::locates_calls is set.
   std::vector<CarrierRecord> records;
+  /// These two are set by CountScan::open_row_probe(). Every record that decides the row overlaps
+  /// `context`.
+  PositionRange context;
+  /// Whether the row's cells may give other counts, or leave its AF undefined.
+  bool has_inexact_counts = false;
 
   /// Absent when AN is 0, and when it leaves out samples that may be reference, so that AC / AN
   /// would be too high.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "matrix/matrix_rows.h"
+
 namespace fidelis {
 namespace {
 
@@ -46,7 +48,47 @@ GenotypeCounts convert_estimates(std::span<const CountedSite> sites,
   return counts;
 }
 
+PositionRange find_row_context(const RowBlock& block, const AlleleRow& row) {
+  PositionRange context{row.allele.position, std::max(row.allele.end, row.allele.position + 1)};
+  for (const AlleleSource& source : row.sources) {
+    const SiteBlock& sites = *block.batches[source.batch_index].sites;
+    context.start = std::min(context.start, get_context_start(sites, source.site_index));
+    context.end = std::max(
+        {context.end, sites.get_end(source.site_index), get_context_end(sites, source.site_index)});
+  }
+  return context;
+}
+
+AlleleTally sum_alternate_tallies(const GenotypeCounts& counts, size_t site_index) {
+  AlleleTally sum;
+  for (size_t index = counts.allele_offsets[site_index];
+       index < counts.allele_offsets[site_index + 1]; ++index) {
+    sum.copy_count += counts.alleles[index].copy_count;
+  }
+  return sum;
+}
+
 }  // namespace
+
+Result<BlockAlleles> list_block_alleles(const MatrixPlan& plan, RowBlock block) {
+  BlockAlleles alleles{std::make_shared<RowBlock>(std::move(block))};
+  if (plan.row_form == RowForm::kSplit) {
+    alleles.rows = split_alleles(plan, *alleles.block);
+    return alleles;
+  }
+  FIDELIS_TRY(visit_matrix_rows(plan, *alleles.block, [&](const MatrixRow& row) {
+    const SiteSource& first = row.sources[0];
+    if (row.allele_count < 2 ||
+        plan.get_record(*alleles.block, first.batch_index, first.site_index).is_reference_block())
+      return Status();
+    AlleleRow& added = alleles.rows.emplace_back(
+        NormalizedAllele{.position = row.position, .end = row.position + row.reference_length});
+    for (const SiteSource& source : row.sources)
+      added.sources.push_back({source.batch_index, source.site_index});
+    return Status();
+  }));
+  return alleles;
+}
 
 AlleleGroup::AlleleGroup(const ScanSnapshot& snapshot, const CountedGroups& groups, Options options)
     : groups_(&groups),
@@ -232,14 +274,24 @@ BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part
     group_absent_samples_.resize(group_absent_samples_.size() + groups_->names.size());
     rows_.push_back(
         {plan.contigs[block.contig_index].name(), &row, sources_.size() - row.sources.size()});
+    if (options_.probes_rows) rows_.back().context = find_row_context(block, row);
     if (!options_.counts_absent_samples) continue;
-    if (row.sources.size() == plan.batches.size() && !resolver.resolves_sources()) continue;
-    resolver.start_row(row.sources, &row.allele);
+    const bool is_split = plan.row_form == RowForm::kSplit;
+    const bool is_merged = plan.row_form == RowForm::kMerged;
+    if (row.sources.size() == plan.batches.size() && !resolver.resolves_sources() && !is_merged)
+      continue;
+    resolver.start_row(row.sources, is_split ? &row.allele : nullptr);
+    rows_.back().has_inexact_counts =
+        is_merged && std::ranges::any_of(row.sources, [&](const AlleleSource& source) {
+          return resolver.lists_allele_elsewhere(source.batch_index, source.site_index) ||
+                 resolver.has_untested_allele(source.batch_index, source.site_index);
+        });
     plan.visit_absent_batches(row.sources, add_absent_batch);
     for (const AlleleSource& source : row.sources) {
       const auto absence = resolver.resolve_source(source.batch_index, source.site_index);
-      if (absence == Absence::kInsideBlocks)
+      if (absence == Absence::kInsideBlocks && is_split)
         add_derived_term(source.batch_index, Absence::kInsideBlocks);
+      rows_.back().has_inexact_counts |= absence == Absence::kInsideBlocks && !is_split;
       if (absence == Absence::kUnknownOverlap) report_unknown_overlap(source.batch_index);
     }
   }
@@ -348,7 +400,9 @@ AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> grou
                     .non_carrier_count = absent.derived_count + absent.assumed_count,
                     .missing_count = absent.missing_count,
                     .unlisted_count = absent.unlisted_count,
-                    .absent_samples = absent};
+                    .absent_samples = absent,
+                    .context = row.context,
+                    .has_inexact_counts = row.has_inexact_counts};
   if (group_index) count.group = groups_->names[*group_index];
   if (options_.locates_calls) count.records.reserve(row.listed->sources.size());
   for (const auto& [record, site_index] : get_sources(row_index)) {
@@ -357,8 +411,10 @@ AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> grou
                                     ? groups_->batches[record.batch_index][*group_index].size()
                                     : snapshot_->batches[record.batch_index].sample_indexes.size();
     const SiteTally& site = counts.sites[site_index];
-    const AlleleTally& tally =
-        counts.alleles[counts.allele_offsets[site_index] + record.allele_index - 1];
+    const AlleleTally tally =
+        record.allele_index == 0
+            ? sum_alternate_tallies(counts, site_index)
+            : counts.alleles[counts.allele_offsets[site_index] + record.allele_index - 1];
     count.tally.add_tally(tally);
     count.called_allele_count += site.called_allele_count;
     count.non_carrier_count += site.called_sample_count - tally.count_carriers();

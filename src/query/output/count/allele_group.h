@@ -19,6 +19,11 @@ struct BlockAlleles {
   std::vector<AlleleRow> rows;
 };
 
+/// Returns the variant rows of `block` in the plan's form. Unless that is RowForm::kSplit, an
+/// allele has only the row's span, and the sources have `allele_index` 0, which counts their ALT
+/// alleles together.
+Result<BlockAlleles> list_block_alleles(const MatrixPlan& plan, RowBlock block);
+
 /// Consecutive alleles that are counted with one request per tile. Not thread-safe.
 class AlleleGroup {
  public:
@@ -30,6 +35,8 @@ class AlleleGroup {
     uint64_t max_query_bytes = UINT64_MAX;
     /// May be empty.
     CarrierEstimator estimate_carriers;
+    /// Sets AlleleCount::context.
+    bool probes_rows = false;
   };
 
   /// Counts `parts` as one or more groups, one at a time. `snapshot` and `groups` must outlive the
@@ -59,6 +66,8 @@ class AlleleGroup {
     /// Into `sources_`.
     size_t first_source_index;
     AbsentSamples absent_samples;
+    PositionRange context;
+    bool has_inexact_counts = false;
   };
   struct Source {
     /// Without its carrier count.

@@ -5,7 +5,6 @@
 #include "base/allocation_failure.h"
 #include "base/scoped_cancellation.h"
 #include "base/task_window.h"
-#include "matrix/frequency_filter.h"
 #include "query/exec/memory_limit_check.h"
 #include "query/output/count/allele_group.h"
 #include "query/plan/matrix_scan.h"
@@ -19,6 +18,8 @@ constexpr unsigned kMaxPendingGroupCount = 8;
 constexpr uint64_t kMaxGroupRowCount = 16384;
 /// The calls of a short first group are fetched while the next ones are counted.
 constexpr uint64_t kFirstCallGroupRowCount = 1024;
+/// A probe counts its first group alone, since the consumer may then end it.
+constexpr uint64_t kFirstProbeGroupRowCount = 256;
 /// This many alleles stay in the CPU's cache until they are formatted.
 constexpr size_t kMaxDeliveredRowCount = 1024;
 /// Bounds the memory of a group's counts.
@@ -54,6 +55,11 @@ bool has_exact_counts(const CountOptions& options) {
   return !options.locates_calls || options.matrix.frequency_filter.is_active();
 }
 
+uint64_t choose_first_row_count(const CountOptions& options) {
+  if (options.probes_rows) return kFirstProbeGroupRowCount;
+  return options.locates_calls ? kFirstCallGroupRowCount : kMaxGroupRowCount;
+}
+
 SampleMemory get_sample_memory(const CountOptions& options) {
   if (options.locates_calls) return kCallSampleMemory;
   if (options.groups) return kGroupedSampleMemory;
@@ -85,6 +91,26 @@ uint64_t choose_group_row_count(const ScanSnapshot& snapshot, const CountedGroup
   return std::clamp<uint64_t>(row_count, 1, kMaxGroupRowCount);
 }
 
+void add_read_stats(const ScanStats& added, ScanStats& total) {
+  for (const auto member :
+       {&ChunkKindBytes::sample_major, &ChunkKindBytes::position_major, &ChunkKindBytes::site,
+        &ChunkKindBytes::parity, &ChunkKindBytes::sparse})
+    total.bytes_read.*member += added.bytes_read.*member;
+  for (const auto member : {&ScanStats::recovery_bytes_read, &ScanStats::node_task_count,
+                            &ScanStats::task_result_bytes, &ScanStats::declined_task_count,
+                            &ScanStats::hedged_read_count, &ScanStats::degraded_read_count,
+                            &ScanStats::parity_read_count, &ScanStats::corrupt_read_count})
+    total.*member += added.*member;
+  for (const auto& [node_id, reads] : added.nodes) {
+    NodeReadStats& node = total.nodes[node_id];
+    node.machine = reads.machine;
+    node.bytes_read += reads.bytes_read;
+    node.request_count += reads.request_count;
+    node.failed_request_count += reads.failed_request_count;
+    node.request_seconds += reads.request_seconds;
+  }
+}
+
 class CountPipeline {
  public:
   CountPipeline(const MatrixScan& matrix, const CountedGroups& sample_groups, NodeCounter& counter,
@@ -100,9 +126,7 @@ class CountPipeline {
             std::min(counter.get_max_row_count(),
                      choose_group_row_count(snapshot_, sample_groups, options.lists_carriers,
                                             memory_limit_bytes))),
-        group_row_count_(options.locates_calls
-                             ? std::min(kFirstCallGroupRowCount, max_group_row_count_)
-                             : max_group_row_count_),
+        group_row_count_(std::min(choose_first_row_count(options), max_group_row_count_)),
         max_delivered_carrier_count_(memory_limit_bytes / kDeliveredCarrierBytes),
         consume_(consume),
         estimate_carriers_(estimate_carriers) {}
@@ -126,6 +150,7 @@ class CountPipeline {
       open_row_count_ += rows.size();
       if (open_row_count_ < group_row_count_ && open_bytes_ < max_group_bytes_) break;
       FIDELIS_TRY(start_group());
+      if (options_.probes_rows && allele_count_ == 0) FIDELIS_TRY(groups_.consume_all());
     }
     return {};
   }
@@ -142,10 +167,11 @@ class CountPipeline {
     open_row_count_ = open_bytes_ = 0;
     group_row_count_ = std::min(2 * group_row_count_, max_group_row_count_);
     return groups_.submit_task(1, [this, parts = std::exchange(open_parts_, {})]() mutable {
-      return AlleleGroup::count_alleles(plan_, snapshot_, sample_groups_, counter_,
-                                        {has_exact_counts(options_), options_.locates_calls,
-                                         max_group_bytes_, estimate_carriers_},
-                                        std::move(parts));
+      return AlleleGroup::count_alleles(
+          plan_, snapshot_, sample_groups_, counter_,
+          {has_exact_counts(options_), options_.locates_calls, max_group_bytes_, estimate_carriers_,
+           options_.probes_rows},
+          std::move(parts));
     });
   }
 
@@ -176,11 +202,9 @@ class CountPipeline {
     group.advance_allele();
     AlleleCount total = group.take_total_count();
     if (options_.is_non_reference_only && total.tally.copy_count == 0) return {};
-    const RowFrequency frequency{
-        total.contig,           total.allele.position,
-        total.tally.copy_count, total.called_allele_count,
-        total.absent_samples,   total.tally.count_carriers() + total.non_carrier_count};
-    if (!FIDELIS_TRY(passes_frequency_filter(plan_, frequency))) return {};
+    if (!options_.probes_rows &&
+        !FIDELIS_TRY(passes_frequency_filter(plan_, get_row_frequency(total))))
+      return {};
     ++allele_count_;
     if (sample_groups_.names.empty()) alleles_.push_back(std::move(total));
     for (size_t index = 0; index < sample_groups_.names.size(); ++index) {
@@ -212,6 +236,12 @@ class CountPipeline {
 
 }  // namespace
 
+RowFrequency get_row_frequency(const AlleleCount& count) {
+  return {count.contig,           count.allele.position,
+          count.tally.copy_count, count.called_allele_count,
+          count.absent_samples,   count.tally.count_carriers() + count.non_carrier_count};
+}
+
 Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
                                        CountOptions options) {
   request.field_names.emplace();
@@ -242,6 +272,36 @@ Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
   return scan;
 }
 
+Result<CountScan> CountScan::open_row_probe(ScanClient& client, const Scan& scan,
+                                            std::shared_ptr<const MatrixPlan> plan,
+                                            const ScanStats& earlier_reads) {
+  ScanPlan site_plan{.request = scan.get_request(),
+                     .snapshot = scan.get_snapshot(),
+                     .includes_context = plan->has_context,
+                     .expects_split_rows = plan->row_form == RowForm::kSplit,
+                     .probe_stats = earlier_reads};
+  ScanRequest& request = site_plan.request;
+  request.site_columns &= kSiteCore | kSiteAlleles | kSiteStructuralInfo | kSiteFilters;
+  if (std::ranges::any_of(plan->batches,
+                          [](const BatchRules& rules) { return rules.schema.has_allele_keys(); }))
+    request.add_info_keys(kAlleleKeyNames);
+  request.is_ordered = true;
+  request.needs_only_carrier_rows = request.returns_alternate_counts = false;
+  site_plan.snapshot.recount_snapshot.reset();
+  for (ScanBatch& batch : site_plan.snapshot.batches) {
+    batch.field_ids.clear();
+    batch.sample_names = {};
+    batch.has_alternate_counts = batch.needs_recount = batch.reads_stored_counts = false;
+  }
+  CountScan probe;
+  probe.client_ = &client;
+  probe.request_ = request;
+  probe.options_.probes_rows = true;
+  probe.matrix_ = {FIDELIS_TRY(client.open_planned_scan(std::move(site_plan))), std::move(plan)};
+  probe.groups_ = FIDELIS_TRY(locate_groups(probe.get_snapshot(), std::nullopt));
+  return probe;
+}
+
 bool CountScan::needs_exact_counts() const { return has_exact_counts(options_); }
 
 Result<CountStats> CountScan::run_scan(const AlleleConsumer& consume,
@@ -256,18 +316,18 @@ Result<CountStats> CountScan::run_scan(const AlleleConsumer& consume,
   CountPipeline pipeline(matrix_, groups_, counter, options_, request_.memory_limit_bytes, consume,
                          estimate_carriers);
   const ScopedCancellation cancellation(stop_token_, [&] { counter.finish_counting(); });
-  const auto split_block = [&](RowBlock& block) -> Result<BlockAlleles> {
-    std::vector<AlleleRow> rows = split_alleles(get_plan(), block);
-    return BlockAlleles{std::make_shared<RowBlock>(std::move(block)), std::move(rows)};
-  };
-  FIDELIS_TRY(scan->run_scan<BlockAlleles>(
-      split_block, std::bind_front(&CountPipeline::add_alleles, &pipeline), progress));
-  const uint64_t allele_count =
-      FIDELIS_TRY(catch_allocation_failure([&] { return pipeline.finish_groups(); }));
-
+  const Result<uint64_t> allele_count = catch_allocation_failure([&]() -> Result<uint64_t> {
+    FIDELIS_TRY(scan->run_scan<BlockAlleles>(
+        [&](RowBlock& block) { return list_block_alleles(get_plan(), std::move(block)); },
+        std::bind_front(&CountPipeline::add_alleles, &pipeline), progress));
+    return pipeline.finish_groups();
+  });
   CountStats stats = counter.finish_counting();
+  read_stats_ = scan->get_stats();
+  add_read_stats(counter.finish_tasks().reads, read_stats_);
+  if (!allele_count) return allele_count.get_error();
   stats.site_bytes = scan->get_stats().bytes_read.get_total();
-  stats.allele_count = allele_count;
+  stats.allele_count = *allele_count;
   stats.has_corrupt_reads |= scan->get_stats().corrupt_read_count > 0;
   stats.has_undeclared_cells = get_plan().has_undeclared_cells;
   return stats;

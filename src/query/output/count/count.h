@@ -3,6 +3,7 @@
 #include <functional>
 #include <span>
 
+#include "matrix/frequency_filter.h"
 #include "query/output/count/allele_count.h"
 #include "query/output/count/sample_groups.h"
 #include "query/plan/matrix_scan.h"
@@ -20,7 +21,12 @@ struct CountOptions {
   /// For a CallScan: fills AlleleCount::records. Unless `matrix.frequency_filter` needs them, the
   /// mask and the absent cells are ignored, so the carrier counts are upper bounds.
   bool locates_calls = false;
+  /// Set by CountScan::open_row_probe().
+  bool probes_rows = false;
 };
+
+/// What a FrequencyFilter tests.
+RowFrequency get_row_frequency(const AlleleCount& count);
 
 /// Receives consecutive alleles, possibly none, on the calling thread. Its error ends the count.
 using AlleleConsumer = std::function<Status(std::span<const AlleleCount>)>;
@@ -33,6 +39,12 @@ class CountScan {
   /// Errors: those of open_matrix_scan() and locate_groups().
   static Result<CountScan> open_scan(ScanClient& client, ScanRequest request, CountOptions options);
 
+  /// Counts the rows of another scan's matrix, in that scan's snapshot and row form, and delivers
+  /// also those that fail its filter. Errors: those of ScanClient::open_planned_scan().
+  static Result<CountScan> open_row_probe(ScanClient& client, const Scan& scan,
+                                          std::shared_ptr<const MatrixPlan> plan,
+                                          const ScanStats& earlier_reads);
+
   const ScanRequest& get_request() const { return request_; }
   const ScanSnapshot& get_snapshot() const { return matrix_.scan->get_snapshot(); }
   const MatrixPlan& get_plan() const { return *matrix_.plan; }
@@ -42,6 +54,8 @@ class CountScan {
   /// Estimates replace the counts of their batches, so they need CountOptions::locates_calls.
   Result<CountStats> run_scan(const AlleleConsumer& consume, const ProgressCallback& progress = {},
                               const CarrierEstimator& estimate_carriers = {});
+  /// All reads, once run_scan() has returned with or without an error.
+  const ScanStats& get_read_stats() const { return read_stats_; }
   /// Whether the counts do more than locate calls.
   bool needs_exact_counts() const;
 
@@ -59,6 +73,7 @@ class CountScan {
   MatrixScan matrix_;
   CountedGroups groups_;
   std::stop_token stop_token_;
+  ScanStats read_stats_;
 };
 
 /// Opens and runs a CountScan. `client` must use `session`.

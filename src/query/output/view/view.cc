@@ -8,6 +8,7 @@
 #include "formats/vcf/segment_compressor.h"
 #include "model/declaration_lines.h"
 #include "query/exec/memory_limit_check.h"
+#include "query/output/count/frequency_probe.h"
 #include "query/output/view/bcf_block.h"
 #include "query/output/view/pgen_output.h"
 #include "query/output/view/vcf_block.h"
@@ -131,6 +132,7 @@ Result<View> plan_rows(ScanClient& client, ScanRequest request, const ViewOption
   auto [scan, matrix] = FIDELIS_TRY(open_matrix_scan(client, std::move(request), options.matrix,
                                                      options.row_form, use, converts_genotypes));
   if (!options.is_dataset_part) FIDELIS_TRY(check_view_info_keys(scan->get_snapshot(), options));
+  if (use == MatrixUse::kCalls) add_frequency_probe(client, *scan, matrix);
   ViewPlan plan = make_view_plan(scan->get_snapshot(), std::move(matrix), options, sample_order);
   if (const std::vector<ScanBatch>& batches = scan->get_snapshot().batches; batches.size() == 1) {
     const bool is_whole_batch = !has_regions && batches[0].selects_remaining_samples();
