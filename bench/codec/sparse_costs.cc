@@ -42,6 +42,7 @@ struct SparseCosts {
   std::array<uint64_t, kCarrierExtentCount> carrier_bytes{};
   uint64_t carrier_count = 0;
   double part_seconds = 0;
+  double counts_seconds = 0;
   double merge_seconds = 0;
   double decode_seconds = 0;
 };
@@ -73,8 +74,11 @@ Status print_sparse_costs(const TileSchema& schema, std::span<const ByteSource> 
   std::vector<ByteSource> parts;
   for (uint32_t index = 0; index < tiles.size(); ++index) {
     tile_bytes += tiles[index].get_size();
-    const double start_time = get_thread_seconds();
     const SparsePartInput input{tiles[index], kLargeTileBytes, {}, manifest, 0, index};
+    const double counts_time = get_thread_seconds();
+    FIDELIS_TRY(encode_sparse_part(input, kCountsChunkSections));
+    const double start_time = get_thread_seconds();
+    costs.counts_seconds += start_time - counts_time;
     parts.push_back(FIDELIS_TRY(encode_sparse_part(input, kSparseChunkSections)).bytes);
     const double merge_time = get_thread_seconds();
     costs.part_seconds += merge_time - start_time;
@@ -97,10 +101,11 @@ Status print_sparse_costs(const TileSchema& schema, std::span<const ByteSource> 
       1.0 * manifest.site_groups(0).site_count() * *manifest.sample_group_starts().rbegin();
   const auto carrier_count = static_cast<double>(std::max<uint64_t>(costs.carrier_count, 1));
   fmt::print(
-      "ns per cell: parts {:.2f}, merge {:.2f}; {:.2f}% carriers, each {:.2f} bytes and {:.1f} ns "
+      "ns per cell: counts {:.2f}, parts {:.2f}, merge {:.2f}; {:.2f}% carriers, each {:.2f} bytes "
+      "and {:.1f} ns "
       "to decode\n",
-      1e9 * costs.part_seconds / cell_count, 1e9 * costs.merge_seconds / cell_count,
-      100 * carrier_count / cell_count,
+      1e9 * costs.counts_seconds / cell_count, 1e9 * costs.part_seconds / cell_count,
+      1e9 * costs.merge_seconds / cell_count, 100 * carrier_count / cell_count,
       static_cast<double>(rare_bytes + common_bytes) / carrier_count,
       1e9 * costs.decode_seconds / carrier_count);
   return {};

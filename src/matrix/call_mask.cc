@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <span>
 
 #include "model/number_text.h"
@@ -12,10 +13,12 @@ namespace {
 /// BCF's sentinels are negative, so they fail too.
 template <typename Integer>
 void flag_low_integers(const uint8_t* values, uint32_t minimum, std::span<uint8_t> failures) {
-  for (size_t sample = 0; sample < failures.size(); ++sample) {
-    const int32_t value = +load_unaligned<Integer>(values + (sample * sizeof(Integer)));
-    failures[sample] |= value < 0 || static_cast<uint32_t>(value) < minimum;
-  }
+  // A comparison in the values' own width fills a vector register.
+  const auto max_failing_value = static_cast<Integer>(
+      std::min<int64_t>(int64_t{minimum} - 1, std::numeric_limits<Integer>::max()));
+  for (size_t sample = 0; sample < failures.size(); ++sample)
+    failures[sample] |=
+        load_unaligned<Integer>(values + (sample * sizeof(Integer))) <= max_failing_value;
 }
 
 /// A sample's value is its first among `fields` that is not missing.

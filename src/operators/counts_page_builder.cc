@@ -1,6 +1,7 @@
 #include "operators/counts_page_builder.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "matrix/genotype_code.h"
@@ -82,9 +83,9 @@ bool CountsPageBuilder::add_levels(const CellBlock& cells, uint32_t site_index,
     fields.mask.*rule.minimum = minimum;
     const Result<ByteSpan> failures = flag_masked_samples(cells, site_index, fields, arena_);
     if (!failures) return false;
-    std::ranges::transform(states, *failures, states.begin(), [=](CallState state, uint8_t fails) {
-      return fails != 0 ? state : state + step;
-    });
+    const uint8_t* const flags = failures->data();
+    for (size_t sample = 0; sample < states.size(); ++sample)
+      states[sample] += flags[sample] == 0 ? step : CallState{0};
   }
   return true;
 }
@@ -93,6 +94,9 @@ void CountsPageBuilder::flag_zero_depths(const CellBlock& cells, uint32_t site_i
   const FieldCells min_depths = find_field_cells(cells, site_index, fields_.block_depth);
   const FieldCells depths = find_field_cells(cells, site_index, fields_.depth);
   if (min_depths.shape.value_count + depths.shape.value_count == 0) return;
+  CallState min_state = UINT8_MAX;
+  for (const CallState state : states_) min_state = std::min(min_state, state);
+  if (min_state >> kLevelBitCount != 0) return;
   const FieldCells lengths = find_field_cells(cells, site_index, fields_.block_length);
   const std::span states(states_);
   for (size_t sample = 0; sample < states.size(); ++sample) {
@@ -112,24 +116,38 @@ bool CountsPageBuilder::add_any_genotypes(const FieldCells& genotypes) {
 bool CountsPageBuilder::add_byte_pairs(const FieldCells& genotypes) {
   constexpr uint16_t kWithoutPhases = 0xfefe;
   static constexpr std::array<uint8_t, 2> kReferenceCodes = {encode_allele(0), encode_allele(0)};
-  // Most samples have one state. Alternating counters shorten the chain of its increments.
-  constexpr size_t kLaneCount = 4;
-  std::array<std::array<uint32_t, kZeroDepthState>, kLaneCount> reference_counts{};
   const std::span<const CallState> states = states_;
   const uint8_t* const codes = genotypes.data;
-  for (size_t sample = 0; sample < states.size(); ++sample) {
-    if ((load_unaligned<uint16_t>(codes + (2 * sample)) & kWithoutPhases) ==
-            load_unaligned<uint16_t>(kReferenceCodes.data()) &&
-        states[sample] < kZeroDepthState) [[likely]] {
-      ++reference_counts[sample % kLaneCount][states[sample]];
-    } else if (!add_calls(genotypes.get_cell(sample), states[sample], 1)) {
-      return false;
+  // Most samples are reference calls that pass every mask, and take no step of their own.
+  const auto best_state = static_cast<CallState>(grid_.min_qualities.size() |
+                                                 (grid_.min_depths.size() << kLevelBitCount));
+  const auto is_reference = [&](size_t sample) {
+    return (load_unaligned<uint16_t>(codes + (2 * sample)) & kWithoutPhases) ==
+           load_unaligned<uint16_t>(kReferenceCodes.data());
+  };
+  const size_t word_count = (states.size() + sizeof(uint64_t) - 1) / sizeof(uint64_t);
+  uint8_t* const flags = arena_.allocate_bytes(word_count * sizeof(uint64_t));
+  store_unaligned<uint64_t>(flags + ((word_count - 1) * sizeof(uint64_t)), 0);
+  for (size_t sample = 0; sample < states.size(); ++sample)
+    flags[sample] = static_cast<uint8_t>(!is_reference(sample)) |
+                    static_cast<uint8_t>(states[sample] != best_state);
+  std::array<uint32_t, kZeroDepthState> reference_counts{};
+  uint32_t best_count = states.size();
+  for (size_t first = 0; first < states.size(); first += sizeof(uint64_t)) {
+    for (auto bits = load_unaligned<uint64_t>(flags + first); bits != 0; bits &= bits - 1) {
+      const size_t sample = first + (std::countr_zero(bits) / 8);
+      --best_count;
+      if (is_reference(sample) && states[sample] < kZeroDepthState) {
+        ++reference_counts[states[sample]];
+      } else if (!add_calls(genotypes.get_cell(sample), states[sample], 1)) {
+        return false;
+      }
     }
   }
+  reference_counts[best_state] = best_count;
   for (CallState state = 0; state < kZeroDepthState; ++state) {
-    uint32_t call_count = 0;
-    for (const auto& counts : reference_counts) call_count += counts[state];
-    if (call_count > 0) add_calls({genotypes.shape, kReferenceCodes}, state, call_count);
+    if (reference_counts[state] > 0)
+      add_calls({genotypes.shape, kReferenceCodes}, state, reference_counts[state]);
   }
   return true;
 }
