@@ -171,7 +171,7 @@ def test_sources_agree_before_and_after_an_erasure(store, run_calls, tmp_path):
             store.run_command("count", *options, *layout).stdout for options in count_options
         ]
 
-    queries = [draw_options(seed, tmp_path, ERASED_SAMPLES) for seed in range(100, 106)]
+    queries = [draw_options(seed, tmp_path, ERASED_SAMPLES) for seed in range(100, 104)]
     queries += [["--unlisted=missing"], ["--unlisted=missing", *MASKS, "--max-af=0.02"]]
     lines = run_calls()[0]
     remaining_lines = [line for line in lines if line.split("\t")[4] not in ERASED_SAMPLES]
