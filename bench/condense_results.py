@@ -1,6 +1,6 @@
 """Condenses JSON outputs of the benchmarks into one file for bench/results/.
 
-An input is named LABEL-VERSION.json or LABEL-VERSION.json.gz. VERSION is `old` for version 0.1.0
+An input is named LABEL-VERSION.json or LABEL-VERSION.json.gz. VERSION is `old` for a past release
 and `new` for this checkout, and digits at the end of LABEL distinguish repeats. The output has
 
     figures[LABEL][VERSION][measurement][figure] = [the value of each repeat]
@@ -30,7 +30,9 @@ MIN_CLASS_SHARE = 0.05
 RARE_CLASSES_NAME = "rare-classes"
 CLASS_FIGURES = ("query_count", "p50_seconds", "p99_seconds", "read_amplification")
 # Arguments that describe the measuring machines.
-LOCAL_ARGUMENT = re.compile(r"config|.*directory|fault_time|leader|output|programs|release.*|store")
+LOCAL_ARGUMENT = re.compile(
+    r"config|.*directory|fault_time|leader|output|programs|python|release.*|store"
+)
 SIGNIFICANT_DIGITS = 4
 
 

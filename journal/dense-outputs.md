@@ -26,7 +26,7 @@ equal runs, because the hypervisor takes free pages back, so most figures are us
 | Change | By itself |
 |---|---|
 | Site pages no longer all count as large ([D71](bugs/D71-site-pages-count-as-large.md)) | A genome: 0.61, 0.74 and 0.67 s before; 0.56, 0.60 and 0.46 after. `--non-reference`: 0.28 to 0.31 before, 0.17 to 0.19 after |
-| Scans of 131,072 or more sites all prefer the same copy of a site chunk. Shorter ones still choose at random, which spreads a hot gene | See [the performance page](../docs/performance.md#one-gene-or-one-genome): the disk bytes of a second genome |
+| Scans of 131,072 or more sites all prefer the same copy of a site chunk. Shorter ones still choose at random, which spreads a hot gene | A second genome read 55 MB from the disks before, and 8.2 after, with caches of 256 MiB; one run each |
 | `vmsplice` of absent cells into a pipe | 5.9 GB into `cksum`, two runs: system time 2.85 and 2.45 s before, 1.34 and 1.36 after; elapsed 8.1 and 6.9 s, then 4.2 and 4.6 |
 | Literals by AVX-512 lookups, 64 at a time, joined into strings of 8 or 4 | Writing tokens ÷ the entropy decoder: 6.3 before, 3.1 after |
 | Sample names go through the text matcher, after its usual trial | libdeflate had been 14% of `-Ob`, on one thread, and is gone from the profile. With the literals: 3.37 and 3.01 s before, 2.29 and 2.06 after, at equal size |
@@ -51,6 +51,21 @@ Speed and size of the matcher, against libdeflate's level 4:
 
 The trial on 16 KiB understates the matcher, so it now accepts 1.10 instead of 1.05. Hail's file then takes the matcher, and cyvcf2's,
 1000 Genomes and the imputed file keep libdeflate.
+
+## Results
+
+[The performance page](../docs/performance.md#realistic-batches) has the comparison with the release. Its two versions ran ten minutes
+apart, under different loads. `-Ou` of 3.9 GB into a pipe was therefore repeated, three times in turn:
+
+| Client, s | Release | Now |
+|---|---|---|
+| User time | 0.78; 0.87; 0.95 | 0.87; 0.99; 1.03 |
+| System time | 0.87; 1.24; 1.45 | 0.98; 0.65; 1.01 |
+| Elapsed | 4.2; 4.6; 6.9 | 4.3; 4.4; 4.5 |
+
+So `-Ou` has about 1.1 times the release's speed, and misses its target. Finding the repetitions still costs a tenth of its user time.
+The gain of splicing is smaller here than in its own two runs, and neither series had a core to spare for the reader. To a file, the
+kernel takes 4 to 13 times the client's user time; `O_DIRECT` is the next thing to try.
 
 ## Wrong guesses
 
