@@ -55,5 +55,33 @@ per cell; the two versions ran one after the other, not alternately.
 | Masked `--max-af`, 3 down | 3.1–4.8; 21.7–24.9 | 0.78–1.05; 2.3–2.5 | 5.6 | 0.64 |
 
 The masked rows include the gain of the [counts chunk](counts-chunk.md). The unit boundaries were not measured by themselves. Decoding
-is now about 0.2 ns of a cell, and the client's system time 0.9 to 3.1. The client has not been profiled since, and its formatter is
-unchanged.
+is now about 0.2 ns of a cell, and the client's system time 0.9 to 3.1.
+
+## Profiles of the client
+
+25 realistic batches of 20,000 samples with names of 64 bytes: 0.72 G cells, and 12.5 M calls in 1.38 GB. 24 nodes and the client shared 3
+cores at a load of 150 to 480, so equal runs differ by 20%. User time in ms, of three alternating runs:
+
+| Finding | Change | Before | After |
+|---|---|---|---|
+| Each name was copied twice, by calls of `memmove`: 16% of the client. The callback that files a record's calls missed the cache four times: 10% of a rare gene | One inline copy after a prefetch; a frame repeats what the callback needs | `calls` 1,527–1,615; masked `--max-af` 329–357 | 1,287–1,415; 256–327 |
+| **Wrong guess:** prefetching would hide the names' misses. The prefetch instruction itself then had a third of the formatter's samples, probably for page walks | After two calls per sample, the names are copied to huge pages. Fetches are sized by sparse chunks instead of tiles | `calls` 1,228–1,370 for the first version; RSS 431 MB | 942–1,225; 334 MB |
+
+The kernel takes 1 ns per cell to write the file, which is over the 0.8 that 100 times `bcftools query` would leave. A masked `--max-af`
+spends a sixth of its time on manifests with the sample names, and 8% on decoding. `count` of one batch takes 35 ms, of which the process's start
+and TLS take over half and the counting under a tenth; neither was changed. With a gene of 40,000 sites it takes 60 ms in the client, and `plink2 --freq` 48.
+
+## Build cost and storage
+
+In the builds of both chunks from sample-major tiles, decoding each tile twice took 59% and the counts' histograms 16%. Comparing mask fields
+in their own width, and skipping the reference calls that pass every mask eight at a time, changed a counts part from 1.03 to 0.93 times
+the time of a sparse part (`fidelis-codec`, single runs). A counts part cannot decode fewer fields, because GQ is predicted from PL. So the
+next step is still to [sum the counts of stored sparse chunks](sparse-chunk-lifecycle.md#building).
+
+The chunk files of those 25 batches take 3.11 GB, of which sparse and counts chunks are 1.9%. That is 0.86 times their BCF files, estimated
+from the first batch's. The batch that took 0.903 had larger tiles per cell (2.07 against 1.93 bytes), and was not measured again.
+
+## Checks by a model that did not write it
+
+`calls` of the five public files equals `--layout sample` with and without masks and `--max-af`. Each sample's number of calls equals that of
+`bcftools norm -m- | bcftools query`, except in the file with only LGT, which bcftools cannot filter. The fuzzer ran 86,000 inputs under ASan.

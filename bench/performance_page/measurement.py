@@ -36,6 +36,10 @@ class Measurement:
             return type(self)(tuple(self.get_median() / value for value in divisors))
         return type(self)(tuple(value / statistics.median(divisors) for value in self.values))
 
+    def __add__(self, other: Self) -> Self:
+        """Both are figures of the same repeats."""
+        return type(self)(tuple(a + b for a, b in zip(self.values, other.values, strict=True)))
+
     def __mul__(self, factor: float) -> Self:
         return type(self)(tuple(value * factor for value in self.values))
 
