@@ -2,6 +2,7 @@
 
 import json
 import random
+import sys
 
 import pandas as pd
 import pytest
@@ -274,3 +275,20 @@ def test_least_memory_limit_covers_the_variant_list(cluster, client, tmp_path):
     path.write_text("".join(f"rs{number} A\n" for number in range(400_000)))
     options = ["--variants-file", path, "--force-variants", "--memory-limit=64M"]
     assert "variant_count=400000" in cluster.run_command("count", *options, check=False).stderr
+
+
+def test_filtered_rows_with_completed_counts_keep_their_cells(cluster, tmp_path):
+    """Regression test for W106. glibc overwrites freed memory, which the arrays then read."""
+    records = [
+        f"chr1 {position} . A G . . . GT:DP {position % 2}/0:{position % 50}"
+        for position in range(1, 4000)
+    ]
+    keys = [define_key("INFO", "AC", "A", "Integer"), define_key("FORMAT", "DP", 1, "Integer")]
+    cluster.ingest_batch("a", write_chr1_vcf(tmp_path / "a.vcf", ["only"], records, keys))
+    script = (
+        "import fidelis;"
+        "print(fidelis.connect().read(non_reference=True, info=['AC'])['call_DP'][:, 0].tolist())"
+    )
+    environment = {**cluster.environment, "MALLOC_PERTURB_": "85"}
+    output = run_program(sys.executable, "-c", script, env=environment).stdout
+    assert json.loads(output) == [position % 50 for position in range(1, 4000, 2)]

@@ -46,7 +46,6 @@ void keep_rows(std::span<const uint32_t> rows, ColumnBatch& batch, AlleleCountTa
                              [&](uint32_t row) { return field.rows[row]; });
     }
     field.rows = batch.gathered_rows.back().data();
-    field.format_indexes = batch.sites->format_indexes;
   }
   if (!batch.packed_rows.empty()) batch.packed_rows = gather_values(batch.packed_rows, rows);
   counts.entry_indexes = gather_values(counts.entry_indexes, rows);
@@ -215,8 +214,9 @@ Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& bloc
     const auto sites = std::make_shared<SiteBlock>(*batch.sites);
     sites->ids = plan.id_format->format_ids(plan.header.contig_names[batch.contig_index], *sites);
     batch.sites = sites;
-    for (FormatColumn& field : batch.fields) field.format_indexes = sites->format_indexes;
   }
+  // The steps above may have freed the sites that the fields referred to.
+  for (FormatColumn& field : batch.fields) field.format_indexes = batch.sites->format_indexes;
   add_info(plan, std::move(counts), parts, batch);
   add_formats(plan.batches[0], batch);
   return batch;
