@@ -4,11 +4,11 @@
 #include <map>
 
 #include "executor/scan_resources.h"
-#include "operators/cells_operator.h"
 #include "operators/count_request.h"
 #include "operators/counts_operator.h"
 #include "operators/derivation_counter.h"
 #include "operators/tile_counts.h"
+#include "query/exec/spanning_evidence.h"
 #include "query/plan/local_genotype_layout.h"
 
 namespace fidelis {
@@ -22,18 +22,6 @@ constexpr uint64_t kTaskBytes = 4 << 10;
 constexpr uint64_t kTaskSiteBytes = 8;
 /// A site's tallies in a Counts result.
 constexpr uint64_t kResultSiteBytes = 2;
-/// The usual number of field values in a byte of a Cells result.
-constexpr uint64_t kValuesPerResultByte = 16;
-/// A compressed cell of a Cells result.
-constexpr uint64_t kResultCellBytes = 2;
-
-/// Splits `tiles` so that the cells of `evidence_site_count` sites fit in a DerivationCounter.
-std::vector<TileSamples> split_for_evidence(std::span<const TileSamples> tiles,
-                                            uint64_t evidence_site_count) {
-  const size_t step =
-      std::max<size_t>(1, kMaxEvidenceCellCount / std::max<uint64_t>(1, evidence_site_count));
-  return split_tile_samples(tiles, step);
-}
 
 Status add_task_counts(const CountTask& task, const proto::TileCounts& encoded,
                        CountedRectangle rectangle, BatchCounts& counts) {
@@ -72,21 +60,6 @@ Status merge_counts(const CountTask& task, const CountedTile& tile, ByteSpan res
     const auto [group_index, rectangle] = tile.groups[index];
     FIDELIS_TRY(
         add_task_counts(task, encoded.groups(index), rectangle, counts.groups[group_index]));
-  }
-  return {};
-}
-
-/// Adds the Cells result of `sites` and `samples` to `counter`.
-Status merge_evidence(const GroupSites& sites, const TileSamples& samples,
-                      std::span<const FieldId> field_ids, Buffer bytes,
-                      DerivationCounter& counter) {
-  const auto result = FIDELIS_TRY(
-      CellsResult::open_result(sites.site_indexes, kMaxFrameSiteCount, std::move(bytes)));
-  const CellBlock cells =
-      FIDELIS_TRY(result.decode_block({sites.site_indexes, samples.sample_indexes, field_ids}));
-  for (uint32_t site = 0; site < cells.site_count; ++site) {
-    FIDELIS_TRY(counter.add_site(make_site_key(sites.site_group_index, sites.site_indexes[site]),
-                                 cells, site));
   }
   return {};
 }
@@ -219,20 +192,14 @@ CountStats NodeCounter::finish_counting() {
           .has_corrupt_reads = reads.corrupt_read_count > 0};
 }
 
-proto::TileTask NodeCounter::make_task(size_t batch_index, const GroupSites& group_sites) const {
-  const std::vector<FieldId>& field_ids = batches_[batch_index].field_ids;
-  proto::TileTask task;
-  set_task_sites(group_sites.site_indexes, task);
-  task.mutable_field_ids()->Assign(field_ids.begin(), field_ids.end());
-  return task;
-}
-
 Status NodeCounter::submit_count_tasks(size_t batch_index, const CountTask& task,
                                        BatchCounts& counts, TileTaskStream& stream) {
   const BatchTiles& tiles = batches_[batch_index];
   const GroupSites& group_sites = task.site_groups[0];
   const auto site_count = static_cast<uint32_t>(group_sites.site_indexes.size());
-  proto::TileTask common_task = make_task(batch_index, group_sites);
+  proto::TileTask common_task;
+  set_task_sites(group_sites.site_indexes, common_task);
+  common_task.mutable_field_ids()->Assign(tiles.field_ids.begin(), tiles.field_ids.end());
   proto::CountsOperator& request = *common_task.mutable_counts();
   *request.mutable_call_fields() = encode_call_fields(tiles.fields);
   const auto reference_calls = encode_derivations(task.derivations, task.length_records, request);
@@ -267,36 +234,13 @@ Status NodeCounter::submit_count_tasks(size_t batch_index, const CountTask& task
 
 Status NodeCounter::count_spanning_task(size_t batch_index, const CountTask& task,
                                         BatchCounts& counts) {
-  uint64_t site_count = 0;
-  for (const GroupSites& group_sites : task.site_groups)
-    site_count += group_sites.site_indexes.size();
-  if (site_count == 0) return {};
   const BatchTiles& tiles = batches_[batch_index];
-  const std::vector<TileSamples> parts = split_for_evidence(*tiles.samples, site_count);
-  // Of the part whose results are being merged.
-  std::optional<DerivationCounter> counter;
-  TileTaskStream stream(thread_pool_, max_pending_bytes_);
-  for (const TileSamples& samples : parts) {
-    for (const GroupSites& sites : task.site_groups) {
-      const auto merge_result = [&](Buffer result) -> Status {
-        boundary_bytes_ += result.size();
-        if (!counter) counter.emplace(task.derivations, task.length_records, tiles.fields);
-        FIDELIS_TRY(merge_evidence(sites, samples, tiles.field_ids, std::move(result), *counter));
-        if (&sites != &task.site_groups.back()) return {};
-        add_derived_tallies(task, samples, tiles.groups, *counter, counts);
-        counter.reset();
-        return {};
-      };
-      proto::TileTask tile_task = make_task(batch_index, sites);
-      tile_task.mutable_cells()->set_frame_site_count(kMaxFrameSiteCount);
-      const uint64_t cell_count = sites.site_indexes.size() * samples.sample_indexes.size();
-      FIDELIS_TRY(stream.add_task(
-          executor_.submit_task(batch_index, sites.site_group_index, samples, std::move(tile_task),
-                                cell_count * tiles.field_ids.size() / kValuesPerResultByte),
-          /*partition_index=*/0, kTaskBytes + (cell_count * kResultCellBytes), merge_result));
-    }
-  }
-  return stream.merge_results();
+  boundary_bytes_ += FIDELIS_TRY(visit_spanning_evidence(
+      executor_, TileTaskStream(thread_pool_, max_pending_bytes_), batch_index, *tiles.samples,
+      tiles.fields, task, [&](const TileSamples& samples, DerivationCounter& counter) {
+        add_derived_tallies(task, samples, tiles.groups, counter, counts);
+      }));
+  return {};
 }
 
 }  // namespace fidelis

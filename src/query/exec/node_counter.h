@@ -50,7 +50,6 @@ class NodeCounter {
   /// Sets what counts chunks can of `counts`. All three have one element per batch.
   Result<std::vector<ChunkCounts>> count_chunks(std::span<const BatchQuery> queries,
                                                 std::span<BatchCounts> counts);
-  proto::TileTask make_task(size_t batch_index, const GroupSites& group_sites) const;
   /// The stream adds the results to `counts` in sample order, which is the order of the carriers.
   Status submit_count_tasks(size_t batch_index, const CountTask& task, BatchCounts& counts,
                             TileTaskStream& stream);
