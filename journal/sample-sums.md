@@ -55,3 +55,6 @@ thread, and reads a PGEN that was exported before, in 1.8 s.
   for summing and deriving, and a fifth for decoding. plink2 keeps a rare variant as a list, and the tile decoder expands it to bits, so
   the next step is an operator on the codec's lists.
 - A sparse score decodes a whole unit for each variant, which is why 125 variants take half the time of 1,757.
+- With all five fields, DP dominates: `bench/sample_sum_speed.py --batches 4 --samples 4096 --sites 40000 --profile all` took the nodes
+  0.81, 0.80 and 0.68 s and the client 0.13 s, against 0.07 to 0.12 s for plink2, which has no DP. `score` took 0.13 to 0.15 s in all,
+  as did plink2. The defaults of that script are the store of the table.
