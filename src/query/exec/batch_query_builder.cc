@@ -11,7 +11,8 @@ BatchQueryBuilder::BatchQueryBuilder(const ScanSnapshot& snapshot) {
   }
 }
 
-void BatchQueryBuilder::start_block(const RowBlock& block) {
+void BatchQueryBuilder::start_block(const RowBlock& block, SiteVisitor visit_site) {
+  visit_site_ = std::move(visit_site);
   block_ = &block;
   for (size_t index = 0; Batch & batch : batches_) {
     batch.next_length_index = 0;
@@ -29,6 +30,7 @@ uint64_t BatchQueryBuilder::request_site(uint32_t batch_index, size_t site_index
   const uint64_t key = batch.site_keys[site_index];
   batch.query.sites.push_back({key, block_->batches[batch_index].sites->allele_counts[site_index]});
   size_bytes_ += sizeof(CountedSite);
+  if (visit_site_) visit_site_(batch_index, site_index, key);
   return key;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <unordered_map>
 #include <vector>
@@ -17,8 +18,10 @@ class BatchQueryBuilder {
   /// `snapshot` must outlive the builder.
   explicit BatchQueryBuilder(const ScanSnapshot& snapshot);
 
-  /// The following requests refer to `block`, which must outlive them.
-  void start_block(const RowBlock& block);
+  using SiteVisitor = std::function<void(uint32_t batch_index, size_t site_index, uint64_t key)>;
+  /// The following requests refer to `block`, which must outlive them. Unless it is empty,
+  /// `visit_site` is called for each request of a record, evidence included.
+  void start_block(const RowBlock& block, SiteVisitor visit_site = {});
   /// Returns the record's site key.
   uint64_t request_site(uint32_t batch_index, size_t site_index);
   /// Requests the current derivation of `resolver`, which is that of the block, and its evidence.
@@ -50,6 +53,7 @@ class BatchQueryBuilder {
 
   std::vector<Batch> batches_;
   const RowBlock* block_ = nullptr;
+  SiteVisitor visit_site_;
   uint64_t size_bytes_ = 0;
 };
 

@@ -7,17 +7,6 @@
 namespace fidelis {
 namespace {
 
-std::vector<uint64_t> list_site_keys(const BatchRows& rows) {
-  std::vector<uint64_t> keys;
-  keys.reserve(rows.sites->get_site_count());
-  for (const SiteRun& run : rows.site_runs) {
-    for (uint32_t offset = 0; offset < run.site_count; ++offset) {
-      keys.push_back(make_site_key(run.site_group_index, run.first_site_index + offset));
-    }
-  }
-  return keys;
-}
-
 /// Keeps `site_indexes` of `counts` and of its groups, and no derivation.
 void select_counts(std::span<const size_t> site_indexes, BatchCounts& counts) {
   GenotypeCounts source = std::exchange(counts.sites, GenotypeCounts({}, false));
@@ -94,9 +83,7 @@ AlleleGroup::AlleleGroup(const ScanSnapshot& snapshot, const CountedGroups& grou
     : groups_(&groups),
       snapshot_(&snapshot),
       options_(options),
-      queries_(snapshot.batches.size()),
-      derivation_indexes_(snapshot.batches.size()),
-      length_record_indexes_(snapshot.batches.size()) {}
+      builder_(std::make_unique<BatchQueryBuilder>(snapshot)) {}
 
 Result<std::vector<AlleleGroup>> AlleleGroup::count_alleles(const MatrixPlan& plan,
                                                             const ScanSnapshot& snapshot,
@@ -138,7 +125,7 @@ Status AlleleGroup::count_batches(NodeCounter& counter) {
 
 Status AlleleGroup::count_rows(const MatrixPlan& plan, NodeCounter& counter) {
   FIDELIS_TRY(plan.get_status());
-  finish_queries();
+  queries_ = builder_->finish_queries();
   FIDELIS_TRY(count_batches(counter));
   for (const auto& [site, undecided] : std::exchange(undecided_masks_, {})) {
     const size_t site_index = queries_[site.first].find_site_index(site.second);
@@ -163,8 +150,7 @@ Status AlleleGroup::count_rows(const MatrixPlan& plan, NodeCounter& counter) {
 
 void AlleleGroup::release_queries() {
   queries_.clear();
-  derivation_indexes_.clear();
-  length_record_indexes_.clear();
+  builder_.reset();
   // Without a derivation, every counted site is a source.
   if (std::exchange(derived_terms_, {}).empty()) return;
   std::vector<std::vector<size_t>> site_indexes(counts_.size());
@@ -182,67 +168,22 @@ void AlleleGroup::release_queries() {
   }
 }
 
-uint64_t AlleleGroup::measure_derivation(uint32_t batch_index, const Derivation& derivation) const {
-  constexpr uint64_t kCopyCount = 4;
-  constexpr uint64_t kEncodedEvidenceBytes = 32;
-  const ScanBatch& batch = snapshot_->batches[batch_index];
-  const uint64_t tile_count =
-      std::min<uint64_t>(batch.sample_indexes.size(), batch.manifest->sample_group_starts_size());
-  const uint64_t evidence_count = derivation.evidence.size();
-  return (kCopyCount * (sizeof(Derivation) + (evidence_count * sizeof(Evidence)))) +
-         (tile_count * (evidence_count + 1) * kEncodedEvidenceBytes);
-}
-
 BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
-  // A CountedSite, or the tallies of an allele.
-  constexpr uint64_t kAlleleBytes = 24;
   const RowBlock& block = *part.block;
-  std::vector<std::vector<uint64_t>> site_keys;
-  std::ranges::transform(block.batches, std::back_inserter(site_keys), list_site_keys);
-  const auto request_site = [&](uint32_t batch_index, size_t site_index) {
-    const SiteBlock& sites = *block.batches[batch_index].sites;
-    const uint64_t key = site_keys[batch_index][site_index];
-    queries_[batch_index].sites.push_back({key, sites.allele_counts[site_index]});
+  const auto charge_site = [&](uint32_t batch_index, size_t site_index, uint64_t key) {
+    // The tallies of an allele.
+    constexpr uint64_t kAlleleBytes = 24;
     if (const auto undecided = find_undecided_mask(plan, block, batch_index, site_index))
       undecided_masks_.try_emplace({batch_index, key}, *undecided);
-    query_bytes_ += kAlleleBytes * sites.allele_counts[site_index] * (groups_->names.size() + 1);
-    return key;
+    tally_bytes_ += kAlleleBytes * block.batches[batch_index].sites->allele_counts[site_index] *
+                    (groups_->names.size() + 1);
   };
+  builder_->start_block(block, charge_site);
   AbsenceResolver resolver(plan, block);
-  // By batch, the resolver's length records before this index are already in the query.
-  std::vector<size_t> next_length_indexes(plan.batches.size());
-  const auto request_length_records = [&](uint32_t batch_index, LengthRange& range) {
-    const std::span<const Evidence> records = resolver.get_length_records(batch_index);
-    std::vector<Evidence>& requested = queries_[batch_index].length_records;
-    // The context of a block repeats records of the earlier blocks.
-    const auto request_record = [&](Evidence record) {
-      const auto [entry, is_new] = length_record_indexes_[batch_index].try_emplace(
-          site_keys[batch_index][record.site_key], requested.size());
-      if (is_new) {
-        record.site_key = request_site(batch_index, record.site_key);
-        requested.push_back(record);
-        query_bytes_ += measure_derivation(batch_index, {});
-      }
-      return entry->second;
-    };
-    size_t& index = next_length_indexes[batch_index];
-    for (index = std::max(index, range.first_index); index < range.end_index; ++index)
-      request_record(records[index]);
-    range.first_index = request_record(records[range.first_index]);
-    range.end_index = request_record(records[range.end_index - 1]) + 1;
-  };
   const auto add_derived_term = [&](uint32_t batch_index, Absence absence) {
-    Derivation derivation = resolver.get_derivation();
-    if (derivation.length_range) request_length_records(batch_index, *derivation.length_range);
-    for (Evidence& evidence : derivation.evidence) {
-      evidence.site_key = request_site(batch_index, evidence.site_key);
-    }
-    const auto [entry, is_new] =
-        derivation_indexes_[batch_index].try_emplace(std::move(derivation));
-    derived_terms_.push_back(
-        {static_cast<uint32_t>(rows_.size() - 1), batch_index, absence, &entry->second});
-    query_bytes_ +=
-        sizeof(DerivedTerm) + (is_new ? measure_derivation(batch_index, entry->first) : 0);
+    derived_terms_.push_back({static_cast<uint32_t>(rows_.size() - 1), batch_index, absence,
+                              builder_->request_derivation(batch_index, resolver)});
+    tally_bytes_ += sizeof(DerivedTerm);
   };
   const auto add_absent_batch = [&](uint32_t batch_index) {
     const Absence absence = resolver.resolve_batch(batch_index);
@@ -264,8 +205,9 @@ BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part
     if (is_full()) break;
     for (const auto [batch_index, site_index, allele_index] : row.sources) {
       const SiteBlock& sites = *block.batches[batch_index].sites;
-      CarrierRecord record{batch_index, request_site(batch_index, site_index), allele_index,
-                           sites.allele_counts[site_index], sites.reference_lengths[site_index]};
+      CarrierRecord record{batch_index, builder_->request_site(batch_index, site_index),
+                           allele_index, sites.allele_counts[site_index],
+                           sites.reference_lengths[site_index]};
       for (const RecordField& field : sites.get_format(site_index)) {
         record.cell_size_bytes += field.shape.get_cell_size();
       }
@@ -326,20 +268,6 @@ void AlleleGroup::report_unknown_overlap(uint32_t batch_index) {
   for (size_t index = 0; index < groups.size(); ++index) {
     if (!groups_->batches[batch_index][index].empty())
       groups[index].add_batch(Absence::kUnknownOverlap, 0);
-  }
-}
-
-void AlleleGroup::finish_queries() {
-  for (size_t batch_index = 0; batch_index < queries_.size(); ++batch_index) {
-    auto& [sites, derivations, length_records] = queries_[batch_index];
-    if (!std::ranges::is_sorted(sites, {}, &CountedSite::key)) {
-      std::ranges::sort(sites, {}, &CountedSite::key);
-    }
-    sites.erase(std::ranges::unique(sites, {}, &CountedSite::key).begin(), sites.end());
-    for (auto& [derivation, index] : derivation_indexes_[batch_index]) {
-      index = derivations.size();
-      derivations.push_back(derivation);
-    }
   }
 }
 

@@ -3,11 +3,11 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "matrix/allele_split.h"
 #include "matrix/undecided_mask.h"
+#include "query/exec/batch_query_builder.h"
 #include "query/exec/node_counter.h"
 #include "query/output/count/allele_count.h"
 
@@ -86,11 +86,11 @@ class AlleleGroup {
 
   AlleleGroup(const ScanSnapshot& snapshot, const CountedGroups& groups, Options options);
 
-  bool is_full() const { return query_bytes_ > options_.max_query_bytes; }
+  bool is_full() const {
+    return builder_->get_size_bytes() + tally_bytes_ > options_.max_query_bytes;
+  }
   /// Adds the rows of `part` until the group is full, and moves the others to the result.
   BlockAlleles add_alleles(const MatrixPlan& plan, BlockAlleles& part);
-  /// Returns the bytes of `derivation` in the query, in its tasks and in their requests.
-  uint64_t measure_derivation(uint32_t batch_index, const Derivation& derivation) const;
   Status count_rows(const MatrixPlan& plan, NodeCounter& counter);
   /// Sets `counts_`. An estimate becomes that many heterozygous carriers of each allele.
   Status count_batches(NodeCounter& counter);
@@ -99,7 +99,6 @@ class AlleleGroup {
   /// These two make AF undefined in the last row, and in its groups with an affected sample.
   void report_unknown_ploidies(const AbsenceResolver& resolver, uint32_t batch_index);
   void report_unknown_overlap(uint32_t batch_index);
-  void finish_queries();
   /// Fills `totals_` on the counting thread, so that the one that delivers has little to do.
   void sum_totals();
   std::span<const Source> get_sources(size_t row_index) const;
@@ -129,14 +128,14 @@ class AlleleGroup {
   std::vector<DerivedTerm> derived_terms_;
   /// By batch index and site key.
   std::map<std::pair<uint32_t, uint64_t>, UndecidedMask> undecided_masks_;
-  /// These four are by batch.
+  /// Null once the rows are counted.
+  std::unique_ptr<BatchQueryBuilder> builder_;
+  /// These three are by batch.
   std::vector<BatchQuery> queries_;
-  std::vector<std::map<Derivation, uint32_t>> derivation_indexes_;
   std::vector<BatchCounts> counts_;
   std::vector<bool> has_estimates_;
-  /// Into BatchQuery::length_records, by batch and site key.
-  std::vector<std::unordered_map<uint64_t, size_t>> length_record_indexes_;
-  uint64_t query_bytes_ = 0;
+  /// Of the counts of the queries, and of `derived_terms_`.
+  uint64_t tally_bytes_ = 0;
   size_t next_allele_index_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include "base/task_window.h"
 #include "query/exec/memory_limit_check.h"
 #include "query/output/count/allele_group.h"
+#include "query/output/count/allele_row_size.h"
 #include "query/plan/matrix_scan.h"
 #include "query/plan/variant_search.h"
 
@@ -34,22 +35,6 @@ constexpr uint64_t kPendingSubsetBytes = uint64_t{2} * 64 * kMaxPendingGroupCoun
 /// The rows and blocks of the pending groups get an eighth of the limit, and so do their queries.
 constexpr uint64_t kGroupLimitDivisor = uint64_t{8} * kMaxPendingGroupCount;
 constexpr uint64_t kMinGroupBytes = 1 << 20;
-
-/// Returns the bytes that `row` takes until it is delivered, without sample groups and carriers.
-uint64_t measure_row(const AlleleRow& row) {
-  // An AlleleSource, two copies of a CarrierRecord, and the tallies.
-  constexpr uint64_t kSourceBytes = 160;
-  return (2 * (sizeof(AlleleCount) + row.allele.reference.size() + row.allele.alternate.size())) +
-         (row.sources.size() * kSourceBytes);
-}
-
-uint64_t measure_sites(const RowBlock& block) {
-  uint64_t size_bytes = 0;
-  for (const BatchRows& rows : block.batches)
-    size_bytes +=
-        sizeof(rows) + rows.sites->get_memory_size() + std::span(rows.site_indexes).size_bytes();
-  return size_bytes;
-}
 
 bool has_exact_counts(const CountOptions& options) {
   return !options.locates_calls || options.matrix.frequency_filter.is_active();
