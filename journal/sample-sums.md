@@ -58,3 +58,9 @@ thread, and reads a PGEN that was exported before, in 1.8 s.
 - With all five fields, DP dominates: `bench/sample_sum_speed.py --batches 4 --samples 4096 --sites 40000 --profile all` took the nodes
   0.81, 0.80 and 0.68 s and the client 0.13 s, against 0.07 to 0.12 s for plink2, which has no DP. `score` took 0.13 to 0.15 s in all,
   as did plink2. The defaults of that script are the store of the table.
+
+## Independent check
+
+A model that did not write this code ran 63 selections with subsets, masks and filters on 3 real joint calls in batches and 5 sets of
+gVCFs. 18 had 3 machines down, and 14 of those also a pending withdrawal. Scores equaled plink2's, and the counts those of the split
+cells and of `bcftools stats`. It did not check `MEAN_DP`, chrY, chrM or weights by ID.
