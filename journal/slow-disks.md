@@ -38,3 +38,7 @@ A node whose threads lack CPU time for 2 s on end can count as slow too, if 1 Mi
 nothing before its replacement exists. In three traced runs at load averages of 100 to 200, each moved 59 or 60 gene tiles, which is what the 3 slow disks held.
 
 **Rejected:** a larger share for all maintenance. It wrote 6 times the bytes, but raised the median gene from 5.6 to 19 s, and left the slowest as it was.
+
+**A busy virtual disk** often takes a few milliseconds for several requests in a row, and a node with only tiny chunks fits a rate of about 13 MB/s to
+its single pages. By reasoning, not by a failed run, both would have made scans leave healthy nodes. So the comparison of rates also needs a page to take 4
+times as long, and a sparse read or a parity decode leaves a slow disk only if its own read would take 30 ms there.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "executor/tuning.h"
+#include "model/page_format.h"
 
 namespace fidelis {
 namespace {
@@ -20,6 +21,13 @@ float compute_median(std::span<const proto::NodeLoad* const> loads,
   const auto median = values.begin() + ((std::ssize(values) - (takes_upper ? 0 : 1)) / 2);
   std::ranges::nth_element(values, median);
   return *median;
+}
+
+/// Includes a constant, so that differences of microseconds do not count.
+double estimate_page_seconds(const proto::NodeLoad& load) {
+  constexpr double kJitterSeconds = 5e-4;
+  return kJitterSeconds + load.disk_seek_seconds() +
+         (kPageBytes / std::max(1.0F, load.disk_bytes_per_second()));
 }
 
 double compute_seek_bytes(const proto::NodeLoad& load) {
@@ -47,6 +55,11 @@ bool DiskSpeeds::is_slow(const proto::NodeLoad& load) const {
   if (mebibyte_seconds < convert_to_seconds(tuning::kMinSlowMebibyteTime)) return false;
   const double relative_slowdown = slowdown / std::max(1.0F, median_load_.disk_slowdown());
   if (relative_slowdown >= tuning::kSlowDiskFactor) return true;
+  // A node that has only transferred single pages underestimates its rate, so a page must take
+  // longer too.
+  if (relative_slowdown * estimate_page_seconds(load) <
+      tuning::kSlowDiskFactor * estimate_page_seconds(median_load_))
+    return false;
   // A fault keeps the ratio of a seek to a transfer, unlike a rotating disk among SSDs.
   return compute_seek_bytes(load) < tuning::kSlowDiskFactor * compute_seek_bytes(median_load_) &&
          relative_slowdown * median_load_.disk_bytes_per_second() >=

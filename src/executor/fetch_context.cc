@@ -116,6 +116,13 @@ bool FetchContext::has_slow_disk(uint32_t node_id) {
   return resources.options.hedges_slow_reads && fetcher.get_source_load(node_id).is_slow;
 }
 
+bool FetchContext::is_delayed_by_slow_disk(uint32_t node_id, std::span<const ByteRange> ranges) {
+  if (!has_slow_disk(node_id)) return false;
+  const SourceLoad load = fetcher.get_source_load(node_id);
+  const double size_bytes = static_cast<double>(sum_range_sizes(ranges)) + load.seek_bytes;
+  return size_bytes / load.disk_bytes_per_second > convert_to_seconds(tuning::kMinBaseLatency);
+}
+
 bool FetchContext::admit_slow_disk_read(uint32_t node_id, const ReadCost& cost) {
   const bool is_admitted =
       exempt_node(node_id) || resources.hedge_policy.take_tokens(cost.size_bytes);

@@ -50,6 +50,9 @@ class FetchContext {
   bool admit_switch(uint32_t node_id, const ReadCost& current, const ReadCost& next);
   /// Whether reads should avoid `node_id`, which they never do without hedging.
   bool has_slow_disk(uint32_t node_id);
+  /// The same, if that delays a read of `ranges` noticeably. A busy virtual disk often seems slow
+  /// for a moment, but still answers within milliseconds.
+  bool is_delayed_by_slow_disk(uint32_t node_id, std::span<const ByteRange> ranges);
   /// Decides on replacing or racing a read from the slow disk of `node_id`, and counts it likewise.
   bool admit_slow_disk_read(uint32_t node_id, const ReadCost& cost);
   /// Decides on a hedge of a read from `node_id`, as HedgePolicy does, and counts it.

@@ -130,7 +130,7 @@ ParityRead::Member* ParityRead::find_next_member(bool accepts_suspect_node) {
     if (member.is_started || is_slot_covered(member.location.chunk.slot_index) ||
         (!accepts_suspect_node && !context_.fetcher.is_node_healthy(member.location.node_id)))
       continue;
-    if (!context_.has_slow_disk(member.location.node_id)) return &member;
+    if (!context_.is_delayed_by_slow_disk(member.location.node_id, ranges_)) return &member;
     if (slow_member == nullptr) slow_member = &member;
   }
   return slow_member;
@@ -141,7 +141,7 @@ void ParityRead::start_members(size_t source_count, bool accepts_suspect_node) {
     Member* const member = find_next_member(accepts_suspect_node);
     if (member == nullptr) return;
     // As in check_progress(), the check is not worth a straggler.
-    if (context_.has_slow_disk(member->location.node_id) &&
+    if (context_.is_delayed_by_slow_disk(member->location.node_id, ranges_) &&
         count_expected_sources() >= get_data_slot_count(record_->stripe))
       return;
     start_member(*member);

@@ -20,11 +20,6 @@ std::span<const proto::LocatedSparseSlot> list_group_chunks(const ScanBatch& bat
       [](const proto::LocatedSparseSlot& chunk) { return chunk.slot().site_group_index(); });
 }
 
-/// The tiles are on several disks, and so faster than one slow disk.
-bool is_usable_node(FetchContext& context, uint32_t node_id) {
-  return context.fetcher.is_node_healthy(node_id) && !context.has_slow_disk(node_id);
-}
-
 }  // namespace
 
 std::span<const proto::LocatedSparseSlot> list_sparse_chunks(const ScanBatch& batch,
@@ -40,8 +35,8 @@ const proto::LocatedSparseSlot* find_counts_chunk(const ScanBatch& batch,
 }
 
 bool has_healthy_copy(FetchContext& context, const proto::LocatedSparseSlot& chunk) {
-  return is_usable_node(context, chunk.slot().primary().node_id()) ||
-         is_usable_node(context, chunk.slot().secondary().node_id());
+  return context.fetcher.is_node_healthy(chunk.slot().primary().node_id()) ||
+         context.fetcher.is_node_healthy(chunk.slot().secondary().node_id());
 }
 
 std::shared_ptr<SparseRead> SparseRead::read_index(FetchContext& context, const ScanBatch& batch,
@@ -116,7 +111,10 @@ void SparseRead::read_next_copy(const Error& last_error) {
     location_.chunk.is_secondary = untried_copies_.back();
     untried_copies_.pop_back();
     location_.node_id = get_chunk(slot_, location_.chunk.is_secondary).node_id();
-    if (is_usable_node(context_, location_.node_id)) return send_read();
+    // The tiles are on several disks, and so faster than one slow disk.
+    if (context_.fetcher.is_node_healthy(location_.node_id) &&
+        !context_.is_delayed_by_slow_disk(location_.node_id, ranges_))
+      return send_read();
   }
   post_result(last_error);
 }
@@ -172,7 +170,7 @@ ReadCost SparseRead::estimate_alternative_cost() const {
 
 bool SparseRead::check_progress(TimePoint now) {
   if (!range_read_) return callback_ != nullptr;
-  if (!range_read_->is_stalled() && !context_.has_slow_disk(location_.node_id)) {
+  if (!range_read_->is_stalled() && !context_.is_delayed_by_slow_disk(location_.node_id, ranges_)) {
     const ReadCost cost = estimate_alternative_cost();
     const double gain = context_.estimate_hedge_gain(range_read_->get_age(now), cost);
     // The read is abandoned, not raced, and the tiles cost many times the work.

@@ -268,7 +268,9 @@ TEST(DiskSpeeds, DiskIsSlowOnlyComparedWithTheOthers) {
     return DiskSpeeds(pointers).is_slow(loads[0]);
   };
   EXPECT_TRUE(is_slow(500e6, 10, 500e6, 1));
-  EXPECT_TRUE(is_slow(50e6, 1, 500e6, 1));
+  EXPECT_TRUE(is_slow(1.5e6, 1, 15e6, 1));
+  // The rate of a node that has only read single pages.
+  EXPECT_FALSE(is_slow(13e6, 1, 500e6, 1));
   EXPECT_FALSE(is_slow(500e6, 3, 500e6, 1));
   EXPECT_FALSE(is_slow(500e6, 10, 500e6, 8));
   EXPECT_FALSE(is_slow(500e6, 1, 5000e6, 1));
