@@ -34,7 +34,7 @@ detected, was wrong.
 | After | 32 | 0 | 4.1 s | 6.2 s | 14.2 s |
 | After, 2 at once beside 4 other fault tests | 24 | 0 | 6.2 s | 11.2 s | 21.3 s |
 
-In the last series the slowest single request took 18.2 s. The three changes were measured only together, and the series one after the other. Each further faulty leader now costs about 4 s.
+In the last series the slowest single request took 18.2 s. The three changes were measured only together, and the series one after the other. Each further faulty leader now costs about 4 s; no run had all three.
 
 ## The margins of other tests
 
@@ -46,6 +46,11 @@ A client that logged each slow request ran about 100 fault tests of etcd and the
 | `test_start_beside_broken_links` | 25 and over 30 | The test repeats its scan for 80 |
 | `test_catalog_caches_do_not_reload_together` | 59 | 120 |
 | `test_writes_survive_leader_with_slow_fsync`, `test_stall_of_all_disks_fails_no_scan_and_starts_no_repair` | 14 and 15 | 30 |
+
+## What did not help
+
+With 6 or 7 clusters on 5 cores, a round of the supervisor takes 0.6 to 1 s, and each faulty leader 6.5 s. Requiring only 4 samples gave a median of 11.0 s and
+a maximum of 19.8 s in 24 runs, against 10.4 s and 17.7 s in 16 runs with 6. So the stronger evidence stayed.
 
 ## Rejected, by reasoning
 
