@@ -1,6 +1,6 @@
 # The main benchmark
 
-[Benchmarks](../docs/benchmarks.md) has the method. Every figure here is of version 0.2.0 (commit 94cd9eca). No query of a
+[Benchmarks](../docs/benchmarks.md) has the method. Unless stated, every figure here is of version 0.2.0 (commit 94cd9eca). No query of a
 finished run failed or had a wrong answer.
 
 ## Problem
@@ -81,6 +81,19 @@ It used 3.2 to 4.1 cores. These are p95 of 49 genes, 18 genomes and 54 lookups:
 | 22; 23; 15 | 84; 82; 98 | 106; 95; 108 | 29; 30; 29 |
 
 Beside the lagging batch, with the disks 82% busy, maintenance got 0.15% of their bandwidth.
+
+## Version 0.3.0 against 0.2.0
+
+[Performance](../docs/performance.md#the-main-benchmark) has the current figures. The HDD runs were of the first version of
+[slow-disk avoidance](slow-disks.md), on an idle machine. With the kill, scans and maintenance together made 17,600 seeks for 0.2.0's 100,000, and read 4.0 GB for 9.9.
+The disks were 14% busy when healthy, for 66%. These runs do not separate the gains of sparse chunks, the disk model, merged reads and demanded builds.
+
+**1,000 nodes.** `cold_start` on an idle machine gave its first right answer 5.9 s after the launch of 960 machines without rack-0, and 5.6 s without
+a random 10. One run each, with a store of 1,000 tiles, and SIGKILL in place of a power cut.
+
+Two attempts at `runner main rack --machines 1000 --users 1000` timed out in both versions. The store took 50 s, and adding the users over 400 s: each
+addition sends the whole access list to every server, which kept 23 cores busy. The first guess, the ingest of 1.28 M samples, was wrong. The benchmark now adds
+users concurrently, so that they share announcements. A list that is sent as differences was not built, since on separate machines an addition costs each about 10 ms.
 
 ## Roofline
 

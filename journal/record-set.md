@@ -21,7 +21,7 @@ The options were compared by reasoning, and only the chosen ones were built.
 | Quorum of a change | 4 old members | All but 3: `wait` could not follow the loss of 4 of 12, as it did before |
 | Lease | Nodes return their set from memory with each fence | Reading the record: a hung disk would delay reads |
 
-If a random 10 of 1,000 machines stay off, 4 or more are members with a probability of 2.4e-6 (hypergeometric, 12 members). That is computed; no cluster of that size was run.
+If a random 10 of 1,000 machines stay off, 4 or more are members with a probability of 2.4e-6 (hypergeometric, 12 members). That is computed; [one such start](main-benchmark.md#version-030-against-020) was run.
 
 ## What the simulation found
 
