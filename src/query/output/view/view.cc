@@ -78,6 +78,9 @@ uint64_t estimate_compressor_size(const View& view) {
   // Two pending segments, an open one and the next block. Each has its records, and either their
   // compressed form or the remainder of their block.
   constexpr uint64_t kBufferCount = 8;
+  // Long records also fill the formatted blocks before those. Fitted to the peaks in
+  // journal/bugs/M33-*.md.
+  constexpr uint64_t kRecordCopyCount = 40;
   constexpr uint64_t kSegmentBytes = 1'000'000;
   constexpr uint64_t kFormattedValueBytes = 5;
   constexpr size_t kMaxFieldCount = 5;
@@ -86,8 +89,8 @@ uint64_t estimate_compressor_size(const View& view) {
   for (const ScanBatch& batch : view.scan->get_snapshot().batches)
     value_count += batch.sample_indexes.size() * std::min(batch.field_ids.size(), kMaxFieldCount);
   // A segment ends with a whole record. The memory per sample covers longer ones.
-  return kBufferCount *
-         (kSegmentBytes + std::min(kSegmentBytes, value_count * kFormattedValueBytes));
+  return (kBufferCount * kSegmentBytes) +
+         (kRecordCopyCount * std::min(kSegmentBytes, value_count * kFormattedValueBytes));
 }
 
 /// Whether a mask can change the output.
