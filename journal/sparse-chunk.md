@@ -71,6 +71,9 @@ The kernel takes 1 ns per cell to write the file, which is over the 0.8 that 100
 spends a sixth of its time on manifests with the sample names, and 8% on decoding. `count` of one batch takes 35 ms, of which the process's start
 and TLS take over half and the counting under a tenth; neither was changed. With a gene of 40,000 sites it takes 60 ms in the client, and `plink2 --freq` 48.
 
+With 3 of the 24 machines killed, no query needed a task after about 25 s. `calls` then took 3.3 to 4.2 s, against 3.9 to 4.6 s
+before the failure, and 3.6 CPU ns per cell in both cases; masked `--max-af` took 0.95 ns against 1.03.
+
 ## Build cost and storage
 
 In the builds of both chunks from sample-major tiles, decoding each tile twice took 59% and the counts' histograms 16%. Comparing mask fields
