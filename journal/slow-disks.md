@@ -20,7 +20,7 @@ in the same jobs as the chunks that scans lacked.
 
 ## Decisions
 
-None has been measured by itself.
+None has been measured by itself. Sparse chunks leave a slow disk with its secondaries.
 
 | Rule | Reason |
 |---|---|
@@ -42,3 +42,16 @@ nothing before its replacement exists. In three traced runs at load averages of 
 **A busy virtual disk** often takes a few milliseconds for several requests in a row, and a node with only tiny chunks fits a rate of about 13 MB/s to
 its single pages. By reasoning, not by a failed run, both would have made scans leave healthy nodes. So the comparison of rates also needs a page to take 4
 times as long, and a sparse read or a parity decode leaves a slow disk only if its own read would take 30 ms there.
+
+## Measurements
+
+`runner main slow-disk --disks hdd --genes 8 --genome-sites 4000000 --slowdown 2 --rate 1.83 --seconds 25 --warmup-seconds 6`, in the full mix, on 8 saturated cores.
+One run each; the figures are p95 in seconds, which is nearly the maximum. "After" also has [demanded builds](demanded-builds.md) and [merged reads](merged-reads.md).
+
+| | 7 genes | 5 genomes | 13 lookups | 26 sparse |
+|---|---|---|---|---|
+| Before | 20.4 | 6.0 | 34.5 | 2.72 |
+| After | 4.93 | 1.49 | 1.91 | 2.45 |
+
+In the earlier, traced runs on another store, the leader saw the slowdown after 2 to 3 s, and half of the tiles had moved after 5 to 6 s. The slow disks stayed 97% busy, and a transposition that
+read one of them held its stripe for 8 to 11 s. Not measured: a disk that is slow only at times, its return to service outside the simulation, and SSDs.
