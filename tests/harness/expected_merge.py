@@ -15,9 +15,19 @@ def list_alleles(row: list[str]) -> set[tuple[int, str, str]]:
     return {trim_allele(int(row[1]), row[3], alternate) for alternate in alternates}
 
 
-def make_non_carrier_call(cell: str) -> str:
+def is_fully_phased(rows: list[list[str]]) -> bool:
+    """Returns whether `rows` have calls with two called alleles, and all of them are phased."""
+    calls = {cell.partition(":")[0] for row in rows for cell in row[9:]}
+    complete_calls = [call for call in calls if len(re.findall(r"\d+", call)) > 1]
+    return bool(complete_calls) and not any("/" in call for call in complete_calls)
+
+
+def make_non_carrier_call(cell: str, is_phased: bool) -> str:
     alleles = re.split("[/|]", cell.partition(":")[0])
-    return "/".join(sorted(("." if allele == "." else "0" for allele in alleles), reverse=True))
+    separator = "|" if is_phased and "." not in alleles else "/"
+    return separator.join(
+        sorted(("." if allele == "." else "0" for allele in alleles), reverse=True)
+    )
 
 
 def add_derived_calls(
@@ -38,9 +48,11 @@ def add_derived_calls(
 
     stored_rows = defaultdict(list)
     sample_columns = []
+    is_phased = {}
     for path in paths:
         names, *rows = (record.split("\t") for record in read_bcftools_records(path))
         sample_columns += [(path, column) for column in range(9, len(names))]
+        is_phased[path] = is_fully_phased(rows)
         for row in rows:
             stored_rows[path, row[0], row[1]].append(row)
     # The two merges differ in exactly the cells of the files that lack a row.
@@ -58,13 +70,15 @@ def add_derived_calls(
                 for other in others
             ):
                 others = []
-            calls = [make_non_carrier_call(other[column]) for other in others]
+            calls = [make_non_carrier_call(other[column], is_phased[path]) for other in others]
             genotypes[index] = min(calls, key=lambda call: call.count("0"), default="")
         longest_call = max(genotypes.values(), key=len, default="")
         for index, genotype in genotypes.items():
             # A missing call has the largest ploidy of its row.
             missing_call, *values = row[index].split(":")
-            missing_call = max(missing_call, longest_call.replace("0", "."), key=len)
+            missing_call = max(
+                missing_call, longest_call.replace("0", ".").replace("|", "/"), key=len
+            )
             row[index] = ":".join([genotype or missing_call, *values])
         records.append("\t".join(row))
     return records
