@@ -14,10 +14,12 @@ import pytest
 from harness import REPOSITORY_DIRECTORY, run_program, split_records, wait_until
 from harness.backups import (
     SMALL_TILES,
+    arm_failpoint,
     ingest_samples,
     list_backup_chunks,
     list_sample_names,
     read_answers,
+    run_killed,
     write_batch,
 )
 from harness.modes import WRITES_FIXTURE
@@ -41,20 +43,6 @@ def run_failing(cluster, *arguments, **options):
     result = cluster.run_command(*arguments, check=False, **options)
     assert result.returncode == 1, result.stderr
     return result.stderr
-
-
-def arm_failpoint(cluster, directory, name, action):
-    """Returns the environment of a client that hits it."""
-    failpoints = directory / "failpoints"
-    failpoints.mkdir(exist_ok=True)
-    (failpoints / name).write_text(action)
-    return {**cluster.environment, "FIDELIS_FAILPOINT_DIRECTORY": str(failpoints)}
-
-
-def run_killed(cluster, directory, failpoint, *arguments):
-    environment = arm_failpoint(cluster, directory, failpoint, "kill")
-    result = cluster.run_command(*arguments, env=environment, check=False)
-    assert result.returncode == -signal.SIGKILL, result.stderr
 
 
 @contextlib.contextmanager
@@ -163,6 +151,8 @@ def test_restore_to_a_smaller_cluster_resumes_after_each_failure(
     source, backup_copy, cluster, directory
 ):
     command = ("backup", "restore", backup_copy, "--yes")
+    run_killed(cluster, directory, "restore.withdrawal_imported", *command)
+    assert list_batch_names(cluster) == []
     chunk_paths = sorted(list_backup_chunks(backup_copy))
     for path in chunk_paths:
         path.write_bytes(bytes(reversed(path.read_bytes())))

@@ -8,6 +8,7 @@ from harness.backups import (
     list_backup_chunks,
     list_sample_names,
     read_answers,
+    run_killed,
 )
 from harness.chunk_files import list_chunks
 from harness.small_vcf import write_small_vcf
@@ -93,7 +94,9 @@ def test_lost_store_is_restored_without_a_machine_and_then_erased(start_cluster,
     assert list_damage(cluster)
     cluster.run_command("withdraw", "--yes", "a0", "--keep-info", "none")
 
-    cluster.run_command("backup", "restore", backup, "--damaged-only", "--yes")
+    restore = ("backup", "restore", backup, "--damaged-only", "--yes")
+    run_killed(cluster, directory, "restore.chunk_written", *restore)
+    cluster.run_command(*restore)
     assert list_damage(cluster) == []
     assert cluster.view_records("--no-info", "-s", samples) == records
     cluster.ingest_batch("b", write_small_vcf(directory / "b.vcf", ["b0"]))

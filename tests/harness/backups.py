@@ -2,6 +2,7 @@
 
 import random
 import re
+import signal
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -64,3 +65,17 @@ def read_answers(cluster: Cluster, *queries: str) -> dict[str, list[str]]:
 
 def list_backup_chunks(backup: Path) -> set[Path]:
     return set(backup.glob("batches/*/*/*"))
+
+
+def arm_failpoint(cluster: Cluster, directory: Path, name: str, action: str) -> dict[str, str]:
+    """Returns the environment of a client that hits it."""
+    failpoints = directory / "failpoints"
+    failpoints.mkdir(exist_ok=True)
+    (failpoints / name).write_text(action)
+    return {**cluster.environment, "FIDELIS_FAILPOINT_DIRECTORY": str(failpoints)}
+
+
+def run_killed(cluster: Cluster, directory: Path, failpoint: str, *arguments: object) -> None:
+    environment = arm_failpoint(cluster, directory, failpoint, "kill")
+    result = cluster.run_command(*arguments, env=environment, check=False)
+    assert result.returncode == -signal.SIGKILL, result.stderr
