@@ -82,3 +82,10 @@ kernel takes 4 to 13 times the client's user time; `O_DIRECT` is the next thing 
 | Decoding adjacent tiles within the cache | Storing rows is 9% of `-Ou`'s user time here, which bounds the gain |
 | One task for carriers and cells | The nodes take 115 ns a stored row, and no function has 5%. They decode every unit and select from every site page, since each has a carrier. 3 times the speed needs the carriers stored apart, by sample |
 | Sharing the sample names between the manifest, the header and the `.psam` | Names are about a third of a PGEN of this store, and a tenth at 2 billion cells |
+
+## Independent check
+
+A model that wrote none of this compared `view -Ou` and `-Ov` in a pipe with a file, for 6 queries of 3 realistic batches of 6,000 samples, one with
+`--memory-limit 48M`. The readers were fast, slow, behind a non-blocking descriptor, behind a pipe that they shrank to 4 KiB, splicing to a file, and
+splicing to 40 further pipes of which the last were read after the writer's exit. All 72 outputs were equal. After a close or a SIGKILL the reader had a
+prefix, and bcftools refused each cut BCF. `-Ob`, `-Oz`, `-Ob1` and `-Oz1` on a CPU with AVX-512 inflated to the same bytes with zlib.

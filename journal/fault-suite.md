@@ -205,3 +205,24 @@ The other scenarios have batches of 24 samples, so no sparse chunk.
 | `test_sparse_genotypes.py` and `test_sparse_calls.py` asserted that a query read no tile | A node that pauses for 1.5 s makes it read some. The query is now repeated, and each answer is checked |
 | Three tests of `test_maintenance.py` could pick a sparse chunk | They would have passed without testing a stripe's chunk, and now skip those |
 | `test_count_bypasses_damaged_genotypes` | No race with a rebuild, since the pause survives the restart |
+
+## A third review of the changed tests
+
+A model that had written none of them read `git diff 2c1093a3 5021dde5 --diff-filter=M -- tests`. No timeout or seed had changed.
+The files that only gained tests are not listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_part_faults.py`, `test_slow_server_scans.py`, `test_maintenance.py`, `test_growth.py`, the sparse failpoints | The second review's fixes | Stricter |
+| `test_crash_points.py` | Skips the 9 failpoints of the backup commands | Necessary: its workload runs no such command. No test hit `restore.withdrawal_imported` or `restore.chunk_written`; `test_backup.py` and `test_damage.py` now kill a restore there |
+| `test_sparse_genotypes.py` | Repeats a query until it reads no tile | As strict for answers, since each is checked. Less strict for the choice of source: a query that often fell back to the tiles would pass |
+| `harness/cluster.py` | Adds `--no-version` to `view` | As strict: the output is the former one. The default header is left to `test_export_options.py` |
+| `promises/faults.py`, `run.py` | Whole racks | As strict: without racks they draw the same random numbers |
+| `promises/cells.py`, `batches.py`, `site_columns.py`, `harness/expected_merge.py`, `test_allele_remap.py` | `0\|0` in a fully phased batch, and the counts that `--info` names | They follow `docs/matrix.md` and `docs/querying.md`, and still expect one value |
+| `test_repeated_acknowledgment.py` (H103) | Runs `admin accept-damage` first | A changed requirement, as the second review says |
+| `test_region_files.py` (W103) | Refusals for warnings, and `genes confirm` | Stricter: the other refusals must hold after a confirmation too |
+| `test_access.py` | An ingester may call `ConfirmGenes` and `ListDamage` | As strict: the sets are still exact. A reader gains nothing |
+| `test_memory_limit_cuts_the_requests` | A limit of 200K instead of 1M | **A changed workload**, with the same assertions. It no longer shows that 1M cuts the requests. It is no fault test, and measures no memory |
+| `commit_monitor_test.cc` | A returning follower needs 4 samples instead of 1 | A changed rule: samples of a stall are 0.3 s apart instead of 0.9 s, so this case takes 0.3 s longer. Two assertions against a false alarm are new |
+| `chunk_reader_test.cc` | The concurrent test has a request cost of 64 KiB instead of 16 | It now covers merged reads, and no longer a flash disk, whose path is that of one extent |
+| `degraded_read_log_test.cc`, `fetch_test.cc`, `operator_test.cc`, `sparse_chunk_test.cc`, `bgzf_test.cc` | New interfaces | As strict or stricter |

@@ -40,3 +40,8 @@ and of the minor allele copies remain. That costs 16 times the disk requests, wh
 on the sparse chunk's node would avoid both costs.
 
 The existing tests of frequency filters also passed with the probe forced on for any size and any share of passing rows.
+
+## Independent check
+
+A model that wrote none of this compared 8 filters with `bcftools view`, for 1,024 samples and for 60% of them. All 16 results were equal, and the probe
+had pruned 8. The random queries of [the check of `calls`](sparse-calls.md#independent-check) included `view --max-af` in all row forms.

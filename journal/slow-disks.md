@@ -55,3 +55,12 @@ One run each; the figures are p95 in seconds, which is nearly the maximum. "Afte
 
 In the earlier, traced runs on another store, the leader saw the slowdown after 2 to 3 s, and half of the tiles had moved after 5 to 6 s. The slow disks stayed 97% busy, and a transposition that
 read one of them held its stripe for 8 to 11 s. Not measured: a disk that is slow only at times, its return to service outside the simulation, and SSDs.
+
+## Independent check
+
+A model that wrote none of this ran 6 clients of `view`, `count` and `calls` on 14 machines with emulated HDDs and caches of 1 MiB. It made 3 disks
+10 times slower, and after 50 s killed 3 other machines. All 1,490 answers equaled the healthy ones, and no query failed. The slow disks lost all their
+secondaries and sparse chunks at a constant margin of 4. After a withdrawal and the recovery, both layouts equaled bcftools.
+
+By reading, a move cannot reduce the machine or rack margin, and [merged reads](merged-reads.md) give each extent its own pages and error. One check is
+weaker, as the table says: a parity decode omits its extra source if that is on a slow disk. The run did not count merged reads, and damaged no parity.

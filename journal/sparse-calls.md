@@ -101,3 +101,11 @@ that file, the ratio cannot exceed 7.6. On the nodes, decoding is half of `calls
 
 Not built: opening the connections to the tiles' nodes while the sites are read. Whether a query needs them is known only
 from its counts, and a rare gene or an exon is cheaper through the relays.
+
+## Independent check
+
+A model that wrote none of this compared 1,010 random `calls` and `view --max-af` queries with 2c1093a3, and those with all machines up with
+`--layout sample`. 108 of them needed no task. The batches had 40 to 200
+samples, up to 134 alleles, three ploidies, `*`, reference blocks, duplicate positions, and Integer, Float or String GQ. The queries had masks, subsets and small memory
+limits, and ran healthy, with a pending withdrawal, after its erasure, and with 2 of 7 machines down. All answers and exit codes were equal.
+Version 0.2.0 gave other answers to 40 of the first 160. The differences that were inspected fit the changelog's corrections of AN, AF and masked DS.
