@@ -92,8 +92,13 @@ The disks were 14% busy when healthy, for 66%. These runs do not separate the ga
 a random 10. One run each, with a store of 1,000 tiles, and SIGKILL in place of a power cut.
 
 Two attempts at `runner main rack --machines 1000 --users 1000` timed out in both versions. The store took 50 s, and adding the users over 400 s: each
-addition sends the whole access list to every server, which kept 23 cores busy. The first guess, the ingest of 1.28 M samples, was wrong. The benchmark now adds
-users concurrently, so that they share announcements. A list that is sent as differences was not built, since on separate machines an addition costs each about 10 ms.
+addition sends the whole access list to every server, which kept 23 cores busy. The first guess, the ingest of 1.28 M samples, was wrong. With 64 additions at once, which
+share announcements, 5 of 6 set-ups failed with "no coordinator completed the request within 30 s" (3 of 0.2.0, 2 of 0.3.0). The benchmark now adds
+users while only 50 machines run, which was tried with 120 machines. A list that is sent as differences was not built; an addition costs each server about 10 ms.
+
+The sixth run completed, on a contended host: `runner main rack --machines 1000 --racks 25 --users 1000 --processes 16 --mixes dense --disks hdd --rate 1
+--seconds 30 --warmup-seconds 2 --genes 2 --genome-sites 2000000`. With 40 machines killed during an ingest, none of 33 queries failed or was wrong. The p95 was 3.8 s for 14
+genes, 1.0 s for 4 genomes and 4.1 s for 14 lookups, with the disks 10% busy. So few queries use few of the users, and there is no healthy run or one of 0.2.0 to compare.
 
 ## Roofline
 

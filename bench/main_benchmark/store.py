@@ -29,8 +29,10 @@ CACHE_SHARE = 0.04
 THREADS_PER_INGEST = 3
 # More network threads would exhaust one machine's threads.
 MIN_SINGLE_THREAD_MACHINE_COUNT = 100
-# Concurrent additions share one announcement of the access list to every server.
-CONCURRENT_USER_ADDITION_COUNT = 64
+# Each addition of a user sends the whole access list to every running server, and concurrent ones
+# share that. 1,000 local servers would exhaust the cores (journal/main-benchmark.md).
+CONCURRENT_USER_ADDITION_COUNT = 4
+USER_ADDITION_MACHINE_COUNT = 50
 
 
 def ingest_batch(
@@ -170,11 +172,16 @@ class Store:
     def build_snapshot(self) -> None:
         self.delete_cluster()
         with self.run_cluster({}) as cluster:
+            # The cluster is still empty, so this starts no repair.
+            machines = sorted(cluster.get_machine_names(), key=len)
+            cluster.kill_machines(machines[USER_ADDITION_MACHINE_COUNT:])
+            self.add_users(cluster, range(self.user_count))
+            cluster.start_cluster()
+            cluster.wait_for_chunks(WAIT_TIMEOUT)
             ingest_batches(cluster, self.shape.list_gene_batches())
             # Its larger chunks would unbalance the placement of the genes' tiles.
             cluster.wait_for_chunks(WAIT_TIMEOUT)
             ingest_batches(cluster, [self.shape.make_genome_batch()])
-            self.add_users(cluster, range(self.user_count))
             cluster.wait_for_chunks(WAIT_TIMEOUT)
         # A new leader rebalances, which would otherwise be repeated in every copy.
         with self.run_cluster({}) as cluster:
