@@ -33,7 +33,7 @@ void Rebalancer::update_state(const LoadModel& load, const SlowDisks& slow_disks
       kStartDeviation * mean_bytes, kStartDeviationChunkCount * load.compute_typical_chunk_bytes());
   for (const NodeLoad& node : load.get_nodes()) {
     const double deviation_bytes = std::abs(node.stored_bytes - mean_bytes);
-    if (!node.accepts_chunks || slow_disks.has_lost_chunk(node.node_id) ||
+    if (!node.accepts_chunks || slow_disks.is_excluded_from_rebalancing(node.node_id) ||
         deviation_bytes <= kEndDeviation * mean_bytes) {
       outlier_node_ids_.erase(node.node_id);
     } else if (deviation_bytes > start_bytes) {
@@ -81,7 +81,7 @@ void Rebalancer::plan_moves(const LoadModel& load, const SlowDisks& slow_disks,
         outlier_node_ids_.contains(load.get_nodes()[source_index].node_id);
     planner.add_transfer({position, TransferReason::kRebalance}, [&](const NodeLoad& target) {
       if (target.stored_bytes + size_bytes / 2 >= mean_bytes ||
-          slow_disks.has_lost_chunk(target.node_id))
+          slow_disks.is_excluded_from_rebalancing(target.node_id))
         return kExcludedPenalty;
       const uint32_t target_index = load.get_node_index(target.node_id);
       const double scan_gap =

@@ -14,15 +14,19 @@ constexpr size_t kMaxExaminedChunkCount = 128;
 
 bool SlowDisks::update_nodes(const std::set<uint32_t>& slow_node_ids, TimePoint now) {
   now_ = now;
-  for (const uint32_t node_id : slow_node_ids)
+  for (const uint32_t node_id : slow_node_ids) {
     disks_.try_emplace(node_id, Disk{now, now + kEvacuationDelay});
+    if (const auto entry = refill_times_.find(node_id); entry != refill_times_.end())
+      entry->second = now + kRefillDelay;
+  }
   bool has_recovered_disk = false;
   std::erase_if(disks_, [&](const auto& entry) {
     if (slow_node_ids.contains(entry.first)) return false;
-    has_recovered_disk |= entry.second.has_lost_chunk;
+    has_recovered_disk |= !refill_times_.contains(entry.first);
     return true;
   });
-  return has_recovered_disk;
+  return std::erase_if(refill_times_, [&](const auto& entry) { return now >= entry.second; }) > 0 ||
+         has_recovered_disk;
 }
 
 bool SlowDisks::is_slow(uint32_t node_id) const {
@@ -30,12 +34,12 @@ bool SlowDisks::is_slow(uint32_t node_id) const {
   return disk != disks_.end() && now_ >= disk->second.start_time + kDemandDelay;
 }
 
-bool SlowDisks::has_lost_chunk(uint32_t node_id) const {
-  const auto disk = disks_.find(node_id);
-  return disk != disks_.end() && disk->second.has_lost_chunk;
+bool SlowDisks::is_excluded_from_rebalancing(uint32_t node_id) const {
+  return disks_.contains(node_id) || refill_times_.contains(node_id);
 }
 
 void SlowDisks::record_move(uint32_t node_id) {
+  refill_times_[node_id] = now_ + kRefillDelay;
   Disk& disk = disks_.at(node_id);
   if (!std::exchange(disk.has_lost_chunk, true))
     disk.next_evacuation_time = std::min(disk.next_evacuation_time, now_);

@@ -268,10 +268,33 @@ TEST(RepairScheduler, SecondariesLeaveASlowDiskAndItIsRefilledOnceItRecovers) {
   EXPECT_TRUE(
       std::ranges::none_of(chunks, [](const auto& entry) { return entry.first.is_secondary; }));
   const size_t primary_count = chunks.size();
-  cluster.scheduler.update_slow_disks({}, cluster.now);
+  // H111: a disk that alternates between slow and healthy is not refilled.
+  for (int round = 0; round < 4; ++round) {
+    cluster.scheduler.update_slow_disks({node_id}, cluster.now += SlowDisks::kRefillDelay / 2);
+    cluster.scheduler.update_slow_disks({}, cluster.now += SlowDisks::kRefillDelay / 2);
+    cluster.run_until_idle();
+    ASSERT_EQ(chunks.size(), primary_count);
+  }
+  cluster.scheduler.update_slow_disks({}, cluster.now += SlowDisks::kRefillDelay);
   cluster.run_until_idle();
   EXPECT_GT(chunks.size(), primary_count + 10);
   expect_complete_placement(cluster);
+}
+
+// H111. A new leader has no record of the moves that have emptied a slow disk.
+TEST(RepairScheduler, EmptyDiskIsNotFilledWhileItIsSlow) {
+  SimulatedCluster cluster(40, 1, {}, 1);
+  cluster.ingest_batch({.sample_group_count = 34, .site_group_count = 20},
+                       /*builds_secondaries=*/true);
+  cluster.run_until_idle();
+  cluster.add_machines(1);
+  const uint32_t node_id = cluster.nodes.rbegin()->first;
+  cluster.scheduler.update_slow_disks({node_id}, cluster.now);
+  cluster.run_until_idle();
+  EXPECT_TRUE(cluster.nodes.at(node_id).chunks.empty());
+  cluster.scheduler.update_slow_disks({}, cluster.now);
+  cluster.run_until_idle();
+  EXPECT_GT(cluster.nodes.at(node_id).chunks.size(), 10);
 }
 
 TEST(RepairProgress, RateOmitsGracePeriodsAndFollowsTheLastMinute) {
