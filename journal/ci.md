@@ -253,3 +253,11 @@ once both checks of a mounted copy were removed, a recovery always preferred an 
 
 Six tests were too weak regardless of the move. The three C++ lookup tests accepted a failed scan, and those of D33 and D34 any genotypes;
 they now assert their results. W103's xfail mark accepted any error.
+
+## With 2,200 tests
+
+A run of 5021dde5 took 1,879 s, beside two other test clusters and with most objects in ccache: 141 s for the builds and linters, 1,236 s for
+`make test`, and 501 s for the sanitizers. The target of 20 minutes is missed. Five tests take over 270 s each, so more cores alone would not halve it.
+
+`test_dead_disks.py` once found its port taken, beside a benchmark. The probable cause is a benchmark store: it is renamed between cases, which frees its
+reserved ports, and its copies still use them.

@@ -9,4 +9,5 @@ Status: open.
   the withdrawal, after it, and after the erasure.
 - **Options.** Counting it as absent would let a withdrawal fail a freeze's query, or unmask other samples' calls under
   `--absent-mask-field keep`. Until the erasure, a count of some samples would also need the cells of all others to find such a key.
+- **Attempt.** [A patch](../experiments/removed-mask-fields.patch) counts it as absent, at those costs. It passes its own differential test, and awaits a second model.
 - **Test.** `test_mask_does_not_reveal_the_field_of_a_withdrawn_sample`, which is expected to fail.
