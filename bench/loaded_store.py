@@ -103,7 +103,7 @@ class LoadedStore:
             "cache_size_bytes": stored_bytes // self.cluster.machine_count // 10,
             "disk_bytes_per_second": self.disk_bytes_per_second,
             "disk_requests_per_second": 0,
-            # As docs/node.md says for a disk that is limited only in bytes per second.
+            # As docs/internals/node.md says for a disk that is limited only in bytes per second.
             "disk_request_cost_bytes": 0 if self.disk_bytes_per_second else 16 << 10,
             "share_reads": True,
             **(node_options or {}),

@@ -1,7 +1,7 @@
 """Runs named scenarios on a synthetic cohort, checks every answer, and writes JSON results.
 
-Without --config it starts a local cluster. docs/benchmarks.md describes the scenarios. The main
-benchmark has its own store and options: see `runner main --help`.
+Without --config it starts a local cluster. docs/internals/benchmarks.md describes the scenarios.
+The main benchmark has its own store and options: see `runner main --help`.
 """
 
 import argparse

@@ -5,7 +5,7 @@
 Six reproduced faults had two causes: one copy was trusted, and histories were compared by number. A
 flipped bit in a revision key gave a voter an old catalog that was consistent in itself. Two histories
 of equal length passed for one. A damaged or old membership file with a greater epoch stopped the
-cluster, and a paused quorum outlived its recovery. [The protocol](../docs/catalog-protocol.md) is the
+cluster, and a paused quorum outlived its recovery. [The protocol](../docs/internals/catalog-protocol.md) is the
 result. The rejected options were judged by reasoning, and none was built or measured.
 
 ## Options

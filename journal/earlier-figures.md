@@ -5,7 +5,7 @@ Two former versions of `docs/performance.md`, the later one first. Some of their
 
 ## The performance page at commit e712ad1
 
-Each target with its measured value; [Benchmarks](../docs/benchmarks.md) has the methods. A figure is one run unless
+Each target with its measured value; [Benchmarks](../docs/internals/benchmarks.md) has the methods. A figure is one run unless
 it has a range or a list, and a miss is **bold**. † marks a figure from a loaded machine, where times vary by up to 1.5×.
 No query in these runs failed or had a wrong answer.
 
@@ -143,8 +143,8 @@ A coordinator loads that catalog of 1.5 PB in 21 s, and holds it in 1.1 GB.
 
 These are projections. If 300 TB of BCF compresses like real joint-called files, the store takes 225 to 290 TB, or
 0.55 to 0.7 TB on each of 400 servers. One dense scan is then bound by its client: a gene of 20 billion cells takes about
-200 core-seconds. [Shards](../docs/querying.md#shards) and [Dask](../docs/python.md#dask) spread it over many clients, and
-[`calls`](../docs/calls.md) leaves the decoding to the nodes.
+200 core-seconds. [Shards](../docs/reference/querying.md#shards) and [Dask](../docs/reference/python.md#dask) spread it over many clients, and
+[`calls`](../docs/reference/calls.md) leaves the decoding to the nodes.
 
 ## The performance page at commit 7881f19
 
@@ -277,7 +277,7 @@ At this level the generator's profiles give 0.67 to 0.85, and a synthetic file w
 
 On real machines each client ran `fidelis-load --sweep`.
 Nodes hold about 100 MB of each layout in the default geometry, cache 10 MB, and have the
-[settings](../docs/node.md#tuning-keys) for their kind of disk. The ratio is to the disks' cap; `dd` got 75% to
+[settings](../docs/internals/node.md#tuning-keys) for their kind of disk. The ratio is to the disks' cap; `dd` got 75% to
 97% of the cap. The cap is lowered until the clients can keep up: a genome costs them about 90 ns a row.
 
 | Servers, cap | Scan | Useful MB/s | ÷ cap | Read amplification | M cells/s | Client cores |
@@ -304,7 +304,7 @@ at the disks, and allow no more than the busiest disk can sustain, which is stri
 | Command | Nodes | Region: useful ÷ bandwidth | Genome |
 |---|---|---|---|
 | `disk_throughput --samples 1024 --sites 330000 --disk-rate 12`, two runs | 24 | 0.84 | 0.85 to 0.87 |
-| `disk_throughput --disk-requests 150`, the [geometry for rotating disks](../docs/ingest.md#geometry) at an eighth of its size | 13 | 0.85 | 0.84; 0.89 on a disk 4 times slower |
+| `disk_throughput --disk-requests 150`, the [geometry for rotating disks](../docs/reference/ingest.md#geometry) at an eighth of its size | 13 | 0.85 | 0.84; 0.89 on a disk 4 times slower |
 | `cluster_scaling --seconds 15`, three runs | 24 | 0.86 | 0.63 to 0.66 |
 | | 400 | 0.77 to 0.82 | 0.58 to 0.61 |
 | | 1,000 | 0.83 to 0.85 | 0.57 to 0.62 |
@@ -467,4 +467,4 @@ At that size one scan is bound by its client and not by the disks. The region's 
 about 7 s on a 10 Gbit/s link, and 180 to 270 core-seconds. A genome's 600 M rows take about 100
 core-seconds, and its site columns are several times larger than its cells. A weekly batch of 12 trillion
 cells takes 26 hours on 32 cores, so 6 hours need five ingest machines, each with a
-[part](../docs/ingest-parts.md) of the regions.
+[part](../docs/reference/ingest-parts.md) of the regions.

@@ -190,7 +190,7 @@ No timeout or seed had changed.
 | `test_pending_events.py`, `test_failed_disks.py`, `test_reissued_identifiers.py`, `promises/run.py` | `has_erased_cells` for `is_complete` | The former formula under a new name |
 | `test_reissued_identifiers.py` | Versions without bit 31 | Necessary: that bit is a format, and would hide a reissued version |
 | `test_failed_disks.py`, `test_slow_disk_maintenance.py` | No sparse chunk among a stripe's primaries | Necessary: the victims would hold fewer than 3 primaries |
-| The other files of `tests/promises` | The rules of W92 to W95, and refusals | They follow `docs/matrix.md`, and a missing refusal is now a violation. A mask of an absent field is always `mask`, so only other tests check that refusal |
+| The other files of `tests/promises` | The rules of W92 to W95, and refusals | They follow `docs/reference/matrix.md`, and a missing refusal is now a violation. A mask of an absent field is always `mask`, so only other tests check that refusal |
 | `test_unfenced_sibling_renews_no_replaced_epoch` | The nodes that it pauses are down during the ingest | The fault and the assertions are the same. Not run against a build without the fix |
 | `test_part_faults.py` | Repeats a scan for 30 s after "does not exist yet" | Too lax: that error shows the batch, and was also accepted before the commit or before a scan without the batch. Both now fail. The rest is documented behavior |
 | `test_crash_points.py` | Skipped the `sparse_` failpoints | A gap: they now have their power cut, with batches of 128 samples |
@@ -218,7 +218,7 @@ The files that only gained tests are not listed.
 | `test_sparse_genotypes.py` | Repeats a query until it reads no tile | As strict for answers, since each is checked. Less strict for the choice of source: a query that often fell back to the tiles would pass |
 | `harness/cluster.py` | Adds `--no-version` to `view` | As strict: the output is the former one. The default header is left to `test_export_options.py` |
 | `promises/faults.py`, `run.py` | Whole racks | As strict: without racks they draw the same random numbers |
-| `promises/cells.py`, `batches.py`, `site_columns.py`, `harness/expected_merge.py`, `test_allele_remap.py` | `0\|0` in a fully phased batch, and the counts that `--info` names | They follow `docs/matrix.md` and `docs/querying.md`, and still expect one value |
+| `promises/cells.py`, `batches.py`, `site_columns.py`, `harness/expected_merge.py`, `test_allele_remap.py` | `0\|0` in a fully phased batch, and the counts that `--info` names | They follow `docs/reference/matrix.md` and `docs/reference/querying.md`, and still expect one value |
 | `test_repeated_acknowledgment.py` (H103) | Runs `admin accept-damage` first | A changed requirement, as the second review says |
 | `test_region_files.py` (W103) | Refusals for warnings, and `genes confirm` | Stricter: the other refusals must hold after a confirmation too |
 | `test_access.py` | An ingester may call `ConfirmGenes` and `ListDamage` | As strict: the sets are still exact. A reader gains nothing |

@@ -8,7 +8,7 @@ GT was a plane of 2-bit symbols in 16-bit lanes. Each non-zero symbol cost a gap
 
 ## Decision
 
-A row has one bit per allele, so 256 samples are one AVX-512 vector, and only the positions of set bits are coded. The decoder uses the bits as masks to write BCF cells, ALT counts or the calls that predict other fields. Each ALT allele has its own row, and missing calls, phase and ploidy are rows of a second matrix. The [format](../docs/format/tile-chunk.md) has the details.
+A row has one bit per allele, so 256 samples are one AVX-512 vector, and only the positions of set bits are coded. The decoder uses the bits as masks to write BCF cells, ALT counts or the calls that predict other fields. Each ALT allele has its own row, and missing calls, phase and ploidy are rows of a second matrix. The [format](../docs/internals/format/tile-chunk.md) has the details.
 
 | Option | Outcome |
 |---|---|

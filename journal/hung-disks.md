@@ -7,7 +7,7 @@ found six bugs with this cause: L11 and H1 to H5. With the same machines killed,
 ## The decision
 
 `File` reports each blocking system call to `FileOperationMonitor`. While one is stalled, `DiskWatchdog` makes the server
-fail its open calls and refuse new ones, and a node sends no heartbeats. docs/failover.md has the limits.
+fail its open calls and refuse new ones, and a node sends no heartbeats. docs/internals/failover.md has the limits.
 
 | Option | Outcome |
 |---|---|

@@ -1,6 +1,6 @@
 # The main benchmark
 
-[Benchmarks](../docs/benchmarks.md) has the method. Unless stated, every figure here is of version 0.2.0 (commit 94cd9eca). No query of a
+[Benchmarks](../docs/internals/benchmarks.md) has the method. Unless stated, every figure here is of version 0.2.0 (commit 94cd9eca). No query of a
 finished run failed or had a wrong answer.
 
 ## Problem

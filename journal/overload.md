@@ -2,7 +2,7 @@
 
 Coordinators on one core ran up to 256 plans each, missed their keepalives and votes, and were then sent
 each request up to 7 times. The queues, the token budget and the longer keepalive interval of
-`docs/format/wire.md` were added together; none was measured alone, and the number of scan calls per CPU is not tuned.
+`docs/internals/format/wire.md` were added together; none was measured alone, and the number of scan calls per CPU is not tuned.
 
 `bench/overload.py --users 30 --seconds 2 --warmup-seconds 1 --overload-seconds 8` on an idle 32-core
 machine. Each concurrent scan has a new session, and all connect at once. The first two commits ran

@@ -173,7 +173,7 @@ fuzzer, and nothing ran on ARM.
 Left as it is: `view --memory-limit` bounds the buffered data, and each thread's working memory comes on
 top. At 07da814, 32 threads and a limit of 128 MiB took 340 MiB for 10,000 samples, and 1,080 MiB with
 `--layout sample`; 305747b took 155 and 593 MiB. At 60cfe0f it takes 146 and 661 MiB, and
-`docs/scans.md` states the memory per thread.
+`docs/internals/scans.md` states the memory per thread.
 
 ## Third check: the speed work after ae8033d
 

@@ -8,7 +8,7 @@ power cut of hundreds of servers rarely leaves, and the loss of a rack never doe
 ## Choice
 
 The existing machine list became a bounded set with the same two quorums: any 4 members for a write, all but 3 for a read. A released
-list is then only a large set, and the upgrade is an ordinary change. [The protocol](../docs/catalog-protocol.md#the-record-set) has the rules.
+list is then only a large set, and the upgrade is an ordinary change. [The protocol](../docs/internals/catalog-protocol.md#the-record-set) has the rules.
 
 The options were compared by reasoning, and only the chosen ones were built.
 
@@ -84,7 +84,7 @@ No rule can replace 4 absent members safely: they are a read quorum of 7, and wo
 | The voters as members | Not built. 5 of 8 members down would then imply 4 voters down, which stopped the release too. But each replacement of a voter would change the set, and a node can fail without its coordinator |
 
 The remaining limit is smaller than that of the voters. If a random 10 of 400 machines fail at once, 5 of 8 members are among them with a
-probability of 1.6e-7, and 4 of 7 voters with 6.7e-6 (hypergeometric). [P5](../docs/guarantees.md#p5-scans-succeed-with-3-machines-down) states it.
+probability of 1.6e-7, and 4 of 7 voters with 6.7e-6 (hypergeometric). [P5](../docs/reference/guarantees.md#p5-scans-succeed-with-3-machines-down) states it.
 
 `rack_margin` and `check-stop` counted full members, and the union of a set and its successor. They now count the writable members of each.
 

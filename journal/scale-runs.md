@@ -212,7 +212,7 @@ The machine was loaded.
 | | The same disk, 4 times slower in both limits | 13 | 0.890 | 1.04 | 1.01 |
 
 The rows for 14 machines lack that bound, so they are up to 0.04 high. Seeks cost 5.5% of a region and 6.5%
-of a genome, as the arithmetic in `docs/ingest.md` predicts; the rest is 11 tiles per node. The former
+of a genome, as the arithmetic in `docs/reference/ingest.md` predicts; the rest is 11 tiles per node. The former
 advice of 128 samples per tile allows a region only 0.78, so it is now 512. A real rotating disk transfers
 7 times as much per seek, and no geometry within the 4 Mi sites of a tile reaches 0.9 there.
 

@@ -8,7 +8,7 @@ failed scans although every server was advancing.
 ## The decision
 
 A paused server and a starved one differ only in that the second answers in the end. So each connection records the periods
-of inactivity that its server has ended, and derives an allowance from them. docs/format/wire.md has the rules. Votes, fence
+of inactivity that its server has ended, and derives an allowance from them. docs/internals/format/wire.md has the rules. Votes, fence
 probes and reads wait for that long, and report `kBusy` afterwards. A server without late answers has the former limits.
 
 No safety argument rests on those limits. A vote or a fence counts because it was requested after the read arrived. A node's

@@ -2,7 +2,7 @@
 
 **Problem.** `calls` decoded every cell on the nodes to return 1.9% of them, after a counting pass. With a tile's position-major chunk
 lost, each 64 MiB fetch decoded the same sample-major unit again. A review's prototype stored each tile's carriers as a tile of 64
-lanes, which cut a gene's disk bytes from 3.8 to 0.18 GB. [The format](../docs/format/sparse-chunk.md) keeps that encoding.
+lanes, which cut a gene's disk bytes from 3.8 to 0.18 GB. [The format](../docs/internals/format/sparse-chunk.md) keeps that encoding.
 
 ## Format
 

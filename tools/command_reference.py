@@ -1,4 +1,4 @@
-"""Prints docs/commands.md: the help text of each command of a `fidelis` program."""
+"""Prints docs/reference/commands.md: the help text of each command of a `fidelis` program."""
 
 import argparse
 import re

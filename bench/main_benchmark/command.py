@@ -1,7 +1,7 @@
 """The main benchmark: users read genes and genomes during an ingest, while machines fail.
 
-It runs each case for each of --disks and --mixes, and checks every answer. docs/benchmarks.md
-describes the cases.
+It runs each case for each of --disks and --mixes, and checks every answer.
+docs/internals/benchmarks.md describes the cases.
 """
 
 import argparse

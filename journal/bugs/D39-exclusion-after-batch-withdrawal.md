@@ -8,8 +8,8 @@ Status: fixed.
 - **Fix.** It uses the hashes of withdrawn names, which outlive their batch.
 - **Tests.** `test_exclusion_survives_batch_withdrawal`, seen to fail without the fix.
 - **Not a bug: the batch's other names.** `-s ^Y` fails with "unknown sample" once Y's batch is withdrawn whole. That is the documented
-  behavior: such a withdrawal undoes a mistaken batch and frees its names (`docs/withdrawal.md`), and an unknown name is an error
-  unless `--force-samples` is given (`docs/querying.md`). The error precedes any output. Accepting Y would hide a stale or
+  behavior: such a withdrawal undoes a mistaken batch and frees its names (`docs/reference/withdrawal.md`), and an unknown name is an error
+  unless `--force-samples` is given (`docs/reference/querying.md`). The error precedes any output. Accepting Y would hide a stale or
   misspelled exclusion, and so return a sample that the user meant to leave out. A model checked `view`, `count` and the option on real processes.
 
 **Regression tests.**

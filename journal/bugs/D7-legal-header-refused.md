@@ -9,7 +9,7 @@ MiB.
 
 **Fix.** `ParsedHeader` parses line by line, checks IDX in the parsed attributes, and hides a FILTER name's unpaired brackets from
 htslib. The reservation has no header, and the commit (H48) and a part's description carry it compressed. A header that does not
-compress to 31 MiB, the size of a commit record, is refused by name before the first record. docs/format/catalog.md of 727122b
+compress to 31 MiB, the size of a commit record, is refused by name before the first record. docs/internals/format/catalog.md of 727122b
 already stated that limit for a manifest.
 
 **Tests.** `test_legal_header_is_accepted`, `tests/cluster/test_unusual_headers.py` and

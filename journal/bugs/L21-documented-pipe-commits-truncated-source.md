@@ -6,7 +6,7 @@ truncated BCF.
 **Cause.** bcftools ends its output with an EOF block even after an error, and `concat` also exits with 0. The
 stream is valid, so the ingest cannot know. The documents recommended `-Ob` as the protection.
 
-**Fix.** "From a pipe" in docs/ingest.md checks each source with `bcftools index`, stores the stream as `--part 1/1`
+**Fix.** "From a pipe" in docs/reference/ingest.md checks each source with `bcftools index`, stores the stream as `--part 1/1`
 under `pipefail`, and commits afterwards. It begins with `--abort`, because the finished part of a failed run would
 refuse the complete content.
 

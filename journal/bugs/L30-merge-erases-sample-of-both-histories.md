@@ -13,7 +13,7 @@ It spares a sample that its own history ends with in equal content. Each such wi
 to a record that returns after an incomplete recovery. Undoing the withdrawal at the later ingest was rejected, since the
 withdrawals of a batch only grow.
 
-The invariants are now in docs/catalog-protocol.md. Their property test found three more faults while the fix was written:
+The invariants are now in docs/internals/catalog-protocol.md. Their property test found three more faults while the fix was written:
 
 - a second recovery took a batch for superseded by a merged one that had the name only as withdrawn;
 - a count that subtracted the withdrawals of earlier merges missed the next real one;

@@ -16,7 +16,7 @@ standbys, or stop a cluster that they have begun. That one client accepts a revo
 **Rejected.** Not starting while a standby refuses the connection: the configuration may name no standby. Waiting for the standbys
 at a first start has the same gap, and would refuse a new cluster whose later hosts are still off.
 
-**Limit.** While no member can reach any of the 7, their files and their view equal those of a first start, so they form a cluster. docs/operations.md
+**Limit.** While no member can reach any of the 7, their files and their view equal those of a first start, so they form a cluster. docs/operations/deployment.md
 says to delete the configuration with the disks.
 
 That limit is outside the promised 3 faults:

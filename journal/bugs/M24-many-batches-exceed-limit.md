@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-- **Found by** the model that fixed M20, from the exemption of "2 MiB of site columns per batch" in `docs/memory.md`.
+- **Found by** the model that fixed M20, from the exemption of "2 MiB of site columns per batch" in `docs/reference/memory.md`.
 - **Symptom.** At 64M, `view` took 104 MiB for 100 plain batches of 10 samples, and 224 for 60 batches with 10 KB of INFO per site.
 - **Causes.** A batch's share for a decoded site page was never under 1 MiB, and the least limit had no term for batches.
 - **Fix.** That minimum falls, as far as 64 KiB, so that all batches together take a twelfth of the limit. The estimate counts the rest,

@@ -3,7 +3,7 @@
 Status: fixed.
 
 - **Found by** a model that compared the promises with those of 727122b.
-- **How it showed.** Each ingest step and administrative request is to have a line. Step 5 of docs/ingest.md, which writes and records the
+- **How it showed.** Each ingest step and administrative request is to have a line. Step 5 of docs/reference/ingest.md, which writes and records the
   stripes, had none, and neither had `ConfirmRevocationsRequest`.
 - **Cause.** The fix of [H93](H93-slow-audit-log-fails-ingest.md) removed the lines for each stripe. The other method was
   registered without an audit.

@@ -17,7 +17,7 @@ ID stays, since records refer to it. The names of a batch that was withdrawn who
 
 - Each withdrawal hashed the substrings of all headers under the index's mutex, and lookups took up to 52 s. An index now
   evaluates only the lines that contain a name whose state changed since the previous index.
-- Numbers, and parts of remaining samples' names, hid unrelated lines. `docs/withdrawal.md` lists what no longer counts.
+- Numbers, and parts of remaining samples' names, hid unrelated lines. `docs/reference/withdrawal.md` lists what no longer counts.
 - A reused name hid the lines of later batches. It is now hidden only in the batches before its reuse.
 - The digest of a shard omitted the hidden lines.
 

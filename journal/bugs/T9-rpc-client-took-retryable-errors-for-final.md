@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-- **Found by** a model that compared `tests/harness/rpc.py` with docs/format/wire.md.
+- **Found by** a model that compared `tests/harness/rpc.py` with docs/internals/format/wire.md.
 - **Symptom.** A raw call to a coordinator failed its test with "the catalog has no quorum" if 4 other voters were silent for 250 ms.
   `test_grants.py` makes such calls under both sanitizers.
 - **Cause.** The protocol expects a retry after `kUnavailable`, `kTimeout` and `kBusy`. The client also took a delay frame for

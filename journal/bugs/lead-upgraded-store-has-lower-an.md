@@ -11,6 +11,6 @@ Status: reproduced; the cause is inferred.
   | New | 1 | 224 | Undefined | 111 | 3 | 2,645 |
 
 - **Probable cause.** The allele has over 200 bases. A batch of 0.1.0 that defines END or SVLEN may have a structural record anywhere
-  in its remainder, so [its samples stay unlisted](../../docs/matrix.md#structural-variants). The counts fit that rule: 5 more samples are
+  in its remainder, so [its samples stay unlisted](../../docs/reference/matrix.md#structural-variants). The counts fit that rule: 5 more samples are
   unlisted, and the total and the carriers are equal.
 - **Not checked.** Which batches have those 5 samples.

@@ -1,4 +1,4 @@
-"""Client of the Fidelis genotype store; docs/python.md is the manual."""
+"""Client of the Fidelis genotype store; docs/reference/python.md is the manual."""
 
 from fidelis.batch_scan import BatchRows
 from fidelis.client import Client, connect

@@ -15,7 +15,7 @@ from harness.vcf_text import define_key, write_chr1_vcf, write_vcf
 pytestmark = pytest.mark.timeout(900)
 
 
-PAGE_PATH = Path(__file__).resolve().parents[2] / "docs" / "delivery.md"
+PAGE_PATH = Path(__file__).resolve().parents[2] / "docs/guide/delivery.md"
 REFERENCE = "GATTACAGGTCATTGACTGTACGCTAGGATCCATGTTAGC"
 HEADER = f"""##fileformat=VCFv4.2
 ##contig=<ID=chr1,length={len(REFERENCE)}>
@@ -41,7 +41,8 @@ def write_normalized_batch(directory, name, alternates, has_blocks):
 
 @pytest.mark.parametrize("variant", ["default", "variants-only"], indirect=True)
 def test_documented_normalization_gives_one_row(directory, variant):
-    """Regression test for W90. After the normalization of docs/delivery.md, an indel has one row.
+    """Regression test for W90. After the normalization of docs/guide/delivery.md, an indel has one
+    row.
 
     Two batches have one carrier each of the insertion 21 A>ACGC, spelled as freebayes does. In one,
     the record also has a SNP. `bcftools norm` without -m- removes that record's padding base, which
@@ -70,10 +71,10 @@ def test_block_length_does_not_separate_equal_variants(directory, cluster):
     """Regression test for W27. Another sample's FORMAT/LEN gives one variant a separate row in each
     batch.
 
-    docs/querying.md: `--merge-alleles` joins records as `bcftools merge` does, unless their END or
-    SVLEN differ. docs/matrix.md: with `--split-alleles` an allele is "always in one row". These
-    records have neither END nor SVLEN; each starts a block for a reference sample, as VCF 4.5
-    allows. The control has equal block lengths.
+    docs/reference/querying.md: `--merge-alleles` joins records as `bcftools merge` does, unless
+    their END or SVLEN differ. docs/reference/matrix.md: with `--split-alleles` an allele is "always
+    in one row". These records have neither END nor SVLEN; each starts a block for a reference
+    sample, as VCF 4.5 allows. The control has equal block lengths.
     """
     store = RecordStore(cluster, directory)
     header = STORE_HEADER.replace("VCFv4.2", "VCFv4.5")
@@ -110,10 +111,11 @@ def test_equal_structural_alleles_share_a_row(directory, cluster):
     """Regression test for W25. One structural allele gets two rows, each with a part of its
     carriers and a defined AF.
 
-    docs/matrix.md: "Symbolic alleles match when their span and the absolute value of SVLEN agree",
-    "Letter case never separates rows", and with `--split-alleles` an allele is "always in one row".
-    The second batch has the first one's alleles with REF=N, which ingest accepts as any base; with
-    a lower-case base in a breakend; and beside another ALT allele. The control spells them equally.
+    docs/reference/matrix.md: "Symbolic alleles match when their span and the absolute value of
+    SVLEN agree", "Letter case never separates rows", and with `--split-alleles` an allele is
+    "always in one row". The second batch has the first one's alleles with REF=N, which ingest
+    accepts as any base; with a lower-case base in a breakend; and beside another ALT allele. The
+    control spells them equally.
     """
     store = RecordStore(cluster, directory)
     store.ingest_records("first", ["A0", "A1"], RECORDS, "--unlisted=reference")
@@ -136,9 +138,10 @@ def test_merged_row_has_no_stale_end(directory, cluster):
     """Regression test for W31. `--merge-alleles` joins records whose END and SVLEN differ, and
     keeps the first one's END.
 
-    docs/querying.md: "Records whose END or SVLEN differ: Separate rows". Two deletions that are
-    spelled in bases become one row whose END is 500 bases before the end of its REF, so a reader
-    that uses END takes the longer deletion for a short one. The control spells them as `<DEL>`.
+    docs/reference/querying.md: "Records whose END or SVLEN differ: Separate rows". Two deletions
+    that are spelled in bases become one row whose END is 500 bases before the end of its REF, so a
+    reader that uses END takes the longer deletion for a short one. The control spells them as
+    `<DEL>`.
     """
     store = RecordStore(cluster, directory)
     for name, length in (("A", 60), ("B", 560)):
@@ -158,11 +161,11 @@ def test_sequence_resolved_deletion_carrier_is_not_reference(directory, cluster)
     """Regression test for W24. The homozygous carrier of an 801-base deletion is 0/0 for the same
     `<DEL>`.
 
-    docs/matrix.md: nothing is assumed "for a carrier of an overlapping allele", except for "a small
-    variant inside a symbolic allele", and "Rule 2 does not apply to a structural variant where the
-    batch has an overlapping one, because they may be two estimates of one event". Both fail when
-    the batch spells its deletion in bases, with SVTYPE, SVLEN and END. The control spells it as
-    `<DEL>`.
+    docs/reference/matrix.md: nothing is assumed "for a carrier of an overlapping allele", except
+    for "a small variant inside a symbolic allele", and "Rule 2 does not apply to a structural
+    variant where the batch has an overlapping one, because they may be two estimates of one event".
+    Both fail when the batch spells its deletion in bases, with SVTYPE, SVLEN and END. The control
+    spells it as `<DEL>`.
     """
     store = RecordStore(cluster, directory)
 
@@ -235,9 +238,9 @@ def test_count_ignores_partner_position(directory, cluster):
     """Regression test for W84. `count` and `view --split-alleles` of one batch give different AN
     after a translocation.
 
-    By docs/matrix.md, a <TRA> with CHR2 covers only its REF, and a sample inside its FORMAT/LEN
-    block is reference. In the control, the END on CHR2 is less than the position of the later
-    variant.
+    By docs/reference/matrix.md, a <TRA> with CHR2 covers only its REF, and a sample inside its
+    FORMAT/LEN block is reference. In the control, the END on CHR2 is less than the position of the
+    later variant.
     """
     header_lines = [
         define_key("INFO", "END", 1, "Integer"),

@@ -14,9 +14,9 @@ def test_filtered_carrier_is_not_reference(directory, cluster):
     """Regression test for W32. With `--merge-alleles -f PASS`, the 1/1 carrier of a filtered record
     is 0/0, and counts in AF.
 
-    docs/matrix.md: "the samples of a batch whose record fails are missing". One batch has a passing
-    A>T. The other has a passing A>G and a failing A>T. `--split-alleles` makes that batch missing
-    for T, and without `-f` the merged row has no AF. The control omits `-f`.
+    docs/reference/matrix.md: "the samples of a batch whose record fails are missing". One batch has
+    a passing A>T. The other has a passing A>G and a failing A>T. `--split-alleles` makes that batch
+    missing for T, and without `-f` the merged row has no AF. The control omits `-f`.
     """
     store = RecordStore(cluster, directory)
     store.ingest_records("first", ["A0"], ["chr1 100 . A G,T . PASS . GT 1/2"])
@@ -37,11 +37,11 @@ def test_long_allele_frequency_beside_blocks(directory, cluster):
     """Regression test for W11. A deletion of over 200 bases gets a defined AF that ignores every
     batch with short blocks.
 
-    docs/matrix.md: "A joint call, split into carrier-only batches or batches with blocks, keeps its
-    AC, AN, AF and carriers". Called blocks of 100 bases cover all 99 other samples without a gap.
-    They are missing, as the documented limit of 200 bases says, but AF is then 0.5 instead of 0.005
-    or undefined. With `--unlisted reference` the same limit makes AF undefined. The control deletes
-    150 bases.
+    docs/reference/matrix.md: "A joint call, split into carrier-only batches or batches with blocks,
+    keeps its AC, AN, AF and carriers". Called blocks of 100 bases cover all 99 other samples
+    without a gap. They are missing, as the documented limit of 200 bases says, but AF is then 0.5
+    instead of 0.005 or undefined. With `--unlisted reference` the same limit makes AF undefined.
+    The control deletes 150 bases.
     """
     store = RecordStore(cluster, directory)
     record = f"chr1 1000 . A <DEL> . PASS END={1150 if IS_CONTROL else 1350} GT 0/1"
@@ -62,10 +62,10 @@ def test_max_af_does_not_drop_undefined_frequency(directory, cluster):
     """Regression test for W10. `--max-af` silently drops a rare structural variant whose AF is
     undefined.
 
-    docs/matrix.md: "The query fails at the first row whose AF is undefined". A deletion with one
-    carrier among 1,000 samples is instead judged by the 10 samples of its own batch, because
-    another batch has a structural record that starts over 200 bases inside it. A REF of over 200
-    bases needs no such record. The control has short alleles.
+    docs/reference/matrix.md: "The query fails at the first row whose AF is undefined". A deletion
+    with one carrier among 1,000 samples is instead judged by the 10 samples of its own batch,
+    because another batch has a structural record that starts over 200 bases inside it. A REF of
+    over 200 bases needs no such record. The control has short alleles.
     """
     store = RecordStore(cluster, directory)
     end = 1100 if IS_CONTROL else 6000
@@ -106,9 +106,9 @@ def test_missing_cell_is_independent_of_selection(directory, cluster):
     """Regression test for W40. A female's missing cell on chrX is haploid when a male of her batch
     is selected too.
 
-    docs/matrix.md: "A missing cell has the ploidy of its row", and "No cell depends on ... the
-    other selected samples of its batch". Her reference block is `./.`, and the row is diploid. The
-    control makes the other sample diploid.
+    docs/reference/matrix.md: "A missing cell has the ploidy of its row", and "No cell depends on
+    ... the other selected samples of its batch". Her reference block is `./.`, and the row is
+    diploid. The control makes the other sample diploid.
     """
     store = RecordStore(cluster, directory)
     store.ingest_records("variants", ["A0"], ["chrX 5000000 . A G . PASS . GT 0/1"])
@@ -128,10 +128,10 @@ def test_no_calls_keep_autosomal_ploidy(directory, cluster):
     """Regression test for W13. No-calls that are written as `.` make diploid samples haploid, or of
     unknown ploidy.
 
-    docs/matrix.md: a sample's ploidy is that of at least 90% of its calls, and 2 without a call on
-    an autosome. "Where the ploidy of no sample of a batch is known, its samples stay unlisted and
-    AF is undefined." All calls of the trio are diploid. In 3 of its 20 records on chr1, and in its
-    only one on chr2, every GT is `.`. The control writes `./.`.
+    docs/reference/matrix.md: a sample's ploidy is that of at least 90% of its calls, and 2 without
+    a call on an autosome. "Where the ploidy of no sample of a batch is known, its samples stay
+    unlisted and AF is undefined." All calls of the trio are diploid. In 3 of its 20 records on
+    chr1, and in its only one on chr2, every GT is `.`. The control writes `./.`.
     """
     store = RecordStore(cluster, directory)
     records = [f"{contig} 500 . A G . PASS . GT 0/1" for contig in ("chr1", "chr2")]
@@ -156,8 +156,8 @@ def test_record_without_end_is_no_block(directory, cluster):
     """Regression test for W9. One `ALT=.` record with SVTYPE cancels `--unlisted reference` for its
     batch.
 
-    docs/matrix.md: "A reference block has END or FORMAT/LEN". This record has neither. It is what
-    `bcftools view --trim-alt-alleles` leaves of an insertion for which the batch has only a
+    docs/reference/matrix.md: "A reference block has END or FORMAT/LEN". This record has neither. It
+    is what `bcftools view --trim-alt-alleles` leaves of an insertion for which the batch has only a
     no-call. All 99 samples are then missing at every unlisted site of every contig, AF is defined
     as 0.5 for a singleton among 100, and `--max-af` drops it. The control has an empty INFO in that
     record.
@@ -187,9 +187,9 @@ def test_short_end_counts_are_independent_of_region(directory, cluster):
     """Regression test for W30. With an END before the end of REF, a split row's cells depend on the
     region.
 
-    docs/matrix.md: "No cell depends on the query's regions", and "A region selects the split rows
-    that overlap it after normalization". Ingest accepts `100 ACGT A END=100`. Its split row ends at
-    103, but the record and its context are found by END. The control has END=103.
+    docs/reference/matrix.md: "No cell depends on the query's regions", and "A region selects the
+    split rows that overlap it after normalization". Ingest accepts `100 ACGT A END=100`. Its split
+    row ends at 103, but the record and its context are found by END. The control has END=103.
     """
     store = RecordStore(cluster, directory)
     record = f"chr1 100 . ACGT A . PASS END={103 if IS_CONTROL else 100} GT 0/1"
@@ -215,11 +215,11 @@ def test_unknown_ploidy_leaves_frequency_undefined(directory, cluster):
     """Regression test for W12. AF is defined, and too high, where no sample of a batch has a known
     ploidy.
 
-    docs/matrix.md: "Where the ploidy of no sample of a batch is known, its samples stay unlisted
-    and AF is undefined." The header gives chrX no length, so the 49 males of one batch have a
-    diploid and a haploid run, and an unknown ploidy between them. They are counted in N_MISSING
-    there, and a singleton among 50 samples gets AF=0.5. The control puts the singleton inside the
-    haploid run.
+    docs/reference/matrix.md: "Where the ploidy of no sample of a batch is known, its samples stay
+    unlisted and AF is undefined." The header gives chrX no length, so the 49 males of one batch
+    have a diploid and a haploid run, and an unknown ploidy between them. They are counted in
+    N_MISSING there, and a singleton among 50 samples gets AF=0.5. The control puts the singleton
+    inside the haploid run.
     """
     store = RecordStore(cluster, directory)
     header = STORE_HEADER.replace("ID=chrX,length=156040895", "ID=chrX")

@@ -38,8 +38,8 @@ def probe_etcd(cluster, machine):
 def test_invalid_certificate_file_is_ignored(directory):
     """Regression test for H38. Two kinds of invalid file end a running host's new connections.
 
-    docs/security.md: "While a file is invalid, the previous certificate stays in use". Its table of
-    renewed certificates includes the etcd members'.
+    docs/reference/security.md: "While a file is invalid, the previous certificate stays in use".
+    Its table of renewed certificates includes the etcd members'.
 
     Cases:
     - etcd.crt: The file is truncated, and the etcd member fails every new handshake.
@@ -69,8 +69,8 @@ def test_renewal_during_rotation_can_scan(directory):
     """Regression test for H37. `user renew` or `user add` during a root rotation gives files that
     cannot scan.
 
-    docs/security.md: "Nothing restarts, and scans continue", while the hosts get their files "in
-    any order".
+    docs/reference/security.md: "Nothing restarts, and scans continue", while the hosts get their
+    files "in any order".
 
     The root is rotated in a separate set-up directory, and 2 of 7 hosts have their new files. One
     user runs a routine `user renew`, and another is added. Both commands succeed, and both users

@@ -18,9 +18,9 @@ pytestmark = pytest.mark.timeout(900)
 
 # The command, a text that its help must not have, and the page that says otherwise.
 CASES = [
-    ("calls", "in output order", "docs/calls.md"),
-    ("view", "a quarter of the RAM", "docs/memory.md"),
-    ("ingest", "Default 256, or fewer", "docs/ingest.md"),
+    ("calls", "in output order", "docs/reference/calls.md"),
+    ("view", "a quarter of the RAM", "docs/reference/memory.md"),
+    ("ingest", "Default 256, or fewer", "docs/reference/ingest.md"),
 ]
 
 

@@ -196,4 +196,4 @@ def test_command_reference_is_current():
     root = Path(__file__).parents[2]
     generator = (sys.executable, root / "tools/command_reference.py", get_program_path("fidelis"))
     expected = subprocess.check_output(generator, text=True)
-    assert (root / "docs/commands.md").read_text() == expected, "run `make docs`"
+    assert (root / "docs/reference/commands.md").read_text() == expected, "run `make docs`"

@@ -24,9 +24,9 @@ def test_overlapping_records_fit_limit(directory, cluster):
     """Regression test for M3. `count` of 2 samples and 17,000 alleles takes many times its
     `--memory-limit`.
 
-    docs/memory.md: "`--memory-limit` bounds its buffers". `count` buffers, for 16,384 alleles at a
-    time, a copy of the list of the records that overlap each one. Here 520 blocks overlap each
-    allele. In the control, all samples share one block.
+    docs/reference/memory.md: "`--memory-limit` bounds its buffers". `count` buffers, for 16,384
+    alleles at a time, a copy of the list of the records that overlap each one. Here 520 blocks
+    overlap each allele. In the control, all samples share one block.
     """
     store = RecordStore(cluster, directory)
     ingest_block_cohort(store, has_staggered_blocks=not IS_CONTROL)
@@ -81,7 +81,7 @@ def test_calls_of_long_alleles_fit_limit(directory, cluster):
 @pytest.mark.own_process
 def test_sufficient_limit_is_accepted(cluster):
     """Regression test for D50. `count` refuses a memory limit well above what it takes
-    (docs/memory.md).
+    (docs/reference/memory.md).
 
     A query is to refuse only a limit below the memory "that no stage can reduce". The limit is 1.5
     times the peak of the same query without one; in the control it is 1G.

@@ -18,9 +18,9 @@ LOCAL_HEADER += '##FORMAT=<ID=LAA,Number=.,Type=Integer,Description="Local allel
 def test_local_genotype_carriers_are_counted(directory, cluster):
     """Regression test for W14. `count` and `calls` silently omit carriers whose call is in LGT.
 
-    docs/matrix.md: "A batch with LGT instead of GT is counted by LGT". That fails if the header
-    also defines GT, although no record has it, and for an LGT with a phase prefix of VCF 4.4. The
-    control has neither.
+    docs/reference/matrix.md: "A batch with LGT instead of GT is counted by LGT". That fails if the
+    header also defines GT, although no record has it, and for an LGT with a phase prefix of VCF
+    4.4. The control has neither.
     """
     genotype_line = '##FORMAT=<ID=GT,Number=1,Type=String,Description="Genotype">\n'
     store = RecordStore(cluster, directory)
@@ -105,8 +105,8 @@ def test_end_definition_needs_no_unused_field(directory, cluster):
     """Regression test for D48. A query of the --position-fields of two batches is refused, or reads
     the sample-major chunks.
 
-    docs/ingest.md promises the position-major copy for these keys. As GATK's headers do, both
-    define END and MIN_DP, which no record has. The control does not define END.
+    docs/reference/ingest.md promises the position-major copy for these keys. As GATK's headers do,
+    both define END and MIN_DP, which no record has. The control does not define END.
     """
     header_lines = [define_key("FORMAT", name, 1, "Integer") for name in ("DP", "GQ", "MIN_DP")]
     if not IS_CONTROL:

@@ -26,8 +26,8 @@ def test_freeze_query_succeeds_after_later_batch(directory):
     """Regression test for D2. A query of a freeze that has succeeded fails once a later batch is
     committed.
 
-    docs/data-management.md: "A scan of a freeze gives the same bytes after later batches. Only a
-    withdrawal changes it." The gene annotation does not change here.
+    docs/reference/data-management.md: "A scan of a freeze gives the same bytes after later batches.
+    Only a withdrawal changes it." The gene annotation does not change here.
 
     Cases:
     - --gene: The gene has copies on chrX and chrY, and only the later batch declares chrY.
@@ -97,8 +97,8 @@ def test_compressed_freeze_export_is_reproducible(directory, cluster):
     """Regression test for D38. One command exports a freeze of two batches to another BCF file in
     each run.
 
-    docs/data-management.md promises the same bytes. Only the BGZF blocks differ, and the records
-    are equal. The control writes uncompressed BCF.
+    docs/reference/data-management.md promises the same bytes. Only the BGZF blocks differ, and the
+    records are equal. The control writes uncompressed BCF.
     """
     generator = random.Random(1)
     for batch in ("a", "b"):

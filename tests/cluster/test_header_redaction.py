@@ -20,8 +20,8 @@ def test_header_omits_withdrawn_name(directory):
     """Regression test for S7. Header lines that name a withdrawn sample remain in the output of
     `view`.
 
-    docs/withdrawal.md: "Header lines that name a withdrawn sample, such as ##SAMPLE, ##PEDIGREE or
-    a command line, are hidden too."
+    docs/reference/withdrawal.md: "Header lines that name a withdrawn sample, such as ##SAMPLE,
+    ##PEDIGREE or a command line, are hidden too."
 
     Cases:
     - other_batch: The line is in the header of another batch, as after `bcftools view -s` has split

@@ -70,8 +70,8 @@ METRIC_NAME = "fidelis_certificate_reload_failures_total"
 def test_invalid_issuer_file_raises_alert(directory, exit_stack):
     """Regression test for D45. A truncated issuer.crt takes effect at once, and no alert covers it.
 
-    docs/security.md: "While a file is invalid, the previous certificate stays in use, the reason is
-    logged, and an alert fires." In the control, server.crt is truncated instead.
+    docs/reference/security.md: "While a file is invalid, the previous certificate stays in use, the
+    reason is logged, and an alert fires." In the control, server.crt is truncated instead.
     """
     cluster = exit_stack.enter_context(Cluster(directory / "store"))
     user_directory = add_user(cluster, "ada", "reader")
@@ -90,8 +90,9 @@ def test_scans_survive_old_key_list_on_one_voter(directory, exit_stack):
     """Regression test for H55. One voter with an old `listed_keys` makes clients refuse the healthy
     hosts.
 
-    The keys of s002 to s007 are replaced one host at a time, as docs/security.md describes, while
-    s001 is down and gets no files. s001 then returns. In the control it gets its files first.
+    The keys of s002 to s007 are replaced one host at a time, as docs/reference/security.md
+    describes, while s001 is down and gets no files. s001 then returns. In the control it gets its
+    files first.
     """
     deployment = exit_stack.enter_context(Deployment(directory))
     hosts = deployment.make_host_names(1, 7)
@@ -124,8 +125,8 @@ def test_renewal_restarts_no_etcd_member(directory, exit_stack):
     """Regression test for D43. Once a host has been revoked, each `cluster renew` restarts every
     etcd member.
 
-    docs/security.md says that nothing restarts. In the control the host is drained, but not
-    revoked.
+    docs/reference/security.md says that nothing restarts. In the control the host is drained, but
+    not revoked.
     """
     cluster = exit_stack.enter_context(Cluster(directory / "store", machine_count=8))
     cluster.run_command("admin", "drain", RETIRED_MACHINE)

@@ -145,7 +145,7 @@ def test_callable_regions_must_name_a_contig_of_some_part(batch, tmp_path):
 
 
 def test_documented_pipeline_commits_only_a_complete_source(batch, tmp_path):
-    text = (REPOSITORY_DIRECTORY / "docs/ingest.md").read_text()
+    text = (REPOSITORY_DIRECTORY / "docs/reference/ingest.md").read_text()
     script = re.findall(r"## From a pipe.*?```\w+\n(.*?)```", text, re.DOTALL)[0]
     store = batch.cluster
     search_path = f"{get_program_path().parent}{os.pathsep}{os.environ['PATH']}"

@@ -27,10 +27,11 @@ def test_annotated_batch_allows_later_ingests(directory, cluster):
     """Regression test for S1. After one batch that defines 1,600 INFO keys, every ingest into the
     store fails.
 
-    docs/input.md accepts a header of 256 MiB, and docs/ingest.md says of a failure: "run the same
-    command again". The response that begins an ingest lists the key definitions of all stored
-    batches. Over 64 KiB it is replaced by the error "the request has succeeded, but its response
-    ... was lost", on a healthy cluster and for every later batch. The control defines 100 keys.
+    docs/reference/input.md accepts a header of 256 MiB, and docs/reference/ingest.md says of a
+    failure: "run the same command again". The response that begins an ingest lists the key
+    definitions of all stored batches. Over 64 KiB it is replaced by the error "the request has
+    succeeded, but its response ... was lost", on a healthy cluster and for every later batch. The
+    control defines 100 keys.
     """
     store = RecordStore(cluster, directory)
     header = STORE_HEADER + "".join(

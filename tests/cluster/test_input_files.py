@@ -62,9 +62,9 @@ def check_absent_cells_of_parts(case: IngestCase) -> str | None:
 @pytest.mark.shares_cluster
 def test_contig_length_of_later_file_is_checked(directory, cluster):
     """Regression test for W20. The files of a batch must have "the same length for each contig" and
-    "may come in any order" (docs/input.md); "another length for a contig" than the store's is
-    refused (docs/ingest.md); absent cells do not depend on which part ends first
-    (docs/ingest-parts.md).
+    "may come in any order" (docs/reference/input.md); "another length for a contig" than the
+    store's is refused (docs/reference/ingest.md); absent cells do not depend on which part ends
+    first (docs/reference/ingest-parts.md).
 
     If the first file, or the part that begins first, declares a contig without a length, the
     lengths in all later files are dropped. The control leaves that contig line out of the first
@@ -113,7 +113,7 @@ def check_header_size(case: IngestCase) -> str | None:
 @pytest.mark.shares_cluster
 def test_legal_header_is_accepted(directory, cluster):
     """Regression test for D7. VCF up to 4.5 is accepted, with a header of up to 256 MiB
-    (docs/input.md).
+    (docs/reference/input.md).
 
     Ingest refuses a FILTER name with "<", which GATK's VariantFiltration writes as its user gives
     it; a Description with the text ", idx -1"; and every header above 64 MiB. The controls have the
@@ -175,8 +175,9 @@ def check_corrected_contig_length(case: IngestCase) -> str | None:
 
 @pytest.mark.shares_cluster
 def test_repeat_with_other_content_is_refused(directory, cluster):
-    """Regression test for L14. "different content under the same name is refused" (docs/ingest.md),
-    as is "other content for a finished part" (docs/ingest-parts.md).
+    """Regression test for L14. "different content under the same name is refused"
+    (docs/reference/ingest.md), as is "other content for a finished part"
+    (docs/reference/ingest-parts.md).
 
     A corrected input exits with 0 and "already saved with the same content", although the store
     keeps answering from the uncorrected one. The control ingests the corrected input both times.
@@ -223,7 +224,8 @@ def check_replaced_file(case: IngestCase) -> str | None:
 
 
 def test_replaced_bcf_is_not_read_with_old_header(directory, cluster):
-    """Regression test for L15. "Cells are returned as they were ingested" (docs/querying.md).
+    """Regression test for L15. "Cells are returned as they were ingested"
+    (docs/reference/querying.md).
 
     Ingest reads every header first, and opens each later file again when its turn comes. If that
     BCF file was replaced meanwhile (an atomic rename, as rsync does), its records are decoded with
@@ -274,8 +276,8 @@ def check_cut_before_compression(case: IngestCase) -> str | None:
 @pytest.mark.shares_cluster
 def test_truncated_text_is_refused(directory, cluster):
     """Regression test for L13. "Truncated input is refused", and a last line without a newline "is
-    refused if its last value may be cut short" (docs/input.md). Only a cut exactly between two
-    records is excepted.
+    refused if its last value may be cut short" (docs/reference/input.md). Only a cut exactly
+    between two records is excepted.
 
     A plain VCF file that ends inside its #CHROM line is acknowledged, without a warning, as a batch
     with some of the samples and no records. A file that ends after the leading `.` of a longer
@@ -309,7 +311,7 @@ def check_spellings(case: IngestCase) -> str | None:
 @pytest.mark.shares_cluster
 def test_batch_has_one_spelling_per_contig(directory, cluster):
     """Regression test for W35. "another length or spelling for a contig" is refused
-    (docs/ingest-parts.md).
+    (docs/reference/ingest-parts.md).
 
     Between batches, chrM and MT are one contig, and letter case does not count. Between the files
     or parts of one batch only the prefix "chr" is compared, so the store gets both spellings. It
@@ -347,7 +349,7 @@ def check_part_without_callable_range(case: IngestCase) -> str | None:
 @pytest.mark.shares_cluster
 def test_callable_regions_apply_to_part(directory, cluster):
     """Regression test for D6. A batch in parts "has the rows, cells and absent cells that one
-    ingest of the files gives" (docs/ingest-parts.md).
+    ingest of the files gives" (docs/reference/ingest-parts.md).
 
     Each file declares only its own contig, and the exome's BED file has no range on chrM. One
     ingest of the files is accepted. The chrM part is refused with --callable, and also without it.
@@ -452,7 +454,7 @@ def check_unused_key(case: IngestCase) -> str | None:
 def test_failed_part_leaves_no_declarations(directory, cluster):
     """Regression test for W21. A batch in parts "has the rows, cells and absent cells that one
     ingest of the files gives", and "an unfinished part starts again from its first record"
-    (docs/ingest-parts.md).
+    (docs/reference/ingest-parts.md).
 
     The header lines of a part that was refused stay in the batch's shared dictionary. When that
     part is run again with the corrected file, the batch gets the refused file's declarations, or

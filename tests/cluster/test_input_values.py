@@ -40,7 +40,7 @@ def check_same_record_as_vcf_and_bcf(case: IngestCase) -> str | None:
 @pytest.mark.shares_cluster
 def test_bcf_span_follows_end(directory, cluster):
     """Regression test for W26. "A record's span, by which regions find it, ends at `END`"
-    (docs/input.md).
+    (docs/reference/input.md).
 
     For BCF the span is the record's rlen, whatever END says. htslib 1.24 writes the greater of the
     spans of END and SVLEN there, so one record has another span as BCF than as VCF. Callers often
@@ -78,7 +78,7 @@ def check_empty_element(case: IngestCase) -> str | None:
 @pytest.mark.shares_cluster
 def test_empty_float_is_missing(directory, cluster):
     """Regression test for W16. "An empty numeric vector of VCF 4.5 is stored as `.`"
-    (docs/input.md).
+    (docs/reference/input.md).
 
     An empty FORMAT value of Type=Float is stored as 0, so a sample without a dosage gets the dosage
 
@@ -116,7 +116,7 @@ def check_undeclared_minimum_depth(case: IngestCase) -> str | None:
 @pytest.mark.shares_cluster
 def test_mask_applies_to_undeclared_key(directory, cluster):
     """Regression test for W15. `--min-dp N` makes "a stored call missing if its GQ or DP is lower
-    than N, or missing. MIN_DP replaces DP in a call that has it" (docs/matrix.md).
+    than N, or missing. MIN_DP replaces DP in a call that has it" (docs/reference/matrix.md).
 
     Ingest makes an undeclared DP a String if one value is no number, and an undeclared MIN_DP
     always. The mask reads every String as missing, without a warning. The controls declare the keys
@@ -153,7 +153,7 @@ def check_length_as_string(case: IngestCase) -> str | None:
 @pytest.mark.shares_cluster
 def test_span_key_may_have_other_type(directory, cluster):
     """Regression test for W29. "A record's span, by which regions find it, ends at `END`. Without
-    `END`, a `<DEL>` ... ends at POS + |SVLEN|" (docs/input.md).
+    `END`, a `<DEL>` ... ends at POS + |SVLEN|" (docs/reference/input.md).
 
     If END or SVLEN is not declared as an Integer, the batch is acknowledged without a warning, and
     a region inside a deletion does not find it. The controls declare the key as an Integer.
@@ -196,8 +196,8 @@ def check_float_of_seven_digits(case: IngestCase) -> str | None:
 @pytest.mark.parametrize("variant", ["default", "output"], indirect=True)
 def test_text_values_are_exact_or_refused(directory, cluster, variant):
     """Regression test for W36 and W41. A Float is rounded to 32 bits, "any other value that would
-    change is refused", as is "a GT index beyond ALT" (docs/input.md), and "cells are returned as
-    they were ingested".
+    change is refused", as is "a GT index beyond ALT" (docs/reference/input.md), and "cells are
+    returned as they were ingested".
 
     Each record is acknowledged without a warning, and returns with other values. The controls have
     ordinary values. The variant "output" selects the case in which the stored value is right, and
@@ -237,9 +237,9 @@ def check_descending_files(case: IngestCase) -> str | None:
 
 @pytest.mark.shares_cluster
 def test_ploidy_is_independent_of_file_order(directory, cluster):
-    """Regression test for W34. "The files of one batch may come in any order" (docs/input.md), and
-    on a chrX of another length a sample with "up to three runs of one ploidy" has that of the run
-    (docs/matrix.md).
+    """Regression test for W34. "The files of one batch may come in any order"
+    (docs/reference/input.md), and on a chrX of another length a sample with "up to three runs of
+    one ploidy" has that of the run (docs/reference/matrix.md).
 
     If two files of one zone are given in descending order, as a shell sorts chunk10 before chunk2,
     the runs are dropped and the sample's unlisted cells are missing. The control gives them in

@@ -28,7 +28,7 @@ first 43000005  C T LowQual DP=70000
 second 43000005  C T DP=7
 first 43200001  G A DP=0
 """
-# From docs/scans.md of 0.1.0, unchanged.
+# From docs/internals/scans.md of 0.1.0, unchanged.
 RELEASED_EXAMPLE = """\
 #include "client/scan/scan_client.h"
 using namespace fidelis;

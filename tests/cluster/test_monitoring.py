@@ -46,7 +46,7 @@ def test_each_alert_uses_exported_metrics_and_is_documented(cluster):
     rules = ALERT_RULES.read_text()
     names = {sample.partition("{")[0] for sample in collect_samples(cluster)}
     assert set(re.findall(r"\bfidelis_\w+", rules)) <= names
-    manual = (REPOSITORY_DIRECTORY / "docs/monitoring.md").read_text()
+    manual = (REPOSITORY_DIRECTORY / "docs/operations/monitoring.md").read_text()
     assert [name for name in re.findall(r"alert: (\w+)", rules) if name not in manual] == []
 
 

@@ -74,8 +74,8 @@ def encode_verification(attempt_id, stripe_index, prefix, address):
 def test_verify_stripe_needs_grant(directory):
     """Regression test for S4. VerifyStripeRequest gives an ingester chunk content without a grant.
 
-    docs/security.md: "A node serves a user, admins included, only the chunks that a coordinator has
-    granted to that user's key", and "No cell of a withdrawn sample".
+    docs/reference/security.md: "A node serves a user, admins included, only the chunks that a
+    coordinator has granted to that user's key", and "No cell of a withdrawn sample".
 
     The node reads the chunk that the request describes with its own credentials, and compares the
     digest of its first size_bytes with the caller's. Cases: content For a committed tile with a
@@ -182,8 +182,8 @@ def test_lost_chunk_refuses_other_content(directory, exit_stack):
     committed chunk's ID.
 
     One chunk file of a committed batch is lost while maintenance is paused. A client with the
-    ingester role sends a WriteChunkRequest (docs/format/wire.md) with that ID and another batch's
-    tile. The control does not lose the file, and the node refuses the same request.
+    ingester role sends a WriteChunkRequest (docs/internals/format/wire.md) with that ID and another
+    batch's tile. The control does not lose the file, and the node refuses the same request.
     """
     cluster = exit_stack.enter_context(Cluster(directory / "cluster"))
     credentials = next(add_user(cluster, "center", "ingester").glob("*.key")).with_suffix("")

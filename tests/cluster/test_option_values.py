@@ -15,7 +15,7 @@ def get_refusal(directory, *arguments):
 
 
 def test_no_option_takes_the_next_argument_for_an_absent_value(tmp_path):
-    reference = (REPOSITORY_DIRECTORY / "docs/commands.md").read_text()
+    reference = (REPOSITORY_DIRECTORY / "docs/reference/commands.md").read_text()
     option_count = 0
     for command in re.findall(r"Usage: fidelis((?: [a-z-]+)+)", reference):
         help_text = run_program(get_program_path(), *command.split(), "--help").stdout

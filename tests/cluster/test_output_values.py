@@ -16,10 +16,10 @@ pytestmark = pytest.mark.timeout(900)
 def test_vcf_floats_are_exact(directory, cluster):
     """Regression test for W41. VCF output, the default, changes floats that 32 bits hold exactly.
 
-    docs/querying.md: "Cells are returned as they were ingested", and the site columns of one whole
-    batch are "Unchanged". docs/input.md allows only the rounding to 32 bits. `view` and `calls`
-    print 6 significant digits, as bcftools does; no document says so. The control has values of 6
-    digits.
+    docs/reference/querying.md: "Cells are returned as they were ingested", and the site columns of
+    one whole batch are "Unchanged". docs/reference/input.md allows only the rounding to 32 bits.
+    `view` and `calls` print 6 significant digits, as bcftools does; no document says so. The
+    control has values of 6 digits.
     """
     store = RecordStore(cluster, directory)
     quality, dosage = ("123456", "0.999999") if IS_CONTROL else ("1234567", "0.9999999")

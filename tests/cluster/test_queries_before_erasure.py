@@ -23,8 +23,8 @@ def test_format_column_omits_withdrawn_keys(directory):
     """Regression test for S16. The FORMAT column keeps keys for which only the withdrawn sample had
     a value.
 
-    docs/withdrawal.md: "Vector lengths, integer widths and ploidies in the output are those of the
-    remaining samples"; each record's field widths remain only "on the servers".
+    docs/reference/withdrawal.md: "Vector lengths, integer widths and ploidies in the output are
+    those of the remaining samples"; each record's field widths remain only "on the servers".
 
     A joint caller adds PGT and PID to a record only where a sample has a phased variant. Both sites
     below have a remaining carrier, so the site list reveals nothing. But after the erasure, one
@@ -94,7 +94,7 @@ def test_wide_tile_is_readable(directory):
     """Regression test for H7. Until the erasure, a scan of the other samples hangs on a tile with
     wide records.
 
-    docs/guarantees.md: "P1 to P5 hold for every other sample while its cells are erased."
+    docs/reference/guarantees.md: "P1 to P5 hold for every other sample while its cells are erased."
 
     A tile of 256 samples has 64 records with 61 alleles and PL. After one sample is withdrawn, only
     the nodes' tasks can read it, and one frame of their result exceeds the 32 MiB limit of a
@@ -132,10 +132,10 @@ def test_count_request_fits_a_frame(directory, cluster):
     """Regression test for H8. `count` of other samples fails with "frame too large" while an
     erasure is pending.
 
-    docs/count.md: "So `count` succeeds whenever a scan does." 520 blocks overlap each of 17,000
-    alleles, so one task exceeds the message limit of 64 MiB. Normally the client then decodes the
-    pages, but a tile that holds a withdrawn sample is read only by tasks. Maintenance is paused to
-    keep the erasure pending. The control withdraws nobody.
+    docs/reference/count.md: "So `count` succeeds whenever a scan does." 520 blocks overlap each of
+    17,000 alleles, so one task exceeds the message limit of 64 MiB. Normally the client then
+    decodes the pages, but a tile that holds a withdrawn sample is read only by tasks. Maintenance
+    is paused to keep the erasure pending. The control withdraws nobody.
     """
     store = RecordStore(cluster, directory)
     ingest_block_cohort(store, has_staggered_blocks=True)

@@ -32,8 +32,8 @@ def test_view_hides_withdrawn_calls(directory):
     """Regression test for W2. A running `view` reveals a withdrawn sample in the rows after the
     withdrawal.
 
-    docs/withdrawal.md, for a query that began before: "Their later cells are missing, and later
-    rows have the recomputed AC, AN and AF". The other INFO keys "are hidden at once".
+    docs/reference/withdrawal.md, for a query that began before: "Their later cells are missing, and
+    later rows have the recomputed AC, AN and AF". The other INFO keys "are hidden at once".
 
     Each `view` is blocked on its output while `withdraw` returns, and then runs before the erasure.
     Cases:
@@ -95,10 +95,10 @@ def test_withdrawn_sample_is_not_assumed_reference(directory):
     """Regression test for W3. A running query keeps writing `0/0` for a withdrawn sample, and
     counts it in AN.
 
-    docs/withdrawal.md: "Their later cells are missing, and later rows have the recomputed AC, AN
-    and AF", and "`count` has those samples in `N_MISSING`". Two batches with `--unlisted reference`
-    list different sites. After half of one batch is withdrawn, its stored cells become missing, but
-    the assumed ones stay calls. The control withdraws before the query starts.
+    docs/reference/withdrawal.md: "Their later cells are missing, and later rows have the recomputed
+    AC, AN and AF", and "`count` has those samples in `N_MISSING`". Two batches with `--unlisted
+    reference` list different sites. After half of one batch is withdrawn, its stored cells become
+    missing, but the assumed ones stay calls. The control withdraws before the query starts.
     """
     site_list = SiteList(40000)
     batches = [
@@ -136,10 +136,11 @@ def test_view_recomputes_stored_counts(directory):
     """Regression test for W2. A running `view` of one whole batch keeps the stored AC and AN after
     a withdrawal.
 
-    docs/withdrawal.md: "Their later cells are missing, and later rows have the recomputed AC, AN
-    and AF." The consumer of `view` stalls, a sample is withdrawn, and the consumer continues. In
-    the later rows the sample's cell is missing, but AC, AN and AC_Het still count it, so AC minus
-    the other cells is the withdrawn genotype. The control starts the `view` after the withdrawal.
+    docs/reference/withdrawal.md: "Their later cells are missing, and later rows have the recomputed
+    AC, AN and AF." The consumer of `view` stalls, a sample is withdrawn, and the consumer
+    continues. In the later rows the sample's cell is missing, but AC, AN and AC_Het still count it,
+    so AC minus the other cells is the withdrawn genotype. The control starts the `view` after the
+    withdrawal.
     """
     batch = RandomBatch(SiteList(30000), "week1", 60, seed=1)
     sample_index = 7
@@ -188,11 +189,11 @@ def test_lost_info_key_gets_a_warning(directory):
     """Regression test for W5. A running `view` of other samples loses an INFO key midway, without a
     warning.
 
-    docs/withdrawal.md says that any other query "finishes with a warning" after the withdrawal of
-    samples. `view -s A --info CSQ` runs while sample B is withdrawn with `--keep-info none` and
-    erased. The later rows lack CSQ; the exit code is 0, stderr is empty and `has_withdrawn_samples`
-    is false. Before the withdrawal every row has CSQ, and after it the query is refused. The
-    control withdraws with `--keep-info CSQ`.
+    docs/reference/withdrawal.md says that any other query "finishes with a warning" after the
+    withdrawal of samples. `view -s A --info CSQ` runs while sample B is withdrawn with `--keep-info
+    none` and erased. The later rows lack CSQ; the exit code is 0, stderr is empty and
+    `has_withdrawn_samples` is false. Before the withdrawal every row has CSQ, and after it the
+    query is refused. The control withdraws with `--keep-info CSQ`.
     """
     batch = RandomBatch(SiteList(100000), "week1", 8, seed=1)
     stats_path = directory / "stats.json"
@@ -220,8 +221,8 @@ def test_view_returns_no_partial_cells(directory):
     """Regression test for W4. With `--position-fields`, a running `view` returns cells that were
     never stored.
 
-    docs/withdrawal.md: a running query "gets no further cells", and "their later cells are
-    missing". The fields of one cell come from two chunks, whose reads lie on either side of the
+    docs/reference/withdrawal.md: a running query "gets no further cells", and "their later cells
+    are missing". The fields of one cell come from two chunks, whose reads lie on either side of the
     withdrawal. So the withdrawn sample has cells in which only some fields are missing. The control
     ingests without `--position-fields`.
     """
@@ -256,11 +257,11 @@ def test_max_af_survives_batch_withdrawal(directory):
     """Regression test for W6. `view --max-af` fails when one of its batches is withdrawn while it
     runs.
 
-    docs/withdrawal.md says that a query which names no batch and has another one "finishes with a
-    warning", and docs/matrix.md that "the rows after a batch is withdrawn during the query" are
-    judged by the samples that have a call. Both batches declare `--unlisted reference`. The control
-    withdraws the batch before the query starts. A failure that names the withdrawal as its cause
-    passes.
+    docs/reference/withdrawal.md says that a query which names no batch and has another one
+    "finishes with a warning", and docs/reference/matrix.md that "the rows after a batch is
+    withdrawn during the query" are judged by the samples that have a call. Both batches declare
+    `--unlisted reference`. The control withdraws the batch before the query starts. A failure that
+    names the withdrawal as its cause passes.
     """
     site_list = SiteList(30000)
     with Cluster(directory / "cluster") as cluster:

@@ -39,9 +39,10 @@ def test_locus_call_is_independent_of_other_declaration(directory, cluster):
     """Regression test for W76. In stored rows, rule 3 applies to a monomorphic locus only if some
     batch declares --unlisted.
 
-    docs/matrix.md applies that rule to every row that such a locus covers completely. Without a
-    declaration, `view` returns ./. for its 0/0, and counts it neither in AN nor in AF. Selecting an
-    unrelated batch with a declaration changes that cell. The control's record is an ordinary block.
+    docs/reference/matrix.md applies that rule to every row that such a locus covers completely.
+    Without a declaration, `view` returns ./. for its 0/0, and counts it neither in AN nor in AF.
+    Selecting an unrelated batch with a declaration changes that cell. The control's record is an
+    ordinary block.
     """
     path = write_vcf(directory / "a.vcf", ["carrier"], ["chr1 205 . C T . PASS . GT 0/1"])
     cluster.ingest_batch("a", path)
@@ -64,8 +65,8 @@ def test_locus_calls_apply_inside_its_span(directory, cluster):
     """Regression test for W75. Inside a monomorphic locus, its no-call is assumed 0/0, and its 0/0
     is unlisted.
 
-    docs/matrix.md exempts such a locus only from rule 4, so rule 3 applies to its span. The
-    control's record has another INFO key than PERIOD, and so is an ordinary block.
+    docs/reference/matrix.md exempts such a locus only from rule 4, so rule 3 applies to its span.
+    The control's record has another INFO key than PERIOD, and so is an ordinary block.
     """
     path = write_vcf(directory / "a.vcf", ["carrier"], ["chr1 205 . C T . . . GT 0/1"])
     cluster.ingest_batch("a", path)
@@ -107,8 +108,8 @@ def test_deletion_beside_locus_has_no_inflated_frequency(directory, cluster):
     """Regression test for W71. An allele that partly overlaps a monomorphic repeat locus has a
     defined AF of 0.5 for 0.005.
 
-    Rule 4 of docs/matrix.md does not count such a locus. A left-aligned deletion in a repeat starts
-    one base before it. The control's locus has an ALT allele without a carrier.
+    Rule 4 of docs/reference/matrix.md does not count such a locus. A left-aligned deletion in a
+    repeat starts one base before it. The control's locus has an ALT allele without a carrier.
     """
     path = write_vcf(directory / "a.vcf", ["A0"], ["chr1 4999 . ACGG A . . . GT 0/1"])
     cluster.ingest_batch("a", "--unlisted=reference", path)

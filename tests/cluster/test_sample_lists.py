@@ -249,8 +249,8 @@ def test_keep_info_spares_unconfirmed_batch(directory):
     """Regression test for L5. `withdraw --keep-info` erases INFO keys of a batch that was committed
     after it began.
 
-    docs/withdrawal.md: "The command shows what it would remove and asks for confirmation", and "A
-    batch that is committed after the command began is never affected".
+    docs/reference/withdrawal.md: "The command shows what it would remove and asks for
+    confirmation", and "A batch that is committed after the command began is never affected".
 
     `withdraw --keep-info none` waits at its prompt, which names only INFO/DP of batch "first".
     Meanwhile batch "second", with the annotation INFO/CSQ, is committed, and one of its samples is

@@ -61,8 +61,8 @@ def test_oversized_request_is_refused(directory):
     """Regression test for S5. One request of a reader, within the 64 MiB frame limit, exhausts a
     server's memory.
 
-    docs/operations.md: a node needs "2 GB and the cache", and a coordinator "4 GB of RAM".
-    docs/format/wire.md bounds a connection at "128 MiB of open requests".
+    docs/operations/deployment.md: a node needs "2 GB and the cache", and a coordinator "4 GB of
+    RAM". docs/internals/format/wire.md bounds a connection at "128 MiB of open requests".
 
     The request repeats an empty element, which takes 2 bytes on the wire and over 100 once parsed.
     Each server gets RLIMIT_DATA for its documented memory on top of what it already has, which
@@ -179,10 +179,10 @@ def test_count_groups_fit_node_memory(directory, cluster):
     """Regression test for M1. One `count --groups` with 1,024 groups takes a storage node far
     beyond its memory budget.
 
-    docs/operations.md: a node needs "2 GB and the cache". The store has 64 samples and 100,000
-    sites, so the cache holds under 10 MB. The client sizes its tasks by its own `--memory-limit`,
-    here the default of a host with 128 GB, and a node does not bound the memory of their tallies.
-    The control has 2 groups. The test needs about 10 GB of memory.
+    docs/operations/deployment.md: a node needs "2 GB and the cache". The store has 64 samples and
+    100,000 sites, so the cache holds under 10 MB. The client sizes its tasks by its own
+    `--memory-limit`, here the default of a host with 128 GB, and a node does not bound the memory
+    of their tallies. The control has 2 groups. The test needs about 10 GB of memory.
     """
     store = RecordStore(cluster, directory)
     names = make_sample_names("S", 64)
@@ -290,11 +290,11 @@ def test_freeze_list_fits_coordinator_memory(directory, cluster):
     """Regression test for M9. `freeze list` takes a coordinator past its 4 GB in a store of one
     tiny batch.
 
-    docs/operations.md sizes a coordinator with etcd at "4 GB of RAM" for 300 TB, and says that it
-    "grows with the stripe count". The batch declares the 3,366 contigs of GRCh38 with decoys.
-    `freeze list` builds and keeps three copies of that list for every freeze, again after each
-    catalog event. The 1,825 freezes are one per night for 5 years, and 5 users list them at once.
-    The control runs `batches` instead of `freeze list`.
+    docs/operations/deployment.md sizes a coordinator with etcd at "4 GB of RAM" for 300 TB, and
+    says that it "grows with the stripe count". The batch declares the 3,366 contigs of GRCh38 with
+    decoys. `freeze list` builds and keeps three copies of that list for every freeze, again after
+    each catalog event. The 1,825 freezes are one per night for 5 years, and 5 users list them at
+    once. The control runs `batches` instead of `freeze list`.
     """
     contig_lines = ["##contig=<ID=chr1,length=248956422>"] + [
         f"##contig=<ID=chrUn_JTFH0100{index:04}v1_decoy,length=2000>" for index in range(3365)
@@ -338,11 +338,11 @@ def test_recovery_of_large_batch_fits_memory(directory, start_cluster):
     """Regression test for M8. `recover-catalog` needs over twice the coordinator's RAM for one
     large batch.
 
-    docs/operations.md sizes a coordinator with etcd at 4 GB for 300 TB, which is at least 1.1
-    million chunks of 256 MiB. A recovery holds the parsed trailers of all of a batch's chunks at
-    once, and each trailer repeats its whole stripe. The test makes a batch of 60,000 tiny tiles at
-    k = 17, and allows the coordinator its share of the 4 GB on top of its size before the recovery.
-    The control restarts the cluster and keeps etcd's data.
+    docs/operations/deployment.md sizes a coordinator with etcd at 4 GB for 300 TB, which is at
+    least 1.1 million chunks of 256 MiB. A recovery holds the parsed trailers of all of a batch's
+    chunks at once, and each trailer repeats its whole stripe. The test makes a batch of 60,000 tiny
+    tiles at k = 17, and allows the coordinator its share of the 4 GB on top of its size before the
+    recovery. The control restarts the cluster and keeps etcd's data.
     """
     cluster = start_cluster(machine_count=23)
     tile_count = 60000

@@ -46,8 +46,8 @@ def check_separator_line(case: IngestCase) -> str | None:
 
 def test_documented_forms_are_accepted(directory, cluster):
     """Regression test for D8. "Ensembl identifiers match with or without their version", "RefSeq
-    accessions take the name of their chromosome" (docs/querying.md), and a separator is also "what
-    Excel's `sep=` line names" (docs/tables.md).
+    accessions take the name of their chromosome" (docs/reference/querying.md), and a separator is
+    also "what Excel's `sep=` line names" (docs/reference/tables.md).
 
     Each of these queries fails. The controls use the form that works.
     """
@@ -83,8 +83,8 @@ def check_three_columns(case: IngestCase) -> str | None:
 @pytest.mark.shares_cluster
 def test_groups_table_keeps_all_cells(directory, cluster):
     """Regression test for W18. The file of --groups is "a table with two columns, sample and group,
-    or a wider one whose header has the column `group`" (docs/count.md), and ambiguity is refused
-    (docs/tables.md).
+    or a wider one whose header has the column `group`" (docs/reference/count.md), and ambiguity is
+    refused (docs/reference/tables.md).
 
     Without a header, the cells after the second are dropped without a warning, so two groups are
     counted as one. The control has two tab-separated columns.
@@ -135,7 +135,7 @@ def check_genes(case: IngestCase) -> str | None:
 def test_one_based_table_is_not_read_as_bed(directory, cluster):
     """Regression test for W33. For "regions (`-R`, `--callable`)", a file that is not `*.bed` and
     has no `track` line or `chromStart` column is "1-based, inclusive", and a gene table "has the
-    columns and coordinates of a regions file" (docs/tables.md).
+    columns and coordinates of a regions file" (docs/reference/tables.md).
 
     --callable reads every table as BED. `genes import` does so if the header begins with `#`,
     unless the name ends with .tsv, .csv or .txt. Both lose the first base of each range, which -R
@@ -164,7 +164,7 @@ def check_other_assembly(case: IngestCase) -> str | None:
 def test_refseq_annotation_of_other_assembly_is_refused(directory, cluster):
     """Regression test for W19. "RefSeq accessions take the name of their chromosome. A
     `##sequence-region` line with another length than the store's contig is refused"
-    (docs/querying.md).
+    (docs/reference/querying.md).
 
     A RefSeq GFF3 file of GRCh37 is imported into a store of GRCh38: its genes are renamed to the
     store's contigs, but its lengths are not. `--gene` then returns the records of another locus.
@@ -230,7 +230,7 @@ def check_second_header(case: IngestCase) -> str | None:
 def test_region_table_is_exact_or_refused(directory, cluster):
     """Regression test for W17. What the reader "cannot read unambiguously is refused", as are
     "extra cells that could have shifted a row's values"; a header "may begin with `#`"
-    (docs/tables.md).
+    (docs/reference/tables.md).
 
     Each of these -R files selects other records than it names, with exit code 0 and no warning. The
     control is a plain table of the same region.
@@ -265,7 +265,7 @@ def check_table_with_timestamps(case: IngestCase) -> str | None:
 
 def test_withdrawal_table_columns_do_not_shift(directory, cluster):
     """Regression test for L3. "extra cells that could have shifted a row's values" are refused
-    (docs/tables.md).
+    (docs/reference/tables.md).
 
     R's write.table(row.names=FALSE) separates by spaces, and quotes text but not a date with a
     time. The reader sees one cell more than the header has, takes the first for a row name, and

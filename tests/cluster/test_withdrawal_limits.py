@@ -24,7 +24,7 @@ def test_queries_succeed_after_large_withdrawal(directory):
     """Regression test for H9. After most samples of a batch are withdrawn, queries of the others
     time out.
 
-    docs/guarantees.md: "P1 to P5 hold for every other sample".
+    docs/reference/guarantees.md: "P1 to P5 hold for every other sample".
 
     The batch has 20,000 samples, each with a ##SAMPLE and a ##PEDIGREE line, and one record. Each
     coordinator searches every header line for every withdrawn name before it answers a query. In
@@ -56,9 +56,9 @@ def test_queries_succeed_after_large_withdrawal(directory):
 def test_sample_of_annotated_batch_can_be_withdrawn(directory, cluster):
     """Regression test for S1. No sample of a batch that defines 3,000 INFO keys can be withdrawn.
 
-    docs/withdrawal.md lets an admin withdraw any sample, and docs/input.md accepts a header of 256
-    MiB. `withdraw` exits with 1 and says "the request has succeeded", but the sample's cells are
-    still returned. The control defines 100 keys.
+    docs/reference/withdrawal.md lets an admin withdraw any sample, and docs/reference/input.md
+    accepts a header of 256 MiB. `withdraw` exits with 1 and says "the request has succeeded", but
+    the sample's cells are still returned. The control defines 100 keys.
     """
     store = RecordStore(cluster, directory)
     header = STORE_HEADER + "".join(
@@ -81,9 +81,9 @@ def test_sample_of_annotated_batch_can_be_withdrawn(directory, cluster):
 def test_batch_with_many_withdrawn_samples_can_be_withdrawn(directory, cluster):
     """Regression test for H33. A batch with 100,000 withdrawn samples can no longer be withdrawn.
 
-    docs/format/catalog.md allows about 250,000 withdrawn samples in a batch. `withdraw --batch`
-    replaces each 3-byte index by an 8-byte hash, so its transaction exceeds etcd's 1.5 MiB from
-    about 98,000 on. The control withdraws 90,000 samples first.
+    docs/internals/format/catalog.md allows about 250,000 withdrawn samples in a batch. `withdraw
+    --batch` replaces each 3-byte index by an 8-byte hash, so its transaction exceeds etcd's 1.5 MiB
+    from about 98,000 on. The control withdraws 90,000 samples first.
     """
     withdrawn_count = 90_000 if IS_CONTROL else 100_000
     names = [f"S{index:06}" for index in range(120_000)]
@@ -133,9 +133,9 @@ def test_sample_header_lines_do_not_time_out_scans(directory, cluster):
 def test_repeated_withdrawal_fits_request_limit(directory, exit_stack):
     """Regression test for H89. Every sample of a batch that ingest accepts can be withdrawn.
 
-    docs/format/catalog.md limits a batch to 1,500,000 samples, "so that the withdrawal of all fits
-    in etcd's 10 MiB per request". One sample is withdrawn after 1,200,000 others, or in the control
-    together with them.
+    docs/internals/format/catalog.md limits a batch to 1,500,000 samples, "so that the withdrawal of
+    all fits in etcd's 10 MiB per request". One sample is withdrawn after 1,200,000 others, or in
+    the control together with them.
     """
     cluster = exit_stack.enter_context(Cluster(directory / "cluster"))
     cluster.run_command("admin", "pause-maintenance")

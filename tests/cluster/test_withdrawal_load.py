@@ -34,7 +34,7 @@ SAMPLE_NAMES = [f"B{index}" for index in range(11)]
 
 
 def test_series_does_not_postpone_erasure(directory):
-    """Regression test for S25. docs/maintenance.md: "Erasure starts 10 seconds later".
+    """Regression test for S25. docs/reference/maintenance.md: "Erasure starts 10 seconds later".
 
     With the default settings, a batch is withdrawn, and then one sample of another batch every 4 s.
     The first batch's chunks must be deleted within 40 s. In the control, no sample is withdrawn.
@@ -113,10 +113,10 @@ def test_distant_sparse_subset_finishes(directory, cluster):
     """Regression test for H85. A distant `view` of one sample does not finish until a series of
     withdrawals ends.
 
-    docs/withdrawal.md promises that it "finishes, also during a long series of withdrawals". The
-    sample lacks DP in one record, which all others have. Each withdrawal cancels the Usage tasks
-    for that key, and the next one comes before they are planned again. In the control, the sample
-    has that DP.
+    docs/reference/withdrawal.md promises that it "finishes, also during a long series of
+    withdrawals". The sample lacks DP in one record, which all others have. Each withdrawal cancels
+    the Usage tasks for that key, and the next one comes before they are planned again. In the
+    control, the sample has that DP.
     """
     # A withdrawal takes less, so every plan is outdated when it arrives.
     delay_seconds = 0.15
@@ -184,13 +184,13 @@ def test_unrelated_remote_scans_succeed(directory, cluster):
     """Regression test for H39. A series of withdrawals fails a remote user's queries of another
     batch.
 
-    docs/guarantees.md: "P1 to P5 hold for every other sample". No machine is down. An admin
-    withdraws samples of batch "other" in a loop, with one command each. A user whose connections to
-    the coordinators have a delay of 150 ms runs `view`, `count` and `calls` on batch "queried", and
-    an `ingest`. The nodes' connections have no delay, so a grant is as old as with a round-trip
-    time of 150 ms. Every withdrawal invalidates all grants of all batches, so a renewed grant is
-    outdated when it reaches a node. After 30 s without a successful read, the commands exit with
-    "no readable source". The control runs `freeze create` in the loop instead.
+    docs/reference/guarantees.md: "P1 to P5 hold for every other sample". No machine is down. An
+    admin withdraws samples of batch "other" in a loop, with one command each. A user whose
+    connections to the coordinators have a delay of 150 ms runs `view`, `count` and `calls` on batch
+    "queried", and an `ingest`. The nodes' connections have no delay, so a grant is as old as with a
+    round-trip time of 150 ms. Every withdrawal invalidates all grants of all batches, so a renewed
+    grant is outdated when it reaches a node. After 30 s without a successful read, the commands
+    exit with "no readable source". The control runs `freeze create` in the loop instead.
     """
     cluster.ingest_batch("queried", write_remote_batch(directory, "queried", 10))
     cluster.ingest_batch(

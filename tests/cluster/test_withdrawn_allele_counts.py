@@ -38,9 +38,9 @@ def test_all_queries_keep_allele_counts(directory):
     """Regression test for W22. After one withdrawal, some queries of the whole batch lose AC, AN
     and AF permanently.
 
-    docs/withdrawal.md: a batch with a withdrawn sample returns "AC, AN, AF: Recomputed from the
-    remaining samples", and maintenance "recomputes the stored AC, AN and AF". docs/matrix.md: "A
-    batch with LGT instead of GT is counted by LGT".
+    docs/reference/withdrawal.md: a batch with a withdrawn sample returns "AC, AN, AF: Recomputed
+    from the remaining samples", and maintenance "recomputes the stored AC, AN and AF".
+    docs/reference/matrix.md: "A batch with LGT instead of GT is counted by LGT".
 
     After the erasure has completed, `view -G`, `view --fields DP`, and a plain `view` of a batch
     with LGT exit with 0, print no warning, and have none of these keys. In the control, the batches
@@ -91,7 +91,7 @@ def test_recomputed_frequency_includes_length_blocks(directory, cluster):
     inflated AF.
 
     The recomputed AN omits the samples inside their blocks, as it does in a view of a sample
-    subset. docs/matrix.md leaves the AF of such a stored row undefined.
+    subset. docs/reference/matrix.md leaves the AF of such a stored row undefined.
     """
     keys = [
         define_key("FORMAT", "LEN", 1, "Integer"),

@@ -223,7 +223,8 @@ def test_erasure_of_all_samples_removes_lengths(directory):
     stored spans.
 
     Both samples of a batch with reference blocks are withdrawn by name. The control keeps the
-    second, whose blocks have one base. The spans are decoded as in docs/format/site-chunk.md.
+    second, whose blocks have one base. The spans are decoded as in
+    docs/internals/format/site-chunk.md.
     """
     lengths = random.Random(1).sample(range(2, 1024), BLOCK_COUNT)
     records = [

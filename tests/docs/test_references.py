@@ -36,7 +36,7 @@ def test_links_resolve() -> None:
 
 
 def test_every_page_is_in_an_index() -> None:
-    indexes = (ROOT / "README.md", ROOT / "docs/format.md")
+    indexes = (ROOT / "README.md", ROOT / "docs/internals/format.md")
     linked_paths = {path for index in indexes for path, _ in list_links(index)}
     pages = set(ROOT.glob("docs/**/*.md"))
     assert sorted(page.name for page in pages - linked_paths) == []

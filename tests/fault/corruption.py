@@ -1,4 +1,4 @@
-"""Ways to damage chunk files. docs/format/chunk-file.md gives the layout."""
+"""Ways to damage chunk files. docs/internals/format/chunk-file.md gives the layout."""
 
 import os
 import random

@@ -36,8 +36,8 @@ def test_fast_clock_keeps_audit_log(directory):
     """Regression test for D44. A coordinator whose clock is briefly 30 days ahead deletes today's
     audit log.
 
-    `audit.retention_days` is 28. In docs/guarantees.md, only end dates and certificates depend on
-    the wall clock. In the control the clock is 3 days ahead.
+    `audit.retention_days` is 28. In docs/reference/guarantees.md, only end dates and certificates
+    depend on the wall clock. In the control the clock is 3 days ahead.
     """
     options = {"coordinator_options": {"audit.retention_days": 28}}
     with start_cluster_with_clocks(directory, **options) as (cluster, clock_offsets):

@@ -155,11 +155,11 @@ def test_commit_with_one_way_partition(directory):
     """Regression test for H20. No commit succeeds while one machine with its chunks cannot open
     connections.
 
-    docs/guarantees.md, "Down covers every fault of one machine: killed, paused, partitioned in one
-    or both directions [...] Ingest and withdrawal continue too". After a part is finished, the
-    connections that one machine opens are dropped, while those to it work. It is no voter. The
-    commit counts its node as down, because its heartbeats stop, and waits for a repair. The
-    maintenance leader still reads its inventory, counts it as live, and repairs nothing. The
+    docs/reference/guarantees.md, "Down covers every fault of one machine: killed, paused,
+    partitioned in one or both directions [...] Ingest and withdrawal continue too". After a part is
+    finished, the connections that one machine opens are dropped, while those to it work. It is no
+    voter. The commit counts its node as down, because its heartbeats stop, and waits for a repair.
+    The maintenance leader still reads its inventory, counts it as live, and repairs nothing. The
     control cuts both directions.
     """
     batch = RandomBatch(SiteList(100), "week1", 100, seed=1)
@@ -192,10 +192,10 @@ def test_repair_avoids_partitioned_target(directory):
     """Regression test for H22. Repair keeps choosing a target that cannot reach the other nodes, so
     a commit fails.
 
-    docs/guarantees.md, With 3 machines down, "Ingest and withdrawal continue too". After a part is
-    finished, one machine is killed, and another loses its outgoing connections to node ports. The
-    commit waits for the killed machine's chunks. Their repair goes to the second machine again
-    after each failure, although healthy machines are free. The control kills both machines.
+    docs/reference/guarantees.md, With 3 machines down, "Ingest and withdrawal continue too". After
+    a part is finished, one machine is killed, and another loses its outgoing connections to node
+    ports. The commit waits for the killed machine's chunks. Their repair goes to the second machine
+    again after each failure, although healthy machines are free. The control kills both machines.
     """
     batch = RandomBatch(SiteList(100), "week1", 1600, seed=1)
     with start_faulty_cluster(directory, 10) as faults:

@@ -77,8 +77,8 @@ def test_accepted_loss_allows_later_recoveries(directory):
     is replaced.
 
     An incomplete recovery leaves a batch out, and its remaining sample is ingested from another
-    file. docs/catalog-recovery.md says that the accepted loss stops no later recovery. The control
-    does not ingest the sample again.
+    file. docs/reference/catalog-recovery.md says that the accepted loss stops no later recovery.
+    The control does not ingest the sample again.
     """
     with Cluster(directory / "cluster") as cluster:
         cluster.ingest_batch("lost", write_small_vcf(directory / "lost.vcf", ["X", "Y"]))

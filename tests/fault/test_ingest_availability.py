@@ -123,11 +123,11 @@ def test_ingest_beside_unreachable_multi_disk_machine(directory):
     """Regression test for H23. An ingest fails when machines with many disks send heartbeats but
     cannot be reached.
 
-    docs/guarantees.md, "Down covers every fault of one machine: killed, paused, partitioned in one
-    or both directions [...] Ingest and withdrawal continue too". Each machine has 12 nodes. Some
-    machines are down during the first ingest, so their disks are the emptiest. They return behind a
-    one-way partition: connections to them are dropped, and their own connections work. In the
-    control they return without the partition.
+    docs/reference/guarantees.md, "Down covers every fault of one machine: killed, paused,
+    partitioned in one or both directions [...] Ingest and withdrawal continue too". Each machine
+    has 12 nodes. Some machines are down during the first ingest, so their disks are the emptiest.
+    They return behind a one-way partition: connections to them are dropped, and their own
+    connections work. In the control they return without the partition.
     """
     site_list = SiteList(300)
     first_path = RandomBatch(site_list, "week1", 200, seed=1).write_vcf(directory / "week1.vcf")
@@ -170,10 +170,10 @@ INGEST_TIMEOUT_SECONDS = 400
 def test_ingest_beside_three_stalled_disks(directory):
     """Regression test for H4. An ingest fails while the disks of 3 machines do not answer.
 
-    docs/guarantees.md, "Down covers every fault of one machine [...] Ingest and withdrawal continue
-    too". The 3 machines are not voters. Their nodes keep reporting themselves writable, so every
-    stripe is placed on them, and each such write waits for 120 s. The control kills the same
-    machines instead. This takes up to 6 minutes, because that timeout is a constant.
+    docs/reference/guarantees.md, "Down covers every fault of one machine [...] Ingest and
+    withdrawal continue too". The 3 machines are not voters. Their nodes keep reporting themselves
+    writable, so every stripe is placed on them, and each such write waits for 120 s. The control
+    kills the same machines instead. This takes up to 6 minutes, because that timeout is a constant.
     """
     batch = RandomBatch(SiteList(300), "week1", 20, seed=1)
     with start_faulty_cluster(directory, 10) as faults:

@@ -146,7 +146,7 @@ def test_ambiguous_stripe_keeps_its_parity(directory, exit_stack, variant):
 
     cluster.start_cluster("--no-wait")
     if try_command(cluster, "admin", "recover-catalog").returncode != 0:
-        # The remedy of docs/catalog-recovery.md.
+        # The remedy of docs/reference/catalog-recovery.md.
         cluster.kill_machines(stale_machines)
         cluster.run_command("admin", "recover-catalog")
         cluster.start_cluster("--no-wait")
@@ -341,7 +341,7 @@ def test_finished_erasure_is_restored_beside_stale_parity(directory, exit_stack)
     start_without_holders(cluster, parity_paths)
     result = try_command(cluster, "admin", "recover-catalog")
     if result.returncode != 0:
-        # The remedy of docs/catalog-recovery.md.
+        # The remedy of docs/reference/catalog-recovery.md.
         cluster.kill_machines(stale_machines)
         if try_command(cluster, "admin", "recover-catalog", "--timeout=45").returncode != 0:
             pytest.fail(get_last_line(result.stderr))

@@ -224,8 +224,9 @@ def test_configure_skips_corrected_node_id(directory, exit_stack):
     """Regression test for D25. After the documented correction of a node ID, `cluster configure`
     assigns that ID again.
 
-    An outdated set-up directory gives s009 the ID of s008. As docs/operations.md says, s009 gets an
-    unused ID. Then s010 is added. In the control the directory is current, and nothing is edited.
+    An outdated set-up directory gives s009 the ID of s008. As docs/operations/deployment.md says,
+    s009 gets an unused ID. Then s010 is added. In the control the directory is current, and nothing
+    is edited.
     """
     deployment = exit_stack.enter_context(Deployment(directory))
     hosts = [*deployment.make_host_names(1, 8 if IS_CONTROL else 7), "s009"]

@@ -127,10 +127,10 @@ def test_leader_without_nodes_is_replaced(directory):
     """Regression test for H21. A maintenance leader that cannot reach the nodes keeps its
     leadership.
 
-    docs/guarantees.md, "Down covers every fault of one machine [...] Ingest and withdrawal continue
-    too". One machine, that of the maintenance leader, loses its connections to and from the other
-    machines' node ports. Its coordinator and etcd connections work. The control gives another
-    machine the same partition.
+    docs/reference/guarantees.md, "Down covers every fault of one machine [...] Ingest and
+    withdrawal continue too". One machine, that of the maintenance leader, loses its connections to
+    and from the other machines' node ports. Its coordinator and etcd connections work. The control
+    gives another machine the same partition.
     """
     site_list = SiteList(300)
     first, second = (

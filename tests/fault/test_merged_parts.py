@@ -338,7 +338,8 @@ def test_merge_reports_conflicting_batches(directory, cluster):
     """Regression test for W44. The merge of two histories admits batches that an ingest refuses,
     without a warning.
 
-    1. The catalog forks as docs/catalog-protocol.md describes under invariant 3, and each history
+    1. The catalog forks as docs/internals/catalog-protocol.md describes under invariant 3, and each
+    history
        acknowledges one batch.
     2. The batches differ in the Type of FORMAT/DS and INFO/SC, in the spelling of a contig, and in
        a REF.

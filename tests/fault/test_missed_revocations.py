@@ -81,8 +81,8 @@ def test_returning_machine_refuses_revoked_keys(directory):
     """Regression test for S3. A machine that was down during a revocation accepts the revoked keys
     when it returns.
 
-    docs/security.md: "A revoked key is refused for good", and after `user revoke --machine`,
-    "Servers and clients then refuse its keys".
+    docs/reference/security.md: "A revoked key is refused for good", and after `user revoke
+    --machine`, "Servers and clients then refuse its keys".
 
     One machine is down while a host and an admin are revoked. It returns after the catalog has been
     lost. Cases: host Its node gives the revoked host the server role for as long as there is no

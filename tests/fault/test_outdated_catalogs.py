@@ -191,8 +191,8 @@ def test_sibling_node_does_not_answer_for_machine(directory, start_cluster):
     """Regression test for L23. A machine counts as having listed its records if any one of its
     nodes has.
 
-    docs/catalog-recovery.md: "the catalog serves only once all but 3 machines have listed their
-    records", and "`recover-catalog` stops when more than 3 machines do not answer".
+    docs/reference/catalog-recovery.md: "the catalog serves only once all but 3 machines have listed
+    their records", and "`recover-catalog` stops when more than 3 machines do not answer".
 
     1. On 7 machines with 4 nodes each, a withdrawal is acknowledged. The power fails at once, and
        etcd is lost.
@@ -259,8 +259,8 @@ def test_siblings_confirm_no_abort_of_committed_batch(directory, start_cluster):
     """Regression test for L22. Maintenance deletes an acknowledged batch, because siblings answer
     for its record holders.
 
-    docs/maintenance.md: an aborted attempt is deleted only if "all but 3 machines hold no event of
-    it", so "a wrong catalog cannot destroy data".
+    docs/reference/maintenance.md: an aborted attempt is deleted only if "all but 3 machines hold no
+    event of it", so "a wrong catalog cannot destroy data".
 
     1. On 7 machines with 4 nodes each, etcd's directories are copied while an ingest runs.
     2. The ingest is acknowledged. The power fails at once, and etcd is restored from the copy.

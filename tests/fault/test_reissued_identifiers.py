@@ -398,9 +398,9 @@ HEADER = ["##contig=<ID=chr1,length=1000>", GENOTYPE_LINE]
 def test_aborted_part_is_not_restored(directory):
     """Regression test for S6. A recovery restores an aborted part, and with it a withdrawn sample.
 
-    docs/withdrawal.md: "a catalog recovery does not bring them back", and `ingest` needs
-    --allow-reused-names for the name of a withdrawn sample. docs/maintenance.md: the erasure is
-    complete "only when every node has shown an inventory without old chunks".
+    docs/reference/withdrawal.md: "a catalog recovery does not bring them back", and `ingest` needs
+    --allow-reused-names for the name of a withdrawn sample. docs/reference/maintenance.md: the
+    erasure is complete "only when every node has shown an inventory without old chunks".
 
     While maintenance is paused, a finished part is discarded with --abort, its samples are ingested
     under another batch name, and one of them is withdrawn. Then the catalog is lost and recovered.

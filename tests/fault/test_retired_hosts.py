@@ -198,9 +198,9 @@ def test_retired_coordinators_fit_client_timeout(directory, exit_stack):
     """Regression test for H52. After a hardware refresh, clients spend their whole timeout on the
     retired hosts.
 
-    36 hosts are replaced by 7, as docs/operations.md describes. A host that is switched off answers
-    no SYN, which a listener with a full backlog emulates. In the control the retired ports send
-    resets.
+    36 hosts are replaced by 7, as docs/operations/deployment.md describes. A host that is switched
+    off answers no SYN, which a listener with a full backlog emulates. In the control the retired
+    ports send resets.
     """
     deployment = exit_stack.enter_context(Deployment(directory))
     old_hosts, new_hosts = deployment.make_host_names(1, 36), deployment.make_host_names(37, 43)

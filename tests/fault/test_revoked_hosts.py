@@ -135,8 +135,8 @@ def test_revoked_admin_cannot_recover_catalog(directory, exit_stack):
     """Regression test for S33. Coordinators with empty data directories accept the revoked, former
     key of `admin`.
 
-    The key is replaced as docs/security.md says. All coordinators then lose their data, while every
-    node keeps the revocation. In the control the coordinators lose only etcd's data.
+    The key is replaced as docs/reference/security.md says. All coordinators then lose their data,
+    while every node keeps the revocation. In the control the coordinators lose only etcd's data.
     """
     deployment = exit_stack.enter_context(Deployment(directory))
     hosts = deployment.make_host_names(1, 7)

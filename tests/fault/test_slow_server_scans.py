@@ -108,11 +108,12 @@ def test_saturated_disks_fail_no_scan(directory):
     """Regression test for H29. Scans fail with "timed out" when healthy disks have over 4 minutes
     of queued reads.
 
-    docs/guarantees.md: "Overload may cost time, but fails no scan." docs/format/wire.md: "A queued
-    scan is delayed and does not fail [...] chunk reads wait in the disk scheduler." No machine is
-    down. The disks are scaled down with `disk_bytes_per_second`, and one scan runs per contig. A
-    read that waits for 120 s counts as a failure of its node. The control runs only one of the
-    scans. This takes about 5 minutes, because the timeout is a constant.
+    docs/reference/guarantees.md: "Overload may cost time, but fails no scan."
+    docs/internals/format/wire.md: "A queued scan is delayed and does not fail [...] chunk reads
+    wait in the disk scheduler." No machine is down. The disks are scaled down with
+    `disk_bytes_per_second`, and one scan runs per contig. A read that waits for 120 s counts as a
+    failure of its node. The control runs only one of the scans. This takes about 5 minutes, because
+    the timeout is a constant.
     """
     timeout_seconds = 330
     path = directory / "in.bcf"
@@ -159,10 +160,11 @@ def test_parity_decode_beside_three_stalled_disks(directory):
     """Regression test for H2. A scan hangs while the disks of 3 machines of one stripe do not
     answer.
 
-    docs/failover.md: for "a live node that is slow", the cost model "replaces or races its reads".
-    docs/guarantees.md lists slow disks under P5. The 3 machines are not voters, and the batch has
-    only its first layout. The parity decode has the k chunks that it needs, but keeps waiting for a
-    further one from the stalled disks. The control kills the same 3 machines instead.
+    docs/internals/failover.md: for "a live node that is slow", the cost model "replaces or races
+    its reads". docs/reference/guarantees.md lists slow disks under P5. The 3 machines are not
+    voters, and the batch has only its first layout. The parity decode has the k chunks that it
+    needs, but keeps waiting for a further one from the stalled disks. The control kills the same 3
+    machines instead.
     """
     timeout_seconds = 90
     batch = RandomBatch(SiteList(2000), "week1", 160, seed=1)
@@ -355,11 +357,11 @@ def test_overloaded_servers_fail_no_scan(directory, start_cluster, variant):
     """Regression test for H30 and H40. Scans fail when many users overload nodes that are short of
     CPU.
 
-    docs/guarantees.md: "Overload may cost time, but fails no scan." The nodes' CPU is scaled down:
-    10 nodes share one CPU with 150 other processes. Coordinators and clients use the other CPUs. 80
-    users each run one `view`, `count` or `calls`. The nodes' keepalives then miss the clients'
-    inactivity timeout of 4 s, which counts as a failure and not as overload. The control gives the
-    nodes the same CPU, and runs 24 of the queries, 3 at a time. In the variant
+    docs/reference/guarantees.md: "Overload may cost time, but fails no scan." The nodes' CPU is
+    scaled down: 10 nodes share one CPU with 150 other processes. Coordinators and clients use the
+    other CPUs. 80 users each run one `view`, `count` or `calls`. The nodes' keepalives then miss
+    the clients' inactivity timeout of 4 s, which counts as a failure and not as overload. The
+    control gives the nodes the same CPU, and runs 24 of the queries, 3 at a time. In the variant
     "servers=coordinator", the coordinators share that CPU instead. The busy loops end after 170
     seconds, and every query must then finish.
     """

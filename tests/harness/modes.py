@@ -1,4 +1,4 @@
-"""Modes that the environment selects for a run by hand (docs/development.md)."""
+"""Modes that the environment selects for a run by hand (docs/internals/development.md)."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""A minimal client of the protocol in docs/format/wire.md."""
+"""A minimal client of the protocol in docs/internals/format/wire.md."""
 
 import contextlib
 import io

@@ -1,4 +1,4 @@
-"""The reference model of docs/matrix.md: absent cells, masks and remapped values."""
+"""The reference model of docs/reference/matrix.md: absent cells, masks and remapped values."""
 
 import re
 from functools import cache, lru_cache

@@ -1,4 +1,4 @@
-"""The reference model of docs/matrix.md, "Rows"."""
+"""The reference model of docs/reference/matrix.md, "Rows"."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field

@@ -1,4 +1,4 @@
-"""The reference model of docs/querying.md, "Site columns", and of the hidden INFO keys."""
+"""The reference model of docs/reference/querying.md, "Site columns", and the hidden INFO keys."""
 
 from promises.batches import Record
 from promises.queries import Query

@@ -49,7 +49,7 @@ def format_cell(fields: dict[str, str], names: list[str]) -> str:
 
 
 def format_pgen_call(genotype: str) -> str:
-    """Keeps what docs/output.md says that a PGEN keeps."""
+    """Keeps what docs/reference/output.md says that a PGEN keeps."""
     alleles = genotype.replace("|", "/").split("/")
     if "." in alleles:
         return "./."

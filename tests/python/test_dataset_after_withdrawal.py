@@ -225,8 +225,8 @@ def test_padding_is_stable(directory, cluster):
     """Regression test for W83. A dataset's missing vector changes from [-1, -2] to [-1, -1] after
     an unselected withdrawal.
 
-    docs/python.md: "Other withdrawals change nothing". The record loses the key that only the
-    withdrawn sample had. In the control, a remaining sample has it too.
+    docs/reference/python.md: "Other withdrawals change nothing". The record loses the key that only
+    the withdrawn sample had. In the control, a remaining sample has it too.
     """
     records = [f"chr1 100 . A C . . . GT:AD 0/1:3,4 0/0:. 0/1:{'5,6' if IS_CONTROL else '.'}"]
     keys = [define_key("FORMAT", "AD", "R", "Integer")]
@@ -247,8 +247,8 @@ def test_length_dataset_is_readable(directory, cluster):
     """Regression test for D34. A dataset fails after an unselected withdrawal if its batch's header
     defines FORMAT/LEN.
 
-    docs/python.md: "Other withdrawals change nothing". No record has LEN here, so no span can
-    change. The control's header lacks the definition.
+    docs/reference/python.md: "Other withdrawals change nothing". No record has LEN here, so no span
+    can change. The control's header lacks the definition.
     """
     keys = [] if IS_CONTROL else [define_key("FORMAT", "LEN", 1, "Integer")]
     records = ["chr1 500 . A C . . . GT 0/0 0/1"]

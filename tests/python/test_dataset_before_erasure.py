@@ -250,8 +250,8 @@ def test_concurrent_batch_withdrawal_records_sample(directory):
     """Regression test for S11. A sample's withdrawal succeeds without a record when `withdraw
     --batch` overlaps it.
 
-    docs/withdrawal.md: `ingest` needs --allow-reused-names when "a sample has the name of a
-    withdrawn sample, even if that one's batch was withdrawn later".
+    docs/reference/withdrawal.md: `ingest` needs --allow-reused-names when "a sample has the name of
+    a withdrawn sample, even if that one's batch was withdrawn later".
 
     One command withdraws a sample from each of 30 batches. Meanwhile another withdraws the last
     batch. In either order of the two, the sample's name is protected or its withdrawal is refused

@@ -23,7 +23,8 @@ def test_block_span_omits_withdrawn_length(directory):
     """Regression test for S15. A withdrawn sample's FORMAT/LEN value survives the erasure as its
     record's span.
 
-    docs/withdrawal.md: maintenance "erases their cells", and "What remains" lists no cell value.
+    docs/reference/withdrawal.md: maintenance "erases their cells", and "What remains" lists no cell
+    value.
 
     The span of a VCF 4.5 reference block is its greatest FORMAT/LEN. Where that is the withdrawn
     sample's, Python's variant_length still equals the erased cell, and a region that only this

@@ -1,4 +1,4 @@
-"""Single-sample gVCFs become a batch as docs/delivery.md describes."""
+"""Single-sample gVCFs become a batch as docs/guide/delivery.md describes."""
 
 import collections
 import importlib.util

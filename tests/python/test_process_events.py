@@ -360,7 +360,7 @@ def start_child(cluster, client, case_name):
 @pytest.mark.own_process
 def test_inherited_iterator_raises_after_fork(directory, exit_stack):
     """Regression test for H43. A client that is used after fork() raises FidelisError
-    (docs/python.md), and does not hang.
+    (docs/reference/python.md), and does not hang.
 
     A forked child consumes a `scan()` iterator, started or not, or a `calls()` reader of its
     parent. In the control the child connects by itself.
@@ -390,12 +390,12 @@ def test_finished_rotation_locks_out_open_client(directory):
     """Regression test for S13. `rotate-root --finish` does not lock out a user whose client is
     already connected.
 
-    docs/security.md: "`fidelis cluster rotate-root --finish DIR`, and copy the files again. This
-    locks out users who have not renewed".
+    docs/reference/security.md: "`fidelis cluster rotate-root --finish DIR`, and copy the files
+    again. This locks out users who have not renewed".
 
-    A reader who never renews keeps one Python client, as docs/python.md advises. After --finish,
-    the user's new processes are refused, but that client still starts scans, also of a batch that
-    is committed later. In the control, the client connects again after --finish.
+    A reader who never renews keeps one Python client, as docs/reference/python.md advises. After
+    --finish, the user's new processes are refused, but that client still starts scans, also of a
+    batch that is committed later. In the control, the client connects again after --finish.
     """
     with start_fast_erasure_cluster(directory / "cluster") as cluster:
         path = Cohort(samples_per_batch=32, site_count=2000).write_batch(directory)
