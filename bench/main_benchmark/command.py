@@ -54,7 +54,7 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
         "--warmup-seconds", type=float, default=30, help="load before it, and half as much after"
     )
     add_option("--trace-seed", type=int, default=1, help="of the queries and their arrivals")
-    add_option("--jobs", type=int, default=2000, help="fairness: concurrent scans of one user")
+    add_option("--jobs", type=int, default=2000, help="fairness, combined: scans of one user")
     add_option("--hot-scans", type=int, default=80, help="fairness: concurrent scans of one gene")
     add_option("--lagging-batches", type=int, default=1, help="lag, transposition")
     add_option("--roofline-queries", type=int, default=4, help="roofline: queries of each class")
@@ -134,7 +134,7 @@ def run_main_benchmark(texts: Sequence[str]) -> Report:
         directory = arguments.store or stack.enter_context(
             tempfile.TemporaryDirectory(prefix="fidelis-")
         )
-        # The last user runs the jobs of `fairness`.
+        # The last user runs the --jobs.
         store = Store(Path(directory), shape, arguments.users + 1)
         cluster = open_existing_cluster(arguments, store, hosts) if arguments.config else None
         factory = QueryFactory(store)

@@ -14,11 +14,12 @@ from scenarios.report import Figures
 from scenarios.testbed import sleep_until
 
 from harness import Cluster
+from main_benchmark.clients import Trace
 from main_benchmark.maintenance_cases import make_batches_lag, resume_maintenance
 from main_benchmark.store import ingest_batch
 from main_benchmark.workload import Action, Window, Workload
 
-MACHINE_FAULTS = ("kill", "pause", "slow-disk", "rack")
+MACHINE_FAULTS = ("kill", "pause", "slow-disk", "rack", "combined")
 SLOW_DISK_FACTOR = 10
 # Relative to the SSDs, a batch in this time is the 750 M cells/s of a true ingest on 16 hosts.
 INGEST_INTERVAL_SECONDS = 50
@@ -78,25 +79,56 @@ def prepare_fault(workload: Workload, cluster: Cluster, fault: str) -> Action:
     if fault == "lag":
         make_batches_lag(workload, cluster)
         return functools.partial(resume_maintenance, cluster)
-    rack = cluster.get_machine_names()[:: workload.store.shape.racks]
-    victims = rack if fault == "rack" else choose_victims(cluster)
+    if fault in ("rack", "combined"):
+        # The names differ in their length, and the number in a name determines its rack.
+        machines = sorted(cluster.get_machine_names(), key=lambda name: (len(name), name))
+        stopped_machines = machines[:: workload.store.shape.racks]
+        slow_machines = machines[-1:] if fault == "combined" else []
+    elif fault == "slow-disk":
+        stopped_machines, slow_machines = [], choose_victims(cluster)
+    else:
+        stopped_machines, slow_machines = choose_victims(cluster), []
     slow_speed = workload.disk_speed.slow_down(SLOW_DISK_FACTOR)
 
     def inject_fault(window: Window) -> Figures:
         sleep_until(window.start_time)
-        if fault == "slow-disk":
-            for machine in victims:
-                workload.set_disk_speed(cluster, slow_speed, machine)
-        else:
-            cluster.signal_machines(victims, signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
-        return {"victim_count": len(victims)}
+        for machine in slow_machines:
+            workload.set_disk_speed(cluster, slow_speed, machine)
+        cluster.signal_machines(
+            stopped_machines, signal.SIGSTOP if fault == "pause" else signal.SIGKILL
+        )
+        return {"victim_count": len(stopped_machines) + len(slow_machines)}
 
     return inject_fault
+
+
+def make_job_traces(workload: Workload) -> list[Trace]:
+    """Returns a closed loop of one user's --jobs scans, each of a gene in one batch."""
+    arguments = workload.arguments
+    config_paths = [workload.store.get_user_config_path(arguments.users)]
+    return [
+        dataclasses.replace(trace, config_paths=config_paths)
+        for trace in workload.make_closed_loop({"job/all": 1}, arguments.jobs, zipf_exponent=0)
+    ]
+
+
+def make_burst_traces(workload: Workload) -> list[Trace]:
+    """Each job starts as the measurement begins, and runs once."""
+    return [
+        Trace(
+            trace.config_paths,
+            list(itertools.islice(itertools.cycle(trace.queries), trace.concurrency)),
+            [workload.arguments.warmup_seconds] * trace.concurrency,
+        )
+        for trace in make_job_traces(workload)
+    ]
 
 
 def run_open_loop(case: str, workload: Workload) -> None:
     """`case` is "healthy" or a fault. Each runs during the same ingests."""
     traces = workload.make_open_loop(choose_rate(workload))
+    if case == "combined":
+        traces += make_burst_traces(workload)
     with workload.open_cluster() as cluster, open_ingests(workload, cluster) as run_ingests:
         actions = [run_ingests]
         if case == "lag" or (case in MACHINE_FAULTS and not workload.existing_cluster):
@@ -110,11 +142,7 @@ def run_fairness(workload: Workload) -> None:
     """The heavy load has processes and links of its own, and is not in the pools."""
     arguments = workload.arguments
     traces = workload.make_open_loop(choose_rate(workload))
-    job_paths = [workload.store.get_user_config_path(arguments.users)]
-    jobs = [
-        dataclasses.replace(trace, config_paths=job_paths)
-        for trace in workload.make_closed_loop({"job/all": 1}, arguments.jobs, zipf_exponent=0)
-    ]
+    jobs = make_job_traces(workload)
     # Of each process's users, the first sends the mix and the others the hot scans.
     others = [dataclasses.replace(trace, config_paths=trace.config_paths[:1]) for trace in traces]
     hot_scans = [

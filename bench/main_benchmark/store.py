@@ -134,10 +134,12 @@ class Store:
         return self.directory / "users" / str(user_index) / "client.toml"
 
     def add_users(self, cluster: Cluster, user_indexes: Iterable[int]) -> None:
-        shutil.rmtree(self.directory / "users", ignore_errors=True)
+        """Keeps the users that an earlier run has added."""
 
         def add_user(index: int) -> None:
-            # An existing cluster still lists the users of earlier runs.
+            if self.get_user_config_path(index).exists():
+                return
+            # An existing cluster may list the users of another --store.
             cluster.run_command(
                 *("user", "add", f"benchmark-{secrets.token_hex(8)}", "--role=reader"),
                 f"--output-directory={self.get_user_config_path(index).parent}",
@@ -171,6 +173,7 @@ class Store:
 
     def build_snapshot(self) -> None:
         self.delete_cluster()
+        shutil.rmtree(self.directory / "users", ignore_errors=True)
         with self.run_cluster({}) as cluster:
             # The cluster is still empty, so this starts no repair.
             machines = sorted(cluster.get_machine_names(), key=len)

@@ -39,6 +39,8 @@ def format_load(figures: Figures) -> str:
     pools = figures["pools"]
     parts = [f"{label}={figures[key]:.3g}" for key, label in LABELS.items() if key in figures]
     parts += [format_pool(name, pools[name]) for name in KINDS_BY_POOL if name in pools]
+    if jobs := figures["classes"].get("job/all"):
+        parts.append(f"jobs:max={jobs['max_seconds']:.3g}({jobs['query_count']})")
     parts += [
         f"{label}={figures[key]:.0%}" for key, label in UTILIZATIONS.items() if key in figures
     ]

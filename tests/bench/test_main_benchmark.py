@@ -81,6 +81,15 @@ def test_faults_get_the_same_queries_on_an_unchanged_store(tmp_path):
     assert any(record["degraded_read_count"] for record in list_records(results, "ssd/full/kill"))
 
 
+def test_burst_of_jobs_arrives_with_a_lost_rack_and_a_slow_disk(tmp_path):
+    run_main(tmp_path, "combined")
+
+    figures = read_results(tmp_path)["figures"]["ssd/full/combined"]
+    assert figures["victim_count"] == 2
+    assert figures["classes"]["job/all"]["query_count"] == 4
+    assert figures["checked_query_count"] == 24
+
+
 def test_batch_lags_when_the_measurement_begins(tmp_path):
     run_main(tmp_path, "transposition")
 
