@@ -48,9 +48,16 @@ bool is_slot_lost(const proto::Slot& slot, uint32_t slot_index,
          (!has_complete_secondary(slot) || unreadable_chunks.contains({slot_index, true}));
 }
 
+std::optional<proto::Stripe> find_stripe(const CatalogSnapshot& snapshot, StripeId stripe_id) {
+  const Batch* batch = snapshot.find_batch(stripe_id.attempt_id);
+  const StoredStripe* stored = batch ? batch->find_stripe(stripe_id.stripe_index) : nullptr;
+  return stored ? std::optional(stored->parse_stripe()) : std::nullopt;
+}
+
 }  // namespace
 
-proto::ListDamageResponse list_lost_slots(const CatalogSnapshot& snapshot, const StripeTable& table,
+proto::ListDamageResponse list_lost_slots(const CatalogSnapshot& earlier_snapshot,
+                                          const CatalogSnapshot& snapshot, const StripeTable& table,
                                           const proto::ListDamageRequest& request) {
   std::set<std::pair<uint64_t, uint32_t>> accepted_groups;
   const auto accepted = snapshot.parse_value<proto::AcceptedDamage>(kAcceptedDamageKey);
@@ -60,8 +67,8 @@ proto::ListDamageResponse list_lost_slots(const CatalogSnapshot& snapshot, const
   proto::ListDamageResponse response;
   response.set_revision(snapshot.get_revision());
   size_t size_bytes = 0;
-  for (const StripeId stripe_id :
-       table.list_unreadable_stripes({request.first_attempt_id(), request.first_stripe_index()})) {
+  for (const StripeId stripe_id : table.list_possibly_unreadable_stripes(
+           {request.first_attempt_id(), request.first_stripe_index()})) {
     const Batch* batch = snapshot.find_batch(stripe_id.attempt_id);
     if (batch == nullptr || !batch->is_committed()) continue;
     if (size_bytes >= kPageBytes) {
@@ -71,7 +78,11 @@ proto::ListDamageResponse list_lost_slots(const CatalogSnapshot& snapshot, const
     }
     const StripeRecord& record = *table.find_record(stripe_id);
     const proto::Stripe stripe = record.parse_stripe();
-    const StripeAssessment assessment = table.assess_record(stripe, record.revision);
+    const std::optional<proto::Stripe> earlier_stripe = find_stripe(earlier_snapshot, stripe_id);
+    const StripeAssessment assessment =
+        assess_stripe(stripe, record.revision, {}, table.get_inventories(), table.get_load(), {},
+                      earlier_stripe ? &*earlier_stripe : nullptr);
+    if (assessment.margin >= 0) continue;
     for (uint32_t slot_index = 0; slot_index < get_data_slot_count(stripe); ++slot_index) {
       const proto::Slot& slot = stripe.slots(static_cast<int>(slot_index));
       if (!is_slot_lost(slot, slot_index, assessment)) continue;

@@ -121,7 +121,6 @@ struct MaintenanceService::Leader {
   Result<proto::ListDamageResponse> list_damage(const proto::ListDamageRequest& request) {
     proto::GetStatusRequest status_request;
     status_request.set_is_fresh(request.first_attempt_id() == 0);
-    if (status_request.is_fresh()) FIDELIS_TRY(reconciler.refresh_inventories());
     // It fails until the table has the inventories and the catalog's changes.
     FIDELIS_TRY(reconciler.get_status(status_request));
     return reconciler.list_damage(request);

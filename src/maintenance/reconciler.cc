@@ -142,9 +142,13 @@ std::vector<std::string> Reconciler::list_stop_obstacles(const MachineSet& machi
   return list_storage_obstacles(machines, *snapshot_, scheduler_.get_table());
 }
 
-proto::ListDamageResponse Reconciler::list_damage(const proto::ListDamageRequest& request) {
-  const MutexLock lock(mutex_);
-  return list_lost_slots(*snapshot_, scheduler_.get_table(), request);
+Result<proto::ListDamageResponse> Reconciler::list_damage(const proto::ListDamageRequest& request) {
+  MutexLock lock(mutex_);
+  const SnapshotPointer earlier_snapshot = snapshot_;
+  lock.unlock();
+  FIDELIS_TRY(refresh_inventories());
+  const MutexLock listing_lock(mutex_);
+  return list_lost_slots(*earlier_snapshot, *snapshot_, scheduler_.get_table(), request);
 }
 
 bool Reconciler::is_settled() const {

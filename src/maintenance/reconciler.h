@@ -32,8 +32,8 @@ class Reconciler {
   Status refresh_inventories();
   /// As list_storage_obstacles().
   std::vector<std::string> list_stop_obstacles(const MachineSet& machines);
-  /// As list_lost_slots().
-  proto::ListDamageResponse list_damage(const proto::ListDamageRequest& request);
+  /// As list_lost_slots(), after refresh_inventories() and with its errors.
+  Result<proto::ListDamageResponse> list_damage(const proto::ListDamageRequest& request);
 
   /// Returns once a round has seen `revision` and no job is running. Errors: kUnavailable.
   Status wait_until_idle(int64_t revision, Duration timeout);

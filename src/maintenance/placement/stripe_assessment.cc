@@ -21,8 +21,10 @@ Total get_storage_total(const proto::Slot& slot, bool is_secondary) {
 class StripeAssessor {
  public:
   StripeAssessor(const proto::Stripe& stripe, int64_t revision, const InventoryIndex& inventories,
-                 const LoadModel& load, const std::set<uint32_t>& stopped_node_ids)
+                 const LoadModel& load, const std::set<uint32_t>& stopped_node_ids,
+                 const proto::Stripe* earlier_stripe)
       : stripe_(stripe),
+        earlier_stripe_(earlier_stripe),
         revision_(revision),
         inventories_(inventories),
         load_(load),
@@ -111,6 +113,15 @@ class StripeAssessor {
     return copy.node_id == chunk.node_id() && copy.generation >= chunk.generation();
   }
 
+  bool is_in_earlier_stripe(ChunkPosition position) const {
+    if (earlier_stripe_ == nullptr || get_slot_count(*earlier_stripe_) != get_slot_count(stripe_))
+      return false;
+    const proto::Chunk& earlier = get_chunk(*earlier_stripe_, position);
+    const proto::Chunk& chunk = get_chunk(stripe_, position);
+    return earlier.node_id() == chunk.node_id() && earlier.version() == chunk.version() &&
+           earlier.generation() == chunk.generation();
+  }
+
   void assess_chunk(ChunkPosition position) {
     const proto::Chunk& chunk = get_chunk(stripe_, position);
     ++result_.totals[Total::kChunkCount];
@@ -133,7 +144,7 @@ class StripeAssessor {
       return candidate.position == position && is_recorded_copy(candidate);
     });
     if (copy == copies_.end() || copy->is_corrupt) {
-      if (node->revision >= revision_) {
+      if (node->revision >= revision_ || is_in_earlier_stripe(position)) {
         result_.totals[Total::kCorruptChunkCount] += copy != copies_.end() ? 1 : 0;
         add_unreadable_chunk({position, TransferReason::kRepair});
         return;
@@ -219,6 +230,7 @@ class StripeAssessor {
   }
 
   const proto::Stripe& stripe_;
+  const proto::Stripe* const earlier_stripe_;
   const int64_t revision_;
   const InventoryIndex& inventories_;
   const LoadModel& load_;
@@ -240,8 +252,10 @@ bool is_current_version(const proto::Stripe& stripe, const ChunkCopy& copy) {
 
 StripeAssessment assess_stripe(const proto::Stripe& stripe, int64_t revision, BatchPolicy batch,
                                const InventoryIndex& inventories, const LoadModel& load,
-                               const std::set<uint32_t>& stopped_node_ids) {
-  return StripeAssessor(stripe, revision, inventories, load, stopped_node_ids).assess_all(batch);
+                               const std::set<uint32_t>& stopped_node_ids,
+                               const proto::Stripe* earlier_stripe) {
+  return StripeAssessor(stripe, revision, inventories, load, stopped_node_ids, earlier_stripe)
+      .assess_all(batch);
 }
 
 }  // namespace fidelis

@@ -137,9 +137,11 @@ struct StripeAssessment {
 bool is_current_version(const proto::Stripe& stripe, const ChunkCopy& copy);
 
 /// `revision` is the record's. `load` must know the stripe's nodes. The margins leave out the
-/// chunks on `stopped_node_ids`.
+/// chunks on `stopped_node_ids`. `earlier_stripe` is a record of the stripe that preceded every
+/// reachable node's inventory, so a chunk that has not changed since is never unconfirmed.
 StripeAssessment assess_stripe(const proto::Stripe& stripe, int64_t revision, BatchPolicy batch,
                                const InventoryIndex& inventories, const LoadModel& load,
-                               const std::set<uint32_t>& stopped_node_ids = {});
+                               const std::set<uint32_t>& stopped_node_ids = {},
+                               const proto::Stripe* earlier_stripe = nullptr);
 
 }  // namespace fidelis

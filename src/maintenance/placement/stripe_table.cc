@@ -166,11 +166,16 @@ uint32_t StripeTable::find_blocked_erasure_slot_count() const {
   return max_slot_count;
 }
 
-std::vector<StripeId> StripeTable::list_unreadable_stripes(StripeId first_stripe_id) const {
-  std::vector<StripeId> stripe_ids;
+std::set<StripeId> StripeTable::list_possibly_unreadable_stripes(StripeId first_stripe_id) const {
+  std::set<StripeId> stripe_ids;
+  for (const auto& [node_id, unconfirmed_ids] : unconfirmed_stripes_) {
+    std::copy_if(unconfirmed_ids.lower_bound(first_stripe_id), unconfirmed_ids.end(),
+                 std::inserter(stripe_ids, stripe_ids.end()),
+                 [&](StripeId stripe_id) { return entries_.contains(stripe_id); });
+  }
   if (!margin_counts_.contains(-1)) return stripe_ids;
   for (auto entry = entries_.lower_bound(first_stripe_id); entry != entries_.end(); ++entry) {
-    if (entry->second.margin < 0) stripe_ids.push_back(entry->first);
+    if (entry->second.margin < 0) stripe_ids.insert(entry->first);
   }
   return stripe_ids;
 }

@@ -72,8 +72,9 @@ class StripeTable {
   const std::map<int, uint64_t>& get_rack_margin_counts() const { return rack_margin_counts_; }
   /// Counts the stripes that have a chunk on `stopped_node_ids`, and are unreadable without them.
   size_t count_unreadable_stripes(const std::set<uint32_t>& stopped_node_ids) const;
-  /// Returns those with a negative margin, ascending from `first_stripe_id`.
-  std::vector<StripeId> list_unreadable_stripes(StripeId first_stripe_id) const;
+  /// Returns those from `first_stripe_id` on with a negative margin, and those whose margin counts
+  /// an unconfirmed chunk.
+  std::set<StripeId> list_possibly_unreadable_stripes(StripeId first_stripe_id) const;
   /// Changes whenever a node starts or ceases to be reachable or to accept chunks, or changes
   /// racks.
   uint64_t get_topology_version() const { return topology_version_; }
