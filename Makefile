@@ -16,7 +16,7 @@ PYTEST := $(PYTHON) -m pytest -q
 # Runs targets side by side, and each to its end, so that one run reports all failures.
 PARALLEL := --jobs --keep-going --no-print-directory
 
-.PHONY: build docs python demo check test test-install lint fuzz bench check-promises
+.PHONY: build docs python packages demo check test test-install lint fuzz bench check-promises
 .PHONY: build-asan build-tsan test-asan test-tsan run-check-tests
 .PHONY: $(foreach preset,release asan tsan,run-ctest-$(preset) run-pytest-$(preset))
 
@@ -37,6 +37,21 @@ python: build build/venv/test.stamp
 	PATH="$(CURDIR)/build/venv/bin:$$PATH" \
 	  python/build-wheel build/wheel --config-settings build-dir=build/python
 	$(PYTHON) -m pip install --quiet --force-reinstall --no-deps build/wheel/*.whl
+
+# dpkg gives an upgraded library the time at which Debian built it, so an existing build directory
+# might not link it again.
+packages:
+	scripts/install-packages --upgrade build package
+	rm -rf build/packaging build/packaging-python build/packages
+	cmake --preset release -B build/packaging -DFIDELIS_BUILD_TESTS=OFF
+	cmake --build build/packaging --target fidelis
+	cpack --config build/packaging/CPackConfig.cmake -B build/packages
+	rm -r build/packages/_CPack_Packages
+	/usr/bin/python3 -m venv build/packaging/venv
+	build/packaging/venv/bin/pip install --quiet --constraint requirements-test.txt \
+	  auditwheel nanobind patchelf scikit_build_core
+	PATH="$(CURDIR)/build/packaging/venv/bin:$$PATH" \
+	  python/build-wheel build/packages --config-settings build-dir=build/packaging-python
 
 check: build build/venv/test.stamp
 	$(MAKE) $(PARALLEL) CTEST_JOBS=$$(nproc) run-ctest-release run-check-tests

@@ -1,5 +1,5 @@
 find_package(Threads REQUIRED)
-find_package(Boost 1.81 REQUIRED)
+find_package(Boost 1.81 CONFIG REQUIRED)
 set(OPENSSL_ROOT_DIR "$ENV{OPENSSL_ROOT_DIR}" CACHE PATH "Prefix of the programs' OpenSSL archives")
 find_package(OpenSSL 3 REQUIRED)
 find_package(Protobuf REQUIRED)

@@ -1,5 +1,4 @@
-# Packages: `cpack --config build/release/CPackConfig.cmake` writes the bundle and the .deb to
-# build/release/packages. The Python wheel has install rules of its own.
+# The bundle and the .deb, which `make packages` builds. The wheel has install rules of its own.
 if(SKBUILD)
   return()
 endif()
@@ -62,7 +61,10 @@ set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Distributed store for genotype matrices")
 set(CPACK_PACKAGE_DESCRIPTION "The client, the storage node, the coordinator and its etcd.")
 set(CPACK_PROJECT_CONFIG_FILE ${CMAKE_CURRENT_SOURCE_DIR}/package_options.cmake)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36), passwd")
+# The programs and the bundled libraries need the glibc of the host that built them.
+execute_process(COMMAND getconf GNU_LIBC_VERSION OUTPUT_VARIABLE glibc COMMAND_ERROR_IS_FATAL ANY)
+string(REGEX MATCH "[0-9.]+" glibc_version "${glibc}")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= ${glibc_version}), passwd")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
     ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)

@@ -201,14 +201,25 @@ bool is_mimalloc_linked() { return mi_option_set != nullptr; }
 void retain_freed_memory() {
   get_pool().keep_peak();
   if (!is_mimalloc_linked()) return;
+#if MI_MALLOC_VERSION >= 212
+  mi_option_set(mi_option_purge_delay, -1);
+#else
   mi_option_set(mi_option_allow_decommit, 0);
+#endif
   // Otherwise a new thread calls mprotect(2) each time that its heap grows.
   mi_option_set(mi_option_eager_commit_delay, 0);
 }
 
 void delay_memory_return() {
   constexpr long kDelayMilliseconds = 5000;  // NOLINT(google-runtime-int)
-  if (is_mimalloc_linked()) mi_option_set(mi_option_decommit_delay, kDelayMilliseconds);
+  if (!is_mimalloc_linked()) return;
+#if MI_MALLOC_VERSION >= 212
+  mi_option_set(mi_option_purge_delay, kDelayMilliseconds);
+  // An arena, which has all pages in mimalloc 3, multiplies the delay by this.
+  mi_option_set(mi_option_arena_purge_mult, 1);
+#else
+  mi_option_set(mi_option_decommit_delay, kDelayMilliseconds);
+#endif
 }
 
 void configure_heap_for_throughput() {

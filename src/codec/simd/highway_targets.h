@@ -2,7 +2,8 @@
 
 // Include before any Highway header. Selects the targets that correspond to SimdLevel.
 #define HWY_WANT_AVX3_DL
-#define HWY_DISABLED_TARGETS (HWY_SSE4 | HWY_AVX3)
+// Bits 0 to 14 are the x86 targets. Later versions of Highway add some that the kernels lack.
+#define HWY_DISABLED_TARGETS (0x7FFFLL & ~(HWY_AVX3_DL | HWY_AVX2 | HWY_SSSE3))
 
 #include <cstddef>
 #include <type_traits>
