@@ -253,8 +253,8 @@ def test_inexact_length_is_accepted(directory, cluster):
     """Regression test for D37. An inexact SVLEN that decides no span refuses a batch that 727122b
     accepted.
 
-    NanoVar writes `SVLEN=>N` beside END for an insertion that no read spans. CHANGELOG.md does not
-    list the refusal. The control has exact lengths.
+    NanoVar writes `SVLEN=>N` beside END for an insertion that no read spans. The control has
+    exact lengths.
     """
     prefix = "" if IS_CONTROL else ">"
     records = [
