@@ -38,7 +38,10 @@ cannot hold. A solver for whole stripes was not built: every caller moves single
 | 10 | 0.2% | 0.2% | 3.0% | 1.00 |
 | 25 | 0.2% | 0.2% | 3.0% | 1.01 |
 
-Growth and drains were simulated with 88,000 chunks only. There, placement took 23 to 24 µs per chunk, and 20.5 without labels (one run each).
+With 100 machines added after that (`--sample-groups 40 --site-groups 80 --rack-size-ratio 2 --added-machines 100`), the deviation is 3.0% at 7, 10 and
+25 racks. At every step the rack margin is 2, and no stripe is lost with any rack or pair of racks.
+
+Drains were simulated with 88,000 chunks only. There, placement took 23 to 24 µs per chunk, and 20.5 without labels (one run each).
 
 A rack with over 3 in k + 3 of the disks cannot get its share of primaries. With 7 racks, a size ratio of 3 and 88,000 chunks:
 
