@@ -16,7 +16,8 @@ def read_prose(path: Path) -> str:
 @functools.cache
 def list_anchors(path: Path) -> set[str]:
     headings = re.findall(r"^#+ (.*)", read_prose(path), flags=re.MULTILINE)
-    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+    anchors = {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+    return anchors | set(re.findall(r'<a name="([^"]+)">', read_prose(path)))
 
 
 def list_links(page: Path) -> list[tuple[Path, str]]:
@@ -36,7 +37,7 @@ def test_links_resolve() -> None:
 
 
 def test_every_page_is_in_an_index() -> None:
-    indexes = (ROOT / "README.md", ROOT / "docs/internals/format.md")
+    indexes = (ROOT / "README.md", ROOT / "docs/README.md", ROOT / "docs/internals/format.md")
     linked_paths = {path for index in indexes for path, _ in list_links(index)}
     pages = set(ROOT.glob("docs/**/*.md"))
     assert sorted(page.name for page in pages - linked_paths) == []
@@ -52,3 +53,18 @@ def test_named_tests_exist() -> None:
         if suite not in names or not any(name.startswith(case) for name in names)
     ]
     assert unknown_names == []
+
+
+def test_example_commands_use_existing_options() -> None:
+    reference = (ROOT / "docs/reference/commands.md").read_text()
+    help_texts = dict(re.findall(r"^## (.*?)\n\n```(.*?)```", reference, re.MULTILINE | re.DOTALL))
+    command_pattern = rf"\bfidelis ({'|'.join(help_texts)})\b([^`|;#\n]*)"
+    pages = [ROOT / "README.md", *ROOT.glob("docs/**/*.md")]
+    unknown_options = [
+        f"{page.name}: {command} {option}"
+        for page in pages
+        for command, arguments in re.findall(command_pattern, page.read_text().replace("\\\n", ""))
+        for option in re.findall(r"--[a-z-]+", arguments)
+        if option not in re.findall(r"--[a-z-]+", f"--config --help {help_texts[command]}")
+    ]
+    assert unknown_options == []
