@@ -9,6 +9,8 @@
 #include <algorithm>
 #include <climits>
 
+#include "formats/direct_writer.h"
+
 namespace fidelis {
 namespace {
 
@@ -126,6 +128,12 @@ std::optional<uint64_t> OutputFile::find_overwritable_offset() const {
   if (!S_ISREG(mode_) || (fcntl(get_descriptor(), F_GETFL) & O_APPEND) != 0) return std::nullopt;
   const off_t offset = lseek(get_descriptor(), 0, SEEK_CUR);
   return offset < 0 ? std::nullopt : std::optional<uint64_t>(offset);
+}
+
+std::unique_ptr<DirectWriter> OutputFile::open_direct_writer() const {
+  const std::optional<uint64_t> offset = find_overwritable_offset();
+  if (!offset || !benefits_from_direct_io(get_descriptor())) return nullptr;
+  return std::make_unique<DirectWriter>(get_descriptor(), name_, *offset);
 }
 
 Status OutputFile::overwrite_byte(uint64_t offset, uint8_t value) const {

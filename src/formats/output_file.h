@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 
 #include "base/files.h"
@@ -8,6 +9,8 @@
 #include "formats/vcf/output_buffer.h"
 
 namespace fidelis {
+
+class DirectWriter;
 
 /// Reports the write errors that a network file system defers to close(2), such as a full quota.
 Status report_deferred_errors(int descriptor, const std::filesystem::path& name);
@@ -33,6 +36,8 @@ class OutputFile {
   bool is_pipe() const;
   /// Returns the offset of the next byte, in a regular file that is not opened for appending.
   std::optional<uint64_t> find_overwritable_offset() const;
+  /// Returns a writer that continues at that offset, or null if direct I/O would gain nothing.
+  std::unique_ptr<DirectWriter> open_direct_writer() const;
   /// Also calls finish_output().
   Status overwrite_byte(uint64_t offset, uint8_t value) const;
 

@@ -1,5 +1,6 @@
 #include "formats/vcf/record_writer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "formats/vcf/bgzf_compressor.h"
@@ -46,11 +47,12 @@ std::vector<size_t> list_line_offsets(std::span<const OutputBuffer::Piece> piece
 
 }  // namespace
 
-RecordWriter::RecordWriter(OutputFile file, const OutputFormat& format)
+RecordWriter::RecordWriter(OutputFile file, const OutputFormat& format, uint64_t max_cached_bytes)
     : file_(std::move(file)),
       is_bcf_(format.is_bcf),
       is_compressed_(format.compression_level.has_value()),
-      is_uncompressed_bcf_(format.is_bcf && !is_compressed_) {
+      is_uncompressed_bcf_(format.is_bcf && !is_compressed_),
+      remaining_cached_bytes_(max_cached_bytes) {
   if (const auto offset = file_.find_overwritable_offset(); offset && is_uncompressed_bcf_)
     version_offset_ = *offset + kMajorVersionOffset;
 }
@@ -91,12 +93,34 @@ Status RecordWriter::write_spans(std::vector<ByteSpan> spans,
     spans.back() = spans.back().first(spans.back().size() - 1);
   }
   if (first_byte) spans.insert(spans.begin(), {&*first_byte, 1});
-  write_status_ = file_.write_spans(spans, start_offsets, &repetitions_);
+  write_status_ = write_to_file(spans, start_offsets);
   return write_status_;
+}
+
+Status RecordWriter::write_to_file(std::span<const ByteSpan> spans,
+                                   std::span<const size_t> start_offsets) {
+  if (remaining_cached_bytes_ == 0U) {
+    remaining_cached_bytes_.reset();
+    direct_writer_ = file_.open_direct_writer();
+  }
+  if (direct_writer_) {
+    FIDELIS_TRY(direct_writer_->write_spans(spans));
+    return direct_writer_->is_slower_than_page_cache() ? close_direct_writer() : Status();
+  }
+  if (remaining_cached_bytes_) {
+    for (const ByteSpan span : spans)
+      *remaining_cached_bytes_ -= std::min<uint64_t>(*remaining_cached_bytes_, span.size());
+  }
+  return file_.write_spans(spans, start_offsets, &repetitions_);
+}
+
+Status RecordWriter::close_direct_writer() {
+  return direct_writer_ ? std::exchange(direct_writer_, nullptr)->finish_writes() : Status();
 }
 
 Status RecordWriter::finish_output(const Status& scan_status) {
   FIDELIS_TRY(Status(write_status_));
+  FIDELIS_TRY(close_direct_writer());
   OutputBuffer trailer;
   if (pending_byte_) trailer.append_bytes({&*pending_byte_, 1});
   if (is_uncompressed_bcf_ && !scan_status) trailer.append_text("\xff");

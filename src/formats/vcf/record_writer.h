@@ -1,8 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
+#include "formats/direct_writer.h"
 #include "formats/output_file.h"
 #include "formats/output_format.h"
 
@@ -19,7 +21,8 @@ class RecordWriter {
     std::vector<size_t> start_offsets;
   };
 
-  RecordWriter(OutputFile file, const OutputFormat& format);
+  /// The output beyond `max_cached_bytes` goes to a DirectWriter, as long as that is faster.
+  RecordWriter(OutputFile file, const OutputFormat& format, uint64_t max_cached_bytes = UINT64_MAX);
 
   /// Call it before write_records(), and always for BCF.
   Status write_header(const OutputBuffer& header);
@@ -32,6 +35,8 @@ class RecordWriter {
 
  private:
   Status write_spans(std::vector<ByteSpan> spans, std::span<const size_t> start_offsets);
+  Status write_to_file(std::span<const ByteSpan> spans, std::span<const size_t> start_offsets);
+  Status close_direct_writer();
 
   const OutputFile file_;
   const bool is_bcf_;
@@ -42,6 +47,9 @@ class RecordWriter {
   /// The last byte of uncompressed BCF so far.
   std::optional<uint8_t> pending_byte_;
   SplicedRepetitions repetitions_;
+  /// Until the one attempt to open `direct_writer_`.
+  std::optional<uint64_t> remaining_cached_bytes_;
+  std::unique_ptr<DirectWriter> direct_writer_;
   Status write_status_;
 };
 

@@ -23,6 +23,14 @@ namespace {
 
 constexpr size_t kMaxInitialBytes = 64 << 20;
 
+/// Returns how much of an output file goes to the page cache, where its next reader finds it.
+uint64_t choose_max_cached_size(uint64_t memory_limit_bytes) {
+  constexpr uint64_t kMaxCachedOutputBytes = 64 << 20;
+  // The buffers of a DirectWriter take a 32nd of it.
+  constexpr uint64_t kMinDirectLimitBytes = 512 << 20;
+  return memory_limit_bytes < kMinDirectLimitBytes ? UINT64_MAX : kMaxCachedOutputBytes;
+}
+
 OutputBuffer format_header(const OutputHeader& header, const OutputFormat& format) {
   OutputBuffer buffer;
   format.is_bcf ? append_bcf_header(header, buffer) : append_vcf_header(header, buffer);
@@ -264,7 +272,8 @@ Status write_view(const View& view, const OutputOptions& options,
   if (options.format.is_bcf && !options.includes_header) {
     return make_error(ErrorCode::kInvalidArgument, "BCF output cannot omit the header");
   }
-  RecordWriter writer(FIDELIS_TRY(OutputFile::open_path(options.path)), options.format);
+  RecordWriter writer(FIDELIS_TRY(OutputFile::open_path(options.path)), options.format,
+                      choose_max_cached_size(view.memory_limit_bytes));
   std::optional<IndexBuilder> index;
   if (options.index_format)
     index.emplace(view.plan.header, *options.index_format, options.format.is_bcf);
