@@ -3,9 +3,10 @@
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from typing import Any
 
 from promises.operations import Operation, RecordDirectory
-from promises.queries import Query
+from promises.queries import UNKNOWN_VARIANT, Query
 from promises.record_check import check_record
 
 # A row of a view up to its first 0/0, and a row up to its last number.
@@ -27,6 +28,17 @@ OUTPUT_ALTERATIONS = [
     ("wrong count (arrow)", "P4", "count", "arrow", LAST_NUMBER, r"\g<0>7"),
     ("lost carrier", "P4", "calls", "text", r"(?m)^chr.*\n", ""),
     ("lost carrier (arrow)", "P4", "calls", "arrow", r"(?m)^chr.*\n", ""),
+    *(
+        (f"wrong {column} ({output})", "P4", command, output, pattern, r"\g<1>7")
+        for command, column, pattern in (
+            ("score", "ALLELE_CT", r"(\n\w+\t)"),
+            ("score", "SCORE_SUM", r"(\n.*\.\d)"),
+            ("count --per-sample", "N_SINGLETON", r"(\n(\w+\t){6})"),
+            ("count --per-sample", "MEAN_DP", r"(\n.*\t)(?=\d+\.)"),
+        )
+        for output in ("text", "read")
+    ),
+    ("damage within the promises", "P4", "admin list-damage", "text", r"^", "week-a0\t0\ttile\n"),
     ("partial batch", "P4", "samples", "text", r".*\n", ""),
     ("lost freeze", "freeze", "freeze list", "text", r"name-0\t.*\n(?=(.*\n){2})", ""),
     ("no shard digest", "shards", "view", "text", r"##fidelis_snapshot_digest=.*\n", ""),
@@ -45,12 +57,16 @@ class AlterationSource:
     def __init__(self, record: RecordDirectory, operations: list[Operation]) -> None:
         self.record = record
         self.writes = [operation for operation in operations if operation.change]
-        self.reads = [o for o in operations if o.query and o.exit_code == 0 and not o.user]
+        reads = [o for o in operations if o.query and o.exit_code == 0 and not o.user]
+        self.reads = [read for read in reads if not read.backup]
+        self.restored_reads = [read for read in reads if read.backup]
+        self.mask_refusals = [o for o in operations if o.query and "--absent-mask" in o.stderr]
         self.listings = [read for read in self.reads if read.query == Query("samples")]
         self.failed_views = [
             o
             for o in operations
             if o.query and o.query.command == "view" and o.exit_code != 0 and o.output_names
+            if not o.backup
         ]
         self.refused_reads = [o for o in operations if o.user and o.exit_code != 0]
 
@@ -109,6 +125,55 @@ class AlterationSource:
         ):
             yield Alteration(name, "P4", self.replace_text(self.failed_views, pattern, replacement))
 
+    def replace_query(self, reads: list[Operation], **values: Any) -> list[Operation] | None:
+        """Alters the last of `reads`, which is the least likely to overlap a write."""
+        for read in reversed(reads):
+            if read.query and not read.backup:
+                return [*self.writes, replace(read, query=replace(read.query, **values))]
+        return None
+
+    def list_option_alterations(self) -> Iterator[Alteration]:
+        queries = [(read, read.query) for read in self.reads if read.query]
+        for name in ("variants", "bounds", "all_sites"):
+            reads = [read for read, query in queries if getattr(query, name)]
+            operations = self.replace_text(reads, r"(?m)^chr.*\n", "")
+            yield Alteration(f"lost row with {name}", "P4", operations)
+        reads = [read for read, query in queries if UNKNOWN_VARIANT[0] in query.variants]
+        operations = self.replace_query(reads, force_variants=False)
+        yield Alteration("unknown variant accepted", "P4", operations)
+        refused_queries = [refusal.query for refusal in self.mask_refusals]
+        reads = [
+            r for r, query in queries if replace(query, absent_mask_field="") in refused_queries
+        ]
+        operations = self.replace_query(reads, absent_mask_field="")
+        yield Alteration("absent mask field accepted", "P4", operations)
+        operations = self.replace_query(self.mask_refusals, absent_mask_field="keep")
+        yield Alteration("kept mask field refused", "P5", operations)
+
+    def list_backup_alterations(self) -> Iterator[Alteration]:
+        views = [read for read in self.restored_reads if read.arguments[0] == "view"]
+        operations = self.replace_text(views, REFERENCE_CALL, r"\g<1>1\2")
+        yield Alteration("wrong restored call", "P7", operations)
+        listings = [read for read in self.restored_reads if read.query == Query("samples")]
+        operations = self.replace_text(listings, r".*\n", "")
+        yield Alteration("partly restored batch", "P7", operations)
+        yield Alteration("failed restored read", "P7", self.set_exit_code(views, 1))
+        restores = [w for w in self.writes if w.change and w.change.kind == "restore"]
+        yield Alteration("failed restore", "P7", self.set_exit_code(restores[-1:], 1))
+        checks = [w for w in self.writes if w.change and w.change.kind == "verify" and w.exit_code]
+        yield Alteration("damaged backup verified", "refusal", self.set_exit_code(checks, 0))
+        if listings and listings[0].backup != listings[-1].backup:
+            first, last = listings[0], listings[-1]
+            stale, early = replace(first, backup=last.backup), replace(last, backup=first.backup)
+            yield Alteration("stale backup", "P7", [*self.writes, stale])
+            yield Alteration("backup has later changes", "P7", [*self.writes, early])
+            # A backup that took the whole run may have either state, but not both.
+            writes = [
+                replace(w, start=0) if w.change and w.change.name == last.backup else w
+                for w in self.writes
+            ]
+            yield Alteration("backup has two snapshots", "P7", [*writes, stale, last])
+
     def list_alterations(self) -> Iterator[Alteration]:
         for name, promise, command, output, pattern, replacement in OUTPUT_ALTERATIONS:
             reads = [
@@ -120,6 +185,8 @@ class AlterationSource:
             ]
             yield Alteration(name, promise, self.replace_text(reads, pattern, replacement))
         yield from self.list_failure_alterations()
+        yield from self.list_option_alterations()
+        yield from self.list_backup_alterations()
         commits = ("ingest", "commit")
         yield Alteration("stale read", "P1/P3", self.move_listing(commits, is_stale=True))
         yield Alteration("uncommitted batch", "P2", self.move_listing(commits, is_stale=False))

@@ -5,9 +5,10 @@ from collections.abc import Iterator
 
 from promises.batches import split_call
 from promises.cells import Cell, list_cells
-from promises.queries import Query
+from promises.queries import SAMPLE_SUMS, Query
 from promises.rows import MatrixRow, list_rows
-from promises.selection import Selection
+from promises.sample_sums import compute_sample_sums
+from promises.selection import RefusalError, Selection
 from promises.site_columns import compute_site_columns
 from promises.tables import (
     CONSISTENT_AF,
@@ -18,10 +19,6 @@ from promises.tables import (
     format_pgen_call,
     has_site_columns,
 )
-
-
-class UndefinedFrequencyError(Exception):
-    """`--max-af` must fail, and name the position that is this error's message."""
 
 
 class RowCells:
@@ -42,16 +39,34 @@ class RowCells:
         self.unlisted_count = self.origin_counts["unlisted"] + self.origin_counts["undefined"]
         self.defines_frequency = self.origin_counts.keys().isdisjoint({"undefined", "untested"})
 
+    def is_within_bound(self, name: str, text: str) -> bool:
+        limit, _, suffix = text.partition(":")
+        value: float = sum(self.alt_counts)
+        if suffix == "minor":
+            value = min(self.allele_number - value, *self.alt_counts)
+        if name == "max-missing-fraction":
+            calls = self.call_counts.items()
+            missing_count = sum(n for (_, call), n in calls if set(split_call(call)) == {"."})
+            value = missing_count / len(self.cells)
+        elif name.endswith("-af"):
+            if not self.allele_number:
+                return False
+            value /= self.allele_number
+        return value >= float(limit) if name.startswith("min") else value <= float(limit)
+
     def is_selected(self, query: Query) -> bool:
-        """Raises UndefinedFrequencyError."""
-        alt_count = sum(self.alt_counts)
-        if alt_count == 0 and (query.non_reference or query.command == "calls"):
+        """Raises RefusalError."""
+        if sum(self.alt_counts) == 0 and (query.non_reference or query.command == "calls"):
             return False
-        if not query.max_af:
-            return True
-        if not self.defines_frequency:
-            raise UndefinedFrequencyError(f"{self.row.span.contig}:{self.row.span.start}")
-        return self.allele_number > 0 and alt_count / self.allele_number <= query.max_af
+        if query.bounds and self.row.is_block:
+            return False
+        bounds = query.bounds.items()
+        frequency_bounds = {(n, text) for n, text in bounds if n.endswith("-af") or ":" in text}
+        if not all(self.is_within_bound(*bound) for bound in bounds - frequency_bounds):
+            return False
+        if frequency_bounds and not self.defines_frequency:
+            raise RefusalError(f"{self.row.span.contig}:{self.row.span.start},")
+        return all(self.is_within_bound(*bound) for bound in frequency_bounds)
 
     def get_tallies(self) -> dict[str, str]:
         tallies = {"AC": ",".join(map(str, self.alt_counts)), "AN": str(self.allele_number)}
@@ -82,15 +97,14 @@ def list_sample_names(selection: Selection) -> list[str]:
 
 def iterate_rows(query: Query, selection: Selection, is_failed: bool) -> Iterator[RowCells]:
     names = list_sample_names(selection)
-    for row in list_rows(query, selection):
-        cells = [c for i, batch in enumerate(selection) for c in list_cells(row, i, batch, query)]
-        row_cells = RowCells(row, dict(zip(names, cells, strict=True)))
-        try:
+    try:
+        for row in list_rows(query, selection):
+            cells = [c for i, part in enumerate(selection) for c in list_cells(row, i, part, query)]
+            row_cells = RowCells(row, dict(zip(names, cells, strict=True)))
             if row_cells.is_selected(query):
                 yield row_cells
-        except UndefinedFrequencyError:
-            if is_failed:
-                return
+    except RefusalError:
+        if not is_failed:
             raise
 
 
@@ -124,12 +138,17 @@ def compute_batch_listing(selection: Selection) -> Table:
 
 
 def compute_answer(query: Query, selection: Selection, is_failed: bool = False) -> Table:
-    """Raises UndefinedFrequencyError, or with `is_failed` returns the rows before that one."""
+    """Raises RefusalError, or with `is_failed` returns the rows before the refused one."""
     if query.command == "samples":
         return Table([], [(name, []) for name in list_sample_names(selection)])
     if query.command == "batches":
         return compute_batch_listing(selection)
+    if query.command == "admin list-damage":
+        return Table([])
     rows = iterate_rows(query, selection, is_failed)
+    if query.command in SAMPLE_SUMS:
+        samples = query.samples or list_sample_names(selection)
+        return compute_sample_sums(query, samples, ((row.row, row.cells) for row in rows))
     if query.command == "view":
         return compute_view(query, selection, rows)
     if query.command == "count":

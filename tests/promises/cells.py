@@ -6,7 +6,7 @@ from functools import cache, lru_cache
 from promises.batches import Record, Region, split_call
 from promises.queries import Query
 from promises.rows import MatrixRow, normalize_allele, passes_filters
-from promises.selection import SelectedBatch
+from promises.selection import RefusalError, SelectedBatch
 
 # The origin and the FORMAT values. The origin is "stored", "derived", "assumed", "missing",
 # "unlisted", or "undefined" and "untested" for an unlisted and a stored cell without an AF.
@@ -21,7 +21,11 @@ UNDEFINED: Cell = ("undefined", NO_CALL)
 def get_masked_fields(record: Record, sample_index: int, query: Query) -> dict[str, str]:
     fields = record.get_fields(sample_index)
     for name, minimum in (("GQ", query.min_gq), ("DP", query.min_dp)):
-        if minimum and (fields.get(name, ".") == "." or int(fields[name]) < minimum):
+        if not minimum or (name not in fields and query.absent_mask_field == "keep"):
+            continue
+        if name not in fields and not query.absent_mask_field:
+            raise RefusalError("give --absent-mask-field keep")
+        if fields.get(name, ".") == "." or int(fields[name]) < minimum:
             fields["GT"] = "/".join("." * len(split_call(fields["GT"])))
     return fields
 
@@ -67,8 +71,9 @@ def derive_non_carrier(
 
 
 def is_called_in(record: Record, sample_index: int, query: Query) -> bool:
-    genotype = get_masked_fields(record, sample_index, query)["GT"]
-    return "." not in genotype and passes_filters(record, query)
+    if not passes_filters(record, query):
+        return False
+    return "." not in get_masked_fields(record, sample_index, query)["GT"]
 
 
 def carries_overlapping_allele(records: list[Record], span: Region, sample_index: int) -> bool:
@@ -178,6 +183,8 @@ def list_cells(
     row: MatrixRow, batch_index: int, selected: SelectedBatch, query: Query
 ) -> list[Cell]:
     """Returns the cells of the selected samples of one batch."""
+    if not selected.sample_indexes:
+        return []
     if batch_index in row.sources:
         record, row_indexes = row.sources[batch_index]
         has_fixed_sites = selected.state.unlisted == "missing" and not selected.batch.has_blocks

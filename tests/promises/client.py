@@ -1,16 +1,21 @@
 """Runs `fidelis` commands and records them."""
 
 import gzip
+import itertools
 import random
 import signal
 import subprocess
 import tempfile
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from harness import Cluster, run_program
+from promises.batches import parse_record
 from promises.operations import Change, Operation, RecordDirectory
-from promises.queries import KnownNames, Query
+from promises.queries import KnownNames, Query, draw_query
+from promises.rows import format_alleles
+from promises.timeline import get_input_id
 
 COMMAND_TIMEOUT_SECONDS = 300
 
@@ -38,12 +43,33 @@ def read_incomplete_output(path: Path, stdout: str) -> str:
     if path.exists() and path.suffix in (".gz", ".bcf"):
         text = run_program("bcftools", "view", path, check=False).stdout
     text = text[: text.rfind("\n") + 1]
-    return text if "#CHROM" in text else ""
+    return text if "#CHROM" in text or "#SAMPLE" in text else ""
+
+
+def write_weights(query: Query, directory: Path) -> Path:
+    path = directory / "weights.txt"
+    path.write_text("".join(f"{line}\n" for line in query.variants))
+    return path
+
+
+def list_alleles(input_directory: Path) -> list[tuple[str, str]]:
+    """Returns the value of KnownNames.alleles for the files of one batch."""
+    lines = (line for path in sorted(input_directory.glob("*.vcf")) for line in path.open())
+    rows = (line.split("\t", 9) for line in lines if not line.startswith("#"))
+    records = ((columns[0], parse_record(columns)) for columns in rows)
+    return [
+        (allele, record.identifier)
+        for contig, record in records
+        for allele in format_alleles(contig, record)
+    ]
 
 
 class RecordingClient:
-    def __init__(self, cluster: Cluster, record: RecordDirectory, seed: str) -> None:
-        self.cluster, self.record = cluster, record
+    def __init__(
+        self, cluster: Cluster, record: RecordDirectory, seed: str, backup: str = ""
+    ) -> None:
+        """`backup` names the backup from which `cluster` was restored."""
+        self.cluster, self.record, self.backup = cluster, record, backup
         self.generator = random.Random(seed)
 
     def run_command(self, arguments: list[str], interruption: signal.Signals | None) -> Operation:
@@ -100,11 +126,14 @@ class RecordingClient:
         if user:
             arguments.append(f"--config={self.record.path / 'users' / user / 'client.toml'}")
         operation = Operation(time.monotonic(), 0, arguments, 0, "", query=query, user=user)
+        operation.backup = self.backup
         for index in range(query.shard_count or 1):
             with tempfile.TemporaryDirectory() as directory:
                 path = Path(directory) / f"answer.{query.output}"
                 options = [f"--shard={index + 1}/{query.shard_count}"] * bool(query.shard_count)
                 options += [f"--output={path}"] * (query.output != "text")
+                if query.command == "score":
+                    options.append(f"--weights={write_weights(query, Path(directory))}")
                 shard = self.run_command([*arguments, *options], interruption)
                 operation.end, operation.exit_code = shard.end, shard.exit_code
                 operation.stderr += shard.stderr
@@ -118,6 +147,8 @@ class RecordingClient:
                     text = f"unreadable output: {error}"
                 operation.output_names.append(self.record.write_output(text))
         self.record.append_operation(operation)
+        if "--absent-mask-field" in operation.stderr and not query.absent_mask_field:
+            self.run_read(replace(query, absent_mask_field="mask"), user)
         return operation
 
     def list_names(self, command: str) -> list[str]:
@@ -125,4 +156,23 @@ class RecordingClient:
         return [line.split("\t")[0] for line in self.stdout.splitlines()]
 
     def fetch_known_names(self) -> KnownNames:
-        return KnownNames(*map(self.list_names, ("samples", "batches", "freeze list")))
+        samples, batches, freezes = map(self.list_names, ("samples", "batches", "freeze list"))
+        if not samples:
+            return KnownNames()
+        input_id = get_input_id(self.generator.choice(samples))
+        alleles = list_alleles(self.record.input_directory / input_id)
+        return KnownNames(samples, batches, freezes, alleles)
+
+    def read_batches(self, batch_names: list[str], layouts: list[str]) -> None:
+        for batch_name, layout in itertools.product(batch_names, layouts):
+            # A batch with --position-fields has only GT in that layout.
+            fields, options = ["GT"] * (layout == "position"), [f"--layout={layout}"]
+            self.run_read(
+                Query("view", batches=[batch_name], fields=fields, tuning_options=options)
+            )
+
+    def read_whole_store(self, layouts: list[str]) -> None:
+        names = self.fetch_known_names()
+        self.read_batches(names.batches, layouts)
+        for _ in range(15 if names.samples else 0):
+            self.run_read(draw_query(self.generator, names, is_python=False))

@@ -1,5 +1,6 @@
 """Compares an answer with the expected one."""
 
+import contextlib
 import itertools
 import math
 from typing import NamedTuple
@@ -8,6 +9,8 @@ from promises.inputs import CONTIG_LENGTHS
 from promises.tables import Table
 
 CONTIG_OFFSETS = {contig: index << 32 for index, contig in enumerate(CONTIG_LENGTHS)}
+# Of the columns with floating-point numbers. `count` prints MEAN_DP with two decimals.
+TOLERANCES = {"SCORE_SUM": 1e-10, "MEAN_DP": 0.00501}
 
 
 class Boundary(NamedTuple):
@@ -26,6 +29,13 @@ def sort_within_positions(table: Table) -> None:
     table.rows = [row for _, rows in groups for row in sorted(rows)]
 
 
+def is_equal_value(column: str | None, value: str | None, expected_value: str | None) -> bool:
+    if column in TOLERANCES and value and expected_value:
+        with contextlib.suppress(ValueError):
+            return abs(float(value) - float(expected_value)) <= TOLERANCES[column]
+    return value == expected_value
+
+
 def find_difference(actual: Table, expected: Table) -> str | None:
     if actual.columns != expected.columns:
         unexpected = sorted(set(actual.columns) - set(expected.columns))
@@ -38,8 +48,8 @@ def find_difference(actual: Table, expected: Table) -> str | None:
             return f"row={row[0]!r} expected_row={expected_row[0]!r}"
         if row[1] != expected_row[1]:
             triples = itertools.zip_longest(actual.columns, row[1], expected_row[1])
-            name, value, expected_value = next(t for t in triples if t[1] != t[2])
-            return f"row={row[0]!r} column={name} value={value!r} expected={expected_value!r}"
+            for name, value, expected_value in (t for t in triples if not is_equal_value(*t)):
+                return f"row={row[0]!r} column={name} value={value!r} expected={expected_value!r}"
     return None
 
 

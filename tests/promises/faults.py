@@ -200,8 +200,19 @@ class FaultInjector:
         if self.client.run_write(Change("wait"), "wait", "--timeout=240").exit_code != 0:
             raise RuntimeError("the cluster has not healed, so a further fault would be the fourth")
 
+    def heal_cluster(self) -> None:
+        start = self.client.run_write(Change("start"), "cluster", "up", self.cluster.directory)
+        if start.exit_code != 0:
+            raise RuntimeError(f"a machine does not start: {start.stderr[-400:]}")
+        self.wait_for_health()
+
+    def is_stop_approved(self, machines: list[str]) -> bool:
+        change = Change("check-stop", error_text="would")
+        return self.client.run_write(change, "admin", "check-stop", *machines).exit_code == 0
+
     def run_round(self) -> None:
         victims = self.choose_victims()
+        self.client.run_write(Change("check-stop"), "admin", "check-stop", *victims)
         for machine in victims:
             if not (self.image_directory / machine).exists():
                 self.save_image(machine)
@@ -224,10 +235,7 @@ class FaultInjector:
             for machine in victims[1:]:
                 self.start_machine(machine)
             self.client.run_write(Change("wait"), "wait", "--timeout=240")
-        start = self.client.run_write(Change("start"), "cluster", "up", self.cluster.directory)
-        if start.exit_code != 0:
-            raise RuntimeError(f"one of machines={victims} does not start")
-        self.wait_for_health()
+        self.heal_cluster()
         self.log_fault(",".join(victims), "healed")
         # Later old disks are of different ages.
         for machine in self.generator.sample(self.cluster.get_machine_names(), 3):

@@ -14,14 +14,16 @@ class Change:
     """What a write asks for."""
 
     # ingest, part, commit, abort, withdraw-samples, withdraw-batch, freeze, add-user, revoke-user,
-    # or the harness's own wait and scrub.
+    # backup, or a command that changes no answer, such as wait, scrub, verify and restore.
     kind: str
-    name: str = ""  # Of the batch, freeze or user.
+    name: str = ""  # Of the batch, freeze, user or backup.
     input_id: str = ""  # The directory of the batch's files, under inputs/.
     samples: list[str] = field(default_factory=list)
     unlisted: str = ""
     keep_info: str = ""
     must_fail: bool = False
+    # Exit code 1 with this text in the message is allowed, or with `must_fail` required.
+    error_text: str = ""
 
 
 @dataclass
@@ -34,6 +36,7 @@ class Operation:
     query: Query | None = None
     change: Change | None = None
     user: str = ""  # Set where the run revokes this user.
+    backup: str = ""  # Set where the cluster was restored from this backup.
     is_killed: bool = False  # By its own client, on purpose.
     output_names: list[str] = field(default_factory=list)  # One for each shard.
 

@@ -1,16 +1,20 @@
 """Runs queries through one long-lived client of the Python package, and records them as text."""
 
 import itertools
+import json
 import math
+import tempfile
 import time
 import warnings
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import fidelis
-from promises.client import RecordingClient
+from promises.client import RecordingClient, write_weights
 from promises.operations import Operation
-from promises.queries import Query
+from promises.queries import SAMPLE_SUMS, Query
+from promises.tables import SUM_COLUMNS
 
 INFO_KEYS = ("AC", "AN", "AF", "N_UNLISTED", "DP", "CSQ", "NOTE", "DB", "END")
 
@@ -76,8 +80,14 @@ def run_query(client: fidelis.Client, query: Query) -> Iterator[Any]:
         "apply_filters": query.apply_filters,
         "min_gq": query.min_gq,
         "min_dp": query.min_dp,
-        "absent_mask_field": "mask" if query.min_gq or query.min_dp else None,
-        "max_af": query.max_af,
+        "absent_mask_field": query.absent_mask_field,
+        **{
+            name.replace("-", "_"): text if ":" in text else json.loads(text)
+            for name, text in query.bounds.items()
+        },
+        "variants": query.variants * (query.command != "score"),
+        "force_variants": query.force_variants,
+        "all_sites": query.all_sites,
         "non_reference": query.non_reference,
         "merge_alleles": query.form == "merge",
         "split_alleles": query.form == "split" and query.command == "view",
@@ -85,6 +95,13 @@ def run_query(client: fidelis.Client, query: Query) -> Iterator[Any]:
     options = {name: value for name, value in options.items() if value}
     if query.info_keys is not None:
         options["info"] = query.info_keys or False
+    if query.command in SAMPLE_SUMS:
+        with tempfile.TemporaryDirectory() as directory:
+            if query.command == "score":
+                yield client.score(write_weights(query, Path(directory)), **options)
+            else:
+                yield client.count_samples(**options)
+        return
     if query.command != "view":
         is_count = query.command == "count"
         reader = (
@@ -103,6 +120,10 @@ def format_result(query: Query, blocks: list[Any]) -> str:
     if query.command == "view":
         lines = [line for arrays in blocks for line in format_arrays(arrays, query.list_fields())]
         return "\n".join(lines)
+    if query.command in SAMPLE_SUMS:
+        names = ["SAMPLE", *SUM_COLUMNS[query.command]]
+        values = zip(*(blocks[0][name].tolist() for name in names), strict=True)
+        return "#" + "\n".join("\t".join(map(format_value, row)) for row in (names, *values))
     records = (record for block in blocks for record in block.to_pylist())
     rows = ("\t".join(map(format_value, record.values())) for record in records)
     return "\n".join(itertools.chain(["#" + "\t".join(blocks[0].column_names)], rows))

@@ -5,7 +5,7 @@ import math
 import re
 from dataclasses import dataclass, field
 
-from promises.answers import UndefinedFrequencyError, compute_answer, list_view_columns
+from promises.answers import compute_answer, list_view_columns
 from promises.comparison import (
     FIRST_BOUNDARY,
     Boundary,
@@ -14,13 +14,15 @@ from promises.comparison import (
     sort_within_positions,
 )
 from promises.operations import Operation, RecordDirectory
-from promises.queries import LISTINGS, Query
-from promises.selection import Refusal, Selection, resolve_selection
+from promises.queries import LISTINGS, SAMPLE_SUMS, Query
+from promises.rows import list_rows
+from promises.selection import Refusal, RefusalError, Selection, resolve_selection
 from promises.site_columns import is_key_visible
 from promises.tables import Table, parse_answer
 from promises.timeline import Timeline, find_prefix_lengths, get_input_id
 
 WITHDRAWAL_ERROR = re.compile("withdrawn during the scan.*run the query again")
+MASK_ERROR = re.compile(r'batch "(.+?)".*needs FORMAT/(\w+), which the record at (\w+):(\d+) lacks')
 OPTIONAL_INFO_KEYS = ("DP", "CSQ", "NOTE", "DB")
 
 
@@ -35,12 +37,13 @@ class ReadResult:
 
 
 def list_dependencies(query: Query, selection: Selection) -> set[tuple[str, str]]:
-    """Returns the samples and the optional INFO keys that `query` returns, with their input IDs."""
+    """Returns the samples, site lists and optional INFO keys that `query` uses, by input ID."""
     keys = OPTIONAL_INFO_KEYS if query.info_keys is None else query.info_keys
     return {
         (selected.state.input_id, name)
         for selected in selection
         for name in selected.list_sample_names()
+        + ["site list"]
         + [key for key in keys if query.command == "view" and is_key_visible(key, selected)]
     }
 
@@ -66,7 +69,11 @@ class ReadCheck:
         self.query: Query = operation.query
         # Whether the documents define the order of the rows at one position.
         self.is_ordered = self.query.form != "merge" and not self.query.apply_filters
+        self.is_ordered &= not (self.query.command == "calls" and self.query.has_all_sites())
         interval = operation.start, operation.end
+        if backup := timeline.backups.get(operation.backup):
+            interval = backup.start, backup.end
+        self.snapshot_interval = interval
         self.withdrawal_counts = find_prefix_lengths(timeline.withdrawals, *interval)
         if freeze := timeline.freezes.get(self.query.freeze):
             interval = freeze.start, freeze.end
@@ -87,7 +94,9 @@ class ReadCheck:
         except (ValueError, LookupError) as error:
             return ReadResult("P4", f"malformed output: {error!r}")
         if self.operation.exit_code != 0:
-            tables = [] if self.query.command in LISTINGS else tables
+            if self.query.command in SAMPLE_SUMS and any(table.rows for table in tables):
+                return ReadResult("P4", "a failed query has returned sums")
+            tables = [] if self.query.command in (*LISTINGS, *SAMPLE_SUMS) else tables
             return self.check_partial_answers(tables) or self.check_failure()
         if len(tables) > 1:
             if len(self.candidates) == 1:
@@ -98,9 +107,9 @@ class ReadCheck:
         return self.check_answer(tables[0])
 
     def compute_expected_answer(self, actual: Table, selection: Selection) -> Table:
-        """Also sorts `actual` where the order is open. Raises UndefinedFrequencyError."""
+        """Also sorts `actual` where the order is open. Raises RefusalError."""
         expected = compute_answer(self.query, selection, self.operation.exit_code != 0)
-        if not self.is_ordered:
+        if not self.is_ordered and self.query.command not in SAMPLE_SUMS:
             for table in (actual, expected):
                 sort_within_positions(table)
         return expected
@@ -117,7 +126,7 @@ class ReadCheck:
                     continue
                 try:
                     expected = self.compute_expected_answer(actual, candidate)
-                except UndefinedFrequencyError:
+                except RefusalError:
                     continue
                 for start, earlier_count in starts:
                     end = match_consecutive_rows(
@@ -152,12 +161,14 @@ class ReadCheck:
             for candidate in self.candidates:
                 if isinstance(candidate, Refusal) and any(n in stderr for n in candidate.names):
                     return ReadResult("refused")
+            if self.is_key_refusal() or self.is_row_refusal():
+                return ReadResult("refused")
+            if self.operation.backup:
+                return ReadResult("P7", f"stderr={stderr[-400:]!r}")
             if WITHDRAWAL_ERROR.search(stderr) and self.is_affected_by_withdrawal():
                 return ReadResult("conflict")
             if self.query.shard_count and len(self.candidates) > 1 and "run all shards" in stderr:
                 return ReadResult("mismatched-shards")
-            if self.is_key_refusal() or self.is_frequency_refusal():
-                return ReadResult("refused")
         return ReadResult("P5", f"exit_code={self.operation.exit_code} stderr={stderr[-400:]!r}")
 
     def is_key_refusal(self) -> bool:
@@ -169,20 +180,36 @@ class ReadCheck:
             expected_texts.update(list_hidden_key_errors(self.query, selection))
         return any(text in self.operation.stderr for text in expected_texts)
 
-    def is_frequency_refusal(self) -> bool:
-        for candidate in self.candidates:
+    def is_mask_refusal(self, selection: Selection) -> bool:
+        """Whether the error names a record that lacks a mask's field and overlaps a row."""
+        match = MASK_ERROR.search(self.operation.stderr)
+        if not match or self.query.absent_mask_field:
+            return False
+        batch_name, field_name, contig, position = match.groups()
+        return bool({"GQ": self.query.min_gq, "DP": self.query.min_dp}.get(field_name)) and any(
+            record.position == int(position) and field_name not in record.field_names
+            for row in list_rows(self.query, selection)
+            for selected in selection
+            if selected.state.name == batch_name and selected.sample_indexes
+            for record in selected.batch.find_records(row.span) * (row.span.contig == contig)
+        )
+
+    def is_row_refusal(self) -> bool:
+        """Whether a variant is in no batch, a mask lacks its field, or an AF is undefined."""
+        for selection in (c for c in self.candidates if not isinstance(c, Refusal)):
             try:
-                if self.query.max_af and not isinstance(candidate, Refusal):
-                    compute_answer(self.query, candidate)
-            except UndefinedFrequencyError as error:
-                if f"{error}," in self.operation.stderr:
+                if self.is_mask_refusal(selection):
+                    return True
+                compute_answer(self.query, selection)
+            except RefusalError as error:
+                if str(error) in self.operation.stderr and "--absent-mask" not in str(error):
                     return True
         return False
 
     def check_freeze_listing(self, names: set[str]) -> ReadResult:
-        freezes = self.timeline.freezes
-        required = {name for name in freezes if freezes[name].end < self.operation.start}
-        allowed = {name for name in freezes if freezes[name].start < self.operation.end}
+        freezes, (start, end) = self.timeline.freezes, self.snapshot_interval
+        required = {name for name in freezes if freezes[name].end < start}
+        allowed = {name for name in freezes if freezes[name].start < end}
         if required <= names <= allowed:
             return ReadResult("exact")
         return ReadResult("freeze", f"absent={required - names} unexpected={names - allowed}")
@@ -203,8 +230,8 @@ class ReadCheck:
                 continue
             try:
                 expected = self.compute_expected_answer(actual, candidate)
-            except UndefinedFrequencyError as error:
-                differences.append(f"state={states[0]}: no refusal of the undefined AF at {error}")
+            except RefusalError as error:
+                differences.append(f"state={states[0]}: no refusal with the text {str(error)!r}")
                 continue
             if difference := find_difference(actual, expected):
                 differences.append(f"state={states[0]}: {difference}")
@@ -228,7 +255,7 @@ class ReadCheck:
             if names & set(change.samples) or (not change.samples and change.input_id in input_ids):
                 return ReadResult("withdrawal", f"returned a sample of {change}")
         selections = [c for c in self.candidates if not isinstance(c, Refusal)]
-        possible_ids = [{s.state.input_id for s in selection} for selection in selections]
+        possible_ids = [{s.state.input_id for s in c if s.sample_indexes} for c in selections]
         if possible_ids and (absent := set.intersection(*possible_ids) - input_ids):
             return ReadResult("P1/P3", f"lacks the acknowledged input_ids={sorted(absent)}")
         returned_ids = {get_input_id(name) for name in names if "_" in name} - {"N"}

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from promises.operations import Operation, RecordDirectory
-from promises.read_check import ReadCheck, ReadResult
+from promises.read_check import MASK_ERROR, ReadCheck, ReadResult
 from promises.timeline import Timeline, collect_effects
 
 Reads = list[tuple[Operation, ReadResult]]
@@ -36,11 +36,16 @@ def check_writes(operations: list[Operation], report: Report) -> None:
             continue
         suffix = " (killed)" * operation.is_killed + " (must fail)" * change.must_fail
         report.counts[change.kind + suffix] += 1
-        if change.must_fail and operation.exit_code != 1:
-            report.add_violation("refusal", operation, f"exit_code={operation.exit_code}")
-        elif operation.exit_code and not change.must_fail and not operation.is_killed:
-            message = f"exit_code={operation.exit_code} stderr={operation.stderr[-600:]!r}"
-            report.add_violation("P5", operation, message)
+        is_refused = operation.exit_code == 1 and change.error_text in operation.stderr
+        message = f"exit_code={operation.exit_code} stderr={operation.stderr[-600:]!r}"
+        if change.must_fail:
+            if not is_refused:
+                report.add_violation("refusal", operation, message)
+        elif change.error_text and is_refused:
+            report.counts[f"{change.kind} (refused)"] += 1
+        elif operation.exit_code and not operation.is_killed:
+            is_backup = change.kind in ("backup", "verify", "restore", "restore-damaged")
+            report.add_violation("P7" if is_backup else "P5", operation, message)
 
 
 def check_monotonic_reads(reads: Reads, report: Report) -> None:
@@ -49,7 +54,9 @@ def check_monotonic_reads(reads: Reads, report: Report) -> None:
         counts = [
             (operation, [state[axis] for state in result.states])
             for operation, result in sorted(reads, key=lambda read: read[0].end)
-            if result.states and (axis == 1 or not (operation.query and operation.query.freeze))
+            if result.states
+            and not operation.backup
+            and (axis == 1 or not (operation.query and operation.query.freeze))
         ]
         ends = [operation.end for operation, _ in counts]
         shown = [0, *itertools.accumulate((min(values) for _, values in counts), max)]
@@ -72,8 +79,31 @@ def check_freezes(reads: Reads, report: Report) -> None:
                 report.add_violation("freeze", operation, message)
 
 
+def check_backups(reads: Reads, report: Report) -> None:
+    """All reads of a restored backup have one state. A freeze has its own commits."""
+    states: dict[str, set[tuple[int, int]]] = {}
+    for operation, result in reads:
+        if result.states and (name := operation.backup) and operation.query:
+            earlier_states = states.get(name, set(result.states))
+            common_states = earlier_states & set(result.states)
+            if operation.query.freeze:
+                withdrawal_counts = {count for _, count in result.states}
+                common_states = {s for s in earlier_states if s[1] in withdrawal_counts}
+            if not common_states:
+                message = f"states={result.states} earlier={sorted(earlier_states)}"
+                report.add_violation("P7", operation, message)
+            elif name in states or not operation.query.freeze:
+                states[name] = common_states
+
+
 def check_read(record: RecordDirectory, timeline: Timeline, operation: Operation) -> ReadResult:
     return ReadCheck(record, timeline, operation).check_read()
+
+
+def list_features(operation: Operation) -> list[str]:
+    names = ("variants", "bounds", "all_sites", "absent_mask_field")
+    features = [name for name in names if getattr(operation.query, name)]
+    return features + ["backup"] * bool(operation.backup)
 
 
 def check_record(
@@ -115,7 +145,13 @@ def check_record(
         report.counts[f"reads: {result.outcome}"] += 1
         report.counts["compared values"] += result.value_count
         if result.violation:
-            report.add_violation(result.outcome, operation, result.violation)
+            promise = "P7" if operation.backup else result.outcome
+            report.add_violation(promise, operation, result.violation)
+        elif result.outcome == "exact":
+            report.counts.update(f"exact with {name}" for name in list_features(operation))
+        elif MASK_ERROR.search(operation.stderr):
+            report.counts["reads: refused for an absent mask field"] += 1
     check_monotonic_reads(reads, report)
     check_freezes(reads, report)
+    check_backups(reads, report)
     return report

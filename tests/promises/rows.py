@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 
 from promises.batches import Record, Region
 from promises.inputs import CONTIG_LENGTHS
-from promises.queries import Query
-from promises.selection import Selection
+from promises.queries import Query, list_entry_regions
+from promises.selection import RefusalError, Selection
 
 
 @dataclass
@@ -49,7 +49,37 @@ def add_record(
     row.sources[batch_index] = record, [0, *(row.alts.index(alt) + 1 for alt in record.alts)]
 
 
+def format_alleles(contig: str, record: Record) -> list[str]:
+    """Returns the normalized CHROM:POS:REF:ALT of each ALT allele."""
+    alleles = (normalize_allele(record.ref, alt) for alt in record.alts * (not record.is_block))
+    return [f"{contig}:{record.position}:{ref}:{alt}" for ref, alt in alleles]
+
+
+def format_row_allele(row: MatrixRow) -> str:
+    return f"{row.span.contig}:{row.span.start}:{row.ref}:{row.alts[0]}"
+
+
+def match_variants(query: Query, selection: Selection) -> set[str]:
+    """Returns the alleles that `query.variants` select. Raises RefusalError."""
+    alleles: set[str] = set()
+    for entry in query.variants:
+        name = entry.split()[0]
+        matches = {
+            allele
+            for region in list_entry_regions(entry)
+            for selected in selection
+            for record in selected.batch.find_records(region)
+            for allele in format_alleles(region.contig, record)
+            if name in (allele, record.identifier)
+        }
+        if not matches and not query.force_variants:
+            raise RefusalError("listed variants are in no batch")
+        alleles |= matches
+    return alleles
+
+
 def list_rows(query: Query, selection: Selection) -> Iterator[MatrixRow]:
+    alleles = match_variants(query, selection)
     for contig in CONTIG_LENGTHS:
         regions = [region for region in query.list_regions() if region.contig == contig]
         regions.sort(key=lambda region: region.start)
@@ -60,5 +90,7 @@ def list_rows(query: Query, selection: Selection) -> Iterator[MatrixRow]:
                 if passes_filters(record, query):
                     add_record(rows, query.form, contig, batch_index, record)
         for row in sorted(rows.values(), key=lambda row: row.span.start):
+            if query.variants and format_row_allele(row) not in alleles:
+                continue
             if any(r.start <= row.span.end and row.span.start <= r.end for r in regions):
                 yield row

@@ -10,12 +10,13 @@ from pathlib import Path
 
 from harness import Cluster
 from harness.deployment import fetch_metrics
+from promises.backups import check_restores
 from promises.client import RecordingClient
 from promises.faults import FaultInjector
+from promises.final_faults import run_final_faults
 from promises.ingester import Ingester
 from promises.inputs import Genome
-from promises.operations import Change, RecordDirectory
-from promises.queries import Query, draw_query
+from promises.operations import RecordDirectory
 from promises.workload import run_workload
 
 # Short delays let erasures and repairs overtake running scans.
@@ -26,44 +27,20 @@ COORDINATOR_OPTIONS = {
 }
 
 
+def choose_node_options(node_count: int) -> dict[str, int]:
+    """With the default threads, a large cluster would exceed the host's thread IDs."""
+    return {"io_thread_count": 1} if node_count >= 200 else {}
+
+
 def write_foreign_cluster(directory: Path, machine_count: int, nodes_per_machine: int) -> None:
     """Its batches have names that the recorded cluster uses too, and other content."""
-    with Cluster(directory, machine_count, nodes_per_machine) as cluster:
+    node_options = choose_node_options(machine_count * nodes_per_machine)
+    with Cluster(directory, machine_count, nodes_per_machine, node_options) as cluster:
         client = RecordingClient(cluster, RecordDirectory(directory / "record"), "foreign")
         ingester = Ingester(client, Genome(-1), "a")
         for _ in range(3):
             ingester.ingest_batch()
         cluster.wait_for_chunks()
-
-
-def read_whole_store(client: RecordingClient, layouts: list[str]) -> None:
-    names = client.fetch_known_names()
-    for batch_name in names.batches:
-        for layout in layouts:
-            # A batch with --position-fields has only GT in that layout.
-            fields = ["GT"] * (layout == "position")
-            options = [f"--layout={layout}"]
-            client.run_read(
-                Query("view", batches=[batch_name], fields=fields, tuning_options=options)
-            )
-    for _ in range(10):
-        client.run_read(draw_query(client.generator, names, is_python=False))
-
-
-def verify_final_state(injector: FaultInjector) -> None:
-    """Reads every cell from both layouts, and again after a power cut that loses the victims."""
-    client, cluster = injector.client, injector.cluster
-    injector.wait_for_health()
-    read_whole_store(client, ["sample", "position"])
-    status = cluster.get_status()
-    if not status["erasure"]["has_erased_cells"] or status["missing_chunk_count"]:
-        raise RuntimeError(f"the settled cluster has erasure={status['erasure']}")
-    victims = injector.choose_victims(rack_probability=1)
-    injector.log_fault(",".join(victims), f"all machines killed, and {len(victims)} lost")
-    cluster.kill_machines(cluster.get_machine_names())
-    survivors = ",".join(name for name in cluster.get_machine_names() if name not in victims)
-    client.run_write(Change("start"), "cluster", "up", cluster.directory, f"--only={survivors}")
-    read_whole_store(client, ["auto"])
 
 
 def sum_node_counters(cluster: Cluster) -> Counter[str]:
@@ -79,10 +56,10 @@ def sum_node_counters(cluster: Cluster) -> Counter[str]:
     return counters
 
 
-def list_server_crashes(cluster: Cluster) -> list[str]:
+def list_server_crashes(cluster_directory: Path) -> list[str]:
     return [
         f"crash: {path}: {line[:400]}"
-        for path in sorted((cluster.directory / "logs").rglob("*.log"))
+        for path in sorted((cluster_directory / "logs").rglob("*.log"))
         for line in path.read_text(errors="replace").splitlines()
         if any(text in line for text in ("invariant violated", "terminate called", "Sanitizer: "))
     ]
@@ -104,7 +81,8 @@ def record_run(
         machine_count,
         nodes_per_machine,
         # Without a cache, scans read the damaged files.
-        node_options={"cache_size_bytes": 0} if seed % 2 else {},
+        node_options=choose_node_options(machine_count * nodes_per_machine)
+        | ({"cache_size_bytes": 0} if seed % 2 else {}),
         coordinator_options=COORDINATOR_OPTIONS,
         rack_count=rack_count,
     )
@@ -122,11 +100,16 @@ def record_run(
             node_counters = sum_node_counters(cluster)
             if machine_count * nodes_per_machine >= 64 and not node_counters["relayed_calls"]:
                 errors.append("run: no call was relayed")
-            verify_final_state(injector)
+            run_final_faults(injector, Ingester(injector.client, Genome(seed), "d"))
         except RuntimeError as error:
             print(error, file=sys.stderr)
             errors.append(f"run: {error}")
-    errors += list_server_crashes(cluster)
+    errors += list_server_crashes(cluster.directory)
+    try:
+        for directory in check_restores(record, seed):
+            errors += list_server_crashes(directory)
+    except RuntimeError as error:
+        errors.append(f"restore: {error}")
     for path in (foreign_directory, injector.image_directory):
         shutil.rmtree(path, ignore_errors=True)
     summary = {"faults": injector.counts, "node_counters": node_counters, "errors": errors}

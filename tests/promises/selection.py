@@ -25,6 +25,11 @@ class Refusal:
     names: tuple[str, ...]
 
 
+class RefusalError(Exception):
+    """The query must fail here, with a message that contains this error's."""
+
+
+# A batch without `sample_indexes` contributes only its rows.
 Selection = tuple[SelectedBatch, ...]
 
 
@@ -42,8 +47,9 @@ def resolve_selection(
             for index, name in enumerate(batch.sample_names)
             if name not in state.withdrawn_samples
             and (not query.samples or name in requested_samples)
+            and (not query.batches or state.name in query.batches)
         )
-        if indexes and (not query.batches or state.name in query.batches):
+        if indexes or query.has_all_sites():
             selection.append(SelectedBatch(state, batch, indexes))
     if unknown := requested_samples.difference(*(s.list_sample_names() for s in selection)):
         return Refusal(tuple(sorted(unknown)))

@@ -42,7 +42,8 @@ def compute_site_columns(
     """`tallies` has those of TALLY_KEYS that are defined for the selected samples."""
     infos = [list_visible_info(record, selection[i]) for i, (record, _) in row.sources.items()]
     info = infos[0]
-    if len(selection) == 1 and query.form != "split" and not (query.min_gq or query.min_dp):
+    is_recomputed = query.form == "split" or query.min_gq or query.min_dp or query.bounds
+    if len(selection) == 1 and not is_recomputed:
         keys = [*map(get_key, info), *(query.info_keys or [])]
         tallies = {key: tallies[key] for key in keys if key in tallies}
     else:

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
-from promises.queries import Query
+from promises.queries import SAMPLE_SUMS, Query
 
 TALLY_KEYS = ("AC", "AN", "AF", "N_UNLISTED")
 SITE_COLUMNS = ("ID", "QUAL", "FILTER", "INFO", *TALLY_KEYS)
@@ -11,6 +11,13 @@ COUNT_COLUMNS = (
     *("AC", "AN", "AF", "N_HET", "N_HOM", "N_HEMI", "N_NONCARRIER", "N_MISSING", "N_UNLISTED"),
     *("END", "CARRIERS", "N_DERIVED", "N_ASSUMED"),
 )
+SUM_COLUMNS = {
+    "score": ("ALLELE_CT", "SCORE_SUM"),
+    "count --per-sample": (
+        *("N_CALLED", "N_MISSING", "N_HET", "N_HOM", "N_HEMI", "N_SINGLETON"),
+        *("N_TRANSITION", "N_TRANSVERSION", "N_INDEL", "MEAN_DP"),
+    ),
+}
 # Replaces an AF that agrees with the row's AC and AN, so that rounding does not matter.
 CONSISTENT_AF = "AC/AN"
 
@@ -74,6 +81,9 @@ def parse_vcf(query: Query, header: list[str], rows: list[list[str]]) -> Table:
                 for cell in set(row[9:])
             }
             cells = [converted[cell] for cell in row[9:]]
+            # The documents leave open the ploidy of a row without any call of a selected sample.
+            if query.has_all_sites() and row[0] == "chrY" and all(c[:3] == "./." for c in cells):
+                cells = [cell.removeprefix("./") for cell in cells]
         if has_site_columns(query):
             cells[:0] = format_site_columns([row[2], row[5], row[6]], row[7].split(";"))
         table.rows.append((" ".join([*row[:2], *row[3:5]]), cells))
@@ -86,8 +96,10 @@ def parse_answer(query: Query, outputs: list[str]) -> Table:
     rows = [line.split("\t") for line in lines if not line.startswith("#")]
     if query.command == "batches":
         return Table(["samples", "sites", "withdrawn"], [(row[0], row[1:4]) for row in rows])
-    if query.command in ("samples", "freeze list"):
+    if query.command in ("samples", "freeze list", "admin list-damage"):
         return Table([], [(row[0], []) for row in rows])
+    if query.command in SAMPLE_SUMS:
+        return Table(lines[0].split("\t")[1:], [(row[0], row[1:]) for row in rows])
     [header_line] = {line for line in lines if line.startswith("#CHROM")}
     header = header_line.split("\t")
     if query.command == "view":

@@ -92,6 +92,7 @@ class Timeline:
                 )
             self.withdrawals.append(effect)
         self.freezes = {e.change.name: e for e in collect_effects(operations, ["freeze"])}
+        self.backups = {e.change.name: e for e in collect_effects(operations, ["backup"])}
 
     def get_state(self, commit_count: int, withdrawal_count: int) -> list[BatchState]:
         changes = (effect.change for effect in self.commits[:commit_count])

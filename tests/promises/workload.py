@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from harness import Cluster
+from promises.backups import run_backups
 from promises.client import RecordingClient
 from promises.ingester import Ingester
 from promises.inputs import Genome
@@ -45,6 +46,12 @@ def run_reads(client: RecordingClient, is_python: bool = False) -> Steps:
 
 def run_python_reads(client: RecordingClient) -> Steps:
     return run_reads(client, is_python=True)
+
+
+def run_damage_listings(client: RecordingClient) -> Steps:
+    while True:
+        client.run_read(Query("admin list-damage"))
+        yield 1
 
 
 def withdraw_once(client: RecordingClient) -> None:
@@ -112,6 +119,7 @@ def run_workload(cluster: Cluster, record: RecordDirectory, seed: int) -> Iterat
         lambda client: run_ingests(Ingester(client, genome, "b")),
         lambda client: run_ingests(Ingester(client, genome, "c")),
         *(run_withdrawals, run_freezes_and_revocations, run_python_reads),
+        *(run_backups, run_damage_listings),
         *[run_reads] * 3,
     ]
     processes = [context.Process(target=run_client, args=pair) for pair in enumerate(clients)]
