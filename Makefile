@@ -102,7 +102,7 @@ run-pytest-asan run-pytest-tsan: run-pytest-%:
 	$(PYTEST) --numprocesses $(SANITIZED_TEST_JOBS) --durations-path=build/durations/$*.tsv \
 	  $(or $(SANITIZED_TESTS),$($*_tests))
 
-# Needs root, and takes about 7 minutes. `ARGS=--help` lists the options.
+# Needs root, and takes about 10 minutes. `ARGS=--help` lists the options.
 check-promises: python
 	rm -rf build/promise-record
 	PYTHONPATH=tests $(PYTHON) -m promises build/promise-record $(ARGS)

@@ -341,3 +341,53 @@ The checker reported each of 33 or 34 alterations of every record. The slowest r
 It covers only biallelic SNPs in batches of up to 500 samples. It checks an erasure by status and file names, and not after a recovery. It accepts
 a running query that finishes on its snapshot after a withdrawal, and any concurrent withdrawal as the cause of a shard's failure.
 A `--commit` that lost to `--abort` said only "unknown stripe" 8 times, with the right outcome.
+
+## Fifth check: the commands of 0.3.0
+
+A model that wrote none of the product listed the promises of the brief and of the documents again, and extended `tests/promises/`.
+Its inputs have multiallelic records, and indels that overlap SNPs and blocks.
+
+### The promises
+
+| Source | Promise | Checked by |
+|---|---|---|
+| Brief, P1 | An acknowledged batch survives any 3 machine losses | Every read during the rounds; all cells from both layouts at the end, and again after a cold start |
+| Brief, P2 | All of a batch or none, and both layouts agree | Each answer is that of one prefix of the commits and of the withdrawals; both forced layouts equal the model |
+| Brief, P3 | No partial or stale read while a layout lags | The prefixes that a read's start and end allow. Two reads follow each acknowledgment at once |
+| Brief, P4 | No corrupt value is returned | Every value against the model, also in the output of a read that then fails |
+| Brief, P5 | Reads and writes succeed with 3 machines down | Any failure that no documented cause explains in a possible state |
+| P6 | A rack may take the place of the 3 machines | With `--racks`, half of the rounds give every machine of one rack a fault |
+| P6 | A cold start, an ingest and a withdrawal need no rack | All machines are killed, and one rack stays down |
+| P6 | After `wait`, two racks lose no cell | Two racks are wiped, and every batch without `--position-fields` is read |
+| P7 | A backup restores one snapshot to a cluster of any size | `create` runs throughout the faults. Three of its snapshots are restored to 7, 10 and 21 machines, while 3 machines or a rack are killed. All reads of one, in both layouts and of its freezes, must have one state from the time of that `create` |
+| P7 | A killed `create` or `restore` can be repeated, and damage is named | Some first attempts are killed or paused. `verify` must pass after each, and must name a file with one flipped bit |
+| `list-damage` | It lists nothing within the promises, and else every batch that cannot be read | It runs each second during the faults. Then three quarters of the machines lose all chunks, and each unlisted batch is read |
+| `restore --damaged-only` | It writes the lost chunks again | `list-damage` is then empty, and all cells equal the model |
+| `check-stop` | It allows 3 machines or a rack of a healthy cluster, and whatever it allows fails no scan or ingest | It is asked before each round. At the end a set grows while it allows that, and is killed at once |
+| `score`, `count --per-sample` | The documented sums, and none from a failed query | The model, in the CLI and Python, with masks, filters and bounds |
+| Variant lists | The rows of all batches for each allele or ID; an unknown one fails the query unless forced | The model |
+| Frequency filters, `--all-sites` | The five bounds, `:minor`, and the refusal of an undefined AF | The model, in all three row forms |
+| Masks | A used record without the field fails the query; `keep` and `mask` do as they say | The model must refuse exactly where a success would use such a call. A refusal must name such a record under a row of the query |
+| Withdrawal, freezes, shards, parts, users | As in the fourth check | The same |
+
+Besides what the fourth check leaves out, this one does not cover the gene annotation, `restore --batch`, weights files other than
+plink2's, the regions and samples that `list-damage` prints, or a withdrawn sample's bytes in a backup's files.
+
+### Findings
+
+| | Finding | Found by | Change |
+|---|---|---|---|
+| 17 | Right after a scrub, `list-damage` omitted two batches that could not be read | Record, seed 1 on d759d2e6; reproduced in 2 of 4 attempts | It is [H112](bugs/H112-damage-listing-omits-a-stripe-under-repair.md), which was being fixed |
+| 18 | A frequency filter gives one batch the site columns of several, with N_UNLISTED | The model differed | Documented |
+| 19 | With `--all-sites` or a variant list, a chrY row without any call of a selected sample can have `./.` instead of `.` | The model differed | Left. The checker accepts both, in only such a row |
+| 20 | With those options, `calls` can order the alleles of one position unlike `count` | The model differed | Documented. The checker ignores that order |
+
+### Reviews by name
+
+| Subject | Method | Verdict |
+|---|---|---|
+| [W103](bugs/W103-assembly-is-not-always-compared.md), `genes confirm` | The programs of 94cd9eca imported five annotations, and the store was upgraded: GRCh37 and GRCh38 with a known gene, two GRCh37 panels without one, and a GTF file with two copies | Holds. 94cd9eca answered all five, four of them wrongly. Those four are refused. A confirmation did not override the known gene, and a backup restores it or its absence. A wrong confirmation gives the wrong rows again, as documented |
+| [H111](bugs/H111-rebalancing-refills-a-slow-disk.md) | Reading | Right. Only rebalancing is restricted, so no repair waits. A slow disk is no source of it either |
+| [H112](bugs/H112-damage-listing-omits-a-stripe-under-repair.md) | Reading, and the record | Right: an unchanged chunk was stored before the refresh began, so its absence is a loss |
+| The phase rule of `tests/harness/expected_merge.py` | Compared with the documents, `batch_profile.cc` and the checker's own rule | As strict: it expects one value, which it takes from the input files. It would differ from the product for a polyploid call such as `0\|./1`, which no test has |
+| `tests/promises/__main__.py` since 94cd9eca | Reading | As strict: it only passes `--racks` on |

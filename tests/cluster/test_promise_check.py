@@ -16,7 +16,8 @@ from promises.tables import Table
 
 def test_correct_record_passes_and_altered_ones_fail(cluster, tmp_path):
     record = RecordDirectory(tmp_path)
-    client = RecordingClient(cluster, record, seed="smoke")
+    # With this seed, the first batch has only GT.
+    client = RecordingClient(cluster, record, seed="smoke 5")
     ingester = Ingester(client, Genome(seed=1), prefix="a")
     client.run_read(Query("samples"))
     for name in ("first", "second"):
@@ -25,12 +26,20 @@ def test_correct_record_passes_and_altered_ones_fail(cluster, tmp_path):
     names = client.fetch_known_names()
     for _ in range(12):
         client.run_read(draw_query(client.generator, names, is_python=False))
+    regions = ["chr1:1-2000"]
+    client.run_read(Query("view", regions=regions, min_gq=20))
+    client.run_read(Query("count --per-sample", regions=regions, form="split"))
+    weights = [f"{allele} {allele.split(':')[3]} 0.125" for allele, _ in names.alleles[:20]]
+    client.run_read(Query("score", variants=weights, form="split"))
 
     operations = record.read_operations()
     assert check_record(record, operations).violations == []
     outcomes = check_alterations(record, operations)
     assert outcomes["undetected"] == []
-    assert {"wrong call (text)", "stale read", "uncommitted batch"} <= set(outcomes["reported"])
+    assert set(outcomes["reported"]) >= {
+        *("wrong call (text)", "stale read", "uncommitted batch", "absent mask field accepted"),
+        *("wrong SCORE_SUM (text)", "wrong N_SINGLETON (text)"),
+    }
 
 
 def test_only_the_refusal_of_a_hidden_key_passes(cluster, tmp_path):
