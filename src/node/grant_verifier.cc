@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "model/position_major_version.h"
 #include "model/sparse_slot.h"
@@ -43,7 +44,8 @@ Result<ChunkRedaction> apply_grant(const proto::Grant& grant, const ChunkKey& ke
   const auto stripe = std::ranges::find(grant.stripe_indexes(), key.stripe_index);
   const auto mask = grant.slot_masks().begin() + (stripe - grant.stripe_indexes().begin());
   if (grant.attempt_id() != key.attempt_id || mask == grant.slot_masks().end() ||
-      key.slot_index >= std::bit_width(*mask) || (*mask >> key.slot_index & 1) == 0) {
+      std::cmp_greater_equal(key.slot_index, std::bit_width(*mask)) ||
+      (*mask >> key.slot_index & 1) == 0) {
     return make_error(ErrorCode::kPermissionDenied, "the grant does not cover {}",
                       format_chunk_key(key));
   }
