@@ -1,5 +1,6 @@
 """Reads and signs a local cluster's certificates with the openssl program."""
 
+import datetime
 import secrets
 from pathlib import Path
 
@@ -14,6 +15,15 @@ def read_serial_number(certificate_path: Path) -> str:
     return output.strip().removeprefix("serial=")
 
 
+def get_validity_options(day_count: int) -> list[str]:
+    """OpenSSL 3.5 refuses a negative -days, and 3.0 has no options for the dates."""
+    if day_count >= 0 or "-not_after" not in run_program("openssl", "x509", "-help").stderr:
+        return [f"-days={day_count}"]
+    end_time = datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=day_count)
+    start_time = end_time - datetime.timedelta(days=1)
+    return [f"-not_before={start_time:%Y%m%d%H%M%SZ}", f"-not_after={end_time:%Y%m%d%H%M%SZ}"]
+
+
 def sign_again(cluster: Cluster, certificate_path: Path, authority: str, day_count: int) -> None:
     """Replaces a certificate by one of `authority` that expires in `day_count` days."""
     directory = cluster.directory / "ca" / authority
@@ -25,7 +35,7 @@ def sign_again(cluster: Cluster, certificate_path: Path, authority: str, day_cou
     run_program(
         *("openssl", "x509", "-req", "-copy_extensions=copy", "-out", temporary_path),
         *("-CA", directory / "ca.crt", "-CAkey", directory / "ca.key"),
-        *("-set_serial", secrets.randbits(63), "-days", day_count),
+        *("-set_serial", secrets.randbits(63), *get_validity_options(day_count)),
         input=request,
     )
     temporary_path.replace(certificate_path)
