@@ -1,13 +1,30 @@
 # S61: a mask reveals a FORMAT key that a withdrawal removed
 
-Status: open.
+Status: fixed.
 
-- **Symptom.** Of `GT:GQ 0/1:50 0/1:.`, the first sample is withdrawn, and `view` shows `GT 0/1`. `--min-gq` masks that call, but
-  fails on a record that never had GQ. So a reader learns that the record had the key, though not its value. That needs a record in
+- **Symptom.** Of `GT:GQ 0/1:50 0/1:.`, the first sample is withdrawn, and `view` shows `GT 0/1`. `--min-gq` masked that call, but
+  failed on a record that never had GQ. So a reader learned that the record had the key, though not its value. That needs a record in
   which a remaining sample has a call, and none has a value.
-- **Cause.** [W96](W96-mask-drops-records-without-field.md) counts a removed key as present. The answers are therefore the same before
-  the withdrawal, after it, and after the erasure.
-- **Options.** Counting it as absent would let a withdrawal fail a freeze's query, or unmask other samples' calls under
-  `--absent-mask-field keep`. Until the erasure, a count of some samples would also need the cells of all others to find such a key.
-- **Attempt.** [A patch](../experiments/removed-mask-fields.patch) counts it as absent, at those costs. It passes its own differential test, and awaits a second model.
-- **Test.** `test_mask_does_not_reveal_the_field_of_a_withdrawn_sample`, which is expected to fail.
+- **Cause.** [W96](W96-mask-drops-records-without-field.md) counted a removed key as present, so that a withdrawal changed no answer.
+- **No fix keeps every answer.** That record and `GT 0/1 0/1` have different answers before the withdrawal, and must have the same
+  one after it. So one of the two changes.
+
+  | Option | Effect |
+  |---|---|
+  | A removed key is absent (chosen) | The answers are those of the batch's export. A freeze's query can fail after a withdrawal, and `keep` stops masking the call. `--absent-mask-field mask` gives the former answer |
+  | In a batch with a withdrawal, an absent key is present | W96 again: calls of records that never had GQ are dropped with exit code 0 |
+  | A missing value equals an absent key in every batch | Every `0/1:.` fails the default query, or W96 again |
+
+- **Fix.** Tiles keep the field, and nodes do not read the site chunk for a task. So the scan of the sites, which precedes every task,
+  records the removed fields in `RemovedFields`, with one bit per site. It takes them from the erasure's marks, or until then from Usage
+  tasks, now also for the mask's fields that it does not read. `TaskExecutor` adds the bits to each task, and `flag_masked_samples`
+  skips these fields. A list of site indexes was written first, but 64 tasks of 65,536 sites could have reached the limit of a request.
+- **Derived chunks** are built from tiles alone, and have these calls as masked. So counts chunks and sparse chunks are not read for a
+  site group with a removed field, which was not timed. A PGEN export packs such a slab again with the record's other rule, and
+  until the erasure decodes whole cells. Doing the latter always failed `test_withdrawal_and_lost_chunks_change_no_answer`.
+  `--absent-mask-field mask`, and a batch without a withdrawal, take the former paths.
+- **Datasets.** A masked dataset keeps the FORMAT keys of its snapshot, as one with vector fields does. Otherwise a later withdrawal
+  would change its answer between two chunks.
+- **Tests.** `tests/cluster/test_withdrawn_mask_fields.py` compares all interfaces with a batch that never had the sample, before and
+  after the erasure. `test_mask_does_not_reveal_the_field_of_a_withdrawn_sample` replaces
+  `test_withdrawal_of_the_only_value_changes_no_other_call`, which required the leak.

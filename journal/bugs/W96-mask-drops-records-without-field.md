@@ -19,4 +19,4 @@ Status: fixed.
 - **Test.** `tests/cluster/test_absent_mask_fields.py`.
 - **A second model** tried masks in the CLI, Python and Dask. If no batch defined the field, the error had no position; that check is
   gone, so the first record with a call raises it. Shard digests covered `--absent-mask-field` but not the masks, `--unlisted`, `-f` or
-  `--max-af`, and now do. The removed key is [S61](S61-mask-reveals-withdrawn-format-key.md).
+  `--max-af`, and now do. Since [S61](S61-mask-reveals-withdrawn-format-key.md), a removed key counts as absent.

@@ -77,6 +77,9 @@ struct ScanRequest {
 
   /// FORMAT keys. Absent for all of them; empty for a site-only scan, which reads no tile.
   std::optional<std::vector<std::string>> field_names;
+  /// The FORMAT keys of a mask whose result depends on whether a record has them. The scan omits
+  /// them after a withdrawal even if it does not read them, and sets ScanBatch::removed_fields.
+  std::vector<std::string> mask_field_names;
   /// Returns each GT cell as one int8, as PLINK 2 does: its number of non-REF alleles, or
   /// kMissingAlternateCount. `field_names` must be only GT.
   bool returns_alternate_counts = false;

@@ -12,6 +12,7 @@
 namespace fidelis {
 
 class BatchDescription;
+class RemovedFields;
 class SnapshotToken;
 
 /// A batch with a selected sample, or with ScanRequest::includes_all_sites any batch.
@@ -52,6 +53,8 @@ struct ScanBatch {
   std::shared_ptr<const BatchDescription> description = {};
   /// As in proto::BatchPlan. executor/sparse_read.h finds and reads them.
   std::vector<proto::LocatedSparseSlot> sparse_slots = {};
+  /// Null unless the batch has a withdrawn sample, and a key of ScanRequest::mask_field_names.
+  std::shared_ptr<RemovedFields> removed_fields = {};
 
   /// Includes withdrawn samples.
   uint32_t get_stored_sample_count() const {

@@ -8,6 +8,7 @@
 
 #include "base/allocation_failure.h"
 #include "base/mutex.h"
+#include "executor/removed_fields.h"
 #include "executor/sparse_read.h"
 #include "executor/task_read.h"
 
@@ -229,10 +230,17 @@ TaskExecutor::~TaskExecutor() { state_->stop_control_thread(); }
 TaskFuture TaskExecutor::submit_task(size_t batch_index, uint32_t site_group_index,
                                      const TileSamples& samples, proto::TileTask task,
                                      uint64_t estimated_result_bytes) {
-  return state_->queue_task(
-      {{batch_index, site_group_index, samples.sample_group_index},
-       prepare_task(*state_->snapshot.batches[batch_index].manifest, site_group_index, samples,
-                    std::move(task), estimated_result_bytes)});
+  const ScanBatch& batch = get_batch(batch_index);
+  // A Cells task applies no mask, and its parts have other sites.
+  if (batch.removed_fields && !task.has_cells())
+    batch.removed_fields->set_task_fields(site_group_index, task);
+  return state_->queue_task({{batch_index, site_group_index, samples.sample_group_index},
+                             prepare_task(*batch.manifest, site_group_index, samples,
+                                          std::move(task), estimated_result_bytes)});
+}
+
+const ScanBatch& TaskExecutor::get_batch(size_t batch_index) const {
+  return state_->snapshot.batches[batch_index];
 }
 
 SparseFuture TaskExecutor::read_sparse_chunk(size_t batch_index,

@@ -43,9 +43,12 @@ class TaskExecutor {
   ~TaskExecutor();
 
   /// Runs `task` on `samples`, an element of list_tile_samples(), which the task need not list.
+  /// Unless it returns cells, it gets the batch's `removed_fields`.
   /// Tasks are sent in the order of the calls. The caller bounds the results that it has not taken.
   TaskFuture submit_task(size_t batch_index, uint32_t site_group_index, const TileSamples& samples,
                          proto::TileTask task, uint64_t estimated_result_bytes);
+
+  const ScanBatch& get_batch(size_t batch_index) const;
 
   /// Reads the index of `chunk`, an element of the batch's `sparse_slots`, and then the ranges that
   /// `plan_ranges` selects.

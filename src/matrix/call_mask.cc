@@ -73,12 +73,9 @@ Result<FieldCells> check_numeric_cells(std::string_view name, const FieldCells& 
   return cells;
 }
 
-/// Such a field counts as present with missing values, so that a withdrawal changes no other call.
-bool has_omitted_field(const MaskRule& rule, const CellBlock& cells, uint32_t site_index,
-                       const CallFields& fields) {
-  return rule.has_matching_field(fields, [&](FieldId field_id) {
-    return std::ranges::binary_search(cells.omitted_fields, std::pair(site_index, field_id));
-  });
+/// A tile still stores a field that a withdrawal has removed from its record.
+bool is_omitted_field(const CellBlock& cells, uint32_t site_index, FieldId field_id) {
+  return std::ranges::binary_search(cells.omitted_fields, std::pair(site_index, field_id));
 }
 
 }  // namespace
@@ -97,10 +94,7 @@ const MaskRule* find_undecided_mask_rule(const BatchRows& rows, uint32_t site_in
     return find_field_shape(rows.sites->get_format(site_index), field_id).get_cell_size() > 0;
   };
   for (const MaskRule& rule : kMaskRules) {
-    if (fields.mask.*rule.minimum && !rule.has_matching_field(fields, is_present) &&
-        !has_omitted_field(rule, rows.cells, site_index, fields)) {
-      return &rule;
-    }
+    if (fields.mask.*rule.minimum && !rule.has_matching_field(fields, is_present)) return &rule;
   }
   return nullptr;
 }
@@ -116,12 +110,13 @@ Result<ByteSpan> flag_masked_samples(const CellBlock& cells, uint32_t site_index
     size_t present_count = 0;
     for (const auto& [name, member] : rule.fields) {
       const FieldCells values = find_field_cells(cells, site_index, fields.*member);
-      if (values.shape.get_cell_size() == 0) continue;
+      if (values.shape.get_cell_size() == 0 ||
+          is_omitted_field(cells, site_index, *(fields.*member)))
+        continue;
       present_fields[present_count++] =
           FIDELIS_TRY(check_numeric_cells(name, values, cells.sample_count));
     }
-    if (present_count > 0 || fields.mask.absent_field == AbsentMaskField::kMask ||
-        has_omitted_field(rule, cells, site_index, fields)) {
+    if (present_count > 0 || fields.mask.absent_field == AbsentMaskField::kMask) {
       flag_low_values(std::span(present_fields).first(present_count), *minimum, failures);
     }
   }

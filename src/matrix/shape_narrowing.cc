@@ -135,8 +135,7 @@ void omit_fields(BatchRows& rows, const CallFields& fields,
 void omit_unused_fields(BatchRows& rows, const CallFields& fields, uint32_t withdrawal_count,
                         bool has_all_samples) {
   omit_fields(rows, fields, [&](uint32_t site_index, const RecordField& field) {
-    if (field.omission_withdrawal_count != 0 && field.omission_withdrawal_count <= withdrawal_count)
-      return true;
+    if (is_removed_field(field, withdrawal_count)) return true;
     return has_all_samples && is_omissible_field(fields, field.field_id) &&
            !has_any_value(find_field_cells(rows.cells, site_index, field.field_id),
                           rows.cells.sample_count);

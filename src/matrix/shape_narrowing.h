@@ -21,6 +21,12 @@ bool has_any_value(const FieldCells& cells, uint32_t sample_count);
 /// False for a field whose presence changes the meaning of its record.
 bool is_omissible_field(const CallFields& fields, FieldId field_id);
 
+/// Whether an erasure has marked `field` for one of the first `withdrawal_count` withdrawn samples.
+inline bool is_removed_field(const RecordField& field, uint32_t withdrawal_count) {
+  return field.omission_withdrawal_count != 0 &&
+         field.omission_withdrawal_count <= withdrawal_count;
+}
+
 /// Removes from each record the fields for which `is_unused` holds, given its site index.
 void omit_fields(BatchRows& rows, const CallFields& fields,
                  const std::function<bool(uint32_t, const RecordField&)>& is_unused);

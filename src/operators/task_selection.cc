@@ -25,6 +25,19 @@ void set_task_samples(std::span<const uint32_t> sample_indexes, uint32_t tile_sa
   task.mutable_sample_indexes()->Assign(sample_indexes.begin(), sample_indexes.end());
 }
 
+void RemovedTaskFields::mark_fields(std::span<const uint32_t> site_indexes,
+                                    CellBlock& cells) const {
+  if (task == nullptr || task->removed_fields().empty()) return;
+  for (uint32_t row = 0; row < site_indexes.size(); ++row) {
+    const size_t index =
+        std::ranges::lower_bound(task_site_indexes, site_indexes[row]) - task_site_indexes.begin();
+    for (const proto::TileTask::RemovedField& field : task->removed_fields()) {
+      if (((static_cast<uint8_t>(field.site_bits()[index / 8]) >> (index % 8)) & 1) != 0)
+        cells.omitted_fields.emplace_back(row, static_cast<FieldId>(field.field_id()));
+    }
+  }
+}
+
 Result<TaskSelection> TaskSelection::expand_task(const proto::TileTask& task,
                                                  uint32_t tile_sample_count) {
   const uint64_t site_count =
@@ -59,6 +72,19 @@ Result<TaskSelection> TaskSelection::expand_task(const proto::TileTask& task,
                         "field_ids must ascend and fit in 16 bits: field_id={}", field_id);
     }
     selection.field_ids.push_back(static_cast<FieldId>(field_id));
+  }
+  auto next_field = task.field_ids().begin();
+  for (const proto::TileTask::RemovedField& field : task.removed_fields()) {
+    next_field = std::find(next_field, task.field_ids().end(), field.field_id());
+    if (next_field == task.field_ids().end() || field.site_bits().size() != (site_count + 7) / 8 ||
+        !std::ranges::is_sorted(selection.site_indexes)) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "removed_fields must follow field_ids, with one bit per ascending site: field_id={} "
+          "site_bits_size={} site_count={}",
+          field.field_id(), field.site_bits().size(), site_count);
+    }
+    ++next_field;
   }
   return selection;
 }
@@ -107,7 +133,8 @@ Status SelectedTile::decode_slices(const SliceVisitor& visit_slice,
   TileSelection slice = selection;
   for (std::span<const uint32_t> remaining = selection.site_indexes; !remaining.empty();) {
     slice.site_indexes = take_unit_sites(remaining, slice_site_count);
-    const CellBlock cells = FIDELIS_TRY(reader.decode_block(slice, fragments));
+    CellBlock cells = FIDELIS_TRY(reader.decode_block(slice, fragments));
+    removed_fields.mark_fields(slice.site_indexes, cells);
     if (!hidden_sample_indexes.empty()) reader.erase_cells(cells, hidden_sample_indexes);
     FIDELIS_TRY(visit_slice(slice.site_indexes, cells));
   }

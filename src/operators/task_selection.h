@@ -19,9 +19,19 @@ void set_task_sites(std::span<const uint32_t> site_indexes, proto::TileTask& tas
 void set_task_samples(std::span<const uint32_t> sample_indexes, uint32_t tile_sample_count,
                       proto::TileTask& task);
 
+/// The `removed_fields` of a valid task.
+struct RemovedTaskFields {
+  /// Sets `cells.omitted_fields`. `site_indexes` are those of `cells`, and among the task's.
+  void mark_fields(std::span<const uint32_t> site_indexes, CellBlock& cells) const;
+
+  /// Null for no field.
+  const proto::TileTask* task = nullptr;
+  std::span<const uint32_t> task_site_indexes = {};
+};
+
 /// Owns the lists of a TileSelection.
 struct TaskSelection {
-  /// Errors: kInvalidArgument for malformed runs or field IDs, or too many sites.
+  /// Errors: kInvalidArgument for malformed runs, field IDs or removed fields, or too many sites.
   static Result<TaskSelection> expand_task(const proto::TileTask& task, uint32_t tile_sample_count);
 
   TileSelection get_view() const { return {site_indexes, sample_indexes, field_ids}; }
@@ -70,6 +80,8 @@ struct SelectedTile {
   const ChunkFragments& fragments;
   /// Among the selected samples. No result may depend on their cells; decode_slices() erases them.
   std::span<const uint32_t> hidden_sample_indexes;
+  /// decode_slices() marks them.
+  RemovedTaskFields removed_fields = {};
 };
 
 }  // namespace fidelis

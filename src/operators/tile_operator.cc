@@ -40,7 +40,11 @@ Result<TaskResult> run_on_cells(const TileTask& task, const OpenedIndex& index,
                                 const ChunkFragments& fragments) {
   const TileReader& reader = *index.tile;
   const auto selection = FIDELIS_TRY(TaskSelection::expand_task(task, reader.get_sample_count()));
-  const SelectedTile tile{reader, selection.get_view(), fragments, selection.hidden_sample_indexes};
+  const SelectedTile tile{reader,
+                          selection.get_view(),
+                          fragments,
+                          selection.hidden_sample_indexes,
+                          {&task, selection.site_indexes}};
   const Bytes bytes = FIDELIS_TRY(run_operator((task.*get_request)(), tile));
   return TaskResult{
       Buffer::copy_from(bytes),

@@ -76,24 +76,29 @@ def test_record_without_calls_needs_no_decision(batches):
     assert count_first_allele(batches, "--min-gq=20") == (1, 2)
 
 
-def test_withdrawal_of_the_only_value_changes_no_other_call(batches):
-    batches.add_batch(["100 A G . . GT:GQ 0/1:50 0/1:. 0/1:."], keys=KEYS)
+def test_mask_does_not_reveal_the_field_of_a_withdrawn_sample(batches):
+    records = ["100 A G . . GT:GQ 0/1:50 0/1:. 0/1:.", "200 A G . . GT 0/1 0/1 0/1"]
+    batches.add_batch(records, keys=KEYS)
     batches.cluster.run_command("withdraw", "--yes", f"{batches.names[0]}-0")
     for _ in ("before the erasure", "after it"):
-        for options in ([], ["--absent-mask-field=keep"], ["-s", f"{batches.names[0]}-1"]):
-            assert count_first_allele(batches, "--min-gq=20", *options) == (0, 0)
+        for region in ("chr1:100", "chr1:200"):
+            options = ["--min-gq=20", "-r", region]
+            for selection, count in (([], 2), (["-s", f"{batches.names[0]}-1"], 1)):
+                assert region in get_refusal(batches, "count", *options, *selection)
+                for decision, expected in (("keep", (count, 2 * count)), ("mask", (0, 0))):
+                    decided = [*options, *selection, f"--absent-mask-field={decision}"]
+                    assert count_first_allele(batches, *decided) == expected
         batches.cluster.wait_for_chunks()
 
 
-@pytest.mark.xfail(reason="S61", strict=True, raises=AssertionError)
-def test_mask_does_not_reveal_the_field_of_a_withdrawn_sample(batches):
-    batches.add_batch(["100 A G . . GT:GQ 0/1:50 0/1:.", "200 A G . . GT 0/1 0/1"], keys=KEYS)
+def test_substitute_of_a_withdrawn_sample_needs_no_position_major_copy(batches):
+    records = ["100 A G . . GT:GQ:RGQ 0/0:.:50 0/1:50:. 0/1:5:."]
+    batches.add_batch(records, "--position-fields=GT,GQ", keys=KEYS)
+    batches.cluster.wait_for_chunks()
     batches.cluster.run_command("withdraw", "--yes", f"{batches.names[0]}-0")
-    exit_codes = {
-        batches.cluster.run_command("count", "--min-gq=20", "-r", region, check=False).returncode
-        for region in ("chr1:100", "chr1:200")
-    }
-    assert len(exit_codes) == 1
+    for _ in ("before the erasure", "after it"):
+        assert count_first_allele(batches, "--min-gq=20", "--layout=position") == (1, 2)
+        batches.cluster.wait_for_chunks()
 
 
 @pytest.mark.xfail(reason="S63", strict=True, raises=AssertionError)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "executor/removed_fields.h"
 #include "executor/sparse_read.h"
 #include "operators/counts_page_builder.h"
 #include "operators/counts_section.h"
@@ -50,7 +51,10 @@ void ChunkCounts::start_reads(TaskExecutor& executor, const ScanBatch& batch, si
     for (; end < sites.size() && sites[end].key >> 32 == site_group_index; ++end)
       site_indexes.push_back(static_cast<uint32_t>(sites[end].key));
     const proto::LocatedSparseSlot* const chunk = find_counts_chunk(batch, site_group_index);
-    if (chunk == nullptr) continue;
+    // The chunk counts the calls of a removed field as masked.
+    if (chunk == nullptr ||
+        (batch.removed_fields && batch.removed_fields->has_site_group(site_group_index)))
+      continue;
     auto plan_ranges = [site_indexes = std::move(site_indexes)](
                            const SparseIndex& index) -> Result<std::vector<ByteRange>> {
       return plan_sparse_ranges(FIDELIS_TRY(find_counts_extent(index))->select_pages(site_indexes));

@@ -333,6 +333,7 @@ Status ScanExecution::process_block(uint64_t sequence_number, BlockSlices slices
   if (block.row_count == 0) return {};
   block.sequence_number = sequence_number;
   if (redactor_) FIDELIS_TRY(redactor_->omit_unused_keys(block));
+  record_removed_fields(snapshot_, block);
   if (recounter_) FIDELIS_TRY(recounter_->recount_block(block));
   measure_block(block, plan_.includes_context, result);
   const TimePoint start_time = Clock::now();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "executor/removed_fields.h"
 #include "operators/cells_operator.h"
 
 namespace fidelis {
@@ -16,12 +17,19 @@ constexpr uint64_t kResultCellBytes = 2;
 
 /// Adds the Cells result of `sites` and `samples` to `counter`.
 Status merge_evidence(const GroupSites& sites, const TileSamples& samples,
-                      std::span<const FieldId> field_ids, Buffer bytes,
-                      DerivationCounter& counter) {
+                      std::span<const FieldId> field_ids, const RemovedFields* removed_fields,
+                      Buffer bytes, DerivationCounter& counter) {
   const auto result = FIDELIS_TRY(
       CellsResult::open_result(sites.site_indexes, kMaxFrameSiteCount, std::move(bytes)));
-  const CellBlock cells =
+  CellBlock cells =
       FIDELIS_TRY(result.decode_block({sites.site_indexes, samples.sample_indexes, field_ids}));
+  if (removed_fields != nullptr) {
+    proto::TileTask task;
+    set_task_sites(sites.site_indexes, task);
+    task.mutable_field_ids()->Assign(field_ids.begin(), field_ids.end());
+    removed_fields->set_task_fields(sites.site_group_index, task);
+    RemovedTaskFields{&task, sites.site_indexes}.mark_fields(sites.site_indexes, cells);
+  }
   for (uint32_t site = 0; site < cells.site_count; ++site) {
     FIDELIS_TRY(counter.add_site(make_site_key(sites.site_group_index, sites.site_indexes[site]),
                                  cells, site));
@@ -55,7 +63,9 @@ Result<uint64_t> visit_spanning_evidence(TaskExecutor& executor, TileTaskStream 
       const auto merge_result = [&](Buffer result) -> Status {
         received_bytes += result.size();
         if (!counter) counter.emplace(task.derivations, task.length_records, fields);
-        FIDELIS_TRY(merge_evidence(sites, samples, field_ids, std::move(result), *counter));
+        FIDELIS_TRY(merge_evidence(sites, samples, field_ids,
+                                   executor.get_batch(batch_index).removed_fields.get(),
+                                   std::move(result), *counter));
         if (&sites != &task.site_groups.back()) return {};
         visit_part(samples, *counter);
         counter.reset();

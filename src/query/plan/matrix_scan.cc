@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "matrix/call_mask.h"
 #include "matrix/frequency_filter.h"
 #include "matrix/variant_matches.h"
 #include "query/exec/located_sites.h"
@@ -55,6 +56,17 @@ void add_shard_options(const MatrixOptions& options, ScanRequest& request) {
        std::set(options.filter_names->begin(), options.filter_names->end())) {
     add_option("filter", name);
   }
+}
+
+/// Returns ScanRequest::mask_field_names.
+std::vector<std::string> list_mask_field_names(const CallMask& mask) {
+  std::vector<std::string> names;
+  for (const MaskRule& rule : kMaskRules) {
+    // kMask gives the same calls for an absent field as for missing values.
+    if (!(mask.*rule.minimum) || mask.absent_field == AbsentMaskField::kMask) continue;
+    for (const MaskRule::Field& field : rule.fields) names.emplace_back(field.name);
+  }
+  return names;
 }
 
 Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
@@ -158,6 +170,7 @@ Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
   FIDELIS_CHECK(!request.variants || row_form == RowForm::kSplit);
   if (request.variants) request.add_info_keys(kAlleleKeyNames);
   add_shard_options(options, request);
+  request.mask_field_names = list_mask_field_names(options.mask);
   if (options.filter_names) request.site_columns |= kSiteFilters;
   if (row_form == RowForm::kSplit || options.frequency_filter.is_active()) {
     request.site_columns |= kSiteAlleles | kSiteStructuralInfo;

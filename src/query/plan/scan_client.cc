@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "executor/catalog_queries.h"
+#include "executor/removed_fields.h"
 #include "executor/snapshot_token.h"
 #include "matrix/record_schema.h"
 #include "matrix/shape_narrowing.h"
@@ -112,15 +113,24 @@ void choose_redactions(const ScanRequest& request, ScanBatch& batch) {
     has_omissible_field = true;
     has_omissible_vector |= batch.manifest->format_keys(field_id).number() != "1";
   }
+  std::vector<FieldId> mask_field_ids;
+  for (const std::string& name : request.mask_field_names) {
+    if (const auto field_id = find_field_id(*batch.manifest, name))
+      mask_field_ids.push_back(*field_id);
+  }
+  const bool has_mask_field = !mask_field_ids.empty() && !batch.sample_indexes.empty();
+  if (has_mask_field)
+    batch.removed_fields = std::make_shared<RemovedFields>(std::move(mask_field_ids));
   bool has_unmarked_keys = batch.has_unerased_samples;
-  // In an array, only the padding of a vector tells an omitted key from missing values.
+  // In an array, only a mask or the padding of a vector tells an omitted key from missing values.
   if (const auto version = request.key_versions.find(batch.manifest->batch_name());
-      version != request.key_versions.end() && has_omissible_vector &&
+      version != request.key_versions.end() && (has_omissible_vector || has_mask_field) &&
       version->second.first != batch.withdrawn_sample_count) {
     std::tie(batch.key_withdrawal_count, has_unmarked_keys) = version->second;
   }
   batch.needs_key_redaction =
-      has_unmarked_keys && has_omissible_field && !batch.decides_unused_keys();
+      has_unmarked_keys &&
+      (has_mask_field || (has_omissible_field && !batch.decides_unused_keys()));
 }
 
 Result<std::vector<ScanBatch>> load_batches(

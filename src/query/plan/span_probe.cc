@@ -49,6 +49,7 @@ class SpanProbe : public SpanReader {
          .freeze_name = request_.freeze_name,
          .snapshot_token = batch.token,
          .field_names = std::vector<std::string>(),
+         .mask_field_names = request_.mask_field_names,
          .site_columns = kSiteAlleles | kSiteStructuralInfo | kSiteFilters,
          .loads_sample_names = false,
          .memory_limit_bytes = request_.memory_limit_bytes / kLimitDivisor / thread_count}};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "executor/removed_fields.h"
 #include "matrix/record.h"
 #include "matrix/shape_narrowing.h"
 
@@ -33,7 +34,37 @@ std::vector<UsageQuery> list_valueless_fields(const BatchRows& rows, const CallF
   return queries;
 }
 
+/// Adds the records' fields among `field_ids` that the scan has not read.
+void add_unread_fields(const BatchRows& rows, std::span<const FieldId> field_ids,
+                       std::vector<UsageQuery>& queries) {
+  for (const FieldId field_id : field_ids) {
+    if (std::ranges::count(rows.cells.columns, field_id, &FieldColumn::field_id) > 0) continue;
+    for (uint32_t index = 0; const SiteRun& run : rows.site_runs) {
+      for (uint32_t offset = 0; offset < run.site_count; ++offset, ++index) {
+        if (find_field_shape(rows.sites->get_format(index), field_id).get_cell_size() == 0)
+          continue;
+        add_usage_site(field_id, run.site_group_index, {run.first_site_index + offset, index},
+                       queries);
+      }
+    }
+  }
+}
+
 }  // namespace
+
+void record_removed_fields(const ScanSnapshot& snapshot, const RowBlock& block) {
+  for (size_t index = 0; index < block.batches.size(); ++index) {
+    RemovedFields* const removed_fields = snapshot.batches[index].removed_fields.get();
+    if (removed_fields == nullptr) continue;
+    auto run = block.batches[index].site_runs.begin();
+    uint32_t first_index = 0;
+    for (const auto& [site_index, field_id] : block.batches[index].cells.omitted_fields) {
+      while (site_index >= first_index + run->site_count) first_index += (run++)->site_count;
+      removed_fields->add_field(run->site_group_index,
+                                run->first_site_index + site_index - first_index, field_id);
+    }
+  }
+}
 
 std::span<const PositionRange> FieldRedactor::get_regions(uint32_t contig_index) const {
   static constexpr PositionRange kWholeContig{.start = -1};
@@ -111,6 +142,8 @@ Status FieldRedactor::omit_unused_keys(RowBlock& block) {
     BatchRows& rows = block.batches[index];
     const CallFields& fields = schemas_[index].fields;
     std::vector<UsageQuery> queries = list_valueless_fields(rows, fields);
+    if (const auto& removed_fields = snapshot_.batches[index].removed_fields)
+      add_unread_fields(rows, removed_fields->get_field_ids(), queries);
     FIDELIS_TRY(
         reader_.read_usage(snapshot_.batches[index], /*reads_block_lengths=*/false, queries));
     std::vector<std::pair<uint32_t, FieldId>> unused_fields;

@@ -9,6 +9,9 @@
 
 namespace fidelis {
 
+/// Adds the fields that the records of `block` have lost to ScanBatch::removed_fields.
+void record_removed_fields(const ScanSnapshot& snapshot, const RowBlock& block);
+
 /// Gives a scan's records the spans and the FORMAT keys that the pending erasure of their batches
 /// will store. The result is the same for a site chunk that it has rewritten already. Thread-safe.
 class FieldRedactor {

@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "base/large_allocator.h"
+#include "matrix/call_mask.h"
+#include "matrix/shape_narrowing.h"
 
 namespace fidelis {
 namespace {
@@ -33,6 +35,24 @@ CellBlock select_columns(const CellBlock& cells, std::span<const FieldId> field_
     return !std::ranges::binary_search(field_ids, column.field_id);
   });
   return selected;
+}
+
+/// Returns a key of `rows_by_removed_rules_`, or 0.
+uint32_t list_removed_rules(const RecordFormat& format, const CallFields& fields,
+                            uint32_t withdrawal_count) {
+  uint32_t rule_bits = 0;
+  for (size_t index = 0; index < kMaskRules.size(); ++index) {
+    const MaskRule& rule = kMaskRules[index];
+    const auto has_field = [&](bool is_removed) {
+      return rule.has_matching_field(fields, [&](FieldId field_id) {
+        const auto field = std::ranges::find(format, field_id, &RecordField::field_id);
+        return field != format.end() && field->shape.get_cell_size() > 0 &&
+               is_removed_field(*field, withdrawal_count) == is_removed;
+      });
+    };
+    if (fields.mask.*rule.minimum && has_field(true) && !has_field(false)) rule_bits |= 1U << index;
+  }
+  return rule_bits;
 }
 
 }  // namespace
@@ -168,6 +188,57 @@ void BatchSlab::allocate_packed_rows() {
   for (const SlabInput::Job& job : input_->jobs) sample_counts.push_back(job.sample_count);
   packed_rows_ = std::make_shared<PackedRows>(plan_, sites_, sample_counts);
   cells_.storage = packed_rows_->get_storage();
+  if (plan_.mask_fields && plan_.batch->removed_fields) find_removed_rules();
+}
+
+void BatchSlab::find_removed_rules() {
+  for (uint32_t row = 0; const auto& [page, range] : sites_) {
+    for (uint32_t site = range.first; site < range.get_end(); ++site, ++row) {
+      const uint32_t rule_bits = list_removed_rules(
+          page->sites->get_format(site), *plan_.mask_fields, plan_.batch->key_withdrawal_count);
+      if (rule_bits != 0) rows_by_removed_rules_[rule_bits].push_back(row);
+    }
+  }
+}
+
+Status BatchSlab::pack_job(size_t job_index, const TileInput& input,
+                           const PackedDestination& destination) const {
+  const SlabInput::Job& job = input_->jobs[job_index];
+  if (const auto& stage = input_->tiles[job.tile_index].stage)
+    return stage->pack_genotypes(input, site_indexes_, destination);
+  return input.pack_genotypes(
+      site_indexes_,
+      std::span(input.samples->sample_indexes).subspan(job.first_sample, job.sample_count),
+      destination);
+}
+
+Status BatchSlab::undo_removed_rules(size_t job_index) const {
+  const SlabInput::Job& job = input_->jobs[job_index];
+  const PackedDestination destination = packed_rows_->get_destination(job_index);
+  const size_t word_count = count_genotype_words(job.sample_count);
+  for (const auto& [rule_bits, rows] : rows_by_removed_rules_) {
+    CallFields fields = *plan_.mask_fields;
+    for (size_t index = 0; index < kMaskRules.size(); ++index) {
+      if (((rule_bits >> index) & 1) != 0) (fields.mask.*kMaskRules[index].minimum).reset();
+    }
+    std::vector<uint64_t> failures(site_indexes_.size() * word_count);
+    if (fields.mask.has_minimum()) {
+      std::vector<GenotypeWord> words(failures.size());
+      std::vector<ListedCode> listed_codes;
+      TileInput input = input_->tiles[job.tile_index].input;
+      input.mask_fields = &fields;
+      FIDELIS_TRY(pack_job(job_index, input,
+                           {.words = words.data(),
+                            .row_stride = word_count,
+                            .listed_codes = &listed_codes,
+                            .mask_failures = failures.data()}));
+    }
+    for (const uint32_t row : rows) {
+      std::copy_n(&failures[row * word_count], word_count,
+                  destination.mask_failures + (row * destination.row_stride));
+    }
+  }
+  return {};
 }
 
 void BatchSlab::lay_out_columns() {
@@ -256,9 +327,8 @@ Status BatchSlab::run_job(size_t job_index) const {
   const auto sample_indexes =
       std::span(input.samples->sample_indexes).subspan(job.first_sample, job.sample_count);
   if (packed_rows_) {
-    const PackedDestination destination = packed_rows_->get_destination(job_index);
-    if (!stage) return input.pack_genotypes(site_indexes_, sample_indexes, destination);
-    return stage->pack_genotypes(site_indexes_, destination);
+    FIDELIS_TRY(pack_job(job_index, input, packed_rows_->get_destination(job_index)));
+    return rows_by_removed_rules_.empty() ? Status() : undo_removed_rules(job_index);
   }
   if (decodes_slots()) return input.decode_sample(site_indexes_, site_cells_);
   const CellBlock& output = input.field_ids.size() == cells_.columns.size()

@@ -66,6 +66,12 @@ class BatchSlab {
   bool decodes_slots() const;
   void populate_page(size_t page_index);
   Status run_job(size_t job_index) const;
+  Status pack_job(size_t job_index, const TileInput& input,
+                  const PackedDestination& destination) const;
+  /// Fills `rows_by_removed_rules_`.
+  void find_removed_rules();
+  /// Replaces the mask failures of those rows by the failures of their other rules.
+  Status undo_removed_rules(size_t job_index) const;
   Status describe_error(const Status& status) const;
 
   const BatchPlan& plan_;
@@ -90,6 +96,9 @@ class BatchSlab {
   std::vector<FieldShape> format_shapes_;
   std::vector<uint32_t> format_indexes_;
   std::shared_ptr<PackedRows> packed_rows_;
+  /// The packed rows from which an erasure has removed all fields of some rules. Bit i of a key
+  /// stands for kMaskRules[i].
+  std::map<uint32_t, std::vector<uint32_t>> rows_by_removed_rules_;
   /// Some columns of `cells_`, for the fields that come from different chunks. By first FieldId.
   std::map<FieldId, CellBlock> partial_cells_;
 };

@@ -192,6 +192,10 @@ Result<RowBlock> build_row_block(std::span<const BatchPlan> plans,
     const std::span<const RowSlice> batch_slices = get_slices(i);
     if (!batch_slices.empty() && batch_slices.front().slab->get_packed_rows()) {
       add_packed_rows(block.batches[i], batch_slices);
+      if (const ScanBatch& batch = *plans[i].batch; batch.removed_fields) {
+        omit_unused_fields(block.batches[i], schemas[i].fields, batch.key_withdrawal_count,
+                           /*has_all_samples=*/false);
+      }
       continue;
     }
     add_cells(block.batches[i], plans[i], batch_slices, slices.own_positions.has_value());

@@ -122,11 +122,11 @@ size_t StagedTile::find_first_row(uint32_t first_site_index, size_t site_count) 
   return row;
 }
 
-Status StagedTile::pack_genotypes(std::span<const uint32_t> site_indexes,
+Status StagedTile::pack_genotypes(const TileInput& input, std::span<const uint32_t> site_indexes,
                                   PackedDestination destination) const {
   const size_t first_row = find_first_row(site_indexes.front(), site_indexes.size());
   for (const CellBlock& part : parts_) {
-    FIDELIS_TRY(input_.pack_block(part, first_row, site_indexes.size(), destination));
+    FIDELIS_TRY(input.pack_block(part, first_row, site_indexes.size(), destination));
     if (destination.mask_failures != nullptr)
       destination.mask_failures += count_genotype_words(part.sample_count);
     destination.words += count_genotype_words(part.sample_count);

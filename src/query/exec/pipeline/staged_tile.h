@@ -62,8 +62,9 @@ class StagedTile {
   /// Copies the staged sites from `first_site_index` on into all sites of `output`, which has the
   /// input's fields. Errors: kCorruption when a shape differs.
   Status copy_cells(uint32_t first_site_index, const CellBlock& output) const;
-  /// Packs the GT of `site_indexes`, which are consecutive among the staged sites.
-  Status pack_genotypes(std::span<const uint32_t> site_indexes,
+  /// Packs the GT of `site_indexes`, which are consecutive among the staged sites. `input` is
+  /// that of the constructor, with any mask.
+  Status pack_genotypes(const TileInput& input, std::span<const uint32_t> site_indexes,
                         PackedDestination destination) const;
 
  private:

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "codec/tile_encoder.h"
+#include "executor/removed_fields.h"
 #include "operators/calls_operator.h"
 
 namespace fidelis {
@@ -84,8 +85,11 @@ void CallRequest::send_request() {
   for (CallFrame& frame : frames_) {
     if (!std::ranges::is_sorted(frame)) std::ranges::sort(frame);
   }
+  // Only tasks apply the mask without the removed fields.
+  const auto& removed_fields = executor_.get_batch(batch_.batch_index).removed_fields;
+  const bool needs_tasks = removed_fields && removed_fields->has_site_group(site_group_index_);
   for (Source& source : sources_) {
-    if (source.pages) {
+    if (source.pages && !needs_tasks) {
       source.pages->start_read();
     } else {
       submit_tasks(source);

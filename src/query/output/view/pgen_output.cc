@@ -158,7 +158,8 @@ ViewPlan choose_genotype_form(const View& view) {
     const CallFields& fields =
         call_fields.emplace_back(plan.matrix->batches[call_fields.size()].schema.fields);
     if (!fields.genotype || fields.local_genotype || fields.coverage_min_depth ||
-        fields.coverage_depth || (!fields.mask.has_minimum() && !batch.selects_only_genotypes())) {
+        fields.coverage_depth || (batch.removed_fields && batch.needs_key_redaction) ||
+        (!fields.mask.has_minimum() && !batch.selects_only_genotypes())) {
       return plan;
     }
   }
