@@ -27,4 +27,6 @@ Status: fixed.
   would change its answer between two chunks.
 - **Tests.** `tests/cluster/test_withdrawn_mask_fields.py` compares all interfaces with a batch that never had the sample, before and
   after the erasure. `test_mask_does_not_reveal_the_field_of_a_withdrawn_sample` replaces
-  `test_withdrawal_of_the_only_value_changes_no_other_call`, which required the leak.
+  `test_withdrawal_of_the_only_value_changes_no_other_call`, which required the leak. The tests fail if the handling is disabled in any one
+  of counts chunks, sparse calls, packed GT, evidence from two site groups, or the probe for RGQ. In one manual run, backups from before
+  and after the erasure gave the same answers once restored and erased.

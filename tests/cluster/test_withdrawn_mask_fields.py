@@ -33,7 +33,9 @@ def draw_columns(generator, position, is_block):
         if position < COMPLETE_POSITION and generator.random() < 0.3:
             # Either only the withdrawn sample has a value, or also the last one.
             columns[key] = ["50", *"." * (len(SAMPLES) - 2), generator.choice("..5")]
-        if (position, key) in ((20, "GQ"), (30, "DP"), (50, "DP")):
+        # A site group ends between two blocks, after a multiple of 256 records.
+        is_at_boundary = position % 2560 < 20 and 20 < position < COMPLETE_POSITION
+        if is_at_boundary or (position, key) in ((20, "GQ"), (30, "DP"), (50, "DP")):
             columns[key] = ["50", *"." * (len(SAMPLES) - 1)]
     if not is_block and position % 50 == 0:
         columns["DS"] = ["0.5"] * len(SAMPLES)
@@ -44,7 +46,7 @@ def make_records(first_sample_index):
     generator = random.Random(1)
     records = []
     for position in POSITIONS:
-        is_block = position % 30 == 0
+        is_block = position % 40 < 20
         columns = draw_columns(generator, position, is_block)
         columns = {key: cells[first_sample_index:] for key, cells in columns.items()}
         columns = {key: cells for key, cells in columns.items() if set(cells) != {"."}}

@@ -245,6 +245,29 @@ TEST(TileOperators, InvalidAllelesAndGroupsAreRefused) {
   }
 }
 
+TEST(TileOperators, RemovedFieldsAreValidatedAndFollowTheSitesOfTheTask) {
+  const std::vector<uint32_t> site_indexes = {3, 4, 5, 6, 7, 8, 9, 10, 500};
+  proto::TileTask task;
+  set_task_sites(site_indexes, task);
+  task.add_field_ids(2);
+  proto::TileTask::RemovedField& field = *task.add_removed_fields();
+  field.set_field_id(2);
+  field.set_site_bits("\x02\x01");
+  const TaskSelection selection = expect_value(TaskSelection::expand_task(task, 1));
+  CellBlock cells;
+  RemovedTaskFields{&task, selection.site_indexes}.mark_fields(std::vector<uint32_t>{4, 9, 500},
+                                                               cells);
+  EXPECT_EQ(cells.omitted_fields, (std::vector<std::pair<uint32_t, FieldId>>{{0, 2}, {2, 2}}));
+
+  std::vector invalid_tasks(4, task);
+  invalid_tasks[0].mutable_removed_fields(0)->set_site_bits("\x02");
+  invalid_tasks[1].mutable_removed_fields(0)->set_field_id(3);
+  *invalid_tasks[2].add_removed_fields() = field;
+  invalid_tasks[3].set_first_site_indexes(1, 0);
+  for (const proto::TileTask& invalid_task : invalid_tasks)
+    EXPECT_TRUE(TaskSelection::expand_task(invalid_task, 1).has_code(ErrorCode::kInvalidArgument));
+}
+
 TEST(TileOperators, InvalidTasksAndResultsAreRefused) {
   const StoredTestTile stored(generate_realistic_tile(1, 100, 8));
   OwnedSelection selection = select_all(stored.tile.cells);
