@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "catalog/header_redaction.h"
 #include "matrix/ploidy_tracker.h"
+#include "matrix/sample_phases.h"
 #include "model/header_line.h"
 #include "model/info_keys.h"
 
@@ -127,6 +128,8 @@ proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::Ba
   proto::Manifest redacted = manifest;
   const std::string header_text = redact_header_lines(manifest.header_text(), naming_line_indexes);
   redacted.set_header_text(header_text);
+  redacted.set_is_fully_phased(is_fully_phased(manifest, record.withdrawn_sample_indexes()));
+  redacted.clear_sample_phases();
   if (record.withdrawn_sample_indexes().empty()) return redacted;
   const std::vector<std::string> hidden_keys = list_hidden_info_keys(manifest, record);
   redacted.mutable_hidden_info_keys()->Assign(hidden_keys.begin(), hidden_keys.end());

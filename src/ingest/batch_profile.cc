@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "matrix/genotype_code.h"
 #include "matrix/local_alleles.h"
+#include "matrix/sample_phases.h"
 #include "model/contig_name.h"
 #include "model/profile_version.h"
 
@@ -74,12 +74,16 @@ Status BatchProfile::add_block(const RecordBlock& block) {
   const PloidyZones zones(contigs_[contig_index].name, contigs_[contig_index].length);
   PloidyTracker* tracker = nullptr;
   schema_.span_keys = block.span_keys;
+  sample_phases_.resize(sample_count);
+  const bool has_undecided_phase =
+      sample_phases_.find_first_not_of(static_cast<char>(SamplePhase::kUnphased)) !=
+      std::string::npos;
   for (uint32_t site_index = 0; site_index < block.sites.get_site_count(); ++site_index) {
     const Record record{block.sites, site_index, schema_};
     has_reference_blocks_ =
         has_reference_blocks_ || record.is_coverage_block(block.locus_key_indexes);
     add_structural_start(record);
-    if (!has_unphased_calls_) add_phases(block.cells, site_index);
+    if (has_undecided_phase) add_phases(block.cells, site_index);
     if (declaration_.unlisted_policy() == proto::UNLISTED_POLICY_REFERENCE) {
       FIDELIS_TRY(check_left_alignment(record));
     }
@@ -101,24 +105,7 @@ Status BatchProfile::add_block(const RecordBlock& block) {
 void BatchProfile::add_phases(const CellBlock& cells, uint32_t site_index) {
   const Result<FieldCells> genotypes = read_genotypes(cells, site_index, schema_.fields, arena_);
   if (!genotypes || !genotypes->has_integers()) return;
-  const TypedValue codes = genotypes->get_cells(cells.sample_count);
-  // Bit 0 is for an unphased call, and bit 1 for a phased one.
-  unsigned kinds = 0;
-  const auto add_pair = [&](int32_t previous, int32_t code) {
-    kinds |= std::min(previous, code) >= encode_allele(0) ? 1 + (code & 1) : 0;
-  };
-  if (codes.shape == FieldShape{ValueType::kInt8, 2}) {
-    // The same result, in a form that is vectorized.
-    for (size_t index = 0; index < codes.data.size(); index += 2)
-      add_pair(static_cast<int8_t>(codes.data[index]), static_cast<int8_t>(codes.data[index + 1]));
-  } else {
-    const size_t width = codes.shape.value_count;
-    for (size_t index = 0; index < cells.sample_count * width; ++index) {
-      if (index % width > 0) add_pair(codes.get_integer(index - 1), codes.get_integer(index));
-    }
-  }
-  has_unphased_calls_ |= (kinds & 1) != 0;
-  has_phased_calls_ |= (kinds & 2) != 0;
+  add_call_phases(genotypes->get_cells(cells.sample_count), sample_phases_);
 }
 
 void BatchProfile::add_structural_start(const Record& record) {
@@ -162,8 +149,7 @@ Digest add_declaration_to_digest(const Digest& input_digest, const proto::Manife
 void BatchProfile::describe_part(proto::PartDescription& part) const {
   part.set_profile_version(kProfileVersion);
   part.set_has_reference_blocks(has_reference_blocks_);
-  part.set_has_phased_calls(has_phased_calls_);
-  part.set_has_unphased_calls(has_unphased_calls_);
+  part.set_sample_phases(compact_phases(sample_phases_));
   for (const auto& [contig, positions] : structural_starts_) {
     proto::StructuralStarts& starts = *part.add_structural_starts();
     starts.set_contig(contig);
@@ -180,11 +166,9 @@ void merge_part_profiles(std::span<const proto::PartDescription> parts, proto::M
   std::map<std::pair<int, int64_t>, std::vector<const proto::PloidyCounts*>> counts_by_zone;
   merge_structural_starts(parts, manifest);
   manifest.set_profile_version(kProfileVersion);
-  manifest.set_is_fully_phased(
-      std::ranges::any_of(parts, &proto::PartDescription::has_phased_calls) &&
-      std::ranges::all_of(parts, [](const proto::PartDescription& part) {
-        return part.has_has_unphased_calls() && !part.has_unphased_calls();
-      }));
+  std::string phases = compact_phases({});
+  for (const proto::PartDescription& part : parts) merge_phases(part.sample_phases(), phases);
+  set_manifest_phases(std::move(phases), manifest);
   for (const proto::PartDescription& part : parts) {
     manifest.set_profile_version(std::min(manifest.profile_version(), part.profile_version()));
     if (part.has_reference_blocks()) manifest.set_has_reference_blocks(true);

@@ -45,8 +45,8 @@ class BatchProfile {
   proto::Manifest declaration_;
   bool is_part_ = false;
   bool has_reference_blocks_ = false;
-  bool has_phased_calls_ = false;
-  bool has_unphased_calls_ = false;
+  /// A SamplePhase per sample.
+  std::string sample_phases_;
   std::map<std::string, std::set<int64_t>> structural_starts_;
   std::vector<HeaderContig> contigs_;
   RecordSchema schema_;

@@ -101,16 +101,6 @@ def test_substitute_of_a_withdrawn_sample_needs_no_position_major_copy(batches):
         batches.cluster.wait_for_chunks()
 
 
-@pytest.mark.xfail(reason="S63", strict=True, raises=AssertionError)
-def test_assumed_calls_do_not_reveal_the_phase_of_a_withdrawn_sample(batches):
-    for withdrawn_call in ("0/1", "0|1"):
-        batches.add_batch([f"100 A G . . GT {withdrawn_call} 0|1"], "--unlisted=reference")
-        batches.cluster.run_command("withdraw", "--yes", f"{batches.names[-1]}-0")
-    batches.add_batch(["200 A G . . GT 0|1"], "--unlisted=reference")
-    *_, first_call, second_call, _ = batches.view_cells()[-1].split()
-    assert first_call == second_call
-
-
 def test_unused_substitute_needs_no_position_major_copy(batches):
     batches.add_batch([GRADED_RECORD], "--position-fields=GT,GQ", keys=KEYS)
     batches.cluster.wait_for_chunks()

@@ -5,6 +5,7 @@
 #include "catalog/withdrawal.h"
 #include "coordinator/planning/freeze_density.h"
 #include "matrix/known_ploidies.h"
+#include "matrix/sample_phases.h"
 #include "model/info_keys.h"
 #include "model/record_span.h"
 #include "model/sample_runs.h"
@@ -82,6 +83,18 @@ Status check_ploidies(const IndexedBatch& batch, const proto::BatchDependencies&
   return {};
 }
 
+Status check_phase(const IndexedBatch& batch, const proto::BatchDependencies& dependencies) {
+  if (!dependencies.has_is_fully_phased() ||
+      dependencies.is_fully_phased() ==
+          is_fully_phased(*batch.manifest, batch.record.withdrawn_sample_indexes())) {
+    return {};
+  }
+  return make_withdrawal_error(
+      fmt::format("a sample of batch \"{}\" was withdrawn during the scan, which changes the phase "
+                  "of derived and assumed calls",
+                  dependencies.batch_name()));
+}
+
 Status check_freeze(const MatrixIndex& index, const proto::CheckSnapshotRequest& request) {
   if (request.freeze_content_digest().empty()) return {};
   const BatchSet& set = *FIDELIS_TRY(index.get_batch_set(request.freeze_name()));
@@ -106,6 +119,7 @@ Status check_snapshot(const MatrixIndex& index, const proto::CheckSnapshotReques
     FIDELIS_TRY(check_selected_samples(*batch, dependencies));
     FIDELIS_TRY(check_info_keys(*batch, dependencies));
     FIDELIS_TRY(check_ploidies(*batch, dependencies, request.ploidy_contigs()));
+    FIDELIS_TRY(check_phase(*batch, dependencies));
   }
   return {};
 }

@@ -76,6 +76,9 @@ DatasetPlan make_dataset_plan(const View& view) {
     dependencies.set_reads_cells(true);
     plan.key_versions[manifest.batch_name()] = {batch.withdrawn_sample_count,
                                                 batch.has_unerased_samples};
+    if (!batch.sample_indexes.empty() && view.plan.genotype_key_index != kNoKey &&
+        (batches.size() > 1 || view.plan.matrix->has_block_lengths()))
+      dependencies.set_is_fully_phased(manifest.is_fully_phased());
     if (batches.size() == 1) continue;
     if (batch.withdrawn_sample_count == 0)
       plan.stored_ploidy_batch_names.push_back(manifest.batch_name());
