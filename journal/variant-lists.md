@@ -54,7 +54,7 @@ Bounds of AC and of the missing fraction do not need a defined AF, and are teste
   Calling htslib's indexer afterwards would have been a few lines, but decompresses the whole export again.
 - **The recorded command** has no date, path or execution flag, which keeps [equal queries byte-identical](bugs/D38-compressed-export-varies.md).
   The tables of `count` and `calls` have none, because released programs read their first line as the column names.
-- **Phase.** Ingest records whether a batch is fully phased. Taking the phase from the records near a row would make a cell depend on
+- **Phase.** Ingest records whether a batch is fully phased ([by sample](bugs/S63-phase-flag-survives-withdrawal.md)). Taking the phase from the records near a row would make a cell depend on
   the query's regions and samples.
 - **`--dry-run`** reads the sites, so its row count is exact. Its byte estimates were within a factor of 2 in one test store.
 

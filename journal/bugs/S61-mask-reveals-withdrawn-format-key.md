@@ -30,3 +30,8 @@ Status: fixed.
   `test_withdrawal_of_the_only_value_changes_no_other_call`, which required the leak. The tests fail if the handling is disabled in any one
   of counts chunks, sparse calls, packed GT, evidence from two site groups, or the probe for RGQ. In one manual run, backups from before
   and after the erasure gave the same answers once restored and erased.
+- **Independent check.** A second model compared 1,200 random masked queries of the CLI and Python with a cluster that never had the
+  samples: with an erasure pending, after it, and with 3 machines down. Each of the 6 stores had a freeze, two successive withdrawals from
+  two batches, and END or LEN blocks; 94cd9eca had ingested 3 of them and erased the first withdrawal. All 3,600 outcomes were equal,
+  including the 136 refused queries, whose errors name `--absent-mask-field`. The replaced test's answers, AC=0 and AN=0 for all samples and
+  for one, before and after the erasure, are still required under `--absent-mask-field mask`.

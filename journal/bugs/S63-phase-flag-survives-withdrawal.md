@@ -1,9 +1,22 @@
 # S63: assumed calls reveal that a withdrawn sample had an unphased call
 
-Status: open.
+Status: fixed.
 
 - **Found** by a model that reviewed the phasing of derived and assumed calls.
-- **Symptom.** If the only unphased calls of a batch were a withdrawn sample's, its assumed calls stay `0/0` beside stored calls that are all phased.
-- **Cause.** Ingest records `is_fully_phased` once for the batch.
-- **Options.** Record the samples that have an unphased call, and ignore the withdrawn ones. A withdrawal would then change the phase of a freeze's assumed calls.
-- **Test.** `test_assumed_calls_do_not_reveal_the_phase_of_a_withdrawn_sample`, which is expected to fail.
+- **Symptom.** If the only unphased calls of a batch were a withdrawn sample's, its assumed calls stayed `0/0` beside stored calls that
+  were all phased. Likewise they stayed `0|0` if only that sample had a phased call.
+- **Cause.** Ingest recorded `is_fully_phased` once for the batch.
+- **Options.**
+
+  | Option | Effect |
+  |---|---|
+  | No batch with a withdrawal is fully phased | Needs no new field, but any withdrawal makes a phased panel unusable for Beagle |
+  | The erasure measures the phase again | The leak lasts until then, and each erasure reads GT of the whole batch |
+  | Ingest records a phase per sample (chosen) | A byte per sample in the manifest, and only where a withdrawal can change the flag |
+
+- **Fix.** The coordinator computes the flag from the remaining samples, and sends clients no `sample_phases`. So a withdrawal can change
+  the phase of a freeze's assumed calls, to that of a batch that never had the sample. A running scan keeps its description. A dataset
+  plans each chunk again, so it depends on the flag, and fails when that changes. No released version has the flag, so no batch needs a
+  migration.
+- **What remains.** The stored manifest keeps the byte, as it keeps the sample's name and ploidies.
+- **Tests.** `tests/cluster/test_withdrawn_phases.py`, and `tests/unit/matrix/sample_phases_test.cc`.
