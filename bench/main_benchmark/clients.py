@@ -26,6 +26,7 @@ class Trace:
     # An open loop has each query's time after the start, and a closed loop a concurrency.
     arrival_seconds: Sequence[float] = ()
     concurrency: int = 0
+    nice_increment: int = 0
 
 
 class ClientProcess:
@@ -54,6 +55,7 @@ class ClientProcess:
             os.environ | EMULATOR_ENVIRONMENT | {"FIDELIS_EMULATED_LINK": str(self.link_path)}
         )
         command = [program, self.directory / "trace.json", start_time, end_time]
+        command = ["nice", f"--adjustment={self.trace.nice_increment}", *command]
         with (self.directory / "records.jsonl").open("w") as output:
             return subprocess.Popen([*map(str, command)], env=environment, stdout=output)
 

@@ -27,6 +27,8 @@ INGEST_INTERVAL_SECONDS = 50
 INGEST_SAMPLE_INDEXES = range(2**31, 2**32 - 2**28)
 # So steep that every query draws the most popular gene.
 HOT_ZIPF_EXPONENT = 100
+# A true heavy load decodes on other hosts, and so takes no CPU time from the other users' clients.
+HEAVY_NICE_INCREMENT = 19
 
 
 def run_capacity(workload: Workload) -> None:
@@ -142,11 +144,16 @@ def run_fairness(workload: Workload) -> None:
     """The heavy load has processes and links of its own, and is not in the pools."""
     arguments = workload.arguments
     traces = workload.make_open_loop(choose_rate(workload))
-    jobs = make_job_traces(workload)
+    jobs = [
+        dataclasses.replace(trace, nice_increment=HEAVY_NICE_INCREMENT)
+        for trace in make_job_traces(workload)
+    ]
     # Of each process's users, the first sends the mix and the others the hot scans.
     others = [dataclasses.replace(trace, config_paths=trace.config_paths[:1]) for trace in traces]
     hot_scans = [
-        dataclasses.replace(trace, config_paths=trace.config_paths[1:])
+        dataclasses.replace(
+            trace, config_paths=trace.config_paths[1:], nice_increment=HEAVY_NICE_INCREMENT
+        )
         for trace in workload.make_closed_loop(
             {"hot/all": 1}, arguments.hot_scans, HOT_ZIPF_EXPONENT
         )

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <utility>
+#include <vector>
 
 #include "fidelis/check.h"
 
@@ -22,6 +23,17 @@ class FifoQueue {
     Item item = std::move(items_.front());
     items_.pop_front();
     return item;
+  }
+
+  std::vector<Item> remove_items(const auto& is_removed) {
+    std::vector<Item> removed_items;
+    removed_items.reserve(std::ranges::count_if(items_, is_removed));
+    for (auto next = items_.begin();
+         (next = std::ranges::find_if(next, items_.end(), is_removed)) != items_.end();
+         next = items_.erase(next)) {
+      removed_items.push_back(std::move(*next));
+    }
+    return removed_items;
   }
 
  private:
@@ -42,6 +54,8 @@ class FairQueue {
     Queue queue;
     size_t item_count = 0;
     double queued_cost = 0;
+    /// The sum of its charges since it was last idle.
+    double served_charge = 0;
     /// The virtual time up to which the flow has been served.
     double start_time = 0;
     /// Of two flows with equal finish times, the one with the lower number goes first.
@@ -66,11 +80,13 @@ class FairQueue {
   }
 
   /// A finish time counts at most `max_burst_cost` of a flow's items, which bounds how far another
-  /// flow gets ahead of it. With 0, the flows take turns.
+  /// flow gets ahead of it. A flow that has already had that much counts as that long, however few
+  /// items it queues at a time (journal/fairness.md). With 0, the flows take turns.
   Item pop_item(double max_burst_cost) {
     const auto get_rank = [&](const Flow& flow) {
       if (!kAllowsBursts) return std::pair(flow.start_time, uint64_t{0});
-      return std::pair(flow.start_time + std::min(flow.queued_cost, max_burst_cost),
+      const bool is_long = std::max(flow.queued_cost, flow.served_charge) >= max_burst_cost;
+      return std::pair(flow.start_time + (is_long ? max_burst_cost : flow.queued_cost),
                        flow.turn_number);
     };
     Flow* next = nullptr;
@@ -84,6 +100,7 @@ class FairQueue {
     Item item = pop_inner_item(next->queue, max_burst_cost);
     subtract_item(*next, item);
     next->start_time += item.*kCharge;
+    next->served_charge += item.*kCharge;
     if (get_rank(*next) > previous_rank) next->turn_number = next_turn_number_++;
     advance_virtual_time(*next, item.*kCharge);
     return item;
@@ -96,6 +113,24 @@ class FairQueue {
     Item item = flow.queue.remove_item(item_index);
     subtract_item(flow, item);
     return item;
+  }
+
+  /// Returns the flow's items for which `is_removed` holds. The flow is not charged for them.
+  std::vector<Item> remove_items(const auto& is_removed, const Key& key,
+                                 const auto&... inner_keys) {
+    const auto found = flows_.find(key);
+    if (found == flows_.end()) return {};
+    std::vector<Item> items = found->second.queue.remove_items(is_removed, inner_keys...);
+    for (const Item& item : items) subtract_item(found->second, item);
+    return items;
+  }
+
+  /// Charges a flow for work beyond that of its items. Does nothing for an idle flow.
+  void add_charge(const Key& key, double charge) {
+    const auto found = flows_.find(key);
+    if (found == flows_.end()) return;
+    found->second.start_time += charge;
+    advance_virtual_time(found->second, charge);
   }
 
  private:

@@ -102,13 +102,13 @@ void ChunkReader::start_read(PageReadRequest request) {
   // Each read of a queued extent requests it in its own flow, and the first turn serves them all.
   // So a lookup never waits for an export's turn, nor fails when the export is cancelled.
   for (const auto& extent : queued_extents) {
+    const auto perform_io = [this, read, extent] {
+      run_disk_request(read, extent);
+      const MutexLock count_lock(mutex_);
+      if (--pending_request_count_ == 0) idle_condition_.notify_all();
+    };
     disk_.get_scheduler().submit_request(read->request.flow, extent->pages.page_count * kPageBytes,
-                                         [this, read, extent] {
-                                           run_disk_request(read, extent);
-                                           const MutexLock count_lock(mutex_);
-                                           if (--pending_request_count_ == 0)
-                                             idle_condition_.notify_all();
-                                         });
+                                         perform_io, extent.get());
   }
 }
 
@@ -176,6 +176,16 @@ std::vector<std::shared_ptr<Extent>> ChunkReader::list_merged_extents(
   return {first, last + 1};
 }
 
+void ChunkReader::cancel_duplicate_requests(std::span<const std::shared_ptr<Extent>> extents) {
+  // The running request keeps the count above zero, and `extents` keep what the others hold.
+  for (const auto& extent : extents) {
+    for (const auto& read : extent->waiting_reads) {
+      pending_request_count_ -=
+          disk_.get_scheduler().cancel_requests(read->request.flow, extent.get());
+    }
+  }
+}
+
 void ChunkReader::run_disk_request(const std::shared_ptr<PendingRead>& read,
                                    const std::shared_ptr<Extent>& extent) {
   const uint64_t cost_bytes = get_request_cost_bytes();
@@ -194,7 +204,14 @@ void ChunkReader::run_disk_request(const std::shared_ptr<PendingRead>& read,
   } else {
     const std::vector<std::shared_ptr<Extent>> extents = list_merged_extents(extent, cost_bytes);
     for (const auto& merged : extents) merged->state = Extent::State::kReading;
+    if (extents.size() > 1 || extent->waiting_reads.size() > 1) cancel_duplicate_requests(extents);
     lock.unlock();
+    if (extents.size() > 1) {
+      const uint64_t page_count =
+          extents.back()->pages.get_end_page() - extents.front()->pages.first_page;
+      disk_.get_scheduler().charge_merged_bytes((page_count - extent->pages.page_count) *
+                                                kPageBytes);
+    }
     const std::vector<Result<Buffer>> results = read_extents(read->request, extents);
     lock.lock();
     for (size_t index = 0; index < extents.size(); ++index) {

@@ -58,6 +58,10 @@ class ChunkReader {
                                                       PageRange pages) FIDELIS_REQUIRES(mutex_);
   void run_disk_request(const std::shared_ptr<PendingRead>& read,
                         const std::shared_ptr<Extent>& extent);
+  /// Withdraws the other queued requests for `extents`, which are being read. They would count
+  /// towards their users' finish times and charges (journal/hdd-capacity.md).
+  void cancel_duplicate_requests(std::span<const std::shared_ptr<Extent>> extents)
+      FIDELIS_REQUIRES(mutex_);
   /// Returns `extent`, and on a rotating disk the queued extents that are cheaper to read with it
   /// than to seek to, in ascending order (journal/merged-reads.md).
   std::vector<std::shared_ptr<Extent>> list_merged_extents(const std::shared_ptr<Extent>& extent,

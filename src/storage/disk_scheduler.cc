@@ -29,6 +29,10 @@ constexpr uint64_t kFullSizeRequestCount = 2;
 /// gene.
 constexpr uint64_t kBurstRequestCount = 8;
 
+std::string get_charged_user(const DiskFlow& flow) {
+  return flow.is_demanded ? kMaintenanceUserName : flow.user_name;
+}
+
 }  // namespace
 
 DiskScheduler::DiskScheduler(const DiskSchedulerOptions& options)
@@ -52,7 +56,7 @@ std::optional<uint64_t> DiskScheduler::estimate_bytes(Duration duration) const {
 }
 
 void DiskScheduler::submit_request(const DiskFlow& flow, uint64_t size_bytes,
-                                   std::function<void()> perform_io) {
+                                   std::function<void()> perform_io, const void* tag) {
   const proto::TrafficClass traffic_class = flow.get_scheduled_class();
   const bool is_scan = traffic_class == proto::TRAFFIC_CLASS_SCAN;
   const TimePoint now = Clock::now();
@@ -70,10 +74,26 @@ void DiskScheduler::submit_request(const DiskFlow& flow, uint64_t size_bytes,
        .user_charge = cost / std::clamp<uint32_t>(flow.amplification, 1, kMaxAmplification),
        // A background request counts as a full-size one, so that small ones cannot fill the queue.
        .occupied_bytes = is_scan ? cost_bytes : settings.request_size_bytes,
-       .perform_io = std::move(perform_io)},
-      traffic_class, flow.is_demanded ? kMaintenanceUserName : flow.user_name,
-      std::pair(flow.connection_id, flow.scan_id));
+       .perform_io = std::move(perform_io),
+       .tag = tag},
+      traffic_class, get_charged_user(flow), std::pair(flow.connection_id, flow.scan_id));
   start_workers();
+}
+
+size_t DiskScheduler::cancel_requests(const DiskFlow& flow, const void* tag) {
+  // The functions and what they hold are released after the unlock.
+  std::vector<Request> requests;
+  const MutexLock lock(mutex_);
+  requests = queue_.remove_items([tag](const Request& request) { return request.tag == tag; },
+                                 flow.get_scheduled_class(), get_charged_user(flow),
+                                 std::pair(flow.connection_id, flow.scan_id));
+  return requests.size();
+}
+
+void DiskScheduler::charge_merged_bytes(uint64_t size_bytes) {
+  const MutexLock lock(mutex_);
+  queue_.add_charge(proto::TRAFFIC_CLASS_SCAN,
+                    static_cast<double>(size_bytes) / (1 - options_.background_share));
 }
 
 Duration DiskScheduler::record_transfer(const DiskTransfer& transfer) {

@@ -53,7 +53,12 @@ class DiskScheduler {
   explicit DiskScheduler(const DiskSchedulerOptions& options);
 
   /// Calls `perform_io` on a thread of the scheduler when the request's turn comes.
-  void submit_request(const DiskFlow& flow, uint64_t size_bytes, std::function<void()> perform_io);
+  void submit_request(const DiskFlow& flow, uint64_t size_bytes, std::function<void()> perform_io,
+                      const void* tag = nullptr);
+  /// Drops the queued requests of `flow` with `tag`, free of charge, and returns their number.
+  size_t cancel_requests(const DiskFlow& flow, const void* tag);
+  /// Charges the scan class for `size_bytes` that a request transfers beyond its submitted size.
+  void charge_merged_bytes(uint64_t size_bytes);
 
   /// These two are as in DiskModel.
   Duration record_transfer(const DiskTransfer& transfer);
@@ -84,6 +89,7 @@ class DiskScheduler {
     /// How much of the device queue it takes.
     uint64_t occupied_bytes;
     std::function<void()> perform_io;
+    const void* tag;
   };
   using ScanQueues =
       FairQueue<std::pair<uint64_t, uint32_t>, FifoQueue<Request>, &Request::user_charge>;

@@ -54,6 +54,27 @@ TEST_F(FairQueueTest, RepeatedShortFlowGetsOnlyItsShare) {
   EXPECT_NEAR(short_count, 500, kMaxBurstCost);
 }
 
+TEST_F(FairQueueTest, ShortFlowOvertakesALongOneThatQueuesFewItemsAtATime) {
+  push_items(0, 'a', 2);
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_EQ(pop_items(1), "a");
+    push_items(0, 'a', 1);
+  }
+  push_items(1, 'b', 3);
+  EXPECT_EQ(pop_items(5), "bbbaa");
+}
+
+TEST_F(FairQueueTest, RemovedItemsCountForNothingAndAnAddedChargeDoes) {
+  push_items(0, 'a', 2);
+  push_items(1, 'x', 5);
+  push_items(1, 'b', 1);
+  push_items(2, 'c', 1);
+  EXPECT_EQ(queue_.remove_items([](const Item& item) { return item.label == 'x'; }, 1).size(), 5);
+  queue_.add_charge(2, 3);
+  EXPECT_EQ(pop_items(4), "baac");
+  EXPECT_TRUE(queue_.is_empty());
+}
+
 TEST_F(FairQueueTest, NewFlowsDoNotStarveALongOne) {
   push_items(0, 'a', 10);
   std::string labels;

@@ -142,6 +142,31 @@ TEST_F(ChunkReaderTest, ConcurrentReadsOfOneRangeShareOneDiskRead) {
   }
 }
 
+TEST_F(ChunkReaderTest, SharedAndMergedReadsDoNotDelayTheirUsersNextRequests) {
+  open_reader({}, 20 * kPageBytes);
+  const DiskFlow reader{proto::TRAFFIC_CLASS_SCAN, "reader"};
+  std::string order;
+  std::promise<void> end;
+  auto release = block_disk();
+  const auto submit_request = [&](const DiskFlow& flow, uint64_t page_count, char label) {
+    store_->get_disk().get_scheduler().submit_request(flow, page_count * kPageBytes, [&, label] {
+      order += label;
+      if (order.size() == 2) end.set_value();
+    });
+  };
+  // The lookup goes first, and its request serves both extents of the other read.
+  PagesFuture lookup = start_read({{0, 1}}, false, {proto::TRAFFIC_CLASS_SCAN, "lookup"});
+  PagesFuture shared = start_read({{0, 100}}, false, reader);
+  submit_request(reader, 10, 'r');
+  submit_request({proto::TRAFFIC_CLASS_SCAN, "other"}, 50, 'o');
+  release.set_value();
+  check_pages(std::move(lookup), {{0, 1}});
+  check_pages(std::move(shared), {{0, 100}});
+  end.get_future().wait();
+  store_->get_reader().wait_for_pending_reads();
+  EXPECT_EQ(order, "ro");
+}
+
 TEST_F(ChunkReaderTest, CancelledReadCostsNoDiskReadAndFailsNoOtherRead) {
   open_reader();
   auto release = block_disk();
