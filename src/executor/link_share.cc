@@ -83,7 +83,8 @@ void LinkShare::update_state(uint64_t pending_bytes, uint64_t unsent_bytes) {
   link_.wake_first_waiter();
 }
 
-void LinkShare::record_response(uint64_t size_bytes, Duration link_delay, TimePoint now) {
+void LinkShare::record_response(uint64_t size_bytes, Duration link_delay, Duration node_time,
+                                TimePoint now) {
   const MutexLock lock(link_.mutex_);
   received_bytes_ += size_bytes;
   link_.min_link_delay_ = std::min(link_.min_link_delay_, link_delay);
@@ -93,7 +94,7 @@ void LinkShare::record_response(uint64_t size_bytes, Duration link_delay, TimePo
       std::clamp(size_bytes / tuning::kDelayWindowBytes, 1.0 / 256, 1.0));
   link_.response_time_ = now;
   uint64_t& limit_bytes = link_.limit_bytes_;
-  if (queue_delay > tuning::kTargetQueueDelay) {
+  if (queue_delay > std::max(tuning::kTargetQueueDelay, node_time / tuning::kNodeTimeDivisor)) {
     limit_bytes -= std::min(size_bytes / 2, limit_bytes - tuning::kMinLinkLimitBytes);
   } else if (2 * link_.pending_bytes_ >= limit_bytes) {
     limit_bytes = std::min(limit_bytes + (size_bytes / 2), tuning::kMaxLinkLimitBytes);

@@ -59,7 +59,8 @@ class LinkShare {
   /// Sets the bytes that live nodes have yet to send. Without `unsent_bytes`, it stops waiting.
   void update_state(uint64_t pending_bytes, uint64_t unsent_bytes);
 
-  void record_response(uint64_t size_bytes, Duration link_delay, TimePoint now);
+  /// The request's latency is `link_delay` + `node_time`.
+  void record_response(uint64_t size_bytes, Duration link_delay, Duration node_time, TimePoint now);
 
  private:
   friend class ClientLink;

@@ -343,7 +343,8 @@ RangeFetcher::Call RangeFetcher::finish_call(CallIterator call_iterator, Duratio
     // A few slow disks would otherwise decide the typical latency, and so prevent their own hedges.
     if (!disk_speeds_.is_slow(node.endpoint.load()))
       resources_.hedge_policy.record_response({latency, call.longest_inactivity}, call.size_bytes);
-    link_share_.record_response(call.size_bytes, latency - node_time, call.start_time + latency);
+    link_share_.record_response(call.size_bytes, latency - node_time, node_time,
+                                call.start_time + latency);
     return call;
   }
   ++node_stats.failed_request_count;

@@ -86,6 +86,9 @@ inline constexpr uint64_t kMaxLinkLimitBytes = 128 << 20;
 inline constexpr uint64_t kMinRequestCount = 4;
 /// The limit settles where half of the bytes queue for longer than this.
 inline constexpr Duration kTargetQueueDelay = 80ms;
+/// Or for longer than this fraction of their time on the node. Saturated disks share more reads
+/// when more of them are queued (journal/hdd-capacity.md).
+inline constexpr int kNodeTimeDivisor = 2;
 /// The queue delay is a mean over about this many bytes.
 inline constexpr double kDelayWindowBytes = 4 << 20;
 /// A scan may have this much in flight whatever the others have, so a lookup never waits.

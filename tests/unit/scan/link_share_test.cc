@@ -61,7 +61,7 @@ class LinkSimulation {
       const TimePoint ready_time = now_ + disk_time_;
       link_free_time_ = std::max(link_free_time_, ready_time) + transfer_time_;
       events_.emplace(link_free_time_, [this, &scan, ready_time] {
-        scan.share.record_response(kRequestBytes, now_ - ready_time, now_);
+        scan.share.record_response(kRequestBytes, now_ - ready_time, disk_time_, now_);
         if (--scan.pending_count + scan.unsent_count == 0) {
           scan.seconds = convert_to_seconds(now_ - scan.start_time);
         }
@@ -121,6 +121,17 @@ TEST(ClientLink, SlowDisksRaiseTheLimitToItsMaximum) {
   EXPECT_NEAR(seconds, 21, 1);
 }
 
+TEST(ClientLink, QueueDelayLowersTheLimitOnlyIfItIsLongBesideTheTimeOnTheNode) {
+  for (const auto& [node_time, is_lowered] : {std::pair(10ms, true), std::pair(2000ms, false)}) {
+    ClientLink link;
+    LinkShare share(link, [] {});
+    share.record_response(1, 0s, node_time, TimePoint());
+    share.record_response(tuning::kInitialLinkLimitBytes, 200ms, node_time, TimePoint());
+    EXPECT_TRUE(share.admit_request(tuning::kInitialLinkLimitBytes - 1, 1s));
+    EXPECT_EQ(share.admit_request(1, 1s), !is_lowered);
+  }
+}
+
 TEST(ClientLink, QueueDelayShowsCongestionUntilTheLinkIsIdle) {
   LinkSimulation simulation(20e6, 125ms);
   simulation.start_scan(40e6);
@@ -146,7 +157,7 @@ TEST(ClientLink, LongScanOfFastNodesExceedsTheLimitOfAShortScan) {
   LinkShare share(link, [] {});
   EXPECT_TRUE(share.admit_request(tuning::kInitialLinkLimitBytes - 1, 1ms));
   EXPECT_FALSE(share.admit_request(1, 1ms));
-  share.record_response(uint64_t{1} << 30, 1ms, TimePoint());
+  share.record_response(uint64_t{1} << 30, 1ms, 1ms, TimePoint());
   EXPECT_TRUE(share.admit_request(1, 1ms));
 }
 
