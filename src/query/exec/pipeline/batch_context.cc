@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/random.h"
+#include "executor/copy_choice.h"
 #include "matrix/record_schema.h"
 #include "model/info_keys.h"
 #include "query/exec/pipeline/tuning.h"
@@ -49,6 +51,23 @@ uint64_t estimate_site_count(const BatchPlan& plan) {
   return site_count;
 }
 
+std::map<uint32_t, bool> choose_site_replicas(const BatchPlan& plan) {
+  std::map<uint32_t, bool> choices;
+  std::vector<uint32_t> group_indexes;
+  std::vector<CopyNodeIds> chunks;
+  for (const GroupPlan& group : plan.groups) {
+    const uint32_t group_index = group.spans.front().site_group_index;
+    if (!choices.emplace(group_index, false).second) continue;
+    const proto::Slot& slot = group.site_slot->slot();
+    group_indexes.push_back(group_index);
+    chunks.push_back({slot.primary().node_id(), slot.secondary().node_id()});
+  }
+  const std::vector<bool> uses_replica = choose_balanced_copies(chunks);
+  for (size_t index = 0; index < chunks.size(); ++index)
+    choices[group_indexes[index]] = uses_replica[index];
+  return choices;
+}
+
 }  // namespace
 
 BatchContext::BatchContext(FetchContext& fetch_context, const ScanRequest& scan_request,
@@ -60,10 +79,16 @@ BatchContext::BatchContext(FetchContext& fetch_context, const ScanRequest& scan_
       site_request(make_site_request(request, plan)),
       estimated_site_count(estimate_site_count(plan)),
       caches_site_pages(estimated_site_count * tuning::kDecodedSiteBytes <=
-                        fetch.resources.options.site_cache_bytes / 2),
-      seed_(estimated_site_count >= tuning::kMinFixedCopySiteCount
-                ? 0
-                : Clock::now().time_since_epoch().count()) {}
+                        fetch.resources.options.site_cache_bytes / 2) {
+  if (estimated_site_count >= tuning::kMinFixedCopySiteCount)
+    replica_choices_ = choose_site_replicas(plan);
+}
+
+bool BatchContext::prefers_site_replica(uint32_t site_group_index) const {
+  const auto found = replica_choices_.find(site_group_index);
+  return found != replica_choices_.end() ? found->second
+                                         : (mix_bits(seed_ + site_group_index) & 1) != 0;
+}
 
 std::shared_ptr<SlotState> BatchContext::get_slot_state(const proto::LocatedSlot& located) {
   return share_slot_state(*plan.batch, located, slot_states_[&located]);

@@ -3,7 +3,6 @@
 #include <map>
 #include <memory>
 
-#include "base/random.h"
 #include "executor/slot_read.h"
 #include "operators/site_request.h"
 #include "query/exec/pipeline/scan_limits.h"
@@ -21,10 +20,9 @@ class BatchContext {
   std::shared_ptr<SlotRead> start_index_read(const std::shared_ptr<const SlotSources>& sources);
 
   /// The same for every read of a site group. Short scans choose at random, which spreads a hot
-  /// region. Long ones all choose alike, so that the nodes read and cache only one copy.
-  bool prefers_site_replica(uint32_t site_group_index) const {
-    return (mix_bits(seed_ + site_group_index) & 1) != 0;
-  }
+  /// region. Long ones spread their chunks evenly over the nodes, and those of the same site groups
+  /// choose alike, so that the nodes read and cache only one copy.
+  bool prefers_site_replica(uint32_t site_group_index) const;
 
   FetchContext& fetch;
   const ScanRequest& request;
@@ -39,7 +37,9 @@ class BatchContext {
   ByteBudget long_unit_budget{limits.max_stage_size_bytes};
 
  private:
-  const uint64_t seed_;
+  const uint64_t seed_ = Clock::now().time_since_epoch().count();
+  /// By site group. Empty for a short scan.
+  std::map<uint32_t, bool> replica_choices_;
   std::map<const proto::LocatedSlot*, std::weak_ptr<SlotState>> slot_states_;
 };
 
