@@ -52,7 +52,8 @@ class FailoverSimulation {
       if (nodes->now > TimePoint(timeout))
         return Error{ErrorCode::kTimeout, "the reads do not end"};
       nodes->advance_time(2ms);
-      if (other_scan_delay > 0s) other_scan.record_response(1 << 20, other_scan_delay, 0s, nodes->now);
+      if (other_scan_delay > 0s)
+        other_scan.record_response(1 << 20, other_scan_delay, 0s, nodes->now);
       context.run_events(/*waits_for_event=*/false);
       FIDELIS_TRY(context.get_status());
     }
