@@ -1,6 +1,7 @@
 """bcftools prints Floats with six digits. This restores the others from the same records as BCF."""
 
 import functools
+import gzip
 import io
 import struct
 from collections.abc import Collection
@@ -63,7 +64,9 @@ def restore_record(line: str, record: io.BytesIO) -> str:
 
 
 def restore_floats(lines: Collection[str], bcf_content: bytes) -> list[str]:
-    """`bcf_content` is uncompressed, and has the records of `lines`."""
+    """`bcf_content` has the records of `lines`. bcftools 1.21 writes BGZF even with -Ou."""
+    if bcf_content.startswith(b"\x1f\x8b"):
+        bcf_content = gzip.decompress(bcf_content)
     stream = io.BytesIO(bcf_content)
     stream.read(struct.unpack("<5xI", stream.read(9))[0])
 
