@@ -14,6 +14,7 @@ using Json = nlohmann::json;
 using gateway::get_field;
 using gateway::get_integer;
 using gateway::get_text;
+using gateway::parse_response;
 
 /// A pending transaction is checked after this delay, which grows with its size, because a read
 /// queues behind it.
@@ -53,30 +54,6 @@ Result<KeyValue> parse_key_value(const Json& entry) {
   std::string stored_value = FIDELIS_TRY(decode_base64(get_text(entry, "value")));
   result.value = FIDELIS_TRY(remove_value_checksum(result.key, std::move(stored_value)));
   return result;
-}
-
-Error convert_gateway_error(std::string_view message, const Json& grpc_code) {
-  enum GrpcCode : uint8_t { kInvalidArgument = 3, kFailedPrecondition = 9, kOutOfRange = 11 };
-  ErrorCode code = ErrorCode::kUnavailable;
-  if (grpc_code == kInvalidArgument) code = ErrorCode::kInvalidArgument;
-  if (grpc_code == kFailedPrecondition) code = ErrorCode::kFailedPrecondition;
-  if (grpc_code == kOutOfRange) code = ErrorCode::kNotFound;
-  // "Too many requests" has the same gRPC code, and passes by itself.
-  if (message.ends_with("database space exceeded")) code = ErrorCode::kResourceExhausted;
-  return make_error(code, "etcd: {}", message);
-}
-
-/// A unary call's error is a string; a stream's is an object.
-Result<Json> parse_response(std::string_view body) {
-  Json response = Json::parse(body, nullptr, false);
-  if (!response.is_object()) {
-    return make_error(ErrorCode::kUnavailable, "etcd: {}", body.substr(0, 200));
-  }
-  const Json& error = get_field(response, "error");
-  if (error.is_null()) return response;
-  return error.is_object()
-             ? convert_gateway_error(get_text(error, "message"), get_field(error, "grpc_code"))
-             : convert_gateway_error(get_text(response, "error"), get_field(response, "code"));
 }
 
 Json make_range(std::string_view key, std::string_view range_end) {

@@ -3,6 +3,8 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "base/result.h"
+
 /// Reads responses of etcd's JSON gateway. It omits fields with default values, so an absent field
 /// is not an error, and it writes 64-bit integers as strings.
 namespace fidelis::gateway {
@@ -25,5 +27,8 @@ Integer get_integer(const nlohmann::json& object, std::string_view name) {
   std::from_chars(text.begin(), text.end(), value);
   return value;
 }
+
+/// Parses the body of a unary call, or one line of a stream. Returns etcd's error as an Error.
+Result<nlohmann::json> parse_response(std::string_view body);
 
 }  // namespace fidelis::gateway
