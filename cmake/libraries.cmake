@@ -56,9 +56,12 @@ add_fidelis_library(maintenance fidelis_catalog PRIVATE fidelis_query)
 add_fidelis_library(coordinator fidelis_maintenance)
 add_fidelis_library(client fidelis_ingest)
 
-# Libraries of every executable. Sanitizers bring their own allocator.
+# Libraries of every executable. Sanitizers bring their own allocator. Debian 13's mimalloc 3.0.1
+# corrupts memory that one thread allocates and another frees (journal/release-check.md).
+find_file(mimalloc_header mimalloc.h NO_CACHE REQUIRED)
+file(STRINGS ${mimalloc_header} is_mimalloc_2 REGEX "^#define MI_MALLOC_VERSION 2")
 set(fidelis_executable_libraries fidelis_backup fidelis_client fidelis_coordinator fidelis_node)
-if(NOT FIDELIS_SANITIZERS)
+if(is_mimalloc_2 AND NOT FIDELIS_SANITIZERS)
   list(PREPEND fidelis_executable_libraries ${mimalloc_LIBRARY})
 endif()
 

@@ -14,7 +14,7 @@
 #include "base/allocation_failure.h"
 #include "base/mutex.h"
 
-// Sanitized builds and the Python package do not link mimalloc.
+// Sanitized builds, the Python package and builds with mimalloc 3 do not link it.
 #pragma weak mi_option_set
 
 namespace fidelis {
@@ -215,8 +215,6 @@ void delay_memory_return() {
   if (!is_mimalloc_linked()) return;
 #if MI_MALLOC_VERSION >= 212
   mi_option_set(mi_option_purge_delay, kDelayMilliseconds);
-  // An arena, which has all pages in mimalloc 3, multiplies the delay by this.
-  mi_option_set(mi_option_arena_purge_mult, 1);
 #else
   mi_option_set(mi_option_decommit_delay, kDelayMilliseconds);
 #endif
