@@ -5,6 +5,7 @@
 #include <htslib/bgzf.h>
 #include <htslib/vcf.h>
 
+#include <array>
 #include <filesystem>
 #include <fstream>
 
@@ -96,7 +97,19 @@ class InputTest : public testing::Test {
     bcf_destroy(record);
     bcf_hdr_destroy(header);
     EXPECT_EQ(hts_close(input) | hts_close(output), 0);
-    return read_file(path).take_value();
+    // htslib 1.21 writes BGZF blocks in both modes.
+    return std::string_view(mode) == "wbu" ? read_decompressed(path) : read_file(path).take_value();
+  }
+
+  static std::string read_decompressed(const std::string& path) {
+    BGZF* input = bgzf_open(path.c_str(), "r");
+    std::string content;
+    std::array<char, 1 << 16> buffer{};
+    for (ssize_t size = 0; (size = bgzf_read(input, buffer.data(), buffer.size())) > 0;) {
+      content.append(buffer.data(), size);
+    }
+    EXPECT_EQ(bgzf_close(input), 0);
+    return content;
   }
 
   Result<ReadBatch> read_batch(const std::vector<std::string>& contents,

@@ -1,8 +1,10 @@
 #include "formats/vcf/value_text.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <htslib/vcf.h>
 
+#include <cmath>
 #include <random>
 
 #include "base/random.h"
@@ -18,7 +20,7 @@ std::string format_with_htslib(FieldShape shape, const void* values) {
   kstring_t text = KS_INITIALIZE;
   bcf_fmt_array(&text, static_cast<int>(shape.value_count), static_cast<int>(shape.type),
                 const_cast<void*>(values));
-  std::string result = ks_c_str(&text);
+  std::string result(ks_c_str(&text), ks_len(&text));
   ks_free(&text);
   return result;
 }
@@ -97,9 +99,12 @@ TEST(ValueText, ComputedFrequenciesEqualHtslib) {
   for (const double total : {3.0, 1024.0, 5008.0, 1'000'002.0, 16'777'216.0}) {
     for (uint32_t count = 0; count <= std::min(total, 6000.0); ++count) {
       const auto frequency = static_cast<float>(count / total);
+      // Fidelis and htslib 1.16 round a tie up, and htslib 1.21 rounds it to an even digit.
+      const bool is_tie = fmt::format("{:.20e}", frequency).substr(7, 15) == "500000000000000";
+      const float reference = is_tie ? std::nextafter(frequency, INFINITY) : frequency;
       std::array<uint8_t, kMaxNumberTextBytes> text{};
       ASSERT_EQ(std::string(text.data(), write_rounded_float(text.data(), frequency)),
-                format_with_htslib(kShape, &frequency));
+                format_with_htslib(kShape, &reference));
     }
   }
 }

@@ -181,6 +181,14 @@ struct TextParser::Context {
     return {};
   }
 
+  /// htslib 1.21 drops the values of a repeated key.
+  static Status check_format_keys(const VcfColumns& columns) {
+    std::vector<std::string_view> names = split_text(columns.texts[kFormat], ':');
+    std::ranges::sort(names);
+    if (std::ranges::adjacent_find(names) == names.end()) return {};
+    return make_error(ErrorCode::kInvalidArgument, "FORMAT lists a key twice");
+  }
+
   Status parse_line(const RawRecord& raw, size_t sample_count) {
     std::string_view line = view_as_text(raw.bytes);
     // htslib ignores surplus columns.
@@ -192,6 +200,7 @@ struct TextParser::Context {
     }
     const VcfColumns columns = FIDELIS_TRY(VcfColumns::split_line(line));
     FIDELIS_TRY(check_info_values(columns));
+    FIDELIS_TRY(check_format_keys(columns));
     FIDELIS_TRY(check_sample_text(columns));
     std::vector<PhasePrefix> prefixes;
     std::string edited_line;
