@@ -20,13 +20,14 @@ Error make_no_leader_error() {
   return make_error(ErrorCode::kUnavailable, "a maintenance leader is being elected");
 }
 
-/// An election is a write, which is refused before the catalog's admission and under an alarm.
-Error explain_leader_error(const Error& error, const Catalog& catalog,
-                           const proto::CatalogSpace& space) {
+/// An election is a write, which is refused before the catalog's admission, while it needs a
+/// recovery, and under an alarm. The error stays retryable, because a recovery may be running.
+Error explain_leader_error(const Error& error, Catalog& catalog, const proto::CatalogSpace& space) {
   if (!error.is_retryable()) return error;
   if (space.alarms().empty()) {
-    const Result<uint64_t> admission = catalog.get_admitted_load_id();
-    return !admission && catalog.get_load_id() ? admission.get_error() : error;
+    const Result<SnapshotPointer> snapshot = catalog.wait_for_revision(0, Duration::zero());
+    if (snapshot || !catalog.get_load_id()) return error;
+    return make_error(ErrorCode::kUnavailable, "{}", snapshot.get_error().message);
   }
   return error.add_context(
       fmt::format("etcd refuses writes under alarm {}: database_bytes={} quota_bytes={}",

@@ -106,6 +106,18 @@ def test_total_loss_of_etcd_is_refused_and_then_recovered(start_cluster, add_bat
     add_batch(cluster, "mistake")
 
 
+def test_maintenance_commands_name_the_needed_recovery(cluster, add_batch):
+    """Regression test for D72. `wait` gets its error as `status` does, but has a timeout option."""
+    add_batch(cluster, "early")
+    cluster.stop_cluster()
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+    cluster.start_cluster()
+    wait_until(
+        lambda: "recover-catalog" in cluster.run_command("wait", "--timeout=1", check=False).stderr
+    )
+
+
 @pytest.mark.parametrize("lacks_events", [True, False])
 def test_etcd_restored_from_an_old_copy_is_refused(cluster, add_batch, tmp_path, lacks_events):
     cluster.run_command("admin", "pause-maintenance")
