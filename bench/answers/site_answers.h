@@ -37,8 +37,8 @@ struct SiteAnswers {
   uint64_t value_sum = 0;
 };
 
-/// A model of docs/matrix.md for the generator's batches with `--unlisted reference`. It shares no
-/// code with the queries. Thread-safe.
+/// A model of docs/reference/matrix.md for the generator's batches with `--unlisted reference`. It
+/// shares no code with the queries. Thread-safe.
 class MatrixModel {
  public:
   MatrixModel(const Cohort& cohort, uint32_t batch_count, uint32_t sample_stride);

@@ -1,5 +1,6 @@
 // Preloaded into nodes and clients, this emulates a disk below pread() and pwrite(), and a link
-// below read(). A program sees only how long those calls take (docs/benchmarks.md#emulation).
+// below read(). A program sees only how long those calls take
+// (docs/internals/benchmarks.md#emulation).
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>

@@ -1,6 +1,6 @@
 #pragma once
 
-// The C++ API; see docs/cpp-api.md.
+// The C++ API; see docs/reference/cpp-api.md.
 #include <chrono>
 
 #include "fidelis/scan_client.h"  // IWYU pragma: export

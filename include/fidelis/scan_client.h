@@ -12,7 +12,7 @@
 #pragma GCC visibility push(default)
 namespace fidelis::api {
 
-/// An absent member has the default of docs/cpp-api.md.
+/// An absent member has the default of docs/reference/cpp-api.md.
 struct ScanClientOptions {
   /// Clients may share it. Null for one thread per CPU.
   std::shared_ptr<ThreadPool> thread_pool = {};

@@ -43,7 +43,7 @@ struct SplitAllele {
   std::string_view alternate;
 };
 
-/// The members are the columns of docs/count.md.
+/// The members are the columns of docs/reference/count.md.
 struct AlleleCount {
   SplitAllele allele;
   /// AC, AN and AF.

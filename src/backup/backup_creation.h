@@ -19,10 +19,10 @@ struct CreationOptions {
   BackupObserver observer;
 };
 
-/// Brings the backup in `options.directory` up to date (docs/backup.md). A report means that a new
-/// snapshot is committed; an error, that the previous one still applies, perhaps without the pruned
-/// batches, or that obsolete files remain. Errors: kPermissionDenied; kBusy; kFailedPrecondition
-/// for a foreign directory; those of the directory and the coordinators.
+/// Brings the backup in `options.directory` up to date (docs/reference/backup.md). A report means
+/// that a new snapshot is committed; an error, that the previous one still applies, perhaps without
+/// the pruned batches, or that obsolete files remain. Errors: kPermissionDenied; kBusy;
+/// kFailedPrecondition for a foreign directory; those of the directory and the coordinators.
 Result<BackupReport> create_backup(Session& session, const CreationOptions& options);
 
 }  // namespace fidelis

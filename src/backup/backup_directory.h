@@ -21,7 +21,7 @@ struct UnlistedFiles {
   std::vector<std::filesystem::path> foreign_paths;
 };
 
-/// The locked directory of docs/format/backup.md. Thread-safe.
+/// The locked directory of docs/internals/format/backup.md. Thread-safe.
 class BackupDirectory {
  public:
   /// Creates `path` if it is missing. Errors: kBusy while another command uses the backup;

@@ -31,7 +31,7 @@ struct RestoreOptions {
   BackupObserver observer;
 };
 
-/// Adds what the cluster lacks of the backup's snapshot (docs/backup.md). The report's
+/// Adds what the cluster lacks of the backup's snapshot (docs/reference/backup.md). The report's
 /// failures name each batch with a missing or damaged file. Any other batch's failure ends it, so
 /// that a repetition keeps the order of the batches. Errors: kPermissionDenied;
 /// kFailedPrecondition for a withdrawal that only one side knows; those of BatchImport.

@@ -11,7 +11,7 @@
 namespace fidelis {
 
 /// One tile or site chunk of a batch, whichever stripe holds it. The layout is that of a chunk
-/// list's entry (docs/format/backup.md).
+/// list's entry (docs/internals/format/backup.md).
 struct BackupChunk {
   static constexpr uint32_t kSiteColumn = UINT32_MAX;
 

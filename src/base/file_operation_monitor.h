@@ -31,8 +31,8 @@ struct StalledFileOperation {
   Duration age;
 };
 
-/// Tells hung file operations from slow ones (docs/failover.md). Its time advances only through
-/// advance_time(). Thread-safe.
+/// Tells hung file operations from slow ones (docs/internals/failover.md). Its time advances only
+/// through advance_time(). Thread-safe.
 class FileOperationMonitor {
  public:
   struct PendingOperation {

@@ -6,7 +6,7 @@ namespace fidelis {
 
 using namespace std::chrono_literals;
 
-/// All timeouts use the monotonic clock. docs/guarantees.md lists what depends on the wall clock.
+/// All timeouts use the monotonic clock. docs/reference/guarantees.md lists the wall clock's uses.
 using Clock = std::chrono::steady_clock;
 using Duration = Clock::duration;
 using TimePoint = Clock::time_point;

@@ -8,7 +8,7 @@
 
 namespace fidelis {
 
-// The keys of docs/format/catalog.md. Other components keep theirs under other prefixes.
+// The keys of docs/internals/format/catalog.md. Other components keep theirs under other prefixes.
 
 /// Holds the PagedValue of the gene annotation.
 inline const std::string kAnnotationKey = "genes/annotation";

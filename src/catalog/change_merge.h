@@ -6,8 +6,8 @@
 
 #include "catalog/history_merge.h"
 
-// What one history's change means in another history; no I/O. docs/catalog-protocol.md lists the
-// rules and their invariants.
+// What one history's change means in another history; no I/O. docs/internals/catalog-protocol.md
+// lists the rules and their invariants.
 
 namespace fidelis {
 

@@ -11,7 +11,7 @@
 #include "model/epoch_fence.h"
 
 // How a catalog is compared with the records on the nodes, as pure functions.
-// docs/catalog-protocol.md has the invariants.
+// docs/internals/catalog-protocol.md has the invariants.
 
 namespace fidelis {
 

@@ -8,8 +8,8 @@
 #include "cluster/fault_policy.h"
 #include "model/machine_list_version.h"
 
-// The quorums and the changes of the record set, as pure functions. docs/catalog-protocol.md has
-// the invariants.
+// The quorums and the changes of the record set, as pure functions.
+// docs/internals/catalog-protocol.md has the invariants.
 
 namespace fidelis {
 

@@ -19,7 +19,7 @@ namespace fidelis {
 /// requires it of readers. A change is acknowledged, and an event is shown to a reader, only when
 /// it is confirmed. A reader asks a majority what they require, so it learns of every confirmed
 /// revision, and it does not wait for the many others that ingests and maintenance write.
-/// docs/catalog-protocol.md says why the majorities intersect. Thread-safe.
+/// docs/internals/catalog-protocol.md says why the majorities intersect. Thread-safe.
 class RevisionQuorum {
  public:
   /// Adds the vote method to `server`. `check_lease` is EpochLease::check_lease(). A read fails

@@ -6,8 +6,8 @@
 #include <optional>
 #include <span>
 
-// How voters compare their copies of the catalog, as pure functions. docs/catalog-protocol.md has
-// the invariants.
+// How voters compare their copies of the catalog, as pure functions.
+// docs/internals/catalog-protocol.md has the invariants.
 
 namespace fidelis {
 

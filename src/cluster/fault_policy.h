@@ -15,7 +15,7 @@ inline constexpr size_t kToleratedLossCount = 3;
 /// With this many labelled racks, it tolerates the loss of one whole rack instead.
 inline constexpr size_t kMinTolerantRackCount = 2 * kToleratedLossCount + 1;
 
-/// Which simultaneous failures the cluster must survive (docs/guarantees.md).
+/// Which simultaneous failures the cluster must survive (docs/reference/guarantees.md).
 class FaultPolicy {
  public:
   explicit FaultPolicy(Topology topology = {}) : topology_(std::move(topology)) {}

@@ -11,7 +11,7 @@
 #include "codec/tile_encoder.h"
 
 /// The site chunk: an index, then the columns of a site group, each cut into the same pages.
-/// docs/format/site-chunk.md has the bytes. Everything here is thread-safe and does no I/O.
+/// docs/internals/format/site-chunk.md has the bytes. All here is thread-safe and does no I/O.
 namespace fidelis {
 
 struct EncodedSiteChunk {

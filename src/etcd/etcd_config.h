@@ -16,7 +16,7 @@ inline constexpr int kVoterCount = 7;
 inline constexpr int kQuorumCount = kVoterCount / 2 + 1;
 
 /// The `[etcd]` table of coordinator.toml, and the top-level keys that the supervisor needs.
-/// docs/configuration.md describes each key.
+/// docs/reference/configuration.md describes each key.
 struct EtcdConfig {
   std::string cluster_id;
   std::string machine;

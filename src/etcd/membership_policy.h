@@ -9,7 +9,7 @@
 #include "base/time.h"
 #include "proto/membership.pb.h"
 
-// The supervisor's decisions, as pure functions. docs/catalog-protocol.md has the invariants.
+// The supervisor's decisions, as pure functions. Invariants: docs/internals/catalog-protocol.md.
 
 namespace fidelis {
 

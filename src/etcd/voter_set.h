@@ -7,8 +7,8 @@
 
 namespace fidelis {
 
-/// An epoch is one etcd cluster (docs/catalog-protocol.md). The high half of its ID is its number,
-/// and the low half is random.
+/// An epoch is one etcd cluster (docs/internals/catalog-protocol.md). The high half of its ID is
+/// its number, and the low half is random.
 inline uint32_t get_epoch_number(uint64_t epoch) { return static_cast<uint32_t>(epoch >> 32); }
 
 /// The coordinators beside etcd's voters, as one coordinator knows them.

@@ -50,7 +50,7 @@ class CoordinatorCallScope {
 };
 
 /// Sends `request` to one coordinator after another until one gives a final answer, by the retry
-/// policy of docs/format/wire.md. `list_coordinators` is called before each round. Blocks.
+/// policy of docs/internals/format/wire.md. `list_coordinators` runs before each round. Blocks.
 CoordinatorReply call_any_coordinator(RpcClient& rpc_client, RetryBudget& budget,
                                       const std::function<CoordinatorList()>& list_coordinators,
                                       const CoordinatorRequest& request);

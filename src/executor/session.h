@@ -45,8 +45,8 @@ class Session {
 
   RpcClient& get_rpc_client() { return *rpc_client_; }
 
-  /// Calls any coordinator, by the retry policy of docs/format/wire.md. rpc/method_table.cc decides
-  /// whether `request` is hedged or has a request ID.
+  /// Calls any coordinator, by the retry policy of docs/internals/format/wire.md.
+  /// rpc/method_table.cc decides whether `request` is hedged or has a request ID.
   template <typename Response, typename Request>
   Result<Response> call_coordinator(const Request& request, Duration timeout = 30s,
                                     Duration inactivity_timeout = kDefaultInactivityTimeout) {

@@ -38,7 +38,7 @@ struct IngestOptions {
   /// A BED file that limits Unlisted::kReference.
   std::optional<std::string> callable_path;
 
-  /// For each of the following, zero or empty selects the default; docs/ingest.md lists them.
+  /// For each of the following, zero or empty selects the default (docs/reference/ingest.md).
   uint32_t samples_per_tile = 0;
   /// The compressed bytes of one sample in one tile.
   uint64_t extent_size_bytes = 0;

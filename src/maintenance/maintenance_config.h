@@ -6,7 +6,7 @@
 
 namespace fidelis {
 
-/// The [maintenance] table of coordinator.toml (docs/maintenance.md).
+/// The [maintenance] table of coordinator.toml (docs/reference/maintenance.md).
 struct MaintenanceConfig {
   SchedulerOptions scheduler;
   /// Erasure starts this long after a withdrawal, so that the scans that were running and have

@@ -54,7 +54,7 @@ struct AbsentSamples {
   void add_batch(Absence absence, uint32_t sample_count, SiteTally calls = {});
 };
 
-/// Decides the absent cells of the rows of one block; docs/matrix.md has the rules. Not
+/// Decides the absent cells of the rows of one block; docs/reference/matrix.md has the rules. Not
 /// thread-safe.
 class AbsenceResolver {
  public:

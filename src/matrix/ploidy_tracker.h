@@ -13,7 +13,7 @@
 
 namespace fidelis {
 
-/// Infers the ploidy of each sample in one zone from its GT there. docs/matrix.md has the rules.
+/// Infers the ploidy of each sample in one zone from its GT there (docs/reference/matrix.md).
 class PloidyTracker {
  public:
   PloidyTracker(const PloidyZones& zones, PositionRange zone, uint32_t sample_count);

@@ -10,7 +10,7 @@
 #include "proto/manifest.pb.h"
 
 /// The header lines in which an export records its batch's --unlisted and --callable
-/// (docs/data-management.md).
+/// (docs/reference/data-management.md).
 namespace fidelis {
 
 struct RecordedDeclaration {

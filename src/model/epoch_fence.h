@@ -6,7 +6,7 @@
 
 namespace fidelis {
 
-/// The latest catalog epoch that a node knows of (docs/catalog-protocol.md). It only increases.
+/// A node's latest known catalog epoch (docs/internals/catalog-protocol.md). It only increases.
 struct EpochFence {
   uint32_t epoch_number = 0;
   /// The epoch has written a record, so its catalog has been restored.

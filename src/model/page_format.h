@@ -6,7 +6,7 @@
 
 /// A chunk is stored and sent as pages: 4092 payload bytes, then a CRC32C of the chunk's identity,
 /// the page's index and those bytes. The last page is padded with zeros. A page that is damaged,
-/// or that belongs to another chunk or offset, fails at the reader. See docs/format/chunk-file.md.
+/// or is of another chunk or offset, fails at the reader (docs/internals/format/chunk-file.md).
 namespace fidelis {
 
 inline constexpr size_t kPageBytes = 4096;

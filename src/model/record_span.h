@@ -57,8 +57,8 @@ std::string_view read_inexact_sv_length(const SiteBlock& sites, uint32_t site_in
 /// Errors: those of check_span_value() for an SVLEN that may decide the end of an allele.
 Status check_sv_length(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys);
 
-/// Returns the number of bases that REF, END and SVLEN give a record; docs/input.md has the rule.
-/// The stored span is the greater of this and FORMAT/LEN.
+/// Returns the number of bases that REF, END and SVLEN give a record; docs/reference/input.md has
+/// the rule. The stored span is the greater of this and FORMAT/LEN.
 uint32_t measure_span(const SiteBlock& sites, uint32_t site_index, const SpanKeys& keys);
 
 /// Replaces the stored spans by those of measure_span(), but shortens none with FORMAT/LEN.

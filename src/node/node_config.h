@@ -6,7 +6,7 @@
 
 namespace fidelis {
 
-/// The content of node.toml; docs/node.md describes each key.
+/// The content of node.toml; docs/internals/node.md describes each key.
 struct NodeConfig {
   SessionConfig session;
   std::string cluster_id;

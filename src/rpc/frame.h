@@ -7,7 +7,7 @@
 #include "base/time.h"
 #include "rpc/message.h"
 
-/// The frames of docs/format/wire.md.
+/// The frames of docs/internals/format/wire.md.
 namespace fidelis {
 
 enum class FrameKind : uint8_t { kRequest = 1, kResponse, kError, kCancel, kKeepalive, kDelay };

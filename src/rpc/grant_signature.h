@@ -9,7 +9,7 @@
 
 struct evp_mac_ctx_st;
 
-/// Signs grants with HMAC-SHA256 under a key that only servers hold (docs/format/wire.md).
+/// Signs grants with HMAC-SHA256 under the servers' secret key (docs/internals/format/wire.md).
 namespace fidelis {
 
 /// The values of Grant.sample_group_numbers.

@@ -5,7 +5,7 @@
 #include "base/time.h"
 #include "rpc/decaying_peak.h"
 
-/// When a failed or slow request is sent again (docs/format/wire.md).
+/// When a failed or slow request is sent again (docs/internals/format/wire.md).
 namespace fidelis {
 
 /// Whether a fault of one server can cause `error`, so that another one may succeed. A server with

@@ -6,7 +6,7 @@
 
 #include "base/result.h"
 
-/// Lets programs of different wire versions refuse each other by name (docs/format/wire.md).
+/// Lets programs refuse other wire versions by name (docs/internals/format/wire.md).
 namespace fidelis {
 
 /// Makes the clients of `context` offer this wire version by ALPN, and its servers select it.

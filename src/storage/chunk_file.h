@@ -8,7 +8,7 @@
 #include "storage/disk.h"
 
 /// A chunk file is the chunk's pages, then a trailer with its ChunkDescriptor. See
-/// docs/format/chunk-file.md.
+/// docs/internals/format/chunk-file.md.
 namespace fidelis {
 
 struct ChunkFileName {

@@ -16,9 +16,9 @@ struct InventoryOptions {
 };
 
 /// Adds the hosts and disks of `inventory_file` that `deployment` lacks. Each line is
-/// `NAME ADDRESS DIRECTORY...`, unless a header row names the columns (docs/tables.md). Known nodes
-/// keep their IDs and ports, and stay in the deployment when the file omits them. Coordinators are
-/// spread over the racks, and an existing deployment keeps those it has. Errors name the line.
+/// `NAME ADDRESS DIRECTORY...`, unless a header row names the columns (docs/reference/tables.md).
+/// Known nodes keep their IDs and ports, and stay in the deployment when the file omits them.
+/// Coordinators are spread over the racks, and existing ones are kept. Errors name the line.
 Status merge_inventory(const std::filesystem::path& inventory_file, const InventoryOptions& options,
                        proto::Deployment& deployment);
 

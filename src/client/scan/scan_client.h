@@ -1,4 +1,4 @@
 #pragma once
 
-// The header of the C++ API; see docs/cpp-api.md.
+// The header of the C++ API; see docs/reference/cpp-api.md.
 #include "query/plan/scan_client.h"  // IWYU pragma: export

@@ -9,7 +9,7 @@ namespace fidelis::codec {
 
 /// The start of a chunk: its header, the size of every record, and the first extents. A record is
 /// the least that can be read: the streams of a few consecutive blocks of one extent.
-/// docs/format/tile-chunk.md gives the bytes. Opening does not parse the sizes.
+/// docs/internals/format/tile-chunk.md gives the bytes. Opening does not parse the sizes.
 class ChunkIndex {
  public:
   /// A verified record, and where one block's streams begin among its streams.

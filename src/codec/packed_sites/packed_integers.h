@@ -4,9 +4,9 @@
 
 #include "codec/site_streams.h"
 
-/// The encodings of site chunk format 2 (docs/format/site-chunk.md). Each read_ function reverses
-/// the append_ function of the same name, and returns kCorruption for invalid bytes. Call every
-/// function of this namespace within a codec::ScratchScope.
+/// The encodings of site chunk format 2 (docs/internals/format/site-chunk.md). Each read_ function
+/// reverses the append_ function of the same name, and returns kCorruption for invalid bytes. Call
+/// every function of this namespace within a codec::ScratchScope.
 namespace fidelis::packed_sites {
 
 using Integers = ScratchArray<uint32_t>;

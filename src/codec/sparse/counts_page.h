@@ -8,7 +8,7 @@
 #include "base/result.h"
 
 /// A counts page has, for each of some consecutive sites, a histogram of the calls by CallClass.
-/// docs/format/counts-page.md has the bytes, which depend only on the histograms.
+/// docs/internals/format/counts-page.md has the bytes, which depend only on the histograms.
 namespace fidelis {
 
 inline constexpr uint32_t kMaxCountsPageSiteCount = 1U << 16;

@@ -8,7 +8,7 @@
 #include "codec/tile_reader.h"
 
 /// A page of the GT section has one record per tile: its GT, and the calls that fail the usual
-/// masks (docs/format/genotype-page.md).
+/// masks (docs/internals/format/genotype-page.md).
 namespace fidelis {
 
 inline constexpr uint32_t kGenotypeSectionVersion = 1;

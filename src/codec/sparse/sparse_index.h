@@ -6,10 +6,10 @@
 
 #include "codec/byte_source.h"
 
-/// The container of sparse parts, sparse chunks and counts chunks (docs/format/sparse-chunk.md). It
-/// covers adjacent tiles of one site group. An index is followed by sections, a section has
-/// extents, and an extent has contiguous pages in site order. So a range of sites of one extent is
-/// one read. The container does not interpret a section's header or pages.
+/// The container of sparse parts, sparse chunks and counts chunks
+/// (docs/internals/format/sparse-chunk.md). It covers adjacent tiles of one site group. An index is
+/// followed by sections, a section has extents, and an extent has contiguous pages in site order.
+/// So a range of sites of one extent is one read. Sections' headers and pages are opaque here.
 namespace fidelis {
 
 /// The values are part of the format.

@@ -16,7 +16,7 @@
 
 namespace fidelis {
 
-/// The `[audit]` table of coordinator.toml; docs/configuration.md describes each key.
+/// The `[audit]` table of coordinator.toml; docs/reference/configuration.md describes each key.
 struct AuditConfig {
   std::filesystem::path directory;
   uint64_t retention_days = 730;

@@ -14,9 +14,9 @@ struct GeneTable {
   StatedAssembly assembly;
 };
 
-/// Reads the genes of a GFF3, GTF or BED file, or of a table (docs/tables.md). In GFF3 these are
-/// the gene and pseudogene features, in GTF each copy of a gene_id, and otherwise the rows. A
-/// file without a gene is an error.
+/// Reads the genes of a GFF3, GTF or BED file, or of a table (docs/reference/tables.md). In GFF3
+/// these are the gene and pseudogene features, in GTF each copy of a gene_id, and otherwise the
+/// rows. A file without a gene is an error.
 Result<GeneTable> read_gene_file(const std::filesystem::path& path);
 
 }  // namespace fidelis

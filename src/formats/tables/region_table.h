@@ -8,7 +8,7 @@
 
 namespace fidelis {
 
-/// How START and END are read (docs/tables.md).
+/// How START and END are read (docs/reference/tables.md).
 enum class RegionsFormat : uint8_t {
   /// As the file's name or content shows. A file that may be BED or a table is refused.
   kDetected,

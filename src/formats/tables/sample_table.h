@@ -40,7 +40,7 @@ struct SampleList {
   std::vector<Pedigree> pedigrees;
 };
 
-/// Reads one sample per line, or a table with a column of samples (docs/tables.md).
+/// Reads one sample per line, or a table with a column of samples (docs/reference/tables.md).
 /// load_sample_table() also checks `ignored_names`, so commands call that.
 /// `group_column`, unless it is empty, is the header name of the groups.
 Result<SampleList> read_sample_table(const std::filesystem::path& path, SampleColumns columns,

@@ -6,7 +6,7 @@
 
 #include "formats/tables/cell_splitter.h"
 
-/// The reader of every table that users supply. docs/tables.md has its rules.
+/// The reader of every table that users supply. docs/reference/tables.md has its rules.
 namespace fidelis {
 
 /// The header names of a column, in lower case and without spaces and punctuation.

@@ -4,7 +4,7 @@
 
 namespace fidelis {
 
-/// Reads the weights of a score from the rows that read_variant_file() visits (docs/score.md).
+/// Reads a score's weights from the rows that read_variant_file() visits (docs/reference/score.md).
 class WeightColumn {
  public:
   /// Errors: kInvalidArgument for a table without one weight column or without an effect allele,

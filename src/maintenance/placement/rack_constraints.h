@@ -15,8 +15,8 @@ inline constexpr RackCost kExcessPrimaryCost = 1 << 20;
 /// A lower cost is a preference, for which no chunk moves.
 inline constexpr RackCost kMinViolationCost = 1 << 5;
 
-/// The rack constraints of one stripe (docs/maintenance.md), apart from those that the cluster has
-/// too few racks for. Without labels there are none.
+/// The rack constraints of one stripe (docs/reference/maintenance.md), apart from those that the
+/// cluster has too few racks for. Without labels there are none.
 class RackConstraints {
  public:
   /// `load` must know the stripe's nodes. With `recorded_stripe`, each slot also counts at its

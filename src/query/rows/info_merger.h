@@ -11,7 +11,7 @@
 
 namespace fidelis {
 
-/// Computes the INFO of rows across batches; docs/querying.md has the rules. Not thread-safe.
+/// Computes the INFO of rows across batches (docs/reference/querying.md). Not thread-safe.
 class InfoMerger {
  public:
   /// Both arguments must outlive the merger.

@@ -8,8 +8,8 @@
 
 namespace fidelis {
 
-/// Computes the columns up to FILTER of rows across batches; docs/querying.md has the rules.
-/// Not thread-safe.
+/// Computes the columns up to FILTER of rows across batches; docs/reference/querying.md has the
+/// rules. Not thread-safe.
 class SiteMerger {
  public:
   /// Both arguments must outlive the merger.

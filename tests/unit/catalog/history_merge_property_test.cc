@@ -1,4 +1,4 @@
-// The invariants of the merge in docs/catalog-protocol.md, over seeded random forks.
+// The invariants of the merge in docs/internals/catalog-protocol.md, over seeded random forks.
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

@@ -1,7 +1,7 @@
 #pragma once
 
 // A model of coordinators and nodes whose decisions are made by the product's pure functions.
-// docs/catalog-protocol.md says what it covers.
+// docs/internals/catalog-protocol.md says what it covers.
 
 #include <bit>
 #include <deque>

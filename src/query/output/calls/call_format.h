@@ -7,7 +7,7 @@
 #include "formats/vcf/value_text.h"
 #include "query/output/calls/carrier_names.h"
 
-/// The output of `fidelis calls` (docs/calls.md).
+/// The output of `fidelis calls` (docs/reference/calls.md).
 namespace fidelis {
 
 std::string format_calls_header(std::span<const CallColumn> columns);

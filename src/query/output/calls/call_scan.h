@@ -30,8 +30,8 @@ struct CallScanStats {
   uint64_t call_count = 0;
 };
 
-/// Lists each carrier of each allele of a count, with its fields (docs/calls.md). It runs at most
-/// once, and must be destroyed before its client.
+/// Lists each carrier of each allele of a count, with its fields (docs/reference/calls.md). It runs
+/// at most once, and must be destroyed before its client.
 class CallScan {
  public:
   using ProcessFunction = std::function<Result<Scan::ConsumeFunction>(std::span<const CallRun>)>;

@@ -4,7 +4,7 @@
 
 #include "query/output/count/allele_count.h"
 
-/// The output of `fidelis count` (docs/count.md).
+/// The output of `fidelis count` (docs/reference/count.md).
 namespace fidelis {
 
 std::string format_count_header(bool lists_carriers, bool has_groups);

@@ -24,7 +24,7 @@ class ScoreScale {
 };
 
 /// Decides the weight of each row from the entries of a weights file that match it
-/// (docs/score.md). Not thread-safe.
+/// (docs/reference/score.md). Not thread-safe.
 class EntryScorer {
  public:
   enum class EntryState : uint8_t {

@@ -26,7 +26,7 @@ enum class PloidyRegion : uint8_t { kX, kY, kPar1, kPar2, kOther };
 using SexChromosomeCalls = std::array<std::optional<pgen::ObservedPloidies>, 2>;
 
 /// Chooses the sexes and the pseudoautosomal regions (PARs) with which PLINK 2 gives each call of a
-/// view its ploidy. docs/output.md has the rules. Immutable.
+/// view its ploidy. docs/reference/output.md has the rules. Immutable.
 class SampleSexes {
  public:
   /// `pedigrees` is empty or by output sample. A stated sex replaces the stored one.

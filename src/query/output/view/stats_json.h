@@ -6,7 +6,7 @@
 
 namespace fidelis {
 
-/// Returns the JSON object that docs/output.md describes.
+/// Returns the JSON object that docs/reference/output.md describes.
 std::string format_stats_json(const ScanStats& stats);
 
 }  // namespace fidelis
