@@ -76,7 +76,8 @@ class TileStripeFixture : public NodeFixture {
     const auto& descriptor = *proto::TileTask::descriptor();
     size_t operator_count = 0;
     for (int index = 0; index < descriptor.field_count(); ++index) {
-      operator_count += descriptor.field(index)->message_type() != nullptr;
+      const auto& field = *descriptor.field(index);
+      operator_count += field.message_type() != nullptr && !field.is_repeated();
     }
     EXPECT_EQ(tasks.size() + 1, operator_count);
     return tasks;
