@@ -1,5 +1,6 @@
 #include "query/exec/batch_query.h"
 
+#include <algorithm>
 #include <map>
 
 namespace fidelis {
@@ -46,6 +47,16 @@ void gather_length_records(std::span<const Evidence> records, CountTask& task) {
 }
 
 }  // namespace
+
+size_t CountTask::count_evidence_sites() const {
+  std::vector<uint64_t> keys;
+  for (const Evidence& record : length_records) keys.push_back(record.site_key);
+  for (const Derivation& derivation : derivations) {
+    for (const Evidence& evidence : derivation.evidence) keys.push_back(evidence.site_key);
+  }
+  std::ranges::sort(keys);
+  return std::ranges::unique(keys).begin() - keys.begin();
+}
 
 void CountTask::add_tallies(std::span<const SiteTally> tallies, BatchCounts& counts) const {
   for (size_t index = 0; index < tallies.size(); ++index) {

@@ -58,6 +58,8 @@ struct CountTask {
   std::vector<uint32_t> derivation_indexes;
   std::vector<Evidence> length_records;
 
+  /// Returns DerivationCounter::get_site_count() for the derivations.
+  size_t count_evidence_sites() const;
   /// Adds one tally per derivation to `counts`.
   void add_tallies(std::span<const SiteTally> tallies, BatchCounts& counts) const;
 };

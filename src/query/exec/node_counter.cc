@@ -222,7 +222,7 @@ Status NodeCounter::submit_count_tasks(size_t batch_index, const CountTask& task
           return merge_counts(task, tile, result.get_span(), counts);
         });
   };
-  const uint64_t evidence_site_count = task.derivations.empty() ? 0 : site_count;
+  const uint64_t evidence_site_count = task.count_evidence_sites();
   // One tile at a time, because a split copies the sample indexes.
   for (const TileSamples& tile : *tiles.samples) {
     for (const TileSamples& samples : split_for_evidence({&tile, 1}, evidence_site_count)) {

@@ -89,7 +89,7 @@ Status NodeSummer::submit_tasks(size_t batch_index, const BatchTerms& terms, con
   const std::vector<FieldId> field_ids = list_summed_fields(request);
   common_task.mutable_field_ids()->Assign(field_ids.begin(), field_ids.end());
   const uint64_t task_bytes = kTaskBytes + common_task.SpaceUsedLong();
-  const uint64_t evidence_site_count = task.derivations.empty() ? 0 : sites.site_indexes.size();
+  const uint64_t evidence_site_count = task.count_evidence_sites();
   for (const TileSamples& tile : *batch.tiles) {
     for (const TileSamples& samples : split_for_evidence({&tile, 1}, evidence_site_count)) {
       const uint32_t first_sample = samples.first_output_sample;
