@@ -74,6 +74,10 @@ class FetchContext {
   RangeFetcher fetcher;
   StripeDirectory directory;
   GrantDirectory grants;
+  /// The SitesOperator.id_list_key of ScanRequest::id_hashes, or 0 until a search needs one.
+  uint64_t id_list_key = 0;
+  /// The sites of the searches whose nodes lacked that list, since the scan last sent it.
+  uint64_t unsearched_site_count = 0;
 
  private:
   /// Returns whether reads may leave `node_id` without tokens, which holds for the first machines.

@@ -261,7 +261,9 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
 
   Status run_operator() {
     const ChunkFragments fragments = FIDELIS_TRY(take_fragments());
-    outcome_ = std::optional(FIDELIS_TRY(run_tile_task(get_task(), index_, fragments)));
+    const std::optional<proto::TileTask> completed = service_.id_lists_.complete_task(get_task());
+    const proto::TileTask& task = completed ? *completed : get_task();
+    outcome_ = std::optional(FIDELIS_TRY(run_tile_task(task, index_, fragments)));
     return {};
   }
 

@@ -6,6 +6,7 @@
 #include "node/compute_queue.h"
 #include "node/connection_quota.h"
 #include "node/degraded_read_log.h"
+#include "node/id_list_cache.h"
 #include "node/node_context.h"
 #include "proto/tile_task.pb.h"
 
@@ -28,6 +29,7 @@ class TaskService {
   DegradedReadLog& degraded_reads_;
   /// Bounds the pages of the tasks that wait for the disk or the CPU.
   const std::shared_ptr<ConnectionQuota> quota_;
+  IdListCache id_lists_;
   /// Each request shares it, so its future is ready once all have released it.
   std::shared_ptr<std::promise<void>> lifetime_ = std::make_shared<std::promise<void>>();
   /// For the Cells and Sites operators, which serve lookups and degraded reads.

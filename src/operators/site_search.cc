@@ -29,6 +29,10 @@ Result<std::vector<PositionRange>> parse_regions(const proto::SiteSpanRegions& s
   return regions;
 }
 
+bool searches_ids(const proto::SitesOperator& message) {
+  return !message.id_hashes().empty() || message.id_list_key() != 0;
+}
+
 /// It cannot be copied, because `pages` point into `regions`.
 struct SearchPlan {
   struct Page : OverlappingPage {
@@ -53,7 +57,7 @@ Result<SearchPlan> make_search_plan(const proto::SitesOperator& message,
   SearchPlan plan;
   plan.request = FIDELIS_TRY(SiteRequest::parse_request(message));
   plan.search_request = plan.request.make_span_request();
-  if (!message.id_hashes().empty()) {
+  if (searches_ids(message)) {
     if (!std::ranges::is_sorted(message.id_hashes()) ||
         !plan.request.projection.has_column(kSiteIds))
       return make_error(ErrorCode::kInvalidArgument,
@@ -148,7 +152,7 @@ Result<TaskPlan> plan_site_search(const proto::SitesOperator& message,
   const bool reads_sites = plan.max_returned_site_count > 0;
   std::vector<uint32_t> page_indexes;
   for (const SearchPlan::Page& page : plan.pages) {
-    if (reads_sites || !page.edge_regions.empty() || !message.id_hashes().empty())
+    if (reads_sites || !page.edge_regions.empty() || searches_ids(message))
       page_indexes.push_back(page.page_index);
   }
   const SiteRequest& request = reads_sites ? plan.request : plan.search_request;
@@ -160,6 +164,10 @@ Result<TaskResult> run_site_search(const proto::SitesOperator& message,
   const SearchPlan plan = FIDELIS_TRY(make_search_plan(message, reader));
   const std::span id_hashes(message.id_hashes().data(), message.id_hashes().size());
   proto::SiteSearchResult result;
+  if (id_hashes.empty() && searches_ids(message)) {
+    result.set_has_unknown_id_list(true);
+    return TaskResult{Buffer::copy_from(view_as_bytes(result.SerializeAsString())), 0};
+  }
   uint64_t site_count = 0;
   for (const SearchPlan::Page& entry : plan.pages) {
     const SitePage& page = reader.get_pages()[entry.page_index];

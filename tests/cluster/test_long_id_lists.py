@@ -19,18 +19,17 @@ def test_nodes_search_a_list_that_is_longer_than_a_site_group(cluster, tmp_path)
     (tmp_path / "a.vcf").write_text(format_header(["chr1"], ["first"]) + records)
     cluster.ingest_batch("a", "--extent-size=1", tmp_path / "a.vcf", wait=True)
 
-    def count_site_bytes(indexes, *other_entries):
+    def measure_count(indexes, *other_entries):
         (tmp_path / "list.txt").write_text("\n".join([*map(make_id, indexes), *other_entries]))
         options = ["--variants-file", tmp_path / "list.txt", "--stats", tmp_path / "stats.json"]
         lines = cluster.run_command("count", "-H", *options).stdout.splitlines()
         assert [int(line.split()[1]) for line in lines] == [index + 1 for index in indexes]
-        return json.loads((tmp_path / "stats.json").read_text())["site_bytes"]
+        return json.loads((tmp_path / "stats.json").read_text())["total_bytes"]
 
     # An allele among the entries makes the client search.
-    client_bytes = count_site_bytes(LISTED_INDEXES, f"chr1:{LISTED_INDEXES[0] + 1}:A:G")
-    print(client_bytes, count_site_bytes(LISTED_INDEXES))
-    assert count_site_bytes(LISTED_INDEXES) < client_bytes / 2
+    client_bytes = measure_count(LISTED_INDEXES, f"chr1:{LISTED_INDEXES[0] + 1}:A:G")
+    assert measure_count(LISTED_INDEXES) < client_bytes / 2
     # Another list of that length must not find the cached one.
-    count_site_bytes([index + 1 for index in LISTED_INDEXES])
+    measure_count([index + 1 for index in LISTED_INDEXES])
     cluster.kill_machines(cluster.get_machine_names()[-3:])
-    count_site_bytes(LISTED_INDEXES)
+    measure_count(LISTED_INDEXES)

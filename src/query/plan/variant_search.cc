@@ -91,7 +91,7 @@ class BlockMatcher {
 
 /// Returns none if some entry has no ID, or if a task would be too large.
 std::vector<uint32_t> list_id_hashes(const VariantList& list) {
-  constexpr size_t kMaxIdCount = 1 << 16;
+  constexpr size_t kMaxIdCount = 2'000'000;
   std::vector<uint32_t> hashes;
   if (list.get_id_patterns().size() != list.get_patterns().size()) return hashes;
   for (const StoredPattern& pattern : list.get_id_patterns()) {

@@ -61,10 +61,13 @@ SiteLocator::SiteLocator(BatchContext& context, const GroupPlan& group,
   LocatedBatch* const located = context.plan.located;
   if (located != nullptr && !located->groups.empty()) {
     adopt_pages(std::move(located->groups.at(&group - context.plan.groups.data())));
-  } else if (suits_id_search() ||
-             (suits_node_search() &&
-              ((located != nullptr && located->has_node_search) || !record_repetition()))) {
-    start_node_search();
+  } else if (suits_id_search()) {
+    // A hash takes about half the bytes of a site.
+    const bool is_short = context.request.id_hashes.size() <= group.estimated_site_count;
+    start_node_search(is_short ? IdList::kHashes : IdList::kKey);
+  } else if (suits_node_search() &&
+             ((located != nullptr && located->has_node_search) || !record_repetition())) {
+    start_node_search(IdList::kNone);
   } else {
     read_ = context.start_index_read(sources_);
   }
@@ -75,9 +78,7 @@ bool SiteLocator::has_short_regions() const {
 }
 
 bool SiteLocator::suits_id_search() const {
-  // A hash takes about half the bytes of a site.
-  const size_t id_count = context_.request.id_hashes.size();
-  return id_count > 0 && id_count <= group_.estimated_site_count &&
+  return !context_.request.id_hashes.empty() &&
          group_.region_count <= tuning::kMaxSearchedRegionCount;
 }
 
@@ -109,13 +110,21 @@ bool SiteLocator::record_repetition() const {
   return false;
 }
 
-void SiteLocator::start_node_search() {
+void SiteLocator::start_node_search(IdList id_list) {
+  id_list_ = id_list;
   const auto task = std::make_shared<proto::TileTask>();
   context_.site_request->set_request(*task->mutable_sites());
   // parse_found_pages() would discard more.
   task->mutable_sites()->set_max_returned_bytes(context_.limits.max_page_size_bytes);
-  if (const std::vector<uint32_t>& hashes = context_.request.id_hashes; suits_id_search())
+  if (id_list == IdList::kHashes || id_list == IdList::kKeyAndHashes) {
+    const std::vector<uint32_t>& hashes = context_.request.id_hashes;
     task->mutable_sites()->mutable_id_hashes()->Assign(hashes.begin(), hashes.end());
+  }
+  if (id_list == IdList::kKey || id_list == IdList::kKeyAndHashes) {
+    uint64_t& key = context_.fetch.id_list_key;
+    if (key == 0) key = generate_random_id();
+    task->mutable_sites()->set_id_list_key(key);
+  }
   for (const SelectedSpan& span : group_.spans) {
     proto::SiteSpanRegions& message = *task->mutable_sites()->add_spans();
     message.set_first_site_index(span.span->first_site_index());
@@ -133,11 +142,36 @@ void SiteLocator::start_node_search() {
                             .estimated_result_bytes = site_count * tuning::kEstimatedSiteBytes});
 }
 
+bool SiteLocator::has_unknown_id_list() const {
+  const auto data = read_->get_data();
+  if (id_list_ != IdList::kKey || !data || !data->task_result) return false;
+  // Any larger result has pages, which are parsed elsewhere.
+  const Buffer& bytes = data->task_result->bytes;
+  proto::SiteSearchResult result;
+  return bytes.size() <= tuning::kMaxInlineResultBytes &&
+         result.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
+         result.has_unknown_id_list();
+}
+
+void SiteLocator::repeat_id_search() {
+  // The copies of the list never take more bytes than the sites that their absence has cost. So a
+  // scan of few sites sends none, and the copies in flight are bounded by the groups in flight.
+  uint64_t& site_count = context_.fetch.unsearched_site_count;
+  site_count += group_.estimated_site_count;
+  if (site_count >= context_.request.id_hashes.size()) {
+    site_count = 0;
+    return start_node_search(IdList::kKeyAndHashes);
+  }
+  id_list_ = IdList::kNone;
+  read_ = context_.start_index_read(sources_);
+}
+
 bool SiteLocator::advance_search(bool is_blocking_output) {
   if (!read_) return true;
+  if (!has_used_read_ && has_unknown_id_list()) repeat_id_search();
   // The read of an index is empty if the grant allows only tasks.
   if (const auto data = read_->get_data(); data && !data->task_result && !data->index.site) {
-    start_node_search();
+    start_node_search(IdList::kNone);
   }
   if (!read_->get_data()) {
     if (is_blocking_output) read_->mark_blocking_output();

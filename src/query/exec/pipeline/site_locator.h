@@ -50,12 +50,19 @@ class SiteLocator : public std::enable_shared_from_this<SiteLocator> {
     std::vector<SiteRange> ranges;
   };
 
+  /// What a search tells the node of ScanRequest::id_hashes.
+  enum class IdList : uint8_t { kNone, kHashes, kKey, kKeyAndHashes };
+
   bool has_short_regions() const;
   bool suits_node_search() const;
   bool suits_id_search() const;
   /// Notes the request, and returns whether the client has recently made a similar one.
   bool record_repetition() const;
-  void start_node_search();
+  void start_node_search(IdList id_list);
+  /// Whether the node has answered a search by IdList::kKey without searching.
+  bool has_unknown_id_list() const;
+  /// Sends the hashes, or else lets the client search.
+  void repeat_id_search();
   void parse_node_search();
   void adopt_pages(FoundPages found);
   Status list_pages();
@@ -69,6 +76,7 @@ class SiteLocator : public std::enable_shared_from_this<SiteLocator> {
   std::shared_ptr<const SlotSources> sources_;
   /// Of the node's search, or else of the index. Null if a probe has found the pages.
   std::shared_ptr<SlotRead> read_;
+  IdList id_list_ = IdList::kNone;
   bool has_used_read_ = false;
   bool has_listed_pages_ = false;
   std::vector<SitePageLoad> pages_;
