@@ -1,9 +1,10 @@
 """Reads the files that a client sent to `fidelis ingest`."""
 
 import bisect
+import copy
 import re
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache
 from pathlib import Path
 
@@ -52,6 +53,20 @@ def parse_record(columns: list[str]) -> Record:
     )
 
 
+def remove_unused_fields(record: Record, sample_indexes: list[int]) -> Record:
+    """Returns `record` itself if each field but GT has a value in one of `sample_indexes`."""
+    names = ("GT",) + tuple(
+        name
+        for name in record.field_names[1:]
+        if any(record.get_fields(index)[name] != "." for index in sample_indexes)
+    )
+    if names == record.field_names:
+        return record
+    fields = map(record.get_fields, range(len(record.cells)))
+    cells = [":".join(values[name] for name in names) for values in fields]
+    return replace(record, field_names=names, cells=cells)
+
+
 class Batch:
     def __init__(self, directory: Path) -> None:
         self.records: dict[str, list[Record]] = {contig: [] for contig in CONTIG_LENGTHS}
@@ -65,9 +80,12 @@ class Batch:
                     self.records[columns[0]].append(parse_record(columns))
         all_records = [record for records in self.records.values() for record in records]
         self.has_blocks = any(record.is_block for record in all_records)
-        calls = {cell.split(":", 1)[0] for record in all_records for cell in record.cells}
-        separators = {call[1] for call in calls if len(call) > 1 and "." not in call}
-        self.is_fully_phased = separators == {"|"}
+        self.sample_separators = [
+            {call[1] for call in calls if call[1:2] in ("/", "|") and "." not in call}
+            for cells in zip(*(record.cells for record in all_records), strict=True)
+            for calls in [{cell[:3] for cell in cells}]
+        ]
+        self.is_fully_phased = set().union(*self.sample_separators) == {"|"}
         self.field_names = {name for record in all_records for name in record.field_names}
         self.max_span = max(record.end - record.position for record in all_records)
         self.positions = {
@@ -110,3 +128,18 @@ class Batch:
 @cache
 def load_batch(directory: Path) -> Batch:
     return Batch(directory)
+
+
+@cache
+def apply_withdrawals(original: Batch, withdrawn_samples: frozenset[str]) -> Batch:
+    """The FORMAT keys and the phase are those of the remaining samples."""
+    if not withdrawn_samples:
+        return original
+    batch = copy.copy(original)
+    indexes = [i for i, name in enumerate(batch.sample_names) if name not in withdrawn_samples]
+    batch.is_fully_phased = set().union(*(batch.sample_separators[i] for i in indexes)) == {"|"}
+    batch.records = {
+        contig: [remove_unused_fields(record, indexes) for record in records]
+        for contig, records in original.records.items()
+    }
+    return batch

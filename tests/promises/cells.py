@@ -115,13 +115,11 @@ def covers_span(record: Record, span: Region) -> bool:
 
 @lru_cache(maxsize=64)
 def derive_inside_block(
-    block: Record, contig: str, sample_indexes: tuple[int, ...], min_gq: int, min_dp: int
+    block: Record, contig: str, sample_indexes: tuple[int, ...], mask: tuple[int, int, str]
 ) -> list[Cell]:
     """These cells are the same for all rows inside `block`, so the cache saves most of the time."""
-    span, query = (
-        Region(contig, block.position, block.end),
-        Query("view", min_gq=min_gq, min_dp=min_dp),
-    )
+    span = Region(contig, block.position, block.end)
+    query = Query("view", min_gq=mask[0], min_dp=mask[1], absent_mask_field=mask[2])
     return [derive_from_blocks([block], span, index, query) for index in sample_indexes]
 
 
@@ -172,8 +170,8 @@ def list_absent_cells(row: MatrixRow, selected: SelectedBatch, query: Query) -> 
             for index in indexes
         ]
     if len(records) == 1 and records[0].is_block and covers_span(records[0], row.span):
-        mask = query.min_gq, query.min_dp
-        return derive_inside_block(records[0], row.span.contig, indexes, *mask)
+        mask = query.min_gq, query.min_dp, query.absent_mask_field
+        return derive_inside_block(records[0], row.span.contig, indexes, mask)
     if selected.batch.has_blocks:
         return [derive_from_blocks(records, row.span, index, query) for index in indexes]
     return list_unlisted_cells(records, row, selected, query)

@@ -71,6 +71,9 @@ class BatchWriter:
         self.field_names = generator.choice([FIELD_NAMES, FIELD_NAMES, ("GT", "DP", "GQ"), ("GT",)])
         self.separator = generator.choice("//|")
         self.contigs = ["chr1", *(name for name in ("chr2", "chrY") if generator.random() < 0.8)]
+        # A withdrawal of the first sample then changes the batch's phase, or its FORMAT keys.
+        self.has_unphased_first_sample = self.sample_names[0][-1] < "8"
+        self.has_private_fields = self.sample_names[0][-2] < "6"
 
     def write_files(self, directory: Path, file_count: int) -> list[Path]:
         """Writes files with disjoint regions, which share the records about equally."""
@@ -135,6 +138,10 @@ class BatchWriter:
             ":".join(self.field_names),
         ]
         cells = [self.format_cell(call, len(alts) + 1, self.field_names) for call in calls]
+        if self.has_unphased_first_sample:
+            cells[0] = cells[0].replace("|", "/")
+        if self.has_private_fields and site.position % 23 == 0:
+            cells[1:] = [cell.split(":")[0] + ":." * cell.count(":") for cell in cells[1:]]
         return "\t".join(columns + cells) + "\n"
 
     def draw_call(self, ploidy: int, alt_count: int, frequency: float) -> list[str]:

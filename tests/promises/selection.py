@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from promises.batches import Batch, load_batch
+from promises.batches import Batch, apply_withdrawals, load_batch
 from promises.queries import Query
 from promises.timeline import BatchState
 
@@ -41,7 +41,9 @@ def resolve_selection(
     selection = []
     requested_samples = set(query.samples)
     for state in states:
-        batch = load_batch(input_directory / state.input_id)
+        batch = apply_withdrawals(
+            load_batch(input_directory / state.input_id), state.withdrawn_samples
+        )
         indexes = tuple(
             index
             for index, name in enumerate(batch.sample_names)

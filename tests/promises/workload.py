@@ -72,6 +72,8 @@ def withdraw_once(client: RecordingClient) -> None:
         client.repeat_write(change, "withdraw", "--yes", f"--batch={batch_name}", may_kill=False)
     elif len(samples[input_id]) > 3:
         names = generator.sample(samples[input_id], generator.randint(1, 2))
+        if generator.random() < 0.5 and samples[input_id][0] not in names:
+            names[0] = samples[input_id][0]
         keep_info = generator.choice(["", "", "CSQ"])
         change = Change("withdraw-samples", batch_name, input_id, names, keep_info=keep_info)
         options = [f"--keep-info={keep_info}"] * bool(keep_info)
