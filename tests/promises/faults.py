@@ -228,7 +228,8 @@ class FaultInjector:
         self.require_running_servers(set(self.cluster.get_machine_names()) - set(victims))
         for machine in victims:
             self.erase_foreign_files(machine, identities[machine])
-        if self.generator.random() < 0.2:
+        # Of 7 machines none is a standby, so `wait` rightly awaits the return of each voter.
+        if self.generator.random() < 0.2 and self.cluster.machine_count > 7:
             # `wait` then rebuilds this machine's chunks elsewhere, and replaces it as a voter.
             self.log_fault(victims[0], "down until repaired")
             self.cluster.kill_machines(victims[:1])
