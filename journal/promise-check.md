@@ -381,6 +381,9 @@ plink2's, the regions and samples that `list-damage` prints, or a withdrawn samp
 | 18 | A frequency filter gives one batch the site columns of several, with N_UNLISTED | The model differed | Documented |
 | 19 | With `--all-sites` or a variant list, a chrY row without any call of a selected sample can have `./.` instead of `.` | The model differed | Left. The checker accepts both, in only such a row |
 | 20 | With those options, `calls` can order the alleles of one position unlike `count` | The model differed | Documented. The checker ignores that order |
+| 21 | Of several rows with an undefined AF, `view` names any, not the first | Record, seed 7; 33 of 60 repetitions named a later row | Documented. The checker accepts any row that must fail, and still no row after the first |
+
+Seed 7 also failed a `wait` on 7 machines with one voter down. That refusal is documented, since no standby exists, so such clusters no longer get that fault.
 
 ### Reviews by name
 
@@ -391,3 +394,4 @@ plink2's, the regions and samples that `list-damage` prints, or a withdrawn samp
 | [H112](bugs/H112-damage-listing-omits-a-stripe-under-repair.md) | Reading, and the record | Right: an unchanged chunk was stored before the refresh began, so its absence is a loss |
 | The phase rule of `tests/harness/expected_merge.py` | Compared with the documents, `batch_profile.cc` and the checker's own rule | As strict: it expects one value, which it takes from the input files. It would differ from the product for a polyploid call such as `0\|./1`, which no test has |
 | `tests/promises/__main__.py` since 94cd9eca | Reading | As strict: it only passes `--racks` on |
+| [S61](bugs/S61-mask-reveals-withdrawn-format-key.md), [S63](bugs/S63-phase-flag-survives-withdrawal.md) | The inputs now have records in which only the first sample has values, and batches in which only it is unphased. About 1,900 random queries followed its withdrawal, in two of three stores before the erasure | No difference. With the former rules the model differs in 30 and 77 of them. The test that S61 replaced required the leak; its answers are still required under `mask` |

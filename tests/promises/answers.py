@@ -95,12 +95,27 @@ def list_sample_names(selection: Selection) -> list[str]:
     return [name for selected in selection for name in selected.list_sample_names()]
 
 
-def iterate_rows(query: Query, selection: Selection, is_failed: bool) -> Iterator[RowCells]:
-    names = list_sample_names(selection)
+def compute_row_cells(row: MatrixRow, query: Query, selection: Selection) -> RowCells:
+    cells = [c for index, part in enumerate(selection) for c in list_cells(row, index, part, query)]
+    return RowCells(row, dict(zip(list_sample_names(selection), cells, strict=True)))
+
+
+def list_refusal_texts(query: Query, selection: Selection) -> Iterator[str]:
+    """Threads evaluate the rows concurrently, so the error may name any row that fails."""
     try:
         for row in list_rows(query, selection):
-            cells = [c for i, part in enumerate(selection) for c in list_cells(row, i, part, query)]
-            row_cells = RowCells(row, dict(zip(names, cells, strict=True)))
+            try:
+                compute_row_cells(row, query, selection).is_selected(query)
+            except RefusalError as error:
+                yield str(error)
+    except RefusalError as error:
+        yield str(error)
+
+
+def iterate_rows(query: Query, selection: Selection, is_failed: bool) -> Iterator[RowCells]:
+    try:
+        for row in list_rows(query, selection):
+            row_cells = compute_row_cells(row, query, selection)
             if row_cells.is_selected(query):
                 yield row_cells
     except RefusalError:

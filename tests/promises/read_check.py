@@ -3,9 +3,9 @@
 import itertools
 import math
 import re
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
-from promises.answers import compute_answer, list_view_columns
+from promises.answers import compute_answer, list_refusal_texts, list_view_columns
 from promises.comparison import (
     FIRST_BOUNDARY,
     Boundary,
@@ -188,7 +188,7 @@ class ReadCheck:
         batch_name, field_name, contig, position = match.groups()
         return bool({"GQ": self.query.min_gq, "DP": self.query.min_dp}.get(field_name)) and any(
             record.position == int(position) and field_name not in record.field_names
-            for row in list_rows(self.query, selection)
+            for row in list_rows(replace(self.query, force_variants=True), selection)
             for selected in selection
             if selected.state.name == batch_name and selected.sample_indexes
             for record in selected.batch.find_records(row.span) * (row.span.contig == contig)
@@ -196,15 +196,14 @@ class ReadCheck:
 
     def is_row_refusal(self) -> bool:
         """Whether a variant is in no batch, a mask lacks its field, or an AF is undefined."""
-        for selection in (c for c in self.candidates if not isinstance(c, Refusal)):
-            try:
-                if self.is_mask_refusal(selection):
-                    return True
-                compute_answer(self.query, selection)
-            except RefusalError as error:
-                if str(error) in self.operation.stderr and "--absent-mask" not in str(error):
-                    return True
-        return False
+        selections = [c for c in self.candidates if not isinstance(c, Refusal)]
+        if MASK_ERROR.search(self.operation.stderr):
+            return any(map(self.is_mask_refusal, selections))
+        return "--absent-mask-field" not in self.operation.stderr and any(
+            text in self.operation.stderr
+            for selection in selections * bool(self.query.bounds or self.query.variants)
+            for text in list_refusal_texts(self.query, selection)
+        )
 
     def check_freeze_listing(self, names: set[str]) -> ReadResult:
         freezes, (start, end) = self.timeline.freezes, self.snapshot_interval
