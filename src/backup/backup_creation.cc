@@ -152,7 +152,8 @@ class BackupCreation {
     };
     const auto report_chunk = [&] {
       if (!progress.outcome)
-        options_.observer.report_progress(++visited_chunk_count_, total_chunk_count_);
+        options_.observer.report_progress(std::min(++visited_chunk_count_, total_chunk_count_),
+                                          total_chunk_count_);
     };
     const ExportOutcome outcome = FIDELIS_TRY(
         export_batch(session_, directory_, epoch_, progress.required_counts, report_chunk, batch));

@@ -18,19 +18,9 @@
 namespace fidelis {
 namespace {
 
-/// Only parity and the transfers are in memory. Parity beyond its share is spilled.
-constexpr uint64_t kMaxMemoryLimitBytes = uint64_t{2} << 30;
-/// At most 80 machines are written at once, as by the parts of an ingest.
-constexpr unsigned kWriteWindow = 4;
 constexpr size_t kMaxListedSampleCount = 20;
 /// 4 MiB in a transaction, which has the record and its event.
 constexpr int kPageHashCount = 1 << 18;
-
-Result<IngestOptions> make_write_options() {
-  IngestOptions options = FIDELIS_TRY(complete_options({.write_window = kWriteWindow}));
-  options.memory_limit_bytes = std::min(options.memory_limit_bytes, kMaxMemoryLimitBytes);
-  return options;
-}
 
 class BackupRestoration {
  public:

@@ -39,20 +39,6 @@ Result<bool> is_file_intact(const Result<T>& read) {
   return read.get_error();
 }
 
-ErasureCounts select_least_counts(ErasureCounts left, ErasureCounts right) {
-  return {std::min(left.sample_count, right.sample_count),
-          std::min(left.info_key_count, right.info_key_count)};
-}
-
-ErasureCounts get_erasure_counts(const proto::Stripe& stripe) {
-  return {stripe.has_redacted_fields() ? stripe.erased_sample_count() : 0,
-          stripe.erased_info_key_count()};
-}
-
-ErasureCounts get_due_counts(const proto::ExportStripesResponse& page) {
-  return {page.withdrawn_sample_count(), page.erased_info_key_count()};
-}
-
 /// Without the locations on machines that are down, which would each cost a timeout.
 proto::Stripe select_live_chunks(proto::Stripe stripe, const NodeEndpoints& nodes) {
   const auto is_live = [&](const proto::Chunk& chunk) {
@@ -140,6 +126,7 @@ class BatchExport {
       add_outcome(slot);
       return Status();
     });
+    uint64_t writer_id = 0;
     for (proto::ExportStripesRequest request;;) {
       const StripePage page = std::make_shared<proto::ExportStripesResponse>(
           FIDELIS_TRY(call_for_batch<proto::ExportStripesResponse>(request)));
@@ -147,8 +134,19 @@ class BatchExport {
         return make_error(ErrorCode::kFailedPrecondition,
                           "the catalog was recovered during the backup; run it again");
       }
-      outcome_.is_record_outdated |=
-          !ErasureCounts::describe_record(batch_.record()).covers_counts(get_due_counts(*page));
+      outcome_.is_record_outdated |= !ErasureCounts::describe_record(batch_.record())
+                                          .covers_counts(ErasureCounts::describe_page(*page));
+      if (std::exchange(writer_id, page->writer_id()) != page->writer_id() &&
+          request.first_stripe_index() != 0) {
+        // A restripe has regrouped the chunks. The files that are finished are adopted.
+        FIDELIS_TRY(tasks.consume_all());
+        chunks_.clear();
+        outcome_.unerased_chunk_count = outcome_.unreadable_chunk_count = 0;
+        outcome_.read_error.reset();
+        request.clear_first_stripe_index();
+        continue;
+      }
+      hit_failpoint("backup.page_listed");
       if (page->stripes().empty()) return tasks.consume_all();
       for (int index = 0; index < page->stripes_size(); ++index) {
         const proto::Stripe& stripe = page->stripes(index);
@@ -174,8 +172,8 @@ class BatchExport {
       const Status status = directory_.get_chunk_file(batch_.batch_id(), *earlier).check_size();
       if (FIDELIS_TRY(is_file_intact(status))) kept.chunk = *earlier;
     }
-    SlotOutcome current{.chunk = chunk, .erasure_counts = get_erasure_counts(stripe)};
-    const bool is_erased = current.erasure_counts.covers_counts(get_due_counts(page));
+    SlotOutcome current{.chunk = chunk, .erasure_counts = ErasureCounts::describe_stripe(stripe)};
+    const bool is_erased = current.erasure_counts.covers_counts(ErasureCounts::describe_page(page));
     if (kept.chunk && kept.chunk->digest == chunk.digest &&
         current.erasure_counts.covers_counts(kept.erasure_counts)) {
       return current;
@@ -184,7 +182,7 @@ class BatchExport {
     const BackupFile file = directory_.get_chunk_file(batch_.batch_id(), chunk);
     current.is_new = true;
     if (file.adopt_content()) return current;
-    const Result<Buffer> payload = read_payload(page, index, slot_index);
+    const Result<Buffer> payload = read_exported_chunk(session_, page, index, slot_index);
     if (!payload) {
       kept.read_error = payload.get_error();
       return kept;
@@ -197,34 +195,11 @@ class BatchExport {
     return current;
   }
 
-  Result<Buffer> read_payload(const proto::ExportStripesResponse& page, int index,
-                              uint32_t slot_index) const {
-    TransferOptions options{.traffic_class = proto::TRAFFIC_CLASS_MAINTENANCE};
-    if (index < page.grants_size()) {
-      options.access.grant = std::make_shared<const std::string>(page.grants(index));
-      options.access.is_grant_renewed = true;
-    }
-    const auto recover_payload = [&](const proto::Stripe& stripe) -> Result<Buffer> {
-      return FIDELIS_TRY(recover_chunk(session_.get_rpc_client(), page.nodes(), stripe, slot_index,
-                                       /*is_secondary=*/false, options))
-          .payload.load_all();
-    };
-    const proto::Stripe& stripe = page.stripes(index);
-    const proto::Stripe live_chunks = select_live_chunks(stripe, page.nodes());
-    Result<Buffer> payload = recover_payload(live_chunks);
-    if (!payload.has_code(ErrorCode::kCorruption) ||
-        live_chunks.ByteSizeLong() == stripe.ByteSizeLong()) {
-      return payload;
-    }
-    return make_error(ErrorCode::kUnavailable, "with the machines that are live, {}",
-                      payload.get_error().message);
-  }
-
   void add_outcome(const SlotOutcome& slot) {
     report_chunk_();
     if (slot.chunk) {
       chunks_.push_back(*slot.chunk);
-      least_counts_ = select_least_counts(least_counts_, slot.erasure_counts);
+      least_counts_ = least_counts_.select_least_counts(slot.erasure_counts);
     }
     if (slot.is_new) {
       changed_directories_.insert(
@@ -259,6 +234,29 @@ class BatchExport {
 };
 
 }  // namespace
+
+Result<Buffer> read_exported_chunk(Session& session, const proto::ExportStripesResponse& page,
+                                   int index, uint32_t slot_index) {
+  TransferOptions options{.traffic_class = proto::TRAFFIC_CLASS_MAINTENANCE};
+  if (index < page.grants_size()) {
+    options.access.grant = std::make_shared<const std::string>(page.grants(index));
+    options.access.is_grant_renewed = true;
+  }
+  const auto recover_payload = [&](const proto::Stripe& stripe) -> Result<Buffer> {
+    return FIDELIS_TRY(recover_chunk(session.get_rpc_client(), page.nodes(), stripe, slot_index,
+                                     /*is_secondary=*/false, options))
+        .payload.load_all();
+  };
+  const proto::Stripe& stripe = page.stripes(index);
+  const proto::Stripe live_chunks = select_live_chunks(stripe, page.nodes());
+  Result<Buffer> payload = recover_payload(live_chunks);
+  if (!payload.has_code(ErrorCode::kCorruption) ||
+      live_chunks.ByteSizeLong() == stripe.ByteSizeLong()) {
+    return payload;
+  }
+  return make_error(ErrorCode::kUnavailable, "with the machines that are live, {}",
+                    payload.get_error().message);
+}
 
 Result<ExportOutcome> export_batch(Session& session, const BackupDirectory& directory,
                                    uint64_t epoch, ErasureCounts required_counts,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 
@@ -17,7 +18,19 @@ struct ErasureCounts {
   static ErasureCounts describe_files(const proto::BatchFiles& files) {
     return {files.erased_sample_count(), files.erased_info_key_count()};
   }
+  static ErasureCounts describe_stripe(const proto::Stripe& stripe) {
+    return {stripe.has_redacted_fields() ? stripe.erased_sample_count() : 0,
+            stripe.erased_info_key_count()};
+  }
+  /// Returns the counts that are due.
+  static ErasureCounts describe_page(const proto::ExportStripesResponse& page) {
+    return {page.withdrawn_sample_count(), page.erased_info_key_count()};
+  }
 
+  ErasureCounts select_least_counts(ErasureCounts other) const {
+    return {std::min(sample_count, other.sample_count),
+            std::min(info_key_count, other.info_key_count)};
+  }
   bool covers_counts(ErasureCounts other) const {
     return sample_count >= other.sample_count && info_key_count >= other.info_key_count;
   }
@@ -39,6 +52,11 @@ struct ExportOutcome {
   uint64_t copied_chunk_count = 0;
   uint64_t copied_bytes = 0;
 };
+
+/// Reads a primary of the stripe at `index` of `page` as maintenance traffic, from the machines
+/// that are live. Errors: those of recover_chunk().
+Result<Buffer> read_exported_chunk(Session& session, const proto::ExportStripesResponse& page,
+                                   int index, uint32_t slot_index);
 
 /// Copies the chunks of the committed `batch` that `directory` lacks, makes them durable, and sets
 /// batch.files. It keeps the earlier copy of a chunk that it cannot read, or that awaits an

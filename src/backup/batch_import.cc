@@ -18,8 +18,18 @@ namespace {
 
 /// These threads verify files ahead of the writer, which then reads them from the page cache.
 constexpr unsigned kReadThreadCount = 8;
+/// Only parity and the transfers are in memory. Parity beyond its share is spilled.
+constexpr uint64_t kMaxMemoryLimitBytes = uint64_t{2} << 30;
+/// At most 80 machines are written at once, as by the parts of an ingest.
+constexpr unsigned kWriteWindow = 4;
 
 }  // namespace
+
+Result<IngestOptions> make_write_options() {
+  IngestOptions options = FIDELIS_TRY(complete_options({.write_window = kWriteWindow}));
+  options.memory_limit_bytes = std::min(options.memory_limit_bytes, kMaxMemoryLimitBytes);
+  return options;
+}
 
 BatchImport::BatchImport(const std::shared_ptr<Session>& session, const IngestOptions& options,
                          const BackupDirectory& directory, const proto::BackupSnapshot& snapshot,

@@ -12,12 +12,15 @@
 
 namespace fidelis {
 
+/// Returns the options with which a restore and a restripe write stripes.
+Result<IngestOptions> make_write_options();
+
 /// Writes the chunks of one batch of a backup as new stripes, as wide as the cluster allows, and
 /// commits them with the batch's withdrawals in one event. Not thread-safe. The arguments of the
 /// constructor must outlive it.
 class BatchImport {
  public:
-  /// `options` comes from complete_options(). `batch` is complete.
+  /// `options` comes from make_write_options(). `batch` is complete.
   BatchImport(const std::shared_ptr<Session>& session, const IngestOptions& options,
               const BackupDirectory& directory, const proto::BackupSnapshot& snapshot,
               const proto::BackupBatch& batch, const BackupObserver& observer);

@@ -1,6 +1,7 @@
 #include "catalog/batch_transitions.h"
 
 #include "catalog/catalog_keys.h"
+#include "catalog/restripe_state.h"
 #include "catalog/withdrawal.h"
 
 namespace fidelis {
@@ -40,7 +41,7 @@ std::string make_placement_prefix(uint64_t attempt_id) {
 
 void add_batch_removal(const Batch& batch, proto::BatchState state, const std::string& reason,
                        Transaction& transaction) {
-  proto::BatchRecord record = batch.record;
+  proto::BatchRecord record = omit_restripe_fields(batch.record);
   record.set_state(state);
   record.set_abort_reason(reason);
   record.clear_manifest();

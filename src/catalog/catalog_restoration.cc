@@ -266,8 +266,8 @@ class CatalogRestoration {
     return flush_writes();
   }
 
-  /// Two histories can commit one ingest in parts with different stripes. A catalog deletes the
-  /// other's stripes on returning machines until it learns of the fork.
+  /// Two histories can commit one ingest in parts with different stripes, and a restripe gives a
+  /// batch others. A catalog deletes the other's on returning machines until it learns of the fork.
   Status select_readable_commit(proto::BatchRecord& record) {
     const auto others = history_.other_commits.find(record.attempt_id());
     if (others == history_.other_commits.end() ||
@@ -283,6 +283,9 @@ class CatalogRestoration {
       }
       *record.mutable_manifest() = other.manifest();
       *record.mutable_abandoned_stripe_bounds() = other.abandoned_stripe_bounds();
+      record.clear_current_stripes();
+      if (other.has_current_stripes()) *record.mutable_current_stripes() = other.current_stripes();
+      record.clear_restripe();
       history_.record_batch(record);
       break;
     }

@@ -138,13 +138,41 @@ class ChangeMerger {
           incoming.batch_name() == current.batch_name() &&
           incoming.manifest().digest() != current.manifest().digest()) {
         merged_.other_commits[current.attempt_id()].push_back(incoming);
+      } else if (incoming.state() == proto::BATCH_STATE_COMMITTED) {
+        merge_restripe(parse_value<BatchRecord>(origin_.former_values, key), incoming, current);
       }
+      current.set_issued_stripe_count(
+          std::max(current.issued_stripe_count(), incoming.issued_stripe_count()));
       merge_withdrawals(incoming, current);
       write_batch(current);
     } else if (incoming.state() == proto::BATCH_STATE_COMMITTED) {
       add_batch(std::move(incoming), !origin_.former_values.contains(key));
     } else {
       write_batch(incoming);
+    }
+  }
+
+  /// Repeats a restripe's commit if `current` has the stripes that it replaced. Either catalog may
+  /// have deleted the other's stripes, so both stay candidates of the recovery.
+  void merge_restripe(const BatchRecord& former, const BatchRecord& incoming,
+                      BatchRecord& current) {
+    const auto get_writer_id = [](const BatchRecord& record) {
+      return record.current_stripes().writer_id();
+    };
+    if (get_writer_id(incoming) == get_writer_id(current)) return;
+    BatchRecord other = current;
+    other.clear_restripe();
+    other.clear_current_stripes();
+    if (incoming.has_current_stripes())
+      *other.mutable_current_stripes() = incoming.current_stripes();
+    if (former.has_manifest() && get_writer_id(former) == get_writer_id(current))
+      std::swap(other, current);
+    std::vector<BatchRecord>& others = merged_.other_commits[current.attempt_id()];
+    if (std::ranges::none_of(others, [&](const BatchRecord& known) {
+          return get_writer_id(known) == get_writer_id(other) &&
+                 known.manifest().digest() == other.manifest().digest();
+        })) {
+      others.push_back(std::move(other));
     }
   }
 

@@ -80,7 +80,7 @@ struct MergedHistory {
   /// Batches whose withdrawals have another order in some history, so that the number of them which
   /// a stripe has erased says nothing.
   std::set<uint64_t> reordered_attempt_ids;
-  /// By attempt ID, the commits of other histories whose manifest is not the one in `values`.
+  /// By attempt ID, the records whose manifest or stripes are not those in `values`.
   std::map<uint64_t, std::vector<proto::BatchRecord>> other_commits;
   /// The `absent_sequences` of the previous recovery.
   std::set<uint64_t> former_absent_sequences;

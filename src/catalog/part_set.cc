@@ -4,6 +4,7 @@
 
 #include "base/compression.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/restripe_state.h"
 
 namespace fidelis {
 
@@ -87,6 +88,9 @@ bool is_stripe_abandoned(const proto::BatchRecord& record, uint32_t stripe_index
 }
 
 bool is_stripe_abandoned(const Batch& batch, uint32_t stripe_index) {
+  const proto::BatchRecord& record = batch.record;
+  if (contains_stripe(record.restripe().stripes(), stripe_index)) return false;
+  if (record.has_current_stripes()) return !contains_stripe(record.current_stripes(), stripe_index);
   if (batch.find_stripe(stripe_index) != nullptr) return false;
   const uint32_t stripe_count = batch.manifest->stripe_count();
   return (stripe_count != 0 && stripe_index >= stripe_count) ||

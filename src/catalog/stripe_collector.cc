@@ -8,6 +8,7 @@
 #include "catalog/part_recovery.h"
 #include "catalog/part_set.h"
 #include "catalog/part_verification.h"
+#include "catalog/restripe_state.h"
 #include "catalog/stripe_origins.h"
 #include "executor/chunk_recovery.h"
 #include "model/manifest_encoding.h"
@@ -25,9 +26,8 @@ constexpr uint32_t kRangeStripeCount = 256;
 Result<bool> StripeCollector::is_commit_readable(const proto::BatchRecord& record) const {
   const proto::Manifest manifest = history_.load_manifest(record);
   if (manifest.sample_names().empty()) return false;
-  const StripeRecords stripes = FIDELIS_TRY(recover_stripes(manifest));
-  for (uint32_t index = 0; index < manifest.stripe_count(); ++index) {
-    if (is_stripe_abandoned(record, index)) continue;
+  const StripeRecords stripes = FIDELIS_TRY(recover_stripes(record, manifest));
+  for (const uint32_t index : list_current_stripes(record, manifest)) {
     const auto stripe = stripes.find(index);
     if (stripe == stripes.end() || stripe->second.is_ambiguous || !stripe->second.is_readable)
       return false;
@@ -41,15 +41,13 @@ Result<StripeRecords> StripeCollector::recover_content(const proto::BatchRecord&
     return make_error(ErrorCode::kNotFound, "no live node holds its manifest");
   }
   const proto::Manifest manifest = FIDELIS_TRY(decompress_manifest(frame->second));
-  StripeRecords stripes = FIDELIS_TRY(recover_stripes(manifest));
-  FIDELIS_TRY(resolve_stripes(record, stripes));
-  std::vector<uint32_t> indexes;
-  for (uint32_t index = 0; index < manifest.stripe_count(); ++index) {
-    if (is_stripe_abandoned(record, index)) continue;
+  StripeRecords stripes = FIDELIS_TRY(recover_stripes(record, manifest));
+  if (!record.has_current_stripes()) FIDELIS_TRY(resolve_stripes(record, stripes));
+  const std::vector<uint32_t> indexes = list_current_stripes(record, manifest);
+  for (const uint32_t index : indexes) {
     if (!stripes.contains(index)) {
       return make_error(ErrorCode::kNotFound, "no live node holds stripe_index={}", index);
     }
-    indexes.push_back(index);
   }
   FIDELIS_TRY(check_unambiguous_stripes(stripes, indexes));
   StripeRecords committed_stripes;
@@ -61,7 +59,14 @@ Result<Buffer> StripeCollector::load_site_chunk(const proto::Manifest& manifest,
                                                 uint32_t site_group_index) {
   const uint64_t attempt_id = manifest.attempt_id();
   if (!compared_stripes_.contains(attempt_id)) {
-    compared_stripes_[attempt_id] = FIDELIS_TRY(recover_stripes(manifest));
+    StripeRecords stripes = FIDELIS_TRY(recover_stripes(manifest));
+    // No part has written a restripe's stripes, and the merge has yet to say which are current.
+    if (!manifest.part_writer_ids().empty()) {
+      for (auto& [index, stripe] : FIDELIS_TRY(recover_stripes(attempt_id, {}))) {
+        if (index >= manifest.stripe_count()) stripes[index] = std::move(stripe);
+      }
+    }
+    compared_stripes_[attempt_id] = std::move(stripes);
   }
   for (const auto& [index, record] : compared_stripes_[attempt_id]) {
     const auto [stripe, is_readable] = record.parse_stripe();
@@ -99,6 +104,12 @@ Status StripeCollector::resolve_stripes(const proto::BatchRecord& record,
 Result<StripeRecords> StripeCollector::recover_stripes(const proto::Manifest& manifest) const {
   const auto& writer_ids = manifest.part_writer_ids();
   return recover_stripes(manifest.attempt_id(), {writer_ids.begin(), writer_ids.end()}, &manifest);
+}
+
+Result<StripeRecords> StripeCollector::recover_stripes(const proto::BatchRecord& record,
+                                                       const proto::Manifest& manifest) const {
+  if (!record.has_current_stripes()) return recover_stripes(manifest);
+  return recover_stripes(record.attempt_id(), {record.current_stripes().writer_id()});
 }
 
 Result<StripeRecords> StripeCollector::recover_stripes(uint64_t attempt_id,

@@ -47,6 +47,8 @@ class StripeCollector {
 
   Result<Buffer> load_primary(const proto::Stripe& stripe, uint32_t slot_index) const;
   Result<StripeRecords> recover_stripes(const proto::Manifest& manifest) const;
+  Result<StripeRecords> recover_stripes(const proto::BatchRecord& record,
+                                        const proto::Manifest& manifest) const;
   Result<StripeRange> collect_copies(uint64_t attempt_id, uint32_t first_stripe_index) const;
 
   RpcClient& rpc_client_;

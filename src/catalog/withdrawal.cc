@@ -7,6 +7,7 @@
 #include "base/digest.h"
 #include "base/text.h"
 #include "catalog/header_redaction.h"
+#include "catalog/restripe_state.h"
 #include "matrix/ploidy_tracker.h"
 #include "matrix/sample_phases.h"
 #include "model/header_line.h"
@@ -197,7 +198,8 @@ uint64_t compute_withdrawal_digest(const CatalogSnapshot& snapshot) {
     const proto::BatchRecord& record = batch->record;
     if (record.state() == proto::BATCH_STATE_WITHDRAWN ||
         !record.withdrawn_sample_indexes().empty()) {
-      const Digest digest = compute_digest(view_as_bytes(record.SerializeAsString()));
+      const Digest digest =
+          compute_digest(view_as_bytes(omit_restripe_fields(record).SerializeAsString()));
       sum += ByteReader(digest.bytes).read_fixed<uint64_t>();
     }
   }

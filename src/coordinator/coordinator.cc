@@ -8,6 +8,7 @@
 #include "coordinator/backup/damage_service.h"
 #include "coordinator/backup/export_service.h"
 #include "coordinator/backup/import_service.h"
+#include "coordinator/backup/restripe_service.h"
 #include "coordinator/data_management_service.h"
 #include "coordinator/gene_service.h"
 #include "coordinator/heartbeat_service.h"
@@ -160,6 +161,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
   DamageService damage(context);
   ExportService exports(context);
   ImportService imports(context, indexes, access);
+  RestripeService restripes(context, placer);
   HeartbeatService heartbeats(context, *supervisor, access, clock);
   add_recovery_method(context, etcd, *supervisor, voter_check);
 

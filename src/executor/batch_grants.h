@@ -35,6 +35,8 @@ class BatchGrants {
 
   /// `slot_index` may be that of a sparse slot.
   SlotGrant find_grant(uint32_t stripe_index, uint32_t slot_index) const;
+  /// True for a server.
+  bool is_empty() const { return entries_.empty(); }
   const std::shared_ptr<const proto::PlanScanRequest>& get_request() const { return request_; }
 
  private:

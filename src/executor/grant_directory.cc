@@ -14,6 +14,12 @@ SlotGrant GrantDirectory::find_grant(const ScanBatch& batch, uint32_t stripe_ind
   return grants != nullptr ? grants->find_grant(stripe_index, slot_index) : SlotGrant();
 }
 
+bool GrantDirectory::lacks_grant(const ScanBatch& batch, uint32_t stripe_index,
+                                 uint32_t slot_index) const {
+  return batch.grants && !batch.grants->is_empty() &&
+         !find_grant(batch, stripe_index, slot_index).signed_grant;
+}
+
 void GrantDirectory::renew_grants(const ScanBatch& batch, Callback callback) {
   std::vector<Callback>& waiters = renewals_[&batch].waiters;
   waiters.push_back(std::move(callback));

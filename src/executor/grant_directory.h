@@ -17,6 +17,9 @@ class GrantDirectory {
   GrantDirectory(ScanResources& resources, EventLoop& loop) : resources_(resources), loop_(loop) {}
 
   SlotGrant find_grant(const ScanBatch& batch, uint32_t stripe_index, uint32_t slot_index) const;
+  /// Whether the scan's user needs a grant for the slot and has none. After a restripe, the grants
+  /// cover either the former stripes or the new ones.
+  bool lacks_grant(const ScanBatch& batch, uint32_t stripe_index, uint32_t slot_index) const;
 
   /// Replaces the grants of `batch`, in one call for all the reads that a node has refused them to,
   /// and then runs `callback` as an event. `batch` must outlive the directory. Errors: the

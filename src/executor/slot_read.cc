@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/failpoint.h"
 #include "executor/tuning.h"
 
 namespace fidelis {
@@ -25,9 +26,27 @@ bool is_transient(const Error& error) {
          error.code == ErrorCode::kCancelled;
 }
 
-ChunkPlacements get_placements(const proto::Slot& slot) {
-  return {slot.primary().node_id(),   slot.primary().version(),   slot.primary().generation(),
-          slot.secondary().node_id(), slot.secondary().version(), slot.secondary().generation()};
+ChunkPlacements get_placements(uint32_t stripe_index, const proto::Slot& slot) {
+  return {stripe_index,
+          slot.primary().node_id(),
+          slot.primary().version(),
+          slot.primary().generation(),
+          slot.secondary().node_id(),
+          slot.secondary().version(),
+          slot.secondary().generation()};
+}
+
+ChunkPlacements get_placements(const SlotState& state) {
+  return get_placements(state.stripe_index, state.slot);
+}
+
+/// `stripe` is that of `state`, or else the one to which a restripe has moved its slot.
+uint32_t find_slot_index(const SlotState& state, const proto::Stripe& stripe) {
+  if (stripe.stripe_index() == state.stripe_index) return state.slot_index;
+  const auto data_end = stripe.slots().begin() + static_cast<int>(get_data_slot_count(stripe));
+  const auto slot = std::ranges::find(stripe.slots().begin(), data_end, get_slot_groups(state.slot),
+                                      get_slot_groups);
+  return slot == data_end ? get_slot_count(stripe) : slot - stripe.slots().begin();
 }
 
 }  // namespace
@@ -35,6 +54,7 @@ ChunkPlacements get_placements(const proto::Slot& slot) {
 std::shared_ptr<SlotRead> SlotRead::start_read(FetchContext& context,
                                                std::shared_ptr<const SlotSources> sources,
                                                ReadPlan plan) {
+  hit_failpoint("scan.before_slot_read");
   auto read = std::make_shared<SlotRead>(context, std::move(sources), std::move(plan));
   context.watch_read(read);
   read->advance_read();
@@ -47,7 +67,7 @@ SlotRead::SlotRead(FetchContext& context, std::shared_ptr<const SlotSources> sou
       state_(*sources_->state),
       plan_(std::move(plan)),
       tried_source_mask_(state_.failed_source_mask),
-      tried_placements_(get_placements(state_.slot)) {}
+      tried_placements_(get_placements(state_)) {}
 
 const RankedSource* SlotRead::find_next_source(bool accepts_fallback) {
   const RankedSource* fallback = nullptr;
@@ -248,7 +268,7 @@ void SlotRead::record_error(Source source, const Error& error) {
 void SlotRead::request_record(TimePoint min_time) {
   is_waiting_for_record_ = true;
   record_request_time_ = context_.resources.get_time();
-  context_.directory.fetch_stripe(*state_.batch, state_.stripe_index, min_time,
+  context_.directory.fetch_stripe(*state_.batch, state_.stripe_index, state_.slot, min_time,
                                   bind_weakly(*this, &SlotRead::apply_record));
 }
 
@@ -267,22 +287,38 @@ void SlotRead::apply_record(Result<std::shared_ptr<const LocatedStripe>> record)
   const Duration wait_duration = context_.resources.get_time() - record_request_time_;
   deadline_ += std::max(Duration::zero(), wait_duration - tuning::kQueuedPollInterval);
   const proto::Stripe& stripe = (*record)->stripe;
-  if (const Status status = validate_stripe_chunk(stripe, state_.slot_index, false); !status) {
+  const uint32_t slot_index = find_slot_index(state_, stripe);
+  if (const Status status = validate_stripe_chunk(stripe, slot_index, false); !status) {
     return fail_scan(status.get_error());
   }
-  const proto::Slot& slot = stripe.slots(static_cast<int>(state_.slot_index));
-  if (get_placements(slot) != get_placements(state_.slot)) {
+  const proto::Slot& slot = stripe.slots(static_cast<int>(slot_index));
+  if (get_placements(stripe.stripe_index(), slot) != get_placements(state_)) {
     if (slot.primary().digest() != state_.slot.primary().digest()) state_.recovered_chunk = {};
+    state_.stripe_index = stripe.stripe_index();
+    state_.slot_index = slot_index;
     state_.slot = slot;
     state_.failed_source_mask = 0;
   }
   state_.record = record.take_value();
-  if (attempts_.empty() && get_placements(state_.slot) != tried_placements_) {
-    tried_placements_ = get_placements(state_.slot);
+  if (attempts_.empty() && get_placements(state_) != tried_placements_) {
+    tried_placements_ = get_placements(state_);
     tried_source_mask_ = 0;
     // Erasures in a row may replace the chunk again before this read reaches it.
     has_refreshed_record_ = false;
     deadline_ = context_.resources.get_time() + context_.resources.options.retry_timeout;
+  }
+  if (!context_.grants.lacks_grant(*state_.batch, state_.stripe_index, state_.slot_index))
+    return advance_read();
+  is_waiting_for_record_ = true;
+  context_.grants.renew_grants(*state_.batch, bind_weakly(*this, &SlotRead::apply_renewal));
+}
+
+void SlotRead::apply_renewal(const Status& status) {
+  is_waiting_for_record_ = false;
+  if (has_ended_) return;
+  if (!status) {
+    if (!is_transient(status.get_error())) return fail_scan(status.get_error());
+    round_errors_.push_back(status.get_error().add_context("renewing the grants"));
   }
   advance_read();
 }
@@ -295,11 +331,11 @@ void SlotRead::finish_round() {
     deadline_ = now + context_.resources.options.retry_timeout;
   const bool may_recover = std::ranges::any_of(round_errors_, is_transient);
   // Permanent errors get a second round too, at fresh locations: a repair may have just finished.
-  const bool has_new_placement = get_placements(state_.slot) != tried_placements_;
+  const bool has_new_placement = get_placements(state_) != tried_placements_;
   if (round_index_ == 0 || has_new_placement || (may_recover && now < deadline_)) {
     next_round_time_ = round_index_ == 0 ? now : now + backoff_.take_delay();
     ++round_index_;
-    tried_placements_ = get_placements(state_.slot);
+    tried_placements_ = get_placements(state_);
     has_refreshed_record_ = false;
     tried_source_mask_ = 0;
     round_errors_.clear();

@@ -18,8 +18,8 @@ struct SlotSources {
   std::shared_ptr<const std::string> description;
 };
 
-/// The node, version and generation of a slot's two chunks.
-using ChunkPlacements = std::array<uint64_t, 6>;
+/// A slot's stripe index, and the node, version and generation of its two chunks.
+using ChunkPlacements = std::array<uint64_t, 7>;
 
 /// Reads from a slot until some source succeeds. It starts with the cheapest healthy source, moves
 /// on after a failure, races the next source against a stalled or slow one, and refreshes the
@@ -66,6 +66,7 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   void record_error(Source source, const Error& error);
   void request_record(TimePoint min_time);
   void apply_record(Result<std::shared_ptr<const LocatedStripe>> record);
+  void apply_renewal(const Status& status);
   void finish_round();
   void end_read();
   void fail_scan(const Error& error);

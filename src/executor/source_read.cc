@@ -89,7 +89,8 @@ void SourceRead::start_read() {
 }
 
 void SourceRead::load_grant() {
-  grant_ = context_.grants.find_grant(*state_.batch, state_.stripe_index, state_.slot_index);
+  grant_ = context_.grants.find_grant(*state_.batch, location_.chunk.stripe_index,
+                                      location_.chunk.slot_index);
   location_.access.grant = grant_.signed_grant;
 }
 
@@ -144,6 +145,12 @@ void SourceRead::apply_renewal(const Status& status) {
 }
 
 void SourceRead::start_first_step() {
+  if (!grant_.signed_grant && state_.batch->grants && !state_.batch->grants->is_empty()) {
+    // The read then asks for the slot's record, and for grants that cover it.
+    return context_.loop->post_event(
+        std::bind_front(bind_weakly(*this, &SourceRead::finish_task),
+                        Error{ErrorCode::kNotFound, "the renewed grants lack the chunk"}));
+  }
   const bool sends_tasks = (runs_on_node_ || !grant_.allows_pages) && is_served_by_node();
   if (sends_tasks && plan_.reads_only_index()) return fetch_ranges({}, &SourceRead::finish_read);
   if (!sends_tasks || !plan_.make_task) return fetch_index();
@@ -199,8 +206,8 @@ void SourceRead::fetch_ranges(std::vector<ByteRange> ranges, Step next_step, Rea
   } else if (is_served_by_node()) {
     range_read_ = context_.fetcher.start_read(location_, ranges, callback, std::move(order));
   } else if (data_.source == Source::kParity) {
-    parity_read_ = ParityRead::start_read(context_, record_, state_.slot_index, std::move(ranges),
-                                          callback, make_direct_access());
+    parity_read_ = ParityRead::start_read(context_, record_, location_.chunk.slot_index,
+                                          std::move(ranges), callback, make_direct_access());
   } else {
     context_.loop->post_event(std::bind_front(callback, ChunkFragments(recovered_chunk_)));
   }
@@ -208,7 +215,7 @@ void SourceRead::fetch_ranges(std::vector<ByteRange> ranges, Step next_step, Rea
 
 void SourceRead::start_recovery() {
   context_.loop->offload_task(context_.resources.recovery_pool,
-                              make_recovery_task(context_, *record_, state_.slot_index,
+                              make_recovery_task(context_, *record_, location_.chunk.slot_index,
                                                  {.traffic_class = context_.traffic_class,
                                                   .stop_token = stop_source_.get_token(),
                                                   .access = make_direct_access()}),

@@ -19,6 +19,7 @@ class SlotRead;
 /// What a scan knows about one slot. Its reads share it.
 struct SlotState {
   const ScanBatch* batch = nullptr;
+  /// These two change once a read has found that a restripe has moved the slot.
   uint32_t stripe_index = 0;
   uint32_t slot_index = 0;
   /// The latest known chunks and locations.

@@ -5,15 +5,21 @@
 
 namespace fidelis {
 
+SlotGroups get_slot_groups(const proto::Slot& slot) {
+  return {slot.site_group_index(), slot.kind() == proto::SLOT_KIND_TILE
+                                       ? std::optional(slot.sample_group_index())
+                                       : std::nullopt};
+}
+
 void StripeDirectory::fetch_stripe(const ScanBatch& batch, uint32_t stripe_index,
-                                   TimePoint min_time, Callback callback) {
+                                   const proto::Slot& slot, TimePoint min_time, Callback callback) {
   const auto found = entries_.find({&batch, stripe_index});
   if (found != entries_.end() && found->second.request_time >= min_time) {
     loop_.post_event(
         [callback = std::move(callback), record = found->second.record] { callback(record); });
     return;
   }
-  queued_waiters_[&batch][stripe_index].push_back(std::move(callback));
+  queued_waiters_[&batch].emplace(stripe_index, Waiter{get_slot_groups(slot), std::move(callback)});
 }
 
 void StripeDirectory::flush_requests() {
@@ -31,7 +37,14 @@ void StripeDirectory::flush_requests() {
 void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
   proto::GetStripesRequest request;
   request.set_attempt_id(batch.manifest->attempt_id());
-  for (const auto& [stripe_index, callbacks] : waiters) request.add_stripe_indexes(stripe_index);
+  for (const auto& [stripe_index, waiter] : waiters) {
+    if (request.slots().empty() || request.slots().rbegin()->stripe_index() != stripe_index)
+      request.add_stripe_indexes(stripe_index);
+    proto::GetStripesRequest::PlannedSlot& slot = *request.add_slots();
+    slot.set_stripe_index(stripe_index);
+    slot.set_site_group_index(waiter.groups.first);
+    if (waiter.groups.second) slot.set_sample_group_index(*waiter.groups.second);
+  }
 
   auto call = [transport = resources_.transport, request,
                token = batch.token]() -> Result<proto::GetStripesResponse> {
@@ -42,35 +55,46 @@ void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
   };
   auto deliver = [this, &batch, waiters = std::move(waiters),
                   request_time = resources_.get_time()](Result<proto::GetStripesResponse> reply) {
-    const Status status = store_response(batch, request_time, std::move(reply));
-    for (const auto& [stripe_index, callbacks] : waiters) {
-      const auto found = entries_.find({&batch, stripe_index});
-      for (const Callback& callback : callbacks) {
-        if (!status) {
-          callback(status.get_error());
-        } else if (found == entries_.end()) {
-          callback(make_error(ErrorCode::kNotFound, "no record of stripe_index={}", stripe_index));
-        } else {
-          callback(found->second.record);
-        }
+    const Result<Records> records = store_response(batch, request_time, std::move(reply));
+    std::map<uint32_t, std::shared_ptr<const LocatedStripe>> records_by_index;
+    std::map<SlotGroups, std::shared_ptr<const LocatedStripe>> records_by_groups;
+    for (const auto& record : records ? *records : Records()) {
+      const proto::Stripe& stripe = record->stripe;
+      records_by_index[stripe.stripe_index()] = record;
+      for (uint32_t index = 0; index < get_data_slot_count(stripe); ++index)
+        records_by_groups[get_slot_groups(stripe.slots(static_cast<int>(index)))] = record;
+    }
+    for (const auto& [stripe_index, waiter] : waiters) {
+      if (!records) {
+        waiter.callback(records.get_error());
+      } else if (records_by_index.contains(stripe_index)) {
+        waiter.callback(records_by_index.at(stripe_index));
+      } else if (records_by_groups.contains(waiter.groups)) {
+        waiter.callback(records_by_groups.at(waiter.groups));
+      } else {
+        waiter.callback(
+            make_error(ErrorCode::kNotFound, "no record of stripe_index={}", stripe_index));
       }
     }
   };
   loop_.offload_task(resources_.coordinator_pool, std::move(call), std::move(deliver));
 }
 
-Status StripeDirectory::store_response(const ScanBatch& batch, TimePoint request_time,
-                                       Result<proto::GetStripesResponse> reply) {
+Result<StripeDirectory::Records> StripeDirectory::store_response(
+    const ScanBatch& batch, TimePoint request_time, Result<proto::GetStripesResponse> reply) {
   proto::GetStripesResponse response = FIDELIS_TRY(std::move(reply));
   fetcher_.update_nodes(response.nodes());
   const auto nodes = std::make_shared<const NodeEndpoints>(std::move(*response.mutable_nodes()));
+  Records records;
   for (proto::Stripe& stripe : *response.mutable_stripes()) {
     Entry& entry = entries_[{&batch, stripe.stripe_index()}];
-    if (entry.record && entry.request_time > request_time) continue;
-    entry = {std::make_shared<const LocatedStripe>(LocatedStripe{std::move(stripe), nodes}),
-             request_time};
+    if (!entry.record || entry.request_time <= request_time) {
+      entry = {std::make_shared<const LocatedStripe>(LocatedStripe{std::move(stripe), nodes}),
+               request_time};
+    }
+    records.push_back(entry.record);
   }
-  return {};
+  return records;
 }
 
 }  // namespace fidelis

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "executor/range_fetcher.h"
@@ -14,6 +15,11 @@ struct LocatedStripe {
   std::shared_ptr<const NodeEndpoints> nodes;
 };
 
+/// A data slot's site group index, and a tile's sample group index. They identify it in its batch.
+using SlotGroups = std::pair<uint32_t, std::optional<uint32_t>>;
+
+SlotGroups get_slot_groups(const proto::Slot& slot);
+
 /// Fetches the current records of stripes for one scan, in one call per batch for all the requests
 /// between two flushes. Use it on the scan's control thread.
 class StripeDirectory {
@@ -23,25 +29,31 @@ class StripeDirectory {
   StripeDirectory(ScanResources& resources, EventLoop& loop, RangeFetcher& fetcher)
       : resources_(resources), loop_(loop), fetcher_(fetcher) {}
 
-  /// Runs `callback` as a later event, with a record that was requested at or after `min_time`.
+  /// Runs `callback` as a later event, with a record that was requested at or after `min_time`:
+  /// that of `stripe_index`, or after a restripe that of the stripe which now has the data `slot`.
   /// `batch` must outlive the directory. Errors: the coordinator's; kConflict when a withdrawal
   /// affects the scan.
-  void fetch_stripe(const ScanBatch& batch, uint32_t stripe_index, TimePoint min_time,
-                    Callback callback);
+  void fetch_stripe(const ScanBatch& batch, uint32_t stripe_index, const proto::Slot& slot,
+                    TimePoint min_time, Callback callback);
 
   void flush_requests();
 
  private:
+  struct Waiter {
+    SlotGroups groups;
+    Callback callback;
+  };
   /// By stripe index.
-  using Waiters = std::map<uint32_t, std::vector<Callback>>;
+  using Waiters = std::multimap<uint32_t, Waiter>;
+  using Records = std::vector<std::shared_ptr<const LocatedStripe>>;
   struct Entry {
     std::shared_ptr<const LocatedStripe> record;
     TimePoint request_time;
   };
 
   void send_request(const ScanBatch& batch, Waiters waiters);
-  Status store_response(const ScanBatch& batch, TimePoint request_time,
-                        Result<proto::GetStripesResponse> reply);
+  Result<Records> store_response(const ScanBatch& batch, TimePoint request_time,
+                                 Result<proto::GetStripesResponse> reply);
 
   ScanResources& resources_;
   EventLoop& loop_;

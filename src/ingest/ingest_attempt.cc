@@ -4,7 +4,6 @@
 
 #include "base/allocation_failure.h"
 #include "base/log.h"
-#include "base/random.h"
 
 namespace fidelis {
 namespace {
@@ -17,10 +16,8 @@ constexpr Duration kMaxRetryTimeout = 15min;
 
 }  // namespace
 
-IngestAttempt::IngestAttempt(Session& session, bool is_part)
-    : session_(session),
-      attempt_id_(generate_random_id()),
-      writer_id_(is_part ? attempt_id_.load() : 0) {}
+IngestAttempt::IngestAttempt(Session& session, bool is_part, uint64_t attempt_id)
+    : session_(session), attempt_id_(attempt_id), writer_id_(is_part ? attempt_id_.load() : 0) {}
 
 Duration IngestAttempt::get_retry_timeout() const {
   return std::clamp(Clock::now() - start_time_, kMinRetryTimeout, kMaxRetryTimeout);

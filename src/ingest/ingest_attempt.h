@@ -6,6 +6,7 @@
 
 #include "base/mutex.h"
 #include "base/periodic_task.h"
+#include "base/random.h"
 #include "executor/session.h"
 #include "proto/coordinator.pb.h"
 
@@ -14,7 +15,8 @@ namespace fidelis {
 /// The reservation of a batch's names under one attempt ID, or a part's share in it. Thread-safe.
 class IngestAttempt {
  public:
-  IngestAttempt(Session& session, bool is_part);
+  /// A restripe passes the `attempt_id` of its batch, and does not call begin_attempt().
+  IngestAttempt(Session& session, bool is_part, uint64_t attempt_id = generate_random_id());
 
   /// For a part, begin_attempt() may change it to the attempt of the other parts.
   uint64_t get_attempt_id() const { return attempt_id_; }

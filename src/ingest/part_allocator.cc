@@ -39,7 +39,7 @@ Result<uint32_t> PartAllocator::allocate_site_group() {
 Result<uint32_t> PartAllocator::allocate_stripe() {
   const MutexLock lock(stripe_mutex_);
   const auto count = static_cast<int>(stripe_indexes_.size());
-  if (!attempt_.is_part()) return stripe_indexes_.emplace_back(count);
+  if (!attempt_.is_part()) return stripe_indexes_.emplace_back(first_stripe_index_ + count);
   proto::AllocateIndexesRequest request;
   request.set_stripe_count(count + 1);
   request.set_write_window(write_window_);

@@ -14,8 +14,8 @@ namespace fidelis {
 /// notify_stripe_recorded() are thread-safe, but different methods may run concurrently.
 class PartAllocator {
  public:
-  PartAllocator(IngestAttempt& attempt, unsigned write_window)
-      : attempt_(attempt), write_window_(write_window) {}
+  PartAllocator(IngestAttempt& attempt, unsigned write_window, uint32_t first_stripe_index = 0)
+      : attempt_(attempt), write_window_(write_window), first_stripe_index_(first_stripe_index) {}
 
   /// Returns the count that the batch's first part has proposed.
   Result<uint32_t> propose_sample_group_count(uint32_t count);
@@ -36,6 +36,8 @@ class PartAllocator {
  private:
   IngestAttempt& attempt_;
   const unsigned write_window_;
+  /// Of the local counter.
+  const uint32_t first_stripe_index_;
   std::vector<uint32_t> site_group_indexes_;
   mutable Mutex stripe_mutex_;
   std::vector<uint32_t> stripe_indexes_ FIDELIS_GUARDED_BY(stripe_mutex_);

@@ -27,7 +27,10 @@ void AttemptCollector::update_attempts(const CatalogSnapshot& snapshot, Duration
     }
     if (!batch->is_committed()) continue;
     committed_batches_[attempt_id] = batch;
-    has_changed_attempts_ |= !previous_commits.contains(attempt_id);
+    const auto previous = previous_commits.find(attempt_id);
+    has_changed_attempts_ |= previous == previous_commits.end() ||
+                             (batch->record.issued_stripe_count() != 0 &&
+                              previous->second->mod_revision != batch->mod_revision);
   }
   has_changed_attempts_ |= removed_attempt_ids_ != previous_ids;
   has_changed_ingests_ |= ingesting_batches_ != previous_batches;
@@ -78,7 +81,9 @@ bool AttemptCollector::is_abandoned_on_node(const Batch& batch, uint32_t stripe_
 std::vector<proto::Tombstone> AttemptCollector::list_abandoned_chunks(
     const Batch& batch, const std::set<uint32_t>& node_ids) const {
   // Most batches have no gap, so only the chunks past their last stripe are visited.
-  const bool is_contiguous = batch.is_committed() && batch.record.abandoned_stripe_bounds().empty();
+  const bool is_contiguous = batch.is_committed() &&
+                             batch.record.abandoned_stripe_bounds().empty() &&
+                             !batch.record.has_current_stripes();
   const ChunkKey first_key{.attempt_id = batch.record.attempt_id(),
                            .stripe_index = is_contiguous ? batch.manifest->stripe_count() : 0};
   std::vector<proto::Tombstone> tombstones;
@@ -108,11 +113,23 @@ void AttemptCollector::start_deletions(const CatalogSnapshot& snapshot, bool ski
   for (auto& [attempt_id, node_ids] : node_ids_by_attempt) {
     if (Clock::now() < start_times_[attempt_id]) continue;
     if (!skips_erasure_delay && Clock::now() < delay_end_times_[attempt_id]) continue;
-    start_times_[attempt_id] = TimePoint::max();
     const std::shared_ptr<const Batch>& batch = snapshot.get_batches().at(attempt_id);
+    // The abandoned stripes may be those of a restripe whose commit this catalog lacks.
+    if (batch->is_committed() && !table_.is_batch_readable(attempt_id)) continue;
+    start_times_[attempt_id] = TimePoint::max();
     pool_.submit_task(std::bind_front(&AttemptCollector::delete_attempt, this, batch, node_ids,
                                       list_abandoned_chunks(*batch, node_ids)));
   }
+}
+
+/// A restripe that began after `batch` may have written the chunks past its last stripe.
+Status AttemptCollector::check_record_is_current(const Batch& batch) const {
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+  const Batch* current = snapshot->find_batch(batch.record.attempt_id());
+  if (current != nullptr && current->record.SerializeAsString() == batch.record.SerializeAsString())
+    return {};
+  return make_error(ErrorCode::kCancelled, "the record of attempt_id={:016x} has changed",
+                    batch.record.attempt_id());
 }
 
 /// The drain may be cancelled and a stripe recorded right afterwards. Its acknowledgment then finds
@@ -140,7 +157,8 @@ void AttemptCollector::delete_attempt(const std::shared_ptr<const Batch>& batch,
       return check_stripes_are_unrecorded(record.attempt_id(), abandoned_chunks);
     });
   } else if (record.state() == proto::BATCH_STATE_COMMITTED) {
-    status = deleter_.delete_abandoned_chunks(*batch, abandoned_chunks);
+    status = deleter_.delete_abandoned_chunks(*batch, abandoned_chunks,
+                                              [&] { return check_record_is_current(*batch); });
   } else {
     status = deleter_.delete_attempt(record, node_ids);
   }

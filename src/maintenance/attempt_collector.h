@@ -16,11 +16,12 @@ namespace fidelis {
 class AttemptCollector {
  public:
   AttemptCollector(const CoordinatorContext& context, ChunkDeleter& deleter, EventQueue& events,
-                   const InventoryIndex& inventories, InventoryPoller& poller)
+                   const StripeTable& table, InventoryPoller& poller)
       : context_(context),
         deleter_(deleter),
         events_(events),
-        inventories_(inventories),
+        table_(table),
+        inventories_(table.get_inventories()),
         poller_(poller) {}
 
   /// The `erasure_delay` of each withdrawn batch starts with the first `snapshot` that shows it.
@@ -52,12 +53,14 @@ class AttemptCollector {
   /// Runs on `pool_`. Of a committed or running attempt it deletes only `abandoned_chunks`.
   void delete_attempt(const std::shared_ptr<const Batch>& batch, const std::set<uint32_t>& node_ids,
                       const std::vector<proto::Tombstone>& abandoned_chunks);
+  Status check_record_is_current(const Batch& batch) const;
   Status check_stripes_are_unrecorded(uint64_t attempt_id,
                                       std::span<const proto::Tombstone> tombstones) const;
 
   const CoordinatorContext& context_;
   ChunkDeleter& deleter_;
   EventQueue& events_;
+  const StripeTable& table_;
   const InventoryIndex& inventories_;
   InventoryPoller& poller_;
   std::vector<uint64_t> removed_attempt_ids_;

@@ -113,12 +113,16 @@ Result<bool> ChunkDeleter::is_foreign_copy(const proto::Stripe& stripe,
 }
 
 Status ChunkDeleter::delete_abandoned_chunks(const Batch& batch,
-                                             std::span<const proto::Tombstone> tombstones) {
+                                             std::span<const proto::Tombstone> tombstones,
+                                             const std::function<Status()>& check_catalog) {
   for (const proto::Tombstone& tombstone : tombstones) {
     FIDELIS_CHECK(tombstone.chunk_id().attempt_id() == batch.record.attempt_id() &&
                   is_stripe_abandoned(batch, tombstone.chunk_id().stripe_index()));
   }
-  return delete_copies(tombstones, [&] { return confirm_record(batch.record); });
+  return delete_copies(tombstones, [&]() -> Status {
+    FIDELIS_TRY(confirm_record(batch.record));
+    return check_catalog ? check_catalog() : Status();
+  });
 }
 
 Status ChunkDeleter::delete_copies(std::span<const proto::Tombstone> tombstones,

@@ -48,8 +48,9 @@ class ChunkDeleter {
   Result<bool> is_foreign_copy(const proto::Stripe& stripe, const proto::Tombstone& tombstone);
 
   /// Deletes copies of the stripes that the committed `batch` has abandoned, after
-  /// confirm_record().
-  Status delete_abandoned_chunks(const Batch& batch, std::span<const proto::Tombstone> tombstones);
+  /// confirm_record() and `check_catalog`, which may be empty.
+  Status delete_abandoned_chunks(const Batch& batch, std::span<const proto::Tombstone> tombstones,
+                                 const std::function<Status()>& check_catalog = {});
 
   /// Marks the copies, and deletes them if `check_deletion`, which must consult the nodes, then
   /// succeeds.

@@ -78,7 +78,7 @@ Status ClusterPlacer::place_primaries(proto::Stripe& stripe,
   });
   placer_.forget_unrecorded_stripes([&](uint64_t attempt_id) FIDELIS_REQUIRES(mutex_) {
     const Batch* batch = snapshot_->find_batch(attempt_id);
-    return batch != nullptr && !batch->is_ingesting();
+    return batch != nullptr && !batch->is_ingesting() && !batch->record.has_restripe();
   });
   placer_.update_nodes(list_placement_nodes());
   std::vector<uint32_t> excluded_node_ids = list_drained_holders(*snapshot_, stripe);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "catalog/restripe_state.h"
 #include "maintenance/maintenance_keys.h"
 #include "model/record_span.h"
 #include "model/region_set.h"
@@ -70,7 +71,10 @@ proto::ListDamageResponse list_lost_slots(const CatalogSnapshot& earlier_snapsho
   for (const StripeId stripe_id : table.list_possibly_unreadable_stripes(
            {request.first_attempt_id(), request.first_stripe_index()})) {
     const Batch* batch = snapshot.find_batch(stripe_id.attempt_id);
-    if (batch == nullptr || !batch->is_committed()) continue;
+    if (batch == nullptr || !batch->is_committed() ||
+        find_current_stripe(*batch, stripe_id.stripe_index) == nullptr) {
+      continue;
+    }
     if (size_bytes >= kPageBytes) {
       response.set_next_attempt_id(stripe_id.attempt_id);
       response.set_next_stripe_index(stripe_id.stripe_index);

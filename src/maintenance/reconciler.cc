@@ -2,6 +2,7 @@
 
 #include "base/mutex.h"
 #include "catalog/attempt_evidence.h"
+#include "catalog/restripe_state.h"
 #include "maintenance/chunk_demand.h"
 #include "maintenance/cluster_placer.h"
 #include "maintenance/status_report.h"
@@ -32,6 +33,14 @@ bool gains_from_shared_extent(const proto::Manifest& manifest) {
          }) > 1;
 }
 
+proto::StripeRange get_maintained_stripes(const proto::BatchRecord& record) {
+  if (record.has_current_stripes()) return record.current_stripes();
+  proto::StripeRange range;
+  range.set_end_stripe_index(
+      record.has_restripe() ? record.restripe().stripes().first_stripe_index() : UINT32_MAX);
+  return range;
+}
+
 }  // namespace
 
 Reconciler::Reconciler(const CoordinatorContext& context, LeaderTerm term,
@@ -51,7 +60,7 @@ Reconciler::Reconciler(const CoordinatorContext& context, LeaderTerm term,
       damage_recorder_(context.catalog, term),
       scheduler_(config.scheduler),
       poller_(context.session.get_rpc_client(), events_, scheduler_.get_table(), damage_recorder_),
-      collector_(context, deleter_, events_, scheduler_.get_table().get_inventories(), poller_),
+      collector_(context, deleter_, events_, scheduler_.get_table(), poller_),
       grace_suspension_(kGraceSuspensionTime),
       node_list_writer_(context.registry, context.session.get_rpc_client()),
       write_budget_(kMaxConcurrentWriteCount),
@@ -152,7 +161,11 @@ Result<proto::ListDamageResponse> Reconciler::list_damage(const proto::ListDamag
 }
 
 bool Reconciler::is_settled() const {
+  const auto holds_erasure = [](const auto& entry) {
+    return has_unerased_restripe(entry.second->record);
+  };
   return scheduler_.is_settled() && !collector_.has_due_deletion() &&
+         std::ranges::none_of(snapshot_->get_batches(), holds_erasure) &&
          (!poller_.has_undecided_retirement() || find_withdrawal_revision(*snapshot_) == 0);
 }
 
@@ -237,6 +250,7 @@ void Reconciler::apply_catalog_changes() {
 
 void Reconciler::apply_batch_policies() {
   for (const auto& [attempt_id, batch] : snapshot_->get_batches()) {
+    const proto::StripeRange stripes = get_maintained_stripes(batch->record);
     scheduler_.get_table().update_batch(
         attempt_id,
         {.is_committed = batch->is_committed() && !expedited_batches_.contains(attempt_id),
@@ -246,7 +260,9 @@ void Reconciler::apply_batch_policies() {
          .keeps_foreign_copies = batch->is_ingesting(),
          .sparse_layout =
              batch->is_committed() ? SparseLayout::choose_layout(*batch->manifest) : SparseLayout(),
-         .upgrades_chunks = batch->is_committed() && gains_from_shared_extent(*batch->manifest)});
+         .upgrades_chunks = batch->is_committed() && gains_from_shared_extent(*batch->manifest),
+         .first_stripe_index = stripes.first_stripe_index(),
+         .end_stripe_index = stripes.end_stripe_index()});
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/part_set.h"
+#include "catalog/restripe_state.h"
 #include "catalog/withdrawal.h"
 #include "maintenance/rack_status.h"
 #include "proto/backup.pb.h"
@@ -253,7 +254,12 @@ proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const Str
     return status;
   }
   std::set<std::string> undecided_keys;
+  uint64_t restripe_stripe_count = 0;
   for (const Batch* batch : snapshot.list_committed_batches()) {
+    if (has_unerased_restripe(batch->record)) {
+      const proto::StripeRange& range = batch->record.restripe().stripes();
+      restripe_stripe_count += range.end_stripe_index() - range.first_stripe_index();
+    }
     status.set_withdrawn_sample_count(status.withdrawn_sample_count() +
                                       batch->record.withdrawn_sample_indexes_size());
     const std::vector<std::string> keys = list_undecided_info_keys(*batch->manifest, batch->record);
@@ -261,7 +267,8 @@ proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const Str
     undecided_keys.insert(keys.begin(), keys.end());
   }
   status.mutable_undecided_info_keys()->Assign(undecided_keys.begin(), undecided_keys.end());
-  status.set_pending_stripe_count(table.get_totals()[Total::kUnerasedStripeCount]);
+  status.set_pending_stripe_count(table.get_totals()[Total::kUnerasedStripeCount] +
+                                  restripe_stripe_count);
   status.set_required_machine_count(table.find_blocked_erasure_slot_count());
   status.set_pending_deletion_count(table.get_totals()[Total::kReplacedCopyCount] +
                                     collector.count_remaining_chunks());

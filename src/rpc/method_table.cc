@@ -74,6 +74,13 @@ FIDELIS_METHOD(CommitImportRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(ImportWithdrawalRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(ImportFreezeRequest, kIdempotentWrite, kNormal);
 
+// Coordinators: restripes.
+FIDELIS_METHOD(PlanRestripeRequest, kRead, kNormal);
+FIDELIS_METHOD(BeginRestripeRequest, kIdempotentWrite, kNormal);
+FIDELIS_METHOD(RenewRestripeRequest, kIdempotentWrite, kNormal);
+FIDELIS_METHOD(CommitRestripeRequest, kIdempotentWrite, kNormal);
+FIDELIS_METHOD(CancelRestripeRequest, kIdempotentWrite, kNormal);
+
 // Coordinators: users.
 FIDELIS_METHOD(AddUserRequest, kWrite, kNormal);
 FIDELIS_METHOD(RenewUserRequest, kWrite, kNormal);

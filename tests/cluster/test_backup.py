@@ -1,12 +1,9 @@
 """Promise P7: a backup restores one snapshot to a cluster of any size, or fails by name."""
 
-import contextlib
 import hashlib
 import json
 import os
 import shutil
-import signal
-import subprocess
 import types
 
 import pytest
@@ -14,12 +11,12 @@ import pytest
 from harness import REPOSITORY_DIRECTORY, run_program, split_records, wait_until
 from harness.backups import (
     SMALL_TILES,
-    arm_failpoint,
     ingest_samples,
     list_backup_chunks,
     list_sample_names,
     read_answers,
     run_killed,
+    run_paused,
     write_batch,
 )
 from harness.modes import WRITES_FIXTURE
@@ -43,22 +40,6 @@ def run_failing(cluster, *arguments, **options):
     result = cluster.run_command(*arguments, check=False, **options)
     assert result.returncode == 1, result.stderr
     return result.stderr
-
-
-@contextlib.contextmanager
-def run_paused(cluster, directory, failpoint, *arguments):
-    """The command continues after the block, and must succeed."""
-    environment = arm_failpoint(cluster, directory, failpoint, "pause")
-    with cluster.start_command(*arguments, env=environment, stderr=subprocess.PIPE) as process:
-        try:
-            assert os.WIFSTOPPED(os.waitpid(process.pid, os.WUNTRACED)[1]), process.stderr.read()
-            yield
-        except BaseException:
-            process.kill()
-            raise
-        process.send_signal(signal.SIGCONT)
-        error_text = process.communicate(timeout=300)[1]
-        assert process.returncode == 0, error_text
 
 
 def list_batch_names(cluster):

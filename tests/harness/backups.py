@@ -1,9 +1,13 @@
 """Stores with every kind of content that a backup holds, and their answers."""
 
+import contextlib
+import os
 import random
 import re
 import signal
-from collections.abc import Sequence
+import subprocess
+import tempfile
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from harness.cluster import Cluster
@@ -79,3 +83,21 @@ def run_killed(cluster: Cluster, directory: Path, failpoint: str, *arguments: ob
     environment = arm_failpoint(cluster, directory, failpoint, "kill")
     result = cluster.run_command(*arguments, env=environment, check=False)
     assert result.returncode == -signal.SIGKILL, result.stderr
+
+
+@contextlib.contextmanager
+def run_paused(
+    cluster: Cluster, directory: Path, failpoint: str, *arguments: object, error_text: str = ""
+) -> Iterator[None]:
+    """The command continues after the block. It must succeed, or else fail with `error_text`."""
+    environment = arm_failpoint(cluster, Path(tempfile.mkdtemp(dir=directory)), failpoint, "pause")
+    with cluster.start_command(*arguments, env=environment, stderr=subprocess.PIPE) as process:
+        try:
+            assert os.WIFSTOPPED(os.waitpid(process.pid, os.WUNTRACED)[1]), process.communicate()
+            yield
+        except BaseException:
+            process.kill()
+            raise
+        process.send_signal(signal.SIGCONT)
+        output = process.communicate(timeout=300)[1].decode()
+        assert process.returncode == (1 if error_text else 0) and error_text in output, output

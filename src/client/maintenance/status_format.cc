@@ -112,7 +112,8 @@ std::string format_erasure(const proto::ErasureStatus& erasure) {
 
 std::string format_machine_shortage(const proto::ErasureStatus& erasure) {
   return fmt::format(
-      "the erasure needs {} live, writable machines that are not drained; start or add machines",
+      "the erasure needs {} live, writable machines that are not drained; start or add machines, "
+      "or run `fidelis admin restripe` on a server",
       erasure.required_machine_count());
 }
 

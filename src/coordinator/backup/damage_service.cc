@@ -1,5 +1,6 @@
 #include "coordinator/backup/damage_service.h"
 
+#include "catalog/restripe_state.h"
 #include "coordinator/add_method.h"
 #include "coordinator/planning/grant_issuer.h"
 #include "maintenance/cluster_placer.h"
@@ -65,8 +66,9 @@ Result<proto::PlaceStripeResponse> DamageService::place_restored_chunk(
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
   const ChunkKey key = make_chunk_key(request.chunk_id());
   const Batch* batch = snapshot->find_batch(key.attempt_id);
-  const StoredStripe* stored =
-      batch != nullptr && batch->is_committed() ? batch->find_stripe(key.stripe_index) : nullptr;
+  const StoredStripe* stored = batch != nullptr && batch->is_committed()
+                                   ? find_current_stripe(*batch, key.stripe_index)
+                                   : nullptr;
   proto::PlaceStripeResponse response;
   proto::Stripe& stripe = *response.mutable_stripe();
   if (stored != nullptr) stripe = stored->parse_stripe();

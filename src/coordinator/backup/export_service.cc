@@ -3,6 +3,7 @@
 #include "catalog/batch_origins.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/restripe_state.h"
 #include "catalog/withdrawal_migration.h"
 #include "coordinator/add_method.h"
 #include "coordinator/planning/grant_issuer.h"
@@ -32,11 +33,12 @@ void add_batches(const CatalogSnapshot& snapshot, proto::BackupSnapshot& respons
     entry.set_batch_id(origin.batch_id());
     entry.set_was_withdrawn(origin.was_withdrawn());
     entry.set_source_batch_id(origin.source_batch_id());
-    *entry.mutable_record() = batch->record;
+    *entry.mutable_record() = omit_restripe_fields(batch->record);
     entry.mutable_record()->clear_withdrawn_name_hashes();
     const std::vector<uint64_t> hashes = hash_withdrawn_names(*batch);
     entry.mutable_withdrawn_name_hashes()->Assign(hashes.begin(), hashes.end());
-    for (const auto& stripe : batch->stripes) {
+    for (uint32_t index = 0; index < batch->stripes.size(); ++index) {
+      const StoredStripe* stripe = find_current_stripe(*batch, index);
       if (stripe) entry.set_chunk_count(entry.chunk_count() + stripe->data_slots.size());
     }
   }
@@ -118,7 +120,7 @@ Result<proto::ExportStripesResponse> ExportService::export_stripes(
   proto::ExportStripesResponse response;
   for (uint32_t index = request.first_stripe_index();
        index < batch.stripes.size() && response.stripes_size() < kPageStripeCount; ++index) {
-    const StoredStripe* stored = batch.find_stripe(index);
+    const StoredStripe* stored = find_current_stripe(batch, index);
     if (stored == nullptr) continue;
     proto::Stripe& stripe = *response.add_stripes() = stored->parse_stripe();
     stripe.clear_sparse_slots();
@@ -132,6 +134,7 @@ Result<proto::ExportStripesResponse> ExportService::export_stripes(
   response.set_withdrawn_sample_count(batch.record.withdrawn_sample_indexes_size());
   response.set_erased_info_key_count(batch.record.erased_info_keys_size());
   response.set_epoch(snapshot->get_epoch());
+  response.set_writer_id(batch.record.current_stripes().writer_id());
   return response;
 }
 

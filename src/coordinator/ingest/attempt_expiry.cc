@@ -1,11 +1,13 @@
 #include "coordinator/ingest/attempt_expiry.h"
 
+#include <algorithm>
 #include <tuple>
 #include <utility>
 
 #include "base/log.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/restripe_state.h"
 #include "coordinator/ingest/part_transitions.h"
 
 namespace fidelis {
@@ -16,6 +18,13 @@ constexpr Duration kWindowTimeout = 10s;
 
 Transaction require_no_change(const CatalogSnapshot& snapshot, const std::string& key) {
   return Transaction().require_revision(key, snapshot.get_mod_revision(key));
+}
+
+/// A restripe has no lease key before its first renewal, and after a recovery.
+bool has_open_writes(const CatalogSnapshot& snapshot) {
+  return !snapshot.list_values(kLeasePrefix).empty() ||
+         std::ranges::any_of(snapshot.get_batches(),
+                             [](const auto& entry) { return entry.second->record.has_restripe(); });
 }
 
 }  // namespace
@@ -29,12 +38,13 @@ AttemptExpiry::AttemptExpiry(const CoordinatorContext& context)
       task_(interval_, [this] { expire_attempts(); }) {}
 
 void AttemptExpiry::expire_attempts() {
-  if (catalog_.get_snapshot()->list_values(kLeasePrefix).empty()) return;
+  if (!has_open_writes(*catalog_.get_snapshot())) return;
   const Result<SnapshotPointer> synchronized = catalog_.synchronize_snapshot();
   if (!synchronized) return;
   const CatalogSnapshot& snapshot = **synchronized;
   previous_observations_ = std::exchange(observations_, {});
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (batch->record.has_restripe()) expire_restripe(snapshot, *batch);
     if (!batch->is_ingesting()) continue;
     const std::string lease_key = make_lease_key(attempt_id);
     if (std::optional<PartSet> parts = PartSet::load_parts(snapshot, attempt_id)) {
@@ -45,6 +55,25 @@ void AttemptExpiry::expire_attempts() {
                     require_no_change(snapshot, lease_key));
     }
   }
+}
+
+void AttemptExpiry::expire_restripe(const CatalogSnapshot& snapshot, const Batch& batch) {
+  const std::string lease_key = make_lease_key(batch.record.attempt_id());
+  const bool is_outdated = is_restripe_outdated(batch.record);
+  // The key's absence must not count towards the next restripe's timeout.
+  const std::string observed_key =
+      fmt::format("{}/{:016x}", lease_key, batch.record.restripe().stripes().writer_id());
+  if (!is_outdated &&
+      observe_revision(observed_key, snapshot.get_mod_revision(lease_key)) < timeout_)
+    return;
+  if (!commit_restripe_cancellation(
+          context_, snapshot, batch,
+          is_outdated ? Transaction() : require_no_change(snapshot, lease_key))) {
+    return;
+  }
+  log_info("cancelled the restripe of batch_name={}: {}", batch.record.batch_name(),
+           is_outdated ? "a withdrawal has followed its start" : "it was not renewed");
+  std::ignore = context_.event_log.replicate_events();
 }
 
 // A transaction that fails is repeated in the next interval.
@@ -87,8 +116,12 @@ void AttemptExpiry::abort_attempt(const CatalogSnapshot& snapshot, const Batch& 
 }
 
 Duration AttemptExpiry::observe_key(const CatalogSnapshot& snapshot, const std::string& key) {
+  return observe_revision(key, snapshot.get_mod_revision(key));
+}
+
+Duration AttemptExpiry::observe_revision(const std::string& key, int64_t mod_revision) {
   Observation& observation = observations_[key];
-  observation.mod_revision = snapshot.get_mod_revision(key);
+  observation.mod_revision = mod_revision;
   // Counting intervals leaves out any time for which this process was paused.
   if (const auto known = previous_observations_.find(key);
       known != previous_observations_.end() &&

@@ -4,6 +4,7 @@
 #include "catalog/attempt_evidence.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/restripe_state.h"
 #include "catalog/withdrawal_migration.h"
 #include "coordinator/add_method.h"
 #include "coordinator/ingest/batch_conflicts.h"
@@ -32,6 +33,15 @@ Status check_new_stripe(const proto::Stripe& stripe) {
                       stripe.stripe_index());
   }
   return BatchIndex::check_stripe_index(stripe.stripe_index());
+}
+
+/// As get_writable_batch(). Errors: also kPermissionDenied for an ingester's write to a restripe.
+Result<const Batch*> authorize_new_stripe(const CatalogSnapshot& snapshot,
+                                          const proto::Stripe& stripe, const PeerIdentity& peer) {
+  const Batch* batch = FIDELIS_TRY(get_writable_batch(snapshot, stripe));
+  if (batch->is_ingesting() || peer.role != Role::kIngester) return batch;
+  return make_error(ErrorCode::kPermissionDenied, "a restripe of batch \"{}\" needs the admin role",
+                    batch->record.batch_name());
 }
 
 /// The catalog may hold the rerun of a killed client, which its request must not replace.
@@ -259,7 +269,8 @@ Result<proto::PlaceStripeResponse> IngestService::place_stripe(
     const proto::PlaceStripeRequest& request, const ServerCall& call) {
   proto::PlaceStripeResponse response = FIDELIS_TRY(choose_placement(request));
   // This also synchronizes the cache, which may have a key that the nodes no longer accept.
-  FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& current) {
+  FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& current) -> Status {
+    FIDELIS_TRY(authorize_new_stripe(current, response.stripe(), call.get_peer()));
     return reserve_placed_content(context_.catalog, current, response.stripe());
   }));
   const SnapshotPointer snapshot = context_.catalog.get_snapshot();
@@ -308,13 +319,12 @@ Result<proto::Empty> IngestService::record_stripe(const proto::RecordStripeReque
     if (batch != nullptr && batch->find_stripe(stripe.stripe_index()) != nullptr) {
       return proto::Empty();
     }
-    FIDELIS_TRY(get_ingesting_batch(snapshot, stripe.attempt_id()));
+    batch = FIDELIS_TRY(authorize_new_stripe(snapshot, stripe, call.get_peer()));
     // A drain waits only for the stripes that were recorded before it.
     drained_node_ids = list_drained_holders(snapshot, stripe);
     if (!drained_node_ids.empty()) return proto::Empty();
-    Transaction transaction;
-    transaction.require_presence(make_lease_key(stripe.attempt_id()))
-        .require_revision(kDrainsKey, snapshot.get_mod_revision(kDrainsKey));
+    Transaction transaction = require_writable_batch(*batch);
+    transaction.require_revision(kDrainsKey, snapshot.get_mod_revision(kDrainsKey));
     if (request.writer_id() != 0) {
       PartSet parts =
           FIDELIS_TRY(get_writer_parts(snapshot, stripe.attempt_id(), request.writer_id()));

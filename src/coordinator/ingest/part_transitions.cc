@@ -11,6 +11,7 @@
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/event_history.h"
+#include "catalog/restripe_state.h"
 
 namespace fidelis {
 namespace {
@@ -118,6 +119,16 @@ Status commit_abort(const CoordinatorContext& context, const CatalogSnapshot& sn
   } else {
     FIDELIS_TRY(context.catalog.commit_transaction(std::move(guards)));
   }
+  return {};
+}
+
+Status commit_restripe_cancellation(const CoordinatorContext& context,
+                                    const CatalogSnapshot& snapshot, const Batch& batch,
+                                    Transaction guards) {
+  proto::BatchRecord record = batch.record;
+  add_restripe_cancellation(record, guards);
+  add_record_change(batch, record, guards);
+  FIDELIS_TRY(context.event_log.append_event(snapshot, std::move(guards)));
   return {};
 }
 

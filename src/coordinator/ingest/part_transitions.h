@@ -40,6 +40,11 @@ void add_window_release(PartSet parts, uint64_t writer_id, uint32_t stripe_index
 Status commit_abort(const CoordinatorContext& context, const CatalogSnapshot& snapshot,
                     const Batch& batch, const std::string& reason, Transaction guards);
 
+/// Cancels the open restripe of `batch` in an event, if `guards` hold. Errors: the same.
+Status commit_restripe_cancellation(const CoordinatorContext& context,
+                                    const CatalogSnapshot& snapshot, const Batch& batch,
+                                    Transaction guards);
+
 bool has_abort_event(const CatalogSnapshot& snapshot, uint64_t attempt_id);
 
 /// Errors: kFailedPrecondition, which lists the missing parts.

@@ -3,6 +3,7 @@
 #include "base/digest.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/restripe_state.h"
 
 namespace fidelis {
 namespace {
@@ -37,8 +38,7 @@ Status reserve_placed_content(Catalog& catalog, const CatalogSnapshot& snapshot,
   const std::string key = make_placement_key(stripe);
   if (snapshot.find_value(key) != nullptr) return check_placed_content(snapshot, stripe);
   FIDELIS_TRY(catalog.commit_transaction(
-      Transaction()
-          .require_presence(make_lease_key(stripe.attempt_id()))
+      require_writable_batch(*snapshot.find_batch(stripe.attempt_id()))
           .require_revision(make_stripe_key(stripe.attempt_id(), stripe.stripe_index()), 0)
           .require_revision(key, 0)
           .put_value(key, compute_stripe_digest(stripe))));
@@ -54,7 +54,7 @@ Status release_placed_content(const CatalogSnapshot& snapshot, const proto::Stri
 }
 
 Status check_unrecorded_stripe(const CatalogSnapshot& snapshot, const proto::Stripe& stripe) {
-  const Batch* batch = FIDELIS_TRY(get_ingesting_batch(snapshot, stripe.attempt_id()));
+  const Batch* batch = FIDELIS_TRY(get_writable_batch(snapshot, stripe));
   if (batch->find_stripe(stripe.stripe_index()) == nullptr) return {};
   return make_error(ErrorCode::kAlreadyExists, "stripe_index={} of attempt_id={:016x} is recorded",
                     stripe.stripe_index(), stripe.attempt_id());

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "catalog/part_set.h"
+#include "catalog/restripe_state.h"
 #include "model/record_span.h"
 
 namespace fidelis {
@@ -84,24 +84,26 @@ Status BatchIndex::add_geometry(const proto::Manifest& manifest) {
 
 Status BatchIndex::add_slots(const Batch& batch, const proto::Manifest& manifest) {
   const uint32_t stripe_count = manifest.stripe_count();
+  if (stripe_count != 0) FIDELIS_TRY(check_stripe_index(stripe_count - 1));
   size_t slot_count = 0;
-  for (uint32_t index = 0; index < stripe_count; ++index) {
-    if (is_stripe_abandoned(batch.record, index)) continue;
+  const std::vector<uint32_t> stripe_indexes = list_current_stripes(batch.record, manifest);
+  for (const uint32_t index : stripe_indexes) {
     if (batch.find_stripe(index) == nullptr) {
       return make_error(ErrorCode::kInvalidArgument, "stripe_index={} is not recorded", index);
     }
     slot_count += batch.stripes[index]->data_slots.size();
   }
   const size_t expected_slot_count = site_group_indexes_.size() * sample_group_starts_.size();
-  if (batch.stripes.size() != stripe_count || slot_count != expected_slot_count) {
+  const bool has_other_stripes =
+      batch.record.issued_stripe_count() == 0 && batch.stripes.size() != stripe_count;
+  if (has_other_stripes || slot_count != expected_slot_count) {
     return make_error(ErrorCode::kInvalidArgument,
                       "recorded stripe_count={} slot_count={}, expected {} and {}",
                       batch.stripes.size(), slot_count, stripe_count, expected_slot_count);
   }
   slots_.resize(get_table_index(site_group_count_, 0));
   std::vector<bool> is_filled(slots_.size());
-  for (uint32_t stripe_index = 0; stripe_index < stripe_count; ++stripe_index) {
-    if (is_stripe_abandoned(batch.record, stripe_index)) continue;
+  for (const uint32_t stripe_index : stripe_indexes) {
     uint32_t slot_index = 0;
     for (const SlotExtent& slot : batch.stripes[stripe_index]->data_slots) {
       const size_t table_index = get_table_index(
@@ -119,6 +121,14 @@ Status BatchIndex::add_slots(const Batch& batch, const proto::Manifest& manifest
     }
   }
   return {};
+}
+
+std::optional<SlotPosition> BatchIndex::find_slot(
+    uint32_t site_group_index, std::optional<uint32_t> sample_group_index) const {
+  if (!std::ranges::binary_search(site_group_indexes_, site_group_index)) return std::nullopt;
+  if (!sample_group_index) return get_site_slot(site_group_index);
+  if (*sample_group_index >= get_sample_group_count()) return std::nullopt;
+  return get_tile_slot(site_group_index, *sample_group_index);
 }
 
 std::vector<uint32_t> BatchIndex::find_site_groups(const RegionSet& regions) const {

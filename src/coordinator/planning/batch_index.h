@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -18,7 +19,7 @@ struct SlotPosition {
 };
 
 /// Finds a complete batch's site groups by region, and its slots by group. Repair and erasure move
-/// no slot, so it holds for the batch's lifetime. Immutable.
+/// no slot, so it holds until a restripe is committed. Immutable.
 class BatchIndex {
  public:
   static constexpr uint32_t kMaxStripeCount = 1 << 20;
@@ -45,6 +46,9 @@ class BatchIndex {
   SlotPosition get_tile_slot(uint32_t site_group_index, uint32_t sample_group_index) const {
     return slots_[get_table_index(site_group_index, sample_group_index)];
   }
+  /// Returns nothing for a group that the batch lacks. No `sample_group_index` means the site slot.
+  std::optional<SlotPosition> find_slot(uint32_t site_group_index,
+                                        std::optional<uint32_t> sample_group_index) const;
 
  private:
   struct Span {

@@ -7,6 +7,7 @@
 #include "base/near_match.h"
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/restripe_state.h"
 #include "model/annotation_assembly.h"
 #include "proto/coordinator.pb.h"
 
@@ -153,7 +154,7 @@ Status MatrixIndex::add_batch(const CatalogSnapshot& snapshot, const Batch& batc
           : find_naming_lines(batch, redacted_names_, redacted_names_, {});
   // The record includes the digest of the stored manifest.
   Bytes identity;
-  append_bytes(identity, view_as_bytes(batch.record.SerializeAsString()));
+  append_bytes(identity, view_as_bytes(omit_restripe_fields(batch.record).SerializeAsString()));
   for (const uint32_t line_index : indexed.naming_line_indexes) append_fixed(identity, line_index);
   const auto ploidies =
       snapshot.parse_value<proto::PagedValue>(make_ploidy_key(batch.record.attempt_id()));
@@ -169,7 +170,9 @@ Status MatrixIndex::add_batch(const CatalogSnapshot& snapshot, const Batch& batc
                                ? known->info_redaction
                                : make_info_redaction(*batch.manifest, batch.record);
   // A reload or a recovery gives the manifest a new address.
-  indexed.index = known != nullptr && known->manifest == batch.manifest
+  indexed.index = known != nullptr && known->manifest == batch.manifest &&
+                          known->record.current_stripes().writer_id() ==
+                              batch.record.current_stripes().writer_id()
                       ? known->index
                       : std::make_shared<BatchIndex>(
                             FIDELIS_TRY(BatchIndex::build_index(*batch.manifest, batch)));

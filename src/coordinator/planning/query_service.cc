@@ -1,6 +1,7 @@
 #include "coordinator/planning/query_service.h"
 
 #include "base/metrics.h"
+#include "catalog/restripe_state.h"
 #include "catalog/withdrawal.h"
 #include "coordinator/add_method.h"
 #include "coordinator/planning/freeze_density.h"
@@ -36,6 +37,35 @@ proto::BatchSummary summarize_batch(const IndexedBatch& batch) {
   summary.set_manifest_digest(batch.manifest_digest);
   *summary.mutable_sample_runs() = encode_sample_runs(batch.sample_indexes);
   return summary;
+}
+
+/// Returns the stripes that `request` names, with each replaced one's successors in its stead.
+Result<std::vector<uint32_t>> list_requested_stripes(const CatalogSnapshot& snapshot,
+                                                     MatrixIndexCache& indexes,
+                                                     const proto::GetStripesRequest& request) {
+  std::vector<uint32_t> stripe_indexes(request.stripe_indexes().begin(),
+                                       request.stripe_indexes().end());
+  const Batch* batch = snapshot.find_batch(request.attempt_id());
+  if (batch == nullptr || !batch->is_committed() || batch->record.issued_stripe_count() == 0)
+    return stripe_indexes;
+  const auto index = FIDELIS_TRY(indexes.get_index(snapshot));
+  const BatchIndex& batch_index = *index->find_batch(request.attempt_id())->index;
+  std::set<uint32_t> replaced_indexes;
+  std::set<uint32_t> successor_indexes;
+  for (const auto& slot : request.slots()) {
+    if (find_current_stripe(*batch, slot.stripe_index()) != nullptr) continue;
+    const std::optional<SlotPosition> position = batch_index.find_slot(
+        slot.site_group_index(),
+        slot.has_sample_group_index() ? std::optional(slot.sample_group_index()) : std::nullopt);
+    if (!position) continue;
+    replaced_indexes.insert(slot.stripe_index());
+    successor_indexes.insert(position->stripe_index);
+  }
+  std::erase_if(stripe_indexes, [&](uint32_t stripe_index) {
+    return replaced_indexes.contains(stripe_index) || successor_indexes.contains(stripe_index);
+  });
+  stripe_indexes.insert(stripe_indexes.end(), successor_indexes.begin(), successor_indexes.end());
+  return stripe_indexes;
 }
 
 }  // namespace
@@ -121,7 +151,7 @@ Result<proto::GetGrantsResponse> QueryService::get_site_grant(
       FIDELIS_TRY(context_.quorum.read_snapshot(call.get_arrival_time()));
   const Batch* batch = snapshot->find_batch(request.attempt_id());
   const StoredStripe* stripe = batch != nullptr && !batch->is_removed()
-                                   ? batch->find_stripe(request.stripe_index())
+                                   ? find_current_stripe(*batch, request.stripe_index())
                                    : nullptr;
   if (stripe == nullptr) {
     return make_error(ErrorCode::kNotFound, "unknown stripe: attempt_id={:016x} stripe_index={}",
@@ -152,7 +182,8 @@ Result<proto::GetStripesResponse> QueryService::get_stripes(const proto::GetStri
   proto::GetStripesResponse response;
   size_t size_bytes = 0;
   std::unordered_set<uint32_t> listed_indexes;
-  for (const uint32_t stripe_index : request.stripe_indexes()) {
+  for (const uint32_t stripe_index :
+       FIDELIS_TRY(list_requested_stripes(*snapshot, indexes_, request))) {
     const StoredStripe* stripe = batch != nullptr ? batch->find_stripe(stripe_index) : nullptr;
     if (stripe == nullptr) {
       return make_error(ErrorCode::kNotFound, "unknown stripe: attempt_id={:016x} stripe_index={}",

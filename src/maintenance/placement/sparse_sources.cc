@@ -33,8 +33,10 @@ const std::vector<SparseSourceIndex::Entry>& SparseSourceIndex::index_batch(uint
   const auto [batch, is_new] = batches_.try_emplace(attempt_id);
   std::vector<Entry>& entries = batch->second;
   if (!is_new) return entries;
-  for (auto stripe_id = table_.find_next_stripe({attempt_id, 0});
-       stripe_id && stripe_id->attempt_id == attempt_id;
+  const BatchPolicy policy = table_.get_batch(attempt_id);
+  for (auto stripe_id = table_.find_next_stripe({attempt_id, policy.first_stripe_index});
+       stripe_id && stripe_id->attempt_id == attempt_id &&
+       policy.covers_stripe(stripe_id->stripe_index);
        stripe_id = table_.find_next_stripe({attempt_id, stripe_id->stripe_index + 1})) {
     const proto::Stripe stripe = table_.find_record(*stripe_id)->parse_stripe();
     for (const proto::Slot& slot : stripe.slots()) {
@@ -50,7 +52,9 @@ std::optional<proto::SourceSlot> SparseSourceIndex::find_source(uint64_t attempt
                                                                 ReadableStripes& stripes) {
   const auto entries = std::ranges::equal_range(index_batch(attempt_id), key, {}, &Entry::key);
   const StripeRecord* const record =
-      entries.size() == 1 ? table_.find_record({attempt_id, entries[0].stripe_index}) : nullptr;
+      entries.size() == 1 && table_.get_batch(attempt_id).covers_stripe(entries[0].stripe_index)
+          ? table_.find_record({attempt_id, entries[0].stripe_index})
+          : nullptr;
   if (record == nullptr) {
     // The batch was indexed while the table had other stripes than the committed ones.
     batches_.erase(attempt_id);

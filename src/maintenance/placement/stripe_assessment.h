@@ -97,7 +97,13 @@ struct BatchPolicy {
   SparseLayout sparse_layout = {};
   /// TransferReason::kUpgrade applies.
   bool upgrades_chunks = false;
+  /// The other stripes are a restripe's, or replaced by one. They get the default policy.
+  uint32_t first_stripe_index = 0;
+  uint32_t end_stripe_index = UINT32_MAX;
 
+  bool covers_stripe(uint32_t stripe_index) const {
+    return stripe_index >= first_stripe_index && stripe_index < end_stripe_index;
+  }
   bool operator==(const BatchPolicy&) const = default;
 };
 

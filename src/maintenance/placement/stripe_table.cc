@@ -180,6 +180,14 @@ std::set<StripeId> StripeTable::list_possibly_unreadable_stripes(StripeId first_
   return stripe_ids;
 }
 
+bool StripeTable::is_batch_readable(uint64_t attempt_id) const {
+  if (!margin_counts_.contains(-1)) return true;
+  const BatchPolicy batch = get_batch(attempt_id);
+  return std::none_of(entries_.lower_bound({attempt_id, batch.first_stripe_index}),
+                      entries_.lower_bound({attempt_id, batch.end_stripe_index}),
+                      [](const auto& entry) { return entry.second.margin < 0; });
+}
+
 size_t StripeTable::count_unreadable_stripes(const std::set<uint32_t>& stopped_node_ids) const {
   std::set<uint32_t> machine_indexes;
   std::set<uint32_t> rack_indexes;
@@ -214,7 +222,10 @@ std::optional<StripeId> StripeTable::find_next_stripe(StripeId stripe_id) const 
 }
 
 StripeAssessment StripeTable::assess_record(const proto::Stripe& stripe, int64_t revision) const {
-  return assess_stripe(stripe, revision, get_batch(stripe.attempt_id()), inventories_, load_);
+  const BatchPolicy batch = get_batch(stripe.attempt_id());
+  return assess_stripe(stripe, revision,
+                       batch.covers_stripe(stripe.stripe_index()) ? batch : BatchPolicy(),
+                       inventories_, load_);
 }
 
 void StripeTable::reserve_load(const proto::Stripe& planned_stripe) {

@@ -70,6 +70,8 @@ class StripeTable {
   /// The number of stripes by margin; it holds no zeros.
   const std::map<int, uint64_t>& get_margin_counts() const { return margin_counts_; }
   const std::map<int, uint64_t>& get_rack_margin_counts() const { return rack_margin_counts_; }
+  /// Whether none of the stripes that its policy covers has a negative margin.
+  bool is_batch_readable(uint64_t attempt_id) const;
   /// Counts the stripes that have a chunk on `stopped_node_ids`, and are unreadable without them.
   size_t count_unreadable_stripes(const std::set<uint32_t>& stopped_node_ids) const;
   /// Returns those from `first_stripe_id` on with a negative margin, and those whose margin counts

@@ -45,6 +45,21 @@ struct TestHistory {
     add_event(make_batch_key(attempt_id), batches[attempt_id]);
   }
 
+  /// Appends the events that begin and commit a restripe to 10 stripes.
+  void restripe_batch(uint64_t attempt_id, uint64_t writer_id) {
+    proto::BatchRecord& batch = batches[attempt_id];
+    proto::StripeRange range;
+    range.set_first_stripe_index(batch.issued_stripe_count() + 1);
+    range.set_end_stripe_index(range.first_stripe_index() + 10);
+    range.set_writer_id(writer_id);
+    batch.set_issued_stripe_count(range.end_stripe_index());
+    *batch.mutable_restripe()->mutable_stripes() = range;
+    add_event(make_batch_key(attempt_id), batch);
+    batch.clear_restripe();
+    *batch.mutable_current_stripes() = range;
+    add_event(make_batch_key(attempt_id), batch);
+  }
+
   void decide_info_keys(uint64_t attempt_id) {
     proto::BatchRecord& batch = batches[attempt_id];
     batch.set_decided_withdrawal_count(batch.withdrawn_sample_indexes_size());

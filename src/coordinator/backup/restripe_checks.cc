@@ -1,0 +1,118 @@
+#include "coordinator/backup/restripe_checks.h"
+
+#include <algorithm>
+
+#include "catalog/restripe_state.h"
+#include "coordinator/planning/batch_index.h"
+#include "maintenance/placement/stripe_margin.h"
+#include "model/stripe_record.h"
+
+namespace fidelis {
+namespace {
+
+struct Margins {
+  int machine_margin = 0;
+  int rack_margin = 0;
+};
+
+Margins compute_margins(const proto::Stripe& stripe,
+                        const std::map<uint32_t, FailureDomains>& live_nodes) {
+  std::vector<SlotMachines> machines(get_slot_count(stripe));
+  std::vector<SlotMachines> racks(machines.size());
+  for (uint32_t slot_index = 0; slot_index < machines.size(); ++slot_index) {
+    const proto::Slot& slot = stripe.slots(static_cast<int>(slot_index));
+    for (const bool is_secondary : {false, true}) {
+      const auto node = live_nodes.find(get_chunk(slot, is_secondary).node_id());
+      if (node == live_nodes.end() || (is_secondary && !has_complete_secondary(slot))) continue;
+      machines[slot_index].push_back(node->second.machine_index);
+      racks[slot_index].push_back(node->second.rack_index);
+    }
+  }
+  return {compute_margin(machines), compute_margin(racks)};
+}
+
+bool has_same_content(const proto::Slot& left, const proto::Slot& right) {
+  return left.primary().digest() == right.primary().digest() &&
+         left.primary().size_bytes() == right.primary().size_bytes() &&
+         left.primary().index_size_bytes() == right.primary().index_size_bytes() &&
+         left.cell_digest() == right.cell_digest() &&
+         left.has_secondary() == right.has_secondary() &&
+         left.is_secondary_partial() == right.is_secondary_partial();
+}
+
+bool claims_further_erasure(const StoredStripe& stripe, const StoredStripe& source) {
+  return stripe.erased_sample_count >
+             (source.has_redacted_fields ? source.erased_sample_count : 0) ||
+         stripe.erased_info_key_count > source.erased_info_key_count;
+}
+
+}  // namespace
+
+Result<Batch> apply_restripe(const Batch& batch) {
+  const proto::StripeRange& range = batch.record.restripe().stripes();
+  Batch restriped = batch;
+  *restriped.record.mutable_current_stripes() = range;
+  restriped.record.clear_restripe();
+  for (uint32_t index = range.first_stripe_index(); index < range.end_stripe_index(); ++index) {
+    if (batch.find_stripe(index) != nullptr) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the restripe of batch \"{}\" lacks stripe_index={}; run it again",
+                      batch.record.batch_name(), index);
+  }
+  std::fill_n(restriped.stripes.begin(), range.first_stripe_index(), nullptr);
+  return restriped;
+}
+
+uint32_t count_incomplete_stripes(const Batch& batch, const Batch& restriped,
+                                  const std::map<uint32_t, FailureDomains>& live_nodes,
+                                  bool requires_rack_spread) {
+  // Placement promises one rack at most.
+  Margins required{INT_MAX, requires_rack_spread ? 1 : -1};
+  for (uint32_t index = 0; index < batch.stripes.size(); ++index) {
+    const StoredStripe* stored = find_current_stripe(batch, index);
+    if (stored == nullptr) continue;
+    const Margins margins = compute_margins(stored->parse_stripe(), live_nodes);
+    required = {std::min(required.machine_margin, margins.machine_margin),
+                std::min(required.rack_margin, margins.rack_margin)};
+  }
+  return std::ranges::count_if(restriped.stripes, [&](const auto& stored) {
+    if (!stored) return false;
+    const proto::Stripe stripe = stored->parse_stripe();
+    const bool lacks_secondary = std::ranges::any_of(stripe.slots(), [](const proto::Slot& slot) {
+      return slot.has_secondary() && slot.secondary().node_id() == 0;
+    });
+    if (lacks_secondary) return true;
+    const Margins margins = compute_margins(stripe, live_nodes);
+    return margins.machine_margin < required.machine_margin ||
+           margins.rack_margin < required.rack_margin;
+  });
+}
+
+Status check_restriped_content(const Batch& batch, const Batch& restriped) {
+  FIDELIS_TRY(BatchIndex::build_index(*batch.manifest, restriped));
+  const BatchIndex index = FIDELIS_TRY(BatchIndex::build_index(*batch.manifest, batch));
+  for (const auto& stored : restriped.stripes) {
+    if (!stored) continue;
+    const proto::Stripe stripe = stored->parse_stripe();
+    for (uint32_t slot_index = 0; slot_index < get_data_slot_count(stripe); ++slot_index) {
+      const proto::Slot& slot = stripe.slots(static_cast<int>(slot_index));
+      const SlotPosition position =
+          slot.kind() == proto::SLOT_KIND_SITE
+              ? index.get_site_slot(slot.site_group_index())
+              : index.get_tile_slot(slot.site_group_index(), slot.sample_group_index());
+      const StoredStripe& source = *batch.stripes[position.stripe_index];
+      const std::string_view bytes =
+          source.get_serialized_slot(source.data_slots[position.slot_index]);
+      proto::Slot source_slot;
+      source_slot.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+      if (has_same_content(slot, source_slot) && !claims_further_erasure(*stored, source)) continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "stripe_index={} slot_index={} differs from the chunk of batch \"{}\", as "
+                        "after an erasure; run the restripe again",
+                        stripe.stripe_index(), slot_index, batch.record.batch_name());
+    }
+  }
+  return {};
+}
+
+}  // namespace fidelis
