@@ -51,6 +51,10 @@ class FairQueue {
   using Item = Queue::Item;
 
   struct Flow {
+    bool is_long(double max_burst_cost) const {
+      return std::max(queued_cost, served_charge) >= max_burst_cost;
+    }
+
     Queue queue;
     size_t item_count = 0;
     double queued_cost = 0;
@@ -85,9 +89,8 @@ class FairQueue {
   Item pop_item(double max_burst_cost) {
     const auto get_rank = [&](const Flow& flow) {
       if (!kAllowsBursts) return std::pair(flow.start_time, uint64_t{0});
-      const bool is_long = std::max(flow.queued_cost, flow.served_charge) >= max_burst_cost;
-      return std::pair(flow.start_time + (is_long ? max_burst_cost : flow.queued_cost),
-                       flow.turn_number);
+      const double cost = flow.is_long(max_burst_cost) ? max_burst_cost : flow.queued_cost;
+      return std::pair(flow.start_time + cost, flow.turn_number);
     };
     Flow* next = nullptr;
     for (auto& [key, flow] : flows_) {

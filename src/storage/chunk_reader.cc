@@ -6,10 +6,13 @@
 
 namespace fidelis {
 
-/// The members after `request` are guarded by the reader's mutex until the count reaches zero.
+/// The members after `is_bulk` are guarded by the reader's mutex until the count reaches zero.
 struct PendingRead {
   PageReadRequest request;
-  /// Ascending and disjoint; they cover the runs.
+  /// As DiskScheduler::is_bulk_user(), on a rotating disk. Another user's turn transfers no page
+  /// for such a read alone (journal/fairness.md).
+  bool is_bulk = false;
+  /// Ascending by their ends; they cover the runs.
   std::vector<std::shared_ptr<Extent>> extents;
   size_t awaited_extent_count = 0;
   Status status;
@@ -31,6 +34,11 @@ bool is_awaited(const Extent& extent) {
          std::ranges::any_of(extent.waiting_reads, [](const auto& read) {
            return !read->request.stop_token.stop_requested();
          });
+}
+
+bool is_queued_for_bulk(const Extent& extent) {
+  return extent.state == Extent::State::kQueued &&
+         std::ranges::all_of(extent.waiting_reads, &PendingRead::is_bulk);
 }
 
 std::vector<Buffer> slice_runs(const PendingRead& read) {
@@ -85,9 +93,12 @@ uint64_t ChunkReader::estimate_cost_bytes(std::span<const PageRange> runs) const
 
 void ChunkReader::start_read(PageReadRequest request) {
   const auto read = std::make_shared<PendingRead>(PendingRead{.request = std::move(request)});
+  const uint64_t cost_bytes = get_request_cost_bytes();
+  read->is_bulk = cost_bytes > DiskSpeed::kMaxFlashCostBytes &&
+                  disk_.get_scheduler().is_bulk_user(read->request.flow);
   // Such a gap is cheaper to read than to skip.
   const std::vector<PageRange> joined_runs =
-      coalesce_runs(read->request.runs, get_request_cost_bytes() / kPageBytes);
+      coalesce_runs(read->request.runs, cost_bytes / kPageBytes);
 
   std::vector<std::shared_ptr<Extent>> queued_extents;
   MutexLock lock(mutex_);
@@ -126,7 +137,13 @@ std::vector<std::shared_ptr<Extent>> ChunkReader::attach_extents(
     auto extent = is_shared ? cache_.find_next_extent(request.chunk->file_id, page) : nullptr;
     if (extent && extent->pages.first_page <= page) {
       const uint64_t page_count = std::min(end_page, extent->pages.get_end_page()) - page;
-      hit_bytes_.add_value(static_cast<double>(page_count * kPageBytes));
+      // A request of its own takes less than half of the time.
+      if (!read->is_bulk && is_queued_for_bulk(*extent) &&
+          (2 * page_count) + (get_request_cost_bytes() / kPageBytes) < extent->pages.page_count) {
+        extent = std::make_shared<Extent>(Extent{request.chunk->file_id, {page, page_count}});
+      } else {
+        hit_bytes_.add_value(static_cast<double>(page_count * kPageBytes));
+      }
     } else {
       const uint64_t gap_end = extent ? std::min(end_page, extent->pages.first_page) : end_page;
       extent = std::make_shared<Extent>(
@@ -152,7 +169,7 @@ std::vector<std::shared_ptr<Extent>> ChunkReader::attach_extents(
 }
 
 std::vector<std::shared_ptr<Extent>> ChunkReader::list_merged_extents(
-    const std::shared_ptr<Extent>& extent, uint64_t cost_bytes) const {
+    const std::shared_ptr<Extent>& extent, uint64_t cost_bytes, bool includes_bulk) const {
   if (cost_bytes <= DiskSpeed::kMaxFlashCostBytes || !cache_.is_indexed(extent)) return {extent};
   const uint64_t max_gap = cost_bytes / kPageBytes;
   const uint64_t max_page_count = std::min(kMergedCostFactor * max_gap, kMaxReadPageCount);
@@ -162,7 +179,8 @@ std::vector<std::shared_ptr<Extent>> ChunkReader::list_merged_extents(
            cache_.find_next_extent(extent->file_id, end_page - std::min(end_page, max_page_count));
        next && next->pages.first_page < extent->pages.first_page + max_page_count;
        next = cache_.find_next_extent(extent->file_id, next->pages.get_end_page())) {
-    if (next == extent || is_awaited(*next)) queued.push_back(next);
+    if (next == extent || (is_awaited(*next) && (includes_bulk || !is_queued_for_bulk(*next))))
+      queued.push_back(next);
   }
   auto first = std::ranges::find(queued, extent);
   auto last = first;
@@ -202,7 +220,8 @@ void ChunkReader::run_disk_request(const std::shared_ptr<PendingRead>& read,
     if (extent->waiting_reads.empty()) cache_.remove_extent(extent);
     answer_read(read, Error{ErrorCode::kCancelled, "read cancelled"});
   } else {
-    const std::vector<std::shared_ptr<Extent>> extents = list_merged_extents(extent, cost_bytes);
+    const std::vector<std::shared_ptr<Extent>> extents =
+        list_merged_extents(extent, cost_bytes, read->is_bulk);
     for (const auto& merged : extents) merged->state = Extent::State::kReading;
     if (extents.size() > 1 || extent->waiting_reads.size() > 1) cancel_duplicate_requests(extents);
     lock.unlock();

@@ -63,9 +63,11 @@ class ChunkReader {
   void cancel_duplicate_requests(std::span<const std::shared_ptr<Extent>> extents)
       FIDELIS_REQUIRES(mutex_);
   /// Returns `extent`, and on a rotating disk the queued extents that are cheaper to read with it
-  /// than to seek to, in ascending order (journal/merged-reads.md).
+  /// than to seek to, in ascending order (journal/merged-reads.md). Those of only bulk users need
+  /// `includes_bulk`.
   std::vector<std::shared_ptr<Extent>> list_merged_extents(const std::shared_ptr<Extent>& extent,
-                                                           uint64_t cost_bytes) const
+                                                           uint64_t cost_bytes,
+                                                           bool includes_bulk) const
       FIDELIS_REQUIRES(mutex_);
   std::vector<Result<Buffer>> read_extents(const PageReadRequest& request,
                                            std::span<const std::shared_ptr<Extent>> extents);

@@ -96,6 +96,16 @@ void DiskScheduler::charge_merged_bytes(uint64_t size_bytes) {
                     static_cast<double>(size_bytes) / (1 - options_.background_share));
 }
 
+bool DiskScheduler::is_bulk_user(const DiskFlow& flow) const {
+  const MutexLock lock(mutex_);
+  const auto users = queue_.get_flows().find(flow.get_scheduled_class());
+  if (users == queue_.get_flows().end()) return false;
+  const auto user = users->second.queue.get_flows().find(get_charged_user(flow));
+  return user != users->second.queue.get_flows().end() &&
+         user->second.is_long(
+             static_cast<double>(kBurstRequestCount * derive_settings().request_size_bytes));
+}
+
 Duration DiskScheduler::record_transfer(const DiskTransfer& transfer) {
   const MutexLock lock(mutex_);
   return model_.record_transfer(transfer);

@@ -59,6 +59,8 @@ class DiskScheduler {
   size_t cancel_requests(const DiskFlow& flow, const void* tag);
   /// Charges the scan class for `size_bytes` that a request transfers beyond its submitted size.
   void charge_merged_bytes(uint64_t size_bytes);
+  /// Whether the user of `flow` has queued or been served more than may run in a row.
+  bool is_bulk_user(const DiskFlow& flow) const;
 
   /// These two are as in DiskModel.
   Duration record_transfer(const DiskTransfer& transfer);

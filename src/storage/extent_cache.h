@@ -53,7 +53,7 @@ class ExtentCache {
   void add_pending_extent(const std::shared_ptr<Extent>& extent);
   /// Starts to account for a completed extent, unless it has been removed, and evicts others.
   void admit_extent(const std::shared_ptr<Extent>& extent);
-  /// Counts `read_count` reads of `pages`, which are part of the indexed `extent`.
+  /// Counts `read_count` reads of `pages`, which are part of `extent`.
   void record_reads(const std::shared_ptr<Extent>& extent, PageRange pages, uint32_t read_count);
 
   /// Does nothing unless `extent` is indexed.

@@ -167,6 +167,30 @@ TEST_F(ChunkReaderTest, SharedAndMergedReadsDoNotDelayTheirUsersNextRequests) {
   EXPECT_EQ(order, "ro");
 }
 
+TEST_F(ChunkReaderTest, LookupTransfersNoPageForABulkUser) {
+  open_reader({}, 20 * kPageBytes);
+  const DiskFlow bulk{proto::TRAFFIC_CLASS_SCAN, "bulk"};
+  const std::vector<PageRange> bulk_runs = {{0, 100}, {200, 200}};
+  // Inside a queued extent and beside one. The last two runs are in one extent, but only the
+  // longer one shares it.
+  const std::vector<PageRange> inner_runs = {{50, 2}, {105, 2}};
+  const std::vector<PageRange> mixed_runs = {{205, 2}, {250, 150}};
+  auto release = block_disk();
+  std::promise<void> release_bulk;
+  store_->get_disk().get_scheduler().submit_request(
+      bulk, 64 << 20, [released = release_bulk.get_future().share()] { released.wait(); });
+  PagesFuture bulk_read = start_read(bulk_runs, false, bulk);
+  PagesFuture inner_read = start_read(inner_runs);
+  PagesFuture mixed_read = start_read(mixed_runs);
+  release.set_value();
+  check_pages(std::move(inner_read), inner_runs);
+  check_pages(std::move(mixed_read), mixed_runs);
+  EXPECT_EQ(take_disk_page_count(), 2 + 2 + 2 + 200);
+  release_bulk.set_value();
+  check_pages(std::move(bulk_read), bulk_runs);
+  EXPECT_EQ(take_disk_page_count(), 100);
+}
+
 TEST_F(ChunkReaderTest, CancelledReadCostsNoDiskReadAndFailsNoOtherRead) {
   open_reader();
   auto release = block_disk();
