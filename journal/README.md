@@ -1,7 +1,7 @@
 # Journal
 
 One file per design decision: the problem, every option with its numbers, what failed, and the choice. An entry describes
-the code at the time of its decision, and [the manual](../README.md#documentation) the present.
+the code at the time of its decision, and [the manual](../docs/README.md) the present.
 
 ## Bugs
 
@@ -131,6 +131,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [Reading the code against its libraries](library-review.md)
 - [Review against the specifications](specification-review.md)
 - [CI time and intermittent failures](ci.md)
+- [The manual, its examples and its thresholds](manual.md)
 
 ## Measurements
 
