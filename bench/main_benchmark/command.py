@@ -55,6 +55,7 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     )
     add_option("--trace-seed", type=int, default=1, help="of the queries and their arrivals")
     add_option("--jobs", type=int, default=2000, help="fairness, combined: scans of one user")
+    add_option("--job-hosts", type=int, default=0, help="the last of --hosts run only the --jobs")
     add_option("--hot-scans", type=int, default=80, help="fairness: concurrent scans of one gene")
     add_option("--lagging-batches", type=int, default=1, help="lag, transposition")
     add_option("--roofline-queries", type=int, default=4, help="roofline: queries of each class")
@@ -82,6 +83,8 @@ def parse_arguments(texts: Sequence[str]) -> argparse.Namespace:
     check_host_options(parser, arguments)
     if not 0 < arguments.processes <= arguments.users // 2:
         parser.error(f"--processes={arguments.processes} needs 2 of --users={arguments.users} each")
+    if not 0 <= arguments.job_hosts <= max(0, arguments.hosts - 2):
+        parser.error(f"--job-hosts={arguments.job_hosts} must leave 2 of --hosts={arguments.hosts}")
     if not 0 < arguments.lagging_batches <= arguments.batches:
         parser.error(f"--lagging-batches must be from 1 to --batches={arguments.batches}")
     if arguments.config and arguments.no_repair:
@@ -96,6 +99,16 @@ def parse_arguments(texts: Sequence[str]) -> argparse.Namespace:
             "a fault in an existing cluster needs --config, --fault-time, --rate and one case"
         )
     return arguments
+
+
+def copy_leader_directory(hosts: HostGroup, directory: Path) -> None:
+    """Gives all hosts the leader's user, since the servers share their resources by user."""
+    paths = directory.iterdir() if hosts.is_leader else []
+    texts = hosts.gather_values({path.name: path.read_text() for path in paths})[0]
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for name, text in texts.items():
+        (directory / name).touch(mode=0o600)
+        (directory / name).write_text(text)
 
 
 def open_existing_cluster(arguments: argparse.Namespace, store: Store, hosts: HostGroup) -> Cluster:
@@ -115,9 +128,10 @@ def open_existing_cluster(arguments: argparse.Namespace, store: Store, hosts: Ho
     hosts.gather_values()
     if hosts.is_leader and batches:
         cluster.wait_for_chunks(WAIT_TIMEOUT)
-    processes = list_process_indexes(hosts, arguments.processes)
+    processes = list_process_indexes(arguments)
     users = [index for index in range(arguments.users) if index % arguments.processes in processes]
-    store.add_users(cluster, [*users, arguments.users])
+    store.add_users(cluster, [arguments.users, *users] if hosts.is_leader else users)
+    copy_leader_directory(hosts, store.get_user_config_path(arguments.users).parent)
     return cluster
 
 

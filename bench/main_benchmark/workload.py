@@ -68,15 +68,19 @@ def summarize_pools(result: LoadResult) -> Figures:
     return pools
 
 
-def list_process_indexes(hosts: HostGroup, process_count: int) -> range:
-    """Among several hosts, the leader runs the ingests and no client."""
-    if hosts.host_count == 1:
-        return range(process_count)
-    return (
-        range(0)
-        if hosts.is_leader
-        else range(hosts.host_index - 1, process_count, hosts.host_count - 1)
-    )
+def list_process_indexes(arguments: argparse.Namespace, runs_jobs: bool = False) -> range:
+    """Returns this host's share of the processes of the users, or of those of the --jobs.
+
+    Among several hosts, the leader runs the ingests and no client.
+    """
+    if arguments.hosts == 1:
+        return range(arguments.processes)
+    hosts = range(1, arguments.hosts - arguments.job_hosts)
+    if runs_jobs and arguments.job_hosts:
+        hosts = range(hosts.stop, arguments.hosts)
+    if arguments.host_index not in hosts:
+        return range(0)
+    return range(hosts.index(arguments.host_index), arguments.processes, len(hosts))
 
 
 @dataclasses.dataclass
@@ -99,7 +103,7 @@ class Workload:
             arguments.processes / arguments.users
         )
         self.disk_bandwidth = self.disk_speed.bytes_per_second * self.store.shape.machines
-        self.process_indexes = list_process_indexes(self.hosts, arguments.processes)
+        self.process_indexes = list_process_indexes(arguments)
 
     def get_name(self, case: str) -> str:
         return f"{self.profile}/{self.mix_name}/{case}"
@@ -163,7 +167,7 @@ class Workload:
                 ),
                 concurrency=len(range(index, concurrency, self.arguments.processes)),
             )
-            for index in self.process_indexes
+            for index in list_process_indexes(self.arguments, runs_jobs="job/all" in mix)
             if index < concurrency
         ]
 
