@@ -364,6 +364,7 @@ Its inputs have multiallelic records, and indels that overlap SNPs and blocks.
 | `list-damage` | It lists nothing within the promises, and else every batch that cannot be read | It runs each second during the faults. Then three quarters of the machines lose all chunks, and each unlisted batch is read |
 | `restore --damaged-only` | It writes the lost chunks again | `list-damage` is then empty, and all cells equal the model |
 | `check-stop` | It allows 3 machines or a rack of a healthy cluster, and whatever it allows fails no scan or ingest | It is asked before each round. At the end a set grows while it allows that, and is killed at once |
+| `admin restripe` | It changes no answer, fails no scan, can be killed, and fails only beside a withdrawal or an erasure | Below 23 machines, each round drains a machine or cancels that, and a client restripes every batch in turn. At the end a restripe must succeed, and one lies between a backup and `--damaged-only` |
 | `score`, `count --per-sample` | The documented sums, and none from a failed query | The model, in the CLI and Python, with masks, filters and bounds |
 | Variant lists | The rows of all batches for each allele or ID; an unknown one fails the query unless forced | The model |
 | Frequency filters, `--all-sites` | The five bounds, `:minor`, and the refusal of an undefined AF | The model, in all three row forms |
@@ -384,6 +385,7 @@ plink2's, the regions and samples that `list-damage` prints, or a withdrawn samp
 | 21 | Of several rows with an undefined AF, `view` names any, not the first | Record, seed 7; 33 of 60 repetitions named a later row | Documented. The checker accepts any row that must fail, and still no row after the first |
 
 Seed 7 also failed a `wait` on 7 machines with one voter down. That refusal is documented, since no standby exists, so such clusters no longer get that fault.
+In seed 10 the model demanded a mask's refusal where the only selected cells were no-calls. The documents demand it for calls, and the model was corrected.
 
 ### Reviews by name
 
@@ -395,3 +397,4 @@ Seed 7 also failed a `wait` on 7 machines with one voter down. That refusal is d
 | The phase rule of `tests/harness/expected_merge.py` | Compared with the documents, `batch_profile.cc` and the checker's own rule | As strict: it expects one value, which it takes from the input files. It would differ from the product for a polyploid call such as `0\|./1`, which no test has |
 | `tests/promises/__main__.py` since 94cd9eca | Reading | As strict: it only passes `--racks` on |
 | [S61](bugs/S61-mask-reveals-withdrawn-format-key.md), [S63](bugs/S63-phase-flag-survives-withdrawal.md) | The inputs now have records in which only the first sample has values, and batches in which only it is unphased. About 1,900 random queries followed its withdrawal, in two of three stores before the erasure | No difference. With the former rules the model differs in 30 and 77 of them. The test that S61 replaced required the leak; its answers are still required under `mask` |
+| The fixes of W87, W99, L60, W104 and W105 | 30 commands with other spellings and options than their tests, among them variant lists, `--all-sites` and `score` | Hold. As L60 documents, a name cut from one that no batch has is accepted; that includes a withdrawn batch's |

@@ -197,6 +197,8 @@ class AlterationSource:
         yield Alteration("failed read", "P5", self.set_exit_code(self.reads, 1))
         acknowledged_writes = [write for write in self.writes if write.exit_code == 0]
         yield Alteration("failed write", "P5", self.set_exit_code(acknowledged_writes, 1))
+        restripes = [w for w in acknowledged_writes if w.change and w.change.kind == "restripe"]
+        yield Alteration("failed restripe", "P5", self.set_exit_code(restripes, 1))
         refused_writes = [write for write in self.writes if write.change and write.change.must_fail]
         yield Alteration(
             "accepted incomplete commit", "refusal", self.set_exit_code(refused_writes, 0)

@@ -31,7 +31,7 @@ def create_backup(client: RecordingClient, name: str) -> None:
         interruption = None
     options: list[str] = []
     for attempt in range(6):
-        change = Change("backup", f"{name}.{attempt}", error_text=PRUNE_ERROR)
+        change = Change("backup", f"{name}.{attempt}", error_pattern=PRUNE_ERROR)
         arguments = ["backup", "create", directory, *options]
         operation = client.run_write(change, *arguments, interruption=interruption)
         if operation.exit_code == 0 or operation.is_killed:
@@ -61,7 +61,7 @@ def require_damage_refusal(client: RecordingClient, directory: Path) -> None:
     # The file has a link in other backups.
     path.unlink()
     path.write_bytes(content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :])
-    change = Change("verify", must_fail=True, error_text=path.name)
+    change = Change("verify", must_fail=True, error_pattern=path.name)
     client.run_write(change, "backup", "verify", directory)
     path.write_bytes(content)
 

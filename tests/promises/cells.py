@@ -23,7 +23,7 @@ def get_masked_fields(record: Record, sample_index: int, query: Query) -> dict[s
     for name, minimum in (("GQ", query.min_gq), ("DP", query.min_dp)):
         if not minimum or (name not in fields and query.absent_mask_field == "keep"):
             continue
-        if name not in fields and not query.absent_mask_field:
+        if name not in fields and not query.absent_mask_field and fields["GT"].strip("./"):
             raise RefusalError("give --absent-mask-field keep")
         if fields.get(name, ".") == "." or int(fields[name]) < minimum:
             fields["GT"] = "/".join("." * len(split_call(fields["GT"])))

@@ -55,6 +55,7 @@ class FaultInjector:
         self.image_directory = client.record.path / "images"
         self.start_lock = Lock()
         self.counts: Counter[str] = Counter()
+        self.drained_machine = ""
 
     def log_fault(self, machine: str, name: str, detail: str = "") -> None:
         self.counts[name] += 1
@@ -206,8 +207,18 @@ class FaultInjector:
             raise RuntimeError(f"a machine does not start: {start.stderr[-400:]}")
         self.wait_for_health()
 
+    def toggle_drain(self) -> None:
+        """Below 23 machines this changes the stripe width, so that `admin restripe` has work."""
+        machines = self.cluster.get_machine_names()
+        if not max(10, 2 * (self.cluster.rack_count or 0)) <= len(machines) < 23:
+            return
+        machine = self.drained_machine or self.generator.choice(machines)
+        options = ["--cancel"] * bool(self.drained_machine)
+        self.client.run_write(Change("drain"), "admin", "drain", *options, machine)
+        self.drained_machine = "" if options else machine
+
     def is_stop_approved(self, machines: list[str]) -> bool:
-        change = Change("check-stop", error_text="would")
+        change = Change("check-stop", error_pattern="would")
         return self.client.run_write(change, "admin", "check-stop", *machines).exit_code == 0
 
     def run_round(self) -> None:
@@ -238,6 +249,7 @@ class FaultInjector:
             self.client.run_write(Change("wait"), "wait", "--timeout=240")
         self.heal_cluster()
         self.log_fault(",".join(victims), "healed")
+        self.toggle_drain()
         # Later old disks are of different ages.
         for machine in self.generator.sample(self.cluster.get_machine_names(), 3):
             self.save_image(machine)

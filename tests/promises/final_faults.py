@@ -42,7 +42,12 @@ def stop_approved_machines(injector: FaultInjector, ingester: Ingester) -> None:
 def restore_lost_chunks(injector: FaultInjector) -> None:
     """Deletes most chunks. `list-damage` must name each batch that cannot be read."""
     client, cluster = injector.client, injector.cluster
+    client.repeat_write(Change("restripe"), "admin", "restripe", "--yes")
     create_backup(client, "final")
+    # The backup then has other stripes than the cluster.
+    injector.toggle_drain()
+    client.repeat_write(Change("restripe"), "admin", "restripe", "--yes")
+    injector.wait_for_health()
     machines = cluster.get_machine_names()
     victims = client.generator.sample(machines, len(machines) * 3 // 4)
     injector.log_fault(",".join(victims), "chunks lost beyond the promises")

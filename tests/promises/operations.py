@@ -22,8 +22,8 @@ class Change:
     unlisted: str = ""
     keep_info: str = ""
     must_fail: bool = False
-    # Exit code 1 with this text in the message is allowed, or with `must_fail` required.
-    error_text: str = ""
+    # Exit code 1 with a message that matches this is allowed, or with `must_fail` required.
+    error_pattern: str = ""
 
 
 @dataclass

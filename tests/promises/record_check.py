@@ -4,6 +4,7 @@ import bisect
 import graphlib
 import itertools
 import multiprocessing
+import re
 from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
@@ -36,12 +37,14 @@ def check_writes(operations: list[Operation], report: Report) -> None:
             continue
         suffix = " (killed)" * operation.is_killed + " (must fail)" * change.must_fail
         report.counts[change.kind + suffix] += 1
-        is_refused = operation.exit_code == 1 and change.error_text in operation.stderr
+        if match := re.search(r"Restriped (\d+)", operation.stderr):
+            report.counts["restriped batches"] += int(match[1])
+        is_refused = operation.exit_code == 1 and re.search(change.error_pattern, operation.stderr)
         message = f"exit_code={operation.exit_code} stderr={operation.stderr[-600:]!r}"
         if change.must_fail:
             if not is_refused:
                 report.add_violation("refusal", operation, message)
-        elif change.error_text and is_refused:
+        elif change.error_pattern and is_refused:
             report.counts[f"{change.kind} (refused)"] += 1
         elif operation.exit_code and not operation.is_killed:
             is_backup = change.kind in ("backup", "verify", "restore", "restore-damaged")

@@ -18,6 +18,11 @@ from promises.queries import Query, draw_query, draw_regions
 from promises.timeline import get_input_id
 
 MAX_BATCH_COUNT = 7
+# The errors of a restripe whose batch has a withdrawal or a pending erasure.
+RESTRIPE_CONFLICT = (
+    "cancelled by a withdrawal|erasure is pending|as after an erasure|has changed since the plan"
+    "|has no batch|no committed batch|has been withdrawn"
+)
 
 # Yields the seconds to sleep after each step.
 Steps = Iterator[float]
@@ -52,6 +57,18 @@ def run_damage_listings(client: RecordingClient) -> Steps:
     while True:
         client.run_read(Query("admin list-damage"))
         yield 1
+
+
+def run_restripes(client: RecordingClient) -> Steps:
+    """The final faults have a restripe that must succeed."""
+    change = Change("restripe", error_pattern=RESTRIPE_CONFLICT)
+    while True:
+        for name in client.list_names("batches"):
+            interruption = client.generator.choice([None] * 4 + [signal.SIGSTOP, signal.SIGKILL])
+            arguments = ["admin", "restripe", "--yes", f"--batch={name}"]
+            client.run_write(change, *arguments, interruption=interruption)
+            yield 0.3
+        yield 0.3
 
 
 def withdraw_once(client: RecordingClient) -> None:
@@ -121,7 +138,7 @@ def run_workload(cluster: Cluster, record: RecordDirectory, seed: int) -> Iterat
         lambda client: run_ingests(Ingester(client, genome, "b")),
         lambda client: run_ingests(Ingester(client, genome, "c")),
         *(run_withdrawals, run_freezes_and_revocations, run_python_reads),
-        *(run_backups, run_damage_listings),
+        *(run_backups, run_damage_listings, run_restripes),
         *[run_reads] * 3,
     ]
     processes = [context.Process(target=run_client, args=pair) for pair in enumerate(clients)]
