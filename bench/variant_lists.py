@@ -68,6 +68,7 @@ def main() -> None:
         "1 ID and 1 allele": [ids[0], alleles[0]],
         "1,000 IDs": ids[:1000],
         "1,000 alleles": alleles[:1000],
+        "100,000 IDs": ids[:100_000],
         "1 M IDs": ids,
         "1 M alleles": alleles,
     }
