@@ -33,7 +33,8 @@ client. The GT sections of the region have 13.2 MB. Outputs were equal. CPU time
 
 **Wrong guess: 2% of the rows have few of GT's bytes.** The common rows are 2.5% of the rows and 8.5% of the cells, since every batch lists
 them, and their PGEN is larger than that of all other rows (12.5 and 7.0 MB). Tasks return as many bytes for them as the whole
-section has, at twice the CPU time. So the target is missed for common variants, and met for rare ones, at 0.19.
+section has, at twice the CPU time. So the target is missed for common variants, and met for rare ones, at 0.19. On the store of
+[the sample sums](sample-sums.md), one PGEN export of the commonest 2.2% of the rows received 1.9 times the bytes of all rows, and one of 1.6% rare rows 0.07.
 
 A page of a GT section has 1,024 sites, so scattered rows need all pages. Tasks replace the section when at most an eighth of the positions
 and of the minor allele copies remain. That costs 16 times the disk requests, which was not timed on rotating disks. Selecting the rows

@@ -59,6 +59,23 @@ thread, and reads a PGEN that was exported before, in 1.8 s.
   0.81, 0.80 and 0.68 s and the client 0.13 s, against 0.07 to 0.12 s for plink2, which has no DP. `score` took 0.13 to 0.15 s in all,
   as did plink2. The defaults of that script are the store of the table.
 
+## Tasks were split for evidence that they did not have
+
+A later profile of that store had 26% of the nodes' time in expanding GT to cells and packing it again. A task with any derivation was
+split by samples as if all of its sites were evidence, and a part of a tile has no packed decoder. It is now split by its number of
+evidence records, in `count` too. Three alternating runs on 4 loaded cores, in CPU seconds:
+
+| `count --per-sample` | Tasks | Nodes | Client | plink2 |
+|---|---|---|---|---|
+| Before | 240 | 2.80, 2.76, 3.03 | 0.58, 0.61, 0.64 | 0.37, 0.37, 0.35 |
+| After | 120 | 0.80, 0.97, 0.95 | 0.50, 0.55, 0.56 | 0.27, 0.22, 0.39 |
+
+- The total fell 2.3 times, and **is still 4 to 7 times plink2's**. On this host the former code took 9 to 10 times plink2's CPU, not 3.4;
+  the cause of that difference was not isolated. The client alone, with a flat profile, takes more than plink2.
+- `score` did not change: 0.50 to 0.62 s in all, against 0.89 to 1.54 s for plink2 in the same runs.
+- Rejected: [visiting only the words with a carrier](experiments/carrier-word-mask.patch), for the quarter of the nodes' time that sums
+  carriers. They took 0.80, 0.87 and 0.63 s against 0.87, 0.93 and 0.92 s, but the unchanged client varied in the same ratios.
+
 ## Independent check
 
 A model that did not write this code ran 63 selections with subsets, masks and filters on 3 real joint calls in batches and 5 sets of

@@ -68,4 +68,4 @@ Bounds of AC and of the missing fraction do not need a defined AF, and are teste
 - Beagle 22Jul22 imputed with an export of 1,000 samples in 4 batches as its reference, with `--max-missing-fraction 0`. Without that
   filter, carriers of overlapping alleles are missing, which a reference may not have.
 - BOLT-LMM tested the 571 variants of `gwas_export.sh` with `--verboseStats`. Without that flag Debian's build crashes, also on
-  plink2's conversion of the source file.
+  plink2's conversion of the source file. `tests/python/test_downstream_tools.py` repeats both checks where the programs are installed.

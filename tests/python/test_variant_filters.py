@@ -195,6 +195,15 @@ def test_frequency_filters_equal_bcftools_view(store, tmp_path, options, bcftool
     check_all_commands(store, tmp_path, query_rows(path), *options.split())
 
 
+def test_index_of_an_export_finds_the_rows_of_the_joint_call(store, tmp_path):
+    store.cluster.run_command("view", "--split-alleles", "-Wo", tmp_path / "view.vcf.gz")
+    positions = [key[1] for key in query_rows(store.joint_path) if len(key[2] + key[3]) == 2]
+    regions = ",".join(f"22:{position}" for position in positions[::40])
+    expected = query_rows(store.joint_path, "-r", regions)
+    assert len(expected) > 5
+    assert query_rows(tmp_path / "view.vcf.gz", "-r", regions) == expected
+
+
 @pytest.mark.parametrize("indexes", [[0], [150], [380, 3], range(100, 190)], ids=str)
 def test_all_sites_gives_any_samples_the_rows_of_the_cohort(store, client, tmp_path, indexes):
     samples = [store.samples[index] for index in indexes]
