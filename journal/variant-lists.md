@@ -33,9 +33,36 @@ cores of an overloaded host; `count` ran with `--memory-limit 512M`, three times
 | 1 M IDs | 6.7, 16.5, 16.3 | 12 to 17 | 272 | 101 M |
 | 1 M alleles | 9.4, 6.4, 6.2 | 6.6 to 7.0 | 302 | 35 M |
 
-The second line is what one ID cost without the nodes' search. A million IDs still read every site's position, alleles and ID:
-their hashes, or a Bloom filter of 1.2 MB, would be larger than a site group's columns in every task. The nodes would have to keep
-the filter between tasks. The million IDs gave 1,000,001 rows, which looked like a bug; one of them is also an ID of the generator.
+The second line is what one ID cost without the nodes' search. A million IDs then read every site's position, alleles and ID.
+They gave 1,000,001 rows, which looked like a bug; one of them is also an ID of the generator.
+
+## Long ID lists
+
+A list of more IDs than a site group has sites is too large for every task. So a task names it by a random key, and a node that has
+not cached it says so. The client then reads that group's columns itself, or sends the list once such groups add up to as many sites
+as it has IDs. The copies thus never take more bytes than they might have saved, and no search waits for another.
+
+| Option | Why not |
+|---|---|
+| Send the list to every node first | 4 GB for 1,000 nodes, whatever the regions, and a restarted node needs the fallback anyway |
+| Send it after every miss | Each open group would hold its own copy of 4 MB |
+| A Bloom filter | A third of the bytes, but 1% of billions of sites would be returned |
+| The list's digest as the key | A user could test whether another had searched for a list |
+
+The same store, on 4 cores of a loaded host, in three alternating runs. Received bytes do not include the lists that were sent.
+
+| List | Seconds | Client CPU seconds | Peak MiB | Site bytes received |
+|---|---|---|---|---|
+| 1 ID | 0.36, 0.28, 0.31 | 0.07 to 0.08 | 44 | 748 |
+| 100,000 IDs, before | 2.56, 2.18, 2.43 | 5.4 to 6.0 | 180 | 81 M |
+| 100,000 IDs | 1.36, 1.34, 1.37 | 1.2 to 1.3 | 175 | 8.4 M |
+| 1 M IDs, before | 6.19, 5.39, 5.60 | 12.6 to 14.6 | 298 | 101 M |
+| 1 M IDs | **7.79, 6.04, 6.93** | 10.6 to 11.3 | 302 | 59 to 65 M |
+| 1 M alleles | 3.60, 3.41, 3.84 | 6.5 to 6.9 | 327 | 35 M |
+
+A million IDs take longer than before in this store, where they match a quarter of the sites. A store in which they match under 1%, as
+in a real cohort, was not measured. With a binary search of the hashes, which had 78% of the nodes' time, they took 10.3 s against 5.7 s
+in the least loaded run; the nodes now interpolate.
 
 ## All sites
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <span>
 #include <string_view>
 
 #include "base/byte_io.h"
@@ -12,6 +14,25 @@ namespace fidelis {
 /// Clients and nodes must agree on it.
 inline uint32_t hash_record_id(std::string_view id) {
   return load_unaligned<uint32_t>(compute_digest(view_as_bytes(id)).bytes.data());
+}
+
+/// As std::binary_search() in the ascending `hashes`. They are uniform, so interpolation takes a
+/// few cache misses where bisection takes a dozen.
+inline bool contains_id_hash(std::span<const uint32_t> hashes, uint32_t hash) {
+  const auto size = static_cast<int64_t>(hashes.size());
+  if (size == 0) return false;
+  int64_t index = (hash * size) >> 32;
+  for (int step = 0; step < 2; ++step) {
+    const int64_t offset = ((int64_t{hash} - hashes[index]) * size) >> 32;
+    index = std::clamp<int64_t>(index + offset, 0, size - 1);
+  }
+  int64_t first = index;
+  int64_t last = index;
+  for (int64_t step = 4; first > 0 && hashes[first] > hash; step *= 2)
+    first = std::max<int64_t>(first - step, 0);
+  for (int64_t step = 4; last < size - 1 && hashes[last] < hash; step *= 2)
+    last = std::min(last + step, size - 1);
+  return std::ranges::binary_search(hashes.subspan(first, last - first + 1), hash);
 }
 
 /// Calls `visit_id` with each of the semicolon-separated IDs of a record. `sites` has kSiteIds.

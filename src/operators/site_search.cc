@@ -101,7 +101,7 @@ std::vector<SiteRange> select_sites_by_id(const SiteBlock& sites, std::span<cons
   for (const uint32_t site_index : list_range_sites(ranges)) {
     bool has_id = false;
     visit_record_ids(sites, site_index, [&](std::string_view id) {
-      has_id = has_id || std::ranges::binary_search(id_hashes, hash_record_id(id));
+      has_id = has_id || contains_id_hash(id_hashes, hash_record_id(id));
     });
     if (!has_id) continue;
     if (selected.empty() || selected.back().get_end() != site_index)
