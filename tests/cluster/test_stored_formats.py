@@ -11,7 +11,7 @@ import tomllib
 import pytest
 
 from harness import REPOSITORY_DIRECTORY, run_program, split_records, wait_until
-from harness.chunk_files import list_chunk_files
+from harness.chunk_files import list_chunk_files, list_chunks
 from harness.etcd_gateway import call_etcd, find_etcd_leader
 from harness.stored_deployment import (
     assert_release_output,
@@ -20,6 +20,9 @@ from harness.stored_deployment import (
     restore_deployment,
     run_as_stored_user,
 )
+
+# The versions of position-major chunks of format 2 have this bit.
+SECOND_FORMAT_FLAG = 1 << 31
 
 
 @pytest.fixture(params=["format-1"])
@@ -118,19 +121,23 @@ def test_catalog_is_recovered_from_the_stored_records(stored_cluster, fixture_di
 
 @pytest.fixture
 def deployment_directory(tmp_path_factory, fixture_directory):
-    """The stopped cluster of tests/fixtures/write_format_2_cluster.py."""
+    """The stopped cluster of tests/fixtures/write_format_?_cluster.py."""
     directory = tmp_path_factory.mktemp("cluster")
     restore_deployment(fixture_directory / "cluster.tar.xz", directory)
     with lock_fixed_ports():
         yield directory
 
 
-@pytest.mark.parametrize("fixture_directory", ["format-2", "format-3"], indirect=True)
+@pytest.mark.parametrize(
+    ("fixture_directory", "machine_count"),
+    [("format-2", 8), ("format-3", 8), ("format-4", 14)],
+    indirect=["fixture_directory"],
+)
 def test_stored_deployment_is_read_repaired_and_recovered(
-    deployment_directory, fixture_directory, start_cluster
+    deployment_directory, fixture_directory, machine_count, start_cluster
 ):
     expected = read_json(fixture_directory / "expected.json.gz")
-    cluster = start_cluster(deployment_directory, machine_count=8)
+    cluster = start_cluster(deployment_directory, machine_count=machine_count)
     run_as_user = functools.partial(run_as_stored_user, cluster)
 
     def assert_store_is_whole(position_layout="position"):
@@ -164,6 +171,38 @@ def test_stored_deployment_is_read_repaired_and_recovered(
     assert_store_is_whole()
     run_as_user("ingester", "ingest", "--batch=uncommitted", "--commit")
     assert cluster.view_records("--batch=uncommitted") == expected["uncommitted_records"]
+
+
+@pytest.mark.parametrize("fixture_directory", ["format-4"], indirect=True)
+def test_stored_racks_and_derived_chunks_are_used(
+    deployment_directory, fixture_directory, start_cluster, directory
+):
+    """The stored cluster's maintenance is paused, so no chunk is built again."""
+    outputs = read_json(fixture_directory / "expected.json.gz")["outputs"]
+    cluster = start_cluster(deployment_directory, machine_count=14)
+    assert cluster.get_status()["is_paused"]
+    wait_until(lambda: cluster.get_status()["rack_margin"] == 2)
+    versions = {chunk.version for chunk in list_chunks(cluster) if chunk.is_secondary}
+    assert max(versions) >= SECOND_FORMAT_FLAG
+
+    def check_query(command):
+        stats_path = directory / "stats.json"
+        result = cluster.run_command(*command.split(), f"--stats={stats_path}")
+        assert split_records(result.stdout) == outputs[command], command
+        return json.loads(stats_path.read_text())
+
+    # After a stall, a query reads the tiles instead.
+    selection = "--regions=chr1:1-100000 --batch=wide"
+    wait_until(lambda: check_query(f"view {selection} --fields=GT")["bytes_read"]["sparse"] > 0)
+    rare_calls = f"calls {selection} --max-af=0.02"
+    wait_until(lambda: check_query(rare_calls)["tile_request_count"] == 0)
+    gene_records = cluster.view_records("--batch=wide", "--fields=GT", "--gene=GENE")
+    assert gene_records == outputs[f"view {selection} --fields=GT"]
+
+    cluster.kill_machines(cluster.get_rack_machines("rack-0"))
+    for command, lines in outputs.items():
+        arguments = command.replace("=position", "=auto").split()
+        assert split_records(cluster.run_command(*arguments).stdout) == lines, command
 
 
 def restore_backup(cluster, start_cluster, backup):
