@@ -5,8 +5,10 @@ import re
 from harness import wait_until
 from harness.literal_batches import write_literal_batch
 
-# The value is compressed. The commit's event keeps this key's prefix.
-MANIFEST_PAGE_KEY = re.compile(rb"manifests/\w+/\w+/000000")
+# The value is compressed. The commit's event keeps this key's prefix. etcd 3.5.16 also keeps the
+# tombstones of the compaction's revision. Those have only a key, while the key of a value is
+# followed by the tag of KeyValue.create_revision.
+MANIFEST_PAGE_KEY = re.compile(rb"manifests/\w+/\w+/000000\x10")
 
 
 def test_manifest_of_withdrawn_batch_leaves_every_database(start_cluster, tmp_path):
