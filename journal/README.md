@@ -131,6 +131,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [Reading the code against its libraries](library-review.md)
 - [Review against the specifications](specification-review.md)
 - [CI time and intermittent failures](ci.md)
+- [The release check: compatibility, packages and Debian 13](release-check.md)
 - [The manual, its examples and its thresholds](manual.md)
 
 ## Measurements
