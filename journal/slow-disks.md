@@ -54,7 +54,51 @@ One run each; the figures are p95 in seconds, which is nearly the maximum. "Afte
 | After | 4.93 | 1.49 | 1.91 | 2.45 |
 
 In the earlier, traced runs on another store, the leader saw the slowdown after 2 to 3 s, and half of the tiles had moved after 5 to 6 s. The slow disks stayed 97% busy, and a transposition that
-read one of them held its stripe for 8 to 11 s. Not measured: a disk that is slow only at times, its return to service outside the simulation, and SSDs.
+read one of them held its stripe for 8 to 11 s. Not measured: SSDs.
+
+## The first seconds of a slowdown
+
+In the main benchmark, a genome's p95 with slow disks was 0.8 to 4.7 s, against 0.37 with the machines killed. That p95 is the slowest of 8 genomes, and the
+seed starts one of 10 samples 0.14 s after the disks slow down. The records of those runs were not kept, so this is inferred from their arrival times and from traces
+of every disk read and source choice on a smaller store (40 machines, `--genes 6 --genome-sites 3000000`, 5 shared cores):
+
+| Finding | Figures |
+|---|---|
+| Once a disk is known to be slow, genomes avoid it. The first guess, that the cost model keeps them there, was wrong at this load | From 5 to 30 s after the slowdown, the 3 disks served 1 of about 4,900 scan reads |
+| They stay busy with other work | The fullest was 93% busy. Maintenance's reads took 16 to 27%; the rest is inferred to be writes, mainly of the ingest, whose placement ignores slow disks |
+| A node reported a slowdown only after 4 slow transfers had ended | 1.4 to 1.5 s with `--slowdown 3`. The other source then took under 0.1 s for most tiles |
+
+In [a patch](experiments/pending-transfer-slowdown.patch), a rotating disk's slowdown therefore includes its pending transfer and the consecutive slow ones before it, once they total 250 ms. Flash disks are left out, since their
+requests are short, and such a delay is more often a thread without a CPU.
+
+Each run below has 6 genomes of 10 samples, each 0.14 s after 3 further disks slow down for 5.5 s, with `--slowdown 3` and paused maintenance. The builds alternated, at load averages of 28 to 307.
+
+| Build | Median s | Slowest s | Median s until a node reports it | Disk MB |
+|---|---|---|---|---|
+| Before | 2.23; 2.23; 2.13 | 3.34; 3.53; 3.20 | 1.42; 1.44; 1.50 | 123; 122; 135 |
+| With the pending transfer | 1.36; 0.82; 1.92 | 1.67; 2.70; 3.38 | 0.88; 0.76; 0.90 | 136; 140; 141 |
+| … compared with the slower of the recent and long-term speeds (the patch) | 1.31 | 2.63 | 0.88 | 134 |
+| The second row with [4 times the probes and no cost check before a hedge](experiments/earlier-slow-disk-hedges.patch) | 1.21 | 4.26 | 1.07 | 138 |
+
+**The median falls by about 40%, but the slowest genome is not reliably faster, and equal disks once counted as slow (below). So none of these was adopted.** Most of the slowest reads were never hedged.
+In the one traced to its end, 3 disks of the previous round still reported a slowdown 4.5 s after their recovery, since an idle disk is measured for only 5% of the time. They
+probably used up the scan's 4 exemptions. A refused connection is known at once, so in its first second a slow disk remains worse than a dead one.
+
+## Tests by another model
+
+On 40 real servers with emulated HDDs and an ingest, no answer was wrong and no query failed.
+
+| Case | Result |
+|---|---|
+| 3 disks alternate between slow and healthy for 39 s; 72 queries | They had their secondaries back 12 s after the last slowdown. Found [H111](bugs/H111-rebalancing-refills-a-slow-disk.md), whose fix has only unit tests |
+| Rolling restarts beside 2 slow disks; 51 queries | Restarts of 2 to 10 s caused 10 repairs, presumably by the shortened grace period |
+| Margins, sampled every 3 s | In the alternating run, the margin fell from 4 to 3 only while a new batch lacked its second layout |
+| Equal disks, 66% and 63% busy, before and after the pending transfer; 111 queries each | No disk counted as slow. Degraded reads were 0.2% and 0.01% of the disks' pages |
+| All disks become 6 times slower | Up to 17 counted as slow, for under 1.3 s. Nothing moved, and 1.2% of the pages were degraded reads |
+| **Equal disks, 89% busy, with seeks of 80 ms, 6 s after the start** (the second build above) | **Up to 38 of 40 counted as slow, for 5 s, and 20% of the pages were degraded reads.** The nodes had not yet measured their rates. Nothing moved. The third build is meant to lessen this, but neither it nor the first was run so |
+
+With wrong parity under valid checksums, on 10 servers, 352 queries had no wrong answer. With 3 more chunks of the stripe on slow or dead disks, 4 of 132 failed with
+`tile record checksum mismatch`, although waiting for a slow disk would have succeeded. No repair started in the 6 runs with maintenance in which all nodes were up.
 
 ## Independent check
 
