@@ -33,4 +33,5 @@ saturated cores. The disks were 98% busy. A gene with all fields takes longer th
 - **No gain in capacity is shown, and the first row is the best.** Nothing in the second row's changes is known to affect healthy disks this much. With 8 genes,
   throughput depends on how many scans happen to share each read, which may explain it; that was not confirmed. The builds also differ by 10 minutes of other commits.
 - At half of the release's capacity with 3 slow disks, merging took the seeks from 18,641 to 15,732, and the disks from 42% to 39% busy.
+- [hdd-capacity.md](hdd-capacity.md) has later measurements, in a steady state.
 - Not tried: joining only gaps of a quarter of a seek, which would keep most of the bytes.
