@@ -374,6 +374,27 @@ Its inputs have multiallelic records, and indels that overlap SNPs and blocks.
 Besides what the fourth check leaves out, this one does not cover the gene annotation, `restore --batch`, weights files other than
 plink2's, the regions and samples that `list-damage` prints, or a withdrawn sample's bytes in a backup's files.
 
+### Runs
+
+Release builds on 6 cores, beside other work at a load average of 300 to 700. Reads include listings. No run was repeated; where the checker was
+corrected, the same record was checked again. Each run without a violation reported all of its 53 or 54 applicable alterations.
+
+| Code | Seed | Machines × nodes, racks | Rounds | Reads | Backups | Restriped batches | Values (M) | Outcome |
+|---|---|---|---|---|---|---|---|---|
+| d759d2e6 | 1 | 14, 7 | 6 | 1,950 | 21 | | 32 | Findings 17 and 19 |
+| a93ed1bc | 2 | 28, 7 | 6 | 1,687 | 21 | | 40 | No violation |
+| a93ed1bc | 3 | 13 | 7 | 1,739 | 19 | | 18 | No violation |
+| af9a35b4 | 4 | 21, 7 | 8 | 2,203 | 25 | | 26 | No violation |
+| af9a35b4 | 7 | 7 | 2 | 5,438 | 59 | | 66 | Finding 21, and the `wait` below |
+| af9a35b4 | 8 | 100 × 4, 10 | 7 | 2,980 | 39 | | 50 | Finding 21 |
+| 50560a9c with restripe | 9 | 10 | 7 | 2,239 | 27 | 35 | 27 | No violation |
+| The same | 10 | 14, 7 | 8 | 2,169 | 27 | 27 | 34 | No violation, after the correction below |
+| acf94e2c | 11 | 11 × 2 | 3 | 1,975 | 26 | 21 | 28 | One ingest timed out |
+| acf94e2c | 12 | 16, 8 | 3 | 2,109 | 29 | 13 | 31 | Two parts timed out |
+
+Seeds 11 and 12 ran side by side while other work exhausted the host's memory. Both clusters stalled in the same seconds, reads took up to 58 s, and both logged a
+stalled disk on tmpfs within 0.1 s of each other. So the host is the likely cause. No read failed or was wrong, and the writes succeeded when repeated.
+
 ### Findings
 
 | | Finding | Found by | Change |
@@ -398,3 +419,6 @@ In seed 10 the model demanded a mask's refusal where the only selected cells wer
 | `tests/promises/__main__.py` since 94cd9eca | Reading | As strict: it only passes `--racks` on |
 | [S61](bugs/S61-mask-reveals-withdrawn-format-key.md), [S63](bugs/S63-phase-flag-survives-withdrawal.md) | The inputs now have records in which only the first sample has values, and batches in which only it is unphased. About 1,900 random queries followed its withdrawal, in two of three stores before the erasure | No difference. With the former rules the model differs in 30 and 77 of them. The test that S61 replaced required the leak; its answers are still required under `mask` |
 | The fixes of W87, W99, L60, W104 and W105 | 30 commands with other spellings and options than their tests, among them variant lists, `--all-sites` and `score` | Hold. As L60 documents, a name cut from one that no batch has is accepted; that includes a withdrawn batch's |
+| `admin restripe` | Besides the record: 94cd9eca wrote and erased batches, one in parts and one with `--position-fields`. The store was upgraded, grown and restriped. Then all voters got their etcd from before the restripe; then etcd and 3 disks were lost | Holds. The old catalog refused to serve and deleted no chunk, and each recovery gave the same answers |
+| `test_erasure_without_spare_machine` (S39) | Reading | **A changed requirement:** an operator must now run the restripe. Its assertions are stricter |
+| The other changes to `tests/fault`, `tests/cluster` and `tests/harness` since d759d2e6 | A comparison of syntax trees, without docstrings | As strict. No timeout, workload or seed of a fault test has changed. `test_etcd_defragmentation.py` now matches only etcd's records that have a value |
