@@ -116,6 +116,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [Deletion needs evidence from the nodes](deletion.md)
 - [Erasing withdrawn samples](erasure.md)
 - [Backup and restore](backup.md)
+- [Replacing a batch's stripes](restripe.md)
 
 ## Access and privacy
 

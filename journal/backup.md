@@ -67,17 +67,6 @@ new pages, with 25%, mostly for the parity buffers; at k = 6 parity is half of t
 One run each of `create` for 1.17 GB on 14 machines without a second layout took 4.3 s, 7.0 s with 3 machines killed, and 41 s when 3 were paused as it began. A page of 32 stripes
 keeps the liveness that it came with, so each read from a paused node in it waits for a timeout. Peak RSS was at most 424 MB.
 
-## Not built: replacing a batch's stripes
-
-`admin restripe`, S39 and S44 need a manifest that can be replaced. Until then, a restore to a new cluster is the way to wider stripes. Two designs were examined in the code:
-
-| Design | What it must change |
-|---|---|
-| A new attempt takes the old one's commit sequence, in one event | Running scans identify a batch by its attempt, and would fail as after a withdrawal. Freezes exclude attempt IDs. The merge of histories treats the old attempt's removal as a withdrawal of that content |
-| The same attempt gets further stripes, and the earlier ones become `abandoned_stripe_bounds` | Stripes are written only under an ingest's lease, and `BatchIndex` holds for a batch's lifetime. A running scan must plan again when a stripe has gone. An erasure must reach both sets, and a recovery must take the manifest from a later event than the commit |
-
-The second reuses the deletion of abandoned stripes, and keeps every scan's snapshot.
-
 ## Tests
 
 `tests/cluster/test_backup.py`, `tests/cluster/test_backup_losses.py`, `tests/cluster/test_damage.py`, the two restores in `tests/cluster/test_stored_formats.py`, and `backup_test`.

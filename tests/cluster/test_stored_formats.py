@@ -11,6 +11,7 @@ import tomllib
 import pytest
 
 from harness import REPOSITORY_DIRECTORY, run_program, split_records, wait_until
+from harness.catalog_faults import lose_and_recover_catalog
 from harness.chunk_files import list_chunk_files, list_chunks
 from harness.etcd_gateway import call_etcd, find_etcd_leader
 from harness.stored_deployment import (
@@ -233,3 +234,18 @@ def test_stored_deployment_is_backed_up_and_restored(
     restored = restore_backup(cluster, start_cluster, directory / "backup")
     for command, lines in read_json(fixture_directory / "expected.json.gz")["outputs"].items():
         assert split_records(restored.run_command(*command.split()).stdout) == lines, command
+
+
+@pytest.mark.parametrize("fixture_directory", ["format-2"], indirect=True)
+def test_stored_deployment_is_restriped_and_recovered(
+    deployment_directory, fixture_directory, start_cluster
+):
+    options = {"maintenance.erasure_delay_seconds": 0}
+    cluster = start_cluster(deployment_directory, machine_count=8, coordinator_options=options)
+    cluster.run_command("admin", "resume-maintenance")
+    cluster.run_command("admin", "drain", "machine-07")
+    assert "from 2 to 1 data chunks" in cluster.run_command("admin", "restripe", "--yes").stderr
+    cluster.wait_for_chunks()
+    lose_and_recover_catalog(cluster)
+    for command, lines in read_json(fixture_directory / "expected.json.gz")["outputs"].items():
+        assert split_records(cluster.run_command(*command.split()).stdout) == lines, command

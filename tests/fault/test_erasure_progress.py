@@ -21,28 +21,15 @@ from harness.small_vcf import write_small_vcf
 pytestmark = pytest.mark.timeout(900)
 
 
-@pytest.mark.parametrize(
-    "variant",
-    [
-        pytest.param(
-            "default",
-            marks=pytest.mark.xfail(reason="S39", raises=PromiseViolationError, strict=True),
-        ),
-        pytest.param(
-            "one-down",
-            marks=pytest.mark.xfail(reason="S39", raises=PromiseViolationError, strict=True),
-        ),
-    ],
-    indirect=True,
-)
+@pytest.mark.parametrize("variant", ["default", "one-down"], indirect=True)
 def test_erasure_without_spare_machine(directory, variant):
     """Regression test for S39. An erasure finishes beside 3 machines that are down, except on
     those, which it names.
 
     The stripes of 10 machines have 7 slots. One machine is retired and 3 others go down; with the
     variant "one-down", 3 are retired and 1 goes down. No machine is then free for a missing
-    primary, so its stripe is not rewritten, and every live machine keeps the withdrawn cells. In
-    the control no machine is retired.
+    primary, so the erasure needs the narrower stripes of `admin restripe`, which only a server's
+    certificate can read. In the control no machine is retired.
     """
     retired_count, down_count = (3, 1) if "one-down" in variant else (1, 3)
     if IS_CONTROL:
@@ -60,16 +47,30 @@ def test_erasure_without_spare_machine(directory, variant):
         former_paths = list(cluster.directory.glob("machines/*/chunks/*/*.chunk"))
 
         cluster.run_command("withdraw", "--yes", *sample_names[::10])
+        records = cluster.view_records("--no-info")
+        if retired_count != 0:
+            wait_until(lambda: "admin restripe" in cluster.run_command("status").stdout)
+            result = cluster.run_command("admin", "restripe", "--yes", check=False)
+            assert result.returncode == 1 and "--node-config" in result.stderr
+            config_path = cluster.directory / "config" / machines[0] / "node-0.toml"
+            cluster.run_command("admin", "restripe", "--yes", "--node-config", config_path)
         # It suspends the grace period. Without a standby it fails even if the erasure has ended.
         cluster.run_command("wait", "--timeout=40", check=False)
         erasure = cluster.get_status()["erasure"]
         holders = {path.parents[2].name for path in former_paths if path.exists()}
+        # Each tile has a withdrawn sample, so the erasure rewrites every stripe's parity.
+        chunks = [chunk for chunk in list_chunks(cluster) if not chunk.is_sparse]
+        last_slots = {c.stripe: c.slot_index for c in sorted(chunks, key=lambda c: c.slot_index)}
+        holders |= {
+            c.machine for c in chunks if c.slot_index == last_slots[c.stripe] and not c.version
+        }
+        assert cluster.view_records("--no-info") == records
     live_holders = sorted(holders - set(machines[-down_count:]))
     description = (
         f"{live_holders=} pending_stripe_count={erasure['pending_stripe_count']} "
         f"pending_machines={erasure['pending_machines']}"
     )
-    if live_holders:
+    if live_holders or int(erasure["pending_stripe_count"]) != 0:
         raise PromiseViolationError(description)
 
 

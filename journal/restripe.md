@@ -1,0 +1,38 @@
+# Replacing a batch's stripes
+
+## The problem
+
+A batch kept the stripes of its ingest. A cluster that grew from 7 to 24 machines went on storing 4.96 times one layout, and after drains an erasure could lack machines
+([S39](bugs/S39-erasure-without-spare-machine.md)). The design is in [the manual](../docs/internals/restripe.md).
+
+## Decisions
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| The batch's identity | The same attempt gets further stripes | A new attempt that takes the old one's commit sequence: running scans would fail as after a withdrawal, freezes exclude attempt IDs, and the merge of histories reads the removal as a withdrawal of that content |
+| Where the new geometry is | Three fields of the batch's record | A new manifest, which was the plan: ploidies, origin IDs, commit records and the clients' caches are all keyed by its digest. So this does not end [S44](bugs/S44-manifest-keeps-withdrawn-length.md) |
+| The unit of a commit | A batch, which needs space for both sets | A few stripes at a time: an event for each, and a record that lists them all |
+| When to commit | After the second layout | At once, as an ingest does: the margin would fall from 4 to 3, and `--layout position` would fail |
+| Who copies | The client, with the ingest's `StripeWriter` | The nodes, which would scale with the cluster. It needs a second implementation of placement retries, drains and repeated requests |
+| A withdrawal meanwhile | Cancels the restripe | Erasing both sets: the client may hold a chunk that it read earlier, and the commit could no longer compare digests |
+| Chunks that await an erasure | Only a server's certificate reads them | An admin's grant for them, which would return withdrawn cells to a user |
+| Running scans | Each read finds its slot by its groups | Keeping the former stripes for some time: a scan may pause for any time. Planning again: every operator holds slots |
+| The start | An event | A plain key: after a recovery, the indexes would be issued again while their chunks are on the disks |
+
+## Two hazards in the deletion
+
+Both were found by reading the code, before the first run. Maintenance deleted every chunk past a committed batch's last stripe, and cached its check of the record.
+
+- A leader whose snapshot preceded the begin would have deleted the new chunks. It now reads the catalog again between marking and deleting.
+- A catalog that lacks the commit, such as an old copy of etcd while the records' machines are down, would have deleted the new stripes after the former ones were gone.
+  It now deletes nothing of a batch that it cannot read.
+
+## Results
+
+Measured below once the tests have been repeated.
+
+## Limits
+
+- All bytes pass through one client, and its speed was not measured at scale. Several batches can be restriped at once from several hosts.
+- A killed restripe starts its batch again.
+- Sparse chunks are built after the commit, so the queries that use them read tiles until then.
