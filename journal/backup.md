@@ -67,6 +67,21 @@ new pages, with 25%, mostly for the parity buffers; at k = 6 parity is half of t
 One run each of `create` for 1.17 GB on 14 machines without a second layout took 4.3 s, 7.0 s with 3 machines killed, and 41 s when 3 were paused as it began. A page of 32 stripes
 keeps the liveness that it came with, so each read from a paused node in it waits for a timeout. Peak RSS was at most 424 MB.
 
+### An attempt to recycle the buffers
+
+In a second profile, zeroing new pages took 17% of the client's samples in `restore` and 7% in `create`; AES-GCM took 12% in both, and nothing else over 7%. So both commands were run with
+`retain_freed_memory()`, alternately with the unchanged program: 1.46 GB, 12 machines, 4 shared cores at a load average of 250 to 400.
+
+| Command | Client's core-seconds, before | With the change | Nodes' core-seconds, all 6 runs | Elapsed seconds, all 6 runs |
+|---|---|---|---|---|
+| `create` | 3.13, 2.82, 2.60 | 3.39, 2.65, 2.28 | 1.6 to 2.2 | 3.7 to 11.8 |
+| `restore` | 4.20, 3.49, 4.38 | 4.46, 3.73, 3.87 | 4.3 to 5.4 | 7.6 to 10.5 |
+
+The difference is within the noise, so the change was dropped. Peak RSS is 0.4 to 0.6 GB, so at this size many of the new pages are probably the first use of the window.
+
+The target is still not shown, and the measurement is limited by its CPUs. Client and nodes together take about 3.2 core-seconds per GB in `create`, and 6.2 in `restore`. So 0.8 of that disk,
+1.1 and 1.3 GB/s, would need about 3.6 and 8 free cores, where the first measurement had 3 shared ones. The client's part of that is 2.2 and 3.6 cores. No run had them.
+
 ## Tests
 
 `tests/cluster/test_backup.py`, `tests/cluster/test_backup_losses.py`, `tests/cluster/test_damage.py`, the two restores in `tests/cluster/test_stored_formats.py`, and `backup_test`.

@@ -10,6 +10,7 @@ Status: fixed.
   showed a margin of 3 for an unreadable stripe. The erasure, which was the first guess, has no part in it.
 - **Fix.** The listing keeps the catalog from before its refresh. A chunk with the same node, version and generation in both records is lost if the inventory lacks it.
   Every page of the listing now refreshes the inventories.
+- **Check.** The test then passed 70 runs in a row. Before those, one run failed with "maintenance has found no machine for it" while its host could start no more threads; its logs were not kept.
 - **Rejected.** Waiting until no stripe is unconfirmed never ends during a large repair or erasure. Listing again in the client leaves `list-damage` wrong.
 - **Limit.** `status` can still count such a stripe as readable until the next inventories.
 

@@ -26,7 +26,7 @@ Status: open. It is fixed but for the three cases under "What remains".
   | Round up to the start of a later site chunk | The next chunk starts a few bases after the last record, so the bound would show whether an ordinary block crosses that start. A part's writer does not know the other parts' chunks |
   | Round up to a multiple of a constant | It shows the same for a chunk that ends just before a multiple |
   | An unlimited bound, always or for long blocks | Regions would be planned and granted such chunks from their whole contig, for good. For long blocks alone, it still shows that there was one |
-  | Let the erasure rewrite the manifest | That ends the first two cases, but the commit records, the recovery and running queries all need a manifest that can be replaced |
+  | Let the erasure rewrite the manifest | That ends the first two cases, but the commit records, the recovery and running queries all need a manifest that can be replaced. [A restripe](../restripe.md) keeps the manifest. The erasure would also have to return each span's new end, and overwrite the commit's record on every node |
   | Let nodes shorten the spans until the erasure | The other samples' tiles are on other nodes |
 
 - **Workaround.** Run `wait` after a withdrawal. For a long block, export the remaining samples, withdraw the batch and ingest

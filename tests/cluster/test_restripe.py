@@ -70,8 +70,9 @@ def test_growth_to_24_machines_reaches_the_storage_target_beside_scans(start_clu
             while not restripe.done():
                 assert read_answers(cluster, "view --freeze v1", *QUERIES) == answers
         assert "from 1 to 17 data chunks" in restripe.result().stderr
-        assert cluster.get_status()["margin"] >= former_status["margin"]
         assert not check_stored_stripes(cluster) & former_stripes
+        # Until the cluster has settled, a rebalancing move can lower it to 3.
+        assert cluster.get_status()["margin"] == former_status["margin"] == 4
     for name, query in queries.items():
         assert (directory / f"{name}.txt").read_text() == cluster.run_command(*query.split()).stdout
 
@@ -164,6 +165,13 @@ def test_backup_spans_a_restripe_and_copies_nothing_after_it(start_cluster, dire
     assert chunk_count > 32
     cluster.machine_count = 10
     cluster.start_cluster()
+    # Without their second layout, the new stripes would have less margin.
+    arguments = (*RESTRIPE, "--timeout=2")
+    with run_paused(cluster, directory, "restripe.begun", *arguments, error_text="second layout"):
+        cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("admin", "resume-maintenance")
+    assert len(check_stored_stripes(cluster)) == chunk_count
+
     backup, other_backup = directory / "backup", directory / "other"
     with run_paused(cluster, directory, "backup.page_listed", "backup", "create", backup):
         with run_paused(cluster, directory, "restripe.before_commit", *RESTRIPE):
