@@ -18,3 +18,33 @@
 
 The smallest cluster for these has one host per rack: 25 hosts with 40 servers each. A server has about 45 MB, and each host
 up to 40,000 connections and a coordinator, so a host gets 4 cores and 16 GiB. 6 hosts of 8 cores run the ingests and the clients.
+The hosts' traffic passes through tunnels that use their cores, and a host receives at most about 180 MB/s. The hosts' processors can differ.
+
+## First runs on 25 hosts
+
+Commit 4f6b7516, `--machines 1000 --racks 25 --genes 8 --genome-sites 4000000 --users 1000 --processes 60 --disks hdd`, the full mix at 5 queries/s.
+The store has 1.28 M samples and 5.4 GB. The disks were about a quarter busy. A user runs one or two queries, so most of them
+begin without connections or manifests. Loading the store and adding the users took 5 minutes; `user add` managed 5 users a second.
+
+| Seconds, one run each | Genes | Genomes | Lookups | Sparse | Last job | Checked |
+|---|---|---|---|---|---|---|
+| Healthy, 290 s: p99 | 7.46 | 2.44 (p95) | 7.08 | 4.66 | | 1,525 |
+| `combined`, 290 s, the maintenance leader's rack destroyed, the jobs on 5 further hosts: p99 | 10.7 | 16.7 (p95) | 16.3 | 9.34 | 40.9 | 3,525 |
+| `combined`, 70 s, the maintenance leader's rack partitioned, the jobs on the users' hosts: p95 | 29.5 | 29.1 | 17.5 | 28.9 | 48.5 | 2,425 |
+
+The long runs have 326, 90, 313 and 715 queries in the pools. No query or ingest failed, and no answer was wrong.
+
+- **The burst makes the tail, not the rack.** By arrival, in steps of 15 s, the median was 7.3, 3.5, 1.5 and 1.1 s, and 1.0 when healthy. From 45 s on, the
+  slowest query of a step took 3.4 to 6.7 s, as in the healthy run.
+- The third row measures the clients' hosts: the jobs received 150 MB/s on each, and their cores were 83% busy over the whole run. Each host had also
+  added its own user for the jobs. Hence `--job-hosts`, and one user for all.
+- After 5 minutes the derived chunks were rebuilt, and the primaries awaited the end of the rack's grace period.
+
+**Power cuts.** All 25 hosts lost their unsynced writes, and 24 started again. The first right answer, a `count` of a gene, came after 10.6, 10.0 and 12.0 s,
+each time without another rack that held a voter at first. The third cut interrupted a series of ingests: the 9 acknowledged batches were whole, and the one in progress
+finished. The first two were meant to do that too, but my ingest script was wrong.
+
+**Throughput per node.** `capacity --mixes dense --slowdown 3 --users 40`, which keeps the load below the hosts' links: 5.42 and 5.73 queries/s. 40 local nodes with the same
+values per node gave 8.77, so the ratio is 0.62 and 0.65. The disks were saturated in both, and read 446 and 393 kB/s each. At 40 nodes the clients received 2.1 times the
+bytes that the disks read, and at 1,000 nodes 1.0. The likely cause is that a gene's 17 MB are requested at once, so that concurrent scans of it meet in the
+disks' queues and share reads, while its 370 MB exceed a process's bound on bytes in flight.
