@@ -38,10 +38,10 @@ The long runs have 326, 90, 313 and 715 queries in the pools. No query or ingest
   slowest query of a step took 3.4 to 6.7 s, as in the healthy run.
 - The third row measures the clients' hosts: the jobs received 150 MB/s on each, and their cores were 83% busy over the whole run. Each host had also
   added its own user for the jobs. Hence `--job-hosts`, and one user for all.
-- After 5 minutes the derived chunks were rebuilt, and the primaries awaited the end of the rack's grace period.
+- After 5 minutes, 245 of the 450 MB were rebuilt and no transfer ran, as the rack's grace period intends.
 
 **Power cuts.** All 25 hosts lost their unsynced writes, and 24 started again. The first right answer, a `count` of a gene, came after 10.6, 10.0 and 12.0 s,
-each time without another rack that held a voter at first. The third cut interrupted a series of ingests: the 9 acknowledged batches were whole, and the one in progress
+without rack 1, 2 and 3 in turn. The third cut interrupted a series of ingests: the 9 acknowledged batches were whole, and the one in progress
 finished. The first two were meant to do that too, but my ingest script was wrong.
 
 **Throughput per node.** `capacity --mixes dense --slowdown 3 --users 40`, which keeps the load below the hosts' links: 5.42 and 5.73 queries/s. 40 local nodes with the same
