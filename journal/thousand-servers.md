@@ -48,3 +48,18 @@ finished. The first two were meant to do that too, but my ingest script was wron
 values per node gave 8.77, so the ratio is 0.62 and 0.65. The disks were saturated in both, and read 446 and 393 kB/s each. At 40 nodes the clients received 2.1 times the
 bytes that the disks read, and at 1,000 nodes 1.0. The likely cause is that a gene's 17 MB are requested at once, so that concurrent scans of it meet in the
 disks' queues and share reads, while its 370 MB exceed a process's bound on bytes in flight.
+
+## The question for a second run
+
+Those runs preceded the scheduler's changes for bulk users and the link limit, which aim at both misses. Do they hold the others' p99 beside the burst within twice the
+healthy one, and do they restore the shared reads at 1,000 nodes? One machine cannot say. Idle, with the dense mix at 2 queries/s and 2 genes, `combined` took 89% of its
+cores and 105 GiB while the disks were 28% busy:
+
+| p95 in seconds, one machine, alternating | Genes | Genomes | Lookups | Last job | Failed of 2,132 |
+|---|---|---|---|---|---|
+| 94cd9eca | 63.9 | 12.4 | 25.8 | 113 | 0 |
+| a64983b9 | 22.4 | 9.9 | 10.0 | 79.2 | 0 |
+| 94cd9eca | A client was killed as the memory ran out | | | | |
+| a64983b9 | 28.9 | 8.6 | 14.8 | 79.4 | 0 |
+
+So the same 36 hosts run the same three measurements once more, on the final code.
