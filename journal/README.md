@@ -141,6 +141,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [Against the baseline](baseline.md)
 - [The cost of the fixes since 727122b](cost-of-fixes.md)
 - [Runs on 24, 400 and 963 real machines](scale-runs.md)
+- [One dimension at a time at true size](true-size.md)
 - [1,000 servers and 1,000 users with a rack down](thousand-servers.md)
 - [The executor on 400 servers and 991 nodes](four-hundred-servers.md)
 - [The read path against 0.1.0 on 48 virtual machines](release-comparison.md)

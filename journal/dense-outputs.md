@@ -65,7 +65,59 @@ apart, under different loads. `-Ou` of 3.9 GB into a pipe was therefore repeated
 
 So `-Ou` has about 1.1 times the release's speed, and misses its target. Finding the repetitions still costs a tenth of its user time.
 The gain of splicing is smaller here than in its own two runs, and neither series had a core to spare for the reader. To a file, the
-kernel takes 4 to 13 times the client's user time; `O_DIRECT` is the next thing to try.
+kernel takes 4 to 13 times the client's user time, which [direct I/O](#third-pass) removes.
+
+## Third pass
+
+The store has 25 batches of 20,000 samples and 968 M stored cells (`--gene-sites 8000`), and the same genomes. Version 0.2.0 and the current
+one each had their own 24 nodes, on 4 cores with the client, and alternated 3 times. Caches were 16 MiB a node. `view` read a tenth of the gene,
+and `-Oz` a twentieth. Files were on ext4. Uncompressed outputs had equal checksums. CPU seconds, user and system:
+
+| Form | CPU of | 0.2.0 | Now | Ratio of medians | Target |
+|---|---|---|---|---|---|
+| `-Ou`, 5.3 GB to a file | Client | 8.63; 5.38; 5.59 | 2.07; 1.89; 2.07 | 2.7 | 2 |
+| `-Ou` into `cksum` | Client | 2.49; 3.07; 4.24 | 1.92; 2.66; 2.81 | **1.15** | 2 |
+| `-Ob` | Client | 4.39; 4.45; 4.29 | 2.75; 2.77; 2.58 | **1.6** | 2 |
+| `-Oz` | Client | 25.1; 25.6; 24.4 | 5.20; 6.28; 4.93 | **4.8**; user time 6.1 | 6 |
+| Split PGEN | All | 4.66; 3.94; 4.23 | 0.99; 1.15; 1.11 | **3.8** | 4 |
+| `count` | All | 2.92; 2.70; 2.32 | 0.290; 0.277; 0.263 | **9.7** | 10 |
+| … masked | All | 12.7; 10.6; 11.9 | 0.266; 0.230; 0.258 | 46 | 40 |
+| `--non-reference`, 3.8 M rows | All | 1.14; 0.79; 0.94 | 0.63; 0.78; 0.76 | **1.2**; client 1.4 | 3 |
+
+The earlier 0.7 for `-Ou` was no regression: it compared system times under different loads. Before direct I/O, user times were equal
+(0.87 to 1.01 s against 0.98 to 1.03), and system times were 1.7 to 3.3 s against 4.4 to 7.7. `count` and PGEN gained only from the longer gene,
+probably because start-up weighs less; the benchmark's default gene is twice as long again.
+
+| Change | By itself |
+|---|---|
+| A file continues with `O_DIRECT` after 64 MiB, from two buffers of 8 MiB | `-Ou`: 2.52, 4.21 and 4.31 s before; 2.07, 1.89 and 2.07 after. For 10.6 GB on busier cores, 14.3 and 13.2 before; 3.2 and 3.2 after. `-Ob`: 2.92, 3.24 and 2.73 before; 2.75, 2.77 and 2.58 after |
+| The text matcher's trial accepts 1.16 instead of 1.10. Rows of 3 alleles had failed it, although their blocks take only 1.075 times libdeflate's size | User time of `-Oz`: 4.88, 4.15 and 3.97 s before; 3.74, 3.63 and 3.51 after. The size grew by 0.4%, to 0.95 of 0.2.0's. The real files were not measured again |
+
+**Writing 3 GiB**, two runs of a test program, in CPU seconds: `writev` 2.3 and 2.9; after `fallocate` 1.2 and 2.0; with `RWF_DONTCACHE`,
+which needs Linux 6.14, 0.66 and 0.68; `O_DIRECT` with its copy, in writes of 1 MiB 0.37 and 0.29, of 8 MiB 0.19 and 0.30, of 32 MiB 0.18 and 0.18.
+A virtual machine that returns free pages to its host overstates the first figure. Direct I/O costs the next reader its cache, and would make
+the writer wait for a slow disk. So short outputs stay cached, and the writer returns to the page cache once it has waited for more than
+0.5 s and 1 s per GB. It opens the file a second time, because setting the flag would change a descriptor that the shell shares.
+
+`one_query` then ran on that shape with commit 306e1cce alone, on 32 cores at a load of 125 to 530, and every answer was right. Ratios of medians:
+
+| Measure | Target | Measured |
+|---|---|---|
+| CPU time of client and nodes with 3 machines down and repair paused ÷ healthy: PGEN; a genome; `--non-reference` | ≤ 1.3 in time | 0.93; 1.1; 1.3 |
+| … `calls`; masked `--max-af`; `count`; masked | | **1.5; 2.5; 1.8; 2.4** |
+| … `-Ou`; `-Ob`; `scan`; `scan_batches` | | **2.1; 2.5; 1.7; 2.0** |
+| A peer's CPU time ÷ the client's, on one batch: BCF; `calls`; `count` | 4; 100; 2 | **1.7; 16; 1.4** |
+| … a genome, which bcftools reads from a file of that sample alone | | 2.9 |
+| Client's CPU time of `scan` ÷ `scan_batches` | 4 | **2.8** |
+
+| Remaining miss | Profile | Attempt |
+|---|---|---|
+| `-Ou` into a pipe | The kernel has 57%: waking the reader 12%, clearing new pages 11%, copying the stored cells 7%, the pipe's lock 4%. The entropy decoder has 6% | In a test program, huge pages for the spliced cells and sleeping while the pipe is nearly full changed nothing: 0.15 to 0.29 s for 2 GB in all variants, with a third of the context switches |
+| `-Ob` | Clearing new pages up to 38%, tokens 9%, matches 6%, Huffman codes 6%, copies 3% | A lower `--memory-limit` clears fewer pages, but decodes units repeatedly: at 1G, `-Ou` took 3 times the user time, and the nodes 7 times |
+| `-Oz` | Before the change: clearing new pages 34%, libdeflate 12%, tokens 11%, matches 10%, formatting 8% | The trial's limit |
+| PGEN | Clearing new pages up to 35%; no other function over 4% | None |
+| `count` | The kernel 32%, mostly for the process's start; no function over 3% | None |
+| `--non-reference` | The nodes take two thirds, and their profile is flat | None. It needs the carriers stored by sample, which is a new chunk |
 
 ## Wrong guesses
 
