@@ -47,19 +47,25 @@ A discrete-event model, which was not kept, ran the real `FairQueue` with 120 us
 ## Real processes
 
 `runner main capacity --disks hdd --mixes dense --machines 10 --gene-sites 10000 --genes 8 --genome-sites 1000000 --slowdown 5 --seconds 60 --warmup-seconds 50`, with genes of 25
-samples in place of 100. That is the load of each disk among 40, for a quarter of the CPU time. The 6 cores were shared, at load averages of 150 to 600, and the busiest disk was saturated.
+samples in place of 100. That is the load of each disk among 40, for a quarter of the CPU time. The 6 cores were shared, at load averages of 125 to 600, and the busiest disk was saturated.
 No query failed or was wrong.
 
 | Build | Queries/s | p95 of genes; genomes; lookups, s |
 |---|---|---|
-| Before | 5.56 | 74; 40; 66 |
+| Before; the second run got only 2.2 cores | 5.56; 3.94 | 74; 40; 66 and 68; 40; 44 |
 | Served requests withdrawn | 7.56 | 120; 54; 43 |
-| … and the link rule | 11.0 | 35; 21; 44 |
+| … and the link rule; the second run also has the bulk rule of [fairness.md](fairness.md) | **11.0; 10.6** | 35; 21; 44 and 35; 17; 43 |
+| All changes, without slow-disk avoidance. Another run got only 2.1 cores | 11.4; 5.6 | 37 (p99); 16; 42 and 74; 52; 38 |
+| … without merged reads | 5.73 | 64; 40; 70 |
+| … with the settings for flash in place of the disk model | 6.63 | 68; 36; 84 |
+| … with `--position-fields GT`, whose store has 0.68 of the bytes | 4.35 | 102; 52; 50 |
+
+So the changes about double the capacity. Merged reads give 1.9 times, the disk model 1.6, and the second copy of all fields 2.5. The cores were saturated in most runs, which may overstate each of these.
 
 - **The warm-up matters.** With `--slowdown 8 --seconds 50 --warmup-seconds 24`, most queries were each user's first, and two stores gave only 4.66 for 4.53 and 4.80 for 3.68.
 - **Site chunks.** In `disk-share` of genomes on 40 SSDs, the mean disk's utilization over the busiest one's rose from 0.61 to 0.89. The second run was CPU-bound, so its share, 0.47 for
   0.56, shows no gain; with the busiest disk saturated it would be 0.75. Scans of different parts of a batch may now choose different copies, and so cache both.
-- **Slow-disk avoidance does not explain** the fall from 8.1 to 6.4 in [merged-reads.md](merged-reads.md). In the trace above nothing moved, and all reads of the other layout took 1.8% of the
+- **Slow-disk avoidance does not explain** the fall from 8.1 to 6.4 in [merged-reads.md](merged-reads.md). Turning it off changes 4 to 8%, about the noise. In the trace above nothing moved, and all reads of the other layout took 1.8% of the
   disks' time. Those runs had a warm-up of a sixth of a gene's latency. On the 10 machines, of which 2 hold few position-major tiles, genes read a tenth of their tiles from the other layout.
 
 ## Each earlier change by itself
