@@ -22,12 +22,12 @@ and bcftools, and the listings. Their output was compared with that of the old p
 An old client is refused by its wire version. Every configuration key, metric and alert of the old pages is still in the source.
 The old Python blocks, on Dask and Arrow too, and `sgkit_allele_counts.py` ran unchanged, and their row and allele counts equal the CLI's.
 Both old C++ examples built with g++ against the installed API; their rows and DP sums equal those of `view` and bcftools.
-Nothing broke. Slurm's and systemd's commands were not run.
+Nothing broke. The table's runs were made twice, the second at 473a8c59. Slurm's and systemd's commands were not run.
 
 ## Stored formats
 
 `test_stored_formats.py` and `test_upgrade.py` pass for formats 1 to 3. `tests/fixtures/format-4` is new. The promise check's reference model confirmed its
-expected answers. Its writer first ingests with 7 machines drained, because `admin restripe` otherwise has nothing to do.
+expected answers, and its two tests passed 18 of 18 runs. Its writer first ingests with 7 machines drained, because `admin restripe` otherwise has nothing to do.
 
 | Format | Introduced by |
 |---|---|
@@ -89,3 +89,10 @@ After the fixes, at 58e26f6d:
 | Unit tests | 34 of 35 programs passed. `node_test` had a faulty fixture on both systems, which 3a6a4ed1 corrects |
 | Cluster tests: `etcd_membership`, `etcd_defragmentation`, `catalog_epochs`, `catalog_recovery`, `wrong_catalog`, and `upgrade`, which opens etcd 3.4's data. Fault tests: `etcd_leader_faults`, `faulty_voters`, `voter_replacement`, `pending_events` | 66 of 67 passed. The other is the defragmentation test above |
 
+| Cluster tests: `revocation`, `package`. Fault tests: `cold_starts`, `partitions`, `record_quorum`, `revoked_voters` | All 44 passed |
+| Fault tests: `outdated_catalogs`, `recovery_availability` | 3 of 15 ran, and passed |
+| `make demo` | Passed |
+| `make packages` | It upgraded both packages that had a security update. The installed `.deb` and the wheel passed the check of [Packages](#packages) |
+
+Not run there, for lack of time: the other fault tests, among them `commit_availability`, `machine_lists`, `incomplete_recoveries`, `recovery_durability`,
+`retired_hosts` and `revoked_hosts`; the tests of queries, memory limits and Python; and a cluster with members of both etcd 3.4 and 3.5.
