@@ -134,6 +134,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [CI time and intermittent failures](ci.md)
 - [The release check: compatibility, packages and Debian 13](release-check.md)
 - [The manual, its examples and its thresholds](manual.md)
+- [A check of the manual](manual-check.md)
 
 ## Measurements
 
