@@ -391,6 +391,8 @@ corrected, the same record was checked again. Each run without a violation repor
 | The same | 10 | 14, 7 | 8 | 2,169 | 27 | 27 | 34 | No violation, after the correction below |
 | acf94e2c | 11 | 11 × 2 | 3 | 1,975 | 26 | 21 | 28 | One ingest timed out |
 | acf94e2c | 12 | 16, 8 | 3 | 2,109 | 29 | 13 | 31 | Two parts timed out |
+| e4df1874 | 21 | 14, 7 | 15 | 4,294 | 46 | 36 | 54 | No violation |
+| e4df1874 | 22 | 22 × 3 | 9 | 3,101 | 29 | 20 | 35 | One `view` crashed: finding 22 |
 
 Seeds 11 and 12 ran side by side while other work exhausted the host's memory. Both clusters stalled in the same seconds, reads took up to 58 s, and both logged a
 stalled disk on tmpfs within 0.1 s of each other. So the host is the likely cause. No read failed or was wrong, and the writes succeeded when repeated.
@@ -404,6 +406,7 @@ stalled disk on tmpfs within 0.1 s of each other. So the host is the likely caus
 | 19 | With `--all-sites` or a variant list, a chrY row without any call of a selected sample can have `./.` instead of `.` | The model differed | Left. The checker accepts both, in only such a row |
 | 20 | With those options, `calls` can order the alleles of one position unlike `count` | The model differed | Documented. The checker ignores that order |
 | 21 | Of several rows with an undefined AF, `view` names any, not the first | Record, seed 7; 33 of 60 repetitions named a later row | Documented. The checker accepts any row that must fail, and still no row after the first |
+| 22 | **A crash.** A masked PGEN export ended with SIGSEGV if `--all-sites` or a variant list added a batch without a selected sample | Record, seed 22; reproduced in 200 of 200 runs | H113. With its fix, 320 random masked queries of that kind equal the model. No run under faults followed it |
 
 Seed 7 also failed a `wait` on 7 machines with one voter down. That refusal is documented, since no standby exists, so such clusters no longer get that fault.
 In seed 10 the model demanded a mask's refusal where the only selected cells were no-calls. The documents demand it for calls, and the model was corrected.
@@ -422,3 +425,5 @@ In seed 10 the model demanded a mask's refusal where the only selected cells wer
 | `admin restripe` | Besides the record: 94cd9eca wrote and erased batches, one in parts and one with `--position-fields`. The store was upgraded, grown and restriped. Then all voters got their etcd from before the restripe; then etcd and 3 disks were lost | Holds. The old catalog refused to serve and deleted no chunk, and each recovery gave the same answers |
 | `test_erasure_without_spare_machine` (S39) | Reading | **A changed requirement:** an operator must now run the restripe. Its assertions are stricter |
 | The other changes to `tests/fault`, `tests/cluster` and `tests/harness` since d759d2e6 | A comparison of syntax trees, without docstrings | As strict. No timeout, workload or seed of a fault test has changed. `test_etcd_defragmentation.py` now matches only etcd's records that have a value |
+| `tests/cluster/test_restripe.py` | Reading | It compares answers and the stripes on the disks after each step. Its margin is compared only once the cluster has settled, because rebalancing can lower it from 4 to 3; the guarantees now say so |
+| `tile_stripe_fixture.h` (3a6a4ed1), `harness/certificates.py` (00878173) | Reading | As strict: the only repeated message is no operator, and an expired certificate has the same end date |
