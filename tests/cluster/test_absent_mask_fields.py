@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness import run_program
 from harness.literal_batches import COMMON_KEYS
 
 NAMES = ("GQ", "RGQ", "GQX", "DP", "DPI")
@@ -116,6 +117,21 @@ def test_mask_removes_the_dosage(batches):
         "200 G . 1",
         "300 G . .",
     ]
+
+
+@pytest.mark.parametrize("option", ["--all-sites", "--variants=chr1:100:A:G,chr1:200:A:G"])
+def test_masked_pgen_has_the_sites_of_an_unselected_batch(batches, tmp_path, option):
+    """Regression test for H113."""
+    batches.add_batch([GRADED_RECORD], "--unlisted=reference", keys=KEYS)
+    batches.add_batch(["200 A G . . GT:GQ 0/1:50"], "--unlisted=reference", keys=KEYS)
+    selection = [f"--batch={batches.names[0]}", "--min-gq=20", option]
+    batches.cluster.run_command("view", *selection, "-o", tmp_path / "masked.pgen")
+    prefix = tmp_path / "masked"
+    options = ["--memory", 1000, "--threads", 1, "--out", prefix]
+    run_program("plink2", "--pfile", prefix, "--export", "vcf", *options)
+    rows = (line.split() for line in prefix.with_suffix(".vcf").read_text().splitlines())
+    calls = {row[1]: row[9:] for row in rows if not row[0].startswith("#")}
+    assert (calls["100"], calls["200"]) == (["0/1", "./."], ["0/0", "0/0"])
 
 
 def test_decisions_change_the_shard_digest(batches, tmp_path):

@@ -157,8 +157,10 @@ ViewPlan choose_genotype_form(const View& view) {
   for (const ScanBatch& batch : batches) {
     const CallFields& fields =
         call_fields.emplace_back(plan.matrix->batches[call_fields.size()].schema.fields);
-    if (!fields.genotype || fields.local_genotype || fields.coverage_min_depth ||
-        fields.coverage_depth || (batch.removed_fields && batch.needs_key_redaction) ||
+    // A batch that contributes only its sites has no GT column to pack.
+    if (batch.sample_indexes.empty() || !fields.genotype || fields.local_genotype ||
+        fields.coverage_min_depth || fields.coverage_depth ||
+        (batch.removed_fields && batch.needs_key_redaction) ||
         (!fields.mask.has_minimum() && !batch.selects_only_genotypes())) {
       return plan;
     }
