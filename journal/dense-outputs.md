@@ -141,3 +141,8 @@ A model that wrote none of this compared `view -Ou` and `-Ov` in a pipe with a f
 `--memory-limit 48M`. The readers were fast, slow, behind a non-blocking descriptor, behind a pipe that they shrank to 4 KiB, splicing to a file, and
 splicing to 40 further pipes of which the last were read after the writer's exit. All 72 outputs were equal. After a close or a SIGKILL the reader had a
 prefix, and bcftools refused each cut BCF. `-Ob`, `-Oz`, `-Ob1` and `-Oz1` on a CPU with AVX-512 inflated to the same bytes with zlib.
+
+A second model checked direct I/O with outputs of 67 to 361 MB on ext4. `-Ov`, `-Ou`, `-Oz0`, `-Oz1`, `-Ob0` and `-Ob` equalled the pipe's bytes. So did `-Ov` and `-Ou` with `>`,
+`>>`, a longer existing file, a descriptor that the shell also wrote to, and tmpfs, and `-Ov` at sizes on and beside a multiple of 64 KiB. A region read through the
+`--write-index` index equalled that through the index of bcftools. A full disk and `RLIMIT_FSIZE` gave exit code 1. After those, and after SIGINT, SIGTERM and SIGKILL,
+bcftools refused each file. 400 random rows of 2 to 12 alleles and 9,000 samples inflated to the input's calls with `-Oz`, `-Oz1` and `-Oz9`. XFS was not tried.

@@ -52,3 +52,13 @@ The test now compares it once the cluster has settled, and `RestripeChecks` cove
 - All bytes pass through one client, and its speed was not measured at scale. Several batches can be restriped at once from several hosts.
 - A killed restripe starts its batch again.
 - Sparse chunks are built after the commit, so the queries that use them read tiles until then.
+
+## Independent check
+
+A second model restriped batches of about 34 kB: three written by the release (one in parts, one with `--position-fields`) and a new one, with a freeze and
+withdrawals, after growth from 7 machines to 24 in 8 racks. It killed the command at four times, and ran two at once beside a backup; one of those was cancelled.
+It then destroyed a rack, restored a backup from before a withdrawal, restored three deleted stripes with `--damaged-only`, recovered the catalog, and restored to a new
+cluster. A second cluster shrank from 24 machines to 7, with a restripe at 15, 12, 9 and 7, since a drain is refused below the widest stripe. A third restriped a
+batch with a pending erasure through `--node-config`, and the erasure then completed. `view` and `count` gave the same lines after each step, and no withdrawn sample
+returned. With all machines live the margin stayed at 3 in the first two clusters, and at 4 in the third. The chunks' bytes were not searched for withdrawn cells.
+As documented, `--layout position` failed while its chunk was lost, and `--damaged-only` refused chunks that an erasure had rewritten since the backup.

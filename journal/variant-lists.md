@@ -96,3 +96,5 @@ Bounds of AC and of the missing fraction do not need a defined AF, and are teste
   filter, carriers of overlapping alleles are missing, which a reference may not have.
 - BOLT-LMM tested the 571 variants of `gwas_export.sh` with `--verboseStats`. Without that flag Debian's build crashes, also on
   plink2's conversion of the source file. `tests/python/test_downstream_tools.py` repeats both checks where the programs are installed.
+- A second model searched 600,000 sites for 20,000, 100,000 and 250,000 IDs, of which a tenth existed. Each list gave the expected rows on a healthy cluster,
+  after all machines restarted under a paused scan, and twice with 3 of 10 machines killed and restarted during the command.

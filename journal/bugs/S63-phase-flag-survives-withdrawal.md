@@ -20,3 +20,5 @@ Status: fixed.
   migration.
 - **What remains.** The stored manifest keeps the byte, as it keeps the sample's name and ploidies.
 - **Tests.** `tests/cluster/test_withdrawn_phases.py`, and `tests/unit/matrix/sample_phases_test.cc`.
+- **Independent check.** A second model compared 28 batches after a withdrawal with batches that never had the sample. The calls were phased, unphased, haploid,
+  half-missing and missing. The cells were equal in the default, split and merged views, at once and after the erasure.
