@@ -63,3 +63,24 @@ cores and 105 GiB while the disks were 28% busy:
 | a64983b9 | 28.9 | 8.6 | 14.8 | 79.4 | 0 |
 
 So the same 36 hosts run the same three measurements once more, on the final code.
+
+## Second runs
+
+Commit e4df1874, with the same arguments and traces, on newly started hosts. No query or ingest failed, and no answer was wrong.
+
+| Seconds, one run each | Genes, p99 | Genomes, p95 | Lookups, p99 | Sparse, p99 | Last job |
+|---|---|---|---|---|---|
+| Healthy | 10.8 | 3.67 | 11.1 | 7.41 | |
+| `combined`, the maintenance leader's rack destroyed | 14.8 | 10.3 | 8.98 | 13.1 | 35.5 |
+| ÷ healthy (first runs) | 1.37 (1.44) | 2.8 (6.8) | 0.81 (2.3) | 1.77 (2.0) | |
+
+- **The burst disturbs less.** The others' median in its first two steps of 15 s was 2.7 and 1.5 s, against 7.3 and 3.5, and their slowest query 14.4 s, against 26.5.
+- **The healthy p99 is worse than in the first runs, and I could not isolate why.** The disks read the same bytes in the same number of requests. The clients took 17% more CPU time
+  and the nodes 12% less, so the hosts differed. Both runs also had a slow stretch, from 180 and from 240 s on, which sets most of these p99s, and which the first runs did not have.
+  The hosts' other tenants and a regression are both possible; the two commits did not alternate on the same hosts. So the ratios of the last row owe much to a worse denominator:
+  against the first healthy run they are 2.0, 4.2, 1.3 and 2.8.
+- **Throughput per node** rose to 6.09 queries/s, which is 0.69 of the earlier commit's 8.77 at 40 nodes, and presumably less of this commit's. The clients received 1.15 times the
+  bytes that the disks read. The guess about the bound on bytes in flight is therefore neither confirmed nor fixed.
+- Hedged reads of 10 genomes' GT, which had been 226 per query without a fault, were 13.
+
+The release did not run on these hosts.
