@@ -226,3 +226,8 @@ The files that only gained tests are not listed.
 | `commit_monitor_test.cc` | A returning follower needs 4 samples instead of 1 | A changed rule: samples of a stall are 0.3 s apart instead of 0.9 s, so this case takes 0.3 s longer. Two assertions against a false alarm are new |
 | `chunk_reader_test.cc` | The concurrent test has a request cost of 64 KiB instead of 16 | It now covers merged reads, and no longer a flash disk, whose path is that of one extent |
 | `degraded_read_log_test.cc`, `fetch_test.cc`, `operator_test.cc`, `sparse_chunk_test.cc`, `bgzf_test.cc` | New interfaces | As strict or stricter |
+
+## Restripe's failpoints
+
+`test_power_fails_at_each_failpoint` collects every failpoint in the source, so it awaited the 6 new ones of `admin restripe`, which its workload never runs, and
+all 5 groups timed out. It now leaves them out, as it does those of backups. `test_restripe.py` kills the process at each of the 6, but drops no unsynced write there.

@@ -18,6 +18,9 @@ from harness import REPOSITORY_DIRECTORY, wait_until
 # These failpoints are in the client, which has no disk to lose.
 CLIENT_PREFIX = "ingest."
 RECOVERY_FAILPOINT = "recovery_before_end"
+# The workload runs no `admin recover-catalog`, `backup` or `admin restripe`. The tests of those
+# commands kill them at their failpoints.
+ADMIN_COMMAND_PREFIXES = ("recovery_", "backup.", "restore.", "restripe.", "restripe_")
 SPARSE_PREFIX = "sparse_"
 GROUP_COUNT = 5
 PROVOCATION_INTERVAL_SECONDS = 3
@@ -27,10 +30,7 @@ def find_failpoint_names():
     sources = (path.read_text() for path in (REPOSITORY_DIRECTORY / "src").rglob("*.cc"))
     calls = (call for text in sources for call in re.findall(r" hit_failpoint\(([^;{]*);", text))
     names = {name for call in calls for name in re.findall(r'"([\w.]+)"', call)}
-    # Only `admin recover-catalog`, `backup create` and `backup restore` reach the others.
-    return sorted(
-        name for name in names if not name.startswith(("recovery_", "backup.", "restore."))
-    )
+    return sorted(name for name in names if not name.startswith(ADMIN_COMMAND_PREFIXES))
 
 
 def lose_parity_chunk(scenario):
