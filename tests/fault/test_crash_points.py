@@ -21,6 +21,8 @@ RECOVERY_FAILPOINT = "recovery_before_end"
 # The workload runs no `admin recover-catalog`, `backup` or `admin restripe`. The tests of those
 # commands kill them at their failpoints.
 ADMIN_COMMAND_PREFIXES = ("recovery_", "backup.", "restore.", "restripe.", "restripe_")
+# A scan changes nothing, and a killed one would count as failed. Other tests pause one there.
+SCAN_FAILPOINT = "scan.before_slot_read"
 SPARSE_PREFIX = "sparse_"
 GROUP_COUNT = 5
 PROVOCATION_INTERVAL_SECONDS = 3
@@ -30,6 +32,7 @@ def find_failpoint_names():
     sources = (path.read_text() for path in (REPOSITORY_DIRECTORY / "src").rglob("*.cc"))
     calls = (call for text in sources for call in re.findall(r" hit_failpoint\(([^;{]*);", text))
     names = {name for call in calls for name in re.findall(r'"([\w.]+)"', call)}
+    names.remove(SCAN_FAILPOINT)
     return sorted(name for name in names if not name.startswith(ADMIN_COMMAND_PREFIXES))
 
 
