@@ -26,7 +26,6 @@ build:
 	cmake --build build/release
 
 docs: build build/venv/test.stamp
-	PYTHONPATH=bench $(PYTHON) -m performance_page
 	/usr/bin/python3 tools/command_reference.py build/release/bin/fidelis > docs/reference/commands.md
 	/usr/bin/python3 tools/threshold_reference.py > docs/reference/thresholds.md
 

@@ -54,7 +54,7 @@ The trial on 16 KiB understates the matcher, so it now accepts 1.10 instead of 1
 
 ## Results
 
-[The performance page](../docs/performance.md#realistic-batches) has the comparison with the release. Its two versions ran ten minutes
+[The performance page](../docs/performance.md#one-gene-or-one-genome) has the comparison with the release. Its two versions ran ten minutes
 apart, under different loads. `-Ou` of 3.9 GB into a pipe was therefore repeated, three times in turn:
 
 | Client, s | Release | Now |

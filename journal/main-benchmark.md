@@ -166,3 +166,11 @@ On one batch, Fidelis' speed per core is 1.4 times bcftools' for BCF, 5.9 times 
 - `rebuild` and `transposition`, which ran only at a tiny size.
 - 1,000 nodes, and an existing cluster of more than 10.
 - The peers for GT arrays, which `decode_speed --realistic` runs.
+
+## Further cases at 40 nodes
+
+Commit d759d2e6 against 94cd9eca on an idle machine, one run each, with `--trace-seed 11`. The performance page has `pause`, `lag` and `disk-share`. With `--slowdown 2`, the capacity on
+SSDs was 12.3 queries/s against 11.9 for the dense mix, and 26.0 against 7.28 for the full mix. An ingest reached 92, 98 and 90 M cells/s at a64983b9, against 99, 100 and 108, not alternated,
+and 79, 87 and 85 on another machine at d759d2e6.
+
+The page had been generated from JSON files, most of them of 0.2.0's earlier workload. Its present figures come from many drivers and commits, so it is now plain text, and the generator is deleted.

@@ -1,1 +1,0 @@
-"""Generates docs/performance.md and its plots from bench/results/."""
