@@ -174,3 +174,37 @@ SSDs was 12.3 queries/s against 11.9 for the dense mix, and 26.0 against 7.28 fo
 and 79, 87 and 85 on another machine at d759d2e6.
 
 The page had been generated from JSON files, most of them of 0.2.0's earlier workload. Its present figures come from many drivers and commits, so it is now plain text, and the generator is deleted.
+
+## Long runs at 40 nodes
+
+Commit acf94e2c ("new") and 94cd9eca ("old"), `--trace-seed 12`, one run each; the second lines are p50/p95/p99. The latency cases ran for 400 s, the new commit's four at once and the old
+one's two at once. Capacity, transposition and rebuild had `--slowdown 3`, and fairness `--slowdown 2 --rate 1.83`.
+
+    old hdd/full/rack q/s=3.71 genes:p99=39.4(327) genomes:p95=5.19(83) lookups:p99=25.3(326) sparse:p99=36.2(744) disk=76% max=89% link=2% cpu=63% cores=9.7 n=1523
+      genes=0.337/13.6/39.4 genes/gt=0.22/5.73/13.6 genomes=0.484/5.19/17.8 lookups=0.201/7.84/25.3 lookups/all=0.602/21/26.8 lookups/gt=0.119/2.62/4.25 sparse=2.95/23/36.2
+    old hdd/full/kill q/s=3.71 genes:p99=32.6(327) genomes:p95=5.66(83) lookups:p99=16.5(326) sparse:p99=25.3(744) disk=76% max=87% link=2% cpu=63% cores=9.2 n=1523
+      genes=0.322/9.01/32.6 genes/gt=0.2/4.34/7.86 genomes=0.507/5.66/18.7 lookups=0.189/5.99/16.5 lookups/all=0.456/13.6/17.8 lookups/gt=0.104/1.58/3.68 sparse=2.47/16.8/25.3
+    new hdd/full/healthy q/s=3.71 disk=13% max=14% link=1% cpu=60% cores=4.2 n=1523
+      genes=0.175/3.89/6.87 genes/gt=0.105/0.576/0.849 genomes=0.262/0.974/1.45 lookups=0.0628/0.558/0.763 lookups/all=0.135/0.643/0.783 lookups/gt=0.0299/0.214/0.597 sparse=0.286/1.48/2.43
+    new hdd/full/kill q/s=3.71 disk=13% max=16% link=1% cpu=60% cores=4.1 n=1523
+      genes=0.193/3.93/6.53 genes/gt=0.108/0.485/1.42 genomes=0.265/1.02/2.16 lookups=0.0666/0.682/0.911 lookups/all=0.132/0.818/1.2 lookups/gt=0.0307/0.23/0.366 sparse=0.325/1.5/2.57
+    new hdd/full/rack q/s=3.71 disk=17% max=25% link=1% cpu=60% cores=4.8 n=1523
+      genes=0.211/4.19/7.17 genes/gt=0.118/0.527/1.34 genomes=0.305/0.97/2.83 lookups=0.106/0.934/1.17 lookups/all=0.213/1.09/1.29 lookups/gt=0.0458/0.28/0.44 sparse=0.372/1.75/2.65
+    new hdd/full/slow-disk q/s=3.71 disk=16% max=45% link=1% cpu=60% cores=4.3 n=1523
+      genes=0.207/3.85/6.15 genes/gt=0.102/0.519/1.23 genomes=0.283/0.878/1.58 lookups=0.0632/0.69/0.993 lookups/all=0.147/0.88/1.42 lookups/gt=0.0314/0.155/0.449 sparse=0.323/1.53/2.45
+    new hdd/dense/capacity q/s=20.8 genes:p95=17.9(275) genomes:p95=9.46(85) lookups:p95=19.4(272) disk=97% max=97% link=40% cpu=77% cores=23.7 n=1602
+    new hdd/full/capacity q/s=31.6 genes:p95=19.7(208) genomes:p95=11.6(57) lookups:p95=16.6(210) sparse:p99=5.48(470) disk=97% max=97% link=31% cpu=93% cores=29.4 CPU-BOUND n=2511
+    old hdd/dense/capacity q/s=5.58 genes:p95=67.8(67) genomes:p95=21.3(13) lookups:p95=61.4(70) disk=99% max=100% link=10% cpu=84% cores=10.8 CPU-BOUND n=498
+    old hdd/full/capacity q/s=3.34 genes:p95=53.4(17) genomes:p95=22(5) lookups:p95=50.4(19) sparse:p95=59.9(35) disk=99% max=100% link=11% cpu=84% cores=11.9 CPU-BOUND n=345
+    new ssd/full/disk-share/region/all q/s=2.39 share=0.924 genes:p95=15.5(30) disk=100% max=100% link=64% cpu=32% cores=9.6 n=65
+    new ssd/full/disk-share/genome/all q/s=17.1 share=0.656 genomes:p95=3.93(257) disk=69% max=100% link=51% cpu=39% cores=12.0 n=429
+    new hdd/full/disk-share/region/all q/s=3.39 share=0.409 genes:p95=11.5(52) disk=99% max=100% link=12% cpu=44% cores=13.3 n=95
+    new hdd/full/disk-share/genome/all: interrupted by the 130 s timeout of the four measurements
+    new hdd/full/fairness/alone q/s=1.86 genes:p95=2.33(9) genomes:p95=0.272(3) lookups:p95=1.23(13) sparse:p95=0.431(31) disk=14% max=14% link=6% cpu=7% cores=2.2 n=82
+    new hdd/full/fairness/jobs q/s=206 genes:p95=3.55(9) genomes:p95=0.732(3) lookups:p95=1.21(13) sparse:p95=1.15(31) jobs:max=21.7(6303) disk=99% max=100% link=50% cpu=98% cores=31.1 CPU-BOUND n=10537
+    new hdd/full/fairness/hot-gene q/s=9.88 genes:p95=2.44(9) genomes:p95=0.397(3) lookups:p95=1.04(13) sparse:p95=0.681(31) disk=11% max=12% link=59% cpu=88% cores=27.5 CPU-BOUND n=471
+    new hdd/dense/transposition q/s=19.3 share=0.00677 built=2.36e+06 kept=0.957 genes:p95=18.1(250) genomes:p95=9.78(76) lookups:p95=18.7(254) disk=97% max=98% link=32% cpu=72% cores=21.9 n=1416
+    new hdd/dense/rebuild q/s=19.7 share=0.00881 built=2.13e+06 kept=0.94 genes:p95=19.8(252) genomes:p95=10.1(77) lookups:p95=19.8(267) disk=94% max=98% link=34% cpu=80% cores=24.7 CPU-BOUND n=1514
+
+A healthy gene's p95 of 3.9 s there raised the suspicion of a regression, since d759d2e6 alone had taken 1.21 s. Commit 4bd9f1bb alone, with that earlier trace and on another machine, gave
+1.35 s for genes, 0.18 for genomes, 0.63 for lookups and 0.39 for sparse forms, against 1.21, 0.21, 0.69 and 0.46. So the shared machine or the longer trace explains it, not the code.
