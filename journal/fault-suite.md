@@ -232,3 +232,6 @@ The files that only gained tests are not listed.
 `test_power_fails_at_each_failpoint` collects every failpoint in the source, so it awaited the 6 new ones of `admin restripe`, which its workload never runs, and
 all 5 groups timed out. It now leaves them out, as it does those of backups. `test_restripe.py` kills the process at each of the 6, but drops no unsynced write there.
 It also leaves out `scan.before_slot_read`, which was added to pause a scan across a restripe, and has no machine whose power could fail.
+
+A non-author checked both changes: `find_failpoint_names()` returns the same 42 names as at 5021dde5. By its source, `test_restripe.py` kills the client at 3 of
+the 6 failpoints and a coordinator at the other 3. That check ran neither test.

@@ -57,6 +57,10 @@ All are under the limit of 1.25. With the default limit, all fields of the gene 
 | 500 batches with GT | `many_batches --batches 500`, with concurrent ingests | With 2,000 samples, all of that script's checks of names and counts. With 20,000, one sample's records; the check of `samples` failed, since it expected the order of serial commits, and the later ones did not run |
 | The catalog: 12.4 M chunks | `fidelis-planning --plans 400` | Every plan's slots |
 
+The failure of `samples` was reproduced with 24 batches of 200 samples and 8 concurrent ingests, which committed in the order 1, 2, 0, 4, 7, and so on.
+The listing equaled the inputs' 4,800 names in the order of `batches`, and the header of `view`. So only the check's expected order was wrong:
+it assumes the script's serial ingests. The store of 10 M samples was not built again.
+
 ## Findings
 
 - **Sample names dominate a variant.** A million names have 65 MB, and their copies raise the client's RSS to 540 MiB. Page faults take about two thirds of its time.
