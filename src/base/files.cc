@@ -90,6 +90,12 @@ Status File::sync_to_disk() const {
   return {};
 }
 
+Status File::close_file() {
+  const FileOperationScope operation(FileOperationKind::kSync, path_);
+  if (close(std::exchange(descriptor_, -1)) != 0) return make_errno_error("close", path_);
+  return {};
+}
+
 Result<uint64_t> File::get_size() const {
   struct stat attributes{};
   if (fstat(descriptor_, &attributes) != 0) return make_errno_error("stat", path_);
@@ -114,10 +120,10 @@ Status write_file_atomically(const std::filesystem::path& path, std::string_view
   const std::string temporary_path =
       fmt::format("{}.{:x}.tmp", path.string(), generate_random_id());
   const auto write_and_rename = [&]() -> Status {
-    const File file =
-        FIDELIS_TRY(File::open_path(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
+    File file = FIDELIS_TRY(File::open_path(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
     FIDELIS_TRY(file.write_at(0, view_as_bytes(content)));
     FIDELIS_TRY(file.sync_to_disk());
+    FIDELIS_TRY(file.close_file());
     const FileOperationScope operation(FileOperationKind::kDirectoryChange, path);
     if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_errno_error("replace", path);
     return {};

@@ -36,6 +36,9 @@ class File {
   Status write_at(uint64_t offset, ByteSpan bytes) const;
   /// After an error the written bytes may be lost even if a later call succeeds: do not retry.
   Status sync_to_disk() const;
+  /// Reports the write errors that a file system defers to close(2), which the destructor cannot.
+  /// The file is closed also after an error.
+  Status close_file();
   Result<uint64_t> get_size() const;
   int get_descriptor() const { return descriptor_; }
 
@@ -50,7 +53,8 @@ class File {
 /// Reads to the end, so `path` may be a pipe.
 Result<std::string> read_file(const std::filesystem::path& path);
 
-/// Replaces `path` through a temporary file, and syncs both the file and its directory.
+/// Replaces `path` through a temporary file, which is synced and closed first, and syncs the
+/// directory.
 Status write_file_atomically(const std::filesystem::path& path, std::string_view content,
                              int mode = 0600);
 

@@ -163,7 +163,7 @@ Status ChunkFileWriter::finish_file(ByteSpan last_pages, const proto::ChunkDescr
                                                                    : "build_before_file_sync");
   FIDELIS_TRY(file_.sync_to_disk());
   const Status status = verify_file(ByteSpan(tail).last(kPageBytes), descriptor, read_back);
-  if (status) return {};
+  if (status) return file_.close_file();
   return make_error(ErrorCode::kIoError, "the disk does not return the written chunk {}: {}",
                     format_chunk_key(key_), status.get_error().message);
 }

@@ -59,7 +59,7 @@ class ChunkFileWriter {
 
   Disk& disk_;
   const std::filesystem::path path_;
-  const File file_;
+  File file_;
   const ChunkKey key_;
   const DiskFlow flow_;
   DigestBuilder digest_;

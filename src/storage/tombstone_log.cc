@@ -90,9 +90,10 @@ Status TombstoneLog::sync_entries() {
   if (durable_size_bytes_ == 0) {
     FIDELIS_TRY(write_file_atomically(path_, view_as_text(entries)));
   } else {
-    const File file = FIDELIS_TRY(File::open_path(path_, O_WRONLY | O_CREAT));
+    File file = FIDELIS_TRY(File::open_path(path_, O_WRONLY | O_CREAT));
     FIDELIS_TRY(file.write_at(durable_size_bytes_, entries));
     FIDELIS_TRY(file.sync_to_disk());
+    FIDELIS_TRY(file.close_file());
   }
   durable_size_bytes_ += entries.size();
   unsynced_keys_.clear();

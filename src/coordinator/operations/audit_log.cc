@@ -21,9 +21,10 @@ constexpr size_t kMaxRefusalsPerMinute = 1000;
 constexpr Duration kAppendQueueTimeout = 3s;
 
 Status append_line(const std::filesystem::path& path, std::string_view line) {
-  const File file = FIDELIS_TRY(File::open_path(path, O_WRONLY | O_CREAT));
+  File file = FIDELIS_TRY(File::open_path(path, O_WRONLY | O_CREAT));
   const uint64_t size_bytes = FIDELIS_TRY(file.get_size());
   Status status = file.write_at(size_bytes, view_as_bytes(line));
+  if (status) status = file.close_file();
   // A partial line would make the next one unreadable.
   std::error_code ignored;
   if (!status) resize_file(path, size_bytes, ignored);
