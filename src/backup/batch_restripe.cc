@@ -1,6 +1,7 @@
 #include "backup/batch_restripe.h"
 
 #include <algorithm>
+#include <map>
 #include <thread>
 
 #include "backup/batch_export.h"
@@ -46,9 +47,9 @@ Status visit_stripes(Session& session, uint64_t attempt_id, const StripeVisitor&
   }
 }
 
-/// Returns the data slot of a new stripe that has the content of `source`.
-proto::Slot copy_slot(const proto::Slot& source) {
-  proto::Slot slot = BackupChunk::describe_slot(source).make_slot();
+/// Returns the data slot of a new stripe that has `chunk` in place of `source`.
+proto::Slot copy_slot(const proto::Slot& source, const BackupChunk& chunk) {
+  proto::Slot slot = chunk.make_slot();
   *slot.mutable_intervals() = source.intervals();
   return slot;
 }
@@ -70,7 +71,7 @@ class BatchRestripe {
         attempt_(session, /*is_part=*/false, record.attempt_id()) {}
 
   /// Packs the chunks as the writer will, so that it reserves exactly its stripes.
-  Status make_plan() {
+  Status make_plan(const RestoredChunkSelector& select_chunk = {}) {
     proto::PlanRestripeRequest request;
     request.set_attempt_id(plan_.attempt_id);
     cluster_ = FIDELIS_TRY(session_.call_coordinator<proto::PlanRestripeResponse>(request));
@@ -79,21 +80,30 @@ class BatchRestripe {
       if (!chunks.empty())
         add_stripe(chunks.size(), chunks.front().slot.primary().size_bytes(), plan_.planned);
     };
-    FIDELIS_TRY(visit_stripes(session_, plan_.attempt_id, [&](const StripePage& page, int index) {
-      const proto::Stripe& stripe = page->stripes(index);
-      add_stripe(get_data_slot_count(stripe), stripe.slots().rbegin()->primary().size_bytes(),
-                 plan_.current);
-      const ErasureCounts counts = ErasureCounts::describe_stripe(stripe);
-      least_counts_ = least_counts_.select_least_counts(counts);
-      lacks_grants_ |=
-          !page->grants().empty() && !counts.covers_counts(ErasureCounts::describe_page(*page));
-      for (const proto::Slot& slot : stripe.slots()) {
-        if (slot.kind() == proto::SLOT_KIND_PARITY) break;
-        plan_.data_bytes += slot.primary().size_bytes();
-        add_planned_stripe(packer.add_chunk({.slot = slot}));
-      }
-      return Status();
-    }));
+    FIDELIS_TRY(
+        visit_stripes(session_, plan_.attempt_id, [&](const StripePage& page, int index) -> Status {
+          const proto::Stripe& stripe = page->stripes(index);
+          add_stripe(get_data_slot_count(stripe), stripe.slots().rbegin()->primary().size_bytes(),
+                     plan_.current);
+          const ErasureCounts counts = ErasureCounts::describe_stripe(stripe);
+          least_counts_ = least_counts_.select_least_counts(counts);
+          const bool has_grant =
+              page->grants().empty() || counts.covers_counts(ErasureCounts::describe_page(*page));
+          for (uint32_t slot_index = 0; slot_index < get_data_slot_count(stripe); ++slot_index) {
+            proto::Slot slot = stripe.slots(static_cast<int>(slot_index));
+            std::optional<RestoredChunk> restored;
+            if (select_chunk) restored = FIDELIS_TRY(select_chunk(stripe, slot_index, has_grant));
+            lacks_grants_ |= !has_grant && !restored;
+            if (restored) {
+              slot = copy_slot(slot, restored->chunk);
+              least_counts_ = least_counts_.select_least_counts(restored->erasure_counts);
+              restored_chunks_.emplace(restored->chunk.get_position(), std::move(*restored));
+            }
+            plan_.data_bytes += slot.primary().size_bytes();
+            add_planned_stripe(packer.add_chunk({.slot = slot}));
+          }
+          return Status();
+        }));
     std::ranges::for_each(packer.take_remaining_stripes(), add_planned_stripe);
     return {};
   }
@@ -145,6 +155,7 @@ class BatchRestripe {
     proto::BeginRestripeRequest request;
     request.set_attempt_id(plan_.attempt_id);
     request.set_data_slot_count(cluster_.data_slot_count());
+    request.set_has_restored_chunks(!restored_chunks_.empty());
     proto::StripeRange& range = *request.mutable_stripes();
     range.set_first_stripe_index(cluster_.first_stripe_index());
     range.set_end_stripe_index(cluster_.first_stripe_index() + plan_.planned.stripe_count);
@@ -209,6 +220,13 @@ class BatchRestripe {
   /// Thread-safe. It fetches the record again after a failure, since the chunks may have moved.
   Result<PendingChunk> read_slot(StripePage page, int index, uint32_t slot_index,
                                  SpillStore& store) const {
+    const proto::Slot& source = page->stripes(index).slots(static_cast<int>(slot_index));
+    if (const auto found = restored_chunks_.find(BackupChunk::describe_slot(source).get_position());
+        found != restored_chunks_.end()) {
+      Buffer content = FIDELIS_TRY(found->second.load_content());
+      return PendingChunk{copy_slot(source, found->second.chunk),
+                          FIDELIS_TRY(store.store_bytes(std::move(content))).get_source()};
+    }
     const uint32_t stripe_index = page->stripes(index).stripe_index();
     const TimePoint deadline = Clock::now() + options_.timeout;
     int loss_count = 0;
@@ -216,7 +234,8 @@ class BatchRestripe {
       FIDELIS_TRY(attempt_.check_active());
       Result<Buffer> payload = read_exported_chunk(session_, *page, index, slot_index);
       if (payload) {
-        return PendingChunk{copy_slot(page->stripes(index).slots(static_cast<int>(slot_index))),
+        const proto::Slot& slot = page->stripes(index).slots(static_cast<int>(slot_index));
+        return PendingChunk{copy_slot(slot, BackupChunk::describe_slot(slot)),
                             FIDELIS_TRY(store.store_bytes(payload.take_value())).get_source()};
       }
       loss_count += payload.has_code(ErrorCode::kCorruption) ? 1 : 0;
@@ -229,13 +248,15 @@ class BatchRestripe {
   }
 
   Status commit_stripes() const {
+    proto::CommitRestripeRequest request;
+    for (const auto& [position, restored] : restored_chunks_)
+      request.add_restored_digests(restored.chunk.digest.serialize_bytes());
     uint32_t least_count = UINT32_MAX;
     TimePoint deadline;
     for (Backoff backoff(100ms, 5s);; std::this_thread::sleep_for(backoff.take_delay())) {
-      const uint32_t stripe_count =
-          FIDELIS_TRY(call_as_writer<proto::CommitRestripeResponse>(proto::CommitRestripeRequest(),
-                                                                    kRestripeCommitTimeout))
-              .incomplete_stripe_count();
+      const uint32_t stripe_count = FIDELIS_TRY(call_as_writer<proto::CommitRestripeResponse>(
+                                                    request, kRestripeCommitTimeout))
+                                        .incomplete_stripe_count();
       if (stripe_count == 0) return {};
       if (stripe_count < least_count) deadline = Clock::now() + options_.timeout;
       least_count = std::min(least_count, stripe_count);
@@ -258,6 +279,8 @@ class BatchRestripe {
   /// A chunk may have more erasures than its stripe's record, which maintenance then repeats.
   ErasureCounts least_counts_{UINT32_MAX, UINT32_MAX};
   bool lacks_grants_ = false;
+  /// By BackupChunk::get_position().
+  std::map<std::pair<uint32_t, uint32_t>, RestoredChunk> restored_chunks_;
   IngestAttempt attempt_;
 };
 
@@ -312,6 +335,14 @@ Result<size_t> restripe_batches(Session& session, const RestripeOptions& options
     ++batch_count;
   }
   return batch_count;
+}
+
+Status restripe_with_restored_chunks(Session& session, const proto::BatchRecord& record,
+                                     const RestoredChunkSelector& select_chunk) {
+  const RestripeOptions options;
+  BatchRestripe restripe(session, options, record);
+  FIDELIS_TRY(restripe.make_plan(select_chunk));
+  return restripe.run_restripe([](uint64_t) {});
 }
 
 }  // namespace fidelis

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "backup/backup_report.h"
+#include "backup/batch_export.h"
 #include "executor/session.h"
 
 namespace fidelis {
@@ -44,5 +46,23 @@ struct RestripeOptions {
 /// for a batch name; kFailedPrecondition for a pending erasure, a concurrent withdrawal or paused
 /// maintenance; kTimeout; those of StripeWriter.
 Result<size_t> restripe_batches(Session& session, const RestripeOptions& options);
+
+/// A chunk that a restripe takes from a backup, in place of the cluster's.
+struct RestoredChunk {
+  BackupChunk chunk;
+  ErasureCounts erasure_counts;
+  /// Thread-safe.
+  std::function<Result<Buffer>()> load_content;
+};
+
+/// Returns nothing for a data slot that is to be read from the cluster, which needs `has_grant`.
+using RestoredChunkSelector = std::function<Result<std::optional<RestoredChunk>>(
+    const proto::Stripe& stripe, uint32_t slot_index, bool has_grant)>;
+
+/// Rewrites the batch of `record`, whatever its shape, with the chunks of `select_chunk`.
+/// Maintenance then repeats the erasures that any of them lacks. Errors: those of
+/// restripe_batches() and `select_chunk`.
+Status restripe_with_restored_chunks(Session& session, const proto::BatchRecord& record,
+                                     const RestoredChunkSelector& select_chunk);
 
 }  // namespace fidelis

@@ -88,7 +88,8 @@ uint32_t count_incomplete_stripes(const Batch& batch, const Batch& restriped,
   });
 }
 
-Status check_restriped_content(const Batch& batch, const Batch& restriped) {
+Status check_restriped_content(const Batch& batch, const Batch& restriped,
+                               const std::set<std::string>& restored_digests) {
   FIDELIS_TRY(BatchIndex::build_index(*batch.manifest, restriped));
   const BatchIndex index = FIDELIS_TRY(BatchIndex::build_index(*batch.manifest, batch));
   for (const auto& stored : restriped.stripes) {
@@ -105,7 +106,9 @@ Status check_restriped_content(const Batch& batch, const Batch& restriped) {
           source.get_serialized_slot(source.data_slots[position.slot_index]);
       proto::Slot source_slot;
       source_slot.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
-      if (has_same_content(slot, source_slot) && !claims_further_erasure(*stored, source)) continue;
+      const bool has_expected_content =
+          has_same_content(slot, source_slot) || restored_digests.contains(slot.primary().digest());
+      if (has_expected_content && !claims_further_erasure(*stored, source)) continue;
       return make_error(ErrorCode::kFailedPrecondition,
                         "stripe_index={} slot_index={} differs from the chunk of batch \"{}\", as "
                         "after an erasure; run the restripe again",

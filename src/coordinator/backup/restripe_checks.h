@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <string>
 
 #include "catalog/catalog_snapshot.h"
 
@@ -25,7 +27,9 @@ uint32_t count_incomplete_stripes(const Batch& batch, const Batch& restriped,
                                   bool requires_rack_spread);
 
 /// Errors: those of BatchIndex::build_index(); kFailedPrecondition unless each data slot of
-/// `restriped` has the content of that in `batch`, in a stripe that claims no further erasure.
-Status check_restriped_content(const Batch& batch, const Batch& restriped);
+/// `restriped` has the content of that in `batch` or one of `restored_digests`, in a stripe that
+/// claims no further erasure.
+Status check_restriped_content(const Batch& batch, const Batch& restriped,
+                               const std::set<std::string>& restored_digests = {});
 
 }  // namespace fidelis

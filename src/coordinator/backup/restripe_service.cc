@@ -116,7 +116,7 @@ Result<proto::Empty> RestripeService::begin_restripe(const proto::BeginRestripeR
     *restripe.mutable_stripes() = range;
     restripe.set_withdrawn_sample_count(record.withdrawn_sample_indexes_size());
     restripe.set_erased_info_key_count(record.erased_info_keys_size());
-    restripe.set_has_unerased_sources(has_unerased_stripe(*batch));
+    restripe.set_has_unerased_sources(request.has_restored_chunks() || has_unerased_stripe(*batch));
     record.set_issued_stripe_count(range.end_stripe_index());
     add_record_change(*batch, record, transaction);
     FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(transaction)));
@@ -155,7 +155,8 @@ Result<proto::CommitRestripeResponse> RestripeService::commit_restripe(
         count_incomplete_stripes(batch, restriped, list_failure_domains(nodes, context_.registry),
                                  StripeCapacity::measure_capacity(nodes).requires_rack_spread()));
     if (response.incomplete_stripe_count() != 0) return {};
-    FIDELIS_TRY(check_restriped_content(batch, restriped));
+    FIDELIS_TRY(check_restriped_content(
+        batch, restriped, {request.restored_digests().begin(), request.restored_digests().end()}));
     FIDELIS_TRY(confirm_primaries(context_, restriped));
     Transaction transaction;
     add_record_change(batch, restriped.record, transaction);
