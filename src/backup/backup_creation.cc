@@ -63,7 +63,9 @@ class BackupCreation {
     while (!FIDELIS_TRY(export_batches())) {
       FIDELIS_TRY(apply_catalog(FIDELIS_TRY(export_catalog(session_, true))));
     }
-    report_unknown_files(FIDELIS_TRY(commit_snapshot()), options_.observer);
+    const UnlistedFiles files = FIDELIS_TRY(commit_snapshot());
+    report_unknown_files(files, options_.observer);
+    report_.failures = files.failures;
     report_.unix_seconds = snapshot_.unix_seconds();
     for (const proto::BackupBatch& batch : snapshot_.batches()) report_batch(batch);
     report_damage();
@@ -92,13 +94,26 @@ class BackupCreation {
     }
     const NameHashes withdrawn_names = find_added_withdrawals(catalog, snapshot_);
     snapshot_ = merge_catalog(snapshot_, catalog);
-    if (withdrawn_names.empty()) return {};
+    catalog_unix_seconds_ = catalog.unix_seconds();
     // A name means one person, and no erasure reaches the batches that only the backup has.
     for (proto::BackupBatch& batch : *snapshot_.mutable_batches()) {
       if (follows_cluster(batch) || !batch.has_files()) continue;
-      withdraw_names(withdrawn_names, FIDELIS_TRY(directory_.load_manifest(batch)), batch);
+      apply_withdrawals(withdrawn_names, batch);
     }
     return {};
+  }
+
+  /// Without a readable manifest, the names wait in `batch` for a later run or for its restore.
+  void apply_withdrawals(NameHashes names, proto::BackupBatch& batch) {
+    names.merge(take_unresolved_names(batch));
+    if (names.empty()) return;
+    const Result<proto::Manifest> manifest = directory_.load_manifest(batch);
+    if (manifest) {
+      withdraw_names(names, *manifest, batch);
+      return;
+    }
+    batch.mutable_unresolved_name_hashes()->Assign(names.begin(), names.end());
+    manifest_errors_[batch.batch_id()] = manifest.get_error().message;
   }
 
   /// Commits the previous snapshot without them, so that their space is free for this run.
@@ -216,6 +231,12 @@ class BackupCreation {
                          (has_unerased_files ? ", which hold withdrawn values" : ""));
       return;
     }
+    if (!batch.unresolved_name_hashes().empty()) {
+      failures.push_back(
+          fmt::format("the files of {} may hold values of withdrawn samples, and {}; repair that "
+                      "file, or pass --prune-batch",
+                      name, manifest_errors_.at(batch.batch_id())));
+    }
     if (batch.divergence() == proto::DIVERGENCE_LOST_WITHDRAWAL) {
       failures.push_back(fmt::format(
           "the cluster has lost a withdrawal of {}, which the backup keeps; repeat it", name));
@@ -257,7 +278,7 @@ class BackupCreation {
 
   void record_backup(uint64_t withdrawal_digest) const {
     proto::RecordBackupRequest request;
-    request.mutable_record()->set_unix_seconds(snapshot_.unix_seconds());
+    request.mutable_record()->set_unix_seconds(catalog_unix_seconds_);
     request.mutable_record()->set_sequence(snapshot_.sequence());
     request.mutable_record()->set_withdrawal_digest(withdrawal_digest);
     if (const auto response = session_.call_coordinator<proto::Empty>(request); !response) {
@@ -272,8 +293,10 @@ class BackupCreation {
   uint64_t epoch_ = 0;
   /// The previous snapshot, and then the next one.
   proto::BackupSnapshot snapshot_;
-  /// By batch ID.
+  int64_t catalog_unix_seconds_ = 0;
+  /// These two are by batch ID.
   std::map<uint64_t, BatchProgress> progress_;
+  std::map<uint64_t, std::string> manifest_errors_;
   uint64_t visited_chunk_count_ = 0;
   uint64_t total_chunk_count_ = 0;
   TimePoint progress_time_ = Clock::now();

@@ -2,13 +2,18 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <map>
 
+#include "backup/snapshot_merge.h"
+#include "base/failpoint.h"
 #include "model/format_version.h"
 #include "model/manifest_encoding.h"
+#include "model/sample_name_hash.h"
 
 namespace fidelis {
 namespace {
@@ -38,11 +43,20 @@ bool is_content_name(std::string_view name, std::string_view kind_pattern) {
 
 constexpr std::string_view kSnapshotPattern = "snapshot.##########";
 
-bool is_snapshot_name(std::string_view name) { return matches_pattern(name, kSnapshotPattern); }
+constexpr std::string_view kReplicaSuffix = ".replica";
 
-/// As write_file_atomically() names it.
+std::string_view remove_suffix(std::string_view name, std::string_view suffix) {
+  return name.ends_with(suffix) ? name.substr(0, name.size() - suffix.size()) : name;
+}
+
+bool is_snapshot_name(std::string_view name) {
+  return matches_pattern(remove_suffix(name, kReplicaSuffix), kSnapshotPattern);
+}
+
+/// Earlier releases put a random number before the suffix.
 bool is_temporary_snapshot_name(std::string_view name) {
-  return is_snapshot_name(name.substr(0, kSnapshotPattern.size())) && name.ends_with(".tmp");
+  return is_snapshot_name(name.substr(0, kSnapshotPattern.size())) &&
+         name.ends_with(kTemporarySuffix);
 }
 
 std::string make_snapshot_name(uint64_t run_number) {
@@ -68,9 +82,60 @@ Result<std::vector<std::string>> list_names(const path& directory) {
   return names;
 }
 
-bool is_real_directory(const path& entry) {
-  std::error_code ignored;
-  return std::filesystem::is_directory(std::filesystem::symlink_status(entry, ignored));
+Result<std::vector<std::string>> list_snapshot_names(const path& directory) {
+  std::vector<std::string> names = FIDELIS_TRY(list_names(directory));
+  std::erase_if(names, std::not_fn(is_snapshot_name));
+  return names;
+}
+
+/// Returns whether `entry` is a directory or a link to one. Two names of one directory are an
+/// error, because each would make the other's files obsolete.
+Result<bool> visit_directory(const path& entry, std::set<path>& visited_directories) {
+  struct stat attributes{};
+  if (stat(entry.c_str(), &attributes) != 0) return make_errno_error("stat", entry);
+  if (!S_ISDIR(attributes.st_mode)) return false;
+  std::error_code error;
+  const path target = std::filesystem::canonical(entry, error);
+  if (error) {
+    return make_error(ErrorCode::kIoError, "cannot resolve {}: {}", entry.string(),
+                      error.message());
+  }
+  if (visited_directories.insert(target).second) return true;
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} and another directory of the backup are both {}; give each its own",
+                    entry.string(), target.string());
+}
+
+/// The deletion of a link would leave the content, and its target may belong to another backup.
+Status add_obsolete_file(const path& file_path, UnlistedFiles& files) {
+  struct stat attributes{};
+  if (lstat(file_path.c_str(), &attributes) != 0) return make_errno_error("stat", file_path);
+  if (S_ISLNK(attributes.st_mode)) {
+    files.failures.push_back(
+        fmt::format("{} is a symbolic link to a file that may hold withdrawn values; delete both",
+                    file_path.string()));
+  } else {
+    files.obsolete_paths.push_back(file_path);
+  }
+  return {};
+}
+
+/// A run copies the manifest before any chunk, so the manifest names the samples of `batch_path`.
+Result<bool> may_have_withdrawn_sample(const path& batch_path,
+                                       const proto::BackupSnapshot& snapshot) {
+  const NameHashes hashes = find_added_withdrawals(snapshot, {});
+  if (hashes.empty()) return false;
+  for (const std::string& name : FIDELIS_TRY(list_names(batch_path))) {
+    if (!is_content_name(name, kManifestKind)) continue;
+    const auto manifest = decompress_manifest(FIDELIS_TRY(read_file(batch_path / name)));
+    if (!manifest ||
+        std::ranges::any_of(manifest->sample_names(), [&](const std::string& sample_name) {
+          return hashes.contains(hash_sample_name(sample_name));
+        })) {
+      return true;
+    }
+  }
+  return false;
 }
 
 Result<File> lock_directory(const path& directory, bool is_exclusive) {
@@ -90,7 +155,8 @@ Result<proto::BackupSnapshot> read_snapshot(const path& file_path) {
   if (!content.starts_with(std::string(kMagic) +
                            compute_digest(view_as_bytes(body)).serialize_bytes()) ||
       !snapshot.ParseFromArray(body.data(), static_cast<int>(body.size())) ||
-      file_path.filename() != make_snapshot_name(snapshot.run_number())) {
+      remove_suffix(file_path.filename().native(), kReplicaSuffix) !=
+          make_snapshot_name(snapshot.run_number())) {
     return make_error(ErrorCode::kCorruption, "{} is damaged or foreign", file_path.string());
   }
   FIDELIS_TRY(check_format_version(kBackupFormat, snapshot.format_version()));
@@ -121,20 +187,31 @@ Result<BackupDirectory> BackupDirectory::open_for_reading(const path& path) {
 }
 
 Result<proto::BackupSnapshot> BackupDirectory::load_snapshot() const {
-  std::vector<std::string> names = FIDELIS_TRY(list_names(path_));
-  std::erase_if(names, std::not_fn(is_snapshot_name));
+  const std::vector<std::string> names = FIDELIS_TRY(list_snapshot_names(path_));
   if (names.empty()) {
     return make_error(ErrorCode::kNotFound, "{} holds no backup: the file snapshot.* is missing",
                       path_.string());
   }
-  proto::BackupSnapshot latest = FIDELIS_TRY(read_snapshot(path_ / names.back()));
-  for (const std::string& name : std::span(names).first(names.size() - 1)) {
+  const auto first_latest =
+      std::ranges::lower_bound(names, remove_suffix(names.back(), kReplicaSuffix));
+  Result<proto::BackupSnapshot> latest = read_snapshot(path_ / *first_latest);
+  if (!latest && !latest.has_code(ErrorCode::kUnsupported) && *first_latest != names.back()) {
+    const Error error = latest.get_error();
+    latest = read_snapshot(path_ / names.back());
+    if (!latest)
+      latest = latest.get_error().add_context(error.message + ", and its replica fails too");
+  }
+  // kNotFound would let a run claim the directory again.
+  if (latest.has_code(ErrorCode::kNotFound))
+    return Error{ErrorCode::kIoError, latest.get_error().message};
+  if (!latest) return latest;
+  for (const std::string& name : std::span(names.begin(), first_latest)) {
     const Result<proto::BackupSnapshot> earlier = read_snapshot(path_ / name);
-    if (!earlier || earlier->cluster_id() == latest.cluster_id()) continue;
+    if (!earlier || earlier->cluster_id() == latest->cluster_id()) continue;
     return make_error(ErrorCode::kCorruption,
                       "one snapshot in {} is foreign: {} has cluster_id={}, and {} has {}",
-                      path_.string(), name, earlier->cluster_id(), names.back(),
-                      latest.cluster_id());
+                      path_.string(), name, earlier->cluster_id(), *first_latest,
+                      latest->cluster_id());
   }
   return latest;
 }
@@ -147,12 +224,39 @@ Result<proto::BackupSnapshot> BackupDirectory::load_committed_snapshot() const {
                     path_.string());
 }
 
+Result<std::vector<Error>> BackupDirectory::list_snapshot_errors(
+    const proto::BackupSnapshot& snapshot) const {
+  std::vector<Error> errors;
+  if (!snapshot.has_replica()) return errors;
+  const std::string name = make_snapshot_name(snapshot.run_number());
+  // A run that ends between the two files leaves the earlier snapshot.
+  const bool is_interrupted =
+      std::ranges::any_of(FIDELIS_TRY(list_snapshot_names(path_)),
+                          [&](const std::string& other) { return other < name; });
+  for (const std::string& file_name : {name, name + std::string(kReplicaSuffix)}) {
+    const Result<proto::BackupSnapshot> copy = read_snapshot(path_ / file_name);
+    if (!copy && !(is_interrupted && copy.has_code(ErrorCode::kNotFound)))
+      errors.push_back(copy.get_error());
+  }
+  return errors;
+}
+
 Status BackupDirectory::commit_snapshot(proto::BackupSnapshot snapshot) const {
   snapshot.set_format_version(kBackupFormat.version);
+  snapshot.set_has_replica(true);
   const std::string body = snapshot.SerializeAsString();
-  return write_file_atomically(
-      path_ / make_snapshot_name(snapshot.run_number()),
-      std::string(kMagic) + compute_digest(view_as_bytes(body)).serialize_bytes() + body);
+  const std::string content =
+      std::string(kMagic) + compute_digest(view_as_bytes(body)).serialize_bytes() + body;
+  const std::string name = make_snapshot_name(snapshot.run_number());
+  for (const std::string& file_name : {name, name + std::string(kReplicaSuffix)}) {
+    const BackupFile file{path_ / file_name, content.size(),
+                          compute_digest(view_as_bytes(content))};
+    FIDELIS_TRY(file.replace_content(view_as_bytes(content)));
+    FIDELIS_TRY(sync_directory(path_));
+    FIDELIS_TRY(file.verify_content());
+    if (snapshot.run_number() != 0) hit_failpoint("backup.snapshot_written");
+  }
+  return {};
 }
 
 path BackupDirectory::get_batch_path(uint64_t batch_id) const {
@@ -194,7 +298,7 @@ Result<proto::BackupFile> BackupDirectory::store_batch_file(uint64_t batch_id,
   reference.set_digest(compute_digest(content).serialize_bytes());
   reference.set_size_bytes(content.size());
   const BackupFile file = get_batch_file(batch_id, kind, reference);
-  if (!file.adopt_content()) FIDELIS_TRY(file.store_content(content));
+  if (!FIDELIS_TRY(file.adopt_content())) FIDELIS_TRY(file.store_content(content));
   return reference;
 }
 
@@ -207,26 +311,51 @@ Result<proto::BackupFile> BackupDirectory::store_chunk_list(uint64_t batch_id,
   return store_batch_file(batch_id, kChunkListKind, view_chunk_list(chunks));
 }
 
-Status BackupDirectory::add_unlisted_files(const proto::BackupBatch& batch,
+Status BackupDirectory::add_unlisted_files(const proto::BackupSnapshot& snapshot,
+                                           const proto::BackupBatch& batch,
+                                           std::set<path>& visited_directories,
                                            UnlistedFiles& files) const {
   const uint64_t batch_id = batch.batch_id();
   const Result<ChunkList> chunks = batch.has_files() ? load_chunk_list(batch) : ChunkList();
-  const bool is_complete =
-      chunks && batch.files().missing_chunk_count() == 0 &&
-      (batch.has_files() || batch.record().state() != proto::BATCH_STATE_COMMITTED);
-  const auto add_file = [&](const path& file_path, bool has_own_name, bool is_listed) {
-    if (!has_own_name) files.foreign_paths.push_back(file_path);
-    if (has_own_name && !is_listed && is_complete) files.obsolete_paths.push_back(file_path);
+  if (!chunks) {
+    files.failures.push_back(
+        fmt::format("the replaced files of {} are kept, because {}; {}",
+                    describe_batch(snapshot, batch), chunks.get_error().message,
+                    follows_cluster(batch) ? "run `fidelis backup create` again"
+                                           : "repair that file, or pass --prune-batch"));
+  }
+  // No later run lists another file of a withdrawn batch.
+  const bool has_final_list =
+      chunks &&
+      (!is_committed(batch) || (batch.has_files() && batch.files().missing_chunk_count() == 0));
+  // A directory with such a file cannot be deleted.
+  const auto count_kept_files = [&] { return files.foreign_paths.size() + files.failures.size(); };
+  const size_t kept_count = count_kept_files();
+  const auto add_file = [&](const path& file_path, std::array<std::string_view, 2> kind_patterns,
+                            bool is_listed) -> Status {
+    const std::string name = file_path.filename();
+    if (std::ranges::none_of(kind_patterns, [&](std::string_view pattern) {
+          return is_content_name(remove_suffix(name, kTemporarySuffix), pattern);
+        })) {
+      files.foreign_paths.push_back(file_path);
+    } else if (name.ends_with(kTemporarySuffix) || (has_final_list && !is_listed)) {
+      return add_obsolete_file(file_path, files);
+    }
+    return {};
+  };
+  const auto add_directory = [&](const path& directory) {
+    if (has_final_list && !batch.has_files() && count_kept_files() == kept_count)
+      files.obsolete_paths.push_back(directory);
   };
   const path batch_path = get_batch_path(batch_id);
-  const size_t foreign_count = files.foreign_paths.size();
+  const path chunk_list_path =
+      get_batch_file(batch_id, kChunkListKind, batch.files().chunk_list()).path;
   for (const std::string& name : FIDELIS_TRY(list_names(batch_path))) {
     const path entry = batch_path / name;
-    if (!matches_pattern(name, "########") || !is_real_directory(entry)) {
-      const path chunk_list_path =
-          get_batch_file(batch_id, kChunkListKind, batch.files().chunk_list()).path;
-      add_file(entry, is_content_name(name, kManifestKind) || is_content_name(name, kChunkListKind),
-               entry == get_manifest_file(batch).path || entry == chunk_list_path);
+    if (!matches_pattern(name, "########") ||
+        !FIDELIS_TRY(visit_directory(entry, visited_directories))) {
+      FIDELIS_TRY(add_file(entry, {kManifestKind, kChunkListKind},
+                           entry == get_manifest_file(batch).path || entry == chunk_list_path));
       continue;
     }
     BackupChunk position;
@@ -236,15 +365,13 @@ Status BackupDirectory::add_unlisted_files(const proto::BackupBatch& batch,
       position.column_index = BackupChunk::kSiteColumn;
       std::from_chars(file_name.data(), file_name.data() + file_name.size(), position.column_index);
       const BackupChunk* listed = chunks ? find_chunk(*chunks, position) : nullptr;
-      add_file(entry / file_name,
-               is_content_name(file_name, "sites") || is_content_name(file_name, "########"),
-               listed != nullptr && get_chunk_file(batch_id, *listed).path == entry / file_name);
+      FIDELIS_TRY(add_file(
+          entry / file_name, {"sites", "########"},
+          listed != nullptr && get_chunk_file(batch_id, *listed).path == entry / file_name));
     }
-    if (!batch.has_files() && files.foreign_paths.size() == foreign_count)
-      add_file(entry, true, false);
+    add_directory(entry);
   }
-  if (!batch.has_files() && files.foreign_paths.size() == foreign_count)
-    add_file(batch_path, true, false);
+  add_directory(batch_path);
   return {};
 }
 
@@ -253,7 +380,7 @@ Result<UnlistedFiles> BackupDirectory::list_unlisted_files(
   UnlistedFiles files;
   for (const std::string& name : FIDELIS_TRY(list_names(path_))) {
     if (is_ignored_name(name) || name == kBatchesName ||
-        name == make_snapshot_name(snapshot.run_number())) {
+        remove_suffix(name, kReplicaSuffix) == make_snapshot_name(snapshot.run_number())) {
       continue;
     }
     const bool has_own_name = is_snapshot_name(name) || is_temporary_snapshot_name(name);
@@ -268,13 +395,21 @@ Result<UnlistedFiles> BackupDirectory::list_unlisted_files(
   for (const proto::BackupBatch& batch : snapshot.batches()) {
     batches[get_batch_path(batch.batch_id())] = &batch;
   }
+  std::set<path> visited_directories;
   for (const std::string& name : FIDELIS_TRY(list_names(path_ / kBatchesName))) {
     const path entry = path_ / kBatchesName / name;
-    if (const auto batch = batches.find(entry); batch != batches.end()) {
-      FIDELIS_TRY(add_unlisted_files(*batch->second, files));
+    if (!matches_pattern(name, std::string(16, '?')) ||
+        !FIDELIS_TRY(visit_directory(entry, visited_directories))) {
+      files.foreign_paths.push_back(entry);
+    } else if (const auto batch = batches.find(entry); batch != batches.end()) {
+      FIDELIS_TRY(add_unlisted_files(snapshot, *batch->second, visited_directories, files));
+    } else if (FIDELIS_TRY(may_have_withdrawn_sample(entry, snapshot))) {
+      files.failures.push_back(
+          fmt::format("{} is of a batch that neither the cluster nor the snapshot has, and may "
+                      "hold values of withdrawn samples; delete it",
+                      entry.string()));
     } else {
-      const bool has_own_name = matches_pattern(name, std::string(16, '?'));
-      (has_own_name ? files.unknown_batch_paths : files.foreign_paths).push_back(entry);
+      files.unknown_batch_paths.push_back(entry);
     }
   }
   return files;

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,8 @@ struct UnlistedFiles {
   /// The directories of batches that the snapshot does not know.
   std::vector<std::filesystem::path> unknown_batch_paths;
   std::vector<std::filesystem::path> foreign_paths;
+  /// Each names files that may hold withdrawn values but cannot be deleted, and the remedy.
+  std::vector<std::string> failures;
 };
 
 /// The locked directory of docs/internals/format/backup.md. Thread-safe.
@@ -32,12 +35,14 @@ class BackupDirectory {
 
   const std::filesystem::path& get_path() const { return path_; }
 
-  /// Returns the latest snapshot, and never an earlier one in place of a damaged one.
+  /// Returns the latest snapshot from either of its files, and never an earlier one in its place.
   /// Errors: kNotFound without any; kCorruption, also for those of two clusters; kUnsupported.
   Result<proto::BackupSnapshot> load_snapshot() const;
   /// The same, and kFailedPrecondition until a run has committed.
   Result<proto::BackupSnapshot> load_committed_snapshot() const;
-  /// Atomically makes `snapshot` the latest one. Its files must be durable.
+  /// Returns the error of each file of the latest `snapshot` that cannot replace the other one.
+  Result<std::vector<Error>> list_snapshot_errors(const proto::BackupSnapshot& snapshot) const;
+  /// Atomically makes `snapshot` the latest one, and reads it back. Its files must be durable.
   Status commit_snapshot(proto::BackupSnapshot snapshot) const;
 
   std::filesystem::path get_batch_path(uint64_t batch_id) const;
@@ -50,8 +55,9 @@ class BackupDirectory {
   Result<proto::BackupFile> store_manifest(uint64_t batch_id, ByteSpan frame) const;
   Result<proto::BackupFile> store_chunk_list(uint64_t batch_id, const ChunkList& chunks) const;
 
-  /// No file of a batch with a missing chunk or an unreadable chunk list is obsolete, since it may
-  /// be the only copy. Earlier snapshots come first, and a directory follows its files.
+  /// No file of a batch with an unreadable chunk list, or of a committed one with a missing chunk,
+  /// is obsolete, since it may be the only copy. Earlier snapshots come first, and a directory
+  /// follows its files. Symbolic links to directories are followed.
   Result<UnlistedFiles> list_unlisted_files(const proto::BackupSnapshot& snapshot) const;
 
  private:
@@ -62,7 +68,9 @@ class BackupDirectory {
                             const proto::BackupFile& file) const;
   Result<proto::BackupFile> store_batch_file(uint64_t batch_id, std::string_view kind,
                                              ByteSpan content) const;
-  Status add_unlisted_files(const proto::BackupBatch& batch, UnlistedFiles& files) const;
+  Status add_unlisted_files(const proto::BackupSnapshot& snapshot, const proto::BackupBatch& batch,
+                            std::set<std::filesystem::path>& visited_directories,
+                            UnlistedFiles& files) const;
 
   std::filesystem::path path_;
   std::optional<File> lock_;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
 
 #include "base/failpoint.h"
 
@@ -24,8 +25,14 @@ Result<File> open_file(const BackupFile& file) {
   return File::open_path(file.path, O_RDONLY);
 }
 
+/// A backup would otherwise displace the whole page cache, and a verification would read no disk.
+void discard_cached_pages(const File& file) {
+  posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
 Result<File> open_verified_file(const BackupFile& file) {
   File input = FIDELIS_TRY(open_file(file));
+  discard_cached_pages(input);
   const Buffer buffer = Buffer::allocate_recycled(std::min(file.size_bytes, kReadSizeBytes));
   DigestBuilder digest;
   for (uint64_t offset = 0; offset < file.size_bytes; offset += buffer.size()) {
@@ -38,9 +45,17 @@ Result<File> open_verified_file(const BackupFile& file) {
   return input;
 }
 
-/// A backup would otherwise displace the whole page cache, and a verification would read no disk.
-void discard_cached_pages(const File& file) {
-  posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+/// Never touches an existing file. If an error leaves the new one, the next run replaces it.
+Status create_verified_file(const BackupFile& file, ByteSpan content) {
+  FIDELIS_TRY(fidelis::create_directories(file.path.parent_path()));
+  File output = FIDELIS_TRY(File::open_path(file.path, O_WRONLY | O_CREAT | O_EXCL));
+  if (file.path.extension() != kTemporarySuffix) hit_failpoint("backup.file_created");
+  Status status = output.write_at(0, content);
+  if (status) status = output.sync_to_disk();
+  if (status) status = output.close_file();
+  if (status) status = file.verify_content();
+  if (!status) unlink(file.path.c_str());
+  return status;
 }
 
 }  // namespace
@@ -78,21 +93,27 @@ Result<Buffer> BackupFile::load_content() const {
   return content;
 }
 
-bool BackupFile::adopt_content() const {
-  const Result<File> file = open_verified_file(*this);
-  return file && file->sync_to_disk();
+Result<bool> BackupFile::adopt_content() const {
+  const Result<File> file = open_file(*this);
+  if (!FIDELIS_TRY(is_file_intact(file))) return false;
+  FIDELIS_TRY(file->sync_to_disk());
+  return is_file_intact(verify_content());
 }
 
 Status BackupFile::store_content(ByteSpan content) const {
-  FIDELIS_TRY(fidelis::create_directories(path.parent_path()));
-  unlink(path.c_str());
-  const File file = FIDELIS_TRY(File::open_path(path, O_WRONLY | O_CREAT | O_EXCL));
-  hit_failpoint("backup.file_created");
-  Status status = file.write_at(0, content);
-  if (status) status = file.sync_to_disk();
-  if (!status) unlink(path.c_str());
-  discard_cached_pages(file);
-  return status;
+  return check_size().has_code(ErrorCode::kNotFound) ? create_verified_file(*this, content)
+                                                     : replace_content(content);
+}
+
+Status BackupFile::replace_content(ByteSpan content) const {
+  BackupFile temporary = *this;
+  temporary.path += kTemporarySuffix;
+  if (unlink(temporary.path.c_str()) != 0 && errno != ENOENT)
+    return make_errno_error("delete", temporary.path);
+  FIDELIS_TRY(create_verified_file(temporary, content));
+  if (std::rename(temporary.path.c_str(), path.c_str()) != 0)
+    return make_errno_error("replace", path);
+  return {};
 }
 
 }  // namespace fidelis

@@ -12,6 +12,7 @@
 #include "base/compression.h"
 #include "base/failpoint.h"
 #include "base/random.h"
+#include "executor/catalog_queries.h"
 #include "model/sample_name_hash.h"
 #include "proto/genes.pb.h"
 
@@ -21,6 +22,23 @@ namespace {
 constexpr size_t kMaxListedSampleCount = 20;
 /// 4 MiB in a transaction, which has the record and its event.
 constexpr int kPageHashCount = 1 << 18;
+
+std::vector<std::string> select_names(const auto& sample_names, const NameHashes& hashes) {
+  std::vector<std::string> names;
+  for (const std::string& name : sample_names) {
+    if (hashes.contains(hash_sample_name(name))) names.push_back(name);
+  }
+  return names;
+}
+
+Error make_sample_error(const std::string& batch_description, size_t sample_count,
+                        std::span<const std::string> names) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the backup has withdrawn {} samples of {} that the cluster has, among them "
+                    "[{}]; run `fidelis withdraw` first",
+                    sample_count, batch_description,
+                    fmt::join(names.first(std::min(names.size(), kMaxListedSampleCount)), ", "));
+}
 
 class BackupRestoration {
  public:
@@ -33,7 +51,10 @@ class BackupRestoration {
 
   Result<BackupReport> run_restore() {
     const IngestOptions write_options = FIDELIS_TRY(make_write_options());
+    for (const Error& error : FIDELIS_TRY(directory_.list_snapshot_errors(snapshot_)))
+      options_.observer.report_notice(error.message + "; the snapshot's other file is used");
     catalog_ = FIDELIS_TRY(export_catalog(*session_, true));
+    FIDELIS_TRY(check_withdrawals(catalog_));
     std::vector<const proto::BackupBatch*> batches = FIDELIS_TRY(select_batches());
     std::erase_if(batches, [&](const proto::BackupBatch* batch) {
       const Status status = check_complete_batch(snapshot_, *batch);
@@ -47,34 +68,21 @@ class BackupRestoration {
                                         (is_committed(*batch) ? "" : ", which was withdrawn"));
       plan.size_bytes += batch->files().size_bytes();
     }
-    if (options_.confirm_plan) FIDELIS_TRY(options_.confirm_plan(plan));
+    if (options_.confirm_plan) {
+      FIDELIS_TRY(options_.confirm_plan(plan));
+      // The question may have been open during an ingest.
+      FIDELIS_TRY(check_withdrawals(FIDELIS_TRY(export_catalog(*session_, false))));
+    }
     report_.unix_seconds = snapshot_.unix_seconds();
     const bool is_whole = options_.batch_names.empty();
     // These come first, since they hide the header lines that name their samples in every batch.
     for (const proto::BackupBatch& batch : snapshot_.batches()) {
-      if (find_batch(catalog_, batch.batch_id()) != nullptr ||
-          std::ranges::count(batches, &batch) != 0) {
-        continue;
-      }
+      if (find_batch(catalog_, batch.batch_id()) != nullptr) continue;
       FIDELIS_TRY(is_whole && !is_committed(batch) ? import_withdrawal(batch)
                                                    : import_withdrawn_names(batch));
     }
-    for (const proto::BackupBatch* batch : batches) {
-      const Status status = import_batch(*batch, write_options, plan.size_bytes);
-      if (status) {
-        report_changed_order(*batch);
-        continue;
-      }
-      const Error error = status.get_error().add_context(
-          fmt::format("{} is not restored", describe_batch(snapshot_, *batch)));
-      // No repetition cures a damaged file, or an ingest that has replaced an omitted batch.
-      if (error.code != ErrorCode::kNotFound && error.code != ErrorCode::kCorruption &&
-          batch->divergence() != proto::DIVERGENCE_OMITTED) {
-        return error;
-      }
-      report_.failures.push_back(error.message);
-      FIDELIS_TRY(import_withdrawn_names(*batch));
-    }
+    for (const proto::BackupBatch* batch : batches)
+      FIDELIS_TRY(import_batch(*batch, write_options, plan.size_bytes));
     if (is_whole) {
       FIDELIS_TRY(import_annotation());
       FIDELIS_TRY(import_freezes());
@@ -101,7 +109,7 @@ class BackupRestoration {
       if (stored == nullptr) {
         if (!is_whole || is_committed(batch)) batches.push_back(&batch);
       } else if (is_committed(*stored)) {
-        FIDELIS_TRY(check_stored_withdrawals(batch, *stored));
+        continue;
       } else if (!is_whole) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "the cluster has withdrawn {}, which a restore never undoes; restore it "
@@ -116,11 +124,31 @@ class BackupRestoration {
     return batches;
   }
 
-  /// A restore erases nothing that the cluster has.
+  /// A restore erases nothing that the cluster has, so it refuses one that has withdrawn data.
+  Status check_withdrawals(const proto::BackupSnapshot& catalog) const {
+    const NameHashes added_names = find_added_withdrawals(snapshot_, catalog);
+    for (const proto::BackupBatch& stored : catalog.batches()) {
+      if (!is_committed(stored)) continue;
+      const proto::BackupBatch* batch = find_batch(snapshot_, stored.batch_id());
+      if (batch != nullptr) FIDELIS_TRY(check_stored_withdrawals(*batch, stored));
+      // The backup records which of its withdrawals apply to such a batch.
+      const bool is_tracked = batch != nullptr && (is_committed(*batch) || batch->has_files()) &&
+                              batch->unresolved_name_hashes().empty();
+      if (is_tracked || added_names.empty()) continue;
+      const std::string& batch_name = stored.record().batch_name();
+      const std::vector<std::string> names =
+          select_names(FIDELIS_TRY(list_samples(*session_, {batch_name})), added_names);
+      if (!names.empty())
+        return make_sample_error(describe_batch(catalog, stored), names.size(), names);
+    }
+    return {};
+  }
+
   Status check_stored_withdrawals(const proto::BackupBatch& batch,
                                   const proto::BackupBatch& stored) const {
     const std::string name = describe_batch(snapshot_, batch);
-    if (!is_committed(batch) && !stored.was_withdrawn()) {
+    if (!is_committed(batch) &&
+        count_undone_withdrawals(stored) <= count_undone_withdrawals(batch)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the backup has withdrawn {}, and the cluster has not; run `fidelis "
                         "withdraw --batch` first",
@@ -128,26 +156,28 @@ class BackupRestoration {
     }
     NameHashes hashes(batch.withdrawn_name_hashes().begin(), batch.withdrawn_name_hashes().end());
     for (const uint64_t hash : stored.withdrawn_name_hashes()) hashes.erase(hash);
-    if (hashes.empty()) return {};
-    std::vector<std::string> sample_names;
-    const proto::Manifest manifest =
-        batch.has_files() ? FIDELIS_TRY(directory_.load_manifest(batch)) : proto::Manifest();
-    for (const std::string& sample_name : manifest.sample_names()) {
-      if (sample_names.size() < kMaxListedSampleCount &&
-          hashes.contains(hash_sample_name(sample_name))) {
-        sample_names.push_back(sample_name);
-      }
+    if (!hashes.empty()) {
+      const proto::Manifest manifest =
+          batch.has_files() ? FIDELIS_TRY(directory_.load_manifest(batch)) : proto::Manifest();
+      return make_sample_error(name, hashes.size(), select_names(manifest.sample_names(), hashes));
     }
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the backup has withdrawn {} samples of {} that the cluster has, among them "
-                      "[{}]; run `fidelis withdraw` first",
-                      hashes.size(), name, fmt::join(sample_names, ", "));
+    proto::BackupBatch erased = stored;
+    const size_t key_count = adopt_erased_keys(snapshot_, erased);
+    if (key_count == 0) return {};
+    const auto& keys = erased.record().erased_info_keys();
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the backup has erased the INFO keys [{}] of {}, and the cluster has not; run `fidelis "
+        "withdraw` for a withdrawn sample of it first, with a --keep-info that lacks them",
+        fmt::join(keys.end() - static_cast<int>(key_count), keys.end(), ", "), name);
   }
 
   Status import_withdrawal(const proto::BackupBatch& batch) {
     proto::ImportWithdrawalRequest request;
     request.set_source_batch_id(batch.source_batch_id());
+    request.set_undo_count(count_undone_withdrawals(batch));
     proto::BatchRecord& record = *request.mutable_record();
+    *record.mutable_erased_info_keys() = batch.record().erased_info_keys();
     record.set_attempt_id(batch.batch_id());
     record.set_batch_name(batch.record().batch_name());
     record.set_state(batch.record().state());
@@ -158,7 +188,7 @@ class BackupRestoration {
     return {};
   }
 
-  /// For a batch that is left out. The pages have other IDs, so it can still be restored.
+  /// The pages have other IDs, so the batch can still be restored.
   Status import_withdrawn_names(const proto::BackupBatch& batch) {
     const auto& hashes = batch.withdrawn_name_hashes();
     for (int offset = 0; offset < hashes.size(); offset += kPageHashCount) {
@@ -167,6 +197,10 @@ class BackupRestoration {
       page.mutable_record()->set_batch_name(batch.record().batch_name());
       page.mutable_record()->set_state(proto::BATCH_STATE_ABORTED);
       page.set_batch_id(mix_bits(batch.batch_id()));
+      for (const std::string& key : batch.record().erased_info_keys()) {
+        page.mutable_record()->add_erased_info_keys(key);
+        page.set_batch_id(mix_bits(page.batch_id() + hash_sample_name(key)));
+      }
       for (int index = offset; index < std::min(hashes.size(), offset + kPageHashCount); ++index) {
         page.add_withdrawn_name_hashes(hashes[index]);
         page.set_batch_id(mix_bits(page.batch_id() + hashes[index]));
@@ -176,16 +210,29 @@ class BackupRestoration {
     return {};
   }
 
+  /// Leaves the batch out only if no repetition would restore it, since that changes the order.
   Status import_batch(const proto::BackupBatch& batch, const IngestOptions& write_options,
                       uint64_t total_bytes) {
-    FIDELIS_TRY(
-        BatchImport(session_, write_options, directory_, snapshot_, batch, options_.observer)
-            .import_batch([&](uint64_t size_bytes) {
-              ++report_.chunk_count;
-              options_.observer.report_progress(report_.size_bytes += size_bytes, total_bytes);
-            }));
-    ++report_.batch_count;
-    hit_failpoint("restore.batch_imported");
+    BatchImport batch_import(session_, write_options, directory_, snapshot_, batch,
+                             options_.observer);
+    const Status status = batch_import.import_batch([&](uint64_t size_bytes) {
+      ++report_.chunk_count;
+      options_.observer.report_progress(report_.size_bytes += size_bytes, total_bytes);
+    });
+    if (status) {
+      ++report_.batch_count;
+      hit_failpoint("restore.batch_imported");
+      report_changed_order(batch);
+      return {};
+    }
+    const Error error = status.get_error().add_context(
+        fmt::format("{} is not restored", describe_batch(snapshot_, batch)));
+    const bool is_replaced =
+        batch.divergence() == proto::DIVERGENCE_OMITTED && batch_import.has_conflict();
+    if (!batch_import.has_file_error() && !is_replaced) return error;
+    // A target that was unmounted or has failed is no damage of one batch.
+    FIDELIS_TRY(directory_.load_committed_snapshot());
+    report_.failures.push_back(error.message);
     return {};
   }
 

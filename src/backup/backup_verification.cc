@@ -23,6 +23,8 @@ Result<BackupReport> verify_backup(const std::filesystem::path& path,
   const auto add_failure = [&](const auto& result) {
     if (!result) report.failures.push_back(result.get_error().message);
   };
+  for (const Error& error : FIDELIS_TRY(directory.list_snapshot_errors(snapshot)))
+    report.failures.push_back(error.message);
   uint64_t total_bytes = 0;
   for (const auto& batch : snapshot.batches()) total_bytes += batch.files().size_bytes();
   ThreadPool pool(kReadThreadCount);
@@ -53,12 +55,15 @@ Result<BackupReport> verify_backup(const std::filesystem::path& path,
     }
   }
   FIDELIS_TRY(tasks.consume_all());
-  const UnlistedFiles files = FIDELIS_TRY(directory.list_unlisted_files(snapshot));
-  report_unknown_files(files, observer);
-  if (!files.obsolete_paths.empty()) {
+  const Result<UnlistedFiles> files = directory.list_unlisted_files(snapshot);
+  add_failure(files);
+  if (!files) return report;
+  report_unknown_files(*files, observer);
+  for (const std::string& failure : files->failures) observer.report_notice(failure);
+  if (!files->obsolete_paths.empty()) {
     observer.report_notice(fmt::format("an interrupted run has left {} files, such as {}",
-                                       files.obsolete_paths.size(),
-                                       files.obsolete_paths.front().string()));
+                                       files->obsolete_paths.size(),
+                                       files->obsolete_paths.front().string()));
   }
   return report;
 }

@@ -30,15 +30,6 @@ struct SlotOutcome {
   std::optional<Error> read_error;
 };
 
-/// Returns any other error than a missing or damaged file. It may be transient, so the next
-/// snapshot must not drop that file.
-template <typename T>
-Result<bool> is_file_intact(const Result<T>& read) {
-  if (read || read.has_code(ErrorCode::kNotFound) || read.has_code(ErrorCode::kCorruption))
-    return read.is_ok();
-  return read.get_error();
-}
-
 /// Without the locations on machines that are down, which would each cost a timeout.
 proto::Stripe select_live_chunks(proto::Stripe stripe, const NodeEndpoints& nodes) {
   const auto is_live = [&](const proto::Chunk& chunk) {
@@ -110,7 +101,7 @@ class BatchExport {
   Status copy_manifest() {
     const std::string& digest = batch_.record().manifest().digest();
     if (files_.catalog_manifest_digest() == digest &&
-        directory_.get_manifest_file(batch_).verify_content()) {
+        FIDELIS_TRY(is_file_intact(directory_.get_manifest_file(batch_).verify_content()))) {
       return {};
     }
     const auto response =
@@ -181,15 +172,15 @@ class BatchExport {
     if (!is_erased) return kept;
     const BackupFile file = directory_.get_chunk_file(batch_.batch_id(), chunk);
     current.is_new = true;
-    if (file.adopt_content()) return current;
+    if (FIDELIS_TRY(file.adopt_content())) return current;
     const Result<Buffer> payload = read_exported_chunk(session_, page, index, slot_index);
     if (!payload) {
       kept.read_error = payload.get_error();
       return kept;
     }
-    FIDELIS_TRY(file.store_content(*payload));
-    // The earlier copy is deleted after the commit.
-    if (kept.chunk) FIDELIS_TRY(file.verify_content());
+    // Later runs check only the size of a file that the previous snapshot lists.
+    const bool is_listed = earlier != nullptr && earlier->digest == chunk.digest;
+    FIDELIS_TRY(is_listed ? file.replace_content(*payload) : file.store_content(*payload));
     hit_failpoint("backup.chunk_copied");
     current.is_copied = true;
     return current;

@@ -22,6 +22,8 @@ constexpr unsigned kReadThreadCount = 8;
 constexpr uint64_t kMaxMemoryLimitBytes = uint64_t{2} << 30;
 /// At most 80 machines are written at once, as by the parts of an ingest.
 constexpr unsigned kWriteWindow = 4;
+/// A batch that is left out loses its position, so one failed read must not decide that.
+constexpr int kMaxReadCount = 3;
 
 }  // namespace
 
@@ -44,21 +46,41 @@ BatchImport::BatchImport(const std::shared_ptr<Session>& session, const IngestOp
       thread_pool_(std::make_shared<ThreadPool>(options.thread_count)),
       reference_store_(options.spill_directory, plan_memory(options).reference_store_bytes) {}
 
+template <typename Read>
+auto BatchImport::read_backup_file(const Read& read) -> decltype(read()) {
+  auto result = read();
+  Backoff backoff(100ms, 1s);
+  for (int count = 1; count < kMaxReadCount && result.has_code(ErrorCode::kIoError); ++count) {
+    std::this_thread::sleep_for(backoff.take_delay());
+    result = read();
+  }
+  if (!result && !result.has_code(ErrorCode::kResourceExhausted)) has_file_error_ = true;
+  return result;
+}
+
 Status BatchImport::import_batch(const std::function<void(uint64_t)>& report_chunk) {
   Status status = run_attempt(report_chunk);
+  const auto is_aborted = [&] {
+    return attempt_.call_as_writer<proto::Empty>(proto::RenewIngestRequest())
+        .has_code(ErrorCode::kFailedPrecondition);
+  };
+  has_conflict_ = status.has_code(ErrorCode::kAlreadyExists) ||
+                  (status.has_code(ErrorCode::kFailedPrecondition) && !is_aborted());
   if (!status) attempt_.abort_attempt(status.get_error());
   return status;
 }
 
 Status BatchImport::run_attempt(const std::function<void(uint64_t)>& report_chunk) {
-  manifest_ = FIDELIS_TRY(directory_.load_manifest(batch_));
-  chunks_ = FIDELIS_TRY(directory_.load_chunk_list(batch_));
+  manifest_ = FIDELIS_TRY(read_backup_file([&] { return directory_.load_manifest(batch_); }));
+  chunks_ = FIDELIS_TRY(read_backup_file([&] { return directory_.load_chunk_list(batch_); }));
   // A missing file shows now and not hours later.
   FIDELIS_TRY(thread_pool_->run_parallel(chunks_.size(), [&](size_t index) {
-    return directory_.get_chunk_file(batch_.batch_id(), chunks_[index]).check_size();
+    const BackupFile file = directory_.get_chunk_file(batch_.batch_id(), chunks_[index]);
+    return read_backup_file([&] { return file.check_size(); });
   }));
   manifest_.set_attempt_id(attempt_.get_attempt_id());
   manifest_.set_batch_name(batch_.record().batch_name());
+  withdraw_names(take_unresolved_names(batch_), manifest_, batch_);
   FIDELIS_TRY(adopt_withdrawals());
   const proto::BeginIngestResponse cluster = FIDELIS_TRY(reserve_names());
   FIDELIS_TRY(write_stripes(cluster.max_data_slot_count(), report_chunk));
@@ -69,6 +91,7 @@ Result<proto::BackupSnapshot> BatchImport::adopt_withdrawals() {
   proto::BackupSnapshot catalog = FIDELIS_TRY(export_catalog(*session_, false));
   const size_t sample_count =
       withdraw_names(find_added_withdrawals(catalog, snapshot_), manifest_, batch_);
+  adopt_erased_keys(catalog, batch_);
   if (sample_count != 0) {
     observer_.report_notice(fmt::format(
         "{} samples of {} stay withdrawn, because the cluster has withdrawn their names",
@@ -123,6 +146,7 @@ Status BatchImport::write_stripes(uint32_t data_slot_count,
   });
   for (const BackupChunk& chunk : chunks_) {
     if (std::cmp_greater_equal(chunk.site_group_index, manifest_.site_groups_size())) {
+      has_file_error_ = true;
       return make_error(ErrorCode::kCorruption, "the manifest lacks site_group_index={}",
                         chunk.site_group_index);
     }
@@ -131,7 +155,12 @@ Status BatchImport::write_stripes(uint32_t data_slot_count,
       set_slot_intervals(manifest_.site_groups(static_cast<int>(chunk.site_group_index)),
                          contig_names, slot);
       const BackupFile file = directory_.get_chunk_file(batch_.batch_id(), chunk);
-      return PendingChunk{std::move(slot), FIDELIS_TRY(file.open_verified_content())};
+      const ByteSource content =
+          FIDELIS_TRY(read_backup_file([&] { return file.open_verified_content(); }));
+      return PendingChunk{std::move(slot),
+                          ByteSource(content.get_size(), [this, content](ByteRange range) {
+                            return read_backup_file([&] { return content.load_range(range); });
+                          })};
     }));
   }
   FIDELIS_TRY(reads.consume_all());
@@ -156,7 +185,8 @@ Result<bool> BatchImport::compare_references(const proto::BackupSnapshot& catalo
     for (const BackupChunk& chunk : chunks_) {
       if (!chunk.is_site()) continue;
       const BackupFile file = directory_.get_chunk_file(batch_.batch_id(), chunk);
-      FIDELIS_TRY(references_->add_site_chunk(manifest_, FIDELIS_TRY(file.load_content())));
+      const Buffer content = FIDELIS_TRY(read_backup_file([&] { return file.load_content(); }));
+      FIDELIS_TRY(references_->add_site_chunk(manifest_, content));
     }
   }
   ScanClient scan_client(session_, {.thread_pool = thread_pool_, .site_cache_bytes = 0});
@@ -164,16 +194,41 @@ Result<bool> BatchImport::compare_references(const proto::BackupSnapshot& catalo
   return true;
 }
 
+void BatchImport::list_later_batches(const proto::BackupSnapshot& catalog,
+                                     proto::BatchOrigin& origin) const {
+  std::set<uint64_t> earlier_ids;
+  bool is_before_batch = true;
+  for (const proto::BackupBatch& other : snapshot_.batches()) {
+    is_before_batch &= other.batch_id() != batch_.batch_id();
+    // A snapshot lists the omitted batches last, whenever they were committed.
+    const bool is_position_known = other.divergence() != proto::DIVERGENCE_OMITTED &&
+                                   batch_.divergence() != proto::DIVERGENCE_OMITTED;
+    if (is_position_known
+            ? is_before_batch
+            : other.record().commit_unix_seconds() < batch_.record().commit_unix_seconds())
+      earlier_ids.insert(other.batch_id());
+  }
+  std::set<uint64_t> later_ids(batch_.later_batch_ids().begin(), batch_.later_batch_ids().end());
+  for (const proto::BackupBatch& stored : catalog.batches()) {
+    if (is_committed(stored) && !earlier_ids.contains(stored.batch_id()))
+      later_ids.insert(stored.batch_id());
+  }
+  origin.mutable_later_batch_ids()->Assign(later_ids.begin(), later_ids.end());
+}
+
 Status BatchImport::commit_batch() {
   proto::CommitImportRequest request;
   request.set_attempt_id(attempt_.get_attempt_id());
   request.mutable_origin()->set_batch_id(batch_.batch_id());
-  request.mutable_origin()->set_was_withdrawn(batch_.was_withdrawn() || !is_committed(batch_));
+  const uint32_t undo_count = count_undone_withdrawals(batch_) + (is_committed(batch_) ? 0 : 1);
+  request.mutable_origin()->set_was_withdrawn(undo_count != 0);
+  request.mutable_origin()->set_undo_count(undo_count);
   request.set_manifest_frame(FIDELIS_TRY(compress_new_manifest(manifest_)));
   // Each conflict means that another event was appended, so their number has no limit.
   for (Backoff backoff(10ms, 100ms);; std::this_thread::sleep_for(backoff.take_delay())) {
     const proto::BackupSnapshot catalog = FIDELIS_TRY(adopt_withdrawals());
     request.set_sequence(catalog.sequence());
+    list_later_batches(catalog, *request.mutable_origin());
     request.set_compares_definitions(FIDELIS_TRY(compare_references(catalog)));
     *request.mutable_record() = batch_.record();
     request.mutable_record()->clear_manifest();

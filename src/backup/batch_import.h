@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -30,7 +31,16 @@ class BatchImport {
   /// batch's name or sample; kFailedPrecondition for a conflict with another batch.
   Status import_batch(const std::function<void(uint64_t size_bytes)>& report_chunk);
 
+  /// Whether import_batch() has found a file of the batch missing, damaged or unreadable.
+  bool has_file_error() const { return has_file_error_; }
+  /// Whether it has failed because of another batch of the cluster.
+  bool has_conflict() const { return has_conflict_; }
+
  private:
+  /// Thread-safe. Calls `read`, again after an I/O error, and notes its failure.
+  template <typename Read>
+  auto read_backup_file(const Read& read) -> decltype(read());
+  void list_later_batches(const proto::BackupSnapshot& catalog, proto::BatchOrigin& origin) const;
   Status run_attempt(const std::function<void(uint64_t)>& report_chunk);
   /// Returns the cluster's catalog, and adds its withdrawals to `batch_`.
   Result<proto::BackupSnapshot> adopt_withdrawals();
@@ -53,6 +63,8 @@ class BatchImport {
   SpillStore reference_store_;
   std::optional<ReferenceIndex> references_;
   std::vector<uint64_t> checked_attempt_ids_;
+  std::atomic<bool> has_file_error_ = false;
+  bool has_conflict_ = false;
 };
 
 }  // namespace fidelis

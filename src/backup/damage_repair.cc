@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 #include <set>
 #include <thread>
 
 #include "backup/backup_directory.h"
 #include "backup/catalog_export.h"
+#include "backup/repair_source.h"
 #include "backup/snapshot_merge.h"
 #include "base/failpoint.h"
 #include "base/task_window.h"
@@ -26,6 +26,8 @@ constexpr size_t kMinTaskCostBytes = size_t{4} << 20;
 constexpr int kMaxFailedNodeCount = 8;
 /// Without a further readable stripe.
 constexpr Duration kAdoptionTimeout = 120s;
+/// After a catalog recovery, the nodes refuse writes until they have its access list.
+constexpr Duration kWriteRetryTimeout = 15s;
 constexpr Duration kPollInterval = 500ms;
 
 /// An attempt ID, a stripe index and a slot index.
@@ -33,36 +35,6 @@ using SlotId = std::tuple<uint64_t, uint32_t, uint32_t>;
 
 SlotId get_slot_id(const proto::LostSlot& lost) {
   return {lost.attempt_id(), lost.stripe_index(), lost.slot_index()};
-}
-
-/// What the backup and the cluster have of one batch.
-struct BatchSource {
-  proto::BackupBatch stored;
-  proto::Manifest manifest;
-  ChunkList chunks;
-};
-
-/// Returns the content that the record of `lost` names, given the backup's earlier version.
-Result<ByteSource> repeat_erasures(const BatchSource& source, const proto::LostSlot& lost,
-                                   const BackupChunk& chunk, const Buffer& content) {
-  if (!chunk.is_site()) {
-    const auto& starts = source.manifest.sample_group_starts();
-    const uint32_t start = starts.at(static_cast<int>(chunk.column_index));
-    const uint32_t end = starts.at(static_cast<int>(chunk.column_index + 1));
-    std::vector<uint32_t> indexes;
-    for (const uint32_t index : source.stored.record().withdrawn_sample_indexes() |
-                                    std::views::take(lost.erased_sample_count())) {
-      if (index >= start && index < end) indexes.push_back(index - start);
-    }
-    std::ranges::sort(indexes);
-    const EncodedTile tile =
-        FIDELIS_TRY(erase_samples(ByteSource(content), chunk.cell_digest, indexes));
-    if (tile.sample_major.digest == get_content(lost.slot().primary()).digest)
-      return tile.sample_major_chunk;
-  }
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "an erasure has rewritten it since the backup; restore the backup to a new "
-                    "cluster, and repeat the later withdrawals");
 }
 
 class DamageRepair {
@@ -93,9 +65,16 @@ class DamageRepair {
     if (options_.confirm_plan && !slots.empty()) FIDELIS_TRY(options_.confirm_plan(plan));
     report_.unix_seconds = snapshot_.unix_seconds();
     report_.batch_count = slots_by_attempt.size();
+    retry_deadline_ = Clock::now() + kWriteRetryTimeout;
     for (const auto& [attempt_id, lost] : slots_by_attempt)
       FIDELIS_TRY(repair_batch(attempt_id, lost, plan.size_bytes));
-    FIDELIS_TRY(wait_for_adoption());
+    std::vector<proto::LostSlot> remaining_slots = FIDELIS_TRY(wait_for_adoption());
+    if (!rewritten_slots_.empty()) {
+      for (const auto& [attempt_id, lost] : slots_by_attempt)
+        restripe_batch(attempt_id, remaining_slots);
+      remaining_slots = FIDELIS_TRY(list_selected_slots());
+    }
+    for (const proto::LostSlot& slot : remaining_slots) report_lost_slot(slot);
     return report_;
   }
 
@@ -120,33 +99,38 @@ class DamageRepair {
     return {};
   }
 
-  Result<BatchSource> load_source(uint64_t attempt_id) const {
-    const auto stored = std::ranges::find(catalog_.batches(), attempt_id, [](const auto& batch) {
-      return batch.record().attempt_id();
-    });
-    const proto::BackupBatch* batch =
-        stored == catalog_.batches().end() ? nullptr : find_batch(snapshot_, stored->batch_id());
-    if (batch == nullptr || !batch->has_files())
-      return make_error(ErrorCode::kNotFound, "the backup lacks that batch");
-    proto::Manifest manifest = FIDELIS_TRY(directory_.load_manifest(*batch));
-    return BatchSource{*stored, std::move(manifest),
-                       FIDELIS_TRY(directory_.load_chunk_list(*batch))};
+  Result<const proto::BackupBatch*> get_stored_batch(uint64_t attempt_id) const {
+    for (const proto::BackupBatch& batch : catalog_.batches()) {
+      if (is_committed(batch) && batch.record().attempt_id() == attempt_id) return &batch;
+    }
+    return make_error(ErrorCode::kNotFound, "that batch has been withdrawn");
+  }
+
+  Result<RepairSource> load_source(uint64_t attempt_id) const {
+    return RepairSource::load_source(directory_, snapshot_,
+                                     *FIDELIS_TRY(get_stored_batch(attempt_id)));
+  }
+
+  void count_chunk(const proto::LostSlot& lost) {
+    ++report_.chunk_count;
+    report_.size_bytes += lost.slot().primary().size_bytes();
   }
 
   Status repair_batch(uint64_t attempt_id, std::span<const proto::LostSlot* const> slots,
                       uint64_t total_bytes) {
-    using Outcome = std::pair<const proto::LostSlot*, Status>;
-    const Result<BatchSource> source = load_source(attempt_id);
+    using Outcome = std::pair<const proto::LostSlot*, Result<bool>>;
+    const Result<RepairSource> source = load_source(attempt_id);
     ThreadPool pool(kWriteThreadCount);
     TaskWindow<Outcome> tasks(pool, kWindowBytes, [&](const Outcome& outcome) {
-      const auto& [lost, status] = outcome;
-      if (status) {
+      const auto& [lost, is_written] = outcome;
+      if (!is_written) {
+        errors_.emplace(get_slot_id(*lost), is_written.get_error());
+      } else if (*is_written) {
         written_slots_.insert(get_slot_id(*lost));
-        ++report_.chunk_count;
-        report_.size_bytes += lost->slot().primary().size_bytes();
+        count_chunk(*lost);
         options_.observer.report_progress(report_.size_bytes, total_bytes);
       } else {
-        errors_.emplace(get_slot_id(*lost), status.get_error());
+        rewritten_slots_.insert(get_slot_id(*lost));
       }
       return Status();
     });
@@ -159,16 +143,16 @@ class DamageRepair {
     return tasks.consume_all();
   }
 
-  /// Thread-safe.
-  Status repair_slot(const BatchSource& source, const proto::LostSlot& lost) const {
-    const auto expected = BackupChunk::describe_slot(lost.slot());
-    const BackupChunk* chunk = find_chunk(source.chunks, expected);
-    if (chunk == nullptr) return make_error(ErrorCode::kNotFound, "the backup lacks that chunk");
-    const Buffer content =
-        FIDELIS_TRY(directory_.get_chunk_file(source.stored.batch_id(), *chunk).load_content());
-    const ByteSource payload = chunk->digest == expected.digest
-                                   ? ByteSource(content)
-                                   : FIDELIS_TRY(repeat_erasures(source, lost, *chunk, content));
+  /// Thread-safe. Returns false, and writes nothing, if the backup has only another version.
+  Result<bool> repair_slot(const RepairSource& source, const proto::LostSlot& lost) const {
+    const RestoredChunk restored =
+        FIDELIS_TRY(source.select_chunk(lost.slot(), lost.erased_sample_count()));
+    if (restored.chunk.digest != get_content(lost.slot().primary()).digest) return false;
+    FIDELIS_TRY(write_slot(lost, ByteSource(FIDELIS_TRY(restored.load_content()))));
+    return true;
+  }
+
+  Status write_slot(const proto::LostSlot& lost, const ByteSource& payload) const {
     proto::PlaceRestoredChunkRequest request;
     *request.mutable_chunk_id() = make_chunk_id({.attempt_id = lost.attempt_id(),
                                                  .stripe_index = lost.stripe_index(),
@@ -185,37 +169,86 @@ class DamageRepair {
            .access = {.grant = std::make_shared<const std::string>(placement.grant())}});
       hit_failpoint("restore.chunk_written");
       if (status || request.failed_node_ids_size() == kMaxFailedNodeCount) return status;
-      request.add_failed_node_ids(node_id);
+      if (status.has_code(ErrorCode::kUnavailable) && Clock::now() < retry_deadline_) {
+        std::this_thread::sleep_for(kPollInterval);
+      } else {
+        request.add_failed_node_ids(node_id);
+      }
     }
   }
 
-  /// A slot that could not be written is rebuilt too, if its stripe has enough parity left.
-  Status wait_for_adoption() {
+  /// Returns the slots that stay lost. One that was not written is rebuilt too, if its stripe has
+  /// enough parity left.
+  Result<std::vector<proto::LostSlot>> wait_for_adoption() {
     size_t least_count = SIZE_MAX;
     for (TimePoint deadline;; std::this_thread::sleep_for(kPollInterval)) {
-      const std::vector<proto::LostSlot> slots = FIDELIS_TRY(list_selected_slots());
+      std::vector<proto::LostSlot> slots = FIDELIS_TRY(list_selected_slots());
       const size_t pending_count = std::ranges::count_if(
           slots, [&](const auto& slot) { return written_slots_.contains(get_slot_id(slot)); });
       if (pending_count < least_count) deadline = Clock::now() + kAdoptionTimeout;
       least_count = std::min(least_count, pending_count);
-      const bool is_paused =
+      is_paused_ =
           pending_count != 0 &&
           FIDELIS_TRY(session_.call_coordinator<proto::ClusterStatus>(proto::GetStatusRequest()))
               .is_paused();
-      if (pending_count != 0 && !is_paused && Clock::now() < deadline) continue;
-      for (const proto::LostSlot& slot : slots) report_lost_slot(slot, is_paused);
-      return {};
+      if (pending_count == 0 || is_paused_ || Clock::now() >= deadline) return slots;
     }
   }
 
-  void report_lost_slot(const proto::LostSlot& lost, bool is_paused) {
+  /// Another version of a chunk does not match its stripe's parity, so the batch gets new stripes.
+  void restripe_batch(uint64_t attempt_id, std::span<const proto::LostSlot> slots) {
+    std::set<SlotId> lost_ids;
+    std::vector<const proto::LostSlot*> rewritten_slots;
+    for (const proto::LostSlot& slot : slots) {
+      if (slot.attempt_id() != attempt_id) continue;
+      lost_ids.insert(get_slot_id(slot));
+      if (rewritten_slots_.contains(get_slot_id(slot))) rewritten_slots.push_back(&slot);
+    }
+    if (rewritten_slots.empty()) return;
+    options_.observer.report_notice(fmt::format(
+        "an erasure separates {} lost chunks of batch \"{}\" from the backup's versions, so the "
+        "batch is restriped; `fidelis wait` then waits for any erasure that is repeated",
+        rewritten_slots.size(), rewritten_slots.front()->batch_name()));
+    const Status status = replace_stripes(attempt_id, lost_ids);
+    for (const proto::LostSlot* slot : rewritten_slots) {
+      if (status) {
+        count_chunk(*slot);
+      } else {
+        errors_.emplace(get_slot_id(*slot),
+                        status.get_error().add_context("cannot restripe the batch"));
+      }
+    }
+  }
+
+  Status replace_stripes(uint64_t attempt_id, const std::set<SlotId>& lost_ids) {
+    // It must have every withdrawal that the stripes reflect.
+    catalog_ = FIDELIS_TRY(export_catalog(session_, false));
+    const RepairSource source = FIDELIS_TRY(load_source(attempt_id));
+    const proto::BatchRecord& record = FIDELIS_TRY(get_stored_batch(attempt_id))->record();
+    return restripe_with_restored_chunks(
+        session_, record,
+        [&](const proto::Stripe& stripe, uint32_t slot_index,
+            bool has_grant) -> Result<std::optional<RestoredChunk>> {
+          if (has_grant && !lost_ids.contains({attempt_id, stripe.stripe_index(), slot_index}))
+            return std::nullopt;
+          if (std::cmp_greater(stripe.erased_sample_count(),
+                               record.withdrawn_sample_indexes_size())) {
+            return make_error(ErrorCode::kFailedPrecondition,
+                              "a sample was withdrawn during the restore; run it again");
+          }
+          return FIDELIS_TRY(source.select_chunk(stripe.slots(static_cast<int>(slot_index)),
+                                                 stripe.erased_sample_count()));
+        });
+  }
+
+  void report_lost_slot(const proto::LostSlot& lost) {
     std::string cause = "it was lost during the restore; run it again";
     if (const auto error = errors_.find(get_slot_id(lost)); error != errors_.end()) {
       cause = error->second.message;
     } else if (written_slots_.contains(get_slot_id(lost))) {
-      cause = is_paused ? "it is written, but maintenance is paused"
-                        : "it is written, but maintenance has found no machine for it; replace or "
-                          "add machines";
+      cause = is_paused_ ? "it is written, but maintenance is paused"
+                         : "it is written, but maintenance has found no machine for it; replace or "
+                           "add machines";
     }
     report_.failures.push_back(fmt::format(
         "the {} in stripe_index={} slot_index={} of batch \"{}\" is still unreadable: {}",
@@ -228,7 +261,11 @@ class DamageRepair {
   const BackupDirectory& directory_;
   const proto::BackupSnapshot snapshot_;
   proto::BackupSnapshot catalog_;
+  TimePoint retry_deadline_;
   std::set<SlotId> written_slots_;
+  /// The backup has another version of these.
+  std::set<SlotId> rewritten_slots_;
+  bool is_paused_ = false;
   std::map<SlotId, Error> errors_;
   BackupReport report_;
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "base/text.h"
 #include "model/sample_name_hash.h"
@@ -31,10 +32,8 @@ bool is_prefix(const auto& prefix, const auto& list) {
 }
 
 bool has_lost_withdrawal(const proto::BackupBatch& previous, const proto::BackupBatch& current) {
-  return !is_committed(previous) ||
-         !is_subset(previous.record().withdrawn_sample_indexes(),
-                    current.record().withdrawn_sample_indexes()) ||
-         !is_subset(previous.record().erased_info_keys(), current.record().erased_info_keys());
+  const bool is_undone = count_undone_withdrawals(current) > count_undone_withdrawals(previous);
+  return (!is_committed(previous) && !is_undone) || lacks_erasure(previous, current);
 }
 
 void merge_batch(const proto::BackupBatch& previous, proto::BackupBatch& current) {
@@ -42,19 +41,16 @@ void merge_batch(const proto::BackupBatch& previous, proto::BackupBatch& current
     proto::BackupBatch merged = previous;
     merged.mutable_record()->set_state(current.record().state());
     merged.clear_divergence();
+    merged.set_undo_count(
+        std::max(count_undone_withdrawals(previous), count_undone_withdrawals(current)));
+    if (merged.source_batch_id() == 0) merged.set_source_batch_id(current.source_batch_id());
     append_missing(current.withdrawn_name_hashes(), *merged.mutable_withdrawn_name_hashes());
     current = std::move(merged);
   } else if (has_lost_withdrawal(previous, current)) {
     current = previous;
     current.set_divergence(proto::DIVERGENCE_LOST_WITHDRAWAL);
   } else if (previous.has_files()) {
-    proto::BatchFiles& files = *current.mutable_files() = previous.files();
-    const proto::BatchRecord& former = previous.record();
-    // The counts refer to the order of the lists, which a merge of histories can change.
-    if (!is_prefix(former.withdrawn_sample_indexes(), current.record().withdrawn_sample_indexes()))
-      files.clear_erased_sample_count();
-    if (!is_prefix(former.erased_info_keys(), current.record().erased_info_keys()))
-      files.clear_erased_info_key_count();
+    *current.mutable_files() = rebase_files(previous, current);
   }
 }
 
@@ -117,23 +113,50 @@ Result<const proto::BackupBatch*> select_batch(
                     name, fmt::join(matches, ", "));
 }
 
+bool lacks_erasure(const proto::BackupBatch& previous, const proto::BackupBatch& current) {
+  return !is_subset(previous.record().withdrawn_sample_indexes(),
+                    current.record().withdrawn_sample_indexes()) ||
+         !is_subset(previous.record().erased_info_keys(), current.record().erased_info_keys());
+}
+
+proto::BatchFiles rebase_files(const proto::BackupBatch& previous,
+                               const proto::BackupBatch& current) {
+  proto::BatchFiles files = previous.files();
+  const proto::BatchRecord& former = previous.record();
+  // The counts refer to the order of the lists, which a merge of histories can change.
+  if (!is_prefix(former.withdrawn_sample_indexes(), current.record().withdrawn_sample_indexes()))
+    files.clear_erased_sample_count();
+  if (!is_prefix(former.erased_info_keys(), current.record().erased_info_keys()))
+    files.clear_erased_info_key_count();
+  return files;
+}
+
 proto::BackupSnapshot merge_catalog(const proto::BackupSnapshot& previous,
-                                    proto::BackupSnapshot catalog) {
-  for (proto::BackupBatch& batch : *catalog.mutable_batches()) {
+                                    const proto::BackupSnapshot& catalog) {
+  proto::BackupSnapshot merged = catalog;
+  for (proto::BackupBatch& batch : *merged.mutable_batches()) {
     if (const auto* former = find_batch(previous, batch.batch_id())) merge_batch(*former, batch);
   }
   for (const proto::BackupBatch& batch : previous.batches()) {
     if (find_batch(catalog, batch.batch_id()) != nullptr) continue;
     if (is_committed(batch) && !batch.has_files()) continue;
-    proto::BackupBatch& omitted = *catalog.add_batches() = batch;
+    proto::BackupBatch& omitted = *merged.add_batches() = batch;
     omitted.set_divergence(is_committed(batch) ? proto::DIVERGENCE_OMITTED
                                                : proto::DIVERGENCE_NONE);
   }
-  for (const proto::BackupFreeze& freeze : previous.freezes()) merge_freeze(freeze, catalog);
-  if (catalog.annotation_frame().empty()) catalog.set_annotation_frame(previous.annotation_frame());
-  catalog.set_run_number(previous.run_number());
-  *catalog.mutable_pruned_batch_ids() = previous.pruned_batch_ids();
-  return catalog;
+  for (proto::BackupBatch& batch : *merged.mutable_batches()) {
+    if (follows_cluster(batch)) continue;
+    adopt_erased_keys(catalog, batch);
+    if (batch.divergence() != proto::DIVERGENCE_NONE ||
+        (batch.has_files() && find_batch(catalog, batch.batch_id()) == nullptr)) {
+      merged.set_unix_seconds(previous.unix_seconds());
+    }
+  }
+  for (const proto::BackupFreeze& freeze : previous.freezes()) merge_freeze(freeze, merged);
+  if (merged.annotation_frame().empty()) merged.set_annotation_frame(previous.annotation_frame());
+  merged.set_run_number(previous.run_number());
+  *merged.mutable_pruned_batch_ids() = previous.pruned_batch_ids();
+  return merged;
 }
 
 void prune_batch(const proto::BackupBatch& merged, proto::BackupSnapshot& snapshot) {
@@ -146,6 +169,7 @@ void prune_batch(const proto::BackupBatch& merged, proto::BackupSnapshot& snapsh
     return;
   }
   batch->clear_files();
+  batch->clear_unresolved_name_hashes();
   batch->mutable_record()->set_state(merged.record().state());
   batch->mutable_record()->clear_withdrawn_sample_indexes();
 }
@@ -156,12 +180,30 @@ NameHashes find_added_withdrawals(const proto::BackupSnapshot& snapshot,
   for (const proto::BackupBatch& batch : snapshot.batches()) {
     NameHashes added(batch.withdrawn_name_hashes().begin(), batch.withdrawn_name_hashes().end());
     for (const proto::BackupBatch& known : reference.batches()) {
-      if (get_source_batch_id(known) != get_source_batch_id(batch)) continue;
+      // A snapshot of an earlier release lacks the source of a recovery's record.
+      if (known.batch_id() != batch.batch_id() &&
+          get_source_batch_id(known) != get_source_batch_id(batch))
+        continue;
       for (const uint64_t hash : known.withdrawn_name_hashes()) added.erase(hash);
     }
     names.merge(added);
   }
   return names;
+}
+
+NameHashes take_unresolved_names(proto::BackupBatch& batch) {
+  const auto hashes = std::exchange(*batch.mutable_unresolved_name_hashes(), {});
+  return {hashes.begin(), hashes.end()};
+}
+
+size_t adopt_erased_keys(const proto::BackupSnapshot& snapshot, proto::BackupBatch& batch) {
+  auto& keys = *batch.mutable_record()->mutable_erased_info_keys();
+  const int former_count = keys.size();
+  for (const proto::BackupBatch& other : snapshot.batches()) {
+    if (get_source_batch_id(other) == batch.batch_id())
+      append_missing(other.record().erased_info_keys(), keys);
+  }
+  return keys.size() - former_count;
 }
 
 size_t withdraw_names(const NameHashes& names, const proto::Manifest& manifest,

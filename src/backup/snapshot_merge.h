@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <string>
 #include <unordered_set>
@@ -26,6 +27,11 @@ inline uint64_t get_source_batch_id(const proto::BackupBatch& batch) {
   return batch.source_batch_id() != 0 ? batch.source_batch_id() : batch.batch_id();
 }
 
+/// Returns how many restores have undone a withdrawal of `batch`.
+inline uint32_t count_undone_withdrawals(const proto::BackupBatch& batch) {
+  return std::max<uint32_t>(batch.undo_count(), batch.was_withdrawn() ? 1 : 0);
+}
+
 /// Returns null for an unknown `batch_id`.
 const proto::BackupBatch* find_batch(const proto::BackupSnapshot& snapshot, uint64_t batch_id);
 
@@ -37,10 +43,18 @@ std::string describe_batch(const proto::BackupSnapshot& snapshot, const proto::B
 Result<const proto::BackupBatch*> select_batch(
     std::span<const proto::BackupBatch* const> candidates, const std::string& name);
 
+/// Whether the committed `current` lacks a withdrawn sample or an erased INFO key of `previous`.
+bool lacks_erasure(const proto::BackupBatch& previous, const proto::BackupBatch& current);
+
+/// Returns the files of `previous`, with erasure counts that refer to the lists of `current`.
+proto::BatchFiles rebase_files(const proto::BackupBatch& previous,
+                               const proto::BackupBatch& current);
+
 /// Returns `catalog` with the files of `previous`, and with every batch, withdrawal, freeze and
-/// annotation of `previous` that it has lost.
+/// annotation of `previous` that it has lost. It keeps the time of `previous` while it has lost a
+/// batch with files or a withdrawal, since it may have lost later withdrawals too.
 proto::BackupSnapshot merge_catalog(const proto::BackupSnapshot& previous,
-                                    proto::BackupSnapshot catalog);
+                                    const proto::BackupSnapshot& catalog);
 
 /// Drops the files of `merged`, a withdrawn or omitted batch of merge_catalog(`snapshot`, ...).
 void prune_batch(const proto::BackupBatch& merged, proto::BackupSnapshot& snapshot);
@@ -49,6 +63,12 @@ void prune_batch(const proto::BackupBatch& merged, proto::BackupSnapshot& snapsh
 /// have withdrawn from one batch may have been reused by another, so it is not among them.
 NameHashes find_added_withdrawals(const proto::BackupSnapshot& snapshot,
                                   const proto::BackupSnapshot& reference);
+
+/// Clears batch.unresolved_name_hashes, and returns them.
+NameHashes take_unresolved_names(proto::BackupBatch& batch);
+
+/// Adds the INFO keys that `snapshot` has erased from `batch`, and returns their count.
+size_t adopt_erased_keys(const proto::BackupSnapshot& snapshot, proto::BackupBatch& batch);
 
 /// Withdraws the remaining samples of `batch` that have one of `names`, and returns their count.
 size_t withdraw_names(const NameHashes& names, const proto::Manifest& manifest,

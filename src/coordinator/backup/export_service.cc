@@ -3,9 +3,11 @@
 #include "catalog/batch_origins.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/event_history.h"
 #include "catalog/restripe_state.h"
 #include "catalog/withdrawal_migration.h"
 #include "coordinator/add_method.h"
+#include "coordinator/backup/name_sources.h"
 #include "coordinator/planning/grant_issuer.h"
 #include "maintenance/maintenance_keys.h"
 #include "model/manifest_encoding.h"
@@ -32,7 +34,9 @@ void add_batches(const CatalogSnapshot& snapshot, proto::BackupSnapshot& respons
     const proto::BatchOrigin origin = get_batch_origin(snapshot, *batch);
     entry.set_batch_id(origin.batch_id());
     entry.set_was_withdrawn(origin.was_withdrawn());
-    entry.set_source_batch_id(origin.source_batch_id());
+    entry.set_undo_count(origin.undo_count());
+    *entry.mutable_later_batch_ids() = origin.later_batch_ids();
+    entry.set_source_batch_id(find_source_batch_id(snapshot, *batch));
     *entry.mutable_record() = omit_restripe_fields(batch->record);
     entry.mutable_record()->clear_withdrawn_name_hashes();
     const std::vector<uint64_t> hashes = hash_withdrawn_names(*batch);
@@ -47,19 +51,38 @@ void add_batches(const CatalogSnapshot& snapshot, proto::BackupSnapshot& respons
   });
 }
 
+/// Returns the sequence of the event that has withdrawn each batch, by attempt ID.
+std::map<uint64_t, uint64_t> find_withdrawal_sequences(const CatalogSnapshot& snapshot) {
+  std::map<uint64_t, uint64_t> sequences;
+  for (const proto::CatalogEvent& event : list_events(snapshot)) {
+    for (const proto::CatalogWrite& write : event.writes()) {
+      if (proto::BatchRecord record; write.key().starts_with(kBatchPrefix) &&
+                                     record.ParseFromString(write.value()) &&
+                                     record.state() == proto::BATCH_STATE_WITHDRAWN) {
+        sequences.try_emplace(record.attempt_id(), event.sequence());
+      }
+    }
+  }
+  return sequences;
+}
+
+/// A freeze lists the batches that were withdrawn after it too, since a restore can undo that.
 void add_freezes(const CatalogSnapshot& snapshot, proto::BackupSnapshot& response) {
   std::vector<proto::FreezeRecord> records;
   for (const KeyValue* entry : snapshot.list_values(kFreezePrefix)) {
     records.emplace_back().ParseFromString(entry->value);
   }
+  if (records.empty()) return;
   std::ranges::sort(records, {}, &proto::FreezeRecord::sequence);
+  std::map<uint64_t, uint64_t> withdrawal_sequences = find_withdrawal_sequences(snapshot);
   for (proto::FreezeRecord& record : records) {
     proto::BackupFreeze& freeze = *response.add_freezes();
     for (const proto::BackupBatch& batch : response.batches()) {
-      if (batch.record().state() == proto::BATCH_STATE_COMMITTED &&
-          is_in_freeze(batch.record(), record)) {
+      const bool was_readable =
+          batch.record().state() == proto::BATCH_STATE_COMMITTED ||
+          withdrawal_sequences[batch.record().attempt_id()] > record.sequence();
+      if (was_readable && is_in_freeze(batch.record(), record))
         freeze.add_batch_ids(batch.batch_id());
-      }
     }
     record.clear_sequence();
     record.clear_excluded_attempt_ids();
