@@ -13,7 +13,7 @@ warning. Nothing else could copy a store.
 | The unit of a file | One chunk, named by its position and digest | One stripe: 17 times fewer files, but an erasure changes nearly every stripe and few tiles, and a restore regroups the chunks anyway |
 | Writing a chunk | Under its final name; a later run verifies an unlisted file before it keeps it | A temporary name: a rename copies the object on an object-store mount |
 | The commit | One renamed file | Writing it in place: a torn file looks like a damaged one, and falling back to the earlier snapshot would return withdrawn samples |
-| Copies of the snapshot file | One | Two: a kill between them looks like a missing file |
+| Copies of the snapshot file | Two, since [L86](bugs/L86-one-snapshot-file.md). A missing one is damage unless the earlier snapshot still exists | One was built first, because a kill between two looks like a missing file |
 | A lost snapshot file | Run 0 claims the directory, so `batches/` without a snapshot is refused | Treating it as a first run would delete the withdrawn batches that only the backup has |
 | The attempt ID of a restored batch | A new one, and a key with the original | The original: an interrupted restore aborts it, and nodes refuse an aborted attempt for good. A field in the manifest would vanish with the batch's withdrawal |
 | Withdrawals in a restore | In the commit's event, guarded by the sequence of the catalog that the client has compared | `withdraw` after the commit: the samples would be visible in between, and for good after a kill |
@@ -45,7 +45,7 @@ recorded copy; elsewhere maintenance adopts it, as it does a returning machine's
 The plan was to import whole stripes at a new version, with the backup's lower erasure counts. That was not built, since it puts withdrawn cells back on the disks, and
 a running scan's grant has only a least version per slot: it would cover the new version, with no hidden samples and no redacted INFO. Instead the client repeats
 the erasure of a tile, whose result depends only on the remaining cells, and compares the digest. A site chunk's erasure needs a scan of its site group, which needs
-that chunk, so it cannot be repeated in this way.
+that chunk, so it cannot be repeated in this way. Such a batch is restriped with the backup's version ([L84](bugs/L84-erased-site-chunk-is-unrestorable.md)).
 
 With 9 of 16 machines' disks replaced before the second layout was built, 27 of 44 chunks were lost. Of 30 lookups of a random sample and site, the 21 that
 `list-damage` predicted failed, and no other. After the restore, `view` returned the same records and a scrub found nothing.

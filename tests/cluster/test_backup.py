@@ -15,6 +15,7 @@ from harness.backups import (
     list_backup_chunks,
     list_sample_names,
     read_answers,
+    run_failing,
     run_killed,
     run_paused,
     write_batch,
@@ -34,12 +35,6 @@ QUERIES = (
     "calls -r chr1:1-300",
 )
 NO_DELAY = {"maintenance.erasure_delay_seconds": 0}
-
-
-def run_failing(cluster, *arguments, **options):
-    result = cluster.run_command(*arguments, check=False, **options)
-    assert result.returncode == 1, result.stderr
-    return result.stderr
 
 
 def list_batch_names(cluster):
@@ -209,11 +204,14 @@ def test_verify_names_each_damaged_missing_and_foreign_file(source, backup_copy)
     verify_copy()
     assert all(path.exists() for path in foreign_paths)
 
-    (snapshot,) = backup_copy.glob("snapshot.*")
-    snapshot.write_bytes(snapshot.read_bytes()[:-1])
+    snapshots = list(backup_copy.glob("snapshot.*"))
+    for snapshot in snapshots:
+        snapshot.write_bytes(snapshot.read_bytes()[:-1])
     for arguments in (["verify"], ["create"], ["restore", "--yes"]):
-        assert str(snapshot) in run_failing(source.cluster, "backup", *arguments, backup_copy)
-    snapshot.unlink()
+        error_text = run_failing(source.cluster, "backup", *arguments, backup_copy)
+        assert all(f"{snapshot} is damaged" in error_text for snapshot in snapshots)
+    for snapshot in snapshots:
+        snapshot.unlink()
     assert "no snapshot file" in run_failing(source.cluster, "backup", "create", backup_copy)
 
 

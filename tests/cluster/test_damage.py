@@ -3,6 +3,8 @@
 import collections
 import json
 
+import pytest
+
 from harness.backups import (
     ingest_samples,
     list_backup_chunks,
@@ -10,6 +12,7 @@ from harness.backups import (
     read_answers,
     run_killed,
 )
+from harness.catalog_faults import lose_and_recover_catalog
 from harness.chunk_files import list_chunks
 from harness.small_vcf import write_small_vcf
 
@@ -102,3 +105,34 @@ def test_lost_store_is_restored_without_a_machine_and_then_erased(start_cluster,
     cluster.ingest_batch("b", write_small_vcf(directory / "b.vcf", ["b0"]))
     cluster.wait_for_chunks()
     assert cluster.view_records("--no-info", "-s", samples) == records
+
+
+@pytest.mark.parametrize("has_pending_erasure", [False, True])
+def test_site_chunks_that_were_erased_after_the_backup_are_restored(
+    cluster, directory, has_pending_erasure
+):
+    """Regression test for L84."""
+    backup = directory / "backup"
+    ingest_samples(cluster, directory, "a")
+    cluster.run_command("backup", "create", backup)
+    cluster.run_command("withdraw", "--yes", "a4", "--keep-info", "QD")
+    cluster.wait_for_chunks()
+    if has_pending_erasure:
+        cluster.run_command("admin", "pause-maintenance")
+        cluster.run_command("withdraw", "--yes", "a9", "--keep-info", "QD")
+    answers = read_answers(cluster, "view", "count")
+    delete_chunks(cluster, keeps_replicas=False)
+    cluster.run_command("admin", "resume-maintenance")
+
+    cluster.run_command("backup", "restore", backup, "--damaged-only", "--yes")
+    assert list_damage(cluster) == []
+    assert read_answers(cluster, "view", "count") == answers
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["erasure"]["is_complete"]
+    lose_and_recover_catalog(cluster)
+    assert read_answers(cluster, "view", "count") == answers
+
+    # The chunks again lack all that the backup's earlier files had of the withdrawn samples.
+    earlier_sites = {path for path in list_backup_chunks(backup) if path.stem == "sites"}
+    cluster.run_command("backup", "create", backup)
+    assert not earlier_sites & list_backup_chunks(backup)

@@ -11,6 +11,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from harness.cluster import Cluster
+from harness.small_vcf import write_small_vcf
 
 SMALL_TILES = ("--samples-per-tile", 4, "--extent-size", 1)
 HEADER = """##fileformat=VCFv4.2
@@ -56,6 +57,37 @@ def ingest_samples(
 ) -> None:
     path = write_batch(directory / f"{name}.vcf", samples or list_sample_names(name))
     cluster.ingest_batch(name, *SMALL_TILES, *options, path)
+
+
+def ingest_small_batch(
+    cluster: Cluster,
+    directory: Path,
+    name: str,
+    samples: Sequence[str],
+    *options: object,
+    header_line: str = "",
+) -> None:
+    """The batch has one site chunk and one tile."""
+    path = write_small_vcf(directory / f"{name}.vcf", samples)
+    if header_line:
+        path.write_text(path.read_text().replace("#CHROM", f"{header_line}\n#CHROM"))
+    cluster.ingest_batch(name, *options, path)
+
+
+def list_samples(cluster: Cluster, *options: object) -> list[str]:
+    return list(cluster.run_command("samples", *options).stdout.split())
+
+
+def run_failing(cluster: Cluster, *arguments: object, **options: object) -> str:
+    """Returns the stderr of a command that must exit with 1."""
+    result = cluster.run_command(*arguments, check=False, **options)
+    assert result.returncode == 1, result.stderr
+    return str(result.stderr)
+
+
+def flip_last_bit(path: Path) -> None:
+    content = path.read_bytes()
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
 
 
 def read_answers(cluster: Cluster, *queries: str) -> dict[str, list[str]]:

@@ -1,0 +1,104 @@
+"""Backups and restores around a catalog that is recovered, or deployed again."""
+
+import re
+import time
+
+from harness import wait_until
+from harness.backups import (
+    ingest_small_batch,
+    list_samples,
+    read_answers,
+    run_failing,
+    run_paused,
+)
+from harness.catalog_faults import lose_and_recover_catalog
+from harness.chunk_files import list_chunks
+
+
+def recover_without_chunks(cluster, chunks):
+    cluster.stop_cluster()
+    for chunk in chunks:
+        chunk.path.unlink()
+    lose_and_recover_catalog(cluster, "--allow-incomplete")
+
+
+def test_restore_of_omitted_batches_keeps_a_reused_name(cluster, directory):
+    """Regression test for L74. The second round omits restored batches, which have other IDs."""
+    backup = directory / "backup"
+    ingest_small_batch(cluster, directory, "week-1", ["a", "reused"])
+    cluster.run_command("withdraw", "--yes", "reused")
+    ingest_small_batch(cluster, directory, "week-2", ["b", "reused"], "--allow-reused-names")
+    cluster.wait_for_chunks()
+    cluster.run_command("backup", "create", backup)
+    records = cluster.view_records()
+    for runs_backup in (False, True):
+        recover_without_chunks(cluster, list_chunks(cluster))
+        assert list_samples(cluster) == []
+        if runs_backup:
+            assert 'has lost batch "week-2"' in run_failing(cluster, "backup", "create", backup)
+        cluster.run_command("backup", "restore", backup, "--yes")
+        cluster.wait_for_chunks()
+        assert cluster.view_records() == records
+
+
+def test_empty_cluster_leaves_the_time_of_the_backup(cluster, directory):
+    """Regression test for S69: the operator repeats the withdrawals that followed that time."""
+    backup = directory / "backup"
+
+    def read_backup_time():
+        return re.search("Backup of (.*Z)", cluster.run_command("backup", "verify", backup).stderr)[
+            1
+        ]
+
+    ingest_small_batch(cluster, directory, "week-1", ["a", "b"])
+    cluster.run_command("backup", "create", backup)
+    backup_time = read_backup_time()
+    cluster.wipe_machines(cluster.get_machine_names())
+    cluster.start_cluster()
+    wait_until(lambda: time.strftime("%FT%TZ", time.gmtime()) > backup_time)
+    assert 'has lost batch "week-1"' in run_failing(cluster, "backup", "create", backup)
+    assert read_backup_time() == backup_time
+    cluster.run_command("backup", "restore", backup, "--yes")
+    cluster.run_command("backup", "create", backup)
+    assert read_backup_time() > backup_time
+
+
+def test_recovery_during_a_restore_keeps_the_order(cluster, directory):
+    """Regression test for W168."""
+    backup = directory / "backup"
+    restore = ("backup", "restore", backup, "--yes")
+    for name in "abc":
+        ingest_small_batch(cluster, directory, name, [name])
+    cluster.run_command("backup", "create", backup)
+    cluster.wipe_machines(cluster.get_machine_names())
+    cluster.start_cluster()
+    error_text = 'batch "a" is not restored'
+    with run_paused(cluster, directory, "restore.before_commit", *restore, error_text=error_text):
+        lose_and_recover_catalog(cluster)
+    cluster.run_command(*restore)
+    assert list_samples(cluster) == ["a", "b", "c"]
+
+
+def test_backup_repairs_a_stripe_whose_record_precedes_an_erasure(start_cluster, directory):
+    """Regression test for L85."""
+    cluster = start_cluster(machine_count=10)
+    backup = directory / "backup"
+    samples = [f"a{index}" for index in range(8)]
+    ingest_small_batch(cluster, directory, "a", samples, "--samples-per-tile=4")
+    cluster.run_command("withdraw", "--yes", "a0")
+    cluster.wait_for_chunks()
+    cluster.run_command("backup", "create", backup)
+    answers = read_answers(cluster, "view", "count")
+
+    # Its trailer has the stripe's record from before the erasure.
+    chunks = list_chunks(cluster)
+    survivor = next(chunk for chunk in chunks if not chunk.is_secondary and chunk.version == 0)
+    lost_chunks = [c for c in chunks if c.stripe == survivor.stripe and c != survivor]
+    recover_without_chunks(cluster, lost_chunks)
+    assert cluster.run_command("admin", "list-damage").stdout
+    result = cluster.run_command("backup", "restore", backup, "--damaged-only", "--yes")
+    assert "is restriped" in result.stderr
+    assert read_answers(cluster, "view", "count") == answers
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["erasure"]["is_complete"]
+    assert read_answers(cluster, "view", "count") == answers
