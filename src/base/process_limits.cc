@@ -155,6 +155,10 @@ uint64_t read_available_address_space() {
   return size_bytes;
 }
 
+uint64_t read_peak_resident_bytes() {
+  return find_number(read_optional_file("/proc/self/status"), "VmHWM:").value_or(0) << 10;
+}
+
 uint64_t read_available_memory() {
   const auto machine_kibibytes = find_number(read_optional_file("/proc/meminfo"), "MemAvailable:");
   return std::min({machine_kibibytes ? *machine_kibibytes << 10 : get_memory_limit(),

@@ -35,4 +35,8 @@ uint64_t read_available_address_space();
 /// Returns how much more memory the process can use now, within the same limits. Reads files.
 uint64_t read_available_memory();
 
+/// Returns the largest resident set of this program. Unlike ru_maxrss, it excludes that of the
+/// process that started it.
+uint64_t read_peak_resident_bytes();
+
 }  // namespace fidelis

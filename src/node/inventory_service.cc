@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "base/process_limits.h"
 #include "model/sparse_slot.h"
 #include "node/claim_endorsement.h"
 #include "node/node_identity.h"
@@ -221,7 +222,7 @@ Result<proto::GetNodeStatsResponse> get_node_stats(const NodeContext& context,
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   response.set_cpu_seconds(convert_timeval(usage.ru_utime) + convert_timeval(usage.ru_stime));
-  response.set_peak_memory_bytes(static_cast<uint64_t>(usage.ru_maxrss) << 10);
+  response.set_peak_memory_bytes(read_peak_resident_bytes());
   for (proto::UserStats& user : list_user_stats()) *response.add_users() = std::move(user);
   response.set_incarnation_id(context.incarnation_id);
   response.set_monotonic_seconds(convert_to_seconds(Clock::now().time_since_epoch()));

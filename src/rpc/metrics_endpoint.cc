@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/metrics.h"
+#include "base/process_limits.h"
 #include "rpc/certificate.h"
 
 namespace fidelis {
@@ -27,7 +28,7 @@ void update_process_metrics(const std::vector<std::filesystem::path>& certificat
       .set_value(static_cast<double>(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
                  static_cast<double>(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6);
   get_gauge("fidelis_peak_resident_memory_bytes", "The largest resident set of this process.")
-      .set_value(static_cast<double>(usage.ru_maxrss) * 1024);
+      .set_value(static_cast<double>(read_peak_resident_bytes()));
 }
 
 }  // namespace

@@ -1,10 +1,10 @@
 """VCF versions, users' tables and output suffixes, through the command line."""
 
 import gzip
-import os
 
 import pytest
 
+from harness import run_program
 from harness.ingest_checks import assert_refused, withdraw_batches_at_exit
 
 META_LINES = """##contig=<ID=1,length=9000>
@@ -72,11 +72,11 @@ def test_line_that_expands_beyond_the_memory_limit_is_not_parsed(store, tmp_path
     samples = " ".join(f"S{index}" for index in range(2000))
     record = f"1 9 . A G . . . XS {'x' * 500_000}{' .' * 1999}"
     path = write_vcf(tmp_path / "a.vcf", "4.2", samples, record)
-    with (tmp_path / "log").open("w") as log:
-        process = store.start_command("ingest", "--batch=a", "--memory-limit=1G", path, stderr=log)
-        _, process.returncode, usage = os.wait4(process.pid, 0)
-    assert "line 7: memory-limit is too low" in (tmp_path / "log").read_text()
-    assert usage.ru_maxrss < 1 << 20
+    # The ru_maxrss of a direct child includes the peak of this process, which other tests raise.
+    command = store.make_command(["ingest", "--batch=a", "--memory-limit=1G", path])
+    log = run_program("/usr/bin/time", "--format=%M", *command, env=store.environment, check=False)
+    assert "line 7: memory-limit is too low" in log.stderr
+    assert int(log.stderr.split()[-1]) < 1 << 20
 
 
 @pytest.fixture

@@ -159,13 +159,15 @@ def test_low_limit_is_not_reported_as_withdrawal(directory, cluster):
 SITE_COUNT = 40000
 FILTERED_LIMIT_MIB = 64
 PROGRAM = f"""
-import resource, fidelis
+import re, fidelis
+def read_peak_kib():
+    return int(re.search(r"VmHWM:\\s*(\\d+)", open("/proc/self/status").read())[1])
 dataset = fidelis.connect(thread_count=2).open_dataset(
     non_reference=True, memory_limit_bytes={FILTERED_LIMIT_MIB} << 20
 )
-start_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+start_kib = read_peak_kib()
 assert len(dataset["call_genotype"].values) == 400
-print((resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - start_kib) >> 10)
+print((read_peak_kib() - start_kib) >> 10)
 """
 
 
