@@ -28,13 +28,15 @@ class OrderedStage {
 
   OrderedStage(Executor executor, ResultOrder order)
       : executor_(std::move(executor)), state_(std::make_shared<State>(order)) {}
-  /// `deferral` is that of ThreadPool::submit_task().
+  /// `deferral` is that of ThreadPool::submit_task(). take_result() and drain_tasks() run the
+  /// queued tasks themselves on a worker of `thread_pool`, and while the pool is stalled.
   explicit OrderedStage(ThreadPool& thread_pool, Duration deferral = {})
-      : OrderedStage(
-            [&thread_pool, deferral](std::function<void()> task) {
-              thread_pool.submit_task(std::move(task), deferral);
-            },
-            ResultOrder::kSubmission) {}
+      : OrderedStage(nullptr, ResultOrder::kSubmission) {
+    thread_pool_ = &thread_pool;
+    executor_ = [&thread_pool, deferral, owner = state_.get()](std::function<void()> task) {
+      thread_pool.submit_task(std::move(task), deferral, owner);
+    };
+  }
 
   /// A failure to allocate memory or to start a thread becomes the task's result. The captures of
   /// `function` are released before its result can be taken.
@@ -104,6 +106,7 @@ class OrderedStage {
 
   /// Waits for the next result. Returns nothing after the last one of a closed stage.
   std::optional<Result<T>> take_result() {
+    run_blocked_tasks(&OrderedStage::wait_for_result);
     State& state = *state_;
     const MutexLock lock(state.mutex);
     state.condition.wait(state.mutex,
@@ -116,6 +119,7 @@ class OrderedStage {
 
   /// Waits until every task has finished, and drops the results. Submit nothing meanwhile.
   void drain_tasks() {
+    run_blocked_tasks(&OrderedStage::wait_for_tasks);
     State& state = *state_;
     const MutexLock lock(state.mutex);
     state.condition.wait(state.mutex,
@@ -125,6 +129,16 @@ class OrderedStage {
   }
 
  private:
+  /// Every worker of the pool may be waiting for this stage, or for another one.
+  void run_blocked_tasks(bool (OrderedStage::*wait_until)(TimePoint)) {
+    if (thread_pool_ == nullptr) return;
+    for (TimePoint deadline; !(this->*wait_until)(deadline);) {
+      const bool has_run = (thread_pool_->owns_calling_thread() || thread_pool_->is_stalled()) &&
+                           thread_pool_->run_queued_task(state_.get());
+      deadline = has_run ? TimePoint() : Clock::now() + (ThreadPool::kStallTimeout / 2);
+    }
+  }
+
   /// Shared with the tasks, which notify after the unlock, when the stage may be gone.
   struct State {
     explicit State(ResultOrder result_order) : order(result_order) {}
@@ -172,6 +186,7 @@ class OrderedStage {
     Status status FIDELIS_GUARDED_BY(mutex);
   };
 
+  ThreadPool* thread_pool_ = nullptr;
   Executor executor_;
   std::shared_ptr<State> state_;
 };

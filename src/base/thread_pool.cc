@@ -109,6 +109,8 @@ void ThreadPool::submit_task(std::function<void()> task, Duration deferral, cons
   }
 }
 
+bool ThreadPool::owns_calling_thread() const { return worker_pool == this; }
+
 bool ThreadPool::is_stalled() const {
   return blocking_thread_count_ == max_thread_count_ &&
          Clock::now() >= blocking_time_.load() + kStallTimeout;

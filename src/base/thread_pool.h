@@ -42,6 +42,7 @@ class ThreadPool {
   /// Throws std::bad_alloc, and queues nothing, when it cannot start the thread that `task` needs.
   void submit_task(std::function<void()> task, Duration deferral = {}, const void* owner = nullptr);
 
+  bool owns_calling_thread() const;
   /// Returns whether every thread has been in one BlockingScope for kStallTimeout.
   bool is_stalled() const;
   /// Runs the first queued task of `owner` on the calling thread. Returns false if it has none.

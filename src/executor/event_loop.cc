@@ -58,8 +58,12 @@ void EventLoop::run_events() {
   for (const auto& event : events) event();
 }
 
-void EventLoop::register_waiting_thread() {
-  if (current_task_pool != nullptr) nested_pool_ = &current_task_pool->get_nested_pool();
+void EventLoop::register_waiting_thread(ThreadPool& thread_pool) {
+  if (current_task_pool != nullptr) {
+    nested_pool_ = &current_task_pool->get_nested_pool();
+  } else if (thread_pool.owns_calling_thread()) {
+    nested_pool_ = &thread_pool.get_nested_pool();
+  }
 }
 
 void EventLoop::submit_task(ThreadPool& thread_pool, std::function<void()> task) {

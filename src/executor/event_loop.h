@@ -37,8 +37,9 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
   void record_progress(double fraction) { progress_fraction_ = fraction; }
 
   /// Call it before the first task, on the thread that waits for the scan. If that thread runs a
-  /// task of another loop, whose pool may have no thread left, all tasks go to its nested pool.
-  void register_waiting_thread();
+  /// task of another loop, or is a worker of the client's `thread_pool`, its pool may have no
+  /// thread left, so all tasks go to the nested pool.
+  void register_waiting_thread(ThreadPool& thread_pool);
 
   /// Queues `task` behind those of scans that need less further CPU time, so that a lookup does not
   /// wait for an export. The loop lives until the task has run.

@@ -365,3 +365,53 @@ def test_nested_scan_with_helper_lookup_returns(directory, cluster):
     command = [compile_program(directory, NESTED_SOURCE_TEXT), *(["control"] if IS_CONTROL else [])]
     result = run_program(*command, env=cluster.environment, timeout=timeout_seconds)
     assert result.stdout == "the scan finished"
+
+
+CALLS_SOURCE_TEXT = """
+    #include <fidelis/fidelis.h>
+    #include <atomic>
+    #include <future>
+    #include <iostream>
+    using namespace fidelis;
+
+    Result<int> count_calls(std::launch policy, unsigned thread_count) {
+      auto session =
+          FIDELIS_TRY(Session::create_session(FIDELIS_TRY(SessionConfig::load_file("")), 1));
+      ScanClient client(session, {.thread_pool = std::make_shared<ThreadPool>(thread_count)});
+      auto scan = FIDELIS_TRY(client.open_scan({}));
+      std::atomic<int> call_count = 0;
+      const auto list_calls = [&](uint32_t contig_index) {
+        const std::string contig(scan->get_snapshot().contigs[contig_index].name);
+        return client.list_calls({.regions = RegionSet(contig, {})}, {}, [&](const CarrierCall&) {
+          ++call_count;
+          return Status();
+        });
+      };
+      FIDELIS_TRY(scan->run_scan<int>(
+          [&](RowBlock& block) -> Result<int> {
+            FIDELIS_TRY(std::async(policy, list_calls, block.contig_index).get());
+            return 0;
+          },
+          [](int) { return Status(); }));
+      return call_count.load();
+    }
+
+    int main() {
+      for (const std::launch policy : {std::launch::deferred, std::launch::async}) {
+        for (const unsigned thread_count : {1, 2}) {
+          const Result<int> count = count_calls(policy, thread_count);
+          std::cout << (count ? std::to_string(*count) : count.get_error().message) << ' ';
+        }
+      }
+    }
+"""
+
+
+def test_calls_in_callback_return(directory, cluster):
+    """Regression test for H117. list_calls() never returns while every worker is in a `process`
+    callback that calls it, directly or on a helper thread."""
+    contigs = [f"contig{index}" for index in range(8)]
+    records = [f"{contig} 100 . A C . . . GT 0/1 0/0" for contig in contigs]
+    cluster.ingest_batch("a", write_vcf(directory / "a.vcf", ["A", "B"], records, (), contigs))
+    program_path = compile_program(directory, CALLS_SOURCE_TEXT)
+    assert run_program(program_path, env=cluster.environment, timeout=120).stdout == "8 8 8 8 "

@@ -117,7 +117,8 @@ Status visit_located_groups(ScanResources& resources, const ScanPlan& plan,
                             std::span<const BatchPlan> batch_plans, ScanStats& stats,
                             const GroupVisitor& visit_group) {
   const auto loop = std::make_shared<EventLoop>();
-  loop->register_waiting_thread();
+  ThreadPool& thread_pool = *resources.options.thread_pool;
+  loop->register_waiting_thread(thread_pool);
   const auto promise = std::make_shared<std::promise<void>>();
   const std::future<void> future = promise->get_future();
   Status status;
@@ -127,7 +128,6 @@ Status visit_located_groups(ScanResources& resources, const ScanPlan& plan,
     loop->close_queue();
     promise->set_value();
   });
-  ThreadPool& thread_pool = *resources.options.thread_pool;
   while (future.wait_until(loop->run_stalled_task(thread_pool)) != std::future_status::ready)
     continue;
   return status;

@@ -183,7 +183,7 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
                                    const ProgressCallback& progress) {
   FIDELIS_CHECK(!std::exchange(has_run_, true));
   if (region_probe_) FIDELIS_TRY(catch_allocation_failure([&] { return run_region_probe(); }));
-  loop_->register_waiting_thread();
+  loop_->register_waiting_thread(*resources_.options.thread_pool);
   const std::shared_ptr<void> thread_reservation = create_private_pool();
   limits_ = choose_scan_limits(plans_, request_.memory_limit_bytes, snapshot_.nodes.size(),
                                get_block_pool().get_max_thread_count());
