@@ -55,6 +55,10 @@ groups:
         expr: max by (alarm) (fidelis_etcd_alarm) == 1
         labels: {severity: critical}
         annotations: {summary: "etcd refuses writes under alarm {{ $labels.alarm }}"}
+      - alert: FidelisDefragmentationBlocked
+        expr: fidelis_etcd_defragmentation_blocked == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps a withdrawn batch in its etcd database"}
       - alert: FidelisNodeReadOnly
         expr: fidelis_node_writable == 0 or increase(fidelis_disk_write_errors_total[1h]) > 0
         for: 5m

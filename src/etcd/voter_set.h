@@ -24,13 +24,15 @@ struct VoterSet {
   size_t get_quorum_count() const { return (coordinator_addresses.size() / 2) + 1; }
 };
 
-/// What the voter check has found out about the own member.
+/// What is wrong with the own member.
 enum class MemberFault : uint8_t {
   kNone,
   /// It answers no read, which a link or a pause can cause too.
   kUnresponsive,
   /// Its content fails a checksum, or differs from that of the verified voters.
   kDamaged,
+  /// It has answered a defragmentation with an error, after which etcd panics at its next write.
+  kFailedDefragmentation,
 };
 
 }  // namespace fidelis

@@ -1,16 +1,25 @@
 #include "maintenance/etcd_defragmenter.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/files.h"
 #include "base/log.h"
+#include "base/metrics.h"
 #include "catalog/pending_events.h"
+#include "etcd/etcd_process.h"
+#include "etcd/gateway_json.h"
 
 namespace fidelis {
 namespace {
 
 constexpr Duration kInterval = 1s;
 constexpr Duration kRequestTimeout = 60s;
+/// For the writes that the member receives meanwhile.
+constexpr uint64_t kReservedBytes = 16 << 20;
+constexpr int kMaxBackoffExponent = 8;
 
 int64_t find_batch_withdrawal_revision(const CatalogSnapshot& snapshot) {
   int64_t revision = 0;
@@ -22,20 +31,31 @@ int64_t find_batch_withdrawal_revision(const CatalogSnapshot& snapshot) {
   return revision;
 }
 
+void report_blockage(bool is_blocked) {
+  get_gauge("fidelis_etcd_defragmentation_blocked",
+            "1 while this voter cannot remove a withdrawn batch from its etcd database.")
+      .set_value(is_blocked ? 1 : 0);
+}
+
 }  // namespace
 
 EtcdDefragmenter::EtcdDefragmenter(const Catalog& catalog, const EtcdConfig& config,
-                                   const EtcdSupervisor& supervisor)
+                                   EtcdSupervisor& supervisor)
     : catalog_(catalog),
       config_(config),
       supervisor_(supervisor),
       client_(config.client_address, config.tls),
-      task_(kInterval, [this] { run_round(); }) {}
+      task_(kInterval, [this] { run_round(); }) {
+  report_blockage(false);
+}
 
 void EtcdDefragmenter::run_round() {
   const std::vector<std::string> voters = supervisor_.get_voter_machines();
   const auto voter_index = std::ranges::find(voters, config_.machine) - voters.begin();
-  if (voter_index == std::ssize(voters)) return;
+  if (voter_index == std::ssize(voters)) {
+    report_blockage(false);
+    return;
+  }
   // Coordinators that are loading the catalog still need the history. A member answers nothing
   // during its defragmentation, so the voters start at different times.
   const TimePoint next_start_time = Clock::now() + config_.history_duration +
@@ -51,9 +71,12 @@ void EtcdDefragmenter::run_round() {
     return;
   }
   if (Clock::now() < *run_.start_time) return;
-  if (const Status status = defragment_member(run_.revision); !status) {
+  const Status status = defragment_member(run_.revision);
+  report_blockage(!status);
+  if (!status) {
     log_warning("cannot defragment the etcd member: {}", status.get_error().message);
-    run_.start_time = next_start_time;
+    const int exponent = std::min(run_.failure_count, kMaxBackoffExponent);
+    run_.start_time = next_start_time + config_.history_duration * ((1 << exponent) - 1);
     return;
   }
   log_info("defragmented the etcd member: compact_revision={}", run_.revision);
@@ -66,9 +89,35 @@ Status EtcdDefragmenter::defragment_member(int64_t revision) {
       kRequestTimeout);
   // kNotFound: the revision is already compacted.
   if (!compaction && !compaction.has_code(ErrorCode::kNotFound)) return compaction.get_error();
-  FIDELIS_TRY(client_.post_request("/v3/maintenance/defragment", nlohmann::json::object(),
-                                   kRequestTimeout));
-  return {};
+  FIDELIS_TRY(check_free_space());
+  const Result<nlohmann::json> response =
+      client_.post_request("/v3/maintenance/defragment", nlohmann::json::object(), kRequestTimeout);
+  if (response) return {};
+  ++run_.failure_count;
+  // After a timeout the member is still copying. Otherwise it stops before it panics, since
+  // repeated exits would count as damage, and start a new copy that needs more space.
+  if (!response.has_code(ErrorCode::kTimeout))
+    supervisor_.report_member_fault(MemberFault::kFailedDefragmentation);
+  return response.get_error();
+}
+
+Status EtcdDefragmenter::check_free_space() {
+  const nlohmann::json member = FIDELIS_TRY(
+      client_.post_request("/v3/maintenance/status", nlohmann::json::object(), kRequestTimeout));
+  const auto used_bytes = gateway::get_integer<uint64_t>(member, "dbSizeInUse");
+  const uint64_t copy_bytes = used_bytes + (used_bytes / 4);
+  const std::filesystem::path directory = get_etcd_directory(config_, run_.epoch);
+  std::error_code error;
+  const uint64_t available_bytes = std::filesystem::space(directory, error).available;
+  if (!error && available_bytes < copy_bytes + kReservedBytes) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "too little free space in {}: available_bytes={} required_bytes={}",
+                      directory.string(), available_bytes, copy_bytes + kReservedBytes);
+  }
+  // The free space reflects neither a user's quota nor a read-only mount.
+  const File file = FIDELIS_TRY(File::create_temporary(directory));
+  errno = posix_fallocate(file.get_descriptor(), 0, static_cast<off_t>(copy_bytes));
+  return errno == 0 ? Status() : make_errno_error("fallocate", directory);
 }
 
 }  // namespace fidelis

@@ -13,8 +13,7 @@ namespace fidelis {
 /// deleted values in its history and then in its free pages. The arguments must outlive it.
 class EtcdDefragmenter {
  public:
-  EtcdDefragmenter(const Catalog& catalog, const EtcdConfig& config,
-                   const EtcdSupervisor& supervisor);
+  EtcdDefragmenter(const Catalog& catalog, const EtcdConfig& config, EtcdSupervisor& supervisor);
 
  private:
   struct ScheduledRun {
@@ -23,14 +22,18 @@ class EtcdDefragmenter {
     int64_t revision = 0;
     /// Empty once it has succeeded.
     std::optional<TimePoint> start_time;
+    /// Of the requests to defragment. Each failure restarts the member.
+    int failure_count = 0;
   };
 
   void run_round();
   Status defragment_member(int64_t revision);
+  /// Errors: kResourceExhausted if the disk cannot hold a second copy of the database.
+  Status check_free_space();
 
   const Catalog& catalog_;
   const EtcdConfig& config_;
-  const EtcdSupervisor& supervisor_;
+  EtcdSupervisor& supervisor_;
   EtcdClient client_;
   ScheduledRun run_;
   PeriodicTask task_;

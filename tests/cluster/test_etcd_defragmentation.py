@@ -1,9 +1,14 @@
 """etcd's database files lose the manifest of a withdrawn batch."""
 
+import random
 import re
+import shutil
 
-from harness import wait_until
+import pytest
+
+from harness import Cluster, run_program, wait_until
 from harness.literal_batches import write_literal_batch
+from harness.servers import find_log_lines
 
 # The value is compressed. The commit's event keeps this key's prefix. etcd 3.5.16 also keeps the
 # tombstones of the compaction's revision. Those have only a key, while the key of a value is
@@ -25,3 +30,47 @@ def test_manifest_of_withdrawn_batch_leaves_every_database(start_cluster, tmp_pa
     wait_until(lambda: count_databases_with_manifest() == 0)
     cluster.ingest_batch("corrected", path)
     assert cluster.view_records()[-1].endswith("GT\t0/1")
+
+
+@pytest.mark.mount_namespace
+def test_defragmentation_waits_for_free_space(directory, exit_stack):
+    """Regression test for H114. A defragmentation without space for a second copy of the database
+    crashes the etcd member."""
+    cluster = Cluster(directory / "cluster", coordinator_options={"etcd.history_seconds": 5})
+    cluster.start_cluster()
+    cluster.stop_cluster()
+    etcd_directories = sorted(cluster.directory.glob("machines/*/etcd"))
+    for path in etcd_directories:
+        shutil.move(path / "member", directory / "member")
+        run_program("mount", "-t", "tmpfs", "-o", "size=200m,mode=700", "tmpfs", path)
+        exit_stack.callback(run_program, "umount", "--lazy", path)
+        shutil.move(directory / "member", path)
+    exit_stack.enter_context(cluster)
+
+    def count_log_lines(text):
+        return len(find_log_lines(cluster, text))
+
+    generator = random.Random(1)
+    for index, sample_count in enumerate([1, 1, 40_000, 40_000]):
+        names = [f"{generator.getrandbits(512):x}" for _ in range(sample_count)]
+        records = ["5 A C . . GT" + " 0/1" * sample_count]
+        cluster.ingest_batch(f"b{index}", write_literal_batch(directory / "a.vcf", names, records))
+    cluster.wait_for_chunks()
+    expected = cluster.view_records("--batch=b1")
+    exit_count = count_log_lines("the etcd member has exited")
+    for path in etcd_directories:
+        run_program("fallocate", "-l", shutil.disk_usage(path).free - (3 << 20), path / "filler")
+    cluster.run_command("withdraw", "--yes", "--batch=b0")
+
+    def have_all_voters_logged(text):
+        paths = cluster.directory.glob("logs/*.coordinator.log")
+        return all(text in path.read_text(errors="replace") for path in paths)
+
+    wait_until(lambda: have_all_voters_logged("cannot defragment"), 120)
+    cluster.run_command("freeze", "create", "later")
+    assert cluster.view_records("--batch=b1") == expected
+    assert count_log_lines("the etcd member has exited") == exit_count
+    assert count_log_lines("too little free space") >= len(etcd_directories)
+    for path in etcd_directories:
+        (path / "filler").unlink()
+    wait_until(lambda: have_all_voters_logged("defragmented the etcd member"), 120)
