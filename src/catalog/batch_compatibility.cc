@@ -7,6 +7,7 @@
 #include "codec/site_chunk.h"
 #include "matrix/reference_conflict.h"
 #include "model/contig_name.h"
+#include "model/name_index.h"
 
 namespace fidelis {
 namespace {
@@ -14,12 +15,13 @@ namespace {
 Status check_key_types(std::string_view column,
                        const google::protobuf::RepeatedPtrField<proto::KeyDefinition>& keys,
                        const std::vector<proto::KeyDefinition>& stored_keys) {
+  const auto keys_by_name = index_by_name(stored_keys);
   for (const proto::KeyDefinition& key : keys) {
-    const auto stored = std::ranges::find(stored_keys, key.name(), &proto::KeyDefinition::name);
-    if (stored != stored_keys.end() && stored->type() != key.type()) {
+    const auto stored = keys_by_name.find(key.name());
+    if (stored != keys_by_name.end() && stored->second->type() != key.type()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "{} key {} has Type={}, but earlier batches have Type={}", column,
-                        key.name(), key.type(), stored->type());
+                        key.name(), key.type(), stored->second->type());
     }
   }
   return {};

@@ -114,21 +114,29 @@ bool is_attribute_separator(char character) {
   return character == '=' || character == ',' || character == '"';
 }
 
-/// A name of unknown size is assumed to contain no attribute separator.
+/// Passes each delimited substring with one of `sizes` to `is_match`, by ascending start, until
+/// that returns true. A name of unknown size is assumed to contain no attribute separator.
 bool has_matching_name(const HeaderLine& line, const NameSizes& sizes, const auto& is_match) {
   const std::string_view text = line.text;
   const std::vector<size_t> offsets = list_delimiters(line);
+  std::vector<bool> is_delimiter(text.size() + 1);
+  for (const size_t offset : offsets) is_delimiter[offset] = true;
   for (auto left = offsets.begin(); left != offsets.end(); ++left) {
     const size_t start = *left + 1;
-    bool accepts_any_size = sizes.contains_size(0);
-    for (auto right = left + 1; right != offsets.end(); ++right) {
+    // The substrings below this size have been passed.
+    size_t min_size = 1;
+    for (auto right = left + 1; sizes.has_unknown_size && right != offsets.end(); ++right) {
       const size_t size = *right - start;
-      if (size > kAssumedNameBytes) accepts_any_size = false;
-      if (!accepts_any_size && size >= sizes.flags.size()) break;
-      if ((accepts_any_size || sizes.contains_size(size)) && is_match(text.substr(start, size))) {
+      if (size > kAssumedNameBytes) break;
+      if (is_match(text.substr(start, size))) return true;
+      min_size = size + 1;
+      if (*right < text.size() && is_attribute_separator(text[*right])) break;
+    }
+    for (const size_t size : sizes.known_sizes) {
+      if (start + size > text.size()) break;
+      if (size >= min_size && is_delimiter[start + size] && is_match(text.substr(start, size))) {
         return true;
       }
-      if (*right < text.size() && is_attribute_separator(text[*right])) accepts_any_size = false;
     }
   }
   return false;
@@ -154,6 +162,29 @@ BatchNames collect_batch_names(const Batch& batch) {
   return names;
 }
 
+/// The occurrences of a batch's remaining names in one line, which must outlive the object.
+class RemainingNames {
+ public:
+  RemainingNames(const HeaderLine& line, const BatchNames& names) {
+    has_matching_name(line, names.sizes, [&](std::string_view name) {
+      if ((matches_.empty() || name.end() > matches_.back().end()) &&
+          names.remaining.contains(name))
+        matches_.push_back(name);
+      return false;
+    });
+  }
+
+  /// `text` is a view of the line.
+  bool covers_text(std::string_view text) const {
+    const auto next = std::ranges::upper_bound(matches_, text.data(), {}, &std::string_view::data);
+    return next != matches_.begin() && is_subrange(text, *(next - 1));
+  }
+
+ private:
+  /// Their starts and their ends both ascend.
+  std::vector<std::string_view> matches_;
+};
+
 /// Has false positives, but no false negatives.
 bool may_contain_name(const HeaderLine& line, const RedactedNames& names) {
   const auto& entries = names.entries_by_hash;
@@ -171,8 +202,12 @@ bool may_contain_name(const HeaderLine& line, const RedactedNames& names) {
 }  // namespace
 
 void NameSizes::add_size(size_t size) {
-  flags.resize(std::max(flags.size(), size + 1));
-  flags[size] = 1;
+  if (size == 0) {
+    has_unknown_size = true;
+  } else if (const auto next = std::ranges::lower_bound(known_sizes, size);
+             next == known_sizes.end() || *next != size) {
+    known_sizes.insert(next, size);
+  }
 }
 
 void RedactedNames::add_entry(uint64_t hash, Entry entry) {
@@ -230,6 +265,10 @@ std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames&
   }
   HeaderLine line;
   std::optional<BatchNames> batch_names;
+  // Computed at most once per line, which can have a match for every sample of the batch.
+  std::optional<std::vector<std::string_view>> retained_parts;
+  std::optional<RemainingNames> remaining_names;
+  bool is_sample_line = false;
   const auto is_withdrawn = [&](std::string_view name) {
     const auto found = names.entries_by_hash.find(hash_sample_name(name));
     if (found == names.entries_by_hash.end() ||
@@ -238,22 +277,24 @@ std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames&
     }
     // The whole line is searched, so a name can remain only in a part that the redaction copies.
     const auto contains_name = [&](std::string_view part) { return is_subrange(name, part); };
-    if (std::ranges::any_of(list_retained_parts(line), contains_name)) return false;
+    if (!retained_parts) {
+      retained_parts = list_retained_parts(line);
+      is_sample_line = line.get_kind() == "SAMPLE" || line.get_kind() == "PEDIGREE";
+    }
+    if (std::ranges::any_of(*retained_parts, contains_name)) return false;
     if (!batch_names) batch_names = collect_batch_names(batch);
     const BatchNames& own_names = *batch_names;
     // In a command line of the batch of "child", "child_2.bam" may be that sample's second file.
-    if (own_names.withdrawn.contains(name) && line.get_kind() != "SAMPLE" &&
-        line.get_kind() != "PEDIGREE") {
-      return true;
-    }
-    return !has_matching_name(line, own_names.sizes, [&](std::string_view outer_name) {
-      return is_subrange(name, outer_name) && own_names.remaining.contains(outer_name);
-    });
+    if (own_names.withdrawn.contains(name) && !is_sample_line) return true;
+    if (!remaining_names) remaining_names.emplace(line, own_names);
+    return !remaining_names->covers_text(name);
   };
   std::vector<uint32_t> line_indexes;
   uint32_t line_index = 0;
   for (const std::string_view text : split_text(batch.manifest->header_text(), '\n')) {
     line.text = text;
+    retained_parts.reset();
+    remaining_names.reset();
     const bool is_hidden = text.starts_with("##") && may_contain_name(line, changed_names)
                                ? has_matching_name(line, names.sizes, is_withdrawn)
                                : std::ranges::binary_search(previous_line_indexes, line_index);

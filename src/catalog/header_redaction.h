@@ -9,10 +9,10 @@ namespace fidelis {
 struct NameSizes {
   /// `size` is zero if it is unknown.
   void add_size(size_t size);
-  bool contains_size(size_t size) const { return size < flags.size() && flags[size] != 0; }
 
-  /// Indexed by size.
-  std::vector<uint8_t> flags;
+  /// Distinct and ascending.
+  std::vector<size_t> known_sizes;
+  bool has_unknown_size = false;
 };
 
 /// Names that were withdrawn as samples.

@@ -12,28 +12,26 @@
 #include "matrix/sample_phases.h"
 #include "model/header_line.h"
 #include "model/info_keys.h"
+#include "model/name_index.h"
 
 namespace fidelis {
 namespace {
 
-bool contains_name(const auto& names, std::string_view name) {
-  return std::find(names.begin(), names.end(), name) != names.end();
-}
-
 std::vector<std::string> list_stored_optional_keys(const proto::Manifest& manifest,
                                                    const proto::BatchRecord& record) {
+  const NameSet erased_keys = make_name_set(record.erased_info_keys());
   std::vector<std::string> names;
   for (const proto::KeyDefinition& key : manifest.info_keys()) {
     if (!is_structural_info_key(key.name()) && !is_recomputed_info_key(key.name()) &&
-        !contains_name(record.erased_info_keys(), key.name())) {
+        !erased_keys.contains(key.name())) {
       names.push_back(key.name());
     }
   }
   return names;
 }
 
-bool defines_info_key(const HeaderLine& line, const auto& names) {
-  return line.get_kind() == "INFO" && contains_name(names, line.find_attribute("ID"));
+bool defines_info_key(const HeaderLine& line, const NameSet& names) {
+  return line.get_kind() == "INFO" && names.contains(line.find_attribute("ID"));
 }
 
 }  // namespace
@@ -46,6 +44,7 @@ void redact_ploidies(const proto::BatchRecord& record, const proto::Manifest& ma
   while (withdrawn.contains(remaining_index)) ++remaining_index;
   google::protobuf::RepeatedPtrField<proto::PloidyZone> stored_zones;
   stored_zones.Swap(&redacted_zones);
+  const auto contigs = index_by_name(manifest.contigs());
   for (proto::PloidyZone& zone : stored_zones) {
     if (std::string& ploidies = *zone.mutable_ploidies(); ploidies.size() > 1) {
       const char ploidy = remaining_index < ploidies.size() ? ploidies[remaining_index] : '\0';
@@ -59,9 +58,8 @@ void redact_ploidies(const proto::BatchRecord& record, const proto::Manifest& ma
     };
     exceptions.erase(std::remove_if(exceptions.begin(), exceptions.end(), is_withdrawn),
                      exceptions.end());
-    const auto contig = std::ranges::find(manifest.contigs(), zone.contig(), &proto::Contig::name);
-    const PloidyZones zones(zone.contig(),
-                            contig == manifest.contigs().end() ? 0 : contig->length());
+    const auto contig = contigs.find(zone.contig());
+    const PloidyZones zones(zone.contig(), contig == contigs.end() ? 0 : contig->second->length());
     const uint8_t default_ploidy = zones.get_default_ploidy(zones.find_zone(zone.start()));
     if (auto compacted = compact_zone(std::move(zone), default_ploidy)) {
       *redacted_zones.Add() = std::move(*compacted);
@@ -88,7 +86,8 @@ std::vector<std::string> decide_info_keys(const proto::Manifest& manifest,
                                           std::span<const std::string> kept_keys,
                                           proto::BatchRecord& record) {
   std::vector<std::string> names = list_stored_optional_keys(manifest, record);
-  std::erase_if(names, [&](const std::string& name) { return contains_name(kept_keys, name); });
+  const NameSet kept_names = make_name_set(kept_keys);
+  std::erase_if(names, [&](const std::string& name) { return kept_names.contains(name); });
   record.mutable_erased_info_keys()->Add(names.begin(), names.end());
   record.set_decided_withdrawal_count(record.withdrawn_sample_indexes_size());
   return names;
@@ -96,9 +95,10 @@ std::vector<std::string> decide_info_keys(const proto::Manifest& manifest,
 
 std::vector<int32_t> find_erased_key_indexes(const proto::Manifest& manifest,
                                              const proto::BatchRecord& record) {
+  const NameSet erased_keys = make_name_set(record.erased_info_keys());
   std::vector<int32_t> indexes;
   for (const HeaderLine& line : parse_header_lines(manifest.header_text())) {
-    if (defines_info_key(line, record.erased_info_keys())) indexes.push_back(line.dictionary_index);
+    if (defines_info_key(line, erased_keys)) indexes.push_back(line.dictionary_index);
   }
   std::ranges::sort(indexes);
   return indexes;
@@ -109,8 +109,9 @@ InfoRedaction make_info_redaction(const proto::Manifest& manifest,
   InfoRedaction redaction;
   if (record.withdrawn_sample_indexes().empty()) return redaction;
   const std::vector<std::string> hidden_keys = list_hidden_info_keys(manifest, record);
+  const NameSet hidden_names = make_name_set(hidden_keys);
   for (const HeaderLine& line : parse_header_lines(manifest.header_text())) {
-    if (defines_info_key(line, hidden_keys)) {
+    if (defines_info_key(line, hidden_names)) {
       redaction.hidden_key_indexes.push_back(line.dictionary_index);
     } else if (line.get_kind() == "INFO" && is_recomputed_info_key(line.find_attribute("ID"))) {
       redaction.count_key_indexes.push_back(line.dictionary_index);
@@ -133,6 +134,7 @@ proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::Ba
   redacted.clear_sample_phases();
   if (record.withdrawn_sample_indexes().empty()) return redacted;
   const std::vector<std::string> hidden_keys = list_hidden_info_keys(manifest, record);
+  const NameSet hidden_names = make_name_set(hidden_keys);
   redacted.mutable_hidden_info_keys()->Assign(hidden_keys.begin(), hidden_keys.end());
   for (const std::string& name : list_undecided_info_keys(manifest, record))
     redacted.add_undecided_info_keys(name);
@@ -143,12 +145,12 @@ proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::Ba
     redact_ploidies(record, manifest, *redacted.mutable_measured_ploidies()->mutable_zones());
   redacted.clear_info_keys();
   for (const proto::KeyDefinition& key : manifest.info_keys()) {
-    if (!contains_name(hidden_keys, key.name())) *redacted.add_info_keys() = key;
+    if (!hidden_names.contains(key.name())) *redacted.add_info_keys() = key;
   }
   redacted.clear_header_text();
   for (const std::string_view text : split_text(header_text, '\n')) {
     for (const HeaderLine& line : parse_header_lines(text)) {
-      if (defines_info_key(line, hidden_keys)) {
+      if (defines_info_key(line, hidden_names)) {
         redacted.add_hidden_info_key_indexes(line.dictionary_index);
       } else {
         redacted.mutable_header_text()->append(text).push_back('\n');

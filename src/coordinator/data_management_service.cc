@@ -13,6 +13,7 @@
 #include "coordinator/add_method.h"
 #include "coordinator/ingest/batch_conflicts.h"
 #include "coordinator/planning/freeze_density.h"
+#include "model/name_index.h"
 
 namespace fidelis {
 namespace {
@@ -49,13 +50,15 @@ Status check_commit_sequence(const IndexedBatch& batch, const proto::WithdrawReq
 
 /// A mistyped key would have the intended one erased.
 Status check_kept_keys(const proto::WithdrawRequest& request, const CatalogSnapshot& snapshot) {
+  if (request.kept_info_keys().empty()) return {};
   std::vector<std::string> names;
   for (const Batch* batch : snapshot.list_committed_batches()) {
     for (const proto::KeyDefinition& key : batch->manifest->info_keys())
       names.push_back(key.name());
   }
+  const NameSet known_names = make_name_set(names);
   for (const std::string& name : request.kept_info_keys()) {
-    if (std::ranges::find(names, name) != names.end()) continue;
+    if (known_names.contains(name)) continue;
     return make_error(ErrorCode::kNotFound, "unknown INFO key \"{}\" to keep{}", name,
                       suggest_near_match(name, names));
   }
@@ -285,19 +288,28 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_batch(
   response.set_sample_count(batch.sample_indexes.size());
   if (request.is_dry_run()) return response;
   Batch removed = *snapshot.find_batch(batch.record.attempt_id());
+  // Every event needs a new index, which takes seconds with this many names, so all pages are
+  // written in one attempt.
+  const CatalogSnapshot* current = &snapshot;
+  SnapshotPointer latest;
   for (const proto::BatchRecord& page : take_name_hash_pages(removed)) {
-    if (snapshot.find_batch(page.attempt_id()) != nullptr) continue;
+    if (current->find_batch(page.attempt_id()) != nullptr) continue;
     Transaction creation;
     add_record_change({}, page, creation);
-    FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(creation)));
-    return make_error(ErrorCode::kConflict, "the snapshot lacks a page of withdrawn names");
+    const uint64_t sequence =
+        FIDELIS_TRY(context_.event_log.append_event(*current, std::move(creation)));
+    latest = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+    current = latest.get();
+    if (current->get_epoch() != snapshot.get_epoch() || current->get_last_sequence() != sequence) {
+      return make_error(ErrorCode::kConflict, "another event has followed sequence={}", sequence);
+    }
   }
   Transaction transaction;
   add_batch_removal(removed, proto::BATCH_STATE_WITHDRAWN, "", transaction);
   transaction.set_response(response.SerializeAsString());
   const auto deferred_deletions = std::exchange(transaction.deletions, {});
   FIDELIS_TRY(
-      context_.event_log.append_event(snapshot, std::move(transaction), deferred_deletions));
+      context_.event_log.append_event(*current, std::move(transaction), deferred_deletions));
   return response;
 }
 

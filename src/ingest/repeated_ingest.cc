@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "ingest/batch_manifest.h"
+#include "model/name_index.h"
 
 namespace fidelis {
 namespace {
@@ -26,14 +27,16 @@ Status compare_contigs(const BatchHeader& header, const proto::Manifest& stored,
 Status compare_numbers(const BatchHeader& header, NameKind kind, const proto::Manifest& stored,
                        bool has_other_parts) {
   const bool is_info = kind == NameKind::kInfo;
-  const auto& stored_keys = is_info ? stored.info_keys() : stored.format_keys();
+  const auto stored_keys = index_by_name(is_info ? stored.info_keys() : stored.format_keys());
+  const NameSet added_names = make_name_set(header.get_added_names());
   for (const HeaderKey& key : is_info ? header.get_info_keys() : header.get_format_keys()) {
-    const auto stored_key = std::ranges::find(stored_keys, key.name, &proto::KeyDefinition::name);
-    if (stored_key == stored_keys.end() || stored_key->number() == key.number) continue;
+    const auto found = stored_keys.find(key.name);
+    if (found == stored_keys.end() || found->second->number() == key.number) continue;
+    const proto::KeyDefinition* stored_key = found->second;
     if (has_other_parts && stored_key->number() == ".") continue;
     // An undeclared key has the store's Number, which later batches may have changed.
     const std::string name = (is_info ? "INFO/" : "FORMAT/") + key.name;
-    if (std::ranges::count(header.get_added_names(), name) != 0) continue;
+    if (added_names.contains(name)) continue;
     return make_error(ErrorCode::kAlreadyExists, "{} has Number={}, but was stored with Number={}",
                       name, key.number, stored_key->number());
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "matrix/ploidy_zones.h"
+#include "model/name_index.h"
 #include "model/region_set.h"
 
 namespace fidelis {
@@ -13,14 +14,15 @@ std::map<std::string, std::string> list_known_ploidies(
     const proto::Manifest& manifest,
     const google::protobuf::RepeatedPtrField<proto::PloidyZone>& zones) {
   std::map<std::string, std::string> ranges_by_contig;
+  const auto contigs = index_by_name(manifest.contigs());
   for (const proto::PloidyZone& zone : zones) {
     const bool is_known =
         zone.ploidies().find_first_not_of(static_cast<char>(kUnknownPloidy)) != std::string::npos;
     // A withdrawal removes a zone in which all remaining samples have the default.
     if (is_known && PloidyZones(zone.contig(), 0).is_autosome()) continue;
-    const auto contig = std::ranges::find(manifest.contigs(), zone.contig(), &proto::Contig::name);
+    const auto contig = contigs.find(zone.contig());
     const PloidyZones borders(zone.contig(),
-                              contig == manifest.contigs().end() ? 0 : contig->length());
+                              contig == contigs.end() ? 0 : contig->second->length());
     if (is_known && borders.get_default_ploidy(borders.find_zone(zone.start())) != kUnknownPloidy)
       continue;
     std::string& text = ranges_by_contig[zone.contig()];

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/byte_io.h"
+#include "base/metrics.h"
 #include "base/near_match.h"
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
@@ -18,17 +19,22 @@ const std::string& get_sample_name(const IndexedBatch& batch, uint32_t sample_in
   return batch.manifest->sample_names(static_cast<int>(sample_index));
 }
 
-void merge_keys(const google::protobuf::RepeatedPtrField<proto::KeyDefinition>& batch_keys,
-                std::vector<proto::KeyDefinition>& keys) {
-  for (const proto::KeyDefinition& key : batch_keys) {
-    if (key.name().empty()) continue;
-    const auto known = std::ranges::find(keys, key.name(), &proto::KeyDefinition::name);
-    if (known == keys.end()) {
-      keys.push_back(key);
-    } else if (known->number() != key.number()) {
-      known->set_number(".");
+std::vector<proto::KeyDefinition> merge_keys(std::span<const IndexedBatch* const> batches,
+                                             const auto& get_keys) {
+  std::vector<proto::KeyDefinition> keys;
+  std::unordered_map<std::string_view, size_t> key_indexes;
+  for (const IndexedBatch* batch : batches) {
+    for (const proto::KeyDefinition& key : get_keys(*batch->manifest)) {
+      if (key.name().empty()) continue;
+      const auto [entry, is_new] = key_indexes.try_emplace(key.name(), keys.size());
+      if (is_new) {
+        keys.push_back(key);
+      } else if (keys[entry->second].number() != key.number()) {
+        keys[entry->second].set_number(".");
+      }
     }
   }
+  return keys;
 }
 
 /// Gives the contigs of `density` its order, in which shards are cut. The order of the remaining
@@ -81,10 +87,10 @@ BatchSet make_batch_set(std::vector<const IndexedBatch*> batches, const MergedCo
                         const std::string& contigs_digest) {
   BatchSet set{std::move(batches), list.contigs, list.names, list.serialized_contigs,
                contigs_digest};
-  for (const IndexedBatch* batch : set.batches) {
-    merge_keys(batch->manifest->format_keys(), set.format_keys);
-    merge_keys(batch->manifest->info_keys(), set.info_keys);
-  }
+  set.format_keys =
+      merge_keys(set.batches, [](const auto& manifest) -> auto& { return manifest.format_keys(); });
+  set.info_keys =
+      merge_keys(set.batches, [](const auto& manifest) -> auto& { return manifest.info_keys(); });
   proto::PlanScanResponse definitions;
   definitions.set_contigs_digest(set.contigs_digest);
   definitions.mutable_format_keys()->Assign(set.format_keys.begin(), set.format_keys.end());
@@ -291,6 +297,9 @@ Result<std::shared_ptr<const MatrixIndex>> MatrixIndexCache::get_index(
         cached->ploidy_revision == ploidy_revision)
       return cached->index;
   }
+  get_counter("fidelis_matrix_index_builds_total",
+              "Builds of the batches' lookup tables, for which plans wait.")
+      .add_value();
   auto index = FIDELIS_TRY(MatrixIndex::build_index(snapshot, latest_.index.get()));
   previous_ = std::exchange(latest_, {std::string(last_event), ploidy_revision, index});
   return index;

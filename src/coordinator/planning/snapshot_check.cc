@@ -7,6 +7,7 @@
 #include "matrix/known_ploidies.h"
 #include "matrix/sample_phases.h"
 #include "model/info_keys.h"
+#include "model/name_index.h"
 #include "model/record_span.h"
 #include "model/sample_runs.h"
 
@@ -45,15 +46,16 @@ Status check_info_keys(const IndexedBatch& batch, const proto::BatchDependencies
                     dependencies.batch_name()));
   }
   const std::vector<std::string> hidden_keys = list_hidden_info_keys(*batch.manifest, batch.record);
+  const NameSet hidden_names = make_name_set(hidden_keys);
   for (const std::string& key : dependencies.info_keys()) {
-    if (is_recomputed_info_key(key) ? has_other_counts : std::ranges::count(hidden_keys, key) > 0) {
+    if (is_recomputed_info_key(key) ? has_other_counts : hidden_names.contains(key)) {
       return make_withdrawal_error(fmt::format(
           "a sample of batch \"{}\" was withdrawn during the scan, which {} INFO/{}",
           dependencies.batch_name(), is_recomputed_info_key(key) ? "changes" : "hides", key));
     }
   }
   for (const std::string& key : dependencies.hidden_info_keys()) {
-    if (std::ranges::count(hidden_keys, key) > 0) continue;
+    if (hidden_names.contains(key)) continue;
     return make_withdrawal_error(fmt::format(
         "a withdrawal from batch \"{}\" no longer hides INFO/{}", dependencies.batch_name(), key));
   }
@@ -71,9 +73,9 @@ Status check_ploidies(const IndexedBatch& batch, const proto::BatchDependencies&
     expected[known.contig()] = known.ranges();
     actual.try_emplace(known.contig());
   }
+  const NameSet contig_names = make_name_set(contigs);
   for (const auto& [contig, ranges] : actual) {
-    if (expected[contig] == ranges ||
-        (!contigs.empty() && std::ranges::count(contigs, contig) == 0))
+    if (expected[contig] == ranges || (!contigs.empty() && !contig_names.contains(contig)))
       continue;
     return make_withdrawal_error(
         fmt::format("the last sample of batch \"{}\" with a known ploidy on {} was withdrawn "

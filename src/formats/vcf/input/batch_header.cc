@@ -134,9 +134,9 @@ Result<DictionaryMap> BatchHeader::map_lines(const std::string& meta_lines) cons
 }
 
 const HeaderKey* BatchHeader::find_key(NameKind kind, const std::string& name) const {
-  const std::vector<HeaderKey>& keys = kind == NameKind::kFormat ? format_keys_ : info_keys_;
-  const auto found = std::ranges::find(keys, name, &HeaderKey::name);
-  return found == keys.end() ? nullptr : &*found;
+  const auto found = key_indexes_.find({kind, name});
+  if (found == key_indexes_.end()) return nullptr;
+  return &(kind == NameKind::kFormat ? format_keys_ : info_keys_)[found->second];
 }
 
 void BatchHeader::adopt_declarations(const BatchHeader& header) {
@@ -165,8 +165,10 @@ Status BatchHeader::merge_record(const ParsedHeader& source, bcf_hrec_t& record,
     return merge_contig_length(name, get_contig_length(source.pointer.get(), name));
   }
   const HeaderKey key = describe_key(record);
-  HeaderKey& earlier_key = *std::ranges::find(record.type == BCF_HL_FMT ? format_keys_ : info_keys_,
-                                              name, &HeaderKey::name);
+  HeaderKey& earlier_key =
+      (record.type == BCF_HL_FMT
+           ? format_keys_
+           : info_keys_)[key_indexes_.at({static_cast<NameKind>(record.type), name})];
   if (key.type != earlier_key.type) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{}/{} has Type={}, but Type={} in an earlier file", record.key, name,
@@ -212,8 +214,11 @@ Status BatchHeader::synchronize_lists() {
   FIDELIS_CHECK(bcf_hdr_sync(header) == 0);
   for (; listed_record_count_ < header->nhrec; ++listed_record_count_) {
     bcf_hrec_t& record = *header->hrec[listed_record_count_];
-    if (record.type == BCF_HL_INFO) info_keys_.push_back(describe_key(record));
-    if (record.type == BCF_HL_FMT) format_keys_.push_back(describe_key(record));
+    if (record.type != BCF_HL_INFO && record.type != BCF_HL_FMT) continue;
+    std::vector<HeaderKey>& keys = record.type == BCF_HL_FMT ? format_keys_ : info_keys_;
+    keys.push_back(describe_key(record));
+    key_indexes_.try_emplace({static_cast<NameKind>(record.type), keys.back().name},
+                             keys.size() - 1);
   }
   for (auto index = static_cast<int>(contigs_.size()); index < header->n[BCF_DT_CTG]; ++index) {
     const std::string name = bcf_hdr_id2name(header, index);

@@ -120,6 +120,8 @@ class BatchHeader {
   std::unordered_map<std::string, std::string> contig_names_by_normal_form_;
   std::vector<HeaderKey> format_keys_;
   std::vector<HeaderKey> info_keys_;
+  /// In `format_keys_` or `info_keys_`.
+  std::map<std::pair<NameKind, std::string>, size_t> key_indexes_;
 };
 
 }  // namespace fidelis
