@@ -130,7 +130,10 @@ class SimulatedCluster {
   void execute_job(const StripeJob& job, double failure_rate = 0) {
     proto::Stripe stripe = make_started_record(job);
     JobOutcome outcome;
-    for (const Transfer& transfer : job.transfers) {
+    std::vector<Transfer> transfers = job.transfers;
+    transfers.insert(transfers.end(), job.dependent_transfers.begin(),
+                     job.dependent_transfers.end());
+    for (const Transfer& transfer : transfers) {
       proto::Chunk content = get_chunk(job.readable_stripe, transfer.position);
       content.set_digest(std::string(16, 'x'));
       proto::Stripe published_stripe = stripe;
@@ -143,6 +146,7 @@ class SimulatedCluster {
       }
       ++transfer_counts[transfer.reason];
     }
+    if (outcome.has_failed && !job.dependent_transfers.empty()) stripe = make_started_record(job);
     for (const proto::Tombstone& tombstone : job.tombstones) {
       auto& chunks = get_mutable_chunks(tombstone.node_id());
       const auto copy = chunks.find(make_chunk_key(tombstone.chunk_id()));

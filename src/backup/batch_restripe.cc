@@ -251,6 +251,7 @@ class BatchRestripe {
     proto::CommitRestripeRequest request;
     for (const auto& [position, restored] : restored_chunks_)
       request.add_restored_digests(restored.chunk.digest.serialize_bytes());
+    if (options_.min_rack_margin) request.set_min_rack_margin(*options_.min_rack_margin);
     uint32_t least_count = UINT32_MAX;
     TimePoint deadline;
     for (Backoff backoff(100ms, 5s);; std::this_thread::sleep_for(backoff.take_delay())) {
@@ -339,7 +340,8 @@ Result<size_t> restripe_batches(Session& session, const RestripeOptions& options
 
 Status restripe_with_restored_chunks(Session& session, const proto::BatchRecord& record,
                                      const RestoredChunkSelector& select_chunk) {
-  const RestripeOptions options;
+  // A batch with a lost stripe has no margin to keep, whatever its records say.
+  const RestripeOptions options{.min_rack_margin = 0};
   BatchRestripe restripe(session, options, record);
   FIDELIS_TRY(restripe.make_plan(select_chunk));
   return restripe.run_restripe([](uint64_t) {});

@@ -36,6 +36,8 @@ struct RestripeOptions {
   std::function<Status(std::span<const BatchRestripePlan>)> confirm_plans;
   /// How long to wait without progress for a chunk, or for the second layout.
   Duration timeout = 600s;
+  /// A batch's rack margin may fall to this. Without it, a restripe that would lower one fails.
+  std::optional<uint32_t> min_rack_margin;
   /// Its progress counts bytes.
   BackupObserver observer;
 };
@@ -43,8 +45,8 @@ struct RestripeOptions {
 /// Rewrites each batch whose stripes are wider than an ingest's would be now, or narrower and with
 /// more parity. A batch has its former stripes or its new ones, whenever this ends. Returns the
 /// number of rewritten batches; the first failure ends it. Errors: kPermissionDenied; kNotFound
-/// for a batch name; kFailedPrecondition for a pending erasure, a concurrent withdrawal or paused
-/// maintenance; kTimeout; those of StripeWriter.
+/// for a batch name; kFailedPrecondition for a pending erasure, a concurrent withdrawal, paused
+/// maintenance or a lower rack margin; kTimeout; those of StripeWriter.
 Result<size_t> restripe_batches(Session& session, const RestripeOptions& options);
 
 /// A chunk that a restripe takes from a backup, in place of the cluster's.

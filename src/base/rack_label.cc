@@ -1,8 +1,10 @@
 #include "base/rack_label.h"
 
 #include <algorithm>
+#include <regex>
 #include <utility>
 
+#include "base/label_spelling.h"
 #include "base/log.h"
 #include "base/mutex.h"
 #include "base/text.h"
@@ -36,6 +38,13 @@ Status check_rack_label(std::string_view label) {
                     "rack=\"{}\" must be up to {} bytes, without control characters, or spaces at "
                     "its ends",
                     label, kMaxLabelBytes);
+}
+
+std::string normalize_rack_label(std::string_view label) {
+  static const std::regex kLeadingZerosPattern("(^|[^0-9])0+(?=[0-9])");
+  // With the prefix, "1.10" is not the number 1.1.
+  const std::string form = normalize_label("rack " + std::string(label));
+  return std::regex_replace(form, kLeadingZerosPattern, "$1");
 }
 
 struct RackLabel::State {

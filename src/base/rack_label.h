@@ -10,6 +10,9 @@ namespace fidelis {
 /// Errors: kInvalidArgument for over 63 bytes, a control character, or a space at either end.
 Status check_rack_label(std::string_view label);
 
+/// Returns a form that is equal for the spellings of one rack, such as "R01", "r1" and "R-1".
+std::string normalize_rack_label(std::string_view label);
+
 /// The key `rack` of a server's configuration file. It follows changes of the file, so that a
 /// running cluster can be labelled. Thread-safe.
 class RackLabel {

@@ -11,6 +11,7 @@ namespace {
 struct Arguments {
   std::vector<std::string> batch_names;
   std::optional<double> timeout_seconds;
+  std::optional<uint32_t> min_rack_margin;
   std::string node_config_path;
   bool is_confirmed = false;
 };
@@ -40,6 +41,7 @@ Status run_restripe(CommandLine& command_line, const Arguments& arguments) {
   RestripeOptions options{
       .batch_names = arguments.batch_names,
       .confirm_plans = [&](auto plans) { return confirm_plans(plans, arguments.is_confirmed); },
+      .min_rack_margin = arguments.min_rack_margin,
       .observer = {.progress = make_progress_bar("restripe", "B")}};
   if (arguments.timeout_seconds) options.timeout = convert_from_seconds(*arguments.timeout_seconds);
   const auto session = FIDELIS_TRY(arguments.node_config_path.empty()
@@ -65,6 +67,10 @@ const CommandRegistration kRegistration([](CommandLine& command_line) {
           "Wait this long without progress for a chunk or for the second layout; default 600")
       ->type_name("SECONDS")
       ->check(CLI::Range(0.0, 1e9).description(""));
+  command
+      .add_option("--min-rack-margin", arguments->min_rack_margin,
+                  "Let a batch's rack margin fall to this; by default it may not fall")
+      ->type_name("COUNT");
   command
       .add_option("--node-config", arguments->node_config_path,
                   "Use this node's certificate, which can read chunks that await an erasure")

@@ -1,15 +1,23 @@
 #include "cluster/topology.h"
 
+#include "base/rack_label.h"
+
 namespace fidelis {
 
-void Topology::set_rack(const std::string& machine, const std::string& rack) {
+void Topology::set_rack(const std::string& machine, std::string rack) {
   if (get_rack(machine) == rack) return;
   if (const auto previous = racks_by_machine_.extract(machine)) {
     const auto entry = machines_by_rack_.find(previous.mapped());
     entry->second.erase(machine);
-    if (entry->second.empty()) machines_by_rack_.erase(entry);
+    if (entry->second.empty()) {
+      spellings_.erase(normalize_rack_label(entry->first));
+      machines_by_rack_.erase(entry);
+    }
   }
   if (rack.empty()) return;
+  if (!machines_by_rack_.contains(rack)) {
+    rack = spellings_.try_emplace(normalize_rack_label(rack), rack).first->second;
+  }
   racks_by_machine_.emplace(machine, rack);
   machines_by_rack_[rack].insert(machine);
 }

@@ -1,7 +1,8 @@
 #include "maintenance/cluster_placer.h"
 
-#include <unordered_map>
+#include <map>
 
+#include "cluster/topology.h"
 #include "maintenance/maintenance_keys.h"
 
 namespace fidelis {
@@ -10,29 +11,37 @@ namespace {
 constexpr Duration kForwardTimeout = 2s;
 constexpr Duration kMaxLeaderInactivity = 500ms;
 
+Topology make_topology(std::span<const NodeStatus> nodes, const CatalogSnapshot& snapshot) {
+  // By whether the node is live, and by the revision of its record.
+  std::multimap<std::pair<bool, int64_t>, const proto::NodeRecord*> records;
+  for (const NodeStatus& node : nodes) {
+    if (node.record.rack().empty()) continue;
+    const auto stored = snapshot.get_nodes().find(node.record.node_id());
+    const int64_t revision = stored == snapshot.get_nodes().end() ? 0 : stored->second.mod_revision;
+    records.emplace(std::pair(node.is_live, revision), &node.record);
+  }
+  Topology topology;
+  for (const auto& [rank, record] : records) topology.set_rack(record->machine(), record->rack());
+  return topology;
+}
+
 }  // namespace
 
 std::vector<PlacementNode> make_placement_nodes(std::span<const NodeStatus> nodes,
-                                                const proto::MaintenanceSettings& settings) {
-  std::unordered_map<std::string_view, std::string_view> racks;
-  for (const bool is_live : {false, true}) {
-    for (const NodeStatus& node : nodes) {
-      if (node.is_live != is_live || node.record.rack().empty()) continue;
-      racks[node.record.machine()] = node.record.rack();
-    }
-  }
+                                                const CatalogSnapshot& snapshot) {
+  const proto::MaintenanceSettings settings = parse_maintenance_settings(snapshot);
+  const Topology topology = make_topology(nodes, snapshot);
   std::vector<PlacementNode> placement_nodes;
   placement_nodes.reserve(nodes.size());
   for (const NodeStatus& node : nodes) {
     const bool is_drained = is_machine_drained(settings, node.record.machine());
-    const auto rack = racks.find(node.record.machine());
     placement_nodes.push_back(
         {.node_id = node.record.node_id(),
          .machine = node.record.machine(),
          .accepts_chunks = node.is_live && node.heartbeat.is_writable() && !is_drained,
          .available_bytes = node.heartbeat.available_bytes(),
          .is_drained = is_drained,
-         .rack = std::string(rack == racks.end() ? "" : rack->second)});
+         .rack = std::string(topology.get_rack(node.record.machine()))});
   }
   return placement_nodes;
 }
@@ -106,8 +115,7 @@ Status ClusterPlacer::check_ingest_capacity() const {
 }
 
 std::vector<PlacementNode> ClusterPlacer::list_placement_nodes() const {
-  return make_placement_nodes(registry_.list_nodes(),
-                              parse_maintenance_settings(*catalog_.get_snapshot()));
+  return make_placement_nodes(registry_.list_nodes(), *catalog_.get_snapshot());
 }
 
 }  // namespace fidelis

@@ -11,9 +11,10 @@
 namespace fidelis {
 
 /// A node accepts chunks if it is live and writable, and its machine is not drained. A machine has
-/// the rack of its live nodes, since one that is down keeps its former label.
+/// the rack of its live nodes, or else of its latest record, since a node that is down keeps its
+/// former label.
 std::vector<PlacementNode> make_placement_nodes(std::span<const NodeStatus> nodes,
-                                                const proto::MaintenanceSettings& settings);
+                                                const CatalogSnapshot& snapshot);
 
 /// Returns the nodes of drained machines on which `stripe` places a primary.
 std::vector<uint32_t> list_drained_holders(const CatalogSnapshot& snapshot,

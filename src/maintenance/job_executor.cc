@@ -53,7 +53,13 @@ class JobExecution {
       build_sparse_chunks();
       hit_failpoint("sparse_before_publish");
     } else if (!job_.transfers.empty()) {
-      job_.transfers[0].reason == TransferReason::kErasure ? erase_stripe() : build_chunks();
+      if (job_.transfers[0].reason == TransferReason::kErasure) {
+        erase_stripe();
+      } else if (job_.dependent_transfers.empty()) {
+        build_chunks();
+      } else {
+        move_chunk_group();
+      }
       hit_failpoint("maintenance_before_publish");
     }
     delete_chunks();
@@ -85,24 +91,59 @@ class JobExecution {
                                         kTransferTimeout);
   }
 
-  void build_chunks() {
+  std::future<Result<proto::BuildChunkResponse>> submit_build(const proto::Stripe& source_stripe,
+                                                              const Transfer& transfer) {
     proto::BuildChunkRequest request;
-    *request.mutable_stripe() = make_readable_stripe();
+    *request.mutable_stripe() = source_stripe;
     request.set_generation(stripe_.generation());
     request.set_source_concurrency(kDecodeSourceConcurrency);
-    add_stripe_endpoints(*snapshot_, request.stripe(), *request.mutable_nodes());
+    add_stripe_endpoints(*snapshot_, source_stripe, *request.mutable_nodes());
+    prepare_upgrade(transfer, *request.mutable_stripe());
+    request.set_node_id(transfer.target_node_id);
+    request.set_slot_index(transfer.position.slot_index);
+    request.set_is_secondary(transfer.position.is_secondary);
+    request.set_is_demanded(transfer.is_demanded);
+    return submit_node_call<proto::BuildChunkResponse>(transfer.target_node_id, request);
+  }
+
+  void build_chunks() {
+    const proto::Stripe source_stripe = make_readable_stripe();
+    const std::vector<Transfer> transfers = exclude_overwriting_transfers(job_.transfers);
     std::vector<std::future<Result<proto::BuildChunkResponse>>> responses;
-    const std::vector<Transfer> transfers = exclude_overwriting_transfers();
+    responses.reserve(transfers.size());
     for (const Transfer& transfer : transfers) {
-      prepare_upgrade(transfer, *request.mutable_stripe());
-      request.set_node_id(transfer.target_node_id);
-      request.set_slot_index(transfer.position.slot_index);
-      request.set_is_secondary(transfer.position.is_secondary);
-      request.set_is_demanded(transfer.is_demanded);
-      responses.push_back(
-          submit_node_call<proto::BuildChunkResponse>(transfer.target_node_id, request));
+      responses.push_back(submit_build(source_stripe, transfer));
     }
     publish_transfers(transfers, responses);
+  }
+
+  /// Builds one chunk at a time. Returns nothing after the first failure.
+  std::optional<std::vector<PublishedTransfer>> build_chunk_group(
+      const proto::Stripe& source_stripe, std::span<const Transfer> transfers) {
+    std::vector<PublishedTransfer> built_transfers;
+    for (const Transfer& transfer : transfers) {
+      auto response = submit_build(source_stripe, transfer).get();
+      if (!response) {
+        add_failed_transfer(transfer, response.get_error());
+        return std::nullopt;
+      }
+      built_transfers.push_back({transfer, response.take_value()});
+    }
+    return built_transfers;
+  }
+
+  void publish_built_transfer(PublishedTransfer built) {
+    publish_job_transfer(job_, built.transfer, built.response.content(), stripe_);
+    report_.published_transfers.push_back(std::move(built));
+  }
+
+  void move_chunk_group() {
+    std::vector<Transfer> transfers = job_.dependent_transfers;
+    transfers.insert(transfers.begin(), job_.transfers[0]);
+    if (exclude_overwriting_transfers(transfers).size() != transfers.size()) return;
+    const auto built_transfers = build_chunk_group(make_readable_stripe(), transfers);
+    if (!built_transfers) return;
+    for (const PublishedTransfer& built : *built_transfers) publish_built_transfer(built);
   }
 
   void build_sparse_chunks() {
@@ -151,15 +192,14 @@ class JobExecution {
         if (!job_.stop_source.stop_requested()) add_failed_transfer(transfer, response.get_error());
         continue;
       }
-      publish_job_transfer(job_, transfer, response->content(), stripe_);
-      report_.published_transfers.push_back({transfer, response.take_value()});
+      publish_built_transfer({transfer, response.take_value()});
     }
   }
 
-  /// Returns the job's transfers, and fails those whose target has another part writer's copy.
-  std::vector<Transfer> exclude_overwriting_transfers() {
+  /// Returns `candidates`, and fails those whose target has another part writer's copy.
+  std::vector<Transfer> exclude_overwriting_transfers(std::span<const Transfer> candidates) {
     std::vector<Transfer> transfers;
-    for (const Transfer& transfer : job_.transfers) {
+    for (const Transfer& transfer : candidates) {
       proto::Tombstone copy;
       *copy.mutable_chunk_id() =
           make_chunk_id(stripe_, transfer.position.slot_index, transfer.position.is_secondary);
@@ -200,13 +240,31 @@ class JobExecution {
             transfer, make_error(ErrorCode::kUnavailable, "cannot write to node_id={}: {}", node_id,
                                  response->error_message()));
       }
+      const auto secondaries = build_erased_secondaries(response->stripe());
+      if (!secondaries) return;
       adopt_rewritten_slots(response->stripe());
+      for (const PublishedTransfer& built : *secondaries) publish_built_transfer(built);
       hit_failpoint("erasure_before_publish");
     }
     remove_erased_sparse_slots(*batch, request.erased_sample_count(), stripe_);
     stripe_.set_erased_sample_count(request.erased_sample_count());
     stripe_.set_has_redacted_fields(true);
     stripe_.set_erased_info_key_count(request.stripe().erased_info_key_count());
+  }
+
+  /// The former version is deleted after the publication, so the new one needs its margins by then.
+  std::optional<std::vector<PublishedTransfer>> build_erased_secondaries(
+      const proto::Stripe& rewritten) {
+    std::vector<Transfer> transfers = job_.dependent_transfers;
+    std::erase_if(transfers, [&](const Transfer& transfer) {
+      return get_slot(rewritten, transfer.position).primary().version() != rewritten.version();
+    });
+    auto built_transfers = build_chunk_group(rewritten, transfers);
+    // The next job moves that node's secondary away.
+    if (!built_transfers) {
+      report_.outcome.unwritable_node_id = report_.outcome.failed_target_node_ids.back();
+    }
+    return built_transfers;
   }
 
   /// Stores what a recovery needs to identify the chunks that an erasure of `stripe` will write.

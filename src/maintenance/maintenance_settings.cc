@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "maintenance/cluster_placer.h"
 #include "reed_solomon/reed_solomon.h"
 
 namespace fidelis {
@@ -20,7 +21,34 @@ size_t find_max_slot_count(const CatalogSnapshot& snapshot) {
   return slot_count;
 }
 
+/// The drain of a machine that is down lowers no margin, and is how it is retired.
+Status check_rack_capacity(const CatalogSnapshot& snapshot, std::span<const NodeStatus> nodes,
+                           const std::string& machine) {
+  std::vector<PlacementNode> all_nodes = make_placement_nodes(nodes, snapshot);
+  std::vector<PlacementNode> live_nodes;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (nodes[index].is_live) live_nodes.push_back(all_nodes[index]);
+  }
+  const size_t present_count = StripeCapacity::measure_capacity(live_nodes).spread_slot_count;
+  for (auto* placement_nodes : {&all_nodes, &live_nodes}) {
+    std::erase_if(*placement_nodes, [&](const auto& node) { return node.machine == machine; });
+  }
+  const size_t remaining_count = StripeCapacity::measure_capacity(live_nodes).spread_slot_count;
+  const size_t slot_count = find_max_slot_count(snapshot);
+  if (!StripeCapacity::measure_capacity(all_nodes).requires_rack_spread() ||
+      remaining_count >= std::min(present_count, slot_count)) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "cannot drain machine \"{}\": the remaining live machines, counting at most 3 "
+                    "of each rack, cannot hold the widest stripe so that it survives the loss of a "
+                    "rack. Add or start a machine in a rack with fewer than 3, or run `fidelis "
+                    "admin restripe` first: remaining_machine_count={} required_machine_count={}",
+                    machine, remaining_count, slot_count);
+}
+
 Result<proto::MaintenanceSettings> update_drains(const CatalogSnapshot& snapshot,
+                                                 std::span<const NodeStatus> nodes,
                                                  const std::string& machine, bool is_drained) {
   std::set<std::string> machines;
   for (const auto& [node_id, node] : snapshot.get_nodes()) machines.insert(node.record.machine());
@@ -41,6 +69,7 @@ Result<proto::MaintenanceSettings> update_drains(const CatalogSnapshot& snapshot
                         "remaining_machine_count={} required_machine_count={}",
                         machine, machines.size(), required_count);
     }
+    FIDELIS_TRY(check_rack_capacity(snapshot, nodes, machine));
   }
   return settings;
 }
@@ -63,8 +92,8 @@ Status set_maintenance_paused(Catalog& catalog, LeaderTerm term,
 Status set_machine_drained(const CoordinatorContext& context,
                            const proto::SetMachineDrainedRequest& request) {
   FIDELIS_TRY(retry_transaction(context.catalog, [&](const CatalogSnapshot& snapshot) -> Status {
-    const proto::MaintenanceSettings settings =
-        FIDELIS_TRY(update_drains(snapshot, request.machine(), request.is_drained()));
+    const proto::MaintenanceSettings settings = FIDELIS_TRY(update_drains(
+        snapshot, context.registry.list_nodes(), request.machine(), request.is_drained()));
     FIDELIS_TRY(context.event_log.append_event(
         snapshot,
         Transaction().set_response().put_value(kDrainsKey, settings.SerializeAsString())));

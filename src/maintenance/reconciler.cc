@@ -211,7 +211,7 @@ void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {
     apply_batch_policies();
   }
   const proto::MaintenanceSettings settings = parse_maintenance_settings(*snapshot_);
-  apply_node_changes(settings);
+  apply_node_changes();
   for (const EventQueue::Event& event : events) event();
   count_confirmed_jobs();
   scheduler_.get_table().assess_changes();
@@ -266,9 +266,9 @@ void Reconciler::apply_batch_policies() {
   }
 }
 
-void Reconciler::apply_node_changes(const proto::MaintenanceSettings& settings) {
+void Reconciler::apply_node_changes() {
   nodes_ = context_.registry.list_nodes();
-  scheduler_.get_table().update_nodes(make_placement_nodes(nodes_, settings));
+  scheduler_.get_table().update_nodes(make_placement_nodes(nodes_, *snapshot_));
 }
 
 void Reconciler::request_missing_inventories() {
@@ -340,6 +340,8 @@ void Reconciler::finish_job(const StripeJob& job, const JobReport& report) {
     poller_.request_poll(transfer.target_node_id);
     poller_.request_poll(transfer.source_node_id);
   }
+  for (const uint32_t node_id : report.outcome.failed_target_node_ids)
+    poller_.request_poll(node_id);
   for (const proto::Tombstone& tombstone : job.tombstones)
     poller_.request_poll(tombstone.node_id());
 }

@@ -55,7 +55,7 @@ class Reconciler {
   void run_round(const std::vector<EventQueue::Event>& events);
   void apply_catalog_changes() FIDELIS_REQUIRES(mutex_);
   void apply_batch_policies() FIDELIS_REQUIRES(mutex_);
-  void apply_node_changes(const proto::MaintenanceSettings& settings) FIDELIS_REQUIRES(mutex_);
+  void apply_node_changes() FIDELIS_REQUIRES(mutex_);
   void request_missing_inventories() FIDELIS_REQUIRES(mutex_);
   void start_due_work(bool is_paused) FIDELIS_REQUIRES(mutex_);
   void start_job(StripeJob job);

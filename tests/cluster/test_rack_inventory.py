@@ -10,8 +10,8 @@ from harness.commands import get_program_path, run_program
 HEADER = "name,address,rack,directory\n"
 
 
-def configure_cluster(directory, text, **options):
-    (directory / "hosts").write_text(text)
+def configure_cluster(directory, text, encoding="utf-8", **options):
+    (directory / "hosts").write_text(text, encoding=encoding)
     arguments = (directory / "hosts", "--output-directory", directory / "site", "--coordinators=14")
     return run_program(get_program_path(), "cluster", "configure", *arguments, **options)
 
@@ -71,10 +71,37 @@ def test_labels_spread_the_coordinators_that_clients_call_first(tmp_path):
         (HEADER, "new,new.invalid,#N/A,/a\n", "name=new has no rack"),
         (HEADER, "new,new.invalid,Rack #9,/a\n", "contains #"),
         (HEADER, "new,new.invalid,rack1,/a\n", "differ only in case or spaces"),
+        (HEADER, "new,new.invalid,Rack\u00a01,/a\n", "differ only in case or spaces"),
+        (HEADER, "new,new.invalid,Rack-01,/a\n", "leading zeros"),
+        (HEADER, "new,new.invalid,NA,/a\n", "name=new has no rack"),
+        (HEADER, "new,new.invalid,-,/a\n", "name=new has no rack"),
         (HEADER, "h0,h0.invalid,Rack 1,/b\n", 'name=h0 is in rack="Rack 0" and rack="Rack 1"'),
     ],
 )
 def test_ambiguous_rack_is_refused(tmp_path, header, line, expected_message):
+    """Regression test for L80."""
     process = configure_cluster(tmp_path, header + format_hosts(7, 1) + line, check=False)
     assert process.returncode != 0 and expected_message in process.stderr
     assert not list(tmp_path.glob("site/*"))
+
+
+def test_label_is_compared_with_those_of_omitted_hosts(tmp_path):
+    """Regression test for L80."""
+    configure_cluster(tmp_path, HEADER + format_hosts(7, 1))
+    process = configure_cluster(tmp_path, HEADER + "new,new.invalid,RACK 1,/a\n", check=False)
+    assert process.returncode != 0 and "name=h1 is not in the inventory" in process.stderr
+    # All of a rack's hosts may change their spelling together.
+    new_hosts = "new,new.invalid,RACK 1,/a\nh1,h1.invalid,RACK 1,/a\n"
+    other_racks = "a,a.invalid,1.1,/a\nb,b.invalid,1.10,/a\nc,c.invalid,11,/a\n"
+    configure_cluster(tmp_path, HEADER + new_hosts + other_racks)
+    assert len({config["rack"] for config in read_configs(tmp_path, "node-0.toml")}) == 10
+
+
+@pytest.mark.parametrize("cells", ["Gen\u00e8ve,/a", "Rack 1,/donn\u00e9es"])
+def test_cell_that_is_not_utf_8_is_refused(tmp_path, cells):
+    """Regression test for H143."""
+    text = f"{HEADER}{format_hosts(7, 1)}new,new.invalid,{cells}\n"
+    process = configure_cluster(tmp_path, text, "cp1252", check=False)
+    assert process.returncode != 0 and "UTF-8" in process.stderr
+    assert not list(tmp_path.glob("site/*"))
+    configure_cluster(tmp_path, text)

@@ -70,8 +70,8 @@ def test_growth_to_24_machines_reaches_the_storage_target_beside_scans(start_clu
             while not restripe.done():
                 assert read_answers(cluster, "view --freeze v1", *QUERIES) == answers
         assert "from 1 to 17 data chunks" in restripe.result().stderr
+        assert cluster.get_status()["margin"] >= former_status["margin"]
         assert not check_stored_stripes(cluster) & former_stripes
-        # Until the cluster has settled, a rebalancing move can lower it to 3.
         assert cluster.get_status()["margin"] == former_status["margin"] == 4
     for name, query in queries.items():
         assert (directory / f"{name}.txt").read_text() == cluster.run_command(*query.split()).stdout

@@ -1,11 +1,14 @@
 #include "cli/deployment/inventory.h"
 
 #include <algorithm>
+#include <boost/locale/utf.hpp>
 #include <iterator>
 #include <map>
 #include <regex>
+#include <set>
 #include <sstream>
 
+#include "base/label_spelling.h"
 #include "base/rack_label.h"
 #include "base/text.h"
 #include "formats/tables/table_reader.h"
@@ -89,6 +92,28 @@ bool is_directory_column(const std::string& name) {
   return std::regex_match(name, kDirectoryPattern);
 }
 
+/// What spreadsheets, R and pandas write for an empty cell.
+bool is_missing_rack(std::string_view rack) {
+  static const std::set<std::string> kMissingValues = {
+      "", "-", "--", "?", "na", "n/a", "<na>", "nan", "none", "null", "unknown", "tbd"};
+  return rack.starts_with('#') || kMissingValues.contains(normalize_label(rack));
+}
+
+/// The servers cannot parse a configuration file in another encoding.
+Status check_encoding(const TableCells& cells) {
+  namespace utf = boost::locale::utf;
+  for (const std::string& cell : cells) {
+    const auto end = cell.begin() + static_cast<ptrdiff_t>(std::min(cell.find('#'), cell.size()));
+    for (auto next = cell.begin(); next != end;) {
+      if (utf::is_valid_codepoint(utf::utf_traits<char>::decode(next, end))) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{:?} is not UTF-8; save the file as UTF-8 text", cell);
+    }
+    if (end != cell.end()) break;
+  }
+  return {};
+}
+
 /// An ignored column might be a failure domain, such as "room", or a misspelled "rack".
 Status check_column_names(const TableHeader& header) {
   for (const std::string& name : header.get_names()) {
@@ -125,6 +150,7 @@ class InventoryParser final : public TableParser {
   }
 
   Status parse_row(const TableRow& row) override {
+    FIDELIS_TRY(check_encoding(row.cells));
     std::vector<std::string> words;
     if (row.header.is_present()) {
       words.emplace_back(FIDELIS_TRY(row.find_cell(kNameColumn, 0)));
@@ -146,7 +172,27 @@ class InventoryParser final : public TableParser {
     return assign_rack(row, *FIDELIS_TRY(merge_host(words, options_, deployment_)));
   }
 
+  /// The hosts that the file omits keep their labels.
+  Status check_omitted_machines() const {
+    for (const proto::MachineLayout& machine : deployment_.machines()) {
+      if (const Status status = check_rack_spelling(machine.rack()); !status) {
+        return status.get_error().add_context(
+            fmt::format("name={} is not in the inventory, and keeps its rack", machine.name()));
+      }
+    }
+    return {};
+  }
+
  private:
+  Status check_rack_spelling(const std::string& rack) const {
+    const auto spelling = rack_spellings_.find(normalize_rack_label(rack));
+    if (spelling == rack_spellings_.end() || spelling->second == rack) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "rack={:?} and rack={:?} differ only in case or spaces, accents, separators "
+                      "or leading zeros; spell them alike, or rename one",
+                      spelling->second, rack);
+  }
+
   /// A missing or respelled label would count as a further rack, and overstate the margins.
   Status assign_rack(const TableRow& row, proto::MachineLayout& machine) {
     if (!row.header.has_column(kRackColumn)) {
@@ -158,7 +204,7 @@ class InventoryParser final : public TableParser {
     }
     const std::string_view cell = FIDELIS_TRY(row.find_cell(kRackColumn, 0));
     const std::string rack(trim_whitespace(cell.substr(0, cell.find("# "))));
-    if (rack.empty() || rack.starts_with('#')) {
+    if (is_missing_rack(rack)) {
       return make_error(ErrorCode::kInvalidArgument, "name={} has no rack", machine.name());
     }
     if (rack.find('#') != std::string::npos) {
@@ -171,16 +217,8 @@ class InventoryParser final : public TableParser {
       return make_error(ErrorCode::kInvalidArgument, "name={} is in rack=\"{}\" and rack=\"{}\"",
                         machine.name(), listed_rack, rack);
     }
-    std::string key;
-    for (const unsigned char character : rack) {
-      if (character != ' ') key += static_cast<char>(std::tolower(character));
-    }
-    const std::string& spelling = rack_spellings_.emplace(key, rack).first->second;
-    if (spelling != rack) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "rack=\"{}\" and rack=\"{}\" differ only in case or spaces", spelling,
-                        rack);
-    }
+    FIDELIS_TRY(check_rack_spelling(rack));
+    rack_spellings_.emplace(normalize_rack_label(rack), rack);
     machine.set_rack(rack);
     return {};
   }
@@ -188,7 +226,7 @@ class InventoryParser final : public TableParser {
   const InventoryOptions& options_;
   proto::Deployment& deployment_;
   std::map<std::string, std::string> racks_by_machine_;
-  /// By the label in lower case and without spaces.
+  /// The labels of the file, by normalize_rack_label().
   std::map<std::string, std::string> rack_spellings_;
 };
 
@@ -226,6 +264,7 @@ Status merge_inventory(const std::filesystem::path& inventory_file, const Invent
   const bool is_new = deployment.machines().empty();
   InventoryParser parser(options, deployment);
   FIDELIS_TRY(read_table(inventory_file, parser));
+  FIDELIS_TRY(parser.check_omitted_machines());
   FIDELIS_TRY(check_machine_count(deployment.machines_size()));
   if (is_new) {
     // The first 7 machines are the initial voters.

@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "client/maintenance/status_format.h"
+#include "cluster/fault_policy.h"
 #include "proto/stripe.pb.h"
 
 namespace fidelis {
@@ -140,6 +141,14 @@ Status check_machine_is_empty(const proto::MachineStatus& machine) {
   return {};
 }
 
+void warn_about_rack_violations(const proto::ClusterStatus& status) {
+  if (status.rack_count() < kMinTolerantRackCount || status.rack_violation_count() == 0) return;
+  log_warning(
+      "the live racks cannot hold {} stripes within the rack constraints: stripe_rack_margin={}. "
+      "Start or add machines in the small racks, or run `fidelis admin restripe`",
+      status.rack_violation_count(), status.stripe_rack_margin());
+}
+
 Status set_drained(Session& session, const std::string& machine, bool is_drained) {
   proto::SetMachineDrainedRequest request;
   request.set_machine(machine);
@@ -168,7 +177,10 @@ Status wait_until_settled(Session& session, std::optional<Duration> timeout,
         timeout ? std::max(kMinRequestTimeout, *timeout - (Clock::now() - start_time))
                 : kRequestTimeout;
     const proto::ClusterStatus status = FIDELIS_TRY(poller.poll_status(request_timeout));
-    if (status.is_settled()) return {};
+    if (status.is_settled()) {
+      warn_about_rack_violations(status);
+      return {};
+    }
     if (timeout && Clock::now() - start_time >= *timeout) {
       return make_error(ErrorCode::kTimeout, "the cluster has not settled: timeout_seconds={}: {}",
                         convert_to_seconds(*timeout), format_remaining_work(status));

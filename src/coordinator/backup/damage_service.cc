@@ -78,7 +78,7 @@ Result<proto::PlaceStripeResponse> DamageService::place_restored_chunk(
                       format_chunk_key(key));
   }
   const std::vector<PlacementNode> nodes =
-      make_placement_nodes(context_.registry.list_nodes(), parse_maintenance_settings(*snapshot));
+      make_placement_nodes(context_.registry.list_nodes(), *snapshot);
   const PlacementNode* holder = select_holder(nodes, *snapshot, stripe, request);
   if (holder == nullptr) {
     return make_error(ErrorCode::kUnavailable, "no live node accepts {}", format_chunk_key(key));

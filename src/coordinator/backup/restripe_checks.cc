@@ -4,6 +4,7 @@
 
 #include "catalog/restripe_state.h"
 #include "coordinator/planning/batch_index.h"
+#include "maintenance/placement/chunk_position.h"
 #include "maintenance/placement/stripe_margin.h"
 #include "model/stripe_record.h"
 
@@ -63,11 +64,11 @@ Result<Batch> apply_restripe(const Batch& batch) {
   return restriped;
 }
 
-uint32_t count_incomplete_stripes(const Batch& batch, const Batch& restriped,
-                                  const std::map<uint32_t, FailureDomains>& live_nodes,
-                                  bool requires_rack_spread) {
-  // Placement promises one rack at most.
-  Margins required{INT_MAX, requires_rack_spread ? 1 : -1};
+Result<uint32_t> count_incomplete_stripes(const Batch& batch, const Batch& restriped,
+                                          const std::map<uint32_t, FailureDomains>& live_nodes,
+                                          const StripeCapacity& capacity,
+                                          std::optional<uint32_t> min_rack_margin) {
+  Margins required{INT_MAX, capacity.labelled_rack_count == 0 ? -1 : INT_MAX};
   for (uint32_t index = 0; index < batch.stripes.size(); ++index) {
     const StoredStripe* stored = find_current_stripe(batch, index);
     if (stored == nullptr) continue;
@@ -75,17 +76,32 @@ uint32_t count_incomplete_stripes(const Batch& batch, const Batch& restriped,
     required = {std::min(required.machine_margin, margins.machine_margin),
                 std::min(required.rack_margin, margins.rack_margin)};
   }
-  return std::ranges::count_if(restriped.stripes, [&](const auto& stored) {
-    if (!stored) return false;
+  const int present_rack_margin = required.rack_margin;
+  if (min_rack_margin && std::cmp_less(*min_rack_margin, required.rack_margin)) {
+    required.rack_margin = static_cast<int>(*min_rack_margin);
+  }
+  uint32_t incomplete_count = 0;
+  int final_rack_margin = required.rack_margin;
+  for (const auto& stored : restriped.stripes) {
+    if (!stored) continue;
     const proto::Stripe stripe = stored->parse_stripe();
     const bool lacks_secondary = std::ranges::any_of(stripe.slots(), [](const proto::Slot& slot) {
       return slot.has_secondary() && slot.secondary().node_id() == 0;
     });
-    if (lacks_secondary) return true;
     const Margins margins = compute_margins(stripe, live_nodes);
-    return margins.machine_margin < required.machine_margin ||
-           margins.rack_margin < required.rack_margin;
-  });
+    const int promised_rack_margin =
+        capacity.get_promised_rack_margin(has_complete_secondaries(stripe));
+    if (lacks_secondary || margins.machine_margin < required.machine_margin ||
+        margins.rack_margin < std::min(required.rack_margin, promised_rack_margin)) {
+      ++incomplete_count;
+    }
+    final_rack_margin = std::min(final_rack_margin, margins.rack_margin);
+  }
+  if (incomplete_count != 0 || final_rack_margin == required.rack_margin) return incomplete_count;
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the new stripes would lower its rack margin from {} to {}, so it keeps its "
+                    "stripes. Add racks, or accept that with --min-rack-margin {}",
+                    present_rack_margin, final_rack_margin, final_rack_margin);
 }
 
 Status check_restriped_content(const Batch& batch, const Batch& restriped,

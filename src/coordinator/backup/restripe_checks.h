@@ -1,10 +1,12 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
 #include "catalog/catalog_snapshot.h"
+#include "maintenance/placement/stripe_capacity.h"
 
 /// What the stripes of a restripe must satisfy before they replace a batch's. No I/O.
 namespace fidelis {
@@ -20,11 +22,13 @@ struct FailureDomains {
 Result<Batch> apply_restripe(const Batch& batch);
 
 /// Counts the stripes of `restriped` that lack a secondary, or survive fewer failures than the
-/// weakest current stripe of `batch`. `live_nodes` is by node ID. Racks count only with
-/// `requires_rack_spread`.
-uint32_t count_incomplete_stripes(const Batch& batch, const Batch& restriped,
-                                  const std::map<uint32_t, FailureDomains>& live_nodes,
-                                  bool requires_rack_spread);
+/// weakest current stripe of `batch`. `live_nodes` is by node ID. The rack margin may fall to
+/// `min_rack_margin`. Errors: kFailedPrecondition for a stripe that lacks the rack margin, but has
+/// all that maintenance aims at in a cluster of `capacity`.
+Result<uint32_t> count_incomplete_stripes(const Batch& batch, const Batch& restriped,
+                                          const std::map<uint32_t, FailureDomains>& live_nodes,
+                                          const StripeCapacity& capacity,
+                                          std::optional<uint32_t> min_rack_margin = {});
 
 /// Errors: those of BatchIndex::build_index(); kFailedPrecondition unless each data slot of
 /// `restriped` has the content of that in `batch` or one of `restored_digests`, in a stripe that

@@ -10,7 +10,6 @@
 #include "coordinator/ingest/part_transitions.h"
 #include "coordinator/ingest/stripe_confirmation.h"
 #include "coordinator/planning/batch_index.h"
-#include "maintenance/maintenance_keys.h"
 #include "reed_solomon/reed_solomon.h"
 
 namespace fidelis {
@@ -68,7 +67,7 @@ RestripeService::RestripeService(const CoordinatorContext& context, const Cluste
 
 std::vector<PlacementNode> RestripeService::list_placement_nodes(
     const CatalogSnapshot& snapshot) const {
-  return make_placement_nodes(context_.registry.list_nodes(), parse_maintenance_settings(snapshot));
+  return make_placement_nodes(context_.registry.list_nodes(), snapshot);
 }
 
 Result<proto::PlanRestripeResponse> RestripeService::plan_restripe(
@@ -151,9 +150,10 @@ Result<proto::CommitRestripeResponse> RestripeService::commit_restripe(
         *FIDELIS_TRY(get_restriping_batch(snapshot, attempt_id, request.writer_id()));
     const Batch restriped = FIDELIS_TRY(apply_restripe(batch));
     const std::vector<PlacementNode> nodes = list_placement_nodes(snapshot);
-    response.set_incomplete_stripe_count(
-        count_incomplete_stripes(batch, restriped, list_failure_domains(nodes, context_.registry),
-                                 StripeCapacity::measure_capacity(nodes).requires_rack_spread()));
+    response.set_incomplete_stripe_count(FIDELIS_TRY(count_incomplete_stripes(
+        batch, restriped, list_failure_domains(nodes, context_.registry),
+        StripeCapacity::measure_capacity(nodes),
+        request.has_min_rack_margin() ? std::optional(request.min_rack_margin()) : std::nullopt)));
     if (response.incomplete_stripe_count() != 0) return {};
     FIDELIS_TRY(check_restriped_content(
         batch, restriped, {request.restored_digests().begin(), request.restored_digests().end()}));

@@ -109,8 +109,8 @@ Error request_repair(const CoordinatorContext& context, const Batch& batch,
 
 /// Placement has spread each stripe, but a repair or new labels may have undone that.
 Status confirm_rack_spread(const CoordinatorContext& context, const Batch& batch) {
-  const std::vector<PlacementNode> nodes = make_placement_nodes(
-      context.registry.list_nodes(), parse_maintenance_settings(*context.catalog.get_snapshot()));
+  const std::vector<PlacementNode> nodes =
+      make_placement_nodes(context.registry.list_nodes(), *context.catalog.get_snapshot());
   const auto capacity = StripeCapacity::measure_capacity(nodes);
   if (!capacity.requires_rack_spread()) return {};
   std::map<uint32_t, std::string_view> racks;

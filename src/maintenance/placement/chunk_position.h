@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "model/sparse_slot.h"
@@ -39,6 +40,12 @@ inline proto::Chunk& get_mutable_chunk(proto::Stripe& stripe, ChunkPosition posi
 }
 inline ChunkKey make_chunk_key(const proto::Stripe& stripe, ChunkPosition position) {
   return make_chunk_key(stripe, position.slot_index, position.is_secondary);
+}
+
+/// Whether each data slot can be rebuilt from its secondary, once that is built.
+inline bool has_complete_secondaries(const proto::Stripe& stripe) {
+  return std::ranges::count_if(stripe.slots(), has_complete_secondary) ==
+         get_data_slot_count(stripe);
 }
 
 /// Returns every primary, then every secondary, built or not. It omits the sparse slots.

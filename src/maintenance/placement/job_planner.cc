@@ -1,6 +1,7 @@
 #include "maintenance/placement/job_planner.h"
 
 #include <algorithm>
+#include <climits>
 
 namespace fidelis {
 namespace {
@@ -10,6 +11,10 @@ namespace {
 constexpr double kBusyPenalty = 0.5;
 /// A node that already holds an intact copy needs no transfer.
 constexpr double kAdoptionPenalty = -kFallbackPenalty / 2;
+/// How often a drain retries the only machines that keep the margins before it takes another.
+constexpr unsigned kMaxDrainRetryCount = 4;
+/// From this size on, a stripe with both layouts must survive any 4 losses.
+constexpr size_t kMinFourLossMachineCount = 37;
 
 }  // namespace
 
@@ -35,39 +40,52 @@ void JobPlanner::add_transfer(const ChunkNeed& need, const NodePenalty& penalty)
     return transfer.position.slot_index == need.position.slot_index;
   });
   const std::optional<uint32_t> source_node_id = find_source(need.position);
-  if (has_slot_transfer || !source_node_id) return;
+  if (has_slot_transfer || !source_node_id || !job_.dependent_transfers.empty()) return;
   if (need.reason == TransferReason::kUpgrade) return add_upgrade(need.position);
-  RackLimit rack_limit{.recorded_stripe = &job_.stripe};
-  if (need.reason >= TransferReason::kRack) {
-    rack_limit.max_cost =
-        RackConstraints(load_, planned_stripe_).compute_present_cost(need.position);
-  }
-  if (need.reason == TransferReason::kRack) {
-    if (!job_.transfers.empty()) return;
-    --rack_limit.max_cost;
+  if (need.reason == TransferReason::kRack && !job_.transfers.empty()) return;
+  // An earlier move of this job may have served the need, or wait only for the limits.
+  if (need.reason == TransferReason::kMargin &&
+      ((is_limited_ && !need.position.is_secondary) ||
+       std::ranges::count(find_weak_chunks(load_, planned_stripe_), need.position) == 0)) {
+    return;
   }
   if (limiter_.is_cluster_busy(need.reason) ||
       limiter_.is_source_busy(need.reason, *source_node_id, need.is_demanded)) {
     is_limited_ = true;
     return;
   }
-  const uint32_t recorded_node_id = get_chunk(planned_stripe_, need.position).node_id();
-  load_.move_chunk(planned_stripe_, need.position, 0);
-  const std::optional<uint32_t> target_node_id = select_target(need, penalty, rack_limit);
-  load_.move_chunk(planned_stripe_, need.position, target_node_id.value_or(recorded_node_id));
-  if (!target_node_id) return;
+  const std::vector<ChunkMove> moves = select_moves(need, penalty);
+  if (moves.empty()) return;
+  if (limiter_.is_target_busy(moves[0].node_id)) {
+    is_limited_ = true;
+    return;
+  }
+  add_moves(need, moves);
+}
 
-  const uint32_t secondary_node_id = get_slot(job_.stripe, need.position).secondary().node_id();
-  job_.transfers.push_back({.position = need.position,
+void JobPlanner::add_moves(const ChunkNeed& need, std::span<const ChunkMove> moves) {
+  const auto [position, target_node_id] = moves[0];
+  const uint32_t secondary_node_id = get_slot(job_.stripe, position).secondary().node_id();
+  const bool moves_secondary = std::ranges::count(moves, ChunkPosition{position.slot_index, true},
+                                                  &ChunkMove::position) != 0;
+  job_.transfers.push_back({.position = position,
                             .reason = need.reason,
-                            .target_node_id = *target_node_id,
-                            .source_node_id = *source_node_id,
-                            .displaces_secondary = !need.position.is_secondary &&
-                                                   secondary_node_id != 0 &&
+                            .target_node_id = target_node_id,
+                            .source_node_id = find_source(position).value_or(0),
+                            .displaces_secondary = !moves_secondary && secondary_node_id != 0 &&
                                                    get_machine_index(secondary_node_id) ==
-                                                       get_machine_index(*target_node_id),
+                                                       get_machine_index(target_node_id),
                             .is_demanded = need.is_demanded});
   limiter_.add_transfer(job_.transfers.back());
+  if (need.reason >= TransferReason::kDrain) get_margin_guard().add_move(moves[0]);
+  for (const ChunkMove move : moves) load_.move_chunk(planned_stripe_, move.position, move.node_id);
+  for (const ChunkMove move : moves.subspan(1)) {
+    job_.dependent_transfers.push_back(
+        {.position = move.position,
+         .reason = need.reason,
+         .target_node_id = move.node_id,
+         .source_node_id = get_chunk(job_.stripe, move.position).node_id()});
+  }
 }
 
 void JobPlanner::add_upgrade(ChunkPosition position) {
@@ -100,11 +118,14 @@ void JobPlanner::add_slow_disk_move(const ChunkNeed& need, bool uses_primary,
 
 void JobPlanner::add_erasure() {
   if (assessment_.lacks_primary() || !job_.transfers.empty()) return;
-  for (uint32_t slot_index = 0; slot_index < get_slot_count(job_.stripe); ++slot_index) {
-    const proto::Chunk& chunk = get_chunk(job_.stripe, slot_index, false);
-    if (can_store_bytes(load_.get_node(chunk.node_id()), chunk.size_bytes())) continue;
+  for (const ChunkPosition position : list_chunk_positions(job_.stripe)) {
+    const proto::Chunk& chunk = get_chunk(job_.stripe, position);
+    if (!is_replaced_before_publication(position) ||
+        can_store_bytes(load_.get_node(chunk.node_id()), chunk.size_bytes())) {
+      continue;
+    }
     // The target holds both versions for a while.
-    add_transfer({{slot_index, false}, TransferReason::kDrain}, [&](const NodeLoad& node) {
+    add_transfer({position, TransferReason::kDrain}, [&](const NodeLoad& node) {
       return can_store_bytes(node, 2 * chunk.size_bytes()) ? 0 : kExcludedPenalty;
     });
   }
@@ -125,9 +146,35 @@ void JobPlanner::add_erasure() {
     job_.transfers.push_back(
         {.reason = TransferReason::kErasure, .target_node_id = slot.primary().node_id()});
     limiter_.add_transfer(job_.transfers.back());
-    return;
+    return add_erased_secondaries();
   }
   is_limited_ = true;
+}
+
+bool JobPlanner::is_replaced_before_publication(ChunkPosition position) const {
+  return !assessment_.substitute_node_ids.contains(position) &&
+         (!position.is_secondary || has_complete_secondary(get_slot(job_.stripe, position)));
+}
+
+void JobPlanner::add_erased_secondaries() {
+  for (const ChunkPosition position : list_chunk_positions(job_.stripe)) {
+    if (!position.is_secondary || !is_replaced_before_publication(position)) continue;
+    const proto::Slot& slot = get_slot(job_.stripe, position);
+    job_.dependent_transfers.push_back({.position = position,
+                                        .reason = TransferReason::kTransposition,
+                                        .target_node_id = slot.secondary().node_id(),
+                                        .source_node_id = slot.primary().node_id()});
+  }
+}
+
+void JobPlanner::retain_surplus_copies() {
+  if (job_.transfers.empty() && !is_limited_) return;
+  std::erase_if(job_.tombstones, [&](const proto::Tombstone& tombstone) {
+    const proto::ChunkId& chunk_id = tombstone.chunk_id();
+    const ChunkPosition position{chunk_id.slot_index(), chunk_id.is_secondary()};
+    return !position.is_sparse() &&
+           is_current_version(job_.stripe, {.position = position, .version = chunk_id.version()});
+  });
 }
 
 std::optional<uint32_t> JobPlanner::find_source(ChunkPosition position) const {
@@ -146,46 +193,104 @@ std::optional<uint32_t> JobPlanner::find_source(ChunkPosition position) const {
   return 0;
 }
 
-std::optional<uint32_t> JobPlanner::select_target(const ChunkNeed& need, const NodePenalty& penalty,
-                                                  RackLimit rack_limit) {
-  const bool is_repair = need.reason == TransferReason::kRepair;
-  const bool has_reduced_margin =
-      is_repair && assessment_.margin < static_cast<int>(kParitySlotCount);
-  const bool is_optional = need.reason >= TransferReason::kMargin;
+double JobPlanner::compute_target_cost(const ChunkNeed& need, const NodePenalty& penalty,
+                                       const NodeLoad& node) const {
+  if (!need.position.is_secondary && is_vacated_machine(node.machine_index)) {
+    return kExcludedPenalty;
+  }
+  double cost = penalty ? penalty(node) : 0;
+  // A transfer would overwrite that copy.
+  for (const ChunkCopy& copy : assessment_.foreign_copies) {
+    if (copy.node_id != node.node_id || copy.position != need.position) continue;
+    cost += need.reason >= TransferReason::kRack ? kExcludedPenalty : 2 * kFallbackPenalty;
+  }
+  cost += 2 * kFallbackPenalty * exclusions_.get_failure_count(node.machine_index);
   const auto substitute = assessment_.substitute_node_ids.find(need.position);
-  const uint32_t holder_node_id =
-      substitute == assessment_.substitute_node_ids.end() ? 0 : substitute->second;
-  const auto compute_cost = [&](const NodeLoad& node) {
-    if (!need.position.is_secondary && is_vacated_machine(node.machine_index)) {
-      return kExcludedPenalty;
-    }
-    double cost = penalty ? penalty(node) : 0;
-    // A transfer would overwrite that copy.
-    for (const ChunkCopy& copy : assessment_.foreign_copies) {
-      if (copy.node_id != node.node_id || copy.position != need.position) continue;
-      cost += need.reason >= TransferReason::kRack ? kExcludedPenalty : 2 * kFallbackPenalty;
-    }
-    cost += 2 * kFallbackPenalty * exclusions_.get_failure_count(node.machine_index);
-    if (node.node_id == holder_node_id) return cost + kAdoptionPenalty;
-    if (!limiter_.is_target_busy(node.node_id)) return cost;
-    return cost + (has_reduced_margin || need.is_demanded ? kFallbackPenalty : kBusyPenalty);
-  };
-  // No cost outweighs the margin, so an exclusion must be a filter. An optional move that would
-  // reduce the margin is dropped, and needs none.
-  auto choice = select_node(
+  if (substitute != assessment_.substitute_node_ids.end() && substitute->second == node.node_id) {
+    return cost + kAdoptionPenalty;
+  }
+  if (!limiter_.is_target_busy(node.node_id)) return cost;
+  const bool has_reduced_margin = need.reason == TransferReason::kRepair &&
+                                  assessment_.margin < static_cast<int>(kParitySlotCount);
+  return cost + (has_reduced_margin || need.is_demanded ? kFallbackPenalty : kBusyPenalty);
+}
+
+std::optional<uint32_t> JobPlanner::select_target(const ChunkNeed& need, const NodePenalty& penalty,
+                                                  unsigned max_failure_count,
+                                                  const NodeFilter& is_eligible) {
+  RackLimit rack_limit{.recorded_stripe = &job_.stripe};
+  if (need.reason >= TransferReason::kRack) {
+    rack_limit.max_cost = compute_max_rack_cost(
+        need.reason, RackConstraints(load_, planned_stripe_).compute_present_cost(need.position));
+  }
+  const uint32_t recorded_node_id = get_chunk(planned_stripe_, need.position).node_id();
+  load_.move_chunk(planned_stripe_, need.position, 0);
+  // No cost outweighs the margin, so an exclusion must be a filter.
+  const auto choice = select_node(
       load_, planned_stripe_, need.position,
       [&](const NodeLoad& node) {
-        const bool is_excluded =
-            !is_optional && exclusions_.get_failure_count(node.machine_index) != 0;
-        return is_excluded ? kExcludedPenalty : compute_cost(node);
+        return exclusions_.get_failure_count(node.machine_index) > max_failure_count
+                   ? kExcludedPenalty
+                   : compute_target_cost(need, penalty, node);
       },
-      rack_limit);
-  if (!choice && !is_optional)
-    choice = select_node(load_, planned_stripe_, need.position, compute_cost, rack_limit);
-  if (!choice || (is_optional && choice->reduces_margin)) return std::nullopt;
-  if (!limiter_.is_target_busy(choice->node_id)) return choice->node_id;
-  is_limited_ = true;
-  return std::nullopt;
+      rack_limit, is_eligible);
+  load_.move_chunk(planned_stripe_, need.position, recorded_node_id);
+  return choice ? std::optional(choice->node_id) : std::nullopt;
+}
+
+std::vector<ChunkMove> JobPlanner::select_guarded_moves(const ChunkNeed& need,
+                                                        const NodePenalty& penalty,
+                                                        unsigned max_failure_count,
+                                                        const MarginGuard& guard) {
+  const auto keeps_margins = [&](NodeChoice choice) {
+    return !choice.reduces_margin &&
+           guard.keeps_margins(std::array{ChunkMove{need.position, choice.node_id}});
+  };
+  if (const auto node_id = select_target(need, penalty, max_failure_count, keeps_margins)) {
+    return {{need.position, *node_id}};
+  }
+  if (need.reason > TransferReason::kMargin || !job_.transfers.empty()) return {};
+  return find_move_group(
+      load_, planned_stripe_, need, guard, [&](ChunkPosition position, const NodeLoad& node) {
+        const bool is_excluded =
+            assessment_.substitute_node_ids.contains(position) ||
+            exclusions_.get_failure_count(node.machine_index) > max_failure_count;
+        return is_excluded ? kExcludedPenalty
+                           : compute_target_cost({position, need.reason}, penalty, node);
+      });
+}
+
+std::vector<ChunkMove> JobPlanner::select_moves(const ChunkNeed& need, const NodePenalty& penalty) {
+  constexpr unsigned kAnyFailureCount = UINT_MAX;
+  // The batch of a move that blocks a commit has not been acknowledged, so it has no margin yet.
+  if (need.reason >= TransferReason::kDrain && !need.blocks_commit) {
+    const bool is_drain = need.reason == TransferReason::kDrain;
+    const unsigned max_failure_count = is_drain ? kMaxDrainRetryCount : kAnyFailureCount;
+    MarginGuard guard = get_margin_guard();
+    std::vector<ChunkMove> moves;
+    if (need.reason < TransferReason::kMargin)
+      moves = select_guarded_moves(need, penalty, 0, guard);
+    if (moves.empty()) moves = select_guarded_moves(need, penalty, max_failure_count, guard);
+    // The stripe's next job can be a group of moves.
+    if (!moves.empty() || !job_.transfers.empty()) return moves;
+    const StripeCapacity& capacity = load_.get_capacity();
+    const bool lacks_promised_margin = need.reason == TransferReason::kMargin &&
+                                       capacity.machine_count >= kMinFourLossMachineCount;
+    if (!is_drain && !lacks_promised_margin) return {};
+    // The margin that the cluster promises outweighs a rack margin that it does not.
+    guard.limit_rack_margin(
+        capacity.get_promised_rack_margin(has_complete_secondaries(job_.stripe)));
+    moves = select_guarded_moves(need, penalty, max_failure_count, guard);
+    if (!moves.empty() || !is_drain) return moves;
+  }
+  std::optional<uint32_t> node_id = select_target(need, penalty, 0);
+  if (!node_id) node_id = select_target(need, penalty, kAnyFailureCount);
+  return node_id ? std::vector{ChunkMove{need.position, *node_id}} : std::vector<ChunkMove>();
+}
+
+MarginGuard& JobPlanner::get_margin_guard() {
+  if (!margin_guard_) margin_guard_.emplace(load_, job_.stripe, assessment_);
+  return *margin_guard_;
 }
 
 bool JobPlanner::can_store_bytes(const NodeLoad& node, uint64_t size_bytes) const {

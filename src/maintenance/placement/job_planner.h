@@ -3,7 +3,7 @@
 #include <stop_token>
 
 #include "maintenance/placement/machine_exclusions.h"
-#include "maintenance/placement/node_selection.h"
+#include "maintenance/placement/move_group.h"
 #include "maintenance/placement/transfer_limiter.h"
 
 namespace fidelis {
@@ -24,6 +24,10 @@ struct StripeJob {
   proto::Stripe readable_stripe;
   /// At most one per slot. Any subset may be published.
   std::vector<Transfer> transfers;
+  /// These keep the margins that the job's only transfer would lower: further moves, or the
+  /// secondaries of an erasure. They follow it one at a time, within its share of the limits, and
+  /// it is published with all of them or not at all. An erasure skips the slots that it keeps.
+  std::vector<Transfer> dependent_transfers;
   std::vector<proto::Tombstone> tombstones;
   ErasureLimit erasure_limit;
   /// Cancels the transfers of a sparse job.
@@ -43,14 +47,20 @@ class JobPlanner {
 
   /// Adds a transfer unless the chunk lacks a source or a target, or the limits forbid it.
   /// `penalty` is added to each candidate's cost. A move for the racks must be the job's first
-  /// transfer, since each one changes the cost of the others.
+  /// transfer, since each one changes the cost of the others. A move keeps the stripe's machine
+  /// margin and rack margin. Where none can, a drain or a margin move gives up a rack margin that
+  /// the cluster does not promise, and as the last resort a drain takes any machine.
   void add_transfer(const ChunkNeed& need, const NodePenalty& penalty = {});
   /// Adds the move of a secondary that can be read, but is built from its primary if
   /// `uses_primary`.
   void add_slow_disk_move(const ChunkNeed& need, bool uses_primary, const NodePenalty& penalty);
   /// Adds the rewrite of the stripe if every primary is intact and the job has no other transfer.
-  /// Where a primary's node cannot store the new version, it adds that primary's move instead.
+  /// Where a chunk's node cannot store the new version, it adds that chunk's move instead.
   void add_erasure();
+
+  /// For a stripe whose margins a move may raise: while the job has a transfer or is limited, it
+  /// deletes no copy of the current version, since that may provide the margin until then.
+  void retain_surplus_copies();
 
   /// Whether a transfer was left out only because of the limits.
   bool is_limited() const { return is_limited_; }
@@ -63,8 +73,22 @@ class JobPlanner {
   void add_upgrade(ChunkPosition position);
   /// Returns Transfer::source_node_id, or nothing when the chunk cannot be built yet.
   std::optional<uint32_t> find_source(ChunkPosition position) const;
+  double compute_target_cost(const ChunkNeed& need, const NodePenalty& penalty,
+                             const NodeLoad& node) const;
+  /// Leaves out the machines with over `max_failure_count` consecutive failures.
   std::optional<uint32_t> select_target(const ChunkNeed& need, const NodePenalty& penalty,
-                                        RackLimit rack_limit);
+                                        unsigned max_failure_count,
+                                        const NodeFilter& is_eligible = {});
+  /// Returns the moves that serve `need` and keep the margins of `guard`, or none.
+  std::vector<ChunkMove> select_guarded_moves(const ChunkNeed& need, const NodePenalty& penalty,
+                                              unsigned max_failure_count, const MarginGuard& guard);
+  std::vector<ChunkMove> select_moves(const ChunkNeed& need, const NodePenalty& penalty);
+  void add_moves(const ChunkNeed& need, std::span<const ChunkMove> moves);
+  /// Whether an erasure of the chunk's slot writes its new version on the same node, since the
+  /// margins count it.
+  bool is_replaced_before_publication(ChunkPosition position) const;
+  void add_erased_secondaries();
+  MarginGuard& get_margin_guard();
   bool can_store_bytes(const NodeLoad& node, uint64_t size_bytes) const;
   bool is_vacated_machine(uint32_t machine_index) const;
   uint32_t get_machine_index(uint32_t node_id) const;
@@ -75,6 +99,8 @@ class JobPlanner {
   const MachineExclusions& exclusions_;
   proto::Stripe planned_stripe_;
   StripeJob job_;
+  /// Created for the first move.
+  std::optional<MarginGuard> margin_guard_;
   bool is_limited_ = false;
 };
 

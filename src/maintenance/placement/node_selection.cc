@@ -32,7 +32,8 @@ constexpr uint32_t kNoMachine = UINT32_MAX;
 
 /// The machine indexes of a stripe's chunks, by slot.
 struct StripeMachines {
-  StripeMachines(const LoadModel& load, const proto::Stripe& stripe) {
+  StripeMachines(const LoadModel& load, const proto::Stripe& stripe)
+      : can_survive_four_losses(has_complete_secondaries(stripe)) {
     const auto get_machine = [&](const proto::Chunk& chunk) {
       return chunk.node_id() == 0 ? kNoMachine : load.get_node(chunk.node_id()).machine_index;
     };
@@ -50,6 +51,7 @@ struct StripeMachines {
   }
 
   bool is_weak_for_secondary(uint32_t slot_index, uint32_t machine) const {
+    if (!can_survive_four_losses) return false;
     std::optional<size_t> holder = find_slot(machine);
     if (holder && *holder >= primaries.size() - kParitySlotCount) return true;
     for (uint32_t cycle_length = 1; holder && cycle_length <= kParitySlotCount + 1;
@@ -62,6 +64,8 @@ struct StripeMachines {
 
   std::vector<uint32_t> primaries;
   std::vector<uint32_t> secondaries;
+  /// Otherwise the margin is at most 3 wherever the secondaries are.
+  bool can_survive_four_losses;
 };
 
 class MachineRanks {
@@ -82,7 +86,17 @@ MachineRanks rank_for_primary(const LoadModel& load, const StripeMachines& machi
   MachineRanks ranks(load.get_machine_count());
   const bool is_parity = slot_index >= machines.primaries.size() - kParitySlotCount;
   for (const uint32_t machine : machines.secondaries) {
-    ranks.lower_rank(machine, is_parity ? MachineRank::kWeak : MachineRank::kAcceptable);
+    ranks.lower_rank(machine, is_parity && machines.can_survive_four_losses
+                                  ? MachineRank::kWeak
+                                  : MachineRank::kAcceptable);
+  }
+  // The machines on which the primary would close a cycle of at most 4 slots.
+  std::optional<size_t> holder = slot_index;
+  for (uint32_t cycle_length = 1;
+       machines.can_survive_four_losses && holder && cycle_length <= kParitySlotCount + 1;
+       ++cycle_length) {
+    ranks.lower_rank(machines.secondaries[*holder], MachineRank::kWeak);
+    holder = machines.find_slot(machines.secondaries[*holder]);
   }
   // With 3 machines down this may be the only machine left; the secondary then moves away.
   ranks.lower_rank(machines.secondaries[slot_index], MachineRank::kColocated);
@@ -176,7 +190,7 @@ Error make_placement_error(const LoadModel& load, const proto::Stripe& stripe, u
 
 Result<NodeChoice> select_node(const LoadModel& load, const proto::Stripe& stripe,
                                ChunkPosition position, const NodePenalty& penalty,
-                               RackLimit rack_limit) {
+                               RackLimit rack_limit, const NodeFilter& is_eligible) {
   FIDELIS_CHECK(get_chunk(stripe, position).node_id() == 0);
   const StripeMachines machines(load, stripe);
   const MachineRanks ranks = position.is_secondary
@@ -197,6 +211,7 @@ Result<NodeChoice> select_node(const LoadModel& load, const proto::Stripe& strip
     uint64_t hash;
     uint32_t node_id;
 
+    NodeChoice get_choice() const { return {node_id, rank >= MachineRank::kWeak}; }
     auto operator<=>(const Candidate&) const = default;
   };
   std::optional<Candidate> best;
@@ -224,10 +239,11 @@ Result<NodeChoice> select_node(const LoadModel& load, const proto::Stripe& strip
     if (cost == kExcludedPenalty) continue;
     const Candidate candidate{rack_cost, ranks.get_rank(node), cost, mix_bits(seed + node.node_id),
                               node.node_id};
-    if (!best || candidate < *best) best = candidate;
+    if (best && *best < candidate) continue;
+    if (!is_eligible || is_eligible(candidate.get_choice())) best = candidate;
   }
   if (!best) return make_placement_error(load, stripe, size_bytes, full_node_count);
-  return NodeChoice{.node_id = best->node_id, .reduces_margin = best->rank >= MachineRank::kWeak};
+  return best->get_choice();
 }
 
 Status assign_primaries(LoadModel& load, proto::Stripe& stripe, const NodePenalty& penalty) {
@@ -253,6 +269,20 @@ std::vector<ChunkPosition> find_weak_secondaries(const LoadModel& load,
   for (uint32_t slot_index = 0; slot_index < get_data_slot_count(stripe); ++slot_index) {
     if (machines.is_weak_for_secondary(slot_index, machines.secondaries[slot_index])) {
       positions.push_back({slot_index, true});
+    }
+  }
+  return positions;
+}
+
+std::vector<ChunkPosition> find_weak_chunks(const LoadModel& load, const proto::Stripe& stripe) {
+  std::vector<ChunkPosition> positions = find_weak_secondaries(load, stripe);
+  if (positions.empty()) return positions;
+  const StripeMachines machines(load, stripe);
+  for (uint32_t slot_index = get_data_slot_count(stripe); slot_index < get_slot_count(stripe);
+       ++slot_index) {
+    const uint32_t machine = machines.primaries[slot_index];
+    if (machine != kNoMachine && std::ranges::count(machines.secondaries, machine) != 0) {
+      positions.push_back({slot_index, false});
     }
   }
   return positions;

@@ -19,6 +19,9 @@ struct NodeChoice {
   bool reduces_margin = false;
 };
 
+/// Whether a node may be chosen. It is asked only about a node that beats the earlier ones.
+using NodeFilter = std::function<bool(NodeChoice choice)>;
+
 struct RackLimit {
   /// No rack of a higher cost is eligible.
   RackCost max_cost = std::numeric_limits<RackCost>::max();
@@ -33,15 +36,18 @@ struct RackLimit {
 /// too few machines; kResourceExhausted with too little disk space.
 Result<NodeChoice> select_node(const LoadModel& load, const proto::Stripe& stripe,
                                ChunkPosition position, const NodePenalty& penalty,
-                               RackLimit rack_limit = {});
+                               RackLimit rack_limit = {}, const NodeFilter& is_eligible = {});
 
 /// Gives each primary without a location a node, in `load` too, and the stripe's generation. It
 /// fails rather than exceed a required rack spread. Errors: those of select_node().
 Status assign_primaries(LoadModel& load, proto::Stripe& stripe, const NodePenalty& penalty);
 
 /// Returns the secondaries that let 4 machine losses take 4 slots: their machine holds a parity
-/// chunk, or closes a cycle of at most 4 slots that hold each other's secondaries.
+/// chunk, or closes a cycle of at most 4 slots that hold each other's secondaries. Returns none for
+/// a stripe that cannot have a margin of 4, since a data slot has no complete secondary.
 std::vector<ChunkPosition> find_weak_secondaries(const LoadModel& load,
                                                  const proto::Stripe& stripe);
+/// Returns those secondaries, and then the parity chunks that share a machine with one.
+std::vector<ChunkPosition> find_weak_chunks(const LoadModel& load, const proto::Stripe& stripe);
 
 }  // namespace fidelis

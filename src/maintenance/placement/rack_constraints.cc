@@ -40,8 +40,7 @@ RackConstraints::RackConstraints(const LoadModel& load, const proto::Stripe& str
   separates_parity_ = rack_count >= kParitySlotCount;
   // Each pair takes 3 slots, and each parity chunk counts in `rack_count` - 1 pairs.
   const size_t pair_capacity = kParitySlotCount * (rack_count - 1) * (rack_count - 2) / 2;
-  limits_pairs_ = data_slot_count_ <= pair_capacity &&
-                  std::ranges::count_if(stripe.slots(), has_complete_secondary) == data_slot_count_;
+  limits_pairs_ = data_slot_count_ <= pair_capacity && has_complete_secondaries(stripe);
 }
 
 template <typename Predicate>

@@ -365,6 +365,7 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
     return defer_stripe(retry_time);
   };
   if (const TimePoint end_time = backoffs_.get_end_time(stripe_id); end_time > now) {
+    if (table_.has_weak_chunk(stripe_id)) deferred_rack_stripe_ids_.insert(stripe_id);
     return defer_unplanned_stripe(end_time);
   }
 
@@ -430,6 +431,9 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
     }
   }
   if (starts_erasure) planner.add_erasure();
+  if (assessment.totals[Total::kWeakStripeCount] + assessment.totals[Total::kRackViolationCount] !=
+      0)
+    planner.retain_surplus_copies();
   if (start_job(planner, jobs)) {
     jobs.back().erasure_limit = erasure_limit;
     table_.dequeue_stripe(priority);

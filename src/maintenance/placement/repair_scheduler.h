@@ -144,7 +144,8 @@ class RepairScheduler {
   std::set<StripeId> running_stripe_ids_;
   /// Stripes that can make no progress now, by the time of their next try.
   std::set<std::pair<TimePoint, StripeId>> deferred_stripes_;
-  /// Those of them with a rack violation that a pause or a backoff has deferred.
+  /// Those of them with a rack violation that a pause or a backoff has deferred, or with a weak
+  /// chunk that a backoff has deferred.
   std::set<StripeId> deferred_rack_stripe_ids_;
   StripeBackoffs backoffs_;
   /// Stripes that wait only for the limits of sparse jobs. They are outside the table's queue,

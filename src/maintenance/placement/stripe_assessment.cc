@@ -49,8 +49,9 @@ class StripeAssessor {
     const bool is_complete = result_.needs.empty();
     assess_racks(is_complete, batch);
     if (is_complete) {
-      for (const ChunkPosition position : find_weak_secondaries(load_, stripe_)) {
+      for (const ChunkPosition position : find_weak_chunks(load_, stripe_)) {
         result_.needs.push_back({position, TransferReason::kMargin});
+        result_.totals[Total::kWeakStripeCount] = 1;
       }
       if (batch.upgrades_chunks) add_upgrades();
     }
@@ -94,7 +95,12 @@ class StripeAssessor {
       const RackCost cost = constraints.compute_present_cost(position);
       if (cost >= kMinViolationCost) violations.emplace(cost, position);
     }
-    result_.totals[Total::kRackViolationCount] = violations.empty() ? 0 : 1;
+    // RackConstraints omits the constraints for which the stripe is too wide.
+    const StripeCapacity& capacity = load_.get_capacity();
+    const bool is_too_wide =
+        is_complete && capacity.requires_rack_spread() &&
+        result_.rack_margin < capacity.get_promised_rack_margin(has_complete_secondaries(stripe_));
+    result_.totals[Total::kRackViolationCount] = violations.empty() && !is_too_wide ? 0 : 1;
     for (const auto& [cost, position] : violations) {
       const bool blocks_commit = !batch.is_committed && cost >= kExcessPrimaryCost &&
                                  load_.get_capacity().requires_rack_spread() &&

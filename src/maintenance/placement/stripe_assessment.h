@@ -38,6 +38,8 @@ enum class Total : uint8_t {
   kDueTombstoneCount,
   /// Stripes that violate a rack constraint.
   kRackViolationCount,
+  /// Stripes with a need of TransferReason::kMargin.
+  kWeakStripeCount,
   kEnd,
 };
 
@@ -66,7 +68,7 @@ enum class TransferReason : uint8_t {
   kDrain,
   /// Moves a chunk to a rack of a lower RackCost.
   kRack,
-  /// Moves a secondary off a machine on which it adds no margin.
+  /// Moves a secondary off a machine on which it adds no margin, or else that machine's parity.
   kMargin,
   /// Builds a position-major chunk of the latest format beside the earlier one.
   kUpgrade,

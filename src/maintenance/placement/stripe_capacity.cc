@@ -29,6 +29,10 @@ bool StripeCapacity::requires_rack_spread() const {
   return labelled_rack_count >= kMinTolerantRackCount;
 }
 
+int StripeCapacity::get_promised_rack_margin(bool has_complete_secondaries) const {
+  return (requires_rack_spread() ? 1 : 0) + (has_complete_secondaries && rack_count > 1 ? 1 : 0);
+}
+
 Status StripeCapacity::check_rack_spread(size_t slot_count) const {
   if (!requires_rack_spread() || slot_count <= spread_slot_count) return {};
   return make_error(ErrorCode::kFailedPrecondition,

@@ -23,6 +23,8 @@ struct StripeCapacity {
   bool requires_rack_spread() const;
   /// Errors: kFailedPrecondition if that is required, and impossible for `slot_count` slots.
   Status check_rack_spread(size_t slot_count) const;
+  /// The rack losses that a stripe which fits the racks survives once the cluster has settled.
+  int get_promised_rack_margin(bool has_complete_secondaries) const;
   size_t get_max_slot_count() const {
     return requires_rack_spread() ? spread_slot_count : machine_count;
   }

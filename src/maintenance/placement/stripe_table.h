@@ -88,6 +88,9 @@ class StripeTable {
   bool has_rack_violation(StripeId stripe_id) const {
     return entries_.at(stripe_id).totals[Total::kRackViolationCount] != 0;
   }
+  bool has_weak_chunk(StripeId stripe_id) const {
+    return entries_.at(stripe_id).totals[Total::kWeakStripeCount] != 0;
+  }
   const StripeRecord* find_record(StripeId stripe_id) const;
   /// Returns the least stripe that is at least `stripe_id`.
   std::optional<StripeId> find_next_stripe(StripeId stripe_id) const;

@@ -44,7 +44,7 @@ TEST(RestripeChecks, StripeWithLessMarginIsIncomplete) {
   for (uint32_t node_id = 1; node_id <= 6; ++node_id) live_nodes[node_id] = {node_id, node_id};
   const auto count_incomplete = [&](uint32_t secondary_node_id) {
     const Batch batch = make_batch(make_stripe(1, secondary_node_id));
-    return count_incomplete_stripes(batch, *apply_restripe(batch), live_nodes, false);
+    return *count_incomplete_stripes(batch, *apply_restripe(batch), live_nodes, {});
   };
   EXPECT_EQ(count_incomplete(6), 0);
   EXPECT_EQ(count_incomplete(/*unbuilt*/ 0), 1);
@@ -52,6 +52,21 @@ TEST(RestripeChecks, StripeWithLessMarginIsIncomplete) {
   EXPECT_EQ(count_incomplete(/*down*/ 7), 1);
   live_nodes.erase(5);
   EXPECT_EQ(count_incomplete(2), 0);
+}
+
+// Regression test for L82.
+TEST(RestripeChecks, LowerRackMarginIsRefusedUnlessItIsAccepted) {
+  std::map<uint32_t, FailureDomains> live_nodes;
+  for (uint32_t node_id = 1; node_id <= 6; ++node_id) live_nodes[node_id] = {node_id, node_id};
+  live_nodes[6].rack_index = 2;
+  const Batch batch = make_batch(make_stripe(1, 6));
+  const auto count_incomplete = [&](std::optional<uint32_t> min_rack_margin) {
+    return count_incomplete_stripes(batch, *apply_restripe(batch), live_nodes,
+                                    {.rack_count = 5, .labelled_rack_count = 5}, min_rack_margin);
+  };
+  EXPECT_TRUE(count_incomplete({}).has_code(ErrorCode::kFailedPrecondition));
+  EXPECT_TRUE(count_incomplete(4).has_code(ErrorCode::kFailedPrecondition));
+  EXPECT_EQ(*count_incomplete(3), 0);
 }
 
 TEST(RestripeChecks, OtherOrMissingContentIsRefused) {

@@ -1,0 +1,12 @@
+# H143: a rack label that is not UTF-8 stops the servers
+
+Status: fixed.
+
+- **Found by** a model that tested access and tables.
+- **Symptom.** `cluster configure` accepted an inventory in Windows-1252 with the rack `Genève`. No node could then parse its configuration file.
+- **Cause.** Nothing checked the encoding of the cells.
+- **Fix.** The inventory refuses a cell that is not UTF-8, a directory too, and names its line. Comments may have any encoding.
+
+**Regression tests.**
+
+- `tests/cluster/test_rack_inventory.py::test_cell_that_is_not_utf_8_is_refused`

@@ -1,0 +1,16 @@
+# L80: another spelling of a label counts as another rack
+
+Status: fixed.
+
+- **Found by** two models, which tested ingests and tables.
+- **Symptom.** An inventory of new hosts had `R1` beside the deployment's `r1`. A no-break space, `R01`, `NA` and `-` made further racks too. The loss of the real rack destroyed a batch.
+- **Cause.** The inventory compared only its own labels, and only without ASCII spaces and case.
+- **Fix.** `normalize_rack_label` builds on the normal form of group labels, and also drops leading zeros. `cluster configure` refuses two spellings, also against the hosts that the file omits, and a missing value.
+  `Topology` takes two spellings for one rack, so placement and the records also treat earlier and hand-edited labels as one, and `wait` spreads their stripes.
+- **Cost.** Two real racks such as `A-1` and `A1` count as one until one is renamed. `1.1`, `1.10` and `11` stay different.
+
+**Regression tests.**
+
+- `tests/cluster/test_rack_inventory.py::test_label_is_compared_with_those_of_omitted_hosts`
+- `tests/cluster/test_rack_inventory.py::test_ambiguous_rack_is_refused`
+- `tests/fault/test_step_margins.py::test_growth_and_unequal_racks_keep_the_margin_of_four`
