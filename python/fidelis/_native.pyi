@@ -25,6 +25,7 @@ class Selection:
     shard: str | None
     variant_names: list[str] | None
     variants_file: str | None
+    variants_frame: str | None
     ignores_unknown_variants: bool
     includes_all_sites: bool
 

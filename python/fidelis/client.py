@@ -43,7 +43,7 @@ from fidelis.results import (
     make_count_table,
     mask_undefined_values,
 )
-from fidelis.table_files import Table, open_table_path
+from fidelis.tables import DataFrame, format_frame, is_data_frame
 
 if TYPE_CHECKING:
     import pyarrow
@@ -258,7 +258,7 @@ class Client:
 
     def score(
         self,
-        weights: Table,
+        weights: FilePath | DataFrame,
         regions: Names | None = None,
         samples: Names | None = None,
         **options: Unpack[ScoreOptions],
@@ -270,14 +270,20 @@ class Client:
         """
         check_option_names(options, ScoreOptions.__optional_keys__)
         selection = make_selection(regions, samples, options)
-        with open_table_path(weights, "weights") as path:
-            selection.variants_file = path
-            columns, stats_text = _native.compute_scores(
-                self._get_connection(),
-                selection,
-                make_matrix_options(options),
-                make_execution_options(options),
+        if isinstance(weights, str | os.PathLike):
+            selection.variants_file = get_path_text(weights)
+        elif is_data_frame(weights):
+            selection.variants_frame = format_frame(weights, "weights")
+        else:
+            raise InvalidArgumentError(
+                f"weights has type {type(weights).__name__}, not a path or a data frame"
             )
+        columns, stats_text = _native.compute_scores(
+            self._get_connection(),
+            selection,
+            make_matrix_options(options),
+            make_execution_options(options),
+        )
         table = Arrays(*columns)
         table.stats = json.loads(stats_text)
         return table

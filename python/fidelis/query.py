@@ -10,7 +10,7 @@ from fidelis.tables import (
     DataFrame,
     Table,
     convert_integer,
-    convert_variants,
+    format_frame,
     is_data_frame,
     list_group_rows,
 )
@@ -59,7 +59,7 @@ class ScoreOptions(SelectionOptions, total=False):
 
 
 class CountOptions(ScoreOptions, total=False):
-    # Each is CHROM:POS:REF:ALT or an ID. A table has those columns.
+    # Each is CHROM:POS:REF:ALT or an ID. A table has the columns of a variants file.
     variants: Names | Table | None
     variants_file: FilePath | None
     all_sites: bool
@@ -124,7 +124,11 @@ def make_selection(
     selection.batch_names = convert_names(options.get("batches"))
     selection.freeze_name = options.get("freeze")
     row_options = cast(CountOptions, options)
-    selection.variant_names = convert_variants(row_options.get("variants"))
+    variants = row_options.get("variants")
+    if isinstance(variants, Mapping) or is_data_frame(variants):
+        selection.variants_frame = format_frame(variants, "variants")
+    else:
+        selection.variant_names = convert_names(variants)
     selection.variants_file = convert_path(row_options.get("variants_file"))
     selection.ignores_unknown_variants = row_options.get("force_variants", False)
     selection.includes_all_sites = row_options.get("all_sites", False)

@@ -1,9 +1,11 @@
 """Converts the names, numbers and data frames that users pass."""
 
+import csv
+import io
 import numbers
 import re
-from collections.abc import Iterable, Mapping
-from typing import Any, Protocol, TypeGuard
+from collections.abc import Iterable, Mapping, Sized
+from typing import Any, Protocol, TypeGuard, cast
 
 from fidelis import _native
 from fidelis.errors import InvalidArgumentError
@@ -21,8 +23,6 @@ class DataFrame(Protocol):
 Names = str | int | Iterable[str | int] | DataFrame
 Table = DataFrame | Mapping[str, Any]
 SAMPLE_COLUMN = ("sample", "sampleid", "samplename", "iid", "id", "eid")
-ALLELE_COLUMNS = (("chrom", "chr", "chromosome"), ("pos", "position", "bp"), ("ref",), ("alt",))
-ID_COLUMN = ("variant", "variantid", "snp", "id", "rsid")
 
 
 def is_data_frame(value: object) -> TypeGuard[DataFrame]:
@@ -75,18 +75,37 @@ def convert_names(names: Names | None) -> list[str] | None:
     return [convert_name(names)]
 
 
-def convert_variants(variants: Names | Table | None) -> list[str] | None:
-    if not isinstance(variants, Mapping) and not is_data_frame(variants):
-        return convert_names(variants)
-    columns = [column for names in ALLELE_COLUMNS if (column := find_column(variants, names))]
-    if len(columns) == len(ALLELE_COLUMNS):
-        return [":".join(map(convert_name, row)) for row in zip(*columns, strict=True)]
-    if (ids := find_column(variants, ID_COLUMN)) is not None:
-        return convert_names(ids)
-    raise InvalidArgumentError(
-        f"variants has the columns {list_column_names(variants)}; expected a row with CHROM, POS,"
-        " REF and ALT, or with ID"
-    )
+def format_cell(value: object) -> str:
+    """A missing value and an array become an empty cell."""
+    if isinstance(value, Iterable) and not isinstance(value, str):
+        return ""
+    if isinstance(value, float) and value.is_integer():
+        value = int(value)
+    text = str(value)
+    if not isinstance(value, str) and text in ("None", "nan", "<NA>", "--"):
+        return ""
+    return text.replace("\n", " ").replace("\r", " ")
+
+
+def format_frame(table: Table, parameter_name: str) -> str:
+    """Returns the header and the rows with tabs, for the reader of files."""
+    if any(getattr(getattr(table, "index", None), "names", ())):
+        table = cast(Any, table).reset_index()
+    names = list_column_names(table)
+    if len(set(names)) < len(names):
+        raise InvalidArgumentError(f"{parameter_name} has a repeated name in the columns {names}")
+    columns = [table[name] for name in names]
+    if any(isinstance(column, str) or not isinstance(column, Sized) for column in columns) or (
+        len(set(map(len, columns))) > 1
+    ):
+        raise InvalidArgumentError(
+            f"the columns {names} of {parameter_name} are not sequences of one length"
+        )
+    text = io.StringIO()
+    writer = csv.writer(text, delimiter="\t", lineterminator="\n")
+    writer.writerow(map(format_cell, names))
+    writer.writerows(zip(*(map(format_cell, column) for column in columns), strict=True))
+    return text.getvalue()
 
 
 def list_group_rows(table: DataFrame, group_column: str | None) -> tuple[list[str], list[str]]:

@@ -128,6 +128,7 @@ void bind_parameters(nb::module_& module) {
       .def_rw("freeze_name", &Selection::freeze_name)
       .def_rw("variant_names", &Selection::variant_names)
       .def_rw("variants_file", &Selection::variants_file)
+      .def_rw("variants_frame", &Selection::variants_frame)
       .def_rw("ignores_unknown_variants", &Selection::ignores_unknown_variants)
       .def_rw("includes_all_sites", &Selection::includes_all_sites)
       .def_rw("shard", &Selection::shard);

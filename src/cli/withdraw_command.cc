@@ -46,7 +46,8 @@ Status run_withdraw(Session& session, const WithdrawArguments& arguments) {
   Withdrawal withdrawal = arguments.withdrawal;
   if (!arguments.sample_names.empty()) withdrawal.sample_names = arguments.sample_names;
   if (arguments.samples_file) {
-    withdrawal.sample_names = FIDELIS_TRY(load_withdrawal_list(session, *arguments.samples_file));
+    withdrawal.sample_names =
+        FIDELIS_TRY(load_withdrawal_list(session, *arguments.samples_file, arguments.is_confirmed));
   }
   withdrawal.keeps_no_info_keys = arguments.kept_info_keys == "none";
   if (arguments.kept_info_keys && !withdrawal.keeps_no_info_keys) {

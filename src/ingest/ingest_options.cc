@@ -1,13 +1,11 @@
 #include "ingest/ingest_options.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <cstdlib>
 
 #include "base/files.h"
 #include "base/process_limits.h"
+#include "base/stream_path.h"
 #include "base/thread_pool.h"
 #include "codec/tile_encoder.h"
 #include "ingest/geometry.h"
@@ -40,12 +38,8 @@ Status check_range(std::string_view name, uint64_t value, uint64_t min_value, ui
                     min_value, max_value);
 }
 
-/// Does not open `path`, which would block on a FIFO.
 Status check_not_pipe(const std::string& path) {
-  struct stat status{};
-  // The reader reports a path that cannot be opened.
-  if ((path == "-" ? fstat(STDIN_FILENO, &status) : stat(path.c_str(), &status)) != 0) return {};
-  if (!S_ISFIFO(status.st_mode) && !S_ISSOCK(status.st_mode) && !S_ISCHR(status.st_mode)) return {};
+  if (!is_stream_path(path)) return {};
   return make_error(
       ErrorCode::kInvalidArgument,
       "{} is a pipe or another stream, whose end does not show whether its producer failed; "

@@ -116,9 +116,14 @@ def test_rows_before_header_are_not_dropped(directory, variant):
     with Cluster(directory / "cluster") as cluster:
         batch_path = write_small_vcf(directory / "batch.vcf", [*LISTED_NAMES, "S4"])
         cluster.ingest_batch("batch", batch_path)
-        options = {"input": make_late_header_table(variant), "check": False}
-        view = cluster.run_command("view", "-h", "-S", "^-", **options)
-        withdrawal = cluster.run_command("withdraw", "--yes", "-S", "-", **options)
+        path = directory / "table"
+        path.write_text(make_late_header_table(variant))
+        view = cluster.run_command("view", "-h", "-S", "^-", input=path.read_text(), check=False)
+        # With --yes, stdin must not be a pipe.
+        with path.open() as file:
+            withdrawal = cluster.run_command(
+                "withdraw", "--yes", "-S", "-", stdin=file, check=False
+            )
         remaining_names = cluster.run_command("samples").stdout.split()
     selected_names = view.stdout.rstrip().rpartition("\n")[2].split("\t")[9:]
     is_violated = (view.returncode == 0 and selected_names != ["S4"]) or (

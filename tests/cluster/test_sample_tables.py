@@ -32,8 +32,13 @@ def test_truncated_table_withdraws_nobody(store, run_with_table, text):
     assert {"S1", "S2"} <= set(store.run_command("samples").stdout.splitlines())
 
 
-def test_unterminated_name_that_is_no_prefix_is_withdrawn(run_with_table):
-    assert "Withdrew 1 sample" in run_with_table("withdraw", "--yes", "-S", text="W1").stderr
+def test_unterminated_name_that_is_no_prefix_is_withdrawn_after_confirmation(store, tmp_path):
+    path = tmp_path / "list.txt"
+    path.write_text("S1")
+    result = store.run_command("withdraw", "-S", path, input="y\n", check=False)
+    assert 'is a prefix of "S12"' in result.stderr
+    path.write_text("W1")
+    assert "Withdrew 1 sample" in store.run_command("withdraw", "-S", path, input="y\n").stderr
 
 
 @pytest.mark.parametrize(
@@ -42,13 +47,22 @@ def test_unterminated_name_that_is_no_prefix_is_withdrawn(run_with_table):
         ("S3 S3\nS1 S1\n", ["S3", "S1"]),
         ("0\tS3\n0\tS1\n", ["S3", "S1"]),
         ("F S3 0 0 1 -9\nF S1 S2 0 2 -9\n", ["S3", "S1"]),
-        ("S3 S3\nS3 S1\n", ["S3", "S1"]),
+        ("FID IID\nS3 S3\nS3 S1\n", ["S3", "S1"]),
         ("S2 S3\n", ["S2 S3"]),
     ],
 )
 def test_plink_list_selects_its_individuals(run_with_table, text, expected):
     header = run_with_table("view", "-h", "-S", text=text).stdout.splitlines()[-1]
     assert header.split("\t")[9:] == expected
+
+
+@pytest.mark.parametrize("text", ["F S3\nF S1\n", "F\tS3\nF\tS1\n"])
+def test_stored_names_do_not_choose_the_column(run_with_table, text):
+    """Regression test for L68. Column 1 may name a person who is not stored, beside a relative."""
+    result = run_with_table("view", "-h", "-S", text=text)
+    assert (result.stdout, "ambiguous" in result.stderr) == ("", True)
+    header = run_with_table("view", "-h", "-S", text=text, name="a.keep").stdout.splitlines()[-1]
+    assert header.split("\t")[9:] == ["S3", "S1"]
 
 
 def test_second_column_that_may_be_a_relative_is_not_selected(store, run_with_table):
@@ -65,7 +79,10 @@ def test_second_column_that_may_be_a_relative_is_not_selected(store, run_with_ta
         ("S1 North,Coast\nS2 North\n", {"North": 4, "Coast": 2}),
         ('S1,"(40,50]"\nS2,"Asian, other"\n', {"(40,50]": 2, "Asian, other": 2}),
         ("S1\tA+,A-,A\n", {"A+": 2, "A-": 2, "A": 2}),
-        ("S1\t1,-1,1.5,15,1-5,10\n", dict.fromkeys(["1", "-1", "1.5", "15", "1-5", "10"], 2)),
+        (
+            "S1\t1,-1\nS1\t1.5\nS1\t15\nS1\t1-5\nS1\t10\n",
+            dict.fromkeys(["1", "-1", "1.5", "15", "1-5", "10"], 2),
+        ),
     ],
 )
 def test_group_lists_are_split(run_with_table, text, expected):
@@ -101,7 +118,7 @@ def test_family_name_beside_a_withdrawn_individual_is_not_withdrawn(store, run_w
     store.run_command("withdraw", "--yes", "sibling")
     for text in ["proband\tsibling\n", "proband\tsibling\t0\t0\t1\t-9\n"]:
         assert "ambiguous" in run_with_table("withdraw", "--yes", "-S", text=text).stderr
-    result = run_with_table("withdraw", "--yes", "-S", text="proband\tby letter\n")
+    result = run_with_table("withdraw", "--yes", "-S", text="id\treason\nproband\tby letter\n")
     assert "Withdrew 1 sample" in result.stderr
 
 
@@ -109,3 +126,23 @@ def test_name_cut_from_a_withdrawn_one_withdraws_nobody(store, run_with_table):
     store.run_command("withdraw", "--yes", "T12")
     run_with_table("withdraw", "--yes", "-S", text="T12\n"[:2])
     assert "T1" in store.run_command("samples").stdout.splitlines()
+
+
+@pytest.mark.parametrize("label", ["0,5", "0,5 mg", "1,000"])
+def test_decimal_comma_does_not_split_a_group(run_with_table, label):
+    """Regression test for W133."""
+    result = run_with_table("count", "--groups", text=f"sample\tdose\nS1\t{label}\nS2\t5\n")
+    assert (result.stdout, "one group or a comma-separated list" in result.stderr) == ("", True)
+
+
+def test_psam_has_the_stated_family_and_sex(store, run_with_table, tmp_path):
+    """Regression test for W177 and W129."""
+    arguments = ["view", "-o", tmp_path / "out.pgen", "-S"]
+    run_with_table(*arguments, text="S1\tS1\t0\t0\t1\t-9\nS2\tS2\t0\t0\t2\t-9\n").check_returncode()
+    assert (tmp_path / "out.psam").read_text().splitlines()[1:] == ["S1\tS1\t1", "S2\tS2\t2"]
+    for text, cause in (
+        ("IID\tSEX\tsex\nS1\t1\t1\n", "both mean"),
+        ("IID\tage\tsex\tarm\nS1\t1\t2\n", "the row has 3 columns"),
+    ):
+        assert cause in run_with_table(*arguments, text=text).stderr
+        assert run_with_table("view", "-S", text=text).returncode == 0

@@ -164,7 +164,7 @@ def test_file_forms(literal_store, tmp_path, text):
         ("rs1 G\n", "cell_count=2"),
         ("rs1 G 0.3 0.5\n", "cell_count=4"),
         ("rs1 G NA\n", '"NA" is not a finite number'),
-        ("SNP;A1;BETA\nrs1;G;0,5\n", "decimal point"),
+        ("SNP;A1;BETA\nrs1;G;1,500\n", "decimal point"),
         ("SNP A1 OR\nrs1 G 1.5\n", "logarithm"),
         ("SNP A1 BETA WEIGHT\nrs1 G 1.5 1000\n", "weight"),
         ("SNP ALLELE BETA\n1:10:A:G A 1.5\n", "names no effect allele"),

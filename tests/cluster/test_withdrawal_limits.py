@@ -39,7 +39,9 @@ def test_queries_succeed_after_large_withdrawal(directory):
     path = write_vcf_with_header(
         directory / "a.vcf", header, NAMES, ["chr1 10 . A C . . . GT" + " 0/1" * len(NAMES)]
     )
-    (directory / "withdrawn.txt").write_text("\n".join(NAMES[: 10 if IS_CONTROL else 18_000]))
+    (directory / "withdrawn.txt").write_text(
+        "\n".join(NAMES[: 10 if IS_CONTROL else 18_000]) + "\n"
+    )
     with start_fast_erasure_cluster(directory / "cluster") as cluster:
         cluster.ingest_batch("first", path, wait=True)
         cluster.run_command("withdraw", "--yes", "-S", directory / "withdrawn.txt")

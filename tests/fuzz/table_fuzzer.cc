@@ -20,8 +20,13 @@ void read_tables(ByteSpan content) {
     static_cast<void>(visit_regions_file(path, format, check_interval));
   static_cast<void>(read_gene_file(path));
   VariantList variants;
-  if (read_variant_file(path, {}, variants)) variants.describe_entry(0);
-  static_cast<void>(read_sample_table(path, SampleColumns::kName));
+  if (read_variant_file(path, nullptr, variants)) variants.describe_entry(0);
+  VariantList weighted_variants;
+  std::vector<double> weights;
+  FIDELIS_CHECK(!read_variant_file(path, &weights, weighted_variants) ||
+                weights.size() == weighted_variants.get_entry_count());
+  for (const SampleColumns columns : {SampleColumns::kNameAndPedigree, SampleColumns::kCertainName})
+    static_cast<void>(read_sample_table(path, columns));
   const auto samples = read_sample_table(path, SampleColumns::kNameAndGroup);
   FIDELIS_CHECK(!samples || samples->groups.size() == samples->names.size());
 }

@@ -250,7 +250,12 @@ def test_unmatched_variants_fail_before_any_output_or_are_counted(store, client,
     with pytest.raises(fidelis.NotFoundError, match="3 of 4"):
         client.count(variants=names)
     assert len(client.count(variants=names[1:], force_variants=True)["POS"]) == 0
-    assert client.count(contig, variants=[names[0], names[2]])["POS"].tolist() == [position]
+    outside_name = f"{contig}:{position + 1000}:A:G"
+    region = f"{contig}:1-{position + 100}"
+    assert client.count(region, variants=[names[0], outside_name])["POS"].tolist() == [position]
+    # An unknown contig may be another spelling of the region's.
+    with pytest.raises(fidelis.NotFoundError, match="1 of 2"):
+        client.count(contig, variants=[names[0], names[2]])
 
 
 @pytest.mark.parametrize("row_format", ["%CHROM:%POS:%REF:%ALT", "%ID"])
@@ -267,10 +272,7 @@ def test_nodes_return_only_the_sites_of_an_id(store, client):
     ids = run_program("bcftools", "query", "-f", "%ID\n", store.joint_path).stdout.split()
     found = client.read(fields=[], info=False, variants=ids[100])
     assert set(found["variant_id"].tolist()) == {ids[100]}
-    # An allele among the entries makes the client search.
-    searched = client.read(
-        fields=[], info=False, variants=[ids[100], "7:1:A:G"], force_variants=True
-    )
+    searched = client.read(fields=[], info=False)
     assert found.stats["bytes_read"]["total"] < searched.stats["bytes_read"]["total"] / 4
 
 

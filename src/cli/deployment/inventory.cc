@@ -138,13 +138,19 @@ class InventoryParser final : public TableParser {
       : options_(options), deployment_(deployment) {}
 
   bool is_header(const TableHeader& header) const override {
-    return !header.is_comment() && header.has_column(kNameColumn) &&
-           header.has_column(kAddressColumn);
+    return header.has_column(kNameColumn) && header.has_column(kAddressColumn) &&
+           (!header.is_comment() || check_column_names(header));
   }
-  bool is_data(const TableCells& cells) const override {
-    return std::ranges::any_of(cells,
+  bool is_header_of(const TableRow& /*row*/, bool /*has_header_form*/) const override {
+    return true;
+  }
+  bool is_data(const TableRow& row) const override {
+    return std::ranges::any_of(row.cells,
                                [](const std::string& cell) { return cell.starts_with('/'); });
   }
+  // Every row is data, and # always starts a comment.
+  bool is_row(const TableRow& /*row*/) const override { return false; }
+  bool allows_trailing_separators(const TableRow& /*row*/) const override { return true; }
   bool allows_extra_cells(const TableRow& /*row*/, char /*separator*/) const override {
     return true;
   }

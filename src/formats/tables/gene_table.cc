@@ -101,8 +101,8 @@ class GeneParser final : public IntervalParser {
   explicit GeneParser(const std::filesystem::path& path)
       : IntervalParser(path, RegionsFormat::kUsuallyBed) {}
 
-  bool is_data(const TableCells& cells) const override {
-    return is_feature(cells) || IntervalParser::is_data(cells);
+  bool is_data(const TableRow& row) const override {
+    return is_feature(row.cells) || IntervalParser::is_data(row);
   }
   bool is_comment(std::string_view line) const override {
     return is_in_sequences_ || IntervalParser::is_comment(line);
@@ -111,6 +111,21 @@ class GeneParser final : public IntervalParser {
   // The gene's name may contain a space.
   bool allows_extra_cells(const TableRow& row, char separator) const override {
     return separator != ' ' && IntervalParser::allows_extra_cells(row, separator);
+  }
+
+  bool allows_trailing_separators(const TableRow& row) const override {
+    const std::string& name = row.header.get_names()[row.cells.size() - 1];
+    return is_coordinate_column(name) || is_name_column(name);
+  }
+
+  // No other column may precede a name.
+  bool allows_missing_cells(const TableRow& row) const override {
+    const std::vector<std::string>& names = row.header.get_names();
+    const auto other_column = std::ranges::find_if(names, [](const std::string& name) {
+      return !is_coordinate_column(name) && !is_name_column(name);
+    });
+    return std::none_of(other_column, names.end(), is_name_column) &&
+           IntervalParser::allows_missing_cells(row);
   }
 
   void parse_skipped_line(std::string_view line) override {
@@ -148,6 +163,12 @@ class GeneParser final : public IntervalParser {
   }
 
  private:
+  static bool is_name_column(const std::string& name) {
+    return std::ranges::any_of(kNameColumns, [&](const ColumnNames& column) {
+      return std::ranges::count(column, name) != 0;
+    });
+  }
+
   static bool is_feature(const TableCells& cells) {
     return cells.size() >= kFeatureColumnCount && !parse_position(cells[1]) &&
            parse_position(cells[3]);

@@ -18,6 +18,9 @@ Result<std::vector<std::string>> split_group_list(std::string_view text) {
   bool is_ambiguous = parts.size() > 1 && text.find_first_of("([") < text.rfind(',');
   std::vector<std::string> labels;
   for (const std::string_view part : parts) {
+    // A decimal comma, or a thousands separator.
+    is_ambiguous |=
+        !labels.empty() && !part.empty() && is_digit(labels.back().back()) && is_digit(part[0]);
     is_ambiguous |= part != trim_whitespace(part);
     if (!part.empty()) labels.emplace_back(part);
   }

@@ -30,10 +30,11 @@ const ColumnNames kAssemblyColumn = {"assembly",       "build",     "genome",   
                                      "genomeassembly", "ncbibuild", "referencegenome"};
 constexpr size_t kNotFound = std::string_view::npos;
 
-bool is_coordinate_column(std::string_view name) {
-  return std::ranges::any_of(
-      std::array{&kContigColumn, &kStartColumn, &kEndColumn, &kPositionColumn, &kRegionColumn},
-      [&](const ColumnNames* column) { return std::ranges::count(*column, name) != 0; });
+/// Tells "chr1", "X" and "GL000192.1" from the first word of a title.
+bool has_contig_form(std::string_view text) {
+  return (text.starts_with("chr") && !text.starts_with("chrom")) ||
+         text.find_first_of("0123456789") != kNotFound ||
+         (!text.empty() && text == convert_to_upper_case(text) && text.size() <= 2);
 }
 
 bool is_track_line(std::string_view line) {
@@ -196,12 +197,42 @@ bool IntervalParser::is_header(const TableHeader& header) const {
           std::ranges::none_of(header.get_names(), is_number));
 }
 
-bool IntervalParser::is_data(const TableCells& cells) const {
-  const std::string& contig = cells[0];
+bool IntervalParser::is_coordinate_column(std::string_view name) {
+  return std::ranges::any_of(
+      std::array{&kContigColumn, &kStartColumn, &kEndColumn, &kPositionColumn, &kRegionColumn},
+      [&](const ColumnNames* column) { return std::ranges::count(*column, name) != 0; });
+}
+
+bool IntervalParser::is_data(const TableRow& row) const {
+  const std::string& contig = row.cells[0];
   if (contig.find(' ') != kNotFound) return false;
-  const bool is_region = contig.find(':') != kNotFound && parse_region(contig).is_ok();
-  const bool is_chromosome = contig.starts_with("chr") || (!contig.empty() && contig.size() <= 2);
-  return is_region || is_chromosome || (cells.size() > 1 && parse_position(cells[1]).is_ok());
+  if (contig.find(':') != kNotFound && parse_region(contig)) return true;
+  const bool has_position = parse_position(row.get_cell(1)).is_ok();
+  // A title may have a number too, as in "Table 2".
+  if (row.separator == ' ')
+    return has_position && (has_contig_form(contig) || parse_position(row.get_cell(2)));
+  return contig.starts_with("chr") || (!contig.empty() && contig.size() <= 2) || has_position;
+}
+
+bool IntervalParser::is_row(const TableRow& row) const {
+  const auto get_cell = [&](const ColumnNames& column) {
+    const Result<std::string_view> cell = row.find_cell(column, 0);
+    return cell ? *cell : "";
+  };
+  const bool has_start = row.header.has_column(kStartColumn);
+  const bool has_positions = has_start || row.header.has_column(kPositionColumn);
+  const bool has_region = !has_positions && row.header.has_column(kRegionColumn);
+  const std::string_view contig = get_cell(has_region ? kRegionColumn : kContigColumn);
+  if (contig.starts_with('#') || !parse_region(contig)) return false;
+  if (!has_positions) {
+    return contig.find(':') != kNotFound ||
+           (row.cells.size() == 1 && row.header.count_named_columns() == 1 &&
+            has_contig_form(contig));
+  }
+  if (has_start)
+    return parse_position(get_cell(kStartColumn)) && parse_position(get_cell(kEndColumn));
+  return parse_position(get_cell(kPositionColumn)) &&
+         (row.separator != ' ' || has_contig_form(contig));
 }
 
 bool IntervalParser::is_comment(std::string_view line) const {
@@ -213,6 +244,13 @@ bool IntervalParser::allows_extra_cells(const TableRow& row, char separator) con
   if (separator == ',' || (!row.header.is_comment() && parse_position(row.cells[0]))) return false;
   const size_t column_count = count_leading_columns(row.header);
   return column_count == 2 ? !has_end_cells(row) : column_count == 3 && !may_have_digit_groups(row);
+}
+
+bool IntervalParser::allows_trailing_separators(const TableRow& row) const {
+  if (is_coordinate_column(row.header.get_names()[row.cells.size() - 1])) return true;
+  const size_t column_count = count_leading_columns(row.header);
+  // The next cell may continue a position that has a thousands separator.
+  return column_count > 0 && (row.separator != ',' || !is_end_cell(row.get_cell(column_count)));
 }
 
 // Spaces show no empty cell.

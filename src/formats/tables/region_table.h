@@ -36,9 +36,11 @@ class IntervalParser : public TableParser {
   IntervalParser(const std::filesystem::path& path, RegionsFormat format);
 
   bool is_header(const TableHeader& header) const override;
-  bool is_data(const TableCells& cells) const override;
+  bool is_data(const TableRow& row) const override;
+  bool is_row(const TableRow& row) const override;
   bool is_comment(std::string_view line) const override;
   bool allows_extra_cells(const TableRow& row, char separator) const override;
+  bool allows_trailing_separators(const TableRow& row) const override;
   bool allows_missing_cells(const TableRow& row) const override;
   void parse_skipped_line(std::string_view line) override;
 
@@ -46,6 +48,7 @@ class IntervalParser : public TableParser {
   StatedAssembly get_assembly() const;
 
  protected:
+  static bool is_coordinate_column(std::string_view name);
   /// Whether the coordinates are 0-based and half-open, and not 1-based and inclusive.
   bool is_bed(const TableHeader& header) const;
   Result<proto::Interval> parse_interval(const TableRow& row);

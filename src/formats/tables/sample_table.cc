@@ -1,6 +1,7 @@
 #include "formats/tables/sample_table.h"
 
 #include <algorithm>
+#include <unordered_set>
 #include <utility>
 
 #include "base/text.h"
@@ -18,8 +19,39 @@ const ColumnNames kIdentifierColumn = {"id",           "name",        "eid",    
                                        "individualid", "participant", "participantid", "personid",
                                        "subject",      "subjectid"};
 const ColumnNames kGroupColumn = {"group", "groups", "groupid", "groupname"};
+const ColumnNames kFamilyColumn = {"fid"};
+const ColumnNames kSexColumn = {"sex"};
 constexpr size_t kMaxIgnoredNameCount = 256;
 constexpr size_t kFamColumnCount = 6;
+constexpr size_t kFamSexIndex = 4;
+
+/// The reading of a file without a header as a --keep list or a .fam file of PLINK.
+struct PlinkRows {
+  void add_row(const TableRow& row) {
+    static const ColumnNames kSexCodes = {"0", "1", "2", "-9", "NA"};
+    if (!is_possible) return;
+    const Result<TableCells> split_row =
+        row.cells.size() > 1 ? Result<TableCells>(row.cells) : split_cells(row.line, ' ');
+    if (row.header.is_present() || row.separator != '\t' || !split_row || split_row->size() < 2 ||
+        (*split_row)[1].empty()) {
+      *this = {.is_possible = false};
+      return;
+    }
+    const TableCells& cells = *split_row;
+    has_fam_shape &=
+        cells.size() == kFamColumnCount && std::ranges::count(kSexCodes, cells[kFamSexIndex]) != 0;
+    has_families |= cells[0] != "0" && cells[0] != cells[1];
+    names.push_back(cells[1]);
+    pedigrees.push_back({cells[0], cells.size() == kFamColumnCount ? cells[kFamSexIndex] : ""});
+  }
+
+  bool is_possible = true;
+  bool has_fam_shape = true;
+  /// Whether some FID is neither 0 nor the IID.
+  bool has_families = false;
+  std::vector<std::string> names;
+  std::vector<Pedigree> pedigrees;
+};
 
 class SampleParser final : public TableParser {
  public:
@@ -27,13 +59,25 @@ class SampleParser final : public TableParser {
                const std::string& group_column)
       : group_column_(group_column),
         has_groups_(columns == SampleColumns::kNameAndGroup),
-        is_csv_(get_format_suffix(path) == ".csv") {}
+        has_pedigrees_(columns == SampleColumns::kNameAndPedigree),
+        requires_certainty_(columns == SampleColumns::kCertainName),
+        suffix_(get_format_suffix(path)),
+        is_csv_(suffix_ == ".csv") {}
 
   bool is_header(const TableHeader& header) const override {
     return header.has_column(kSampleColumn) || header.has_column(kIdentifierColumn);
   }
   // Any text can be a sample's name.
-  bool is_data(const TableCells& /*cells*/) const override { return false; }
+  bool is_data(const TableRow& /*row*/) const override { return false; }
+  // A line with one value has the shape of a title. ignore_title() reports it.
+  bool is_row(const TableRow& row) const override {
+    const Result<size_t> index = find_sample_column(row.header);
+    return index && row.cells.size() == row.header.get_names().size() &&
+           !row.cells[*index].empty() && row.cells[*index].find(' ') == std::string::npos &&
+           std::ranges::count(row.cells, "") + 1 < std::ssize(row.cells) &&
+           (row.separator != ' ' ||
+            row.cells[*index].find_first_of("0123456789") != std::string::npos);
+  }
   bool is_comment(std::string_view /*line*/) const override { return false; }
 
   char choose_separator(std::string_view line) const override {
@@ -50,11 +94,23 @@ class SampleParser final : public TableParser {
     return has_groups_ || has_space_separator_ ? ' ' : '\t';
   }
 
-  // The missing cell may be any that precedes the sample's, and spaces show no empty cell.
+  bool allows_trailing_separators(const TableRow& row) const override {
+    const Result<size_t> sample_index = find_sample_column(row.header);
+    if (requires_certainty_ || !sample_index) return false;
+    const size_t last_index = row.cells.size() - 1;
+    if (*sample_index == last_index) return true;
+    if (!has_groups_) return *sample_index == 0 && !uses_pedigree(row.header);
+    const Result<size_t> group_index = find_group_column(row.header, *sample_index);
+    return group_index && *group_index == last_index;
+  }
+  bool allows_uniform_trailing_tabs() const override { return !requires_certainty_; }
+
+  // The missing cell may be any that precedes a used one, and spaces show no empty cell.
   bool allows_missing_cells(const TableRow& row) const override {
     const Result<size_t> sample_index = find_sample_column(row.header);
-    if (row.separator == ' ' || !sample_index || *sample_index != 0) return false;
-    if (!has_groups_) return true;
+    if (requires_certainty_ || row.separator == ' ' || !sample_index || *sample_index != 0)
+      return false;
+    if (!has_groups_) return row.cells.size() == 1 || !uses_pedigree(row.header);
     const Result<size_t> group_index = find_group_column(row.header, 0);
     return group_index && *group_index == 1;
   }
@@ -75,13 +131,19 @@ class SampleParser final : public TableParser {
     for (size_t line_index = 0; line_index + 1 < lines.size(); ++line_index)
       ignore_title(lines[line_index], row.separator, index);
     table_.names.push_back(FIDELIS_TRY(get_required_cell(row, index, "sample")));
+    if (row.row_name && requires_certainty_) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the row has one column more than the header, so the samples' column is "
+                        "ambiguous; name every column, or write the table with row.names=FALSE");
+    }
     // If the header lacks its last name and not its first, the sample is one cell to the left.
     if (row.row_name) ignore_other_name(index == 0 ? *row.row_name : row.cells[index - 1]);
     if (row.may_have_row_name) ignore_other_name(std::string(row.get_cell(index + 1)));
     if (has_groups_) return add_groups(row, index);
-    add_plink_identifier(row);
-    add_pedigree(row);
+    plink_rows_.add_row(row);
+    FIDELIS_TRY(add_pedigree(row));
     for (size_t other = 1; other < row.cells.size(); ++other) {
+      has_unnamed_columns_ |= !header.is_present() && !row.cells[other].empty();
       if (!header.is_present() || header.get_names()[other].empty())
         ignore_other_name(row.cells[other]);
     }
@@ -90,7 +152,25 @@ class SampleParser final : public TableParser {
 
   void mark_unterminated_row() override { table_.has_unterminated_row = true; }
 
-  SampleList take_table() { return std::move(table_); }
+  Result<SampleList> take_table() {
+    static const ColumnNames kPlinkSuffixes = {".fam", ".keep", ".remove"};
+    const bool is_plink =
+        !plink_rows_.names.empty() && (!plink_rows_.has_families || plink_rows_.has_fam_shape ||
+                                       std::ranges::count(kPlinkSuffixes, suffix_) != 0);
+    if (requires_certainty_ && (is_plink ? plink_rows_.has_families : has_unnamed_columns_)) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "the samples' column is ambiguous, because there are several columns and no "
+          "header; start the file with a header row that names every column, such "
+          "as \"FID IID\" or \"sample_id reason\"");
+    }
+    if (is_plink) {
+      select_plink_individuals();
+    } else if (!has_unnamed_columns_) {
+      table_.second_words = std::move(plink_rows_.names);
+    }
+    return std::move(table_);
+  }
 
  private:
   static Result<std::string> get_required_cell(const TableRow& row, size_t index,
@@ -121,31 +201,31 @@ class SampleParser final : public TableParser {
                       "the header has no column \"group\"; --group-column names another");
   }
 
-  /// A --keep list has the columns FID and IID, and a .fam file four more.
-  void add_plink_identifier(const TableRow& row) {
-    std::vector<PlinkIdentifier>& identifiers = table_.plink_identifiers;
-    if (identifiers.size() + 1 != table_.names.size()) return;
-    const Result<TableCells> cells =
-        row.cells.size() > 1 ? Result<TableCells>(row.cells) : split_cells(row.line, ' ');
-    if (row.header.is_present() || row.separator != '\t' || !cells ||
-        (cells->size() != 2 && cells->size() != kFamColumnCount)) {
-      return identifiers.clear();
+  /// The names of the other reading are reported, except for PLINK's FID 0.
+  void select_plink_individuals() {
+    const std::vector<std::string> other_names =
+        std::exchange(table_.names, std::move(plink_rows_.names));
+    table_.ignored_names.clear();
+    std::unordered_set<std::string_view> seen_names(table_.names.begin(), table_.names.end());
+    seen_names.insert("0");
+    for (const std::string& name : other_names) {
+      if (seen_names.insert(name).second) table_.ignored_names.push_back(name);
     }
-    identifiers.push_back({(*cells)[0], (*cells)[1], cells->size() == 2 ? "" : (*cells)[4]});
+    if (has_pedigrees_) table_.pedigrees = std::move(plink_rows_.pedigrees);
   }
 
-  void add_pedigree(const TableRow& row) {
-    static const ColumnNames kFamilyColumn = {"fid"};
-    static const ColumnNames kSexColumn = {"sex"};
-    if (!row.header.has_column(kFamilyColumn) && !row.header.has_column(kSexColumn) &&
-        table_.pedigrees.empty())
-      return;
+  bool uses_pedigree(const TableHeader& header) const {
+    return has_pedigrees_ && (header.has_column(kFamilyColumn) || header.has_column(kSexColumn));
+  }
+
+  Status add_pedigree(const TableRow& row) {
+    if (!uses_pedigree(row.header) && table_.pedigrees.empty()) return {};
     table_.pedigrees.resize(table_.names.size());
-    const auto get_cell = [&](const ColumnNames& column) {
-      const Result<std::string_view> cell = row.find_cell(column, SIZE_MAX);
-      return std::string(cell ? *cell : "");
-    };
-    table_.pedigrees.back() = {get_cell(kFamilyColumn), get_cell(kSexColumn)};
+    Pedigree& pedigree = table_.pedigrees.back();
+    if (row.header.has_column(kFamilyColumn))
+      pedigree.family_id = FIDELIS_TRY(row.find_cell(kFamilyColumn, 0));
+    if (row.header.has_column(kSexColumn)) pedigree.sex = FIDELIS_TRY(row.find_cell(kSexColumn, 0));
+    return {};
   }
 
   Status add_groups(const TableRow& row, size_t sample_index) {
@@ -202,7 +282,13 @@ class SampleParser final : public TableParser {
 
   const std::string group_column_;
   const bool has_groups_;
+  const bool has_pedigrees_;
+  const bool requires_certainty_;
+  const std::string suffix_;
   const bool is_csv_;
+  /// Whether a row without a header has a value after its first cell.
+  bool has_unnamed_columns_ = false;
+  PlinkRows plink_rows_;
   /// Whether spaces separate the header's columns, as PLINK and R write them.
   bool has_space_separator_ = false;
   /// Those since the last row.
@@ -230,7 +316,9 @@ Result<SampleList> read_sample_table(const std::filesystem::path& path, SampleCo
                                      const std::string& group_column) {
   SampleParser parser(path, columns, group_column);
   FIDELIS_TRY(read_table(path, parser));
-  SampleList table = parser.take_table();
+  Result<SampleList> result = parser.take_table();
+  if (!result) return result.get_error().add_context(path.string());
+  SampleList table = result.take_value();
   if (table.has_unterminated_row && !table.groups.empty() &&
       std::ranges::count(table.groups, table.groups.back()) == 1) {
     FIDELIS_TRY(check_unterminated_label(path, table.groups));

@@ -9,13 +9,14 @@
 
 namespace fidelis {
 
-enum class SampleColumns : uint8_t { kName, kNameAndGroup };
-
-struct PlinkIdentifier {
-  std::string family_id;
-  std::string individual_id;
-  /// Of a .fam file.
-  std::string sex;
+enum class SampleColumns : uint8_t {
+  kName,
+  /// Also FID and SEX, if the table has them.
+  kNameAndPedigree,
+  kNameAndGroup,
+  /// As kName, for a destructive command. It refuses every table in which neither a header nor
+  /// PLINK's FID column identifies the samples, and every row with another cell count.
+  kCertainName,
 };
 
 /// Cells of a sample's row, or "".
@@ -34,9 +35,9 @@ struct SampleList {
   std::vector<std::string> ignored_names;
   /// The row of the last name has no line terminator, so the file may have been truncated in it.
   bool has_unterminated_row = false;
-  /// Parallel to `names` if the file also reads as one of PLINK without a header; otherwise empty.
-  std::vector<PlinkIdentifier> plink_identifiers;
-  /// Parallel to `names` with SampleColumns::kName, if there is a column FID or SEX.
+  /// Parallel to `names` if each has several words, and may thus be a FID and an IID.
+  std::vector<std::string> second_words;
+  /// Parallel to `names` with SampleColumns::kNameAndPedigree, if there is a column FID or SEX.
   std::vector<Pedigree> pedigrees;
 };
 

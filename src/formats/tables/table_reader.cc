@@ -2,16 +2,19 @@
 
 #include <algorithm>
 #include <cctype>
+#include <span>
 #include <utility>
 
 #include "base/text.h"
 #include "formats/tables/text_lines.h"
+#include "matrix/allele.h"
 #include "model/assembly_names.h"
 
 namespace fidelis {
 namespace {
 
 constexpr size_t kMaxTitleLineCount = 10;
+constexpr size_t kMaxLeadingCommentCount = 256;
 constexpr size_t kNotFound = std::string_view::npos;
 
 std::string normalize_column_name(std::string_view text) {
@@ -69,6 +72,13 @@ struct HeaderRow {
   bool may_be_sentence() const {
     return separator == ' ' || (separator != '\t' && starts_as_sentence);
   }
+  /// Such as "Regions" and "Lead SNPs for height".
+  bool may_be_title() const { return separator == ' ' || header.count_named_columns() == 1; }
+};
+
+struct NumberedLine {
+  std::string text;
+  size_t number = 0;
 };
 
 /// Holds back the first lines until the header is found or ruled out.
@@ -83,26 +93,24 @@ class TableReader {
       declared_separator_ = *separator;
       return {};
     }
-    if (parser_.is_comment(trim_whitespace(line))) {
-      read_comment(line);
-      return {};
+    if (parser_.is_comment(trim_whitespace(line))) return read_comment(line, line_number);
+    if (!is_before_data_) return add_line_context(parse_row(line, line_number), path_, line_number);
+    std::optional<HeaderRow> header = match_header(line, /*is_comment=*/false);
+    if (header && (!provisional_header_ || replaces_provisional_header(*header))) {
+      if (provisional_header_) parser_.parse_skipped_line(provisional_header_->line);
+      provisional_header_ = std::move(header);
+      title_count_ = leading_lines_.size();
+      return provisional_header_->may_be_title() ? Status() : parse_leading_lines();
     }
-    if (!is_before_data_) {
-      if (replace_title(line)) return {};
-      return add_line_context(parse_row(line, line_number), path_, line_number);
-    }
-    if (std::optional<HeaderRow> header = match_header(line, /*is_comment=*/false)) {
-      adopt_header(std::move(*header));
-      is_before_data_ = false;
-      return {};
-    }
-    leading_lines_.emplace_back(line, line_number);
-    return is_data(line) || leading_lines_.size() > kMaxTitleLineCount ? parse_leading_lines()
-                                                                       : Status();
+    leading_lines_.push_back({std::string(line), line_number});
+    const bool ends_search = is_data(line) || leading_lines_.size() > kMaxTitleLineCount ||
+                             (provisional_header_ && is_row(*provisional_header_, line));
+    return ends_search ? parse_leading_lines() : Status();
   }
 
   Status parse_leading_lines() {
     is_before_data_ = false;
+    if (provisional_header_) FIDELIS_TRY(adopt_leading_header(*provisional_header_, title_count_));
     for (const auto& [line, line_number] : std::exchange(leading_lines_, {})) {
       FIDELIS_TRY(add_line_context(parse_row(line, line_number), path_, line_number));
     }
@@ -122,28 +130,60 @@ class TableReader {
 
  private:
   bool is_data(std::string_view line) const {
-    const Result<TableCells> cells = split_cells(line, choose_separator(line));
-    return cells && parser_.is_data(*cells);
+    const char separator = choose_separator(line);
+    const Result<TableCells> cells = split_cells(line, separator);
+    return cells && parser_.is_data({TableHeader(), *cells, separator, line});
   }
 
-  /// The title "Regions" reads as a header until the true one follows. Returns whether `line` is
-  /// that.
-  bool replace_title(std::string_view line) {
-    if (has_rows_ || header_.header.count_named_columns() != 1) return false;
-    std::optional<HeaderRow> row = match_header(line, /*is_comment=*/false);
-    if (!row || row->header.count_named_columns() == 1) return false;
-    const TableHeader first_column({row->header.get_names()[0]}, /*is_comment=*/false);
-    if (is_data(line) && !parser_.is_header(first_column)) return false;
-    adopt_header(std::move(*row));
-    return true;
+  bool is_row(const HeaderRow& header, std::string_view line) const {
+    const bool has_separator = line.find(header.separator) != kNotFound &&
+                               (header.separator != ' ' || line.find('\t') == kNotFound);
+    const char separator = has_separator ? header.separator : choose_separator(line);
+    Result<TableCells> cells = split_cells(line, separator);
+    if (!cells) return false;
+    TableRow row{header.header, cells.take_value(), separator, line};
+    if (parser_.is_row(row)) return true;
+    if (row.cells.size() != header.header.get_names().size() + 1 || !line.starts_with('"'))
+      return false;
+    // It may be the name of the row.
+    row.cells.erase(row.cells.begin());
+    return parser_.is_row(row);
+  }
+
+  /// A title that has the name of a column reads as the header until the true one follows.
+  bool replaces_provisional_header(const HeaderRow& row) const {
+    const HeaderRow& former = *provisional_header_;
+    const bool follows_one_column = former.header.count_named_columns() == 1;
+    if (row.line == former.line || (follows_one_column && row.header.count_named_columns() == 1))
+      return false;
+    if (parser_.is_header(TableHeader({row.header.get_names()[0]}, /*is_comment=*/false)))
+      return true;
+    if (is_data(row.line)) return false;
+    return follows_one_column || row.separator != ' ' || !is_row(former, row.line);
   }
 
   /// Each of several concatenated files may have its own columns.
-  void read_comment(std::string_view line) {
+  Status read_comment(std::string_view line, size_t line_number) {
     std::optional<HeaderRow> header = match_header(line, /*is_comment=*/true);
-    if (header && !header->may_be_sentence()) return adopt_header(std::move(*header));
+    if (header && !header->may_be_sentence()) {
+      if (provisional_header_) parser_.parse_skipped_line(provisional_header_->line);
+      return adopt_leading_header(std::move(*header), leading_lines_.size());
+    }
     if (header) possible_header_ = std::move(header);
     parser_.parse_skipped_line(line);
+    if (line.starts_with("##")) return {};
+    if (is_before_data_ && leading_comments_.size() < kMaxLeadingCommentCount)
+      leading_comments_.push_back({std::string(line), line_number});
+    return check_comment(line, line_number);
+  }
+
+  Status check_comment(std::string_view line, size_t line_number) const {
+    if (!header_.header.is_present() || !is_row(header_, line)) return {};
+    return add_line_context(
+        make_error(ErrorCode::kInvalidArgument,
+                   "the line may be a comment, or a row whose first cell begins with #; remove the "
+                   "# from a row, or begin a comment with ##"),
+        path_, line_number);
   }
 
   std::optional<HeaderRow> match_header(std::string_view line, bool is_comment) const {
@@ -151,8 +191,11 @@ class TableReader {
     const std::string_view names = is_comment ? line.substr(line.find('#') + 1) : line;
     for (const char separator :
          {declared_separator_, '\t', ';', ',', parser_.choose_separator(names)}) {
-      const Result<TableCells> cells = split_cells(names, separator);
+      Result<TableCells> cells = split_cells(names, separator);
       if (!cells) continue;
+      // As in "# Columns: chrom pos depth".
+      if (is_comment && separator == ' ' && cells->size() > 1 && cells->front().ends_with(':'))
+        cells->erase(cells->begin());
       if (cells->size() == 1 && (is_comment || cells->front().find_first_of("\t;,") != kNotFound))
         continue;
       TableHeader header(*cells, is_comment);
@@ -163,13 +206,33 @@ class TableReader {
     return std::nullopt;
   }
 
-  void adopt_header(HeaderRow header) {
-    for (const auto& [title, number] : std::exchange(leading_lines_, {}))
+  /// The first `title_count` of `leading_lines_` precede `header`.
+  Status adopt_leading_header(HeaderRow header, size_t title_count) {
+    provisional_header_.reset();
+    for (const auto& [title, line_number] : std::span(leading_lines_).first(title_count)) {
+      if (is_row(header, title)) {
+        return add_line_context(
+            make_error(ErrorCode::kInvalidArgument,
+                       "the line precedes the header \"{:.60}\", but reads as one of its rows; "
+                       "move the header to the top, or remove the title",
+                       header.line),
+            path_, line_number);
+      }
       parser_.parse_skipped_line(title);
+    }
+    leading_lines_.erase(leading_lines_.begin(),
+                         leading_lines_.begin() + static_cast<ptrdiff_t>(title_count));
+    adopt_header(std::move(header));
+    for (const auto& [comment, line_number] : std::exchange(leading_comments_, {}))
+      FIDELIS_TRY(check_comment(comment, line_number));
+    return {};
+  }
+
+  void adopt_header(HeaderRow header) {
     parser_.parse_skipped_line(header.line);
     header_ = std::move(header);
     possible_header_.reset();
-    has_rows_ = false;
+    has_rows_ = has_trailing_tabs_ = has_unequal_rows_ = false;
   }
 
   char choose_separator(std::string_view line) const {
@@ -183,19 +246,22 @@ class TableReader {
   }
 
   /// Adopts or discards a comment that a row shows to be a header or a sentence.
-  void resolve_possible_header(char separator, size_t cell_count) {
+  void resolve_possible_header(char separator, const TableCells& cells) {
     if (!possible_header_) return;
+    const size_t cell_count = cells.size();
     const HeaderRow& comment = *possible_header_;
     const size_t column_count = comment.header.get_names().size();
     // A sentence does not have the commas or semicolons of a row. NumPy writes such headers.
-    const bool is_header =
+    const bool has_header_form =
         comment.separator == ' '
             ? !comment.starts_as_sentence && !has_rows_ && column_count <= cell_count
             : comment.separator == separator && column_count == cell_count;
-    if (is_header) {
+    const bool may_be_header = has_header_form || (!has_rows_ && !header_.header.is_present());
+    if (may_be_header &&
+        parser_.is_header_of({comment.header, cells, separator}, has_header_form)) {
       adopt_header(comment);
     } else if (comment.starts_as_sentence && column_count > cell_count + 1) {
-      // One more word may be a label, as in "# Columns: chrom pos depth".
+      // One more word may be a label, as in "# Columns chrom pos depth".
       possible_header_.reset();
     }
   }
@@ -215,12 +281,13 @@ class TableReader {
     if (line == header_.line) return {};
     const char separator = choose_separator(line);
     TableCells cells = FIDELIS_TRY(split_cells(line, separator));
-    resolve_possible_header(separator, cells.size());
+    resolve_possible_header(separator, cells);
     track_cell_count(cells.size(), separator, line_number);
     TableRow row{.header = header_.header,
                  .cells = std::move(cells),
                  .separator = separator,
                  .line = line,
+                 .may_follow_title = header_.separator == ' ' && separator != ' ',
                  .possible_header = possible_header_ ? &possible_header_->header : nullptr};
     if (row.header.is_present()) FIDELIS_TRY(align_cells(line, row));
     has_rows_ = true;
@@ -235,6 +302,7 @@ class TableReader {
       // Separators at the end of the header alone begin no column.
       column_count_ = names.size();
       while (column_count_ > row.cells.size() && names[column_count_ - 1].empty()) --column_count_;
+      first_cell_count_ = row.cells.size();
     }
     const size_t column_count = column_count_;
     const bool has_row_name =
@@ -250,24 +318,39 @@ class TableReader {
     row.may_have_row_name = row.cells.size() == column_count + 1 && line.starts_with('"') &&
                             header_.line.starts_with('"');
     const bool keeps_empty_cell = row.may_have_row_name && line.ends_with('"');
+    const size_t cell_count = row.cells.size();
     while (!keeps_empty_cell && row.cells.size() > column_count && row.cells.back().empty())
       row.cells.pop_back();
-    const bool is_aligned =
-        row.cells.size() == column_count ||
-        (row.cells.size() > column_count ? parser_.allows_extra_cells(row, row.separator)
-                                         : parser_.allows_missing_cells(row));
-    if (is_aligned && !has_row_names_) return {};
+    if (is_aligned(row, cell_count) && !has_row_names_) return {};
+    const bool differs_from_first_row = has_row_names_ || cell_count == column_count;
     return make_error(ErrorCode::kInvalidArgument,
                       "the row has {} columns, but {} {}; give every column a name and every row a "
                       "cell in it, and quote a value that contains the separator",
-                      row.cells.size(), has_row_names_ ? "the first row has" : "the header names",
-                      column_count + (has_row_names_ ? 1 : 0));
+                      cell_count, differs_from_first_row ? "the first row has" : "the header names",
+                      differs_from_first_row ? first_cell_count_ : column_count);
+  }
+
+  /// `cell_count` includes the empty cells that were removed from the end of `row`.
+  bool is_aligned(const TableRow& row, size_t cell_count) {
+    has_unequal_rows_ |= cell_count != first_cell_count_;
+    if (row.cells.size() > column_count_) return parser_.allows_extra_cells(row, row.separator);
+    if (cell_count < column_count_ && !parser_.allows_missing_cells(row)) return false;
+    if (cell_count > column_count_ && column_count_ > 1 &&
+        !parser_.allows_trailing_separators(row)) {
+      if (row.separator != '\t' || !parser_.allows_uniform_trailing_tabs()) return false;
+      has_trailing_tabs_ = true;
+    }
+    return !has_trailing_tabs_ || !has_unequal_rows_;
   }
 
   const std::filesystem::path& path_;
   TableParser& parser_;
   bool is_before_data_ = true;
-  std::vector<std::pair<std::string, size_t>> leading_lines_;
+  std::vector<NumberedLine> leading_lines_;
+  std::vector<NumberedLine> leading_comments_;
+  /// The header unless another follows, and how many of `leading_lines_` precede it.
+  std::optional<HeaderRow> provisional_header_;
+  size_t title_count_ = 0;
   char declared_separator_ = '\t';
   HeaderRow header_;
   std::optional<HeaderRow> possible_header_;
@@ -275,6 +358,10 @@ class TableReader {
   bool has_rows_ = false;
   bool has_row_names_ = false;
   size_t column_count_ = 0;
+  size_t first_cell_count_ = 0;
+  /// Trailing tabs could hide a shift, unless all rows under `header_` have as many cells.
+  bool has_trailing_tabs_ = false;
+  bool has_unequal_rows_ = false;
   bool has_several_columns_ = false;
   /// Of the rows that have followed `header_`.
   size_t min_cell_count_ = 0;
@@ -286,7 +373,8 @@ class TableReader {
 
 }  // namespace
 
-TableHeader::TableHeader(const TableCells& cells, bool is_comment) : is_comment_(is_comment) {
+TableHeader::TableHeader(const TableCells& cells, bool is_comment)
+    : cells_(cells), is_comment_(is_comment) {
   for (const std::string& cell : cells) {
     names_.push_back(normalize_column_name(cell));
     assembly_names_.push_back(extract_assembly_name(names_.back()));
@@ -323,10 +411,16 @@ Result<std::string_view> TableRow::find_cell(const ColumnNames& column,
 }
 
 bool starts_with_spreadsheet_error(std::string_view text) {
-  static constexpr std::string_view kErrors[] = {"#DIV/0!", "#N/A",  "#NAME?", "#NULL!",
-                                                 "#NUM!",   "#REF!", "#VALUE!"};
-  return std::ranges::any_of(kErrors,
-                             [&](std::string_view error) { return text.starts_with(error); });
+  // The translations of #N/A that have neither a slash nor a final ! or ?.
+  static constexpr std::string_view kUnmarkedErrors[] = {
+      "#NV", "#ND", "#YOK", "#HIÁNYZIK", "#NEDOSTUPNÝ", "#NENÍ_K_DISPOZICI"};
+  constexpr size_t kMaxSlashErrorBytes = 6;
+  if (!text.starts_with('#')) return false;
+  const std::string_view word = text.substr(0, text.find_first_of(" \t,;|\""));
+  if (word.size() < 3 || word[1] == '#' || word != convert_to_upper_case(word)) return false;
+  return word.ends_with('!') || word.ends_with('?') ||
+         (word.size() <= kMaxSlashErrorBytes && word.find('/') != kNotFound) ||
+         std::ranges::count(kUnmarkedErrors, word) != 0;
 }
 
 bool TableParser::is_comment(std::string_view line) const {
@@ -342,6 +436,22 @@ Status read_table(const std::filesystem::path& path, TableParser& parser) {
       }));
   FIDELIS_TRY(reader.parse_leading_lines());
   return reader.check_unterminated_line(last_line_number);
+}
+
+Status read_frame_text(std::string_view name, std::string_view text, TableParser& parser) {
+  TableHeader header;
+  for (size_t row_number = 0; !text.empty(); ++row_number) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+    TableCells cells = FIDELIS_TRY(split_cells(line, '\t'));
+    if (row_number == 0) {
+      header = TableHeader(cells, /*is_comment=*/false);
+    } else if (const Status status = parser.parse_row({header, std::move(cells), '\t', line});
+               !status) {
+      return status.get_error().add_context(fmt::format("{}, row {}", name, row_number));
+    }
+  }
+  return {};
 }
 
 }  // namespace fidelis

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 #include <charconv>
 
 #include "base/byte_io.h"
+#include "base/text.h"
 #include "model/record_id.h"
 
 namespace fidelis {
@@ -41,12 +43,80 @@ bool is_spelled_in_bases(std::string_view allele) {
 }
 
 bool matches_bases(std::string_view pattern, std::string_view bases) {
-  return pattern.empty() || std::ranges::equal(pattern, bases, [](char expected, char base) {
-           return expected == kUnknownBase || expected == base;
-         });
+  return std::ranges::equal(pattern, bases, [](char expected, char base) {
+    return expected == kUnknownBase || expected == base;
+  });
+}
+
+bool has_one_allele(const VariantPattern& pattern) {
+  return pattern.reference.empty() != pattern.alternate.empty();
+}
+
+bool is_snp(const NormalizedAllele& allele) {
+  return allele.kind == AlleleKind::kSequence && allele.reference.size() == 1 &&
+         allele.alternate.size() == 1;
+}
+
+/// Compares a pattern that has one allele with the spelling of the record.
+bool matches_spelling(const VariantPattern& pattern, const RecordAlleles& record, size_t index) {
+  return pattern.reference.empty()
+             ? pattern.alternate == convert_to_upper_case(record.texts[index + 1])
+             : pattern.reference == convert_to_upper_case(record.texts[0]);
+}
+
+bool matches_row(const VariantPattern& pattern, const RecordAlleles& record, size_t index) {
+  const NormalizedAllele& allele = record.alleles[index];
+  if (pattern.reference.empty() && pattern.alternate.empty()) return true;
+  if (has_one_allele(pattern)) {
+    // A SNP has one spelling, also where its record has a longer REF.
+    return is_snp(allele) &&
+           (pattern.reference == allele.reference || pattern.alternate == allele.alternate);
+  }
+  if (allele.is_symbolic()) {
+    // The REF base does not separate such rows.
+    return pattern.alternate == convert_to_upper_case(allele.alternate) &&
+           (pattern.end == 0 || pattern.end == allele.end ||
+            (pattern.end == record.span.end && record.alleles.size() == 1));
+  }
+  if (pattern.alternate.starts_with(kUnknownBase) && allele.alternate[0] != allele.reference[0])
+    return false;
+  return matches_bases(pattern.reference, allele.reference) &&
+         matches_bases(pattern.alternate, allele.alternate);
+}
+
+MatchKind compare_ids(const VariantPattern& pattern, const RecordAlleles& record, size_t index) {
+  const MatchKind kind = pattern.flags.is_fallback ? MatchKind::kFallback : MatchKind::kPrimary;
+  if (pattern.id.empty()) return kind;
+  bool has_other_id = false;
+  for (const std::string_view id : split_text(pattern.id, ';')) {
+    if (std::ranges::count(record.ids, id) != 0) return MatchKind::kIdentified;
+    has_other_id |= std::ranges::count(record.ids, make_id_form(id), make_id_form) != 0;
+  }
+  // The alleles of a SNP identify it, and its ID may have been merged into another.
+  return has_other_id && pattern.flags.is_unordered && !is_snp(record.alleles[index])
+             ? MatchKind::kContradicted
+             : kind;
 }
 
 }  // namespace
+
+std::vector<VariantPattern> list_identifier_patterns(std::string_view text) {
+  const VariantPattern pattern = parse_variant_identifier(text);
+  if (pattern.contig.empty()) return {pattern};
+  return {pattern, {.id = text, .flags = {.is_id_reading = true}}};
+}
+
+std::string make_id_form(std::string_view id) {
+  std::string form;
+  for (const unsigned char character : id) {
+    if (std::isdigit(character) == 0) {
+      form += static_cast<char>(character);
+    } else if (!form.ends_with('0')) {
+      form += '0';
+    }
+  }
+  return form;
+}
 
 bool is_base_sequence(std::string_view text) {
   return !text.empty() && text.find_first_not_of("ACGTNacgtn") == kNotFound;
@@ -64,14 +134,15 @@ VariantPattern parse_variant_identifier(std::string_view text) {
 
 void VariantList::add_entry(std::span<const VariantPattern> patterns) {
   for (const VariantPattern& pattern : patterns) {
-    StoredPattern stored{pattern.position, kIdContigIndex,     entry_count_,
-                         text_.size(),     pattern.is_swapped, pattern.is_fallback};
+    StoredPattern stored{pattern.position, kIdContigIndex, entry_count_, text_.size(),
+                         pattern.flags};
     std::array alleles = {convert_to_upper_case(pattern.reference),
                           convert_to_upper_case(pattern.alternate)};
     if (std::ranges::all_of(alleles, is_spelled_in_bases))
       stored.key += static_cast<int64_t>(trim_alleles(alleles, SIZE_MAX));
-    if (!pattern.id.empty()) {
-      stored.key = static_cast<int64_t>(hash_record_id(pattern.id));
+    if (pattern.contig.empty()) {
+      stored.key = hash_record_id(pattern.id.substr(0, pattern.id.find(';')));
+      has_plain_ids_ |= !pattern.flags.is_id_reading;
     } else if (const auto contig = contig_indexes_.find(pattern.contig);
                contig != contig_indexes_.end()) {
       stored.contig_index = contig->second;
@@ -79,7 +150,10 @@ void VariantList::add_entry(std::span<const VariantPattern> patterns) {
       stored.contig_index = contig_indexes_.size();
       contig_indexes_.emplace(pattern.contig, stored.contig_index);
     }
-    for (const std::string_view part : {pattern.id, {alleles[0]}, {alleles[1]}})
+    compares_record_ids_ |=
+        !pattern.contig.empty() && (!pattern.id.empty() || has_one_allele(pattern));
+    const std::string end = pattern.end == 0 ? "" : std::to_string(pattern.end);
+    for (const std::string_view part : {pattern.id, {alleles[0]}, {alleles[1]}, {end}})
       text_.append(part).push_back('\0');
     has_alleles_ |= !pattern.alternate.empty();
     patterns_.push_back(stored);
@@ -131,35 +205,75 @@ Digest VariantList::compute_digest() const {
 }
 
 std::span<const VariantList::StoredPattern> VariantList::find_patterns(uint32_t contig_index,
-                                                                       int64_t position) const {
-  return std::ranges::equal_range(patterns_, std::pair(contig_index, position), {}, get_sort_key);
-}
-
-std::span<const VariantList::StoredPattern> VariantList::find_id_patterns(
-    std::string_view id) const {
-  return find_patterns(kIdContigIndex, static_cast<int64_t>(hash_record_id(id)));
+                                                                       int64_t key) const {
+  return std::ranges::equal_range(patterns_, std::pair(contig_index, key), {}, get_sort_key);
 }
 
 VariantPattern VariantList::read_pattern(const StoredPattern& stored) const {
-  VariantPattern pattern{.id = &text_[stored.text_offset], .position = stored.key};
+  VariantPattern pattern{
+      .id = &text_[stored.text_offset], .position = stored.key, .flags = stored.flags};
   pattern.reference = pattern.id.end() + 1;
   pattern.alternate = pattern.reference.end() + 1;
+  const std::string_view end = pattern.alternate.end() + 1;
+  std::from_chars(end.begin(), end.end(), pattern.end);
   return pattern;
 }
 
-bool VariantList::matches_row(const StoredPattern& stored, std::string_view id,
-                              const NormalizedAllele& allele) const {
+std::optional<int64_t> VariantList::find_pattern_end(const StoredPattern& stored) const {
   const VariantPattern pattern = read_pattern(stored);
-  if (pattern.id != id) return false;
-  if (allele.is_symbolic()) {
-    // The REF base does not separate such rows.
-    return pattern.alternate.empty() ? pattern.reference.empty()
-                                     : pattern.alternate == convert_to_upper_case(allele.alternate);
+  if (pattern.end != 0) return pattern.end;
+  if (!is_spelled_in_bases(pattern.reference) || !is_spelled_in_bases(pattern.alternate))
+    return std::nullopt;
+  return pattern.position + std::ssize(pattern.reference);
+}
+
+void VariantList::match_position(uint32_t contig_index, const RecordAlleles& record,
+                                 std::vector<PatternMatch>& matches) const {
+  for (uint32_t index = 0; index < record.alleles.size(); ++index) {
+    const NormalizedAllele& allele = record.alleles[index];
+    if (allele.kind == AlleleKind::kUnspecified) continue;
+    const auto match_patterns = [&](int64_t position) {
+      for (const StoredPattern& stored : find_patterns(contig_index, position)) {
+        const VariantPattern pattern = read_pattern(stored);
+        const bool has_spelling = position == record.span.start && has_one_allele(pattern) &&
+                                  matches_spelling(pattern, record, index);
+        if (!has_spelling && !(position == allele.position && matches_row(pattern, record, index)))
+          continue;
+        const MatchKind kind = compare_ids(pattern, record, index);
+        matches.push_back({stored.entry_index, index, kind, stored.flags,
+                           kind == MatchKind::kIdentified || has_one_allele(pattern)});
+      }
+    };
+    match_patterns(allele.position);
+    if (allele.position != record.span.start) match_patterns(record.span.start);
   }
-  if (pattern.alternate.starts_with(kUnknownBase) && allele.alternate[0] != allele.reference[0])
-    return false;
-  return matches_bases(pattern.reference, allele.reference) &&
-         matches_bases(pattern.alternate, allele.alternate);
+}
+
+bool VariantList::may_list_ids(std::span<const std::string_view> ids) const {
+  return std::ranges::any_of(ids, [&](std::string_view id) {
+    return !find_patterns(kIdContigIndex, hash_record_id(id)).empty();
+  });
+}
+
+void VariantList::match_ids(const RecordAlleles& record, std::vector<PatternMatch>& matches) const {
+  const auto has_id = [&](std::string_view id) { return std::ranges::count(record.ids, id) != 0; };
+  for (const std::string_view id : record.ids) {
+    for (const StoredPattern& stored : find_patterns(kIdContigIndex, hash_record_id(id))) {
+      const VariantPattern pattern = read_pattern(stored);
+      // To plink2, "rs1;rs9" is one ID.
+      if (!std::ranges::all_of(split_text(pattern.id, ';'), has_id)) continue;
+      const MatchKind kind = stored.flags.is_id_reading ? MatchKind::kIdReading
+                             : stored.flags.is_fallback ? MatchKind::kFallback
+                                                        : MatchKind::kPrimary;
+      for (uint32_t index = 0; index < record.alleles.size(); ++index) {
+        if (record.alleles[index].kind != AlleleKind::kUnspecified &&
+            (has_one_allele(pattern) ? matches_spelling(pattern, record, index)
+                                     : matches_row(pattern, record, index))) {
+          matches.push_back({stored.entry_index, index, kind, stored.flags, /*names_record=*/true});
+        }
+      }
+    }
+  }
 }
 
 std::string VariantList::describe_entry(uint32_t entry_index) const {

@@ -4,190 +4,211 @@
 #include <array>
 
 #include "base/text.h"
+#include "formats/tables/identifier_lines.h"
 #include "formats/tables/region_text.h"
 #include "formats/tables/text_lines.h"
+#include "formats/tables/vep_rows.h"
+#include "formats/tables/weight_column.h"
 #include "model/assembly_names.h"
 #include "model/header_line.h"
 
 namespace fidelis {
 namespace {
 
-/// Alternatives, of which the first that a header has is used.
-using ColumnChoices = std::vector<ColumnNames>;
+using Patterns = std::vector<VariantPattern>;
 
-const ColumnChoices kContigColumn = {
-    {"hmchr"}, {"chrom", "chr", "chrname", "chromosome", "chromosomename", "contig", "seqnames"}};
-const ColumnChoices kPositionColumn = {
-    {"hmpos"}, {"pos", "position", "chrposition", "bp", "basepairlocation", "genpos"}};
-const ColumnChoices kIdColumn = {{"hmrsid"},
-                                 {"variant", "variants", "variantid", "varid", "snp", "snps",
-                                  "snpid", "marker", "markerid", "markername"},
-                                 {"id", "ids"},
-                                 {"rsid", "rsids"}};
-const ColumnChoices kReferenceColumn = {{"ref", "reference", "refallele", "referenceallele"}};
-const ColumnChoices kAlternateColumn = {
-    {"alt", "alternate", "altallele", "alternateallele", "alternativeallele"}};
-const ColumnChoices kEffectColumn = {{"effectallele", "ea"}, {"a1", "allele1"}};
-const ColumnChoices kOtherColumn = {{"otherallele", "noneffectallele", "oa", "nea"},
-                                    {"a2", "a0", "allele2", "allele0"}};
-const ColumnChoices kInferredOtherColumn = {{"hminferotherallele"}};
-const ColumnChoices kLocationColumn = {{"location"}};
-const ColumnChoices kAlleleColumn = {{"allele"}};
-const ColumnChoices kUploadedColumn = {{"uploadedvariation"}};
 const ColumnNames kAssemblyColumn = {"assembly", "build", "genome", "genomebuild"};
-
-constexpr size_t kNoColumn = SIZE_MAX;
+/// No store has this contig, so its entries are reported.
+constexpr std::string_view kUnmappedContig = "(unmapped)";
 constexpr size_t kNotFound = std::string_view::npos;
-/// Bounds the pattern of a deletion for which VEP gives only the span.
-constexpr uint64_t kMaxVepSpanLength = 1'000'000;
 
-struct Columns {
-  size_t contig = kNoColumn;
-  size_t position = kNoColumn;
-  size_t id = kNoColumn;
-  size_t reference = kNoColumn;
-  size_t alternate = kNoColumn;
-  size_t effect = kNoColumn;
-  size_t other = kNoColumn;
-  size_t inferred_other = kNoColumn;
-  /// VEP's.
-  size_t location = kNoColumn;
-  size_t allele = kNoColumn;
-  size_t uploaded = kNoColumn;
-  /// The PGS Catalog leaves the position empty where it could not map a variant.
-  bool is_harmonized = false;
-  /// A .bim file, whose second allele is usually REF.
-  bool prefers_other_as_reference = false;
-
-  bool is_vep() const { return location != kNoColumn && allele != kNoColumn; }
-  bool has_positions() const {
-    return contig != kNoColumn && position != kNoColumn &&
-           (effect != kNoColumn || (reference != kNoColumn && alternate != kNoColumn));
-  }
-};
-
-constexpr Columns kVcfColumns{.contig = 0, .position = 1, .reference = 3, .alternate = 4};
-
-bool has_column(const TableHeader& header, const ColumnChoices& choices) {
-  return std::ranges::any_of(choices, std::bind_front(&TableHeader::has_column, &header));
-}
-
-Result<Columns> find_named_columns(const TableHeader& header) {
-  // A sample of a VCF file may have the name of a column.
-  static const std::vector<std::string> kVcfNames = {"chrom", "pos",  "id",    "ref",
-                                                     "alt",   "qual", "filter"};
-  const std::vector<std::string>& names = header.get_names();
-  if (std::ranges::mismatch(kVcfNames, names).in1 == kVcfNames.end()) return kVcfColumns;
-  Columns columns{.is_harmonized = header.has_column(kPositionColumn[0])};
-  const auto find_column = [&](const ColumnChoices& choices, size_t& index) -> Status {
-    const auto column =
-        std::ranges::find_if(choices, std::bind_front(&TableHeader::has_column, &header));
-    if (column != choices.end()) index = FIDELIS_TRY(header.find_column(*column));
-    return {};
-  };
-  for (const auto& [choices, index] :
-       {std::pair(&kContigColumn, &columns.contig), std::pair(&kPositionColumn, &columns.position),
-        std::pair(&kReferenceColumn, &columns.reference),
-        std::pair(&kAlternateColumn, &columns.alternate),
-        std::pair(&kEffectColumn, &columns.effect), std::pair(&kOtherColumn, &columns.other),
-        std::pair(&kInferredOtherColumn, &columns.inferred_other),
-        std::pair(&kLocationColumn, &columns.location), std::pair(&kAlleleColumn, &columns.allele),
-        std::pair(&kUploadedColumn, &columns.uploaded)}) {
-    FIDELIS_TRY(find_column(*choices, *index));
-  }
-  if (columns.has_positions() && columns.effect == kNoColumn) return columns;
-  FIDELIS_TRY(find_column(kIdColumn, columns.id));
-  if (columns.has_positions() || columns.is_vep() || columns.id != kNoColumn) return columns;
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the header names neither an ID column nor the columns chrom, pos, ref and "
-                    "alt; -R selects positions without alleles");
-}
-
-bool is_integer(std::string_view text) {
-  return !text.empty() && text.find_first_not_of("0123456789") == kNotFound;
-}
-
-bool is_allele(std::string_view text) {
-  return is_base_sequence(text.substr(0, text.find(','))) ||
-         text.find_first_of("<*[]") != kNotFound;
-}
-
-bool is_missing_value(std::string_view text) {
-  return text.empty() || text == "." || text == "0" || text == "NA";
-}
-
-/// For a row without a header.
-Result<Columns> infer_columns(const TableRow& row, std::string_view suffix) {
-  const auto is_bim_allele = [&](size_t index) {
-    return is_allele(row.get_cell(index)) || is_missing_value(row.get_cell(index));
-  };
-  if (suffix == ".bim" ||
-      (row.cells.size() == 6 && is_integer(row.cells[3]) && is_bim_allele(4) && is_bim_allele(5) &&
-       parse_variant_identifier(row.cells[0]).id.size() < 6)) {
-    return Columns{.contig = 0,
-                   .position = 3,
-                   .id = 1,
-                   .effect = 4,
-                   .other = 5,
-                   .prefers_other_as_reference = true};
-  }
-  if (!parse_position(row.get_cell(1)) || row.cells[0].starts_with("rs") ||
-      parse_variant_identifier(row.cells[0]).id.empty()) {
-    return Columns{.id = 0, .effect = is_base_sequence(row.get_cell(1)) ? 1 : kNoColumn};
-  }
-  if (is_base_sequence(row.get_cell(2)) && is_allele(row.get_cell(3)))
-    return Columns{.contig = 0, .position = 1, .reference = 2, .alternate = 3};
-  if (is_base_sequence(row.get_cell(3)) && row.cells.size() > 4) return kVcfColumns;
-  return make_error(ErrorCode::kInvalidArgument,
-                    "without a header row, each line is CHROM:POS:REF:ALT, an ID, or CHROM POS REF "
-                    "ALT; -R selects positions without alleles");
-}
-
-Status check_position(uint64_t position) {
-  if (position <= kMaxVariantPosition) return {};
+Result<int64_t> parse_variant_position(std::string_view text) {
+  const uint64_t position = FIDELIS_TRY(parse_position(text));
+  if (position <= kMaxVariantPosition) return static_cast<int64_t>(position);
   return make_error(ErrorCode::kInvalidArgument, "position={} is too large", position);
 }
 
-Status check_alleles(const VariantPattern& pattern) {
-  if (is_base_sequence(pattern.reference) && !pattern.alternate.empty() && pattern.alternate != "-")
+Status check_alleles(std::string_view reference, std::string_view alternate) {
+  if (get_allele_kind(reference) == AlleleKind::kSequence && reference != "NA" &&
+      !alternate.empty() && alternate != "-")
     return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "REF=\"{:.60}\" and ALT=\"{:.60}\" are not alleles as in VCF, where an indel "
                     "has the preceding base",
-                    pattern.reference, pattern.alternate);
+                    reference, alternate);
+}
+
+/// Returns one of the comma-separated values of an INFO key, or "".
+std::string_view find_info_value(std::string_view info, std::string_view prefix, size_t index) {
+  for (const std::string_view pair : split_text(info, ';')) {
+    if (!pair.starts_with(prefix)) continue;
+    const std::vector<std::string_view> values = split_text(pair.substr(prefix.size()), ',');
+    return index < values.size() ? values[index] : "";
+  }
+  return "";
+}
+
+/// Returns 0 if the row does not state the end of ALT allele `alternate_index`.
+Result<int64_t> parse_allele_end(const TableRow& row, const VariantColumns& columns,
+                                 const VariantPattern& pattern, size_t alternate_index) {
+  if (get_allele_kind(pattern.alternate) != AlleleKind::kSymbolic) return 0;
+  if (const std::string_view end = row.get_cell(columns.end); !is_missing_value(end))
+    return parse_variant_position(end);
+  const std::string_view info = row.get_cell(columns.info);
+  const std::string_view end = find_info_value(info, "END=", 0);
+  std::string_view length = find_info_value(info, "SVLEN=", alternate_index);
+  if (length.starts_with('-')) length.remove_prefix(1);
+  const bool spans_length = std::ranges::any_of(
+      std::array{"<DEL", "<DUP", "<INV", "<CNV"},
+      [&](const char* prefix) { return pattern.alternate.starts_with(prefix); });
+  const bool has_one_allele = row.get_cell(columns.alternate).find(',') == kNotFound;
+  if (has_one_allele && !is_missing_value(end)) return parse_variant_position(end);
+  if (spans_length && !is_missing_value(length) && !pattern.contig.empty())
+    return pattern.position + 1 + FIDELIS_TRY(parse_variant_position(length));
+  return has_one_allele || is_missing_value(end) || !spans_length ? 0 : parse_variant_position(end);
+}
+
+/// Returns the readings of a row's position or ID. They have alleles only if the ID has them.
+Result<Patterns> parse_loci(const TableRow& row, const VariantColumns& columns) {
+  const std::string_view id = row.get_cell(columns.id);
+  const std::string_view position_text = row.get_cell(columns.position);
+  if (columns.has_positions()) {
+    const bool is_unplaced = columns.effect != kNoColumn && is_missing_value(position_text);
+    if (!is_unplaced) {
+      const int64_t position = FIDELIS_TRY(parse_variant_position(position_text));
+      if (row.get_cell(columns.contig).empty())
+        return make_error(ErrorCode::kInvalidArgument, "the contig name is empty");
+      return Patterns{{is_missing_value(id) ? "" : id, row.get_cell(columns.contig), position - 1}};
+    }
+    if (columns.is_harmonized || is_missing_value(id))
+      return Patterns{{.contig = kUnmappedContig, .position = -1}};
+  }
+  if (id.empty() || id == "." || starts_with_spreadsheet_error(id))
+    return make_error(ErrorCode::kInvalidArgument, "the ID \"{}\" names no variant", id);
+  return list_identifier_patterns(id);
+}
+
+/// `pattern` has REF, and in `alternate` one or several ALT alleles.
+Status add_ordered_patterns(VariantPattern pattern, std::string_view effect, Patterns& patterns) {
+  const std::string_view alternate_list = pattern.alternate;
+  const std::vector<std::string_view> alternates = split_text(alternate_list, ',');
+  const std::string bases = convert_to_upper_case(effect);
+  pattern.flags.is_swapped = bases == convert_to_upper_case(pattern.reference);
+  pattern.flags.counts_reference = pattern.flags.is_swapped && alternates.size() > 1;
+  const size_t former_count = patterns.size();
+  for (const std::string_view alternate : alternates) {
+    pattern.alternate = trim_whitespace(alternate);
+    FIDELIS_TRY(check_alleles(pattern.reference, pattern.alternate));
+    if (pattern.flags.is_swapped || bases == convert_to_upper_case(pattern.alternate))
+      patterns.push_back(pattern);
+  }
+  if (patterns.size() > former_count) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the effect allele \"{:.60}\" is neither REF=\"{:.60}\" nor ALT=\"{:.60}\"",
+                    effect, pattern.reference, alternate_list);
+}
+
+/// Either allele may be REF. `other_list` may be empty, or have several, as in "A/C" or "A,C".
+void add_unordered_patterns(VariantPattern pattern, std::string_view effect,
+                            std::string_view other_list, bool prefers_other_as_reference,
+                            Patterns& patterns) {
+  const std::vector<std::string_view> others =
+      split_text(other_list, other_list.find('/') == kNotFound ? ',' : '/');
+  const bool has_one_other = others.size() == 1 && !other_list.empty();
+  pattern.alternate = effect;
+  pattern.flags.is_unordered = true;
+  pattern.flags.requires_one_row = has_one_other && !effect.empty() && !pattern.contig.empty();
+  for (const std::string_view other : others) {
+    pattern.reference = trim_whitespace(other);
+    patterns.push_back(pattern);
+    VariantPattern& swapped = patterns.emplace_back(pattern);
+    std::swap(swapped.reference, swapped.alternate);
+    swapped.flags.is_swapped = true;
+    swapped.flags.is_fallback = prefers_other_as_reference;
+    swapped.flags.counts_reference = !has_one_other;
+  }
+}
+
+Result<Patterns> make_effect_patterns(const TableRow& row, const VariantColumns& columns,
+                                      const Patterns& loci) {
+  const auto get_allele = [&](size_t index) {
+    return is_missing_value(row.get_cell(index)) ? "" : row.get_cell(index);
+  };
+  if (loci[0].contig == kUnmappedContig) return loci;
+  const std::string_view effect = get_allele(columns.effect);
+  if (effect.empty() && !columns.prefers_other_as_reference)
+    return make_error(ErrorCode::kInvalidArgument, "the effect allele is missing");
+  std::string_view other;
+  for (const size_t index : {columns.other, columns.reference, columns.inferred_other}) {
+    if (other.empty() && get_allele(index) != effect) other = get_allele(index);
+  }
+  Patterns patterns;
+  for (VariantPattern pattern : loci) {
+    if (columns.has_ordered_alleles()) {
+      pattern.reference = row.get_cell(columns.reference);
+      pattern.alternate = row.get_cell(columns.alternate);
+      pattern.end = FIDELIS_TRY(parse_allele_end(row, columns, pattern, 0));
+      FIDELIS_TRY(check_alleles(pattern.reference, pattern.alternate));
+    }
+    if (pattern.reference.empty()) {
+      add_unordered_patterns(pattern, effect, other, columns.prefers_other_as_reference, patterns);
+    } else {
+      FIDELIS_TRY(add_ordered_patterns(pattern, effect, patterns));
+    }
+  }
+  return patterns;
 }
 
 class VariantParser final : public TableParser {
  public:
-  VariantParser(const std::filesystem::path& path,
-                const std::function<Status(const TableRow&)>& visit_entry, VariantList& list)
+  VariantParser(const std::filesystem::path& path, std::vector<double>* weights, VariantList& list)
       : file_name_(path.filename().string()),
         suffix_(get_format_suffix(path)),
-        visit_entry_(visit_entry),
+        weights_(weights),
         list_(list) {}
 
-  bool is_header(const TableHeader& header) const override {
-    const bool has_alleles =
-        has_column(header, kEffectColumn) || has_column(header, kAlternateColumn);
-    // A comment may have a word such as "variants".
-    return (has_column(header, kContigColumn) && has_column(header, kPositionColumn)) ||
-           (has_column(header, kLocationColumn) && has_column(header, kAlleleColumn)) ||
-           (has_column(header, kIdColumn) && (!header.is_comment() || has_alleles));
+  bool is_header(const TableHeader& header) const override { return is_variant_header(header); }
+  bool is_header_of(const TableRow& row, bool has_header_form) const override {
+    return is_variant_header_of(row, has_header_form);
+  }
+  bool is_data(const TableRow& row) const override { return is_variant_data(row); }
+  bool is_row(const TableRow& row) const override { return is_variant_row(row); }
+
+  // plink2 writes the IDs of one record as in "rs1;rs9".
+  char choose_separator(std::string_view line) const override {
+    const char separator = detect_separator(line);
+    if (separator != ';') return separator;
+    const std::vector<std::string_view> words = split_text(trim_whitespace(line), ' ');
+    const std::vector<std::string_view> ids = split_text(words[0], ';');
+    const bool is_joined_id = ids.size() > 1 && std::ranges::all_of(ids, has_digit) &&
+                              (std::ranges::all_of(ids, has_variant_form) ||
+                               (words.size() == 3 && is_base_sequence(words[1])));
+    return is_joined_id ? ' ' : separator;
   }
 
-  bool is_data(const TableCells& cells) const override {
-    return std::ranges::any_of(cells,
-                               [](const std::string& cell) {
-                                 return parse_variant_identifier(cell).id.empty() ||
-                                        (cell.starts_with("rs") && is_integer(cell.substr(2)));
-                               }) ||
-           (cells.size() > 3 && (is_integer(cells[1]) || is_integer(cells[3])));
+  bool allows_trailing_separators(const TableRow& row) const override {
+    const std::vector<size_t> indexes = list_required_columns(row.header);
+    return indexes == std::vector<size_t>{0} ||
+           std::ranges::count(indexes, row.cells.size() - 1) != 0;
   }
 
-  // Spaces show no empty cell.
-  bool allows_missing_cells(const TableRow& row) const override { return row.separator != ' '; }
+  // Spaces show no empty cell. Otherwise, no column that is ignored may precede one that is used.
+  bool allows_missing_cells(const TableRow& row) const override {
+    const Result<VariantColumns> columns = find_variant_columns(row.header);
+    if (!columns) return true;
+    if (row.separator == ' ') return false;
+    std::set<size_t> indexes = {columns->other, columns->inferred_other, columns->end};
+    for (const size_t index : list_required_columns(row.header)) indexes.insert(index);
+    indexes.erase(kNoColumn);
+    for (size_t index = 0; index < *indexes.rbegin(); ++index) {
+      if (!indexes.contains(index) && index != columns->id && index != columns->uploaded)
+        return false;
+    }
+    return true;
+  }
 
   void parse_skipped_line(std::string_view line) override {
+    if (weights_ != nullptr) weight_column_.read_comment(line);
     named_columns_.reset();
     is_vcf_ = is_vcf_ || line.starts_with("##fileformat=VCF") || line.starts_with("##contig=<");
     if (line.starts_with("##contig=<")) {
@@ -205,43 +226,93 @@ class VariantParser final : public TableParser {
   }
 
   Status parse_row(const TableRow& row) override {
-    if (row.header.is_present() && !named_columns_) FIDELIS_TRY(read_header(row.header));
-    Columns columns = kVcfColumns;
-    if (row.header.is_present()) {
-      columns = *named_columns_;
-    } else if (!is_vcf_) {
-      columns = FIDELIS_TRY(infer_columns(row, suffix_));
-    }
+    const VariantColumns columns = FIDELIS_TRY(find_columns(row));
     if (const std::string_view cell = row.get_cell(assembly_index_); cell != last_assembly_cell_) {
       last_assembly_cell_ = cell;
       assembly_.names.merge(find_assembly_names("build " + last_assembly_cell_));
     }
-    if (columns.is_vep() && !columns.has_positions()) return add_vep_entry(row, columns);
-    const VariantPattern locus = FIDELIS_TRY(parse_locus(row, columns));
-    if (columns.effect != kNoColumn) return add_effect_entry(row, columns, locus);
-    if (columns.reference == kNoColumn || columns.alternate == kNoColumn)
-      return add_entry(row, {locus});
+    if (columns.is_vep()) return add_entry(row, FIDELIS_TRY(vep_rows_.parse_row(row, columns)));
+    Patterns patterns = FIDELIS_TRY(parse_loci(row, columns));
+    if (columns.effect != kNoColumn)
+      return add_entry(row, FIDELIS_TRY(make_effect_patterns(row, columns, patterns)));
+    if (!columns.has_ordered_alleles()) return add_entry(row, patterns);
+    size_t alternate_index = 0;
     for (const std::string_view alternate : split_text(row.get_cell(columns.alternate), ',')) {
-      VariantPattern pattern = locus;
-      pattern.reference = row.get_cell(columns.reference);
-      pattern.alternate = trim_whitespace(alternate);
-      FIDELIS_TRY(check_alleles(pattern));
-      if (get_allele_kind(pattern.alternate) != AlleleKind::kUnspecified)
-        FIDELIS_TRY(add_entry(row, {pattern}));
+      for (VariantPattern& pattern : patterns) {
+        pattern.reference = row.get_cell(columns.reference);
+        pattern.alternate = trim_whitespace(alternate);
+        FIDELIS_TRY(check_alleles(pattern.reference, pattern.alternate));
+        pattern.end = FIDELIS_TRY(parse_allele_end(row, columns, pattern, alternate_index));
+      }
+      ++alternate_index;
+      const AlleleKind kind = get_allele_kind(patterns[0].alternate);
+      if (kind == AlleleKind::kUnspecified) continue;
+      // Bases identify their row, so the search needs no IDs.
+      Patterns entry = patterns;
+      if (kind < AlleleKind::kSymbolic && columns.has_positions()) entry[0].id = {};
+      FIDELIS_TRY(add_entry(row, entry));
     }
     return {};
   }
 
-  StatedAssembly get_assembly() const {
-    if (!has_positions_) return {};
-    if (is_harmonized_) return {{}, harmonized_names_};
-    return {assembly_.contig_lengths,
-            assembly_.names.empty() ? find_assembly_names(file_name_) : assembly_.names};
+  /// Call it after the last row.
+  Result<StatedAssembly> finish_list(const std::string& source_name) const {
+    if (list_.get_entry_count() == 0)
+      return make_error(ErrorCode::kInvalidArgument, "{} has no variant", source_name);
+    for (const Status& status :
+         {identifier_lines_.check_ignored_cells(), vep_rows_.check_stated_alleles()}) {
+      if (!status) return status.get_error().add_context(source_name);
+    }
+    if (!has_positions_) return StatedAssembly();
+    const std::set<std::string>& names = is_harmonized_ ? harmonized_names_ : assembly_.names;
+    StatedAssembly assembly{{}, names.empty() ? find_assembly_names(file_name_) : names};
+    if (!is_harmonized_) assembly.contig_lengths = assembly_.contig_lengths;
+    return assembly;
   }
 
  private:
+  std::vector<size_t> list_required_columns(const TableHeader& header) const {
+    const Result<VariantColumns> columns = find_variant_columns(header);
+    if (!columns) return {0};
+    std::vector<size_t> indexes = columns->list_required_columns();
+    if (weights_ == nullptr) return indexes;
+    if (const Result<size_t> index = find_weight_column(header)) indexes.push_back(*index);
+    return indexes;
+  }
+
+  Result<VariantColumns> find_columns(const TableRow& row) {
+    if (row.header.is_present()) {
+      if (!named_columns_) FIDELIS_TRY(read_header(row.header));
+      if (row.may_follow_title && named_columns_->id != 0 && has_variant_form(row.cells[0])) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "\"{:.60}\" is not in the variants' column, but the header has another "
+                          "separator and may be a title; begin a title with ##",
+                          row.cells[0]);
+      }
+      return *named_columns_;
+    }
+    if (is_vcf_) return kVcfColumns;
+    const auto columns = FIDELIS_TRY(infer_position_columns(row.cells, suffix_ == ".bim"));
+    if (!columns && row.cells.size() > 1 && !has_digit(row.cells[0]) &&
+        is_header(TableHeader(row.cells, /*is_comment=*/false))) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the line is a header, but rows precede it; move it to the top");
+    }
+    if (!columns && weights_ != nullptr)
+      return VariantColumns{.id = 0, .effect = row.cells.size() > 1 ? 1 : kNoColumn};
+    if (!columns) return identifier_lines_.find_columns(row);
+    if (position_columns_.value_or(*columns) != *columns) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the row has its alleles in other columns than the earlier rows; add a "
+                        "header row such as \"chrom pos ref alt\"");
+    }
+    position_columns_ = columns;
+    return *columns;
+  }
+
   Status read_header(const TableHeader& header) {
-    named_columns_ = FIDELIS_TRY(find_named_columns(header));
+    named_columns_ = FIDELIS_TRY(find_variant_columns(header));
+    if (weights_ != nullptr) FIDELIS_TRY(weight_column_.read_header(header));
     is_harmonized_ |= named_columns_->is_harmonized;
     assembly_index_ = header.has_column(kAssemblyColumn)
                           ? FIDELIS_TRY(header.find_column(kAssemblyColumn))
@@ -253,124 +324,29 @@ class VariantParser final : public TableParser {
     return {};
   }
 
-  Status add_entry(const TableRow& row, std::initializer_list<VariantPattern> patterns) {
-    has_positions_ |= patterns.begin()->id.empty();
+  Status add_entry(const TableRow& row, const Patterns& patterns) {
+    if (patterns.empty()) return {};
+    has_positions_ |= !patterns[0].contig.empty();
     list_.add_entry(patterns);
-    return visit_entry_ ? visit_entry_(row) : Status();
-  }
-
-  /// Has alleles only if they are part of an identifier.
-  static Result<VariantPattern> parse_locus(const TableRow& row, const Columns& columns) {
-    const std::string_view id = row.get_cell(columns.id);
-    const std::string_view position_text = row.get_cell(columns.position);
-    if (columns.has_positions() && columns.is_harmonized && position_text.empty()) {
-      // No store has this contig, so the entry is reported.
-      return VariantPattern{.contig = "(unmapped)", .position = -1};
-    }
-    if (columns.has_positions() && !(is_missing_value(position_text) && !is_missing_value(id))) {
-      const uint64_t position = FIDELIS_TRY(parse_position(position_text));
-      FIDELIS_TRY(check_position(position));
-      if (row.get_cell(columns.contig).empty())
-        return make_error(ErrorCode::kInvalidArgument, "the contig name is empty");
-      return VariantPattern{.contig = row.get_cell(columns.contig),
-                            .position = static_cast<int64_t>(position) - 1};
-    }
-    if (id.empty() || id == "." || starts_with_spreadsheet_error(id))
-      return make_error(ErrorCode::kInvalidArgument, "the ID \"{}\" names no variant", id);
-    return parse_variant_identifier(id);
-  }
-
-  Status add_effect_entry(const TableRow& row, const Columns& columns, VariantPattern pattern) {
-    const auto get_allele = [&](size_t index) {
-      const std::string_view cell = row.get_cell(index);
-      // The PGS Catalog may infer several, as in "A/C".
-      return is_missing_value(cell) || cell.find('/') != kNotFound ? std::string_view() : cell;
-    };
-    const std::string_view effect = get_allele(columns.effect);
-    if (effect.empty() && !columns.prefers_other_as_reference)
-      return make_error(ErrorCode::kInvalidArgument, "the effect allele is missing");
-    if (columns.reference != kNoColumn && columns.alternate != kNoColumn) {
-      pattern.reference = row.get_cell(columns.reference);
-      pattern.alternate = row.get_cell(columns.alternate);
-      FIDELIS_TRY(check_alleles(pattern));
-    }
-    if (!pattern.reference.empty()) {
-      const std::string bases = convert_to_upper_case(effect);
-      pattern.is_swapped = bases == convert_to_upper_case(pattern.reference);
-      if (pattern.is_swapped || bases == convert_to_upper_case(pattern.alternate))
-        return add_entry(row, {pattern});
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the effect allele \"{:.60}\" is neither REF=\"{:.60}\" nor ALT=\"{:.60}\"",
-                        effect, pattern.reference, pattern.alternate);
-    }
-    pattern.alternate = effect;
-    for (const size_t index : {columns.other, columns.reference, columns.inferred_other}) {
-      if (pattern.reference.empty()) pattern.reference = get_allele(index);
-    }
-    VariantPattern swapped = pattern;
-    std::swap(swapped.reference, swapped.alternate);
-    swapped.is_swapped = true;
-    swapped.is_fallback = columns.prefers_other_as_reference;
-    return add_entry(row, {pattern, swapped});
-  }
-
-  /// Returns VEP's spelling of REF, or "" if the row lacks it.
-  static std::string_view find_vep_reference(const TableRow& row, const Columns& columns) {
-    std::string_view reference = row.get_cell(columns.reference);
-    // A record without an ID is named as in "1_100_A/G".
-    const std::string_view name = row.get_cell(columns.uploaded);
-    if (const size_t end = name.find('/'); reference.empty() && end != kNotFound)
-      reference = name.substr(0, end).substr(name.rfind('_', end) + 1);
-    return reference == "-" || is_base_sequence(reference) ? reference : "";
-  }
-
-  /// VEP omits the padding base of an indel, and gives an insertion the two adjacent bases as its
-  /// location. It has a row per transcript.
-  Status add_vep_entry(const TableRow& row, const Columns& columns) {
-    const std::string_view allele = row.get_cell(columns.allele);
-    const std::string_view reference = find_vep_reference(row, columns);
-    std::string key = fmt::format("{} {} {}", row.get_cell(columns.location), reference, allele);
-    if (key == last_vep_key_) return {};
-    last_vep_key_ = std::move(key);
-    const proto::Interval span = FIDELIS_TRY(parse_region(row.get_cell(columns.location)));
-    const uint64_t length = span.end() - span.start();
-    if (length > kMaxVepSpanLength ||
-        (allele != "-" && allele != "*" && !is_base_sequence(allele))) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "Location=\"{:.60}\" and Allele=\"{:.60}\" identify no allele in bases; "
-                        "for structural variants, use VEP's --vcf",
-                        row.get_cell(columns.location), allele);
-    }
-    FIDELIS_TRY(check_position(span.end()));
-    const auto start = static_cast<int64_t>(span.start());
-    const std::string padded_allele = kUnknownBase + std::string(allele == "-" ? "" : allele);
-    const VariantPattern insertion{
-        .contig = span.contig(), .position = start, .reference = "?", .alternate = padded_allele};
-    if (reference == "-") return add_entry(row, {insertion});
-    const bool knows_reference = reference.size() == length;
-    const std::string bases =
-        knows_reference ? std::string(reference) : std::string(length, kUnknownBase);
-    VariantPattern replacement{
-        .contig = span.contig(), .position = start, .reference = bases, .alternate = allele};
-    const std::string padded_bases = kUnknownBase + bases;
-    if (allele == "-" || (knows_reference && allele != "*")) {
-      replacement = {{}, span.contig(), start - 1, padded_bases, padded_allele};
-    }
-    if (knows_reference || length != 2 || allele == "-") return add_entry(row, {replacement});
-    replacement.is_fallback = true;
-    return add_entry(row, {insertion, replacement});
+    if (weights_ == nullptr) return {};
+    const bool is_unmapped = patterns[0].contig == kUnmappedContig;
+    weights_->push_back(FIDELIS_TRY(weight_column_.parse_weight(row, is_unmapped)));
+    return {};
   }
 
   const std::string file_name_;
   const std::string suffix_;
-  const std::function<Status(const TableRow&)>& visit_entry_;
+  std::vector<double>* const weights_;
   VariantList& list_;
   bool is_vcf_ = false;
-  /// Those of the current header.
-  std::optional<Columns> named_columns_;
+  /// Those of the current header, and those of the rows with positions under none.
+  std::optional<VariantColumns> named_columns_;
+  std::optional<VariantColumns> position_columns_;
+  IdentifierLines identifier_lines_;
+  VepRows vep_rows_;
+  WeightColumn weight_column_;
   size_t assembly_index_ = kNoColumn;
   std::string last_assembly_cell_;
-  std::string last_vep_key_;
   StatedAssembly assembly_;
   std::set<std::string> harmonized_names_;
   bool is_harmonized_ = false;
@@ -380,16 +356,18 @@ class VariantParser final : public TableParser {
 }  // namespace
 
 Result<StatedAssembly> read_variant_file(const std::filesystem::path& path,
-                                         const std::function<Status(const TableRow&)>& visit_entry,
-                                         VariantList& list) {
-  VariantParser parser(path, visit_entry, list);
+                                         std::vector<double>* weights, VariantList& list) {
+  VariantParser parser(path, weights, list);
   FIDELIS_TRY(read_table(path, parser));
-  if (list.get_entry_count() > 0) return parser.get_assembly();
-  return make_error(ErrorCode::kInvalidArgument, "variants file {} has no variant", path.string());
+  return parser.finish_list("variants file " + path.string());
 }
 
-bool has_effect_allele_column(const TableHeader& header) {
-  return has_column(header, kEffectColumn);
+Result<StatedAssembly> read_variant_frame(std::string_view text, std::vector<double>* weights,
+                                          VariantList& list) {
+  const std::string name = weights == nullptr ? "variants" : "weights";
+  VariantParser parser("", weights, list);
+  FIDELIS_TRY(read_frame_text(name, text, parser));
+  return parser.finish_list("the data frame " + name);
 }
 
 }  // namespace fidelis

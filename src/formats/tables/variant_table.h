@@ -7,14 +7,14 @@
 namespace fidelis {
 
 /// Adds to `list` the entries of a list or table of variants, or of a VCF, .pvar, .bim, VEP or PGS
-/// Catalog file (docs/reference/variants.md). `visit_entry`, unless it is empty, receives the row
-/// of each entry. The caller passes the result to check_assembly().
-/// Errors: those of read_table() and `visit_entry`; kInvalidArgument for a file without an entry.
+/// Catalog file (docs/reference/variants.md). `weights`, unless it is null, receives the weight of
+/// each entry (docs/reference/score.md). The caller passes the result to check_assembly().
+/// Errors: those of read_table() and WeightColumn; kInvalidArgument for a file without an entry.
 Result<StatedAssembly> read_variant_file(const std::filesystem::path& path,
-                                         const std::function<Status(const TableRow&)>& visit_entry,
-                                         VariantList& list);
+                                         std::vector<double>* weights, VariantList& list);
 
-/// Whether the entries under `header` can match with VariantMatch::is_swapped.
-bool has_effect_allele_column(const TableHeader& header);
+/// The same for a data frame, as for read_frame_text().
+Result<StatedAssembly> read_variant_frame(std::string_view text, std::vector<double>* weights,
+                                          VariantList& list);
 
 }  // namespace fidelis

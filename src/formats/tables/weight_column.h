@@ -4,21 +4,33 @@
 
 namespace fidelis {
 
-/// Reads a score's weights from the rows that read_variant_file() visits (docs/reference/score.md).
+/// Errors: kInvalidArgument unless exactly one column certainly has the weights.
+Result<size_t> find_weight_column(const TableHeader& header);
+
+/// Reads a score's weights from the rows of a table of variants (docs/reference/score.md).
 class WeightColumn {
  public:
-  /// Errors: kInvalidArgument for a table without one weight column or without an effect allele,
-  /// for a weight that is not a finite number, and for a variant whose effect is not additive.
-  Result<double> parse_weight(const TableRow& row);
-
- private:
+  void read_comment(std::string_view line);
+  /// Call it before the rows of `header`.
+  /// Errors: those of find_weight_column() and check_effect_allele_column().
   Status read_header(const TableHeader& header);
 
-  /// Of the header that the following members describe.
-  std::vector<std::string> names_;
+  /// With `is_unmapped`, the row names no variant, and may lack its weight.
+  /// Errors: kInvalidArgument for a weight that is not a finite number or may be from another
+  /// column, and for an effect that is not additive.
+  Result<double> parse_weight(const TableRow& row, bool is_unmapped);
+
+ private:
+  Status check_model(const TableRow& row) const;
+
+  /// The value of the PGS Catalog's "#weight_type=".
+  std::string weight_type_;
   size_t weight_index_ = 0;
-  /// The PGS Catalog's columns that mark another model than the additive one.
+  /// The columns that may mark another model than the additive one.
   std::vector<size_t> model_indexes_;
+  /// A row with too few cells may have lost its weight, and have the next column's number instead.
+  bool has_short_row_ = false;
+  bool has_next_number_ = false;
 };
 
 }  // namespace fidelis

@@ -5,11 +5,13 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "codec/typed_value.h"
 #include "executor/snapshot_token.h"
 #include "matrix/record.h"
 #include "matrix/variant_matches.h"
 #include "model/record_id.h"
-#include "query/selection/variant_selection.h"
+#include "query/plan/found_rows.h"
+#include "query/plan/sibling_alleles.h"
 
 namespace fidelis {
 namespace {
@@ -19,44 +21,43 @@ using StoredPattern = VariantList::StoredPattern;
 /// Fitted to the peaks in journal/variant-lists.md. Each is in vectors that double.
 constexpr uint64_t kPatternBytes = 64;
 constexpr uint64_t kMatchBytes = 160;
-
-/// Ascending by preference.
-enum class MatchKind : uint8_t { kNone, kFallback, kPrimary };
-
-struct FoundRow {
-  VariantMatch match;
-  MatchKind kind = MatchKind::kNone;
-
-  auto operator<=>(const FoundRow&) const = default;
-};
+constexpr uint64_t kFoundRowBytes = 2 * sizeof(FoundRow);
 
 struct BlockMatches {
   uint32_t contig_index = 0;
   std::vector<FoundRow> rows;
 };
 
+enum class SearchKind : uint8_t { kIds, kPositions };
+
 class BlockMatcher {
  public:
-  BlockMatcher(const VariantQuery& query, const std::string& contig)
-      : query_(query),
-        contig_(contig),
-        contig_index_(query.list.find_contig_index(contig)),
-        has_ids_(!query.list.get_id_patterns().empty()) {}
+  BlockMatcher(const VariantList& list, const std::string& contig, SearchKind kind, bool reads_ids)
+      : list_(list),
+        contig_index_(list.find_contig_index(contig)),
+        kind_(kind),
+        reads_ids_(reads_ids) {}
 
   void add_record(const Record& record) {
-    const VariantList& list = query_.list;
-    alleles_.clear();
-    if (contig_index_) {
-      record.normalize_alleles(alleles_);
-      for (const NormalizedAllele& allele : alleles_)
-        add_matches(list.find_patterns(*contig_index_, allele.position), "", allele);
+    record_.ids.clear();
+    if (reads_ids_) {
+      visit_record_ids(record.sites, record.site_index,
+                       [&](std::string_view id) { record_.ids.push_back(id); });
     }
-    if (!has_ids_) return;
-    visit_record_ids(record.sites, record.site_index, [&](std::string_view id) {
-      const std::span<const StoredPattern> patterns = list.find_id_patterns(id);
-      if (!patterns.empty() && alleles_.empty()) record.normalize_alleles(alleles_);
-      for (const NormalizedAllele& allele : alleles_) add_matches(patterns, id, allele);
-    });
+    if (kind_ == SearchKind::kIds ? !list_.may_list_ids(record_.ids) : !contig_index_) return;
+    record_.span = {record.get_position(), record.get_variant_end()};
+    record.normalize_alleles(record_.alleles);
+    record_.texts.clear();
+    ByteReader reader(record.sites.alleles.get_value(record.site_index));
+    while (record_.texts.size() <= record_.alleles.size())
+      record_.texts.push_back(view_as_text(read_typed_value(reader).value_or(TypedValue{}).data));
+    matches_.clear();
+    if (kind_ == SearchKind::kIds) {
+      list_.match_ids(record_, matches_);
+    } else {
+      list_.match_position(*contig_index_, record_, matches_);
+    }
+    for (const PatternMatch& match : matches_) rows_.push_back(make_row(match));
   }
 
   /// Most rows are in several batches.
@@ -67,33 +68,39 @@ class BlockMatcher {
   }
 
  private:
-  void add_matches(std::span<const StoredPattern> patterns, std::string_view id,
-                   const NormalizedAllele& allele) {
-    for (const StoredPattern& pattern : patterns) {
-      if (allele.kind == AlleleKind::kUnspecified ||
-          !query_.list.matches_row(pattern, id, allele) ||
-          !contains_position(query_.regions, contig_, allele.position)) {
-        continue;
-      }
-      rows_.push_back(
-          {{allele.position, allele.compute_hash(), pattern.entry_index, pattern.is_swapped},
-           pattern.is_fallback ? MatchKind::kFallback : MatchKind::kPrimary});
-    }
+  FoundRow make_row(const PatternMatch& match) const {
+    const NormalizedAllele& allele = record_.alleles[match.allele_index];
+    const int64_t length = std::clamp<int64_t>(allele.end - allele.position, 1, UINT32_MAX);
+    const bool names_record = match.names_record || match.flags.counts_reference;
+    const uint32_t record_key = record_.ids.empty() ? 1 : hash_record_id(record_.ids[0]) | 1;
+    return {.entry_index = match.entry_index,
+            .position = allele.position,
+            .allele_hash = allele.compute_hash(),
+            .is_swapped = match.flags.is_swapped,
+            .kind = match.kind,
+            .requires_one_row = match.flags.requires_one_row,
+            .counts_reference = match.flags.counts_reference,
+            .is_padded =
+                length > 1 && (allele.is_symbolic() || allele.reference[0] == allele.alternate[0]),
+            .record_key = names_record ? record_key : 0,
+            .length = static_cast<uint32_t>(length),
+            .reference_length = static_cast<uint32_t>(record_.texts[0].size()),
+            .record_offset = static_cast<uint32_t>(allele.position - record_.span.start)};
   }
 
-  const VariantQuery& query_;
-  const std::string& contig_;
+  const VariantList& list_;
   const std::optional<uint32_t> contig_index_;
-  const bool has_ids_;
-  std::vector<NormalizedAllele> alleles_;
+  const SearchKind kind_;
+  const bool reads_ids_;
+  RecordAlleles record_;
+  std::vector<PatternMatch> matches_;
   std::vector<FoundRow> rows_;
 };
 
-/// Returns none if some entry has no ID, or if a task would be too large.
+/// Returns none if a task would be too large.
 std::vector<uint32_t> list_id_hashes(const VariantList& list) {
   constexpr size_t kMaxIdCount = 2'000'000;
   std::vector<uint32_t> hashes;
-  if (list.get_id_patterns().size() != list.get_patterns().size()) return hashes;
   for (const StoredPattern& pattern : list.get_id_patterns()) {
     if (hashes.empty() || hashes.back() != pattern.key) hashes.push_back(pattern.key);
     if (hashes.size() > kMaxIdCount) return {};
@@ -102,50 +109,93 @@ std::vector<uint32_t> list_id_hashes(const VariantList& list) {
 }
 
 /// It keeps the samples, so that their names are valid for the same batches.
-ScanRequest make_search_request(const ScanRequest& request) {
-  const bool has_ids = !request.variant_query->list.get_id_patterns().empty();
+ScanRequest make_search_request(const ScanRequest& request, std::optional<RegionSet> regions,
+                                bool reads_ids) {
   ScanRequest search = request;
-  if (has_ids) search.regions = request.variant_query->regions;
-  search.id_hashes = list_id_hashes(request.variant_query->list);
+  search.regions = std::move(regions);
   search.includes_all_sites = true;
   search.field_names.emplace();
   search.returns_alternate_counts = search.needs_only_carrier_rows = false;
   search.lists_tile_slots = search.loads_sample_names = search.is_ordered = false;
-  search.site_columns = kSiteAlleles | kSiteStructuralInfo | (has_ids ? kSiteIds : 0);
+  search.site_columns = kSiteAlleles | kSiteStructuralInfo | (reads_ids ? kSiteIds : 0);
   search.add_info_keys(kAlleleKeyNames);
   search.stored_counts = StoredCounts::kNever;
   search.layout.reset();
   return search;
 }
 
-/// Reports the entries without a match, except those outside the regions or the shard.
-Status check_unmatched_entries(const VariantQuery& query, const std::optional<RegionSet>& searched,
-                               std::span<const MatchKind> entry_kinds) {
-  std::vector<bool> is_unmatched(entry_kinds.size());
-  for (const StoredPattern& pattern : query.list.get_patterns()) {
-    if (entry_kinds[pattern.entry_index] != MatchKind::kNone) continue;
-    if (pattern.contig_index != VariantList::kIdContigIndex) {
-      const std::string& contig = query.list.get_store_contig(pattern.contig_index);
-      if (contig.empty() ? query.regions.has_value()
-                         : !contains_position(searched, contig, pattern.key))
-        continue;
-    }
-    is_unmatched[pattern.entry_index] = true;
+std::span<const StoredPattern> get_position_patterns(const VariantList& list) {
+  return list.get_patterns().first(list.get_patterns().size() - list.get_id_patterns().size());
+}
+
+/// Returns the positions of every entry that may have a selected row, also by the `id_rows`.
+RegionSet list_searched_positions(const VariantQuery& query, const FoundRows& id_rows) {
+  const VariantList& list = query.list;
+  std::vector<bool> is_searched(list.get_entry_count());
+  for (const FoundRow& row : id_rows.rows) {
+    const std::string& contig = id_rows.contigs[row.contig_index];
+    if (query.is_in_shard(contig, row.position) &&
+        query.overlaps_regions(contig, {row.position, row.position + row.length}))
+      is_searched[row.entry_index] = true;
   }
+  for (const StoredPattern& pattern : get_position_patterns(list)) {
+    const std::string& contig = list.get_store_contig(pattern.contig_index);
+    if (contig.empty() || !query.may_overlap_regions(pattern)) continue;
+    // Trimming may move the row of a pattern with one allele into this shard.
+    if (query.is_in_shard(contig, pattern.key) ||
+        (!list.find_pattern_end(pattern) &&
+         query.is_in_shard(contig, pattern.key + kMaxContextLength)))
+      is_searched[pattern.entry_index] = true;
+  }
+  RegionSet::RangesByContig ranges;
+  // The plan refuses an unknown contig of the selected regions.
+  if (query.regions) {
+    for (const auto& entry : query.regions->get_contigs()) ranges.try_emplace(entry.first);
+  }
+  for (const StoredPattern& pattern : get_position_patterns(list)) {
+    const std::string& contig = list.get_store_contig(pattern.contig_index);
+    if (!contig.empty() && is_searched[pattern.entry_index])
+      ranges[contig].push_back({pattern.key, pattern.key + 1});
+  }
+  return RegionSet(std::move(ranges));
+}
+
+/// Marks as found the missing entries whose positions are outside the regions or the shard.
+void ignore_unselected_entries(const VariantQuery& query, std::span<EntryOutcome> outcomes) {
+  const VariantList& list = query.list;
+  std::vector<bool> has_position(outcomes.size());
+  std::vector<bool> is_selected(outcomes.size());
+  for (const StoredPattern& pattern : get_position_patterns(list)) {
+    if (outcomes[pattern.entry_index] != EntryOutcome::kMissing) continue;
+    const std::string& contig = list.get_store_contig(pattern.contig_index);
+    const int64_t end = std::max(list.find_pattern_end(pattern).value_or(0), pattern.key + 1);
+    has_position[pattern.entry_index] = true;
+    // An unknown contig may be another spelling of a selected one.
+    if (contig.empty() || (query.is_in_shard(contig, pattern.key) &&
+                           query.overlaps_regions(contig, {pattern.key, end})))
+      is_selected[pattern.entry_index] = true;
+  }
+  for (size_t index = 0; index < outcomes.size(); ++index) {
+    if (has_position[index] && !is_selected[index]) outcomes[index] = EntryOutcome::kFound;
+  }
+}
+
+/// Fails or warns if an entry has `outcome`. `cause` is a predicate in the plural.
+Status report_entries(const VariantQuery& query, std::span<const EntryOutcome> outcomes,
+                      EntryOutcome outcome, std::string_view cause) {
   constexpr size_t kMaxExampleCount = 3;
   std::vector<std::string> examples;
-  for (uint32_t index = 0; index < is_unmatched.size() && examples.size() < kMaxExampleCount;
-       ++index) {
-    if (is_unmatched[index]) examples.push_back(query.list.describe_entry(index));
+  for (uint32_t index = 0; index < outcomes.size() && examples.size() < kMaxExampleCount; ++index) {
+    if (outcomes[index] == outcome) examples.push_back(query.list.describe_entry(index));
   }
   if (examples.empty()) return {};
   const std::string message =
-      fmt::format("{} of {} listed variants are in no batch{}, such as {}",
-                  std::ranges::count(is_unmatched, true), is_unmatched.size(),
-                  query.regions ? " within the regions" : "", fmt::join(examples, ", "));
+      fmt::format("{} of {} listed variants {}, such as {}", std::ranges::count(outcomes, outcome),
+                  outcomes.size(), cause, fmt::join(examples, ", "));
   if (!query.ignores_unknown_variants) {
-    return make_error(ErrorCode::kNotFound, "{}; --force-variants (force_variants=True) skips them",
-                      message);
+    return make_error(
+        outcome == EntryOutcome::kMissing ? ErrorCode::kNotFound : ErrorCode::kInvalidArgument,
+        "{}; --force-variants (force_variants=True) skips them", message);
   }
   log_warning("{}", message);
   return {};
@@ -163,58 +213,139 @@ void pin_batches(const ScanSnapshot& snapshot, ScanRequest& request) {
   request.snapshot_token = std::make_shared<SnapshotToken>(std::move(dependencies));
 }
 
+/// Runs the scans of one list. The first pins `request` to its batches.
+class VariantSearch {
+ public:
+  VariantSearch(ScanClient& client, ScanRequest& request)
+      : client_(client), request_(request), query_(*request.variant_query) {}
+
+  Result<VariantMatches> find_matches() {
+    const VariantList& list = query_.list;
+    if (!list.get_id_patterns().empty()) FIDELIS_TRY(search_ids());
+    RegionSet positions = list_searched_positions(query_, found_);
+    if (!is_pinned_ || !positions.get_contigs().empty())
+      FIDELIS_TRY(search_rows(SearchKind::kPositions, std::move(positions)));
+    const uint64_t found_row_count = found_.rows.size();
+    select_found_rows(query_, found_);
+    ignore_unselected_entries(query_, found_.outcomes);
+    FIDELIS_TRY(report_entries(query_, found_.outcomes, EntryOutcome::kMissing, "are in no batch"));
+    FIDELIS_TRY(query_.has_weights
+                    ? search_siblings()
+                    : report_entries(query_, found_.outcomes, EntryOutcome::kAmbiguous,
+                                     "have two readings with different rows, which a table with "
+                                     "the columns chrom, pos, ref and alt tells apart"));
+    std::vector<uint32_t> ambiguous_entries;
+    for (uint32_t index = 0; index < found_.outcomes.size(); ++index) {
+      if (found_.outcomes[index] == EntryOutcome::kAmbiguous) ambiguous_entries.push_back(index);
+    }
+    const uint64_t match_count = found_.rows.size();
+    VariantMatches matches = make_variant_matches(std::move(found_));
+    matches.ambiguous_entries = std::move(ambiguous_entries);
+    matches.search_stats = stats_;
+    matches.entry_count = list.get_entry_count();
+    matches.peak_bytes = list.get_patterns().size() * kPatternBytes +
+                         std::max(match_count * kMatchBytes, found_row_count * kFoundRowBytes);
+    return matches;
+  }
+
+ private:
+  /// Whether an ID is missing or ambiguous depends on all sites. The regions suffice for a list of
+  /// only IDs that are all inside.
+  Status search_ids() {
+    if (query_.regions && !query_.has_weights && !query_.list.has_alleles()) {
+      FIDELIS_TRY(search_rows(SearchKind::kIds, query_.regions));
+      std::vector<bool> is_found(query_.list.get_entry_count());
+      for (const FoundRow& row : found_.rows) is_found[row.entry_index] = true;
+      if (std::ranges::count(is_found, false) == 0) return {};
+      found_.rows.clear();
+    }
+    return search_rows(SearchKind::kIds, std::nullopt);
+  }
+
+  Status search_rows(SearchKind kind, std::optional<RegionSet> regions) {
+    const bool reads_ids = kind == SearchKind::kIds || query_.list.compares_record_ids();
+    ScanRequest search = make_search_request(request_, std::move(regions), reads_ids);
+    if (kind == SearchKind::kIds) search.id_hashes = list_id_hashes(query_.list);
+    const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan(std::move(search)));
+    const auto& contigs = scan->get_snapshot().contigs;
+    const auto match_block = [&](RowBlock& block) -> Result<BlockMatches> {
+      BlockMatcher matcher(query_.list, contigs[block.contig_index].name(), kind, reads_ids);
+      for (uint32_t row_index = 0; row_index < block.row_count; ++row_index) {
+        for (size_t index = 0; index < block.batches.size(); ++index) {
+          const BatchRows& rows = block.batches[index];
+          if (rows.site_indexes[row_index] == kNoSite) continue;
+          matcher.add_record({*rows.sites, rows.site_indexes[row_index], schemas_[index]});
+          // The records of a row differ only in their IDs.
+          if (!reads_ids) break;
+        }
+      }
+      return BlockMatches{block.contig_index, matcher.take_distinct_rows()};
+    };
+    FIDELIS_TRY(scan->run_scan<BlockMatches>(match_block, [&](const BlockMatches& block) {
+      const uint32_t contig_index = found_.add_contig(contigs[block.contig_index].name());
+      for (const FoundRow& row : block.rows)
+        found_.rows.emplace_back(row).contig_index = contig_index;
+      return Status();
+    }));
+    keep_stats(*scan);
+    return {};
+  }
+
+  Status search_siblings() {
+    SiblingSearch search(found_);
+    RegionSet positions = search.list_positions();
+    if (positions.get_contigs().empty()) return {};
+    const std::unique_ptr<Scan> scan = FIDELIS_TRY(
+        open_scan(make_search_request(request_, std::move(positions), /*reads_ids=*/false)));
+    const auto& contigs = scan->get_snapshot().contigs;
+    FIDELIS_TRY(scan->run_scan<SiblingSearch::Findings>(
+        [&](RowBlock& block) -> Result<SiblingSearch::Findings> {
+          return search.search_block(contigs[block.contig_index].name(), block, schemas_);
+        },
+        [&](const SiblingSearch::Findings& findings) {
+          search.add_findings(findings);
+          return Status();
+        }));
+    keep_stats(*scan);
+    search.finish_search();
+    return {};
+  }
+
+  Result<std::unique_ptr<Scan>> open_scan(ScanRequest search) {
+    ScanPlan plan{.request = std::move(search), .probe_stats = stats_};
+    plan.snapshot = FIDELIS_TRY(client_.fetch_snapshot(plan.request));
+    std::unique_ptr<Scan> scan = FIDELIS_TRY(client_.open_planned_scan(std::move(plan)));
+    schemas_.clear();
+    for (const ScanBatch& batch : scan->get_snapshot().batches)
+      schemas_.push_back(make_record_schema(*batch.manifest));
+    if (!std::exchange(is_pinned_, true)) pin_batches(scan->get_snapshot(), request_);
+    return scan;
+  }
+
+  /// Those of `scan` include the earlier scans' reads.
+  void keep_stats(const Scan& scan) {
+    stats_ = scan.get_stats();
+    stats_.useful_bytes = stats_.row_count = stats_.cell_count = 0;
+    stats_.first_block_seconds = 0;
+  }
+
+  ScanClient& client_;
+  ScanRequest& request_;
+  const VariantQuery& query_;
+  bool is_pinned_ = false;
+  /// By batch of the current scan.
+  std::vector<RecordSchema> schemas_;
+  FoundRows found_;
+  ScanStats stats_;
+};
+
 }  // namespace
 
 Status resolve_variants(ScanClient& client, ScanRequest& request) {
   if (!request.variant_query) return {};
-  const VariantQuery& query = *request.variant_query;
-  const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(make_search_request(request)));
-  const ScanSnapshot& snapshot = scan->get_snapshot();
-  std::vector<RecordSchema> schemas;
-  for (const ScanBatch& batch : snapshot.batches)
-    schemas.push_back(make_record_schema(*batch.manifest));
-  const auto match_block = [&](RowBlock& block) -> Result<BlockMatches> {
-    BlockMatcher matcher(query, snapshot.contigs[block.contig_index].name());
-    for (uint32_t row_index = 0; row_index < block.row_count; ++row_index) {
-      for (size_t index = 0; index < block.batches.size(); ++index) {
-        const BatchRows& rows = block.batches[index];
-        if (rows.site_indexes[row_index] == kNoSite) continue;
-        matcher.add_record({*rows.sites, rows.site_indexes[row_index], schemas[index]});
-        // The records of a row differ only in their IDs.
-        if (query.list.get_id_patterns().empty()) break;
-      }
-    }
-    return BlockMatches{block.contig_index, matcher.take_distinct_rows()};
-  };
-  std::vector<MatchKind> entry_kinds(query.list.get_entry_count());
-  VariantMatches::MatchesByContig matches;
-  VariantMatches::MatchesByContig fallback_matches;
-  FIDELIS_TRY(scan->run_scan<BlockMatches>(match_block, [&](const BlockMatches& block) {
-    const std::string& contig = snapshot.contigs[block.contig_index].name();
-    for (const auto& [match, kind] : block.rows) {
-      entry_kinds[match.entry_index] = std::max(entry_kinds[match.entry_index], kind);
-      if (contains_position(request.regions, contig, match.position))
-        (kind == MatchKind::kPrimary ? matches : fallback_matches)[contig].push_back(match);
-    }
-    return Status();
-  }));
-  for (const auto& [contig, rows] : fallback_matches) {
-    for (const VariantMatch& match : rows) {
-      if (entry_kinds[match.entry_index] == MatchKind::kFallback) matches[contig].push_back(match);
-    }
-  }
-  FIDELIS_TRY(check_unmatched_entries(query, scan->get_request().regions, entry_kinds));
-  const auto variants = std::make_shared<VariantMatches>(std::move(matches));
-  ScanStats& stats = variants->search_stats = scan->get_stats();
-  stats.useful_bytes = stats.row_count = stats.cell_count = 0;
-  stats.first_block_seconds = 0;
-  variants->entry_count = query.list.get_entry_count();
-  variants->peak_bytes = query.list.get_patterns().size() * kPatternBytes;
-  for (const auto& [contig, rows] : variants->get_matches())
-    variants->peak_bytes += rows.size() * kMatchBytes;
-  request.variants = variants;
+  request.variants =
+      std::make_shared<VariantMatches>(FIDELIS_TRY(VariantSearch(client, request).find_matches()));
   request.regions = request.variants->list_positions();
-  pin_batches(snapshot, request);
   request.variant_query.reset();
   return {};
 }

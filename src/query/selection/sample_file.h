@@ -13,9 +13,11 @@ Result<SampleList> load_sample_table(Session& session, const std::filesystem::pa
                                      const std::string& freeze_name = "",
                                      const std::string& group_column = "");
 
-/// As load_sample_table(), for a destructive command. It also refuses a last line without a
-/// terminator whose name is a prefix of another sample's.
+/// As load_sample_table() with SampleColumns::kCertainName. It also refuses a last line without a
+/// terminator whose name is a prefix of another sample's. With `is_unattended` nobody confirms the
+/// names, so it refuses every such line, and a pipe.
 Result<std::vector<std::string>> load_withdrawal_list(Session& session,
-                                                      const std::filesystem::path& path);
+                                                      const std::filesystem::path& path,
+                                                      bool is_unattended);
 
 }  // namespace fidelis

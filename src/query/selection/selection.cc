@@ -52,7 +52,7 @@ Result<StatedAssembly> read_regions_file(const std::string& path, RegionsFormat 
   std::error_code error;
   if (assembly || !std::filesystem::is_regular_file(path, error)) return assembly;
   VariantList list;
-  if (!read_variant_file(path, {}, list) || !list.has_alleles()) return assembly;
+  if (!read_variant_file(path, nullptr, list) || !list.has_alleles()) return assembly;
   return make_error(assembly.get_error().code, "{}; the file has alleles, so use --variants-file",
                     assembly.get_error().message);
 }
@@ -104,10 +104,12 @@ Result<std::vector<std::string>> resolve_sample_names(Session& session, const Se
   }
   std::vector<std::string> names = selection.sample_names.value_or(std::vector<std::string>());
   if (selection.samples_file) {
-    SampleList table =
-        FIDELIS_TRY(load_sample_table(session, *selection.samples_file, SampleColumns::kName,
-                                      selection.freeze_name.value_or("")));
-    if (selection.loads_pedigrees && !selection.excludes_samples && !table.pedigrees.empty()) {
+    const SampleColumns columns = selection.loads_pedigrees && !selection.excludes_samples
+                                      ? SampleColumns::kNameAndPedigree
+                                      : SampleColumns::kName;
+    SampleList table = FIDELIS_TRY(load_sample_table(session, *selection.samples_file, columns,
+                                                     selection.freeze_name.value_or("")));
+    if (!table.pedigrees.empty()) {
       const auto pedigrees = std::make_shared<PedigreeTable>();
       for (size_t index = 0; index < table.pedigrees.size(); ++index)
         pedigrees->rows.emplace(table.names[index], std::move(table.pedigrees[index]));
@@ -179,9 +181,11 @@ Result<ScanRequest> resolve_selection(Session& session, const Selection& selecti
     FIDELIS_TRY(remove_unknown_samples(session, request));
   }
   request.includes_all_sites = selection.includes_all_sites;
-  FIDELIS_TRY(select_variants(session, selection, request));
+  const std::shared_ptr<VariantQuery> query =
+      FIDELIS_TRY(select_variants(session, selection, request));
   if (!selection.shard) return request;
-  FIDELIS_TRY(select_shard(session, *selection.shard, request));
+  RegionSet other_shard_ranges = FIDELIS_TRY(select_shard(session, *selection.shard, request));
+  if (query) query->other_shard_ranges = std::move(other_shard_ranges);
   if (request.includes_all_sites) add_shard_option("all_sites", "1", request);
   if (request.variant_query)
     add_shard_option("variants", request.variant_query->list.compute_digest().format_hex(),

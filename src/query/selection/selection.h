@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 #include <unordered_map>
@@ -11,8 +10,6 @@
 #include "query/selection/sample_file.h"
 
 namespace fidelis {
-
-struct TableRow;
 
 /// By sample name.
 struct PedigreeTable {
@@ -46,11 +43,13 @@ struct Selection {
   /// Sets ScanRequest::pedigrees.
   bool loads_pedigrees = false;
 
-  /// Each as for parse_variant_identifier(). The regions restrict them by their position.
+  /// Each as for list_identifier_patterns(). The regions keep those that overlap them.
   std::optional<std::vector<std::string>> variant_names;
-  /// As for read_variant_file(), with `visit_variant_entry`.
+  /// As for read_variant_file() and read_variant_frame().
   std::optional<std::string> variants_file;
-  std::function<Status(const TableRow&)> visit_variant_entry;
+  std::optional<std::string> variants_frame;
+  /// Unless it is null, the variants are those of a score, and it receives their weights.
+  std::vector<double>* variant_weights = nullptr;
   /// Skips, with a warning on stderr, the variants that no batch lists.
   bool ignores_unknown_variants = false;
   /// As in ScanRequest. Variants imply it.

@@ -86,4 +86,19 @@ RegionSet cut_shard_regions(const proto::SiteDensity& density, const RegionSet& 
   return RegionSet(std::move(result));
 }
 
+RegionSet list_other_shard_ranges(const proto::SiteDensity& density, const RegionSet& regions,
+                                  const Shard& shard) {
+  const std::vector<WeightedRange> ranges = weigh_regions(density, regions);
+  const Boundary start = find_boundary(ranges, shard.number - 1, shard.count);
+  const Boundary end = find_boundary(ranges, shard.number, shard.count);
+  RegionSet::RangesByContig result;
+  for (int index = 0; index < density.contigs_size(); ++index) {
+    std::vector<PositionRange>& other_ranges = result[density.contigs(index).contig()];
+    if (index < start.contig_index || index > end.contig_index) other_ranges.emplace_back();
+    if (index == start.contig_index) other_ranges.push_back({.end = start.position});
+    if (index == end.contig_index) other_ranges.push_back({.start = end.position});
+  }
+  return RegionSet(std::move(result));
+}
+
 }  // namespace fidelis

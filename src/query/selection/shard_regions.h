@@ -14,4 +14,9 @@ namespace fidelis {
 RegionSet cut_shard_regions(const proto::SiteDensity& density, const RegionSet& regions,
                             Shard& shard);
 
+/// Returns all positions, also outside `regions`, whose rows cut_shard_regions() gives to another
+/// shard. It omits the contigs without sites.
+RegionSet list_other_shard_ranges(const proto::SiteDensity& density, const RegionSet& regions,
+                                  const Shard& shard);
+
 }  // namespace fidelis

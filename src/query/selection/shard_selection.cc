@@ -65,7 +65,7 @@ std::string compute_shard_digest(const Shard& shard, const RegionSet& regions) {
 
 }  // namespace
 
-Status select_shard(Session& session, std::string_view text, ScanRequest& request) {
+Result<RegionSet> select_shard(Session& session, std::string_view text, ScanRequest& request) {
   Shard shard = FIDELIS_TRY(parse_shard(text));
   if (request.freeze_name.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -76,10 +76,11 @@ Status select_shard(Session& session, std::string_view text, ScanRequest& reques
   if (selects_all_contigs) request.regions = select_all_contigs(freeze);
   shard.content_digest = freeze.content_digest();
   shard.digest = compute_shard_digest(shard, *request.regions);
+  RegionSet other_ranges = list_other_shard_ranges(freeze.density(), *request.regions, shard);
   request.regions = cut_shard_regions(freeze.density(), *request.regions, shard);
   if (selects_all_contigs) request.regions = remove_withdrawn_contigs(freeze, *request.regions);
   request.shard = std::move(shard);
-  return {};
+  return other_ranges;
 }
 
 void add_shard_option(std::string_view name, std::string_view value, ScanRequest& request) {

@@ -9,9 +9,10 @@
 
 namespace fidelis {
 
-/// Restricts `request` to the shard that `text` gives as "I/N".
+/// Restricts `request` to the shard that `text` gives as "I/N". Returns
+/// list_other_shard_ranges().
 /// Errors: kInvalidArgument for other text, or without a freeze; kNotFound for an unknown freeze.
-Status select_shard(Session& session, std::string_view text, ScanRequest& request);
+Result<RegionSet> select_shard(Session& session, std::string_view text, ScanRequest& request);
 
 /// Makes the digest of the request's shard, if it has one, depend on an option's value.
 void add_shard_option(std::string_view name, std::string_view value, ScanRequest& request);

@@ -32,22 +32,25 @@ std::string find_store_contig(const std::set<std::string>& store_names, const st
 }
 
 Status read_entries(Session& session, const Selection& selection, VariantList& list) {
-  if (selection.variant_names && selection.variants_file) {
+  if (selection.variants_file && (selection.variant_names || selection.variants_frame)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "variants and a variants file exclude each other");
   }
-  if (selection.variants_file) {
+  if (selection.variants_file || selection.variants_frame) {
     const StatedAssembly assembly = FIDELIS_TRY(
-        read_variant_file(*selection.variants_file, selection.visit_variant_entry, list));
+        selection.variants_file
+            ? read_variant_file(*selection.variants_file, selection.variant_weights, list)
+            : read_variant_frame(*selection.variants_frame, selection.variant_weights, list));
     const Status status = assembly.is_empty() ? Status() : check_store_assembly(session, assembly);
-    return status ? status : status.get_error().add_context(*selection.variants_file);
+    if (status) return {};
+    return status.get_error().add_context(selection.variants_file.value_or("the data frame"));
   }
   if (selection.variant_names->empty())
     return make_error(ErrorCode::kInvalidArgument, "the variant list is empty");
   for (const std::string& name : *selection.variant_names) {
     if (name.empty() || name == ".")
       return make_error(ErrorCode::kInvalidArgument, "the ID \"{}\" names no variant", name);
-    list.add_entry(std::array{parse_variant_identifier(name)});
+    list.add_entry(list_identifier_patterns(name));
   }
   return {};
 }
@@ -59,8 +62,9 @@ RegionSet list_positions(const VariantQuery& query) {
     for (const auto& entry : query.regions->get_contigs()) ranges.try_emplace(entry.first);
   }
   for (const VariantList::StoredPattern& pattern : query.list.get_patterns()) {
+    if (pattern.contig_index == VariantList::kIdContigIndex) continue;
     const std::string& contig = query.list.get_store_contig(pattern.contig_index);
-    if (!contig.empty() && contains_position(query.regions, contig, pattern.key))
+    if (!contig.empty() && query.may_overlap_regions(pattern))
       ranges[contig].push_back({pattern.key, pattern.key + 1});
   }
   return RegionSet(std::move(ranges));
@@ -68,26 +72,31 @@ RegionSet list_positions(const VariantQuery& query) {
 
 }  // namespace
 
-bool contains_position(const std::optional<RegionSet>& regions, std::string_view contig,
-                       int64_t position) {
-  return !regions ||
-         !find_overlapping_ranges(regions->get_ranges(contig), {position, position + 1}).empty();
+bool VariantQuery::may_overlap_regions(const VariantList::StoredPattern& pattern) const {
+  if (!regions) return true;
+  const int64_t end = list.find_pattern_end(pattern).value_or(PositionRange().end);
+  return overlaps_regions(list.get_store_contig(pattern.contig_index),
+                          {pattern.key, std::max(end, pattern.key + 1)});
 }
 
-Status select_variants(Session& session, const Selection& selection, ScanRequest& request) {
-  if (!selection.variant_names && !selection.variants_file) return {};
-  const auto query = std::make_shared<VariantQuery>();
+Result<std::shared_ptr<VariantQuery>> select_variants(Session& session, const Selection& selection,
+                                                      ScanRequest& request) {
+  if (!selection.variant_names && !selection.variants_file && !selection.variants_frame)
+    return std::shared_ptr<VariantQuery>();
+  auto query = std::make_shared<VariantQuery>();
   query->regions = request.regions;
   query->ignores_unknown_variants = selection.ignores_unknown_variants;
+  query->has_weights = selection.variant_weights != nullptr;
+  query->partitions_regions = query->has_weights && !selection.gene_names;
   FIDELIS_TRY(read_entries(session, selection, query->list));
   std::set<std::string> store_names;
   for (const proto::Contig& contig : FIDELIS_TRY(list_contigs(session, request.freeze_name)))
     store_names.insert(contig.name());
   query->list.index_patterns(std::bind_front(find_store_contig, std::cref(store_names)));
-  if (query->list.get_id_patterns().empty()) request.regions = list_positions(*query);
+  if (!query->list.has_plain_ids()) request.regions = list_positions(*query);
   request.variant_query = query;
   request.includes_all_sites = true;
-  return {};
+  return query;
 }
 
 }  // namespace fidelis

@@ -34,26 +34,28 @@ class VariantFile : public testing::Test {
   std::string match_rows(const std::string& name, std::string_view text) {
     std::ofstream(directory_ / name) << text;
     VariantList list;
-    const Result<StatedAssembly> assembly = read_variant_file(directory_ / name, {}, list);
+    const Result<StatedAssembly> assembly = read_variant_file(directory_ / name, nullptr, list);
     if (!assembly) return "error: " + assembly.get_error().message;
     assembly_ = *assembly;
     entry_count_ = list.get_entry_count();
     list.index_patterns([](const std::string& contig) { return contig == "1" ? "1" : ""; });
     std::string result;
     for (const Row& row : kRows) {
-      const NormalizedAllele allele =
-          normalize_allele(row.position - 1, row.position - 1 + std::ssize(row.reference),
-                           row.reference, row.alternate);
-      const auto add_matches = [&](const auto& patterns, std::string_view id) {
-        for (const VariantList::StoredPattern& pattern : patterns) {
-          if (!list.matches_row(pattern, id, allele)) continue;
-          result += fmt::format("{}{}{}{}", result.empty() ? "" : " ", &row - kRows,
-                                pattern.is_swapped ? "s" : "", pattern.is_fallback ? "f" : "");
-        }
-      };
-      add_matches(list.find_id_patterns(row.id), row.id);
+      const PositionRange span{row.position - 1, row.position - 1 + std::ssize(row.reference)};
+      const RecordAlleles record{
+          span,
+          {row.id},
+          {row.reference, row.alternate},
+          {normalize_allele(span.start, span.end, row.reference, row.alternate)}};
+      std::vector<PatternMatch> matches;
+      list.match_ids(record, matches);
       if (const auto index = list.find_contig_index("1"))
-        add_matches(list.find_patterns(*index, allele.position), "");
+        list.match_position(*index, record, matches);
+      for (const PatternMatch& match : matches) {
+        result +=
+            fmt::format("{}{}{}{}", result.empty() ? "" : " ", &row - kRows,
+                        match.flags.is_swapped ? "s" : "", match.flags.is_fallback ? "f" : "");
+      }
     }
     return result;
   }
@@ -111,7 +113,7 @@ TEST_F(VariantFile, VepAllelesLackThePaddingBase) {
   EXPECT_EQ(assembly_.names, std::set<std::string>{"GRCh38"});
   EXPECT_EQ(match_row("x\t1:201-202\t-"), "2");
   EXPECT_EQ(match_row("x\t1:200-201\tAT"), "3");
-  EXPECT_EQ(match_row("x\t1:300-301\tGT"), "4f");
+  EXPECT_EQ(match_row("x\t1:300-301\tGT"), "4");
   EXPECT_EQ(match_row("x\t1:200-202\tG"), "7");
   EXPECT_EQ(match_row("1_201_-/AT\t1:200-201\tAT"), "3");
   EXPECT_EQ(match_row("1_201_AT/-/ATAT\t1:201-202\tATAT"), "3");

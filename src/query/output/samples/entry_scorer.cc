@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <ranges>
 
 #include "matrix/ploidy_zones.h"
 
@@ -37,6 +38,11 @@ void add_weight(const RowWeight& added, RowWeight& weight) {
   weight.alternate_score += added.alternate_score;
 }
 
+void add_common_weight(const RowWeight& added, RowWeights& weights) {
+  add_weight(added, weights.common);
+  for (RowWeight& batch_weight : weights.by_batch) add_weight(added, batch_weight);
+}
+
 }  // namespace
 
 ScoreScale::ScoreScale(std::span<const double> weights) {
@@ -64,6 +70,8 @@ EntryScorer::EntryScorer(std::span<const double> weights, const VariantMatches& 
     for (std::span<const VariantMatch> remaining = contig_matches; !remaining.empty();)
       check_position(take_run(remaining, &VariantMatch::position), filters_rows);
   }
+  for (const uint32_t entry_index : matches.ambiguous_entries)
+    refuse_entry(entry_index, EntryState::kAmbiguous);
 }
 
 void EntryScorer::refuse_entry(uint32_t entry_index, EntryState state) {
@@ -72,17 +80,11 @@ void EntryScorer::refuse_entry(uint32_t entry_index, EntryState state) {
 }
 
 void EntryScorer::check_position(std::span<const VariantMatch> matches, bool filters_rows) {
-  for (const VariantMatch& match : matches) {
-    if (states_[match.entry_index] != EntryState::kUnmatched)
-      refuse_entry(match.entry_index, EntryState::kAmbiguous);
-  }
-  std::map<uint32_t, const VariantMatch*> first_matches;
   std::map<std::pair<uint64_t, bool>, uint32_t> effect_entries;
   for (const VariantMatch& match : matches) {
-    states_[match.entry_index] = std::max(states_[match.entry_index], EntryState::kMatched);
-    const auto [first, is_first] = first_matches.try_emplace(match.entry_index, &match);
-    if (!is_first && (filters_rows || !match.is_swapped || !first->second->is_swapped))
+    if (filters_rows && states_[match.entry_index] != EntryState::kUnmatched)
       refuse_entry(match.entry_index, EntryState::kAmbiguous);
+    states_[match.entry_index] = std::max(states_[match.entry_index], EntryState::kMatched);
     const auto [effect, is_new] =
         effect_entries.try_emplace({match.allele_hash, match.is_swapped}, match.entry_index);
     if (is_new) continue;
@@ -97,60 +99,104 @@ std::vector<RowWeights> EntryScorer::score_rows(const MatrixPlan& plan, const Ro
   std::vector<EntryRow> entry_rows;
   for (uint32_t index = 0; index < rows.size(); ++index) {
     for (const VariantMatch& match : matches_.find_matches(contig.name(), rows[index].allele)) {
-      if (states_[match.entry_index] == EntryState::kMatched)
-        entry_rows.push_back({match.entry_index, index, match.is_swapped});
+      const EntryState state = states_[match.entry_index];
+      if (state == EntryState::kMatched ||
+          (state == EntryState::kScored && match.role == MatchRole::kShifted)) {
+        entry_rows.push_back(
+            {match.entry_index, index, match.is_swapped, match.role, match.variant_number});
+      }
     }
   }
   std::ranges::sort(entry_rows);
   std::vector<RowWeights> row_weights(rows.size());
   const uint32_t ploidy = get_scored_ploidy(contig);
+  std::vector<EntryRow> scored_rows;
   for (std::span<const EntryRow> remaining = entry_rows; !remaining.empty();) {
-    score_entry(take_run(remaining, &EntryRow::entry_index), rows, ploidy, plan.batches.size(),
-                row_weights);
+    const std::span<const EntryRow> run = take_run(remaining, &EntryRow::entry_index);
+    if (score_entry(run, rows, ploidy, plan.batches.size(), row_weights))
+      scored_rows.insert(scored_rows.end(), run.begin(), run.end());
   }
+  count_calls(std::move(scored_rows), rows, ploidy, plan.batches.size(), row_weights);
   return row_weights;
 }
 
-void EntryScorer::score_entry(std::span<const EntryRow> entry_rows, std::span<const AlleleRow> rows,
+bool EntryScorer::score_entry(std::span<const EntryRow> entry_rows, std::span<const AlleleRow> rows,
                               uint32_t ploidy, size_t batch_count,
                               std::span<RowWeights> row_weights) {
-  const auto [entry_index, first_row_index, is_swapped] = entry_rows[0];
-  const int64_t score = scale_.convert_weight(weights_[entry_index]) * ploidy;
-  const RowWeight weight{.call_weight = ploidy,
-                         .reference_score = is_swapped ? 2 * score : 0,
-                         .alternate_score = is_swapped ? -score : score};
-  states_[entry_index] = EntryState::kScored;
-  if (entry_rows.size() == 1) {
-    add_weight(weight, row_weights[first_row_index].common);
-    for (RowWeight& batch_weight : row_weights[first_row_index].by_batch)
-      add_weight(weight, batch_weight);
-    return;
+  const EntryRow& first_row = entry_rows[0];
+  EntryState& state = states_[first_row.entry_index];
+  // The filters have removed the entry's own records.
+  if (state != EntryState::kScored &&
+      std::ranges::count(entry_rows, MatchRole::kOwn, &EntryRow::role) == 0)
+    return false;
+  const int64_t score = scale_.convert_weight(weights_[first_row.entry_index]) * ploidy;
+  const RowWeight weight{.reference_score = first_row.is_swapped ? 2 * score : 0,
+                         .alternate_score = first_row.is_swapped ? -score : score};
+  state = EntryState::kScored;
+  if (entry_rows.size() == 1 && first_row.role == MatchRole::kOwn) {
+    add_common_weight(weight, row_weights[first_row.row_index]);
+    return true;
   }
   // The copies of REF are those that no ALT allele takes. So in each batch one row gives the
   // reference score, and the others only subtract. That needs the same samples to be called in all
   // of them, as they are in one record.
   std::vector<const AlleleSource*> first_sources(batch_count);
-  std::vector<uint32_t> reference_rows(batch_count, first_row_index);
+  std::vector<uint32_t> reference_rows(batch_count, first_row.row_index);
   for (const EntryRow& entry_row : entry_rows) {
+    if (entry_row.role == MatchRole::kShifted) continue;
     for (const AlleleSource& source : rows[entry_row.row_index].sources) {
       const AlleleSource*& first = first_sources[source.batch_index];
       if (first == nullptr) {
         first = &source;
         reference_rows[source.batch_index] = entry_row.row_index;
-      } else if (!is_swapped || first->site_index != source.site_index) {
-        return refuse_entry(entry_index, EntryState::kAmbiguous);
+      } else if (!first_row.is_swapped || first->site_index != source.site_index) {
+        refuse_entry(first_row.entry_index, EntryState::kAmbiguous);
+        return false;
       }
     }
   }
   for (const EntryRow& entry_row : entry_rows) {
     RowWeights& weights = row_weights[entry_row.row_index];
     weights.by_batch.resize(batch_count, weights.common);
-    weights.common.call_weight = ploidy;
     for (size_t index = 0; index < batch_count; ++index) {
-      const bool is_reference_row = reference_rows[index] == entry_row.row_index;
+      const bool is_reference_row =
+          entry_row.role != MatchRole::kShifted && reference_rows[index] == entry_row.row_index;
       add_weight(is_reference_row ? weight : RowWeight{.alternate_score = -score},
                  weights.by_batch[index]);
     }
+  }
+  return true;
+}
+
+void EntryScorer::count_calls(std::vector<EntryRow> entry_rows, std::span<const AlleleRow> rows,
+                              uint32_t ploidy, size_t batch_count,
+                              std::span<RowWeights> row_weights) {
+  const auto get_variant = [&](const EntryRow& row) {
+    return std::tuple(rows[row.row_index].allele.position, row.variant_number,
+                      row.variant_number == 0 ? row.row_index : 0);
+  };
+  std::ranges::sort(entry_rows, {}, [&](const EntryRow& row) {
+    return std::pair(get_variant(row), row.row_index);
+  });
+  for (std::span<const EntryRow> remaining = entry_rows; !remaining.empty();) {
+    const std::span<const EntryRow> variant_rows = take_run(remaining, get_variant);
+    const uint32_t first_index = variant_rows.front().row_index;
+    const bool is_counted = variant_rows.front().variant_number != kCountedVariantNumber;
+    if (is_counted && first_index == variant_rows.back().row_index) {
+      add_common_weight({.call_weight = ploidy}, row_weights[first_index]);
+      continue;
+    }
+    // In each batch, the first row that it lists has its calls.
+    std::vector<uint32_t> counted_rows(batch_count, first_index);
+    for (const EntryRow& row : std::views::reverse(variant_rows)) {
+      RowWeights& weights = row_weights[row.row_index];
+      weights.by_batch.resize(batch_count, weights.common);
+      weights.common.call_weight = ploidy;
+      for (const AlleleSource& source : rows[row.row_index].sources)
+        counted_rows[source.batch_index] = row.row_index;
+    }
+    for (size_t index = 0; is_counted && index < batch_count; ++index)
+      row_weights[counted_rows[index]].by_batch[index].call_weight = ploidy;
   }
 }
 

@@ -57,15 +57,20 @@ class EntryScorer {
     uint32_t entry_index = 0;
     uint32_t row_index = 0;
     bool is_swapped = false;
+    MatchRole role = MatchRole::kOwn;
+    uint16_t variant_number = 0;
 
     auto operator<=>(const EntryRow&) const = default;
   };
 
   void refuse_entry(uint32_t entry_index, EntryState state);
   void check_position(std::span<const VariantMatch> matches, bool filters_rows);
-  /// `entry_rows` are those of one entry.
-  void score_entry(std::span<const EntryRow> entry_rows, std::span<const AlleleRow> rows,
+  /// `entry_rows` are those of one entry. Returns whether it is scored. Counts no call.
+  bool score_entry(std::span<const EntryRow> entry_rows, std::span<const AlleleRow> rows,
                    uint32_t ploidy, size_t batch_count, std::span<RowWeights> row_weights);
+  /// Lets each variant among the scored `entry_rows` count once in each batch.
+  static void count_calls(std::vector<EntryRow> entry_rows, std::span<const AlleleRow> rows,
+                          uint32_t ploidy, size_t batch_count, std::span<RowWeights> row_weights);
 
   const std::span<const double> weights_;
   const VariantMatches& matches_;

@@ -7,7 +7,6 @@
 
 #include "base/digest.h"
 #include "base/log.h"
-#include "formats/tables/weight_column.h"
 #include "query/output/count/count_format.h"
 #include "query/plan/variant_search.h"
 #include "query/selection/shard_selection.h"
@@ -63,11 +62,7 @@ void log_skipped_entries(const EntryScorer& scorer, const VariantList& list,
 
 Result<ScoreRequest> resolve_score_selection(Session& session, Selection selection) {
   ScoreRequest score;
-  WeightColumn column;
-  selection.visit_variant_entry = [&](const TableRow& row) -> Status {
-    score.weights.push_back(FIDELIS_TRY(column.parse_weight(row)));
-    return {};
-  };
+  selection.variant_weights = &score.weights;
   score.request = FIDELIS_TRY(resolve_selection(session, selection));
   const std::span weights(score.weights);
   const Digest digest =

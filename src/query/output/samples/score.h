@@ -15,8 +15,8 @@ struct ScoreRequest {
   std::vector<double> weights;
 };
 
-/// `selection.variants_file` is the weights file.
-/// Errors: those of resolve_selection() and WeightColumn::parse_weight().
+/// `selection.variants_file` or `selection.variants_frame` has the weights.
+/// Errors: those of resolve_selection().
 Result<ScoreRequest> resolve_score_selection(Session& session, Selection selection);
 
 struct ScoreTable {

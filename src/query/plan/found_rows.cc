@@ -1,0 +1,159 @@
+#include "query/plan/found_rows.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace fidelis {
+namespace {
+
+using Rows = std::vector<FoundRow>;
+
+bool has_equal_effect(const FoundRow& left, const FoundRow& right) {
+  return left.get_row() == right.get_row() && left.is_swapped == right.is_swapped;
+}
+
+/// Leaves the rows of the best kind. Returns false if the entry as an ID names other rows; then
+/// those remain too. `rows` are sorted, and those of one entry.
+bool choose_reading(Rows& rows) {
+  Rows id_rows;
+  Rows contradicted_rows;
+  MatchKind best_kind = MatchKind::kFallback;
+  for (const FoundRow& row : rows) {
+    if (row.kind == MatchKind::kIdReading) id_rows.push_back(row);
+    if (row.kind == MatchKind::kContradicted) contradicted_rows.push_back(row);
+  }
+  std::erase_if(rows, [&](const FoundRow& row) {
+    return row.kind != MatchKind::kIdentified &&
+           std::ranges::count(contradicted_rows, row.get_row(), &FoundRow::get_row) != 0;
+  });
+  for (const FoundRow& row : rows) best_kind = std::max(best_kind, row.kind);
+  std::erase_if(rows, [&](const FoundRow& row) { return row.kind != best_kind; });
+  const bool has_same_rows = std::ranges::all_of(rows, [&](const FoundRow& row) {
+    return std::ranges::any_of(id_rows, std::bind_front(has_equal_effect, row));
+  });
+  if (id_rows.empty() || (has_same_rows && !rows.empty())) return true;
+  rows.insert(rows.end(), id_rows.begin(), id_rows.end());
+  return has_same_rows;
+}
+
+/// `rows` are distinct, and those of one entry.
+bool is_one_variant(const VariantQuery& query, const Rows& rows) {
+  const FoundRow& first = rows[0];
+  if (!query.has_weights) {
+    return !first.requires_one_row || first.get_row() == rows.back().get_row();
+  }
+  return rows.size() == 1 || std::ranges::all_of(rows, [&](const FoundRow& row) {
+           return row.is_swapped && row.counts_reference &&
+                  row.contig_index == first.contig_index &&
+                  row.position - row.record_offset == first.position - first.record_offset;
+         });
+}
+
+/// Gives the rows of one variant the same number at its first position, and kCountedVariantNumber
+/// at the others. `rows` are those of one contig.
+void add_matches(std::span<FoundRow> rows, std::vector<VariantMatch>& matches) {
+  const auto get_variant = [](const FoundRow& row) {
+    return std::pair(row.position - row.record_offset, row.record_key);
+  };
+  std::ranges::sort(rows, {},
+                    [&](const FoundRow& row) { return std::pair(get_variant(row), row.position); });
+  matches.reserve(rows.size());
+  const FoundRow* first = nullptr;
+  uint16_t number = 0;
+  for (const FoundRow& row : rows) {
+    if (first == nullptr || get_variant(*first) != get_variant(row)) {
+      first = &row;
+      number = number % (kCountedVariantNumber - 1) + 1;
+    }
+    const uint16_t variant_number = row.record_key == 0               ? 0
+                                    : row.position == first->position ? number
+                                                                      : kCountedVariantNumber;
+    matches.push_back(
+        {row.position, row.allele_hash, row.entry_index, row.is_swapped, row.role, variant_number});
+  }
+}
+
+/// Removes the rows outside the regions or the shard. Those of a weight stay together. Returns
+/// whether the weight overlaps the regions, but belongs to another.
+bool remove_unselected_rows(const VariantQuery& query, std::span<const std::string> contigs,
+                            bool is_one_weight, Rows& rows) {
+  const auto is_selected = [&](const FoundRow& row, bool partitions_regions) {
+    const int64_t first_base = row.position + (row.is_padded ? 1 : 0);
+    return query.is_in_shard(contigs[row.contig_index], row.position) &&
+           query.overlaps_regions(contigs[row.contig_index],
+                                  partitions_regions
+                                      ? PositionRange{first_base, first_base + 1}
+                                      : PositionRange{row.position, row.position + row.length});
+  };
+  if (!is_one_weight) {
+    std::erase_if(rows, [&](const FoundRow& row) { return !is_selected(row, false); });
+    return false;
+  }
+  // The longest row at the first position covers the others there.
+  const FoundRow first = *std::ranges::min_element(rows, {}, [&](const FoundRow& row) {
+    return std::tuple(row.position, query.partitions_regions && row.is_padded, ~row.length);
+  });
+  if (is_selected(first, query.partitions_regions)) return false;
+  rows.clear();
+  return is_selected(first, false);
+}
+
+}  // namespace
+
+uint32_t FoundRows::add_contig(const std::string& name) {
+  const auto [entry, is_new] = contig_indexes_.try_emplace(name, contigs.size());
+  if (is_new) contigs.push_back(name);
+  return entry->second;
+}
+
+void select_found_rows(const VariantQuery& query, FoundRows& found) {
+  found.outcomes.assign(query.list.get_entry_count(), EntryOutcome::kMissing);
+  std::ranges::sort(found.rows);
+  auto output = found.rows.begin();
+  std::vector<uint32_t> boundary_entries;
+  Rows rows;
+  for (auto start = found.rows.begin(); start != found.rows.end();) {
+    const uint32_t entry_index = start->entry_index;
+    for (rows.clear(); start != found.rows.end() && start->entry_index == entry_index; ++start)
+      rows.push_back(*start);
+    const bool has_one_reading = choose_reading(rows);
+    if (rows.empty()) continue;
+    uint32_t record_key = 0;
+    for (const FoundRow& row : rows) record_key = std::max(record_key, row.record_key);
+    rows.erase(std::ranges::unique(rows, has_equal_effect).begin(), rows.end());
+    const bool is_ambiguous = !has_one_reading || !is_one_variant(query, rows);
+    if (remove_unselected_rows(query, found.contigs, query.has_weights && !is_ambiguous, rows))
+      boundary_entries.push_back(entry_index);
+    found.outcomes[entry_index] =
+        is_ambiguous && !rows.empty() ? EntryOutcome::kAmbiguous : EntryOutcome::kFound;
+    if (is_ambiguous) continue;
+    for (FoundRow& row : rows) {
+      row.record_key = query.has_weights ? record_key : 0;
+      if (query.has_weights && row.position != rows[0].position) row.role = MatchRole::kShifted;
+      *output++ = row;
+    }
+  }
+  found.rows.erase(output, found.rows.end());
+  if (boundary_entries.empty()) return;
+  log_warning(
+      "{} weights overlap the regions, but the first base that their variant changes is outside, "
+      "such as {}; they are scored with the region of that base",
+      boundary_entries.size(), query.list.describe_entry(boundary_entries[0]));
+}
+
+VariantMatches make_variant_matches(FoundRows found) {
+  std::erase_if(found.rows, [&](const FoundRow& row) {
+    return found.outcomes[row.entry_index] == EntryOutcome::kAmbiguous;
+  });
+  std::ranges::sort(found.rows, {}, &FoundRow::contig_index);
+  VariantMatches::MatchesByContig matches;
+  for (uint32_t index = 0; index < found.contigs.size(); ++index) {
+    const auto rows = std::ranges::equal_range(found.rows, index, {}, &FoundRow::contig_index);
+    if (!rows.empty()) add_matches(rows, matches[found.contigs[index]]);
+  }
+  found.rows = Rows();
+  return VariantMatches(std::move(matches));
+}
+
+}  // namespace fidelis

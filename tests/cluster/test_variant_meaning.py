@@ -1,0 +1,324 @@
+"""A listed variant or weight selects what its producer meant, or is refused."""
+
+import pytest
+
+from harness.sample_sums import assert_scores, parse_sample_table, run_plink2_score
+from harness.vcf_text import define_key, write_vcf
+
+HEADER_LINES = [define_key("INFO", "END", 1, "Integer")]
+CONTIGS = ["chr1", "chr2", "chrX"]
+# CHROM, POS, ID, REF, ALT, INFO and the calls. They are also the joint call of plink2.
+JOINT_RECORDS = [
+    "chr1 100 rs1 A G . 0/0 0/1 1/1 0/0",
+    "chr1 200 rs2 C T . 0/0 0/0 0/0 0/1",
+    "chr1 300 rs3 CAA C,CA . 0/0 0/2 2/2 1/1",
+    "chr1 400 rs4 AT A,GT . 0/1 0/2 2/2 ./.",
+    "chr1 500 rs5 CAA C,CAT . 0/1 1/2 2/2 0/0",
+    "chr1 600 rs6 A G,T . 0/1 1/2 2/2 ./.",
+    "chr1 700 rs7 A G,<DEL> END=710 0/1 0/2 2/2 0/0",
+    "chr1 800 rs8;rs80 A G . 0/0 0/1 1/1 0/0",
+    "chr1 900 rs9 CA C . 0/0 0/1 1/1 0/0",
+    "chr1 1000 rs10 CATG C . 1/1 0/0 0/0 0/0",
+    "chr1 1100 rs11 AC GT . 0/1 0/0 0/0 0/0",
+    "chr1 1100 rs12 A AGT . 0/0 0/1 0/0 0/0",
+    "chr1 1200 1:100:A:G A G . 1/1 0/0 0/0 0/0",
+    "chr1 1300 1:1300:G:A A G . 0/0 0/0 0/1 1/1",
+    "chr1 1400 sv1 A <DEL> END=1410 0/1 0/0 0/0 0/0",
+    "chr1 1400 sv2 A <DEL> END=1490 0/0 0/1 0/0 0/0",
+    "chr1 1500 rs15 A G . 0/0 0/1 1/1 0/0",
+    "chr1 1600 twice A G . 0/1 0/0 0/0 0/0",
+    "chr2 100 twice A G . 0/1 0/0 0/0 0/0",
+    "chr2 200 rs22 A G . 0/0 0/1 1/1 0/0",
+]
+OTHER_RECORDS = ["chr1 1500 . A T . 0/1 1/1", "chr2 200 rs22 A G . 0/0 0/0"]
+
+
+def write_records(path, prefix, records):
+    rows = [record.split() for record in records]
+    samples = [f"{prefix}{index}" for index in range(len(rows[0]) - 6)]
+    lines = [" ".join([*row[:5], ". .", row[5], "GT", *row[6:]]) for row in rows]
+    return write_vcf(path, samples, lines, HEADER_LINES, CONTIGS)
+
+
+@pytest.fixture(scope="module")
+def store(start_module_cluster, tmp_path_factory):
+    cluster = start_module_cluster()
+    directory = tmp_path_factory.mktemp("input")
+    for name, records in (("a", JOINT_RECORDS), ("b", OTHER_RECORDS)):
+        path = write_records(directory / "batch.vcf", name, records)
+        cluster.ingest_batch(name, "--unlisted=reference", path)
+    cluster.run_command("freeze", "create", "all")
+    (directory / "genes.bed").write_text("chr1\t1000\t1050\tFIRST\nchr1\t1002\t1050\tLATER\n")
+    cluster.run_command("genes", "import", directory / "genes.bed")
+    return cluster
+
+
+@pytest.fixture
+def run_with_text(store, tmp_path):
+    """In `text`, | stands for a tab."""
+
+    def run_command(*arguments, text):
+        (tmp_path / "table.txt").write_text(text.replace("|", "\t"))
+        return store.run_command(*arguments, tmp_path / "table.txt", check=False)
+
+    return run_command
+
+
+@pytest.fixture
+def compute_scores(run_with_text):
+    """Returns the SCORE_SUM of each sample, by default of batch a, or the error."""
+
+    def compute(text, *options):
+        result = run_with_text("score", "-H", *(options or ["--batch=a"]), "--weights", text=text)
+        if result.returncode != 0:
+            return result.stderr
+        return [float(line.split()[2]) for line in result.stdout.splitlines()]
+
+    return compute
+
+
+@pytest.fixture
+def list_rows(run_with_text):
+    """Returns the ID of each selected row, or the error."""
+
+    def list_ids(text, *options):
+        result = run_with_text("view", "-H", *options, "--variants-file", text=text)
+        if result.returncode != 0:
+            return result.stderr
+        return [line.split()[2] for line in result.stdout.splitlines()]
+
+    return list_ids
+
+
+@pytest.fixture
+def assert_equals_plink2(run_with_text, tmp_path):
+    def assert_equal(text):
+        result = run_with_text("score", "--batch=a", "--weights", text=text)
+        assert result.returncode == 0, result.stderr
+        records = [record for record in JOINT_RECORDS if " twice " not in record]
+        vcf_path = write_records(tmp_path / "joint.vcf", "a", records)
+        expected = run_plink2_score(vcf_path, tmp_path / "table.txt")
+        assert_scores(parse_sample_table(result.stdout), expected)
+
+    return assert_equal
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "rs3 CA 1\nrs4 GT 10\nrs5 CAT 100\n",
+        "rs3 CAA 1\nrs4 AT 10\nrs5 CAA 100\nrs7 A 1000\n",
+        "rs3 C 1\nrs4 A 10\nrs5 C 100\n",
+    ],
+)
+def test_effect_allele_is_spelled_as_in_its_record(assert_equals_plink2, text):
+    """Regression test for W107. Trimming changes the alleles of a multiallelic indel."""
+    assert_equals_plink2(text)
+
+
+def test_effect_allele_at_a_position_is_spelled_as_in_its_record(compute_scores, list_rows):
+    """Regression test for W107."""
+    assert compute_scores("chr pos A1 beta\n1 300 CA 1\n1 500 CAT 10\n") == [0, 11, 22, 0]
+    assert compute_scores("chr pos A1 beta\n1 300 CAA 1\n") == [2, 1, 0, 0]
+    assert list_rows("rsid effect_allele\nrs3 C\n") == ["rs3"]
+
+
+def test_numbered_alleles_follow_their_producer(compute_scores):
+    """Regression test for W108. SAIGE's weights refer to Allele2, and METAL's to Allele1."""
+    saige = "CHR POS MarkerID Allele1 Allele2 AC_Allele2 BETA\n1 100 rs1 A G 9 1\n"
+    metal = "MarkerName Allele1 Allele2 Effect Direction\nrs1 g a 1 +\n"
+    regenie = "CHROM GENPOS ID ALLELE0 ALLELE1 TEST BETA\n1 100 rs1 A G ADD 1\n"
+    for text in (saige, metal, regenie):
+        assert compute_scores(text) == [0, 1, 2, 0], text
+    assert "effect allele is ambiguous" in compute_scores("SNP Allele1 Allele2 BETA\nrs1 A G 1\n")
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("AX-1|G|1\nrsid|A1|beta\nrs2|T|1\n", "precedes the header"),
+        ("rsid|A1|eaf|beta|se\nrs1|G|-0.5|0.125\n", "the row has 4 columns"),
+        ("rsid|A1|beta|se\nrs1|G|0.125\nrs2|T|1|0.5\n", "from the next column"),
+        ("rsid,A1,beta,note\nrs1,G,0,75,\n", "the row has 5 columns"),
+        ("#rsid|risk_allele|odds_ratio\nrs1|G|0.5\n", "names no effect allele"),
+        ("# SNP A1 OR\nrs1 G 0.5\n", "logarithm"),
+        ("#SNP A2 BETA\nrs1 G 0.5\n", "names no effect allele"),
+        ("locus,rsid,A1,beta\nx,rs2,T,1\n#2,rs1,G,1\n", "may be a comment"),
+        ("rsid;A1;beta\nrs2;T;1\n#NV;G;1\n", "names no variant"),
+    ],
+)
+def test_no_weight_is_lost_or_shifted(compute_scores, text, cause):
+    """Regression test for L69, W128, W129, W130 and W132."""
+    assert cause in compute_scores(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "gene;rsid;A1;beta\n#NV;rs1;G;0.25\n",
+        "rsid;A1;beta\nrs1;G;0,25\n",
+        "rs1,G,0.25,\n",
+        "Hits of March 2026\nrsid|A1|beta\nrs1|G|0.25\n",
+        "Lead SNPs for height\nExported today\nrsid|A1|beta\nrs1|G|0.25\n",
+        "# SNP A1 BETA\nrs1 G 0.25\n#rs2 T 1\n",
+        "# variants for height\nrs1 G 0.25\n",
+    ],
+)
+def test_weights_as_users_save_them(compute_scores, text):
+    """Regression test for W132, D80 and D82."""
+    assert compute_scores(text) == [0, 0.25, 0.5, 0]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "rs1 rs2 rs3\n",
+        "rs1,rs2\n",
+        "sv1 sv2\n",
+        "1:200:C:T|1:900:CA:C\n",
+        "Lead SNPs\nrs1|rs2\n",
+    ],
+)
+def test_list_with_several_variants_per_line_is_refused(list_rows, text):
+    """Regression test for W131 and D80."""
+    assert "table.txt" in list_rows(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "rs1 BRCA1 LoF\nrs2 GAA LoF\n",
+        "rs1 CAT LoF\nrs2 TG LoF\n",
+        "chr1|100|A|G|SNP\nchr1|200|C|T|SNP\n",
+        "Variant list\nchrom|pos|ref|alt\nchr1|100|A|G\nchr1|200|C|T\n",
+        "# chrom pos alt ref\n1 100 G A\n1 200 T C\n",
+        "#lead rsid\nrs3 rs1\nrs3 rs2\n",
+    ],
+)
+def test_lists_as_users_save_them(list_rows, text):
+    """Regression test for W130, D80 and D81."""
+    assert list_rows(text) == ["rs1", "rs2"]
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("rsid A1 beta effect_type\nrs1 G 1 recessive\n", "only additive"),
+        ("#CHROM POS ID REF ALT A1 TEST BETA\n1 100 rs1 A G G DOM 1\n", "only additive"),
+        ("rsid A1 effect_weight dosage_1_weight dosage_2_weight\nrs1 G 1 0 1\n", "only additive"),
+        ("#weight_type=OR\nrsid A1 effect_weight\nrs1 G 1.5\n", "logarithm"),
+        ("MarkerName Allele1 Allele2 Weight Zscore Direction\nrs1 a g 900 -5 -\n", "sample size"),
+    ],
+)
+def test_weight_that_is_no_additive_effect_is_refused(compute_scores, text, cause):
+    """Regression test for W134 and W135."""
+    assert cause in compute_scores(text)
+
+
+def test_harmonized_columns_are_used_together(compute_scores):
+    """Regression test for W136. The study reported the other allele."""
+    text = (
+        "hm_chrom hm_pos hm_other_allele hm_effect_allele hm_beta chromosome effect_allele beta\n"
+    )
+    text += "1 100 A G 0.5 1 A 0.7\nNA NA NA NA NA 1 C 0.3\n"
+    assert "1 of 2 listed variants are in no batch" in compute_scores(text)
+    assert compute_scores(text, "--batch=a", "--force-variants") == [0, 0.5, 1, 0]
+
+
+def test_weight_matches_only_its_inferred_alleles(compute_scores):
+    """Regression test for W137. The store has CA>C at 900, and no SNP."""
+    header = "effect_allele effect_weight hm_chr hm_pos hm_inferOtherAllele\n"
+    assert "in no batch" in compute_scores(header + "C 1 1 900 A/T\n")
+    assert compute_scores(header + "A 1 1 600 G/T\nG 10 1 100 A/C\n") == [1, 10, 20, 0]
+
+
+def test_id_tells_an_insertion_from_a_deletion(compute_scores, list_rows):
+    """Regression test for W138. The insertion C>CA is not stored."""
+    header = "rsID chr_name chr_position effect_allele other_allele effect_weight\n"
+    assert "in no batch" in compute_scores(header + "rs90 1 900 CA C 1\n")
+    assert compute_scores(header + "rs9 1 900 CA C 1\n") == [2, 1, 0, 2]
+    assert "in no batch" in list_rows("1 rs90 0 900 CA C\n")
+
+
+def test_reference_weight_omits_the_alleles_of_other_batches(run_with_text):
+    """Regression test for W139. Batch b has A>T there, without the ID."""
+    lines = run_with_text("score", "-H", "--weights", text="rs15 A 1\n").stdout.splitlines()
+    assert [line.split()[1:] for line in lines] == [["2", copies] for copies in "210210"]
+
+
+@pytest.mark.parametrize(
+    "text", ["rs6 G 1\nrs6 T 10\nrs1 G 100\n", "rs6 A 1\nrs6 T 10\n", "rs5 C 1\nrs5 CAT 10\n"]
+)
+def test_multiallelic_record_counts_once(assert_equals_plink2, text):
+    """Regression test for W140."""
+    assert_equals_plink2(text)
+
+
+def add_scores(results):
+    return [sum(scores) for scores in zip(*results, strict=True)]
+
+
+def test_shards_and_regions_add_up(compute_scores):
+    """Regression test for W141, W142 and D84. The ID "twice" is on both contigs."""
+    text = "twice G 100\nrs1 G 1\nrs10 C 0.5\nrs22 G 10\n"
+    options = ["--freeze=all", "--force-variants"]
+    expected = compute_scores(text, *options)
+    assert expected == [1, 11, 22, 0, 0, 0]
+    shards = [compute_scores(text, *options, f"--shard={number}/20") for number in range(1, 21)]
+    assert add_scores(shards) == expected
+    regions = ["chr1:1-1000", "chr1:1001-1001", "chr1:1002-", "chr2"]
+    assert (
+        add_scores(compute_scores(text, *options, "-r", region) for region in regions) == expected
+    )
+    assert compute_scores("rs1 G 1\nrs22 G 10\n", "--batch=a", "-r", "chr2") == [0, 10, 20, 0]
+    assert "1 of 2 listed" in compute_scores("rs0 G 1\nrs22 G 10\n", "-r", "chr2")
+
+
+def test_shard_reports_a_variant_on_a_contig_without_records(list_rows):
+    """Regression test for W141."""
+    assert "chrX:50:A:G" in list_rows("1:200:C:T\nchrX:50:A:G\n", "--freeze=all", "--shard=1/2")
+
+
+@pytest.mark.parametrize("entry", ["1:1000:CATG:C", "rs10"])
+def test_listed_deletion_is_in_each_gene_that_it_overlaps(compute_scores, list_rows, entry):
+    """Regression test for W142."""
+    for gene in ("FIRST", "LATER"):
+        assert list_rows(f"{entry}\nrs1\n", "--gene", gene) == ["rs10"]
+        assert compute_scores(f"{entry} C 1\n", "--batch=a", "--gene", gene) == [2, 0, 0, 0]
+
+
+def test_id_with_the_form_of_an_allele(compute_scores, list_rows):
+    """Regression test for W143. One such ID is at another position, and one has swapped alleles."""
+    assert "two readings" in list_rows("1:100:A:G\n")
+    assert "match several variants" in compute_scores("1:100:A:G G 1\n")
+    assert list_rows("chrom pos ref alt\n1 100 A G\n") == ["rs1"]
+    assert list_rows("1:1300:G:A\n") == ["1:1300:G:A"]
+    assert compute_scores("1:1300:G:A G 1\n") == [0, 0, 1, 2]
+
+
+def test_vep_row_selects_its_own_allele(list_rows):
+    """Regression test for W144. The last table is from --most_severe."""
+    header = "#Uploaded_variation|Location|Allele|Feature_type\n"
+    for name in ("rs11", "rs12"):
+        assert list_rows(header + f"{name}|1:1100-1101|GT|Transcript\n") == [name]
+    assert "two readings" in list_rows(header + "mine|1:1100-1101|GT|Transcript\n")
+    assert list_rows(header + "rs9|1:901|-|Transcript\n") == ["rs9"]
+    assert "--most_severe" in list_rows(header + "1_901_A/T|1:901|-|-\n")
+
+
+def test_end_tells_structural_variants_apart(list_rows):
+    """Regression test for W145."""
+    assert list_rows("chrom pos ref alt end\n1 1400 A <DEL> 1490\n") == ["sv2"]
+    assert list_rows("##fileformat=VCFv4.2\n1|1400|.|A|<DEL>|.|.|END=1410\n") == ["sv1"]
+    assert list_rows("1:1400:A:<DEL>\n") == ["sv1", "sv2"]
+
+
+def test_results_of_plink2_and_catalog_rows_are_scored(assert_equals_plink2, compute_scores):
+    """Regression test for D83."""
+    assert_equals_plink2("rs8;rs80 G 1\n")
+    header = "#CHROM|POS|ID|REF|ALT|A1|TEST|BETA\n"
+    assert compute_scores(header + "1|600|rs6|A|G,T|T|ADD|1\n") == [0, 1, 2, 0]
+    assert compute_scores(header + "1|600|rs6|A|G,T|A|ADD|1\n") == [1, 0, 0, 0]
+    text = "rsID|chr_name|chr_position|effect_allele|effect_weight\nrs1|1|100|G|1\n|6||e4|3\n"
+    assert "1 of 2 listed variants are in no batch" in compute_scores(text)
+    assert compute_scores(text, "--batch=a", "--force-variants") == [0, 1, 2, 0]

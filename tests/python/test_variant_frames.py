@@ -1,0 +1,42 @@
+"""A data frame of variants or weights has the rules of a file."""
+
+import pandas
+import pytest
+
+import fidelis
+from harness.vcf_text import define_key, write_vcf
+
+RECORDS = [
+    "chr1 100 . A <DEL> . . END=200 GT 0/1 0/0",
+    "chr1 100 . A <DEL> . . END=500 GT 1/1 1/1",
+    "chr1 1000 . G C,T . . . GT 0/1 0/2",
+    "chr1 2000 . G G. . . . GT 0/1 0/0",
+    "chr1 3000 . R A . . . GT 0/1 0/0",
+]
+
+
+@pytest.fixture(scope="module")
+def client(shared_cluster, tmp_path_factory):
+    path = tmp_path_factory.mktemp("input") / "a.vcf"
+    write_vcf(path, ["S1", "S2"], RECORDS, [define_key("INFO", "END", 1, "Integer")])
+    shared_cluster.ingest_batch("a", path)
+    with fidelis.connect(shared_cluster.config_path, thread_count=2) as client:
+        yield client
+
+
+def test_frame_selects_its_own_rows(client):
+    """Regression test for W145."""
+    counts = pandas.DataFrame(client.count(carriers=True))
+    singletons = counts[counts["AC"] == 1]
+    assert client.count(variants=singletons)["END"].tolist() == [200, 1000, 1000, 2000, 3000]
+    assert client.count(variants=client.count(carriers=True))["AC"].tolist() == list(counts["AC"])
+    frame = pandas.DataFrame({"#CHROM": ["chr1"], "POS": [1000.0], "REF": "G", "ALT": "C,T"})
+    assert client.count(variants=frame)["ALT"].tolist() == ["C", "T"]
+    with pytest.raises(fidelis.InvalidArgumentError, match='variants, row 1: position ""'):
+        client.count(variants=frame.assign(POS=None))
+
+
+def test_frame_of_weights_has_no_comments(client):
+    """Regression test for W132."""
+    columns = {"locus": ["a\nb", "#2"], "chr": 1, "pos": 1000, "A1": ["C", "T"], "beta": [0.5, 2]}
+    assert client.score(pandas.DataFrame(columns))["SCORE_SUM"].tolist() == [0.5, 2]
