@@ -43,7 +43,7 @@ from fidelis.results import (
     make_count_table,
     mask_undefined_values,
 )
-from fidelis.tables import DataFrame, format_frame, is_data_frame
+from fidelis.tables import DataFrame, convert_withdrawn_names, format_frame, is_data_frame
 
 if TYPE_CHECKING:
     import pyarrow
@@ -399,7 +399,7 @@ class Client:
         return Withdrawal(
             *_native.withdraw_data(
                 connection,
-                convert_names(samples),
+                convert_withdrawn_names(samples),
                 batch,
                 not confirm,
                 kept_keys,

@@ -51,9 +51,29 @@ def list_column_names(table: Table) -> list[Any]:
     return list(table if isinstance(table, Mapping) else table.columns)
 
 
+def normalize_column_name(name: object) -> str:
+    return re.sub(r"[\W_]", "", str(name)).lower()
+
+
+def check_column_name(name: object, known_names: Iterable[str] | None = None) -> None:
+    """Refuses a name that may be the first value of a list that was read as if it had a header.
+
+    That is any name with a digit, and with `known_names` any other name.
+    """
+    text = normalize_column_name(name)
+    # pandas, Polars and R generate these.
+    if not isinstance(name, str) or text in ("column0", "column1", "v1"):
+        return
+    if re.search(r"\d", text) or (known_names is not None and text not in known_names):
+        raise InvalidArgumentError(
+            f"the column name {name!r} may be the first name of a list without a header; read such"
+            " a list with header=None, or pass a list of the column's values"
+        )
+
+
 def find_column(table: Table, names: Iterable[str]) -> list[Any] | None:
     """Returns the first of `names` that the table has. Case and punctuation do not count."""
-    columns = {re.sub(r"[\W_]", "", str(key)).lower(): key for key in list_column_names(table)}
+    columns = {normalize_column_name(key): key for key in list_column_names(table)}
     return next((list(table[columns[name]]) for name in names if name in columns), None)
 
 
@@ -68,11 +88,22 @@ def convert_names(names: Names | None) -> list[str] | None:
             raise InvalidArgumentError(
                 f"the data frame has the columns {columns}; pass one of them"
             )
+        check_column_name(columns[0])
         return list(map(convert_name, names[columns[0]]))
     # Bytes would iterate as integers.
     if isinstance(names, Iterable) and not isinstance(names, bytes | bytearray):
         return list(map(convert_name, names))
     return [convert_name(names)]
+
+
+def convert_withdrawn_names(samples: Names | None) -> list[str] | None:
+    names = convert_names(samples)
+    if is_data_frame(samples):
+        check_column_name(list_column_names(samples)[0], SAMPLE_COLUMN)
+    else:
+        # That of a series.
+        check_column_name(getattr(samples, "name", None))
+    return names
 
 
 def format_cell(value: object) -> str:

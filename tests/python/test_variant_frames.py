@@ -1,4 +1,6 @@
-"""A data frame of variants or weights has the rules of a file."""
+"""A data frame of variants, weights or samples has the rules of a file."""
+
+import io
 
 import pandas
 import pytest
@@ -40,3 +42,16 @@ def test_frame_of_weights_has_no_comments(client):
     """Regression test for W132."""
     columns = {"locus": ["a\nb", "#2"], "chr": 1, "pos": 1000, "A1": ["C", "T"], "beta": [0.5, 2]}
     assert client.score(pandas.DataFrame(columns))["SCORE_SUM"].tolist() == [0.5, 2]
+
+
+def test_first_name_is_not_lost_as_a_header(client):
+    """Regression test for L89."""
+    frame = pandas.read_csv(io.StringIO("S1\nS2\n"))
+    for samples in (frame, frame.iloc[:, 0], frame.rename(columns={"S1": "anna"})):
+        with pytest.raises(fidelis.InvalidArgumentError, match="header=None"):
+            client.withdraw(samples, confirm=False)
+    with pytest.raises(fidelis.InvalidArgumentError, match="header=None"):
+        client.count(exclude_samples=frame)
+    for options in ({"header": None}, {"names": ["Sample ID"]}):
+        frame = pandas.read_csv(io.StringIO("S1\n"), **options)
+        assert client.withdraw(frame, confirm=False).sample_count == 1
