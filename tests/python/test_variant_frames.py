@@ -18,11 +18,12 @@ RECORDS = [
 
 
 @pytest.fixture(scope="module")
-def client(shared_cluster, tmp_path_factory):
+def client(start_module_cluster, tmp_path_factory):
+    cluster = start_module_cluster()
     path = tmp_path_factory.mktemp("input") / "a.vcf"
     write_vcf(path, ["S1", "S2"], RECORDS, [define_key("INFO", "END", 1, "Integer")])
-    shared_cluster.ingest_batch("a", path)
-    with fidelis.connect(shared_cluster.config_path, thread_count=2) as client:
+    cluster.ingest_batch("a", path)
+    with fidelis.connect(cluster.config_path, thread_count=2) as client:
         yield client
 
 

@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kNotFound = std::string_view::npos;
 
+bool is_digit(char character) { return character >= '0' && character <= '9'; }
+
 }  // namespace
 
 Result<std::vector<std::string>> split_group_list(std::string_view text) {
