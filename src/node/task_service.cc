@@ -263,7 +263,10 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
     const ChunkFragments fragments = FIDELIS_TRY(take_fragments());
     const std::optional<proto::TileTask> completed = service_.id_lists_.complete_task(get_task());
     const proto::TileTask& task = completed ? *completed : get_task();
-    outcome_ = std::optional(FIDELIS_TRY(run_tile_task(task, index_, fragments)));
+    TaskResult result = FIDELIS_TRY(run_tile_task(task, index_, fragments));
+    // The stored units have the hidden cells and values too.
+    if (masked_task_) result.useful_bytes = result.bytes.size();
+    outcome_ = std::optional(std::move(result));
     return {};
   }
 

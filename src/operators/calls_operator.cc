@@ -210,7 +210,8 @@ Result<Bytes> run_calls_operator(const proto::CallsOperator& request, const Sele
   SelectedTile carrier_tile = tile;
   std::vector<uint32_t> carrier_sites;
   const CallFields fields = decode_call_fields(request.call_fields());
-  if (fields.genotype && !fields.local_genotype && field_ids.size() > 1) {
+  if (fields.genotype && !fields.local_genotype && field_ids.size() > 1 &&
+      tile.hidden_sample_indexes.empty()) {
     carrier_sites = FIDELIS_TRY(list_carrier_sites(request, tile, *fields.genotype));
     carrier_tile.selection.site_indexes = carrier_sites;
   }

@@ -5,10 +5,47 @@
 #include <cmath>
 #include <limits>
 #include <numeric>
+#include <utility>
 
 #include "model/range_sizes.h"
 
 namespace fidelis {
+namespace {
+
+/// As TileReader::decode_block(), with missing cells for the samples at `hidden_indexes` of
+/// `selection`. Their units are not decoded, since the time would depend on their calls.
+Result<CellBlock> decode_visible_cells(const TileReader& reader, TileSelection selection,
+                                       const ChunkFragments& fragments,
+                                       std::span<const uint32_t> hidden_indexes) {
+  if (hidden_indexes.empty()) return reader.decode_block(selection, fragments);
+  const std::span<const uint32_t> sample_indexes = std::exchange(selection.sample_indexes, {});
+  CellBlock cells = FIDELIS_TRY(reader.decode_block(selection, fragments));
+  cells.sample_count = sample_indexes.size();
+  cells.allocate_rows();
+  std::vector<uint32_t> visible_indexes;
+  for (uint32_t index = 0; index < sample_indexes.size(); ++index) {
+    if (!std::ranges::binary_search(hidden_indexes, index)) visible_indexes.push_back(index);
+  }
+  std::vector<uint32_t> visible_samples(visible_indexes.size());
+  std::ranges::transform(visible_indexes, visible_samples.begin(),
+                         [&](uint32_t index) { return sample_indexes[index]; });
+  selection.sample_indexes = visible_samples;
+  FIDELIS_TRY(reader.decode_cells(selection, fragments, cells, 0, 0));
+  for (const FieldColumn& column : cells.columns) {
+    for (uint32_t site = 0; site < cells.site_count; ++site) {
+      const size_t cell_size = column.shapes[site].get_cell_size();
+      // From the last cell, because each one moves to the right.
+      for (size_t end = visible_indexes.size(); end > 0 && visible_indexes[end - 1] >= end; --end) {
+        std::copy_n(column.rows[site] + ((end - 1) * cell_size), cell_size,
+                    column.rows[site] + (visible_indexes[end - 1] * cell_size));
+      }
+    }
+  }
+  reader.erase_cells(cells, hidden_indexes);
+  return cells;
+}
+
+}  // namespace
 
 void set_task_sites(std::span<const uint32_t> site_indexes, proto::TileTask& task) {
   for (size_t first = 0, end = 0; first < site_indexes.size(); first = end) {
@@ -133,9 +170,9 @@ Status SelectedTile::decode_slices(const SliceVisitor& visit_slice,
   TileSelection slice = selection;
   for (std::span<const uint32_t> remaining = selection.site_indexes; !remaining.empty();) {
     slice.site_indexes = take_unit_sites(remaining, slice_site_count);
-    CellBlock cells = FIDELIS_TRY(reader.decode_block(slice, fragments));
+    CellBlock cells =
+        FIDELIS_TRY(decode_visible_cells(reader, slice, fragments, hidden_sample_indexes));
     removed_fields.mark_fields(slice.site_indexes, cells);
-    if (!hidden_sample_indexes.empty()) reader.erase_cells(cells, hidden_sample_indexes);
     FIDELIS_TRY(visit_slice(slice.site_indexes, cells));
   }
   return {};
@@ -143,6 +180,7 @@ Status SelectedTile::decode_slices(const SliceVisitor& visit_slice,
 
 Status SelectedTile::decode_packed_slices(FieldId genotype_id,
                                           const PackedVisitor& visit_slice) const {
+  FIDELIS_CHECK(hidden_sample_indexes.empty());
   std::vector<uint8_t> word_sample_counts;
   append_word_sample_counts(selection.sample_indexes.size(), word_sample_counts);
   const size_t word_count = word_sample_counts.size();

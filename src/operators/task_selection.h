@@ -71,8 +71,8 @@ struct SelectedTile {
   using PackedVisitor = std::function<Status(std::span<const uint32_t> site_indexes,
                                              std::span<const uint16_t> allele_counts,
                                              std::span<const PackedRow> rows)>;
-  /// As decode_slices(), for the stored GT alone, in a fraction of the time. It does not hide
-  /// samples.
+  /// As decode_slices(), for the stored GT alone, in a fraction of the time. No selected
+  /// sample may be hidden.
   Status decode_packed_slices(FieldId genotype_id, const PackedVisitor& visit_slice) const;
 
   const TileReader& reader;

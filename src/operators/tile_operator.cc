@@ -23,7 +23,13 @@ constexpr Duration kOperatorTime = 1ns;
 Result<TaskPlan> plan_cell_ranges(const TileTask& task, const OpenedIndex& index) {
   const TileReader& reader = *index.tile;
   const auto selection = FIDELIS_TRY(TaskSelection::expand_task(task, reader.get_sample_count()));
-  TaskPlan plan{FIDELIS_TRY(reader.plan_ranges(selection.get_view()))};
+  // The size of a hidden sample's extents depends on its calls, so they are not read.
+  std::vector<uint32_t> visible_samples = selection.sample_indexes;
+  std::erase_if(visible_samples, [&](uint32_t sample_index) {
+    return std::ranges::binary_search(task.hidden_sample_indexes(), sample_index);
+  });
+  TaskPlan plan{FIDELIS_TRY(
+      reader.plan_ranges({selection.site_indexes, visible_samples, selection.field_ids}))};
   const uint64_t decoded_cell_count =
       count_unit_sites(reader, selection.site_indexes, reader.get_unit_site_count()) *
       (reader.get_layout() == Layout::kPositionMajor ? reader.get_sample_count()

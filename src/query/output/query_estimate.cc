@@ -1,6 +1,8 @@
 #include "query/output/query_estimate.h"
 
 #include <algorithm>
+#include <bit>
+#include <charconv>
 #include <map>
 
 #include "executor/batch_tiles.h"
@@ -15,6 +17,11 @@ namespace {
 /// The site columns of a record with a few INFO keys, and a line of `count`.
 constexpr uint64_t kSiteOutputBytes = 100;
 constexpr uint64_t kCountLineBytes = 55;
+/// The stored shapes, keys and sizes of a batch with a withdrawal depend on the withdrawn samples.
+/// Its estimate takes this size for a compressed site, and rounds a chunk's up to at least the
+/// next.
+constexpr uint64_t kStoredSiteBytes = 20;
+constexpr uint64_t kMinRoundedChunkBytes = 64 << 10;
 
 struct GroupSites {
   uint32_t site_count = 0;
@@ -30,13 +37,42 @@ struct BlockSize {
   std::vector<std::vector<SiteRun>> site_runs;
 };
 
+/// Returns a usual shape of a diploid sample's value of `key`.
+FieldShape guess_shape(const proto::KeyDefinition& key, uint32_t allele_count) {
+  constexpr uint32_t kStringBytes = 4;
+  constexpr uint32_t kMaxFixedCount = 1 << 16;
+  const std::string& number = key.number();
+  if (key.name() == kGenotypeFieldName) return {ValueType::kInt8, 2};
+  if (key.type() != "Integer" && key.type() != "Float") return {ValueType::kChar, kStringBytes};
+  uint32_t value_count = 2;
+  std::from_chars(number.data(), number.data() + number.size(), value_count);
+  value_count = std::min(value_count, kMaxFixedCount);
+  if (number == "A") value_count = allele_count - 1;
+  if (number == "R") value_count = allele_count;
+  if (number == "G") value_count = allele_count * (allele_count + 1) / 2;
+  return {key.type() == "Float" ? ValueType::kFloat : ValueType::kInt8, value_count};
+}
+
 /// Returns the size of a sample's cell, of which BCF gives each field the row's widest shape.
-uint64_t measure_cell(const ViewPlan& plan, const RowBlock& block, const MatrixRow& row,
-                      bool is_text, std::vector<std::pair<int32_t, uint64_t>>& field_sizes) {
+uint64_t measure_cell(const ViewPlan& plan, const ScanSnapshot& snapshot, const RowBlock& block,
+                      const MatrixRow& row, bool is_text,
+                      std::vector<std::pair<int32_t, uint64_t>>& field_sizes) {
   field_sizes.clear();
+  std::vector<RecordField> guessed_fields;
   for (const SiteSource& source : row.sources) {
     const SiteBlock& sites = get_sites(block, source);
-    for (const RecordField& field : sites.get_format(source.site_index)) {
+    std::span<const RecordField> fields = sites.get_format(source.site_index);
+    if (const ScanBatch& batch = snapshot.batches[source.batch_index];
+        batch.withdrawn_sample_count > 0) {
+      guessed_fields.clear();
+      for (const FieldId field_id : batch.field_ids) {
+        guessed_fields.push_back({.field_id = field_id,
+                                  .shape = guess_shape(batch.manifest->format_keys(field_id),
+                                                       sites.allele_counts[source.site_index])});
+      }
+      fields = guessed_fields;
+    }
+    for (const RecordField& field : fields) {
       const int32_t key_index = plan.batches[source.batch_index].fields[field.field_id].key_index;
       if (key_index == kNoKey || !plan.options.includes_field(plan.header.key_names[key_index]))
         continue;
@@ -57,6 +93,15 @@ uint64_t measure_cell(const ViewPlan& plan, const RowBlock& block, const MatrixR
   return cell_bytes;
 }
 
+proto::Slot round_chunk_sizes(proto::Slot slot) {
+  for (proto::Chunk* chunk : {slot.mutable_primary(), slot.mutable_secondary()}) {
+    chunk->set_size_bytes(
+        std::bit_ceil(std::max<uint64_t>(chunk->size_bytes(), kMinRoundedChunkBytes)));
+    chunk->clear_index_size_bytes();
+  }
+  return slot;
+}
+
 Result<double> estimate_tile_bytes(const ScanBatch& batch, const std::optional<Layout>& layout,
                                    const std::map<uint32_t, GroupSites>& groups) {
   if (batch.field_ids.empty()) return 0.0;
@@ -72,7 +117,8 @@ Result<double> estimate_tile_bytes(const ScanBatch& batch, const std::optional<L
         make_read_shape(*batch.manifest, slot.site_group_index(), tile[0], batch.field_ids);
     shape.selected_site_count = group->second.site_count;
     shape.site_run_count = group->second.run_count;
-    const std::vector<RankedSource> sources = rank_tile_sources(slot, shape, layout);
+    const std::vector<RankedSource> sources = rank_tile_sources(
+        batch.withdrawn_sample_count > 0 ? round_chunk_sizes(slot) : slot, shape, layout);
     if (!sources.empty()) size_bytes += sources[0].page_bytes;
   }
   return size_bytes;
@@ -96,13 +142,14 @@ Result<QueryEstimate> estimate_view(ScanClient& client, ScanRequest request, Vie
     batch.needs_recount = batch.needs_key_redaction = false;
   }
   site_plan.request.needs_only_carrier_rows = false;
+  site_plan.request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
   const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_planned_scan(std::move(site_plan)));
   const auto measure_block = [&](RowBlock& block) -> Result<BlockSize> {
     BlockSize size;
     std::vector<std::pair<int32_t, uint64_t>> field_sizes;
     FIDELIS_TRY(visit_matrix_rows(*view.plan.matrix, block, [&](const MatrixRow& row) {
       ++size.row_count;
-      size.cell_bytes += measure_cell(view.plan, block, row, !format.is_bcf, field_sizes);
+      size.cell_bytes += measure_cell(view.plan, snapshot, block, row, !format.is_bcf, field_sizes);
       return Status();
     }));
     for (BatchRows& rows : block.batches) size.site_runs.push_back(std::move(rows.site_runs));
@@ -130,7 +177,9 @@ Result<QueryEstimate> estimate_view(ScanClient& client, ScanRequest request, Vie
     estimate.tile_bytes += static_cast<uint64_t>(
         FIDELIS_TRY(estimate_tile_bytes(snapshot.batches[index], request.layout, groups[index])));
   }
-  estimate.site_bytes = scan->get_stats().bytes_read.get_total();
+  estimate.site_bytes = std::ranges::any_of(snapshot.batches, &ScanBatch::withdrawn_sample_count)
+                            ? estimate.row_count * snapshot.batches.size() * kStoredSiteBytes
+                            : scan->get_stats().bytes_read.get_total();
   constexpr uint64_t kPgenCallsPerByte = 4;
   estimate.output_bytes =
       (estimate.row_count * kSiteOutputBytes) +
