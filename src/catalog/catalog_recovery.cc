@@ -45,6 +45,7 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
   Status coverage = check_replica_coverage(context, replicas);
   // A standby receives no heartbeats, so the client must ask another coordinator.
   if (!has_coverage(replicas.list_machines().size(), 0)) return coverage.get_error();
+  if (coverage) coverage = check_first_start(supervisor, replicas);
   const RecordSummary records = replicas.read_summary();
   const Result<VerifiedLoad> load = voter_check.verify_load();
   std::optional<CatalogSummary> catalog;
@@ -61,9 +62,9 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
       plan_recovery(get_epoch_number(epoch), catalog ? &*catalog : nullptr, records);
   proto::RecoverCatalogResponse response;
   bool replaces_current_catalog = false;
-  if (step.kind == Kind::kNone && has_omitted_batch(*load->snapshot) &&
-      FIDELIS_TRY(can_restore_omitted_batch(context, etcd, replicas, *load->snapshot, request,
-                                            records.watermark, response))) {
+  if (step.kind == Kind::kNone &&
+      FIDELIS_TRY(can_improve_catalog(context, etcd, replicas, *load->snapshot, request,
+                                      records.watermark, response))) {
     hit_failpoint("recovery_after_dry_run");
     replaces_current_catalog = true;
     step = plan_recovery(get_epoch_number(epoch), nullptr, records);

@@ -15,6 +15,7 @@
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/change_merge.h"
+#include "catalog/erasure_counts.h"
 #include "catalog/event_history.h"
 #include "catalog/node_list.h"
 #include "catalog/omitted_batches.h"
@@ -23,6 +24,7 @@
 #include "catalog/part_verification.h"
 #include "catalog/stripe_collector.h"
 #include "catalog/stripe_origins.h"
+#include "catalog/unreadable_stripes.h"
 #include "model/format_version.h"
 
 namespace fidelis {
@@ -56,11 +58,27 @@ class CatalogRestoration {
                    get_restored_epoch_number(),
                    {request.chosen_origin_ids().begin(), request.chosen_origin_ids().end()}) {}
 
-  Result<bool> can_restore_omitted_batch(CatalogPosition watermark,
-                                         proto::RecoverCatalogResponse& response) {
+  Result<bool> can_improve_catalog(CatalogPosition watermark,
+                                   proto::RecoverCatalogResponse& response) {
+    const UnreadableStripes unreadable_stripes =
+        list_unreadable_stripes(snapshot_, replicas_.get_nodes());
+    bool is_restorable = has_unverified_erasures(snapshot_);
+    if (!is_restorable && unreadable_stripes.empty() && list_omitted_batches(snapshot_).empty()) {
+      return false;
+    }
     FIDELIS_TRY(read_history(watermark));
-    bool is_restorable = false;
-    for (const proto::BatchRecord& record : list_omitted_batches(history_.values, snapshot_)) {
+    for (proto::BatchRecord& record : list_batch_records(history_.values)) {
+      const auto unreadable = unreadable_stripes.find(record.attempt_id());
+      const bool is_omitted = snapshot_.find_batch(record.attempt_id()) == nullptr;
+      if (record.state() != proto::BATCH_STATE_COMMITTED ||
+          (!is_omitted && unreadable == unreadable_stripes.end())) {
+        continue;
+      }
+      FIDELIS_TRY(select_readable_commit(record));
+      if (!is_omitted) {
+        is_restorable |= FIDELIS_TRY(can_replace_stripe(record, unreadable->second));
+        continue;
+      }
       const Status status = check_content(record);
       if (status.has_code(ErrorCode::kNotFound)) {
         response.add_warnings(status.get_error().message);
@@ -111,6 +129,8 @@ class CatalogRestoration {
     std::this_thread::sleep_until(lease_expiry_time);
     history_.events.back().mutable_absent_sequences()->Assign(history_.absent_sequences.begin(),
                                                               history_.absent_sequences.end());
+    history_.events.back().mutable_unverified_erasure_attempt_ids()->Assign(
+        unverified_attempt_ids_.begin(), unverified_attempt_ids_.end());
     add_last_event(history_.events.back(),
                    pending_.delete_key(kRecoveryKey).delete_key(kRecoveryLeaseKey));
     FIDELIS_TRY(flush_writes());
@@ -304,6 +324,42 @@ class CatalogRestoration {
     return {};
   }
 
+  /// Whether the chunks give a readable record in place of one of `unreadable_stripes`, which
+  /// maintenance could not repair from them.
+  Result<bool> can_replace_stripe(const proto::BatchRecord& record,
+                                  std::span<const proto::Stripe> unreadable_stripes) const {
+    const Result<StripeRecords> stripes = collector_.recover_content(record);
+    if (stripes.has_code(ErrorCode::kNotFound)) return false;
+    if (!stripes) return stripes.get_error();
+    return std::ranges::any_of(unreadable_stripes, [&](const proto::Stripe& stripe) {
+      const auto recovered = stripes->find(stripe.stripe_index());
+      // Only a readable commit replaces the catalog's.
+      return recovered == stripes->end() ||
+             (recovered->second.is_readable &&
+              !can_repair_stripe(stripe, recovered->second.parse_stripe().stripe));
+    });
+  }
+
+  /// Whether the erasure counts in the trailers of `stripes` refer to the lists of `record`.
+  bool verify_erasure_counts(const proto::BatchRecord& record, const StripeRecords& stripes) {
+    const bool has_lost_erasure = std::ranges::any_of(stripes, [&](const auto& entry) {
+      const proto::Stripe stripe = entry.second.parse_stripe().stripe;
+      return exceeds_withdrawals(stripe.erased_sample_count(), stripe.erased_info_key_count(),
+                                 record);
+    });
+    if (has_lost_erasure) {
+      response_.add_warnings(fmt::format(
+          "the chunks of batch \"{}\" have erased a withdrawal whose record is lost; repeat it",
+          record.batch_name()));
+    }
+    if (has_lost_erasure || precedes_lost_event(record, history_.events) ||
+        was_erasure_unverified(record, history_.events)) {
+      unverified_attempt_ids_.insert(record.attempt_id());
+      return false;
+    }
+    return !history_.reordered_attempt_ids.contains(record.attempt_id());
+  }
+
   /// Errors: kNotFound, before any write, as in recover_content(), or when a batch that the
   /// previous recovery left out is still unreadable.
   Status restore_content(const proto::BatchRecord& record) {
@@ -312,6 +368,7 @@ class CatalogRestoration {
     std::vector<Transaction::Put> writes;
     split_into_pages(make_manifest_prefix(attempt_id),
                      history_.paged_contents.at(record.manifest().digest()), writes);
+    const bool has_valid_counts = verify_erasure_counts(record, stripes);
     for (auto& [index, serialized] : stripes) {
       RecoveredStripe recovered = std::exchange(serialized, {}).parse_stripe();
       if (!recovered.is_readable) {
@@ -322,7 +379,7 @@ class CatalogRestoration {
         if (history_.former_absent_sequences.contains(record.commit_sequence())) return error;
         FIDELIS_TRY(tolerate_loss(error));
       }
-      if (history_.reordered_attempt_ids.contains(attempt_id)) {
+      if (!has_valid_counts) {
         recovered.stripe.clear_erased_sample_count();
         recovered.stripe.clear_erased_info_key_count();
       }
@@ -380,6 +437,7 @@ class CatalogRestoration {
   /// `snapshot_` is the current catalog, and flush_writes() discards the writes.
   const bool is_dry_run_;
   std::set<uint64_t> restored_attempt_ids_;
+  std::set<uint64_t> unverified_attempt_ids_;
 
   MergedHistory history_;
   StripeCollector collector_;
@@ -405,13 +463,13 @@ Result<proto::RecoverCatalogResponse> restore_catalog(const CoordinatorContext& 
       .run_recovery(watermark);
 }
 
-Result<bool> can_restore_omitted_batch(const CoordinatorContext& context, EtcdClient& etcd,
-                                       RecordReplicas& replicas, const CatalogSnapshot& snapshot,
-                                       const proto::RecoverCatalogRequest& request,
-                                       CatalogPosition watermark,
-                                       proto::RecoverCatalogResponse& response) {
+Result<bool> can_improve_catalog(const CoordinatorContext& context, EtcdClient& etcd,
+                                 RecordReplicas& replicas, const CatalogSnapshot& snapshot,
+                                 const proto::RecoverCatalogRequest& request,
+                                 CatalogPosition watermark,
+                                 proto::RecoverCatalogResponse& response) {
   return CatalogRestoration(context, etcd, replicas, snapshot, request, /*is_dry_run=*/true)
-      .can_restore_omitted_batch(watermark, response);
+      .can_improve_catalog(watermark, response);
 }
 
 }  // namespace fidelis

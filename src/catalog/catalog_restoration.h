@@ -19,13 +19,14 @@ Result<proto::RecoverCatalogResponse> restore_catalog(const CoordinatorContext& 
                                                       const proto::RecoverCatalogRequest& request,
                                                       CatalogPosition watermark);
 
-/// Returns whether restore_catalog() would restore a batch that the current catalog of `snapshot`
-/// omits, and adds a warning to `response` for each that it would not. Writes nothing. Errors:
-/// kFailedPrecondition if that run would stop at a loss, or a chosen content is in vain.
-Result<bool> can_restore_omitted_batch(const CoordinatorContext& context, EtcdClient& etcd,
-                                       RecordReplicas& replicas, const CatalogSnapshot& snapshot,
-                                       const proto::RecoverCatalogRequest& request,
-                                       CatalogPosition watermark,
-                                       proto::RecoverCatalogResponse& response);
+/// Returns whether restore_catalog() would restore a batch or a stripe that the current catalog of
+/// `snapshot` lacks, or correct its erasure counts. Adds a warning to `response` for each batch
+/// that it would not restore. Writes nothing. Errors: kFailedPrecondition if that run would stop at
+/// a loss, or a chosen content is in vain.
+Result<bool> can_improve_catalog(const CoordinatorContext& context, EtcdClient& etcd,
+                                 RecordReplicas& replicas, const CatalogSnapshot& snapshot,
+                                 const proto::RecoverCatalogRequest& request,
+                                 CatalogPosition watermark,
+                                 proto::RecoverCatalogResponse& response);
 
 }  // namespace fidelis

@@ -2,12 +2,28 @@
 
 #include <algorithm>
 
+#include "base/byte_io.h"
 #include "base/digest.h"
 #include "catalog/catalog_keys.h"
 
 namespace fidelis {
 
+uint64_t compute_freeze_id(const proto::FreezeRecord& freeze) {
+  const std::string identity = fmt::format("{} {}", freeze.creation_unix_seconds(), freeze.name());
+  const Digest digest = compute_digest(view_as_bytes(identity));
+  return ByteReader(digest.bytes).read_fixed<uint64_t>();
+}
+
+uint64_t get_order_sequence(const proto::BatchRecord& batch) {
+  return batch.former_commit_sequence() != 0 ? batch.former_commit_sequence()
+                                             : batch.commit_sequence();
+}
+
 bool is_in_freeze(const proto::BatchRecord& batch, const proto::FreezeRecord& freeze) {
+  if (!batch.rejoined_freeze_ids().empty() &&
+      std::ranges::count(batch.rejoined_freeze_ids(), compute_freeze_id(freeze)) != 0) {
+    return true;
+  }
   return batch.commit_sequence() < freeze.sequence() &&
          std::ranges::count(freeze.excluded_attempt_ids(), batch.attempt_id()) == 0;
 }
@@ -33,8 +49,9 @@ std::vector<const Batch*> CatalogSnapshot::list_committed_batches() const {
   for (const auto& [attempt_id, batch] : batches_) {
     if (batch->is_committed()) batches.push_back(batch.get());
   }
-  std::ranges::sort(batches, {},
-                    [](const Batch* batch) { return batch->record.commit_sequence(); });
+  std::ranges::sort(batches, {}, [](const Batch* batch) {
+    return std::pair(get_order_sequence(batch->record), batch->record.commit_sequence());
+  });
   return batches;
 }
 

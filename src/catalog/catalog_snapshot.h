@@ -36,6 +36,12 @@ struct Batch {
   }
 };
 
+/// Identifies a freeze in every history and cluster.
+uint64_t compute_freeze_id(const proto::FreezeRecord& freeze);
+
+/// Orders the committed batches in the matrix.
+uint64_t get_order_sequence(const proto::BatchRecord& batch);
+
 /// `batch` is committed.
 bool is_in_freeze(const proto::BatchRecord& batch, const proto::FreezeRecord& freeze);
 
@@ -64,7 +70,7 @@ class CatalogSnapshot {
   const BatchMap& get_batches() const { return batches_; }
   const Batch* find_batch(uint64_t attempt_id) const;
   const Batch* find_committed_batch(std::string_view batch_name) const;
-  /// In commit order.
+  /// Ordered by get_order_sequence().
   std::vector<const Batch*> list_committed_batches() const;
 
   /// By node ID.

@@ -297,6 +297,7 @@ class ChangeMerger {
     if (is_name_taken) rename_batch(merged_.load_manifest(record), record);
     report_withdrawals(record, adopted_count);
     record.set_commit_sequence(sequence_);
+    record.clear_former_commit_sequence();
     // An accepted loss stays accepted under the new commit sequence.
     if (is_accepted) merged_.former_absent_sequences.insert(sequence_);
     write_batch(record);
@@ -462,15 +463,19 @@ EventValues merge_value(const std::string& key, const std::string& value, Change
   return merger.take_writes();
 }
 
+uint64_t make_name_tombstone_id(uint64_t omitted_attempt_id) {
+  return mix_bits(omitted_attempt_id);
+}
+
 std::string make_name_tombstone_key(const BatchRecord& omitted) {
-  return make_batch_key(mix_bits(omitted.attempt_id()));
+  return make_batch_key(make_name_tombstone_id(omitted.attempt_id()));
 }
 
 std::optional<BatchRecord> make_name_tombstone(const BatchRecord& omitted,
                                                const MergedHistory& merged) {
   const std::set<uint64_t> hashes = merged.list_withdrawn_hashes(omitted);
   if (hashes.empty()) return std::nullopt;
-  const uint64_t attempt_id = mix_bits(omitted.attempt_id());
+  const uint64_t attempt_id = make_name_tombstone_id(omitted.attempt_id());
   const std::string key = make_batch_key(attempt_id);
   auto tombstone = parse_value<BatchRecord>(merged.values, key);
   tombstone.set_attempt_id(attempt_id);

@@ -41,6 +41,7 @@ EventValues merge_value(const std::string& key, const std::string& value, Change
 /// has another attempt ID, because a tombstone of `omitted` would have its chunks deleted.
 std::optional<proto::BatchRecord> make_name_tombstone(const proto::BatchRecord& omitted,
                                                       const MergedHistory& merged);
+uint64_t make_name_tombstone_id(uint64_t omitted_attempt_id);
 std::string make_name_tombstone_key(const proto::BatchRecord& omitted);
 
 /// Extends `merged.reordered_attempt_ids` by the batches that `event` writes.

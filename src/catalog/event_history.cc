@@ -13,6 +13,19 @@ bool has_write(const proto::CatalogEvent& event, const std::string& key) {
   return std::ranges::count(event.writes(), key, &proto::CatalogWrite::key) != 0;
 }
 
+std::vector<proto::BatchRecord> list_batch_writes(const proto::CatalogEvent& event) {
+  std::vector<proto::BatchRecord> records;
+  for (const proto::CatalogWrite& write : event.writes()) {
+    if (write.key().starts_with(kBatchPrefix))
+      records.emplace_back().ParseFromString(write.value());
+  }
+  return records;
+}
+
+bool is_placeholder(const proto::CatalogEvent& event) {
+  return event.writes().empty() && event.epoch_number() == 0;
+}
+
 bool publishes_manifest(const proto::CatalogEvent& event, const proto::BatchRecord& batch) {
   return batch.state() == proto::BATCH_STATE_COMMITTED &&
          (batch.commit_sequence() == event.sequence() ||

@@ -18,6 +18,11 @@ inline const std::string kLateEventPrefix = "late_events/";
 
 bool has_write(const proto::CatalogEvent& event, const std::string& key);
 
+std::vector<proto::BatchRecord> list_batch_writes(const proto::CatalogEvent& event);
+
+/// Whether a recovery has inserted `event` in place of one whose record was lost.
+bool is_placeholder(const proto::CatalogEvent& event);
+
 /// Whether the record of `event`, which writes `batch`, is the one for the batch's manifest.
 bool publishes_manifest(const proto::CatalogEvent& event, const proto::BatchRecord& batch);
 

@@ -101,14 +101,9 @@ const StoredEvent* find_contested_end(const History& history) {
 }
 
 std::vector<proto::BatchRecord> list_committed_writes(const proto::CatalogEvent& event) {
-  std::vector<proto::BatchRecord> records;
-  for (const proto::CatalogWrite& write : event.writes()) {
-    if (proto::BatchRecord record; write.key().starts_with(kBatchPrefix) &&
-                                   record.ParseFromString(write.value()) &&
-                                   record.state() == proto::BATCH_STATE_COMMITTED) {
-      records.push_back(std::move(record));
-    }
-  }
+  std::vector<proto::BatchRecord> records = list_batch_writes(event);
+  std::erase_if(records,
+                [](const auto& record) { return record.state() != proto::BATCH_STATE_COMMITTED; });
   return records;
 }
 
@@ -190,7 +185,7 @@ History keep_latest_history(const EventIndex& events, CatalogPosition watermark,
     const auto found = history.events.find(sequence);
     const proto::CatalogEvent& event = merged.events.emplace_back(
         found == history.events.end() ? make_placeholder(sequence) : found->second->event);
-    if (event.writes().empty() && event.epoch_number() == 0) {
+    if (is_placeholder(event)) {
       merged.absent_sequences.insert(sequence);
     } else if (ends_recovery(event)) {
       merged.former_absent_sequences = {event.absent_sequences().begin(),
@@ -290,6 +285,9 @@ void repair_history(const History& history, uint32_t epoch_number, MergedHistory
       }
     }
   }
+  for (const proto::BatchRecord& record : apply_repeated_withdrawals(merged)) {
+    apply_writes({{make_batch_key(record.attempt_id()), record.SerializeAsString()}});
+  }
   for (const proto::BatchRecord& record : remove_superseded_batches(merged)) {
     const std::string key = make_batch_key(record.attempt_id());
     if (record.state() == proto::BATCH_STATE_WITHDRAWN) {
@@ -375,6 +373,17 @@ bool MergedHistory::has_commit(const proto::BatchRecord& record) const {
     return std::ranges::count(list_committed_writes(event), record.attempt_id(),
                               &proto::BatchRecord::attempt_id) != 0;
   });
+}
+
+bool MergedHistory::is_imported_withdrawal(const proto::BatchRecord& record) const {
+  const uint64_t event_index = record.commit_sequence() - 1;
+  const bool has_lost_commit = event_index < events.size() && is_placeholder(events[event_index]);
+  const auto is_origin = [&](const auto& entry) {
+    return entry.first == record.attempt_id() ||
+           make_name_tombstone_id(entry.first) == record.attempt_id();
+  };
+  return record.state() == proto::BATCH_STATE_WITHDRAWN && !has_lost_commit &&
+         std::ranges::none_of(manifest_digests, is_origin);
 }
 
 proto::Manifest MergedHistory::load_manifest(const proto::BatchRecord& record) const {

@@ -44,6 +44,9 @@ using BatchComparison =
 struct MergedHistory {
   /// Whether `events` has committed the batch, even if it was withdrawn later.
   bool has_commit(const proto::BatchRecord& record) const;
+  /// Whether a restore has added `record` as withdrawn. Its `commit_sequence` is then that of the
+  /// restore, and it has never had its name or its samples in this cluster.
+  bool is_imported_withdrawal(const proto::BatchRecord& record) const;
   /// Also finds that of a withdrawn batch. Returns an empty manifest when no record holds it.
   proto::Manifest load_manifest(const proto::BatchRecord& record) const;
   /// As load_manifest(), but cached.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/batch_origins.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/event_history.h"
 #include "catalog/part_set.h"
@@ -11,10 +12,36 @@ namespace {
 
 constexpr int kMaxStopAttemptCount = 10;
 
+/// Returns the freezes that were created with `omitted`.
+std::vector<proto::FreezeRecord> list_former_freezes(const CatalogSnapshot& snapshot,
+                                                     std::span<const proto::CatalogEvent> events,
+                                                     const proto::BatchRecord& omitted) {
+  const auto is_listed = [&](const proto::CatalogEvent& event) {
+    return std::ranges::count(event.absent_sequences(), omitted.commit_sequence()) != 0;
+  };
+  // The recoveries of earlier releases listed no absent events.
+  const bool was_listed = std::ranges::any_of(events, is_listed);
+  std::vector<proto::FreezeRecord> freezes;
+  for (const KeyValue* entry : snapshot.list_values(kFreezePrefix)) {
+    auto freeze = snapshot.parse_value<proto::FreezeRecord>(entry->key);
+    bool was_absent = false;
+    for (const proto::CatalogEvent& event : events) {
+      if (event.sequence() >= freeze.sequence()) break;
+      if (event.sequence() <= omitted.commit_sequence()) continue;
+      if (was_listed ? ends_recovery(event) : event.writes().empty()) {
+        was_absent = !was_listed || is_listed(event);
+      }
+    }
+    if (!was_absent && is_in_freeze(omitted, freeze)) freezes.push_back(std::move(freeze));
+  }
+  return freezes;
+}
+
 }  // namespace
 
-std::vector<proto::BatchRecord> list_omitted_batches(const EventValues& values,
-                                                     const CatalogSnapshot& snapshot) {
+std::vector<proto::BatchRecord> list_omitted_batches(const CatalogSnapshot& snapshot) {
+  EventValues values;
+  for (const proto::CatalogEvent& event : list_events(snapshot)) replay_event(event, values);
   std::vector<proto::BatchRecord> records = list_batch_records(values);
   std::erase_if(records, [&](const proto::BatchRecord& record) {
     return record.state() != proto::BATCH_STATE_COMMITTED ||
@@ -23,10 +50,29 @@ std::vector<proto::BatchRecord> list_omitted_batches(const EventValues& values,
   return records;
 }
 
-bool has_omitted_batch(const CatalogSnapshot& snapshot) {
-  EventValues values;
-  for (const proto::CatalogEvent& event : list_events(snapshot)) replay_event(event, values);
-  return !list_omitted_batches(values, snapshot).empty();
+void rejoin_freezes(const CatalogSnapshot& snapshot, uint64_t batch_id,
+                    uint64_t backup_commit_sequence, proto::BatchRecord& record) {
+  std::vector<proto::BatchRecord> former_records = list_omitted_batches(snapshot);
+  std::erase_if(former_records, [&](const proto::BatchRecord& omitted) {
+    return get_batch_origin(snapshot, {.record = omitted}).batch_id() != batch_id;
+  });
+  const std::vector<proto::CatalogEvent> events = list_events(snapshot);
+  if (const uint64_t event_index = backup_commit_sequence - 1;
+      former_records.empty() && event_index < events.size() &&
+      is_placeholder(events[event_index])) {
+    proto::BatchRecord& lost = former_records.emplace_back();
+    lost.set_attempt_id(batch_id);
+    lost.set_commit_sequence(backup_commit_sequence);
+  }
+  if (former_records.empty()) return;
+  record.set_former_commit_sequence(get_order_sequence(former_records.front()));
+  std::set<uint64_t> freeze_ids;
+  for (const proto::BatchRecord& omitted : former_records) {
+    for (const proto::FreezeRecord& freeze : list_former_freezes(snapshot, events, omitted)) {
+      freeze_ids.insert(compute_freeze_id(freeze));
+    }
+  }
+  record.mutable_rejoined_freeze_ids()->Assign(freeze_ids.begin(), freeze_ids.end());
 }
 
 std::set<uint64_t> list_attempts_with_content(const CatalogSnapshot& snapshot) {

@@ -9,11 +9,13 @@
 
 namespace fidelis {
 
-/// Returns the batches that are committed in `values`, and unknown to `snapshot`.
-std::vector<proto::BatchRecord> list_omitted_batches(const EventValues& values,
-                                                     const CatalogSnapshot& snapshot);
+/// Returns the batches that the events of `snapshot` commit, and that it lacks, in commit order.
+std::vector<proto::BatchRecord> list_omitted_batches(const CatalogSnapshot& snapshot);
 
-bool has_omitted_batch(const CatalogSnapshot& snapshot);
+/// Gives `record`, a restored batch, the position and the freezes that `batch_id` had before a
+/// recovery left it out. If its commit's record is lost, `backup_commit_sequence` stands for it.
+void rejoin_freezes(const CatalogSnapshot& snapshot, uint64_t batch_id,
+                    uint64_t backup_commit_sequence, proto::BatchRecord& record);
 
 /// Returns the committed batches, and the ingests with a finished part.
 std::set<uint64_t> list_attempts_with_content(const CatalogSnapshot& snapshot);

@@ -147,6 +147,7 @@ Status check_reservation(const MergedHistory& history, const proto::PartPlan& pl
   std::set<std::string> tombstone_keys;
   for (const proto::BatchRecord& record : list_batch_records(history.values)) {
     if (tombstone_keys.contains(make_batch_key(record.attempt_id()))) continue;
+    if (!is_merged && history.is_imported_withdrawal(record)) continue;
     // The plan has taken the name while a recovery had left this batch out.
     const bool has_returned = record.batch_name() == reservation.batch_name() &&
                               !history.absent_sequences.contains(record.commit_sequence());

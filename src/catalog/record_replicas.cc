@@ -121,12 +121,20 @@ MachineList RecordReplicas::list_undrained_machines() const {
   return machines;
 }
 
-MachineList RecordReplicas::select_members(const RecordSet& set) const {
+MachineList RecordReplicas::select_members(const RecordSet& set,
+                                           const CatalogSnapshot& snapshot) const {
   MachineSet writable_machines;
   for (const proto::HeartbeatRequest& node : nodes_) {
     if (node.is_writable()) writable_machines.insert(node.machine());
   }
-  return fidelis::select_members(set, list_undrained_machines(), writable_machines, policy_);
+  Topology topology;
+  for (const auto& [node_id, node] : snapshot.get_nodes()) {
+    topology.set_rack(node.record.machine(), node.record.rack());
+  }
+  for (const proto::HeartbeatRequest& node : nodes_) topology.set_rack(node.machine(), node.rack());
+  for (const std::string& machine : drained_machines_) topology.set_rack(machine, "");
+  return fidelis::select_members(set, list_undrained_machines(), writable_machines,
+                                 FaultPolicy(std::move(topology)));
 }
 
 template <typename Record>
@@ -364,7 +372,8 @@ Status RecordReplicas::replicate_events(
   for (const proto::CatalogEvent& event : events) {
     const MachineList holders = list_holders(make_record_name(event));
     if (std::ranges::all_of(state.groups, [&](const NodeGroup& group) {
-          return count_members(group.machines, holders) >= kRecordCopyCount;
+          return count_members(group.machines, holders) >= kRecordCopyCount &&
+                 find_crowded_rack(group, holders).empty();
         })) {
       continue;
     }
@@ -393,6 +402,15 @@ MachineList RecordReplicas::list_holders(const std::string& name) const {
   return machines;
 }
 
+std::string_view RecordReplicas::find_crowded_rack(const NodeGroup& group,
+                                                   const MachineList& holders) const {
+  MachineSet machines;
+  for (const auto& [machine, node_ids] : holders) {
+    if (group.machines.contains(machine)) machines.insert(machine);
+  }
+  return fidelis::find_crowded_rack(machines, group.writable_machines, policy_.get_topology());
+}
+
 Result<RecordReplicas::WriteState> RecordReplicas::begin_writes() const {
   WriteState state;
   state.set = FIDELIS_TRY(read_record_set());
@@ -402,7 +420,9 @@ Result<RecordReplicas::WriteState> RecordReplicas::begin_writes() const {
   state.groups.push_back({list_undrained_machines()});
   for (NodeGroup& group : state.groups) {
     for (const proto::HeartbeatRequest& node : nodes_) {
-      if (has_node(group.machines, node.machine(), node.node_id())) group.nodes.push_back(&node);
+      if (!has_node(group.machines, node.machine(), node.node_id())) continue;
+      group.nodes.push_back(&node);
+      if (node.is_writable()) group.writable_machines.insert(node.machine());
     }
   }
   return state;
@@ -426,18 +446,26 @@ Status RecordReplicas::spread_record(const proto::PutRecordRequest& request, uin
   std::set<uint32_t> called_node_ids;
   state.spare_count = 0;
   for (const NodeGroup& group : state.groups) {
-    while (count_members(group.machines, holders) < kRecordCopyCount) {
+    while (true) {
+      const bool has_copy_count = count_members(group.machines, holders) >= kRecordCopyCount;
+      // Once 7 machines hold the record, only those outside this rack count, and 3 are needed.
+      const std::string_view crowded_rack = has_copy_count ? find_crowded_rack(group, holders) : "";
+      if (has_copy_count && crowded_rack.empty()) break;
+      const size_t required_count = has_copy_count ? kToleratedLossCount : kRecordCopyCount;
+      std::vector candidates = group.nodes;
+      std::erase_if(candidates, [&](const auto* node) {
+        return has_copy_count && node->rack() == crowded_rack;
+      });
       MachineSet machines;
-      for (const proto::HeartbeatRequest* node : group.nodes) {
+      for (const proto::HeartbeatRequest* node : candidates) {
         if (has_node(holders, node->machine(), node->node_id())) machines.insert(node->machine());
       }
       // Rendezvous hashing: coordinators that spread one record at once choose the same nodes.
-      std::vector candidates = group.nodes;
       std::ranges::sort(candidates, {},
                         [&](const auto* node) { return compute_node_rank(seed, node->node_id()); });
       NodeList targets;
       for (const proto::HeartbeatRequest* node : candidates) {
-        if (machines.size() < kRecordCopyCount + state.spare_count &&
+        if (machines.size() < required_count + state.spare_count &&
             !state.unreachable_machines.contains(node->machine()) &&
             !machines.contains(node->machine()) && called_node_ids.insert(node->node_id()).second) {
           machines.insert(node->machine());

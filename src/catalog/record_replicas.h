@@ -46,9 +46,14 @@ class RecordReplicas {
   void set_drained_machines(std::set<std::string> machines);
   /// Returns list_machines() without the drained ones.
   MachineList list_undrained_machines() const;
-  /// Applies select_members() to list_undrained_machines().
-  MachineList select_members(const RecordSet& set) const;
+  /// Applies select_members() to list_undrained_machines(), with the labels of absent machines from
+  /// `snapshot`.
+  MachineList select_members(const RecordSet& set, const CatalogSnapshot& snapshot) const;
 
+  /// Whether a node has an event or a machine list.
+  bool has_records() const {
+    return !listing_.event_record_names.empty() || !list_holders(kMachineListName).empty();
+  }
   /// Lacks the watermark.
   const RecordSummary& get_listing() const { return listing_; }
   /// Reads the watermarks too.
@@ -116,6 +121,8 @@ class RecordReplicas {
     MachineList machines;
     /// Those that have answered.
     std::vector<const proto::HeartbeatRequest*> nodes;
+    /// The machines of those that are writable.
+    MachineSet writable_machines;
   };
 
   /// What the writes of several records share.
@@ -143,11 +150,13 @@ class RecordReplicas {
   Status write_to_quorum(const std::string& name, const proto::MachineListRecord& record,
                          const RecordSet& set) const;
   MachineList list_holders(const std::string& name) const;
+  /// Applies find_crowded_rack() to the machines of `group`.
+  std::string_view find_crowded_rack(const NodeGroup& group, const MachineList& holders) const;
   /// Reads the record set, which must follow the commit of the events to be written.
   Result<WriteState> begin_writes() const;
   Status replicate_record(const proto::PutRecordRequest& request, uint64_t seed,
                           const std::function<Buffer()>& make_content, WriteState& state) const;
-  /// Adds nodes to `holders` until it has 7 machines of each group.
+  /// Adds nodes to `holders` until it has 7 machines of each group, and 3 outside any one rack.
   /// Errors: kUnavailable once the unreachable machines are more than the policy tolerates.
   Status spread_record(const proto::PutRecordRequest& request, uint64_t seed,
                        const std::function<Buffer()>& make_content, MachineList& holders,

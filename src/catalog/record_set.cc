@@ -35,6 +35,15 @@ bool can_add_member(const MachineSet& members, const std::string& machine,
              kToleratedLossCount;
 }
 
+bool is_rack_full(const MachineList& members, const std::string& machine,
+                  const Topology& topology) {
+  return std::cmp_greater_equal(
+      std::ranges::count_if(
+          members,
+          [&](const auto& member) { return topology.is_same_rack(member.first, machine); }),
+      kToleratedLossCount);
+}
+
 }  // namespace
 
 RecordSet parse_record_set(const proto::MachineListRecord& record) {
@@ -135,6 +144,25 @@ Status check_read_quorum(const RecordSet& set, const MachineList& nodes) {
   return check_coverage(set.successor, nodes);
 }
 
+std::string_view find_crowded_rack(const MachineSet& holders, const MachineSet& candidates,
+                                   const Topology& topology) {
+  for (const std::string& holder : holders) {
+    const auto is_outside = [&](const std::string& machine) {
+      return !topology.is_same_rack(machine, holder);
+    };
+    const size_t outside_count = std::ranges::count_if(holders, is_outside);
+    if (outside_count < kToleratedLossCount && 2 * outside_count < holders.size() &&
+        std::ranges::any_of(
+            candidates,
+            [&](const std::string& machine) {
+              return is_outside(machine) && !holders.contains(machine);
+            })) {
+      return topology.get_rack(holder);
+    }
+  }
+  return {};
+}
+
 MachineList select_members(const RecordSet& set, const MachineList& candidates,
                            const MachineSet& writable_machines, const FaultPolicy& policy) {
   std::vector<std::string> machines;
@@ -145,10 +173,21 @@ MachineList select_members(const RecordSet& set, const MachineList& candidates,
   });
   MachineList members;
   MachineSet member_names;
+  const Topology& topology = policy.get_topology();
   // Twice the size, because with 2 racks only one of them gets further members.
   for (const std::string& machine : policy.select_replicas(machines, 2 * kMaxRecordSetSize)) {
-    if (can_be_exclusive(members) && !can_add_member(member_names, machine, policy.get_topology()))
-      continue;
+    // The racks of a power cut do not fail at once, and a cold start must need none of them.
+    if (policy.tolerates_rack_loss() && is_rack_full(members, machine, topology)) {
+      for (const auto& member : set.members) {
+        if (!can_be_exclusive(members) && !member.second.empty() &&
+            !candidates.contains(member.first) && !topology.get_rack(member.first).empty() &&
+            !is_rack_full(members, member.first, topology)) {
+          members.insert(member);
+          member_names.insert(member.first);
+        }
+      }
+    }
+    if (can_be_exclusive(members) && !can_add_member(member_names, machine, topology)) continue;
     members.insert(*candidates.find(machine));
     member_names.insert(machine);
   }

@@ -56,10 +56,16 @@ Status check_coverage(const MachineList& expected, const MachineList& nodes);
 /// Applies check_coverage() to the members and to the successor.
 Status check_read_quorum(const RecordSet& set, const MachineList& nodes);
 
+/// Returns the rack that has most of `holders`, if fewer than 3 of them are outside it although
+/// `candidates` has another machine there. Otherwise the view is empty.
+std::string_view find_crowded_rack(const MachineSet& holders, const MachineSet& candidates,
+                                   const Topology& topology);
+
 /// Returns the members that `set` should have: 7 that are spread over the racks, and up to 12 while
 /// a cold start depends on no further rack. Writable machines come first, and then those with the
 /// lowest node IDs. If `candidates` are fewer than 7, present members stay, so that a write quorum
-/// never needs a larger share of the machines.
+/// never needs a larger share of the machines. `policy` has the labels of the undrained machines,
+/// also of absent ones. If those are 7 racks, an absent member stays before a rack gets a fourth.
 MachineList select_members(const RecordSet& set, const MachineList& candidates,
                            const MachineSet& writable_machines, const FaultPolicy& policy);
 /// Returns `set` with `target` as its successor, unless it has those members or another successor.

@@ -6,6 +6,7 @@
 #include "catalog/catalog_keys.h"
 #include "catalog/catalog_snapshot.h"
 #include "catalog/change_merge.h"
+#include "catalog/event_history.h"
 
 namespace fidelis {
 namespace {
@@ -67,7 +68,9 @@ std::vector<proto::BatchRecord> remove_superseded_batches(MergedHistory& merged)
   std::vector<proto::BatchRecord> superseded;
   for (const proto::BatchRecord& record : records) {
     const proto::Manifest manifest = merged.load_manifest(record);
-    if (record.state() == proto::BATCH_STATE_WITHDRAWN) withdrawn_names.add_batch(record, manifest);
+    if (record.state() == proto::BATCH_STATE_WITHDRAWN && !merged.is_imported_withdrawal(record)) {
+      withdrawn_names.add_batch(record, manifest);
+    }
     if (record.state() != proto::BATCH_STATE_COMMITTED) continue;
     const bool was_absent = merged.former_absent_sequences.contains(record.commit_sequence());
     const auto has_conflict = [&](const proto::BatchRecord* later) {
@@ -94,6 +97,33 @@ std::vector<proto::BatchRecord> remove_superseded_batches(MergedHistory& merged)
     merged.absent_sequences.insert(record.commit_sequence());
   }
   return superseded;
+}
+
+std::vector<proto::BatchRecord> apply_repeated_withdrawals(const MergedHistory& merged) {
+  const std::vector<proto::BatchRecord> records = list_batch_records(merged.values);
+  std::vector<std::pair<uint64_t, proto::BatchRecord>> pages;
+  for (const proto::CatalogEvent& event : merged.events) {
+    // The merge of another history's page has applied it by the withdrawal counts.
+    if (!event.merged_record_names().empty()) continue;
+    for (proto::BatchRecord& record : list_batch_writes(event)) {
+      if (record.repeats_withdrawal()) pages.emplace_back(event.sequence(), std::move(record));
+    }
+  }
+  std::vector<proto::BatchRecord> changed_records;
+  for (proto::BatchRecord record : records) {
+    if (record.state() != proto::BATCH_STATE_COMMITTED) continue;
+    std::unordered_set withdrawn_indexes(record.withdrawn_sample_indexes().begin(),
+                                         record.withdrawn_sample_indexes().end());
+    const int former_count = record.withdrawn_sample_indexes_size();
+    for (const auto& [sequence, page] : pages) {
+      if (sequence < record.commit_sequence()) continue;
+      for (const uint32_t index : merged.find_withdrawn_names(page, merged.load_manifest(record))) {
+        if (withdrawn_indexes.insert(index).second) record.add_withdrawn_sample_indexes(index);
+      }
+    }
+    if (record.withdrawn_sample_indexes_size() != former_count) changed_records.push_back(record);
+  }
+  return changed_records;
 }
 
 EventValues exclude_absent_batches(const MergedHistory& merged) {

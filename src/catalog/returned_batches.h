@@ -14,6 +14,10 @@ namespace fidelis {
 /// has been withdrawn stays out with a warning, and make_name_tombstone() stands for it.
 std::vector<proto::BatchRecord> remove_superseded_batches(MergedHistory& merged);
 
+/// Returns the records that lose samples, since their names were withdrawn once more while those
+/// batches were left out (BatchRecord.repeats_withdrawal).
+std::vector<proto::BatchRecord> apply_repeated_withdrawals(const MergedHistory& merged);
+
 /// Returns the writes that exclude each batch from the freezes that were created without it.
 EventValues exclude_absent_batches(const MergedHistory& merged);
 

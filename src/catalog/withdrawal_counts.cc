@@ -8,6 +8,14 @@
 #include "catalog/value_parsing.h"
 
 namespace fidelis {
+namespace {
+
+/// A page (catalog/name_hash_pages.h) repeats the names of its batch.
+bool is_page_of_batch(const proto::BatchRecord& record) {
+  return record.state() == proto::BATCH_STATE_ABORTED && !record.repeats_withdrawal();
+}
+
+}  // namespace
 
 WithdrawalCounts count_withdrawals(std::span<const proto::CatalogEvent* const> events,
                                    const MergedHistory& merged) {
@@ -21,9 +29,9 @@ WithdrawalCounts count_withdrawals(std::span<const proto::CatalogEvent* const> e
       const auto former =
           parse_message<proto::BatchRecord>(std::exchange(values[write.key()], write.value()));
       const auto record = parse_message<proto::BatchRecord>(write.value());
-      // A recovery repeats a withdrawal in any number of batches, and a page that of its batch.
-      const bool is_repeated = event->epoch_number() != open_epoch_number ||
-                               record.state() == proto::BATCH_STATE_ABORTED;
+      // A recovery repeats a withdrawal in any number of batches.
+      const bool is_repeated =
+          event->epoch_number() != open_epoch_number || is_page_of_batch(record);
       for (const uint64_t hash : merged.list_withdrawn_hashes(record, former)) {
         if (!is_repeated || !counts.contains(hash)) ++counts[hash];
       }
@@ -35,9 +43,8 @@ WithdrawalCounts count_withdrawals(std::span<const proto::CatalogEvent* const> e
 WithdrawalCounts count_withdrawn_names(const EventValues& values, const MergedHistory& merged) {
   WithdrawalCounts counts;
   for (const proto::BatchRecord& record : list_batch_records(values)) {
-    // A page (catalog/name_hash_pages.h) repeats the names of its batch.
-    const bool is_page = record.state() == proto::BATCH_STATE_ABORTED;
-    // A name tombstone repeats them too, and is counted instead.
+    const bool is_page = is_page_of_batch(record);
+    // A name tombstone repeats the names of its batch, and is counted instead.
     for (const uint64_t hash : merged.list_withdrawn_hashes(
              record, parse_value<proto::BatchRecord>(values, make_name_tombstone_key(record))))
       counts[hash] += is_page ? 0 : 1;

@@ -7,6 +7,7 @@
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/name_hash_pages.h"
+#include "catalog/omitted_withdrawals.h"
 #include "catalog/pending_events.h"
 #include "catalog/request_log.h"
 #include "catalog/withdrawal.h"
@@ -278,6 +279,7 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_batch(
   response.set_sequence(snapshot.get_last_sequence());
   if (snapshot.find_committed_batch(request.batch_name()) == nullptr &&
       has_withdrawn_batch(snapshot, request.batch_name())) {
+    FIDELIS_TRY(check_omitted_batch_name(snapshot, request.batch_name()));
     return response;
   }
   const auto index = FIDELIS_TRY(indexes_.get_index(snapshot));
@@ -322,6 +324,8 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_samples(
   response.set_sequence(snapshot->get_last_sequence());
   const SamplesByAttempt samples =
       FIDELIS_TRY(locate_withdrawal(*snapshot, *index, request, response));
+  FIDELIS_TRY(
+      withdraw_omitted_samples(context_.catalog, context_.event_log, *snapshot, request, response));
   // An event per batch keeps each within etcd's limits.
   for (const Batch* batch : snapshot->list_committed_batches()) {
     const auto entry = samples.find(batch->record.attempt_id());

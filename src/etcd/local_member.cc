@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "cluster/fault_policy.h"
 #include "etcd/leadership_transfer.h"
 #include "etcd/revoked_hosts.h"
 
@@ -240,6 +241,11 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
                                 1 + (bootstrap_duration / kBootstrapTimeout));
   // The initial voters may all have become standbys of a cluster that exists.
   if (directory_.awaits_membership() && !has_leader) decision = StartDecision::kTooFewLogs;
+  // Or they may be one rack that has lost its disks, while the other racks are still off.
+  if (decision == StartDecision::kBootstrap && epoch_ == 0 &&
+      directory_.list_absent_standbys(peer_reports).size() > kToleratedLossCount) {
+    decision = StartDecision::kTooFewLogs;
+  }
 
   Status status;
   if (!is_member) {

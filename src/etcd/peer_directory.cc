@@ -109,6 +109,16 @@ bool PeerDirectory::awaits_membership() const {
   return has_initial_membership() && !unconfirmed_addresses_.empty();
 }
 
+std::vector<std::string> PeerDirectory::list_absent_standbys(
+    const std::vector<Report>& reports) const {
+  std::vector<std::string> addresses = config_.standbys;
+  std::erase(addresses, config_.supervisor_address);
+  for (const Report& report : reports) {
+    std::erase(addresses, report.candidate().supervisor_address());
+  }
+  return addresses;
+}
+
 void PeerDirectory::answer_probe(const Report& report, ServerCall& call) {
   record_request(report, call.get_peer());
   if (get_own_report_age() > kMaxOwnReportAge) {

@@ -35,6 +35,10 @@ class PeerDirectory : public PeerTable {
   /// verified names other members. Those are probed too.
   bool awaits_membership() const;
 
+  /// Returns the configured standbys that have not answered with one of `reports`.
+  std::vector<std::string> list_absent_standbys(
+      const std::vector<proto::SupervisorReport>& reports) const;
+
  private:
   PeerDirectory(const EtcdConfig& config, const MonotonicClock& clock);
   void answer_probe(const proto::SupervisorReport& report, ServerCall& call);

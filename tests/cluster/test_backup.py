@@ -331,9 +331,8 @@ def test_backup_keeps_a_batch_that_a_recovery_has_omitted(cluster, directory):
     assert 'has lost batch "a"' in run_failing(cluster, "backup", "create", backup)
     cluster.run_command("backup", "verify", backup)
 
-    # The recovered freeze has no batch, and never changes.
-    assert 'freeze "first"' in run_failing(cluster, "backup", "restore", backup, "--yes")
-    assert cluster.view_records() == records
+    cluster.run_command("backup", "restore", backup, "--yes")
+    assert cluster.view_records() == cluster.view_records("--freeze=first") == records
     assert "copied 0 chunks" in cluster.run_command("backup", "create", backup).stderr
 
 

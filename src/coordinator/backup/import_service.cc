@@ -6,6 +6,7 @@
 #include "catalog/batch_origins.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/omitted_batches.h"
 #include "coordinator/add_method.h"
 #include "coordinator/ingest/batch_conflicts.h"
 #include "coordinator/ingest/batch_publication.h"
@@ -97,6 +98,7 @@ Status ImportService::publish_import(const CatalogSnapshot& snapshot, Batch batc
   batch.record.set_decided_withdrawal_count(source.decided_withdrawal_count());
   batch.record.set_commit_unix_seconds(source.commit_unix_seconds());
   FIDELIS_TRY(check_withdrawals(batch, manifest));
+  rejoin_freezes(snapshot, request.origin().batch_id(), source.commit_sequence(), batch.record);
 
   const auto index = FIDELIS_TRY(indexes_.get_index(snapshot));
   // An earlier release may have accepted definitions that this one would refuse.
@@ -149,27 +151,44 @@ Result<proto::Empty> ImportService::import_freeze(const proto::ImportFreezeReque
   FIDELIS_TRY(check_name("freeze", name));
   const std::set<uint64_t> batch_ids(request.freeze().batch_ids().begin(),
                                      request.freeze().batch_ids().end());
-  FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) -> Status {
+  bool has_changed_batch = true;
+  const auto attempt_import = [&](const CatalogSnapshot& snapshot) -> Status {
     const std::string key = kFreezePrefix + name;
     const bool exists = snapshot.find_value(key) != nullptr;
     const auto existing = snapshot.parse_value<proto::FreezeRecord>(key);
     proto::FreezeRecord freeze = request.freeze().record();
     freeze.set_sequence(snapshot.get_last_sequence() + 1);
     freeze.clear_excluded_attempt_ids();
+    std::vector<const Batch*> rejoining_batches;
     for (const Batch* batch : snapshot.list_committed_batches()) {
       const bool is_member = batch_ids.contains(get_batch_origin(snapshot, *batch).batch_id());
       if (!is_member) freeze.add_excluded_attempt_ids(batch->record.attempt_id());
       if (exists && is_member != is_in_freeze(batch->record, existing)) {
+        if (is_member && compute_freeze_id(existing) == compute_freeze_id(freeze)) {
+          rejoining_batches.push_back(batch);
+          continue;
+        }
         return make_error(ErrorCode::kAlreadyExists,
                           "freeze \"{}\" already exists {} batch \"{}\", and never changes", name,
                           is_member ? "without" : "with", batch->record.batch_name());
       }
     }
-    if (exists) return {};
-    FIDELIS_TRY(context_.event_log.append_event(
-        snapshot, Transaction().put_value(key, freeze.SerializeAsString())));
+    Transaction transaction;
+    // An event per batch keeps each within etcd's limits.
+    has_changed_batch = !rejoining_batches.empty();
+    if (has_changed_batch) {
+      proto::BatchRecord record = rejoining_batches.front()->record;
+      record.add_rejoined_freeze_ids(compute_freeze_id(freeze));
+      add_record_change(*rejoining_batches.front(), record, transaction);
+    } else if (exists) {
+      return {};
+    } else {
+      transaction.put_value(key, freeze.SerializeAsString());
+    }
+    FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(transaction)));
     return {};
-  }));
+  };
+  while (has_changed_batch) FIDELIS_TRY(retry_transaction(context_.catalog, attempt_import));
   FIDELIS_TRY(context_.event_log.replicate_events());
   return proto::Empty();
 }

@@ -83,7 +83,11 @@ class MatrixIndex {
   std::vector<const IndexedBatch*> list_batches(const proto::FreezeRecord* freeze) const;
   /// Zero without a batch.
   uint64_t get_last_commit_sequence() const {
-    return batches_.empty() ? 0 : batches_.back().record.commit_sequence();
+    uint64_t sequence = 0;
+    for (const IndexedBatch& batch : batches_) {
+      sequence = std::max(sequence, batch.record.commit_sequence());
+    }
+    return sequence;
   }
 
   /// Does not find a withdrawn sample.

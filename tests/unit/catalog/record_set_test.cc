@@ -60,6 +60,37 @@ TEST(RecordSet, GrowsWhileAColdStartDependsOnNoFurtherRack) {
   }
 }
 
+/// Each element of `racks` has the machines of one rack.
+Topology make_topology(std::initializer_list<std::string> racks) {
+  Topology topology;
+  for (const std::string& rack : racks) {
+    for (const char name : rack) topology.set_rack({name}, rack);
+  }
+  return topology;
+}
+
+/// Regression test for H125.
+TEST(RecordSet, KeepsAnAbsentMemberBeforeOneOfSevenRacksGetsAFourth) {
+  const FaultPolicy policy(make_topology({"abcde", "f", "g", "h", "ij", "kl", "mn"}));
+  const RecordSet set{{}, select_members({}, make_nodes("abcdefghijklmn"), {}, policy), true};
+  EXPECT_EQ(select_members(set, make_nodes("abcdefgh"), {}, policy), make_nodes("abcfghi"));
+  EXPECT_EQ(select_members(set, make_nodes("abcdef"), {}, policy), make_nodes("abcfghi"));
+}
+
+/// Regression test for L66.
+TEST(RecordSet, RackIsCrowdedWhileFewerThanThreeHoldersAreOutsideIt) {
+  const Topology topology = make_topology({"abcdefghi", "xyz"});
+  const auto find_rack = [&](std::string_view holders, std::string_view candidates) {
+    return find_crowded_rack(list_set_machines({.members = make_nodes(holders)}),
+                             list_set_machines({.members = make_nodes(candidates)}), topology);
+  };
+  EXPECT_EQ(find_rack("abcdefg", "abcdefghixyz"), "abcdefghi");
+  EXPECT_EQ(find_rack("abcdexy", "abcdefghixyz"), "abcdefghi");
+  EXPECT_EQ(find_rack("abcdxyz", "abcdefghixyz"), "");
+  EXPECT_EQ(find_rack("abcdefx", "abcdefghix"), "");
+  EXPECT_EQ(find_rack("1234567", "123456789"), "");
+}
+
 TEST(RecordSet, StoredRecordKeepsTheSetAndTheDataHolders) {
   const RecordSet set{{2, 9, 1}, make_nodes("abcdefg"), true, make_nodes("defghij")};
   const auto record = make_set_record({}, {2, 0, 9}, set, make_nodes("defghijk"));

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+
+#include "catalog/event_log.h"
+#include "proto/coordinator.pb.h"
+
+// A name that the catalog knows only as withdrawn may have been used again by a batch that a
+// recovery has left out, and that a later recovery or a restore returns.
+
+namespace fidelis {
+
+/// Withdraws the names of `request` at `response.former_name_indexes`, which no batch of `snapshot`
+/// has, from the batches that are left out. Errors: kFailedPrecondition if one of those has such a
+/// name, and `request` does not allow reused names; those of retry_transaction().
+Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
+                                const CatalogSnapshot& snapshot,
+                                const proto::WithdrawRequest& request,
+                                const proto::WithdrawResponse& response);
+
+/// For a `batch_name` that only withdrawn batches of `snapshot` have. Errors: kFailedPrecondition
+/// if a later batch may have it.
+Status check_omitted_batch_name(const CatalogSnapshot& snapshot, const std::string& batch_name);
+
+}  // namespace fidelis
