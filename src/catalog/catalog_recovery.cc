@@ -75,7 +75,11 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
     FIDELIS_TRY(reset_record_set(*load->snapshot, replicas));
     response.add_warnings("the record set had fewer than 4 writable members, and was replaced");
   }
-  if (step.kind == Kind::kNone && context.catalog.is_admitted(load->load_id)) return response;
+  if (step.kind == Kind::kNone && context.catalog.is_admitted(load->load_id)) {
+    // The nodes that a later epoch has fenced may all be out of reach.
+    if (!coverage) FIDELIS_TRY(context.check_epoch());
+    return response;
+  }
   if (coverage && step.kind != Kind::kNone && !request.allows_incomplete() &&
       context.registry.has_recent_node_start()) {
     // The stripes are restored from the chunks, which may be on machines without any record.

@@ -116,8 +116,9 @@ class CatalogRestoration {
     const PeriodicTask renewal_task(kRunRenewalInterval, [this] {
       std::ignore = commit_fenced_transaction(Transaction().put_value(kRecoveryLeaseKey, ""));
     });
-    for (const auto& [node_id, node] :
+    for (auto& [node_id, node] :
          recover_node_list(context_.session.get_rpc_client(), replicas_.get_nodes())) {
+      node.clear_disk_revision();
       FIDELIS_TRY(put_value(make_node_key(node_id), node.SerializeAsString()));
     }
     FIDELIS_TRY(restore_values());

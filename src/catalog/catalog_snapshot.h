@@ -48,6 +48,11 @@ bool is_in_freeze(const proto::BatchRecord& batch, const proto::FreezeRecord& fr
 struct RegisteredNode {
   proto::NodeRecord record;
   int64_t mod_revision = 0;
+
+  /// The revision that has registered its present disk.
+  int64_t get_disk_revision() const {
+    return record.disk_revision() != 0 ? record.disk_revision() : mod_revision;
+  }
 };
 
 /// The whole catalog at one revision. Published snapshots are immutable, and share all that did

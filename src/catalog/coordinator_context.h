@@ -60,6 +60,16 @@ struct CoordinatorContext {
   std::function<Status(const ServerCall&)> confirm_read_access;
   /// DiskWatchdog::check_disk().
   std::function<Status()> check_disk;
+  /// Fails if this coordinator serves a catalog that a recovery may have replaced.
+  /// Errors: those of EpochLease::check_lease().
+  std::function<Status()> check_epoch;
+
+  /// A replaced catalog answers nothing, so this is retryable in place of any final `outcome`.
+  template <typename Outcome>
+  Outcome confirm_outcome(Outcome outcome) const {
+    if (outcome || !outcome.get_error().is_retryable()) FIDELIS_TRY(check_epoch());
+    return outcome;
+  }
 };
 
 }  // namespace fidelis

@@ -250,11 +250,14 @@ void NodeRegistry::register_nodes() {
       const bool is_new = node == snapshot->get_nodes().end();
       if (!is_new && is_registered_as(node->second.record, contact.heartbeat)) continue;
       if (!is_new && !is_same_node(node->second.record, contact.heartbeat)) continue;
+      proto::NodeRecord record = make_node_record(contact.heartbeat);
+      if (!is_new && node->second.record.disk_id() == record.disk_id()) {
+        record.set_disk_revision(node->second.get_disk_revision());
+      }
       // An old heartbeat must not undo what another coordinator registered from a newer one.
       if (!is_recent(contact, now)) continue;
       transaction.require_revision(make_node_key(node_id), is_new ? 0 : node->second.mod_revision)
-          .put_value(make_node_key(node_id),
-                     make_node_record(contact.heartbeat).SerializeAsString());
+          .put_value(make_node_key(node_id), record.SerializeAsString());
       if (transaction.puts.size() == kMaxRegistrationsPerTransaction) break;
     }
   }

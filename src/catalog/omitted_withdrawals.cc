@@ -1,8 +1,11 @@
 #include "catalog/omitted_withdrawals.h"
 
 #include <algorithm>
+#include <map>
+#include <optional>
 #include <ranges>
 #include <span>
+#include <unordered_map>
 #include <unordered_set>
 
 #include "base/random.h"
@@ -18,17 +21,38 @@ namespace {
 
 using Events = std::span<const proto::CatalogEvent>;
 
-/// Removes the names that a batch or a repeated withdrawal after `sequence` has withdrawn.
-void erase_later_withdrawals(const CatalogSnapshot& snapshot, Events events, uint64_t sequence,
-                             std::unordered_set<uint64_t>& hashes) {
-  for (const proto::CatalogEvent& event : events | std::views::drop(sequence)) {
+/// By the hash of a name: no batch up to that commit sequence has it as a sample.
+using ClearedSequences = std::unordered_map<uint64_t, uint64_t>;
+
+/// A withdrawal covers the batches up to its own, and a repeated one all that precede it.
+void raise_cleared_sequences(const CatalogSnapshot& snapshot, Events events,
+                             ClearedSequences& sequences) {
+  for (const proto::CatalogEvent& event : events) {
     for (const proto::BatchRecord& record : list_batch_writes(event)) {
       const Batch* batch = snapshot.find_batch(record.attempt_id());
       if (batch == nullptr || !(record.repeats_withdrawal() || publishes_manifest(event, record)))
         continue;
-      for (const uint64_t hash : hash_withdrawn_names(*batch)) hashes.erase(hash);
+      for (const uint64_t hash : hash_withdrawn_names(*batch)) {
+        if (sequences.contains(hash)) sequences[hash] = event.sequence();
+      }
     }
   }
+}
+
+/// Returns the last committed record of each batch that is omitted or withdrawn, by attempt ID.
+std::map<uint64_t, proto::BatchRecord> list_absent_batches(const CatalogSnapshot& snapshot,
+                                                           Events events) {
+  std::map<uint64_t, proto::BatchRecord> records;
+  for (const proto::CatalogEvent& event : events) {
+    for (proto::BatchRecord& record : list_batch_writes(event)) {
+      const Batch* batch = snapshot.find_batch(record.attempt_id());
+      if (record.state() == proto::BATCH_STATE_COMMITTED &&
+          (batch == nullptr || !batch->is_committed())) {
+        records[record.attempt_id()] = record;
+      }
+    }
+  }
+  return records;
 }
 
 /// Returns an empty manifest if no live node holds it.
@@ -45,32 +69,33 @@ Result<proto::Manifest> read_manifest(RecordReplicas& replicas, Events events,
   return proto::Manifest();
 }
 
-Status check_omitted_samples(RecordReplicas& replicas, const CatalogSnapshot& snapshot,
-                             Events events, const proto::BatchRecord& omitted,
-                             std::unordered_set<uint64_t> hashes) {
-  erase_later_withdrawals(snapshot, events, omitted.commit_sequence(), hashes);
-  if (hashes.empty()) return {};
-  const proto::Manifest manifest = FIDELIS_TRY(read_manifest(replicas, events, omitted));
-  const std::unordered_set withdrawn_indexes(omitted.withdrawn_sample_indexes().begin(),
-                                             omitted.withdrawn_sample_indexes().end());
+Status check_absent_samples(const proto::BatchRecord& absent, const proto::Manifest& manifest,
+                            const ClearedSequences& sequences) {
+  const std::unordered_set withdrawn_indexes(absent.withdrawn_sample_indexes().begin(),
+                                             absent.withdrawn_sample_indexes().end());
   for (int index = 0; index < manifest.sample_names_size(); ++index) {
     const std::string& name = manifest.sample_names(index);
-    if (withdrawn_indexes.contains(index) || !hashes.contains(hash_sample_name(name))) continue;
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "sample \"{}\" was withdrawn, and batch \"{}\", which a recovery has left "
-                      "out, has the name too; pass --allow-reused-names to withdraw that one",
-                      name, omitted.batch_name());
+    const auto cleared = sequences.find(hash_sample_name(name));
+    if (cleared == sequences.end() || cleared->second >= absent.commit_sequence() ||
+        withdrawn_indexes.contains(index)) {
+      continue;
+    }
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "sample \"{}\" was withdrawn, and batch \"{}\", which a recovery or a restore "
+        "may return, has the name too; pass --allow-reused-names to withdraw that one",
+        name, absent.batch_name());
   }
   return {};
 }
 
 Status append_repeated_withdrawal(Catalog& catalog, EventLog& event_log,
-                                  const std::unordered_set<uint64_t>& hashes) {
+                                  const ClearedSequences& sequences) {
   proto::BatchRecord names;
   names.set_attempt_id(generate_random_id());
-  names.set_batch_name("(omitted)");
+  names.set_batch_name("(absent)");
   names.set_state(proto::BATCH_STATE_ABORTED);
-  names.mutable_withdrawn_name_hashes()->Assign(hashes.begin(), hashes.end());
+  for (const auto& [hash, sequence] : sequences) names.add_withdrawn_name_hashes(hash);
   std::vector<proto::BatchRecord> pages = take_name_hash_pages(names);
   pages.push_back(std::move(names));
   for (proto::BatchRecord& page : pages) {
@@ -93,27 +118,33 @@ Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
                                 const proto::WithdrawRequest& request,
                                 const proto::WithdrawResponse& response) {
   if (response.former_name_indexes().empty()) return {};
-  std::unordered_set<uint64_t> hashes;
+  ClearedSequences sequences;
   for (const uint32_t index : response.former_name_indexes()) {
-    hashes.insert(hash_sample_name(request.sample_names(static_cast<int>(index))));
+    sequences[hash_sample_name(request.sample_names(static_cast<int>(index)))] = 0;
   }
   const std::vector<proto::CatalogEvent> events = list_events(snapshot);
-  const std::vector<proto::BatchRecord> omitted_batches = list_omitted_batches(snapshot);
-  if (!request.allows_reused_names()) {
-    if (omitted_batches.empty()) return {};
-    RecordReplicas replicas = event_log.list_replicas();
-    for (const proto::BatchRecord& omitted : omitted_batches) {
-      FIDELIS_TRY(check_omitted_samples(replicas, snapshot, events, omitted, hashes));
-    }
-    return {};
+  raise_cleared_sequences(snapshot, events, sequences);
+  const uint64_t least_sequence = std::ranges::min(sequences | std::views::values);
+  uint64_t absent_sequence = 0;
+  std::optional<RecordReplicas> replicas;
+  for (const auto& [attempt_id, absent] : list_absent_batches(snapshot, events)) {
+    absent_sequence = std::max(absent_sequence, absent.commit_sequence());
+    if (request.allows_reused_names() || absent.commit_sequence() <= least_sequence) continue;
+    if (!replicas) replicas.emplace(event_log.list_replicas());
+    FIDELIS_TRY(check_absent_samples(absent, FIDELIS_TRY(read_manifest(*replicas, events, absent)),
+                                     sequences));
   }
-  uint64_t absent_sequence = omitted_batches.empty() ? 0 : omitted_batches.back().commit_sequence();
+  if (!request.allows_reused_names() || request.is_dry_run()) return {};
+  // Nothing names the samples of a lost commit, or of a batch that a restore found withdrawn.
   for (const proto::CatalogEvent& event : events) {
     if (is_placeholder(event)) absent_sequence = std::max(absent_sequence, event.sequence());
   }
-  if (absent_sequence == 0 || request.is_dry_run()) return {};
-  erase_later_withdrawals(snapshot, events, absent_sequence, hashes);
-  return hashes.empty() ? Status() : append_repeated_withdrawal(catalog, event_log, hashes);
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (batch->is_removed())
+      absent_sequence = std::max(absent_sequence, batch->record.commit_sequence());
+  }
+  std::erase_if(sequences, [&](const auto& entry) { return entry.second >= absent_sequence; });
+  return sequences.empty() ? Status() : append_repeated_withdrawal(catalog, event_log, sequences);
 }
 
 Status check_omitted_batch_name(const CatalogSnapshot& snapshot, const std::string& batch_name) {

@@ -5,14 +5,14 @@
 #include "catalog/event_log.h"
 #include "proto/coordinator.pb.h"
 
-// A name that the catalog knows only as withdrawn may have been used again by a batch that a
-// recovery has left out, and that a later recovery or a restore returns.
+// A name that the catalog knows only as withdrawn may have been used again by an absent batch: one
+// that a recovery has left out, or a withdrawn one. A later recovery or a restore can return it.
 
 namespace fidelis {
 
-/// Withdraws the names of `request` at `response.former_name_indexes`, which no batch of `snapshot`
-/// has, from the batches that are left out. Errors: kFailedPrecondition if one of those has such a
-/// name, and `request` does not allow reused names; those of retry_transaction().
+/// Withdraws the names of `request` at `response.former_name_indexes` from the absent batches.
+/// Errors: kFailedPrecondition if one of those has such a name, and `request` does not allow reused
+/// names; those of retry_transaction().
 Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
                                 const CatalogSnapshot& snapshot,
                                 const proto::WithdrawRequest& request,

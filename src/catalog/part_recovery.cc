@@ -5,9 +5,11 @@
 #include <set>
 #include <utility>
 
+#include "catalog/batch_origins.h"
 #include "catalog/catalog.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/change_merge.h"
+#include "catalog/event_history.h"
 #include "catalog/part_set.h"
 
 namespace fidelis {
@@ -98,6 +100,20 @@ std::vector<proto::PartPlan> list_uncommitted_plans(const MergedHistory& history
   return plans;
 }
 
+/// Returns the names that were already withdrawn when a restore committed `record`.
+std::set<uint64_t> list_imported_withdrawals(const MergedHistory& history,
+                                             const proto::BatchRecord& record) {
+  const uint64_t event_index = record.commit_sequence() - 1;
+  if (event_index >= history.events.size()) return {};
+  const proto::CatalogEvent& event = history.events[event_index];
+  if (!event.merged_record_names().empty() ||
+      !has_write(event, make_origin_key(record.attempt_id()))) {
+    return {};
+  }
+  const std::vector<proto::BatchRecord> records = list_batch_writes(event);
+  return records.empty() ? std::set<uint64_t>() : history.list_withdrawn_hashes(records.front());
+}
+
 }  // namespace
 
 std::vector<proto::PartPlan> list_uncommitted_plans(const MergedHistory& history) {
@@ -135,9 +151,9 @@ std::set<std::string> list_displaced_parts(const MergedHistory& merged,
 
 Status check_reservation(const MergedHistory& history, const proto::PartPlan& plan) {
   const proto::BatchRecord& reservation = plan.reservation();
-  const proto::Manifest manifest = history.load_manifest(reservation);
-  const std::set<std::string_view> names(manifest.sample_names().begin(),
-                                         manifest.sample_names().end());
+  const std::vector<uint64_t>& reserved_hashes =
+      history.summarize_manifest(reservation).name_hashes;
+  const std::set hashes(reserved_hashes.begin(), reserved_hashes.end());
   // A plan that was merged from another history was checked against none of these batches.
   const bool is_merged =
       plan.sequence() > history.events.size() ||
@@ -158,11 +174,17 @@ Status check_reservation(const MergedHistory& history, const proto::PartPlan& pl
       tombstone_keys.insert(make_name_tombstone_key(record));
       continue;
     }
-    if (!history.find_withdrawn_names(record, manifest).empty() ||
-        (is_later &&
-         (record.batch_name() == reservation.batch_name() ||
-          std::ranges::any_of(history.load_manifest(record).sample_names(),
-                              [&](const auto& name) { return names.contains(name); })))) {
+    std::set<uint64_t> taken_hashes = history.list_withdrawn_hashes(record);
+    if (is_later) {
+      const std::vector<uint64_t>& name_hashes = history.summarize_manifest(record).name_hashes;
+      taken_hashes.insert(name_hashes.begin(), name_hashes.end());
+    }
+    if (!is_merged) {
+      for (const uint64_t hash : list_imported_withdrawals(history, record))
+        taken_hashes.erase(hash);
+    }
+    if ((is_later && record.batch_name() == reservation.batch_name()) ||
+        std::ranges::any_of(taken_hashes, [&](uint64_t hash) { return hashes.contains(hash); })) {
       return make_error(ErrorCode::kConflict,
                         R"(the parts of batch "{}" are left out, because batch "{}" has since )"
                         "had their name or samples",

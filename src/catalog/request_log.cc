@@ -101,13 +101,21 @@ Status run_handler(Catalog& catalog, const RequestId& id,
 
 }  // namespace
 
-void RequestLog::attach_to_server(RpcServer& server, ThreadPool& pool) {
-  server.set_write_executor(std::bind_front(&RequestLog::execute_write, this));
+void RequestLog::attach_to_server(RpcServer& server, ThreadPool& pool,
+                                  const std::function<Status()>& check_epoch) {
+  server.set_write_executor([this, check_epoch](const RequestId& id,
+                                                google::protobuf::MessageLite& response,
+                                                const std::function<Status()>& handler) -> Status {
+    Status status = execute_write(id, response, handler);
+    if (!status && !status.get_error().is_retryable()) FIDELIS_TRY(check_epoch());
+    return status;
+  });
   server.add_method<proto::GetRevisionRequest>(
       Access::kAnyRole, pool,
-      [this](const auto&, ServerCall&) -> Result<proto::GetRevisionResponse> {
+      [this, check_epoch](const auto&, ServerCall&) -> Result<proto::GetRevisionResponse> {
         proto::GetRevisionResponse response;
         const SnapshotPointer snapshot = FIDELIS_TRY(catalog_.synchronize_snapshot());
+        FIDELIS_TRY(check_epoch());
         response.set_revision(add_epoch_number(*snapshot, snapshot->get_revision()));
         return response;
       });

@@ -24,8 +24,10 @@ class RequestLog {
              size_t capacity = kDefaultCapacity)
       : catalog_(catalog), make_durable_(std::move(make_durable)), capacity_(capacity) {}
 
-  /// Passes the writes of `server` through execute_write(), and serves GetRevisionRequest.
-  void attach_to_server(RpcServer& server, ThreadPool& pool);
+  /// Passes the writes of `server` through execute_write(), and serves GetRevisionRequest. A
+  /// revision and a refusal are valid only if `check_epoch` then succeeds.
+  void attach_to_server(RpcServer& server, ThreadPool& pool,
+                        const std::function<Status()>& check_epoch);
 
   /// Runs `handler`, which fills `response` and commits on the calling thread, unless `id` has an
   /// outcome. Errors: the outcome's; kFailedPrecondition when the outcome may have been deleted.

@@ -20,8 +20,8 @@ void add_method(const CoordinatorContext& context, Access access, Audit audit, S
           FIDELIS_TRY(is_read ? context.audit_read(call, request)
                               : context.audit_request(call.get_peer(), request));
         }
-        Response response =
-            FIDELIS_TRY((service.*method)(request, static_cast<const Call&>(call)...));
+        Response response = FIDELIS_TRY(
+            context.confirm_outcome((service.*method)(request, static_cast<const Call&>(call)...)));
         // The snapshot that the method has read may hold the caller's revocation.
         if (is_read) FIDELIS_TRY(context.confirm_read_access(call));
         return response;

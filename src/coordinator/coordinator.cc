@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/running_clock.h"
 #include "catalog/catalog_guard.h"
+#include "catalog/catalog_keys.h"
 #include "catalog/catalog_recovery.h"
 #include "catalog/request_log.h"
 #include "coordinator/backup/damage_service.h"
@@ -109,7 +110,17 @@ Status run_coordinator(const std::filesystem::path& config_path,
     access_pointer->ensure_announcement();
     return {};
   });
-  request_log.attach_to_server(*server, *pool);
+  const auto check_epoch = [&]() -> Status {
+    const SnapshotPointer snapshot = catalog.get_snapshot();
+    const uint32_t epoch_number = get_epoch_number(snapshot->get_epoch());
+    // A catalog that does not serve has a more specific error.
+    if (lease.has_lease(epoch_number) || !catalog.get_admitted_load_id() ||
+        snapshot->find_value(kRecoveryKey) != nullptr) {
+      return {};
+    }
+    return lease.check_lease(epoch_number);
+  };
+  request_log.attach_to_server(*server, *pool, check_epoch);
   AuditLog audit_log(operations_config.audit);
   server->set_refusal_observer(std::bind_front(&AuditLog::record_refusal, &audit_log));
   const auto confirm_read_access = [&](const ServerCall& call) {
@@ -141,7 +152,8 @@ Status run_coordinator(const std::filesystem::path& config_path,
                                    audit_request,
                                    audit_read,
                                    confirm_read_access,
-                                   check_disk};
+                                   check_disk,
+                                   check_epoch};
 
   AccessService access(context, operations_config.etcd);
   access_pointer = &access;

@@ -120,6 +120,15 @@ void LocalMember::refresh_report() {
       read_wal_summary(get_etcd_directory(config_, epoch_)).last_term > kBootstrapTerm) {
     delete_former_data();
   }
+  if (oldest_stored_epoch_ < epoch_ && std::ranges::any_of(
+                                           peers,
+                                           [&](const auto& peer) {
+                                             const Report& report = peer.second.report;
+                                             return report.membership().epoch() == epoch_ &&
+                                                    report.has_leader() && report.is_serving();
+                                           })) {
+    delete_earlier_epochs();
+  }
   const bool has_log = member != nullptr && has_log_entries(*member);
   // A member that cannot run must not keep the next one out of a start without a quorum.
   const bool is_failing = !process_ && failed_start_count_ >= kMaxFailedStartCount &&
@@ -460,6 +469,25 @@ void LocalMember::delete_former_data() {
   std::error_code error;
   std::filesystem::remove_all(get_former_directory(), error);
   former_wal_ = {};
+}
+
+void LocalMember::delete_earlier_epochs() {
+  const std::filesystem::path root = get_etcd_directory(config_, 0);
+  const std::string own_name = get_etcd_directory(config_, epoch_).filename();
+  std::vector paths = {root / "member", root / "former"};
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(root, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (name.starts_with("epoch-") && name < own_name) paths.push_back(entry->path());
+  }
+  if (error && error != std::errc::no_such_file_or_directory) return;
+  for (const std::filesystem::path& path : paths) {
+    const auto file_count = std::filesystem::remove_all(path, error);
+    if (error) return log_warning("cannot delete {}: {}", path.string(), error.message());
+    if (file_count != 0) log_info("deleted {} of an earlier epoch", path.string());
+  }
+  oldest_stored_epoch_ = epoch_;
 }
 
 void LocalMember::delete_data(std::string_view reason) {

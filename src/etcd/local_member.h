@@ -64,6 +64,8 @@ class LocalMember {
   /// Makes the next start copy the leader's data, and moves the present data aside until then.
   Status prepare_new_copy(std::string_view reason);
   void delete_former_data();
+  /// Their databases hold the manifests of batches that are withdrawn later.
+  void delete_earlier_epochs();
   void delete_data(std::string_view reason);
 
   const EtcdConfig& config_;
@@ -79,6 +81,8 @@ class LocalMember {
   ConditionTimer restart_timer_;
   ConditionTimer restart_turn_timer_;
   uint64_t epoch_ = 0;
+  /// No earlier epoch has data on this machine.
+  uint64_t oldest_stored_epoch_ = 0;
   WalSummary wal_;
   WalSummary former_wal_;
   /// The membership's version at the latest refresh_report().

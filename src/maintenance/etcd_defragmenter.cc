@@ -56,31 +56,33 @@ void EtcdDefragmenter::run_round() {
     report_blockage(false);
     return;
   }
-  // Coordinators that are loading the catalog still need the history. A member answers nothing
-  // during its defragmentation, so the voters start at different times.
-  const TimePoint next_start_time = Clock::now() + config_.history_duration +
-                                    config_.history_duration * voter_index / kVoterCount;
   const SnapshotPointer snapshot = catalog_.get_snapshot();
-  if (snapshot->get_epoch() != run_.epoch) run_ = {.epoch = snapshot->get_epoch()};
-  if (!run_.start_time) {
-    // A withdrawal keeps the manifest until its publication.
-    if (!has_pending_events(*snapshot) &&
-        find_batch_withdrawal_revision(*snapshot) > run_.revision) {
-      run_ = {run_.epoch, get_event_revision(*snapshot), next_start_time};
-    }
-    return;
+  if (snapshot->get_epoch() != epoch_) {
+    epoch_ = snapshot->get_epoch();
+    schedule_ = DefragmentationSchedule(config_.history_duration);
+    failure_count_ = 0;
   }
-  if (Clock::now() < *run_.start_time) return;
-  const Status status = defragment_member(run_.revision);
+  const TimePoint now = Clock::now();
+  // A withdrawal keeps the manifest until its publication.
+  if (!has_pending_events(*snapshot) &&
+      find_batch_withdrawal_revision(*snapshot) > schedule_.get_last_revision()) {
+    schedule_.add_withdrawal(get_event_revision(*snapshot), now);
+  }
+  // A member answers nothing during its defragmentation, so the voters start at different times.
+  const Duration offset = config_.history_duration * voter_index / kVoterCount;
+  const std::optional<int64_t> revision = schedule_.find_due_revision(now, offset);
+  if (!revision) return;
+  const Status status = defragment_member(*revision);
   report_blockage(!status);
   if (!status) {
     log_warning("cannot defragment the etcd member: {}", status.get_error().message);
-    const int exponent = std::min(run_.failure_count, kMaxBackoffExponent);
-    run_.start_time = next_start_time + config_.history_duration * ((1 << exponent) - 1);
+    const int exponent = std::min(failure_count_, kMaxBackoffExponent);
+    schedule_.delay_next_run(now + offset + config_.history_duration * (1 << exponent));
     return;
   }
-  log_info("defragmented the etcd member: compact_revision={}", run_.revision);
-  run_.start_time.reset();
+  log_info("defragmented the etcd member: compact_revision={}", *revision);
+  schedule_.record_success(*revision, now);
+  failure_count_ = 0;
 }
 
 Status EtcdDefragmenter::defragment_member(int64_t revision) {
@@ -93,7 +95,7 @@ Status EtcdDefragmenter::defragment_member(int64_t revision) {
   const Result<nlohmann::json> response =
       client_.post_request("/v3/maintenance/defragment", nlohmann::json::object(), kRequestTimeout);
   if (response) return {};
-  ++run_.failure_count;
+  ++failure_count_;
   // After a timeout the member is still copying. Otherwise it stops before it panics, since
   // repeated exits would count as damage, and start a new copy that needs more space.
   if (!response.has_code(ErrorCode::kTimeout))
@@ -106,7 +108,7 @@ Status EtcdDefragmenter::check_free_space() {
       client_.post_request("/v3/maintenance/status", nlohmann::json::object(), kRequestTimeout));
   const auto used_bytes = gateway::get_integer<uint64_t>(member, "dbSizeInUse");
   const uint64_t copy_bytes = used_bytes + (used_bytes / 4);
-  const std::filesystem::path directory = get_etcd_directory(config_, run_.epoch);
+  const std::filesystem::path directory = get_etcd_directory(config_, epoch_);
   std::error_code error;
   const uint64_t available_bytes = std::filesystem::space(directory, error).available;
   if (!error && available_bytes < copy_bytes + kReservedBytes) {

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <optional>
-
 #include "base/periodic_task.h"
 #include "catalog/catalog.h"
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_supervisor.h"
+#include "maintenance/defragmentation_schedule.h"
 
 namespace fidelis {
 
@@ -16,16 +15,6 @@ class EtcdDefragmenter {
   EtcdDefragmenter(const Catalog& catalog, const EtcdConfig& config, EtcdSupervisor& supervisor);
 
  private:
-  struct ScheduledRun {
-    uint64_t epoch = 0;
-    /// The run covers the withdrawals up to this revision.
-    int64_t revision = 0;
-    /// Empty once it has succeeded.
-    std::optional<TimePoint> start_time;
-    /// Of the requests to defragment. Each failure restarts the member.
-    int failure_count = 0;
-  };
-
   void run_round();
   Status defragment_member(int64_t revision);
   /// Errors: kResourceExhausted if the disk cannot hold a second copy of the database.
@@ -35,7 +24,10 @@ class EtcdDefragmenter {
   const EtcdConfig& config_;
   EtcdSupervisor& supervisor_;
   EtcdClient client_;
-  ScheduledRun run_;
+  uint64_t epoch_ = 0;
+  DefragmentationSchedule schedule_{config_.history_duration};
+  /// Of the requests to defragment since the last success. Each failure restarts the member.
+  int failure_count_ = 0;
   PeriodicTask task_;
 };
 

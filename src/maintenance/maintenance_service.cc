@@ -40,6 +40,29 @@ void authorize_delay_shortening(Role role, proto::GetStatusRequest& request) {
   request.set_shortens_delays(role == Role::kAdmin && request.waits_until_settled());
 }
 
+template <typename Request, typename Response>
+Result<Response> confirm_response(const CoordinatorContext& context, const Request&,
+                                  Result<Response> response) {
+  return context.confirm_outcome(std::move(response));
+}
+
+/// Without a lease, the status still tells the operator which members of the record set are down.
+Result<proto::ClusterStatus> confirm_response(const CoordinatorContext& context,
+                                              const proto::GetStatusRequest& request,
+                                              Result<proto::ClusterStatus> status) {
+  if (!status || request.requires_confirmation()) return context.confirm_outcome(std::move(status));
+  if (const Status lease = context.check_epoch(); !lease) {
+    status->set_is_unconfirmed(true);
+    status->set_is_settled(false);
+    status->mutable_erasure()->set_has_erased_cells(false);
+    status->mutable_erasure()->set_is_complete(false);
+    if (status->pending_catalog_work().empty()) {
+      status->set_pending_catalog_work(lease.get_error().message);
+    }
+  }
+  return status;
+}
+
 }  // namespace
 
 struct MaintenanceService::Leader {
@@ -215,7 +238,9 @@ void MaintenanceService::add_leader_method(Access access,
         if constexpr (std::is_same_v<Request, proto::GetStatusRequest>) {
           authorize_delay_shortening(call.get_peer().role, request);
         }
-        if (const std::shared_ptr<Leader> leader = get_leader()) return (*leader.*method)(request);
+        if (const std::shared_ptr<Leader> leader = get_leader()) {
+          return confirm_response(context_, request, (*leader.*method)(request));
+        }
         const std::string address =
             context_.catalog.get_snapshot()
                 ->parse_value<proto::MaintenanceLeader>(kMaintenanceLeaderKey)

@@ -235,11 +235,15 @@ Result<ChunkRedaction> GrantVerifier::authorize_task(
   const std::shared_ptr<const Keys> state = get_keys();
   const proto::Grant grant = FIDELIS_TRY(verify_grant(*state, peer, access.grant()));
   auto redaction = apply_grant(grant, key);
-  if (grant.revision() >= state->withdrawal_revision) return redaction;
+  const auto batch = std::ranges::find(state->withdrawals, grant.attempt_id(),
+                                       &proto::BatchWithdrawals::attempt_id);
+  // An old copy of etcd issues revisions again, so a withdrawal can have a lower one than a grant.
+  const bool lacks_withdrawal = batch != state->withdrawals.end() &&
+                                (batch->is_batch_withdrawn() ||
+                                 grant.withdrawn_sample_count() < batch->withdrawn_sample_count());
+  if (grant.revision() >= state->withdrawal_revision && !lacks_withdrawal) return redaction;
   if (access.is_grant_renewed()) {
     if (!redaction) return redaction;
-    const auto batch = std::ranges::find(state->withdrawals, grant.attempt_id(),
-                                         &proto::BatchWithdrawals::attempt_id);
     if (batch == state->withdrawals.end() ||
         !may_read_withdrawn_cells(*batch, grant, key, sample_indexes)) {
       return redaction;

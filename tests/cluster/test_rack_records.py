@@ -1,7 +1,13 @@
 """Neither the records nor the identity of a cluster depend on one rack."""
 
+import os
+import shutil
+import signal
+
 from harness import wait_until
+from harness.chunk_files import get_chunk_machine
 from harness.forced_recoveries import ingest_samples, list_event_records
+from harness.literal_batches import write_literal_batch
 from harness.servers import kill_all_machines
 
 
@@ -48,3 +54,25 @@ def test_new_cluster_waits_for_its_standbys(start_cluster):
 
     cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
     assert cluster.run_command("samples").stdout == ""
+
+
+def test_labels_keep_accepted_damage(cluster):
+    """Regression test for H137."""
+    paths = ingest_samples(cluster, "lost", ["A"])
+    cluster.run_command("admin", "pause-maintenance")
+    for machine in sorted({get_chunk_machine(path) for path in paths}):
+        process_ids = cluster.get_process_ids(machine, "node-0")
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGKILL)
+        cluster.wait_for_exit(process_ids)
+        shutil.rmtree(cluster.get_machine_directory(machine) / "chunks")
+        cluster.start_cluster()
+        # Each emptied node gets its records back before the next one loses them.
+        records = cluster.get_machine_directory(machine).glob
+        wait_until(lambda records=records: any(records("chunks/*/records/event.*")))
+    cluster.run_command("admin", "accept-damage", "--yes")
+
+    cluster.label_racks([1] * 7)
+    wait_until(lambda: len(cluster.get_status()["racks"]) == 7)
+    path = write_literal_batch(cluster.directory / "b.vcf", ["B"], ["chr2:100 A G . . GT 0/1"])
+    cluster.ingest_batch("b", path)

@@ -1,6 +1,7 @@
 """What a forced recovery has lacked returns with the next one, or with a restore."""
 
 import random
+import shutil
 
 import pytest
 
@@ -107,8 +108,10 @@ def test_former_stripes_of_a_restriped_batch_return(cluster, kept_chunk_count):
 
 
 def test_restored_withdrawal_replaces_no_batch(cluster, start_cluster, tmp_path):
-    """Regression test for L83, for a batch and for finished parts."""
+    """Regression test for L83. Regression test for L87."""
     backup = tmp_path / "backup"
+    ingest_samples(cluster, "b", ["B", "P"])
+    withdraw(cluster, "P")
     for name in ("a", "parted"):
         ingest_samples(cluster, name, [f"{name}-former"])
         withdraw(cluster, "--batch", name)
@@ -120,11 +123,11 @@ def test_restored_withdrawal_replaces_no_batch(cluster, start_cluster, tmp_path)
     target.run_command("backup", "restore", backup, "--yes", "--batch=a")
     target.wait_for_chunks()
     paths = [chunk.path for chunk in list_chunks(target)]
-    ingest_samples(target, "parted", ["P"], "--part=1/1")
+    ingest_samples(target, "parted", ["P"], "--part=1/1", "--allow-reused-names")
     target.run_command("backup", "restore", backup, "--yes")
     recover_with_files(target, recover_without_files(target, paths))
     target.ingest_batch("parted", "--commit")
-    assert list_samples(target) == ["A", "P"]
+    assert list_samples(target) == ["A", "B", "P"]
 
 
 @pytest.mark.parametrize("is_last_event", [False, True])
@@ -181,6 +184,27 @@ def test_withdrawal_reaches_a_reused_name_of_an_omitted_batch(cluster, has_recor
     assert list_samples(cluster) == ["A", "B"]
 
 
+def test_withdrawal_reaches_a_reused_name_of_a_withdrawn_batch(cluster, start_cluster, tmp_path):
+    """Regression test for S86."""
+    backup = tmp_path / "backup"
+    ingest_samples(cluster, "a", ["A", "S"])
+    withdraw(cluster, "S")
+    ingest_samples(cluster, "b", ["B", "S"], "--allow-reused-names")
+    cluster.run_command("backup", "create", backup)
+    withdraw(cluster, "--batch=b")
+    result = withdraw(cluster, "S", check=False)
+    assert result.returncode == 1 and "--allow-reused-names" in result.stderr
+    withdraw(cluster, "--allow-reused-names", "S")
+    withdraw(cluster, "S")
+    # The files of the withdrawn batch keep the cells, which it reports.
+    assert cluster.run_command("backup", "create", backup, check=False).returncode == 1
+    cluster.stop_cluster()
+
+    target = start_cluster()
+    target.run_command("backup", "restore", backup, "--yes", "--batch=b")
+    assert list_samples(target) == ["B"]
+
+
 @pytest.mark.parametrize("has_record", [True, False])
 def test_restored_batch_rejoins_its_freezes(cluster, tmp_path, has_record):
     """Regression test for W167."""
@@ -207,3 +231,20 @@ def test_restored_batch_rejoins_its_freezes(cluster, tmp_path, has_record):
     delete_etcd_data(cluster)
     recover_with_files(cluster, {})
     check_freezes()
+
+
+def test_recovery_deletes_the_databases_of_earlier_epochs(cluster):
+    """Regression test for S83. They have the manifests of batches that are withdrawn later."""
+    ingest_samples(cluster, "a", ["A"])
+    for _ in range(2):
+        cluster.stop_cluster()
+        for machine in cluster.get_machine_names()[:4]:
+            shutil.rmtree(cluster.get_machine_directory(machine) / "etcd")
+        recover_with_files(cluster, {})
+
+        def list_epochs():
+            return {path.parent.name for path in cluster.directory.glob("machines/*/etcd/*/member")}
+
+        wait_until(lambda: not any(cluster.directory.glob("machines/*/etcd/member")))
+        wait_until(lambda: len(list_epochs()) == 1)
+    assert list_samples(cluster) == ["A"]

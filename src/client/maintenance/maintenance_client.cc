@@ -27,6 +27,18 @@ constexpr Duration kRefusedDeletionPollInterval = 500ms;
 constexpr std::string_view kRefusedDeletionRemedy =
     "Make the disk writable; or stop its node, drain its machine, and destroy the disk";
 
+/// A replaced catalog cannot tell that it is one, so any confirmed status precedes its answer.
+Result<proto::ClusterStatus> prefer_confirmed_status(Session& session,
+                                                     proto::GetStatusRequest request,
+                                                     Result<proto::ClusterStatus> status) {
+  constexpr Duration kConfirmationTimeout = 10s;
+  if (!status || !status->is_unconfirmed()) return status;
+  request.set_requires_confirmation(true);
+  auto confirmed = session.call_coordinator<proto::ClusterStatus>(request, kConfirmationTimeout);
+  if (confirmed) return confirmed;
+  return status;
+}
+
 /// The requests of one command that waits for the cluster to settle.
 class StatusPoller {
  public:
@@ -38,7 +50,8 @@ class StatusPoller {
     request.set_waits_until_settled(true);
     request.set_wait_id(wait_id_);
     request.set_poll_index(poll_count_++);
-    auto status = FIDELIS_TRY(session_.call_coordinator<proto::ClusterStatus>(request, timeout));
+    auto status = FIDELIS_TRY(prefer_confirmed_status(
+        session_, request, session_.call_coordinator<proto::ClusterStatus>(request, timeout)));
     FIDELIS_TRY(check_erasure_progress(status));
     return status;
   }
@@ -162,7 +175,8 @@ Status set_drained(Session& session, const std::string& machine, bool is_drained
 Result<proto::ClusterStatus> fetch_cluster_status(Session& session) {
   proto::GetStatusRequest request;
   request.set_is_fresh(true);
-  return session.call_coordinator<proto::ClusterStatus>(request);
+  return prefer_confirmed_status(session, request,
+                                 session.call_coordinator<proto::ClusterStatus>(request));
 }
 
 Status wait_until_settled(Session& session, std::optional<Duration> timeout,

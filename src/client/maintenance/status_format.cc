@@ -159,6 +159,9 @@ std::string format_status_text(const proto::ClusterStatus& status) {
     append_line("  successor", fmt::format("{}", fmt::join(status.next_record_machines(), ", ")));
   }
   append_line("  write quorum", format_record_margin(status));
+  if (status.is_unconfirmed()) {
+    append_line("  unconfirmed", "a recovery may have replaced this catalog");
+  }
   append_line("etcd size", format_catalog_quota(status));
   append_line("etcd disks", format_catalog_disks(status));
   append_line("batches",

@@ -47,7 +47,8 @@ void add_batches(const CatalogSnapshot& snapshot, proto::BackupSnapshot& respons
     }
   }
   std::ranges::sort(*response.mutable_batches(), {}, [](const proto::BackupBatch& entry) {
-    return std::pair(entry.record().commit_sequence(), entry.batch_id());
+    return std::tuple(get_order_sequence(entry.record()), entry.record().commit_sequence(),
+                      entry.batch_id());
   });
 }
 

@@ -257,6 +257,13 @@ Result<proto::GetPartsResponse> PartService::get_parts(const proto::GetPartsRequ
   const Batch* batch = snapshot->find_committed_batch(request.batch_name());
   if (batch == nullptr) batch = find_reserved_batch(*snapshot, request.batch_name());
   if (batch == nullptr) {
+    // This answer acknowledges a repeated abort, whose first request may have failed.
+    if (std::ranges::any_of(snapshot->get_batches(), [&](const auto& entry) {
+          return entry.second->record.batch_name() == request.batch_name() &&
+                 has_abort_event(*snapshot, entry.first);
+        })) {
+      FIDELIS_TRY(context_.event_log.replicate_events());
+    }
     return make_error(ErrorCode::kNotFound,
                       "batch \"{:.200}\" has no parts: none was ingested, or they were aborted or "
                       "have expired",

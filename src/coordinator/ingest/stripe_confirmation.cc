@@ -76,7 +76,7 @@ void add_suspect_chunks(const CatalogSnapshot& snapshot, const Batch& batch,
     const size_t slot_count = count_lost_slots(stripe, [&](uint32_t node_id, const ChunkKey& key) {
       const auto node = snapshot.get_nodes().find(node_id);
       const bool is_suspect =
-          node != snapshot.get_nodes().end() && node->second.mod_revision > known_revision;
+          node != snapshot.get_nodes().end() && node->second.get_disk_revision() > known_revision;
       if (is_suspect) suspect_chunks[node_id].insert(key);
       return is_suspect;
     });

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/cluster_file.h"
 #include "base/files.h"
 #include "etcd/etcd_wal.h"
 #include "tests/unit/storage/test_support.h"
@@ -28,6 +29,23 @@ TEST_F(MembershipFileTest, FileOfAnotherClusterIsRefused) {
   EXPECT_EQ(read_membership_file(config_)->version(), 3);
   config_.cluster_id = "b";
   EXPECT_TRUE(read_membership_file(config_).has_code(ErrorCode::kCorruption));
+}
+
+TEST_F(MembershipFileTest, FileWithAHeaderLineIsRead) {
+  ASSERT_TRUE(write_cluster_file(directory_.get_path() / "etcd_membership.pb", "a",
+                                 membership_.SerializeAsString()));
+  EXPECT_EQ(read_membership_file(config_)->version(), 3);
+}
+
+/// Regression test for H141. Release 0.1.0 parses the file as a Membership, and falls back to the
+/// initial voters if that fails.
+TEST_F(MembershipFileTest, FirstReleaseFindsAMembershipWithoutAnyCoordinator) {
+  ASSERT_TRUE(write_membership_file(config_, membership_));
+  proto::Membership parsed;
+  ASSERT_TRUE(parsed.ParseFromString(*read_file(directory_.get_path() / "etcd_membership.pb")));
+  EXPECT_EQ(parsed.version(), 1);
+  ASSERT_EQ(parsed.members_size(), 1);
+  EXPECT_EQ(parsed.members(0).candidate().supervisor_address(), "");
 }
 
 TEST_F(MembershipFileTest, FileWithoutAChecksumMustMatchTheLog) {
