@@ -89,7 +89,23 @@ Status check_absent_samples(const proto::BatchRecord& absent, const proto::Manif
   return {};
 }
 
-Status append_repeated_withdrawal(Catalog& catalog, EventLog& event_log,
+/// A recovery applies the page to every earlier batch, so none of `current` may have its names.
+Status check_later_batches(const CatalogSnapshot& current, uint64_t checked_sequence,
+                           const ClearedSequences& sequences) {
+  for (const Batch* batch : current.list_committed_batches()) {
+    if (batch->record.commit_sequence() <= checked_sequence) continue;
+    for (const std::string& name : batch->manifest->sample_names()) {
+      if (!sequences.contains(hash_sample_name(name))) continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "batch \"{}\" with sample \"{}\" was committed after this withdrawal "
+                        "began, and is kept",
+                        batch->record.batch_name(), name);
+    }
+  }
+  return {};
+}
+
+Status append_repeated_withdrawal(Catalog& catalog, EventLog& event_log, uint64_t checked_sequence,
                                   const ClearedSequences& sequences) {
   proto::BatchRecord names;
   names.set_attempt_id(generate_random_id());
@@ -102,6 +118,7 @@ Status append_repeated_withdrawal(Catalog& catalog, EventLog& event_log,
     page.set_repeats_withdrawal(true);
     FIDELIS_TRY(retry_transaction(catalog, [&](const CatalogSnapshot& current) -> Status {
       if (current.find_batch(page.attempt_id()) != nullptr) return {};
+      FIDELIS_TRY(check_later_batches(current, checked_sequence, sequences));
       Transaction creation;
       add_record_change({}, page, creation);
       FIDELIS_TRY(event_log.append_event(current, std::move(creation)));
@@ -144,7 +161,8 @@ Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
       absent_sequence = std::max(absent_sequence, batch->record.commit_sequence());
   }
   std::erase_if(sequences, [&](const auto& entry) { return entry.second >= absent_sequence; });
-  return sequences.empty() ? Status() : append_repeated_withdrawal(catalog, event_log, sequences);
+  if (sequences.empty()) return {};
+  return append_repeated_withdrawal(catalog, event_log, snapshot.get_last_sequence(), sequences);
 }
 
 Status check_omitted_batch_name(const CatalogSnapshot& snapshot, const std::string& batch_name) {
