@@ -41,7 +41,7 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
   const uint64_t cold_start_id = supervisor.get_cold_start_id();
   // Everything else is read after these two, so a delayed call claims a number that is taken.
   const uint64_t epoch = supervisor.get_voter_set().epoch;
-  RecordReplicas replicas = context.event_log.list_replicas();
+  RecordReplicas replicas = list_recovery_replicas(context);
   Status coverage = check_replica_coverage(context, replicas);
   // A standby receives no heartbeats, so the client must ask another coordinator.
   if (!has_coverage(replicas.list_machines().size(), 0)) return coverage.get_error();

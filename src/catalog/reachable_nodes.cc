@@ -5,13 +5,18 @@
 #include <string>
 #include <vector>
 
+#include "catalog/node_calls.h"
 #include "catalog/reply_collector.h"
+#include "proto/node.pb.h"
 
 namespace fidelis {
 namespace {
 
-/// Exceeds the timeout of a node's listing.
-constexpr Duration kNodeCountTimeout = 15s;
+/// Exceeds a jumbo frame.
+constexpr size_t kEchoBytes = 16 << 10;
+constexpr Duration kEchoTimeout = 10s;
+/// Exceeds the timeouts of a node's echo and listing.
+constexpr Duration kNodeCountTimeout = 25s;
 constexpr Duration kNodeCountInactivityTimeout = 2s;
 /// Each relay makes the voters call every node once more.
 constexpr size_t kMaxRelayCount = 10;
@@ -58,6 +63,21 @@ proto::CountReachableNodesResponse collect_voter_node_counts(const CoordinatorCo
 
 }  // namespace
 
+RecordReplicas list_recovery_replicas(const CoordinatorContext& context) {
+  RpcClient& rpc_client = context.session.get_rpc_client();
+  const std::vector<proto::HeartbeatRequest> live_nodes = context.registry.list_live_nodes();
+  const Buffer padding = Buffer::copy_from(view_as_bytes(std::string(kEchoBytes, '\0')));
+  const auto replies = call_nodes<proto::Empty>(rpc_client, live_nodes, proto::GetRecordRequest(),
+                                                {.timeout = kEchoTimeout, .attachment = {padding}});
+  std::vector<proto::HeartbeatRequest> nodes;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (replies[index] || !replies[index].get_error().is_retryable()) {
+      nodes.push_back(live_nodes[index]);
+    }
+  }
+  return {rpc_client, nodes};
+}
+
 Status compare_reachable_nodes(const CoordinatorContext& context, const RecordReplicas& replicas,
                                int min_peer_count) {
   const proto::CountReachableNodesResponse counts = collect_voter_node_counts(context);
@@ -81,7 +101,7 @@ proto::CountReachableNodesResponse count_reachable_nodes(
   }
   proto::CountReachableNodesResponse response;
   (*response.mutable_node_counts())[context.config.advertise_address] =
-      context.event_log.list_replicas().get_nodes().size();
+      list_recovery_replicas(context).get_nodes().size();
   return response;
 }
 

@@ -183,6 +183,8 @@ Result<proto::ListRecordsResponse> list_records(const NodeContext& context,
 
 void send_record(const NodeContext& context, const proto::GetRecordRequest& request,
                  const std::shared_ptr<ServerCall>& call) {
+  // list_recovery_replicas() tests the link.
+  if (request.name().empty()) return call->send_response(proto::Empty(), {call->get_attachment()});
   context.control_pool.submit_task([&records = context.records, name = request.name(), call] {
     const Result<Buffer> content = records.get_record(name);
     content ? call->send_response(proto::Empty(), {*content})
