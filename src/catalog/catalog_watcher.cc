@@ -23,6 +23,17 @@ Error make_unavailable_error(std::string_view reason) {
 
 const std::string kStandbyReason = "this coordinator runs no etcd member";
 
+/// The gateway of etcd 3.4.16 and earlier refuses a response of over 4 MiB.
+Result<RangeResponse> read_page(EtcdClient& etcd, RangeRequest request) {
+  for (;; request.limit /= 2) {
+    Result<RangeResponse> response = etcd.read_range(request, kPageTimeout);
+    if (response || response.get_error().message.find("larger than max") == std::string::npos)
+      return response;
+    if (request.limit == 1)
+      return response.get_error().add_context("this catalog needs etcd 3.4.17 or later");
+  }
+}
+
 }  // namespace
 
 RangeRequest make_page_request(const std::string& first_key, int64_t revision) {
@@ -164,10 +175,10 @@ Result<SnapshotPointer> CatalogWatcher::load_snapshot(uint64_t epoch) {
   content_digest_ = {};
   for (std::string first_key = kAllKeys; is_active_;) {
     const RangeRequest request = make_page_request(first_key, revision);
-    Result<RangeResponse> response = etcd_.read_range(request, kPageTimeout);
+    Result<RangeResponse> response = read_page(etcd_, request);
     if (response.has_code(ErrorCode::kNotFound)) {
       const int64_t latest_revision = FIDELIS_TRY(read_latest_revision());
-      FIDELIS_TRY(etcd_.read_range(make_page_request(first_key, latest_revision), kPageTimeout));
+      FIDELIS_TRY(read_page(etcd_, make_page_request(first_key, latest_revision)));
       return make_error(ErrorCode::kUnavailable, "revision={} was compacted during its load",
                         revision);
     }
