@@ -6,13 +6,14 @@ Status: fixed.
 - **Symptom.** The 7 initial voters were one rack, which lost its disks in a power cut and booted first. It listed no batches, and
   acknowledged an ingest.
 - **Cause.** A first start needed only the initial voters, and the first admission only the nodes that were running.
-- **Fix.** An empty etcd cluster starts only while all but 3 configured standbys answer. While no node has a record, the catalog and an
-  ordinary recovery need all of them.
-- **Rejected.** Requiring every standby for etcd's start: one absent machine would delay each recovery after the loss of etcd's data. A flag
-  in regenerated configurations: `cluster configure` cannot know whether the cluster has run.
-- **Cost.** A new cluster serves only once all of its coordinators run, or after `recover-catalog --allow-incomplete`.
+- **Fix.** An empty etcd cluster starts only while all but 3 configured standbys answer, or all of them if the initial voters have one rack
+  label. While no node has a record, an ordinary recovery needs the same.
+- **Rejected.** Requiring every standby in any layout: one broken host would block a first start, which is then no rack's loss. A flag in
+  regenerated configurations: `cluster configure` cannot know whether the cluster has run.
+- **Cost.** A new cluster needs those standbys too, or `recover-catalog --allow-incomplete`. L32's limit remains for a configuration that
+  predates the other hosts; labelling rewrites it.
 
 **Regression tests.**
 
 - `tests/cluster/test_rack_records.py::test_erased_rack_forms_no_second_cluster`
-- `tests/cluster/test_rack_records.py::test_new_cluster_waits_for_its_standbys`
+- `tests/cluster/test_rack_records.py::test_new_cluster_starts_without_its_standbys_only_by_force`

@@ -121,17 +121,6 @@ Status check_replica_coverage(const CoordinatorContext& context, const RecordRep
   return check_read_quorum(set, replicas.list_machines());
 }
 
-Status check_first_start(EtcdSupervisor& supervisor, const RecordReplicas& replicas) {
-  if (replicas.has_records()) return {};
-  const std::vector<std::string> addresses = supervisor.probe_absent_standbys();
-  if (addresses.empty()) return {};
-  return make_error(ErrorCode::kUnavailable,
-                    "the running nodes have empty disks, so the coordinators of "
-                    "absent_standbys=[{}] may belong to an existing cluster; start them, or if the "
-                    "cluster is new, run `fidelis admin recover-catalog --allow-incomplete`",
-                    fmt::join(addresses, ", "));
-}
-
 bool needs_set_reset(const RecordReplicas& replicas) {
   std::vector<proto::HeartbeatRequest> nodes = replicas.get_nodes();
   std::erase_if(nodes, [](const auto& node) { return !node.is_writable(); });
@@ -214,7 +203,6 @@ Status CatalogGuard::admit_load() {
     const SnapshotPointer snapshot = FIDELIS_TRY(compare_with_records(load.load_id, replicas));
     // With kRecoveryKey the catalog refuses requests anyway, and its message is the better one.
     if (snapshot->find_value(kRecoveryKey) == nullptr) {
-      FIDELIS_TRY(check_first_start(supervisor_, replicas));
       FIDELIS_TRY(check_replica_coverage(context_, replicas, snapshot.get()));
       FIDELIS_TRY(
           publish_recorded_events(context_.catalog, etcd_, load.load_id, *snapshot, replicas));

@@ -16,10 +16,6 @@ namespace fidelis {
 Status check_replica_coverage(const CoordinatorContext& context, const RecordReplicas& replicas,
                               const CatalogSnapshot* snapshot = nullptr);
 
-/// Nodes without any record are those of a new cluster, or of a rack that has lost its disks. So
-/// unless `replicas` has a record, this fails while a standby is absent. Errors: kUnavailable.
-Status check_first_start(EtcdSupervisor& supervisor, const RecordReplicas& replicas);
-
 /// For a forced recovery. Whether the writable nodes of `replicas` are no write quorum, so that the
 /// maintenance leader cannot replace the record set.
 bool needs_set_reset(const RecordReplicas& replicas);

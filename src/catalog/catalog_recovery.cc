@@ -1,5 +1,7 @@
 #include "catalog/catalog_recovery.h"
 
+#include <fmt/format.h>
+
 #include <optional>
 #include <tuple>
 #include <utility>
@@ -28,6 +30,18 @@ Status save_events(const CatalogSnapshot& snapshot, RecordReplicas& replicas) {
                       event.sequence(), status.get_error().message);
   }
   return {};
+}
+
+/// Nodes without any record are those of a new cluster, or of a rack that has lost its disks.
+Status check_first_start(EtcdSupervisor& supervisor, const RecordReplicas& replicas) {
+  if (replicas.has_records()) return {};
+  const std::vector<std::string> addresses = supervisor.probe_awaited_standbys();
+  if (addresses.empty()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the running nodes have empty disks, so the coordinators of "
+                    "absent_standbys=[{}] may belong to an existing cluster; start them, or if the "
+                    "cluster is new, run `fidelis admin recover-catalog --allow-incomplete`",
+                    fmt::join(addresses, ", "));
 }
 
 }  // namespace

@@ -173,8 +173,8 @@ bool EtcdSupervisor::probe_for_leader() {
   return std::ranges::any_of(state_->probe_all_candidates(), &Report::has_leader);
 }
 
-std::vector<std::string> EtcdSupervisor::probe_absent_standbys() {
-  return state_->directory->list_absent_standbys(state_->probe_all_candidates());
+std::vector<std::string> EtcdSupervisor::probe_awaited_standbys() {
+  return state_->directory->list_awaited_standbys(state_->probe_all_candidates());
 }
 
 Status EtcdSupervisor::start_epoch(uint32_t epoch_number,

@@ -46,13 +46,13 @@ class EtcdSupervisor {
   uint64_t get_cold_start_id() const;
 
   /// Whether so many voters are absent or empty that no quorum has formed for several seconds.
-  /// When all of them are empty, and all but 3 standbys answer, an empty cluster forms by itself.
+  /// When all of them are empty, and no standby is awaited, an empty cluster forms by itself.
   bool needs_reset() const;
   /// Asks every voter and standby, adopts the newest membership among them, and returns whether one
   /// of them follows an etcd leader. Blocks for up to a second.
   bool probe_for_leader();
-  /// As probe_for_leader(), but returns the configured standbys that do not answer.
-  std::vector<std::string> probe_absent_standbys();
+  /// As probe_for_leader(), but returns PeerDirectory::list_awaited_standbys().
+  std::vector<std::string> probe_awaited_standbys();
   /// Selects live machines, calls `claim_epoch`, and then starts an empty etcd cluster on them. The
   /// former data stays on disk. Returns before the cluster is ready.
   /// Errors: kUnavailable with too few live machines; those of `claim_epoch`.

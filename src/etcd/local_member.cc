@@ -6,7 +6,6 @@
 #include "base/files.h"
 #include "base/log.h"
 #include "base/random.h"
-#include "cluster/fault_policy.h"
 #include "etcd/leadership_transfer.h"
 #include "etcd/revoked_hosts.h"
 
@@ -210,6 +209,7 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
   if (membership.epoch() != epoch_ || membership.version() != reported_version_) return true;
   std::vector<Report> reports = peer_reports;
   reports.push_back(own_report);
+  const bool awaits_standbys = !directory_.list_awaited_standbys(reports).empty();
   reports = select_member_reports(membership, std::move(reports));
   const auto leader = std::ranges::find_if(reports, &Report::is_leader);
   const bool has_leader = std::ranges::any_of(reports, &Report::has_leader);
@@ -251,8 +251,7 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
   // The initial voters may all have become standbys of a cluster that exists.
   if (directory_.awaits_membership() && !has_leader) decision = StartDecision::kTooFewLogs;
   // Or they may be one rack that has lost its disks, while the other racks are still off.
-  if (decision == StartDecision::kBootstrap && epoch_ == 0 &&
-      directory_.list_absent_standbys(peer_reports).size() > kToleratedLossCount) {
+  if (decision == StartDecision::kBootstrap && epoch_ == 0 && awaits_standbys) {
     decision = StartDecision::kTooFewLogs;
   }
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/log.h"
+#include "cluster/fault_policy.h"
 #include "cluster/timeouts.h"
 #include "etcd/membership_file.h"
 #include "etcd/membership_policy.h"
@@ -109,13 +110,19 @@ bool PeerDirectory::awaits_membership() const {
   return has_initial_membership() && !unconfirmed_addresses_.empty();
 }
 
-std::vector<std::string> PeerDirectory::list_absent_standbys(
+std::vector<std::string> PeerDirectory::list_awaited_standbys(
     const std::vector<Report>& reports) const {
   std::vector<std::string> addresses = config_.standbys;
-  std::erase(addresses, config_.supervisor_address);
+  std::set<std::string> voter_racks;
   for (const Report& report : reports) {
-    std::erase(addresses, report.candidate().supervisor_address());
+    const proto::Candidate& candidate = report.candidate();
+    std::erase(addresses, candidate.supervisor_address());
+    if (std::ranges::count(config_.initial_voters, candidate.supervisor_address()) != 0) {
+      voter_racks.insert(candidate.rack());
+    }
   }
+  const bool is_one_rack = voter_racks.size() == 1 && !voter_racks.contains("");
+  if (!is_one_rack && addresses.size() <= kToleratedLossCount) return {};
   return addresses;
 }
 

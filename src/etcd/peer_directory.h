@@ -35,8 +35,9 @@ class PeerDirectory : public PeerTable {
   /// verified names other members. Those are probed too.
   bool awaits_membership() const;
 
-  /// Returns the configured standbys that have not answered with one of `reports`.
-  std::vector<std::string> list_absent_standbys(
+  /// Returns the configured standbys that have not answered with one of `reports`, unless a first
+  /// start may go on without them: they are at most 3, and the initial voters are not one rack.
+  std::vector<std::string> list_awaited_standbys(
       const std::vector<proto::SupervisorReport>& reports) const;
 
  private:

@@ -25,6 +25,17 @@ def test_each_record_has_copies_in_both_racks(start_cluster):
             assert len(holders - set(machines)) >= 3, f"{sequence=} {holders=}"
 
 
+def wait_for_absent_standbys(cluster):
+    """An ordinary recovery must fail, and name them once the supervisors have given up."""
+
+    def names_standbys():
+        result = cluster.run_command("admin", "recover-catalog", "--timeout=10", check=False)
+        assert result.returncode == 1, result.stderr
+        return "absent_standbys=" in result.stderr
+
+    wait_until(names_standbys, timeout=120)
+
+
 def test_erased_rack_forms_no_second_cluster(start_cluster):
     """Regression test for W117. The 7 initial voters are one rack, which boots first."""
     cluster = start_cluster(machine_count=13)
@@ -34,23 +45,22 @@ def test_erased_rack_forms_no_second_cluster(start_cluster):
     kill_all_machines(cluster)
     cluster.wipe_machines(machines[:7])
     cluster.start_cluster("--no-wait", "--only", ",".join(machines[:7]))
-    result = cluster.run_command("admin", "recover-catalog", "--timeout=20", check=False)
-    assert result.returncode == 1 and "absent_standbys=" in result.stderr, result.stderr
+    wait_for_absent_standbys(cluster)
     assert not list(cluster.directory.glob("machines/machine-0[0-6]/etcd/**/member"))
 
     cluster.start_cluster()
     assert cluster.run_command("samples").stdout.split() == ["A"]
 
 
-def test_new_cluster_waits_for_its_standbys(start_cluster):
-    """Regression test for W117. With few standbys etcd starts, but its catalog does not serve."""
+def test_new_cluster_starts_without_its_standbys_only_by_force(start_cluster):
+    """Regression test for W117. With the initial voters in one rack, a single standby counts."""
     cluster = start_cluster(machine_count=8)
+    cluster.label_racks([7, 1])
     machines = cluster.get_machine_names()
     kill_all_machines(cluster)
     cluster.wipe_machines(machines)
     cluster.start_cluster("--no-wait", "--only", ",".join(machines[:7]))
-    log_path = cluster.directory / "logs" / "machine-00.coordinator.log"
-    wait_until(lambda: "absent_standbys=" in log_path.read_text())
+    wait_for_absent_standbys(cluster)
 
     cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
     assert cluster.run_command("samples").stdout == ""
