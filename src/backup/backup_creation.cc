@@ -61,7 +61,7 @@ class BackupCreation {
     FIDELIS_TRY(prune_batches(catalog));
     FIDELIS_TRY(apply_catalog(catalog));
     while (!FIDELIS_TRY(export_batches())) {
-      FIDELIS_TRY(apply_catalog(FIDELIS_TRY(export_catalog(session_, true))));
+      FIDELIS_TRY(apply_catalog(FIDELIS_TRY(export_whole_catalog(session_))));
     }
     const UnlistedFiles files = FIDELIS_TRY(commit_snapshot());
     report_unknown_files(files, options_.observer);
@@ -313,7 +313,7 @@ Result<BackupReport> create_backup(Session& session, const CreationOptions& opti
   const auto directory = FIDELIS_TRY(BackupDirectory::open_for_writing(options.directory));
   // A catalog from before the lock could be older than the previous snapshot.
   return BackupCreation(session, options, directory)
-      .run_backup(FIDELIS_TRY(export_catalog(session, true)));
+      .run_backup(FIDELIS_TRY(export_whole_catalog(session)));
 }
 
 }  // namespace fidelis

@@ -160,6 +160,7 @@ Result<proto::BackupSnapshot> read_snapshot(const path& file_path) {
     return make_error(ErrorCode::kCorruption, "{} is damaged or foreign", file_path.string());
   }
   FIDELIS_TRY(check_format_version(kBackupFormat, snapshot.format_version()));
+  if (!snapshot.has_replica()) reorder_omitted_batches(snapshot);
   return snapshot;
 }
 

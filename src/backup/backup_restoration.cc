@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "backup/backup_verification.h"
@@ -22,6 +23,10 @@ namespace {
 constexpr size_t kMaxListedSampleCount = 20;
 /// 4 MiB in a transaction, which has the record and its event.
 constexpr int kPageHashCount = 1 << 18;
+
+bool is_omitted(const proto::BackupBatch* batch) {
+  return batch->divergence() == proto::DIVERGENCE_OMITTED;
+}
 
 std::vector<std::string> select_names(const auto& sample_names, const NameHashes& hashes) {
   std::vector<std::string> names;
@@ -61,6 +66,7 @@ class BackupRestoration {
       if (!status) report_.failures.push_back(status.get_error().message);
       return !status;
     });
+    postpone_replaced_batches(batches);
     RestorePlan plan{.cluster_id = snapshot_.cluster_id(),
                      .unix_seconds = snapshot_.unix_seconds()};
     for (const proto::BackupBatch* batch : batches) {
@@ -122,6 +128,37 @@ class BackupRestoration {
       }
     }
     return batches;
+  }
+
+  /// Moves each omitted batch whose name or samples were ingested again to the end, so that the
+  /// conflict leaves out that batch and not its replacement.
+  void postpone_replaced_batches(std::vector<const proto::BackupBatch*>& batches) const {
+    if (std::ranges::none_of(batches, is_omitted)) return;
+    std::set<std::string> batch_names;
+    NameHashes sample_hashes;
+    std::vector<const proto::BackupBatch*> replaced_batches;
+    for (const proto::BackupBatch* batch : batches | std::views::reverse) {
+      // The import reports a manifest that cannot be read.
+      const Result<proto::Manifest> manifest = directory_.load_manifest(*batch);
+      if (!manifest) continue;
+      NameHashes hashes;
+      for (const std::string& name : manifest->sample_names())
+        hashes.insert(hash_sample_name(name));
+      for (const uint64_t hash : batch->withdrawn_name_hashes()) hashes.erase(hash);
+      const bool has_taken_name =
+          batch_names.contains(batch->record().batch_name()) ||
+          std::ranges::any_of(hashes, [&](uint64_t hash) { return sample_hashes.contains(hash); });
+      if (is_omitted(batch) && has_taken_name) {
+        replaced_batches.push_back(batch);
+      } else {
+        batch_names.insert(batch->record().batch_name());
+        sample_hashes.merge(hashes);
+      }
+    }
+    for (const proto::BackupBatch* batch : replaced_batches) {
+      std::erase(batches, batch);
+      batches.push_back(batch);
+    }
   }
 
   /// A restore erases nothing that the cluster has, so it refuses one that has withdrawn data.
@@ -227,8 +264,7 @@ class BackupRestoration {
     }
     const Error error = status.get_error().add_context(
         fmt::format("{} is not restored", describe_batch(snapshot_, batch)));
-    const bool is_replaced =
-        batch.divergence() == proto::DIVERGENCE_OMITTED && batch_import.has_conflict();
+    const bool is_replaced = is_omitted(&batch) && batch_import.has_conflict();
     if (!batch_import.has_file_error() && !is_replaced) return error;
     // A target that was unmounted or has failed is no damage of one batch.
     FIDELIS_TRY(directory_.load_committed_snapshot());

@@ -197,16 +197,9 @@ Result<bool> BatchImport::compare_references(const proto::BackupSnapshot& catalo
 void BatchImport::list_later_batches(const proto::BackupSnapshot& catalog,
                                      proto::BatchOrigin& origin) const {
   std::set<uint64_t> earlier_ids;
-  bool is_before_batch = true;
   for (const proto::BackupBatch& other : snapshot_.batches()) {
-    is_before_batch &= other.batch_id() != batch_.batch_id();
-    // A snapshot lists the omitted batches last, whenever they were committed.
-    const bool is_position_known = other.divergence() != proto::DIVERGENCE_OMITTED &&
-                                   batch_.divergence() != proto::DIVERGENCE_OMITTED;
-    if (is_position_known
-            ? is_before_batch
-            : other.record().commit_unix_seconds() < batch_.record().commit_unix_seconds())
-      earlier_ids.insert(other.batch_id());
+    if (other.batch_id() == batch_.batch_id()) break;
+    earlier_ids.insert(other.batch_id());
   }
   std::set<uint64_t> later_ids(batch_.later_batch_ids().begin(), batch_.later_batch_ids().end());
   for (const proto::BackupBatch& stored : catalog.batches()) {

@@ -5,11 +5,11 @@
 
 namespace fidelis {
 
-/// Returns the cluster's published batches, withdrawals and freezes. Needs the admin role.
-inline Result<proto::BackupSnapshot> export_catalog(Session& session, bool includes_annotation) {
-  proto::ExportCatalogRequest request;
-  request.set_includes_annotation(includes_annotation);
-  return session.call_coordinator<proto::BackupSnapshot>(request, 2min);
-}
+/// Returns the cluster's published batches and withdrawals. Needs the admin role.
+Result<proto::BackupSnapshot> export_catalog(Session& session, bool includes_annotation);
+
+/// The same with the annotation and the freezes. Errors: kFailedPrecondition for a recovery
+/// between two pages.
+Result<proto::BackupSnapshot> export_whole_catalog(Session& session);
 
 }  // namespace fidelis

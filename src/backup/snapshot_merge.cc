@@ -54,6 +54,25 @@ void merge_batch(const proto::BackupBatch& previous, proto::BackupBatch& current
   }
 }
 
+/// Each follows its predecessor in `previous`.
+void add_absent_batches(const proto::BackupSnapshot& previous, proto::BackupSnapshot& catalog) {
+  auto& batches = *catalog.mutable_batches();
+  std::ptrdiff_t next_index = 0;
+  for (const proto::BackupBatch& batch : previous.batches()) {
+    const auto found = std::ranges::find(batches, batch.batch_id(), &proto::BackupBatch::batch_id);
+    if (found != batches.end()) {
+      // The sequence of an imported withdrawal says nothing about its position.
+      if (is_committed(*found)) next_index = found - batches.begin() + 1;
+    } else if (!is_committed(batch) || batch.has_files()) {
+      proto::BackupBatch& absent = *batches.Add() = batch;
+      absent.set_divergence(is_committed(batch) ? proto::DIVERGENCE_OMITTED
+                                                : proto::DIVERGENCE_NONE);
+      std::rotate(batches.pointer_begin() + next_index++, batches.pointer_end() - 1,
+                  batches.pointer_end());
+    }
+  }
+}
+
 void merge_freeze(proto::BackupFreeze previous, proto::BackupSnapshot& catalog) {
   const auto find_freeze = [&] {
     return std::ranges::find(*catalog.mutable_freezes(), previous.record().name(),
@@ -137,13 +156,7 @@ proto::BackupSnapshot merge_catalog(const proto::BackupSnapshot& previous,
   for (proto::BackupBatch& batch : *merged.mutable_batches()) {
     if (const auto* former = find_batch(previous, batch.batch_id())) merge_batch(*former, batch);
   }
-  for (const proto::BackupBatch& batch : previous.batches()) {
-    if (find_batch(catalog, batch.batch_id()) != nullptr) continue;
-    if (is_committed(batch) && !batch.has_files()) continue;
-    proto::BackupBatch& omitted = *merged.add_batches() = batch;
-    omitted.set_divergence(is_committed(batch) ? proto::DIVERGENCE_OMITTED
-                                               : proto::DIVERGENCE_NONE);
-  }
+  add_absent_batches(previous, merged);
   for (proto::BackupBatch& batch : *merged.mutable_batches()) {
     if (follows_cluster(batch)) continue;
     adopt_erased_keys(catalog, batch);
@@ -157,6 +170,21 @@ proto::BackupSnapshot merge_catalog(const proto::BackupSnapshot& previous,
   merged.set_run_number(previous.run_number());
   *merged.mutable_pruned_batch_ids() = previous.pruned_batch_ids();
   return merged;
+}
+
+void reorder_omitted_batches(proto::BackupSnapshot& snapshot) {
+  const auto get_commit = [](const proto::BackupBatch* batch) {
+    return std::pair(batch->record().commit_unix_seconds(), batch->record().commit_sequence());
+  };
+  auto& batches = *snapshot.mutable_batches();
+  for (auto omitted = batches.pointer_begin(); omitted != batches.pointer_end(); ++omitted) {
+    if ((*omitted)->divergence() != proto::DIVERGENCE_OMITTED) continue;
+    const auto successor =
+        std::find_if(batches.pointer_begin(), omitted, [&](const proto::BackupBatch* other) {
+          return other->has_files() && get_commit(other) > get_commit(*omitted);
+        });
+    std::rotate(successor, omitted, omitted + 1);
+  }
 }
 
 void prune_batch(const proto::BackupBatch& merged, proto::BackupSnapshot& snapshot) {

@@ -56,6 +56,9 @@ proto::BatchFiles rebase_files(const proto::BackupBatch& previous,
 proto::BackupSnapshot merge_catalog(const proto::BackupSnapshot& previous,
                                     const proto::BackupSnapshot& catalog);
 
+/// Moves the omitted batches, which earlier releases listed last, before those committed later.
+void reorder_omitted_batches(proto::BackupSnapshot& snapshot);
+
 /// Drops the files of `merged`, a withdrawn or omitted batch of merge_catalog(`snapshot`, ...).
 void prune_batch(const proto::BackupBatch& merged, proto::BackupSnapshot& snapshot);
 

@@ -34,16 +34,17 @@ Status print_damage(Session& session, bool prints_json) {
   Json rows = Json::array();
   const auto print_slot = [&](const proto::LostSlot& lost) {
     const std::string_view kind = is_site_slot(lost) ? "sites" : "tile";
+    const bool has_all_samples = is_site_slot(lost) || lost.affects_all_samples();
     if (prints_json) {
       rows.push_back({{"batch", lost.batch_name()},
                       {"stripe_index", lost.stripe_index()},
                       {"kind", kind},
                       {"regions", format_regions(lost)},
-                      {"samples", is_site_slot(lost) ? Json() : Json(lost.sample_names())}});
+                      {"samples", has_all_samples ? Json() : Json(lost.sample_names())}});
       return;
     }
     std::cout << fmt::format("{}\t{}\t{}\t{}\t{}{}\n", lost.batch_name(), lost.stripe_index(), kind,
-                             fmt::join(format_regions(lost), ","), is_site_slot(lost) ? "all" : "",
+                             fmt::join(format_regions(lost), ","), has_all_samples ? "all" : "",
                              fmt::join(lost.sample_names(), ","));
   };
   FIDELIS_TRY(visit_lost_slots(session, /*includes_sample_names=*/true, print_slot));

@@ -1,9 +1,11 @@
 #include "maintenance/damage_listing.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "catalog/restripe_state.h"
+#include "maintenance/erasure_request.h"
 #include "maintenance/maintenance_keys.h"
 #include "model/record_span.h"
 #include "model/region_set.h"
@@ -42,6 +44,24 @@ void add_sample_names(const Batch& batch, proto::LostSlot& lost) {
   }
 }
 
+/// Returns the site groups whose scans derive the site columns from all remaining samples.
+std::set<uint32_t> list_unerased_site_groups(const Batch& batch) {
+  std::set<uint32_t> group_indexes;
+  if (!has_sample_dependent_sites(*batch.manifest)) return group_indexes;
+  for (uint32_t index = 0; index < batch.stripes.size(); ++index) {
+    const StoredStripe* stripe = find_current_stripe(batch, index);
+    if (stripe == nullptr ||
+        std::cmp_greater_equal(stripe->has_redacted_fields ? stripe->erased_sample_count : 0,
+                               batch.record.withdrawn_sample_indexes_size())) {
+      continue;
+    }
+    for (const SlotExtent& slot : stripe->data_slots) {
+      if (slot.is_site) group_indexes.insert(slot.site_group_index);
+    }
+  }
+  return group_indexes;
+}
+
 bool is_slot_lost(const proto::Slot& slot, uint32_t slot_index,
                   const StripeAssessment& assessment) {
   const auto& unreadable_chunks = assessment.substitute_node_ids;
@@ -67,6 +87,7 @@ proto::ListDamageResponse list_lost_slots(const CatalogSnapshot& earlier_snapsho
   }
   proto::ListDamageResponse response;
   response.set_revision(snapshot.get_revision());
+  std::map<const Batch*, std::set<uint32_t>> unerased_groups;
   size_t size_bytes = 0;
   for (const StripeId stripe_id : table.list_possibly_unreadable_stripes(
            {request.first_attempt_id(), request.first_stripe_index()})) {
@@ -87,6 +108,8 @@ proto::ListDamageResponse list_lost_slots(const CatalogSnapshot& earlier_snapsho
         assess_stripe(stripe, record.revision, {}, table.get_inventories(), table.get_load(), {},
                       earlier_stripe ? &*earlier_stripe : nullptr);
     if (assessment.margin >= 0) continue;
+    if (!unerased_groups.contains(batch))
+      unerased_groups[batch] = list_unerased_site_groups(*batch);
     for (uint32_t slot_index = 0; slot_index < get_data_slot_count(stripe); ++slot_index) {
       const proto::Slot& slot = stripe.slots(static_cast<int>(slot_index));
       if (!is_slot_lost(slot, slot_index, assessment)) continue;
@@ -101,6 +124,8 @@ proto::ListDamageResponse list_lost_slots(const CatalogSnapshot& earlier_snapsho
       if (slot.kind() == proto::SLOT_KIND_SITE) {
         lost.set_is_accepted(
             accepted_groups.contains({stripe_id.attempt_id, slot.site_group_index()}));
+      } else if (unerased_groups[batch].contains(slot.site_group_index())) {
+        lost.set_affects_all_samples(true);
       } else if (request.includes_sample_names()) {
         add_sample_names(*batch, lost);
       }

@@ -44,6 +44,14 @@ proto::BatchRecord select_due_withdrawals(proto::BatchRecord record, const proto
 
 }  // namespace
 
+bool has_sample_dependent_sites(const proto::Manifest& manifest) {
+  // A record's FORMAT keys and its span may be those of a withdrawn sample.
+  return has_count_key(find_count_keys(manifest)) ||
+         std::ranges::any_of(manifest.format_keys(), [](const auto& key) {
+           return !key.name().empty() && key.name() != "GT";
+         });
+}
+
 proto::EraseStripeRequest make_erasure_request(const Batch& batch, proto::Stripe stripe,
                                                ErasureLimit limit) {
   const proto::BatchRecord record = select_due_withdrawals(batch.record, stripe, limit);
@@ -52,10 +60,7 @@ proto::EraseStripeRequest make_erasure_request(const Batch& batch, proto::Stripe
   std::vector<uint32_t> sample_indexes(withdrawn.begin() + erased_count, withdrawn.end());
   std::ranges::sort(sample_indexes);
   const proto::CountKeys keys = find_count_keys(*batch.manifest);
-  // A record's FORMAT keys and its span may be those of a withdrawn sample.
-  const bool has_other_fields = std::ranges::any_of(
-      batch.manifest->format_keys(),
-      [](const auto& key) { return !key.name().empty() && key.name() != "GT"; });
+  const bool recounts_sites = has_sample_dependent_sites(*batch.manifest);
   const bool erases_info_keys =
       std::cmp_less(stripe.erased_info_key_count(), record.erased_info_keys_size());
 
@@ -69,7 +74,7 @@ proto::EraseStripeRequest make_erasure_request(const Batch& batch, proto::Stripe
     erasure.set_slot_index(slot_index);
     if (slot.kind() == proto::SLOT_KIND_TILE) {
       add_tile_samples(*batch.manifest, slot.sample_group_index(), sample_indexes, erasure);
-    } else if (has_count_key(keys) || has_other_fields || erases_info_keys) {
+    } else if (recounts_sites || erases_info_keys) {
       add_site_regions(*batch.manifest, slot.site_group_index(), erasure);
     }
     if (!erasure.sample_indexes().empty() || !erasure.regions().empty()) {

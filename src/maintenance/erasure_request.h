@@ -6,6 +6,9 @@
 
 namespace fidelis {
 
+/// Whether the batch's site chunks have values that a withdrawal recomputes from its tiles.
+bool has_sample_dependent_sites(const proto::Manifest& manifest);
+
 /// Returns the request that erases the samples withdrawn since the stripe's last erasure, up to
 /// `limit`, without its endpoints. It has no slots when the stripe holds nothing of those samples.
 proto::EraseStripeRequest make_erasure_request(const Batch& batch, proto::Stripe stripe,

@@ -122,7 +122,7 @@ def list_failpoints(prefix):
 
 @pytest.mark.parametrize("failpoint", [*list_failpoints("backup"), "after_exit"])
 def test_power_fails_during_create(store, directory, failpoint):
-    """A power cut loses every write and every new name that no fsync has followed."""
+    """Regression test for T13."""
     run = store.run_creation(environment=arm_failpoint(store.cluster, directory, failpoint, "kill"))
     assert run.result.returncode == (0 if failpoint == "after_exit" else -signal.SIGKILL)
     drop_unsynced_changes(run.calls)
@@ -131,7 +131,6 @@ def test_power_fails_during_create(store, directory, failpoint):
 
 
 def test_power_fails_after_a_run_has_adopted_unsynced_files(store, directory):
-    """A power cut loses every write and every new name that no fsync has followed."""
     environment = arm_failpoint(store.cluster, directory, "backup.chunk_copied", "kill")
     killed_run = store.run_creation(environment=environment)
     run = run_traced(store.cluster, store.backup, store.arguments)

@@ -7,6 +7,7 @@ import pytest
 
 from harness.backups import (
     ingest_samples,
+    ingest_small_batch,
     list_backup_chunks,
     list_sample_names,
     read_answers,
@@ -136,3 +137,14 @@ def test_site_chunks_that_were_erased_after_the_backup_are_restored(
     earlier_sites = {path for path in list_backup_chunks(backup) if path.stem == "sites"}
     cluster.run_command("backup", "create", backup)
     assert not earlier_sites & list_backup_chunks(backup)
+
+
+def test_lost_tile_lists_all_samples_while_it_blocks_an_erasure(cluster, directory):
+    """Regression test for H140."""
+    ingest_small_batch(cluster, directory, "a", list_sample_names("a", 8), "--samples-per-tile=4")
+    cluster.wait_for_chunks()
+    delete_chunks(cluster, keeps_replicas=True)
+    assert sorted(row["samples"][0] for row in list_damage(cluster)) == ["a0", "a4"]
+    cluster.run_command("withdraw", "--yes", "a0")
+    assert [row["samples"] for row in list_damage(cluster)] == [None, None]
+    assert cluster.run_command("admin", "list-damage").stdout.count("\tall\n") == 2

@@ -41,6 +41,27 @@ def test_restore_of_omitted_batches_keeps_a_reused_name(cluster, directory):
         assert cluster.view_records() == records
 
 
+def test_omitted_batch_keeps_its_position_unless_it_is_replaced(cluster, start_cluster, directory):
+    """Regression test for W192."""
+    backup = directory / "backup"
+    for name in ("omitted", "replaced"):
+        ingest_small_batch(cluster, directory, name, [name])
+    attempt_ids = {chunk.stripe.partition("-")[0] for chunk in list_chunks(cluster)}
+    ingest_small_batch(cluster, directory, "kept", ["kept"])
+    cluster.wait_for_chunks()
+    cluster.run_command("backup", "create", backup)
+    chunks = list_chunks(cluster)
+    recover_without_chunks(cluster, [c for c in chunks if c.stripe.startswith(tuple(attempt_ids))])
+    ingest_small_batch(cluster, directory, "replacement", ["replaced", "added"])
+    assert 'has lost batch "omitted"' in run_failing(cluster, "backup", "create", backup)
+    cluster.stop_cluster()
+
+    target = start_cluster()
+    error_text = run_failing(target, "backup", "restore", backup, "--yes")
+    assert 'batch "replaced" is not restored' in error_text
+    assert list_samples(target) == ["omitted", "kept", "replaced", "added"]
+
+
 def test_empty_cluster_leaves_the_time_of_the_backup(cluster, directory):
     """Regression test for S69: the operator repeats the withdrawals that followed that time."""
     backup = directory / "backup"

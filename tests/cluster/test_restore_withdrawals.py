@@ -1,6 +1,5 @@
 """A restore and the cluster agree on what is withdrawn, whichever of them knew it first."""
 
-
 import pytest
 
 from harness.backups import (
@@ -9,8 +8,11 @@ from harness.backups import (
     list_samples,
     run_failing,
     run_killed,
+    run_paused,
 )
 from harness.reused_cluster import ReusedCluster
+from harness.rpc import encode_fields, fetch_response, open_connection, parse_fields
+from harness.users import add_user
 
 pytestmark = pytest.mark.shares_cluster
 
@@ -56,6 +58,34 @@ def test_sample_that_the_backup_has_withdrawn_is_refused(cluster, target, direct
     target.run_command("withdraw", "--yes", person)
     target.run_command(*restore)
     assert f"{case}2" in list_samples(target) and person not in list_samples(target)
+
+
+def test_restore_of_one_batch_checks_the_others(cluster, target, directory, backup):
+    """Regression test for S87."""
+    ingest_small_batch(cluster, directory, "older", ["older0", "older1"])
+    create_backup(cluster, backup)
+    target.run_command("backup", "restore", backup, "--yes")
+    cluster.run_command("withdraw", "--yes", "older0")
+    ingest_small_batch(cluster, directory, "newer", ["newer0"])
+    create_backup(cluster, backup)
+    assert "[older0]" in run_failing(target, "backup", "restore", backup, "--yes", "--batch=newer")
+    assert list_samples(target) == ["older0", "older1"]
+
+
+def test_ingester_gets_no_site_grant_during_a_restore(cluster, target, directory, backup):
+    """Regression test for S81: the attempt's record does not yet hide the undecided INFO keys."""
+    ingest_samples(cluster, directory, "hidden")
+    cluster.run_command("withdraw", "--yes", "hidden0")
+    create_backup(cluster, backup)
+    credentials = add_user(target, "ada", "ingester") / "user"
+    restore = ("backup", "restore", backup, "--yes")
+    with (
+        run_paused(target, directory, "restore.before_commit", *restore),
+        open_connection(target, "coordinator", credentials) as connection,
+    ):
+        _, parts = fetch_response(connection, "GetPartsRequest", encode_fields({1: b"hidden"}))
+        attempt_field = b"\x09" + parse_fields(parts)[1][0]
+        assert b"unknown stripe" in fetch_response(connection, "GetSiteGrantRequest", attempt_field)[1]
 
 
 def test_undo_restores_the_freezes_that_had_the_batch(cluster, target, directory, backup):

@@ -19,7 +19,8 @@ from harness import REPOSITORY_DIRECTORY, wait_until
 CLIENT_PREFIX = "ingest."
 RECOVERY_FAILPOINT = "recovery_before_end"
 # The workload runs no `admin recover-catalog`, `backup` or `admin restripe`. The tests of those
-# commands kill them at their failpoints.
+# commands kill them at their failpoints, and test_restore_power_cuts.py and
+# test_backup_target_faults.py cut the power there.
 ADMIN_COMMAND_PREFIXES = ("recovery_", "backup.", "restore.", "restripe.", "restripe_")
 # A scan changes nothing, and a killed one would count as failed. Other tests pause one there.
 SCAN_FAILPOINT = "scan.before_slot_read"

@@ -1,5 +1,7 @@
 #include "coordinator/backup/export_service.h"
 
+#include <ranges>
+
 #include "catalog/batch_origins.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
@@ -68,15 +70,22 @@ std::map<uint64_t, uint64_t> find_withdrawal_sequences(const CatalogSnapshot& sn
 }
 
 /// A freeze lists the batches that were withdrawn after it too, since a restore can undo that.
-void add_freezes(const CatalogSnapshot& snapshot, proto::BackupSnapshot& response) {
+void add_freezes(const CatalogSnapshot& snapshot, const proto::ExportCatalogRequest& request,
+                 proto::BackupSnapshot& response) {
+  const std::vector<const KeyValue*> entries = snapshot.list_values(kFreezePrefix);
+  response.set_freeze_count(entries.size());
+  const uint64_t max_bytes =
+      request.has_max_freeze_bytes() ? request.max_freeze_bytes() : UINT64_MAX;
+  if (entries.empty() || max_bytes == 0) return;
   std::vector<proto::FreezeRecord> records;
-  for (const KeyValue* entry : snapshot.list_values(kFreezePrefix)) {
-    records.emplace_back().ParseFromString(entry->value);
-  }
-  if (records.empty()) return;
-  std::ranges::sort(records, {}, &proto::FreezeRecord::sequence);
+  for (const KeyValue* entry : entries) records.emplace_back().ParseFromString(entry->value);
+  std::ranges::sort(records, {}, [](const proto::FreezeRecord& record) {
+    return std::pair(record.sequence(), record.name());
+  });
   std::map<uint64_t, uint64_t> withdrawal_sequences = find_withdrawal_sequences(snapshot);
-  for (proto::FreezeRecord& record : records) {
+  uint64_t size_bytes = 0;
+  for (proto::FreezeRecord& record : records | std::views::drop(request.first_freeze_index())) {
+    if (size_bytes >= max_bytes) break;
     proto::BackupFreeze& freeze = *response.add_freezes();
     for (const proto::BackupBatch& batch : response.batches()) {
       const bool was_readable =
@@ -88,6 +97,7 @@ void add_freezes(const CatalogSnapshot& snapshot, proto::BackupSnapshot& respons
     record.clear_sequence();
     record.clear_excluded_attempt_ids();
     *freeze.mutable_record() = std::move(record);
+    size_bytes += freeze.ByteSizeLong();
   }
 }
 
@@ -116,7 +126,7 @@ Result<proto::BackupSnapshot> ExportService::export_catalog(
   response.set_unix_seconds(get_unix_seconds());
   response.set_withdrawal_digest(compute_withdrawal_digest(*snapshot));
   add_batches(*snapshot, response);
-  add_freezes(*snapshot, response);
+  add_freezes(*snapshot, request, response);
   if (request.includes_annotation() && snapshot->find_value(kAnnotationKey) != nullptr) {
     response.set_annotation_frame(FIDELIS_TRY(
         snapshot->read_paged_value(snapshot->parse_value<proto::PagedValue>(kAnnotationKey))));

@@ -1,6 +1,7 @@
 #include "coordinator/planning/query_service.h"
 
 #include "base/metrics.h"
+#include "catalog/catalog_keys.h"
 #include "catalog/restripe_state.h"
 #include "catalog/withdrawal.h"
 #include "coordinator/add_method.h"
@@ -150,9 +151,12 @@ Result<proto::GetGrantsResponse> QueryService::get_site_grant(
   const SnapshotPointer snapshot =
       FIDELIS_TRY(context_.quorum.read_snapshot(call.get_arrival_time()));
   const Batch* batch = snapshot->find_batch(request.attempt_id());
-  const StoredStripe* stripe = batch != nullptr && !batch->is_removed()
-                                   ? find_current_stripe(*batch, request.stripe_index())
-                                   : nullptr;
+  // The record of a restore gets its withdrawals only with the commit.
+  const bool is_readable =
+      batch != nullptr && (batch->is_committed() ||
+                           snapshot->find_value(PartKeys(request.attempt_id()).plan) != nullptr);
+  const StoredStripe* stripe =
+      is_readable ? find_current_stripe(*batch, request.stripe_index()) : nullptr;
   if (stripe == nullptr) {
     return make_error(ErrorCode::kNotFound, "unknown stripe: attempt_id={:016x} stripe_index={}",
                       request.attempt_id(), request.stripe_index());

@@ -71,11 +71,36 @@ TEST(SnapshotMerge, LostBatchFreezeAndAnnotationAreKeptByEveryRun) {
   add_freeze(catalog, 32, 2);
   const proto::BackupSnapshot merged = merge_catalog(previous, catalog);
   ASSERT_EQ(merged.batches_size(), 2);
-  EXPECT_EQ(merged.batches(1).divergence(), proto::DIVERGENCE_OMITTED);
+  EXPECT_EQ(merged.batches(0).divergence(), proto::DIVERGENCE_OMITTED);
   ASSERT_EQ(merged.freezes_size(), 2);
   EXPECT_EQ(merged.freezes(1).record().name(), "freeze.recovered-00000010");
   EXPECT_EQ(merged.annotation_frame(), "genes");
   EXPECT_EQ(merge_catalog(merged, catalog).SerializeAsString(), merged.SerializeAsString());
+}
+
+std::vector<uint64_t> list_batch_ids(const proto::BackupSnapshot& snapshot) {
+  std::vector<uint64_t> batch_ids;
+  for (const proto::BackupBatch& batch : snapshot.batches()) batch_ids.push_back(batch.batch_id());
+  return batch_ids;
+}
+
+TEST(SnapshotMerge, OmittedBatchesKeepTheirPositions) {
+  proto::BackupSnapshot previous;
+  for (const uint64_t batch_id : {1, 2, 3, 4, 5}) add_files(add_batch(previous, batch_id));
+  proto::BackupSnapshot catalog;
+  for (const uint64_t batch_id : {2, 5, 6}) add_batch(catalog, batch_id);
+  const std::vector<uint64_t> expected_ids{1, 2, 3, 4, 5, 6};
+  EXPECT_EQ(list_batch_ids(merge_catalog(previous, catalog)), expected_ids);
+
+  proto::BackupSnapshot earlier_release;
+  for (const uint64_t batch_id : {2, 5, 6, 3, 4, 1}) {
+    proto::BackupBatch& batch = add_batch(earlier_release, batch_id);
+    add_files(batch);
+    batch.mutable_record()->set_commit_sequence(batch_id);
+    if (find_batch(catalog, batch_id) == nullptr) batch.set_divergence(proto::DIVERGENCE_OMITTED);
+  }
+  reorder_omitted_batches(earlier_release);
+  EXPECT_EQ(list_batch_ids(earlier_release), expected_ids);
 }
 
 TEST(SnapshotMerge, OnlyALaterWithdrawalAppliesToAReusedName) {
