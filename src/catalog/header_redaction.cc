@@ -5,6 +5,7 @@
 #include <unordered_set>
 
 #include "base/text.h"
+#include "catalog/batch_origins.h"
 #include "model/header_line.h"
 
 namespace fidelis {
@@ -199,6 +200,20 @@ bool may_contain_name(const HeaderLine& line, const RedactedNames& names) {
   });
 }
 
+void add_later_reuses(const CatalogSnapshot& snapshot, const Batch& reusing_batch, RedactedNames& names) {
+  const uint64_t batch_id = get_batch_origin(snapshot, reusing_batch).batch_id();
+  for (const Batch* batch : snapshot.list_committed_batches()) {
+    const proto::BatchRecord& record = batch->record;
+    const proto::BatchOrigin origin = get_batch_origin(snapshot, *batch);
+    // The restores of earlier releases kept only the time of the original commit.
+    if (origin.batch_id() != record.attempt_id() &&
+        (std::ranges::count(origin.later_batch_ids(), batch_id) != 0 ||
+         record.commit_unix_seconds() < reusing_batch.record.commit_unix_seconds())) {
+      names.later_reuses.emplace(record.attempt_id(), reusing_batch.record.commit_sequence());
+    }
+  }
+}
+
 }  // namespace
 
 void NameSizes::add_size(size_t size) {
@@ -230,13 +245,16 @@ RedactedNames collect_redacted_names(const CatalogSnapshot& snapshot) {
     const auto& indexes = batch->record.withdrawn_sample_indexes();
     const std::unordered_set<uint32_t> withdrawn_indexes(indexes.begin(), indexes.end());
     uint32_t sample_index = 0;
+    bool has_reused_name = false;
     for (const std::string& name : batch->manifest->sample_names()) {
       if (withdrawn_indexes.contains(sample_index++)) continue;
       const auto found = names.entries_by_hash.find(hash_sample_name(name));
       if (found != names.entries_by_hash.end()) {
         found->second = {.name = name, .reuse_sequence = batch->record.commit_sequence()};
+        has_reused_name = true;
       }
     }
+    if (has_reused_name) add_later_reuses(snapshot, *batch, names);
   }
   return names;
 }
@@ -271,8 +289,12 @@ std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames&
   bool is_sample_line = false;
   const auto is_withdrawn = [&](std::string_view name) {
     const auto found = names.entries_by_hash.find(hash_sample_name(name));
-    if (found == names.entries_by_hash.end() ||
-        found->second.reuse_sequence <= batch.record.commit_sequence()) {
+    if (found == names.entries_by_hash.end()) return false;
+    if (!batch_names) batch_names = collect_batch_names(batch);
+    const BatchNames& own_names = *batch_names;
+    const uint64_t reuse_sequence = found->second.reuse_sequence;
+    if (reuse_sequence <= batch.record.commit_sequence() && !own_names.withdrawn.contains(name) &&
+        !names.later_reuses.contains({batch.record.attempt_id(), reuse_sequence})) {
       return false;
     }
     // The whole line is searched, so a name can remain only in a part that the redaction copies.
@@ -282,8 +304,6 @@ std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames&
       is_sample_line = line.get_kind() == "SAMPLE" || line.get_kind() == "PEDIGREE";
     }
     if (std::ranges::any_of(*retained_parts, contains_name)) return false;
-    if (!batch_names) batch_names = collect_batch_names(batch);
-    const BatchNames& own_names = *batch_names;
     // In a command line of the batch of "child", "child_2.bam" may be that sample's second file.
     if (own_names.withdrawn.contains(name) && !is_sample_line) return true;
     if (!remaining_names) remaining_names.emplace(line, own_names);

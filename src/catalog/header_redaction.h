@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+#include <utility>
+
 #include "catalog/withdrawal.h"
 
 /// Hides the header lines that name a withdrawn sample, in whichever batch they are.
@@ -29,6 +32,9 @@ struct RedactedNames {
 
   std::unordered_map<uint64_t, Entry> entries_by_hash;
   NameSizes sizes;
+  /// The attempt ID of a restored batch, and a `reuse_sequence` that followed its ingest although
+  /// it precedes its commit.
+  std::set<std::pair<uint64_t, uint64_t>> later_reuses;
 };
 
 RedactedNames collect_redacted_names(const CatalogSnapshot& snapshot);

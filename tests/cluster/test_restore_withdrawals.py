@@ -151,7 +151,7 @@ def test_undo_excuses_no_later_withdrawal(cluster, target, start_cluster, direct
 
 
 def test_interrupted_restore_shows_no_withdrawn_name(cluster, target, directory, backup):
-    """The withdrawn names of all batches precede the first commit."""
+    """Regression test for S73."""
     line = "##PEDIGREE=<ID=child,Mother=alice>"
     ingest_small_batch(cluster, directory, "children", ["child"], header_line=line)
     ingest_small_batch(cluster, directory, "parents", ["alice", "bob"])
@@ -160,3 +160,24 @@ def test_interrupted_restore_shows_no_withdrawn_name(cluster, target, directory,
     run_killed(target, directory, "restore.batch_imported", "backup", "restore", backup, "--yes")
     assert list_samples(target) == ["child"]
     assert "alice" not in target.run_command("view", "-h").stdout
+
+
+def test_restore_in_another_order_shows_no_withdrawn_name(cluster, target, directory, backup):
+    """Regression test for S73."""
+    lines = {
+        "first": "##PEDIGREE=<ID=first0,Mother=carol>",
+        "second": '##SAMPLE=<ID=carol,Description="former">',
+        "third": '##SAMPLE=<ID=carol,Description="present">',
+        "fourth": "##PEDIGREE=<ID=fourth0,Mother=carol>",
+    }
+    for name, line in lines.items():
+        samples = [f"{name}0", "carol"] if "SAMPLE" in line else [f"{name}0"]
+        ingest_small_batch(cluster, directory, name, samples, header_line=line)
+        if name == "second":
+            cluster.run_command("withdraw", "--yes", "carol")
+    create_backup(cluster, backup)
+    target.run_command("backup", "restore", backup, "--yes", "--batch=third")
+    target.run_command("backup", "restore", backup, "--yes")
+    for store in (cluster, target):
+        headers = {n: store.run_command("view", "-h", "--batch", n).stdout for n in lines}
+        assert [name for name, line in lines.items() if line in headers[name]] == ["third", "fourth"]
