@@ -9,9 +9,9 @@
 #include "backup/backup_verification.h"
 #include "backup/batch_export.h"
 #include "backup/catalog_export.h"
+#include "backup/damage_report.h"
 #include "backup/snapshot_merge.h"
 #include "base/failpoint.h"
-#include "ingest/damage_query.h"
 
 namespace fidelis {
 namespace {
@@ -19,8 +19,6 @@ namespace {
 constexpr Duration kMinRetryDelay = 500ms;
 /// A chunk that has just moved or been erased looks lost, until its stripe is exported again.
 constexpr int kMaxLossRetryCount = 3;
-/// While 3 machines are down, one late answer of another node looks like a loss.
-constexpr Duration kDamageConfirmationDelay = 3s;
 
 struct BatchProgress {
   bool is_finished() const {
@@ -68,7 +66,14 @@ class BackupCreation {
     report_.failures = files.failures;
     report_.unix_seconds = snapshot_.unix_seconds();
     for (const proto::BackupBatch& batch : snapshot_.batches()) report_batch(batch);
-    report_damage();
+    if (has_outdated_annotation_) {
+      report_.failures.emplace_back(
+          "the cluster has lost its latest gene annotation, which the backup keeps; run `fidelis "
+          "genes import` again");
+    }
+    // The run has read no chunk that the backup already had.
+    report_lost_chunks(
+        session_, [](const std::string&) { return true; }, options_.observer, report_);
     if (report_.failures.empty()) record_backup(catalog.withdrawal_digest());
     return report_;
   }
@@ -95,6 +100,8 @@ class BackupCreation {
     const NameHashes withdrawn_names = find_added_withdrawals(catalog, snapshot_);
     snapshot_ = merge_catalog(snapshot_, catalog);
     catalog_unix_seconds_ = catalog.unix_seconds();
+    has_outdated_annotation_ = !catalog.annotation_frame().empty() &&
+                               catalog.annotation_frame() != snapshot_.annotation_frame();
     // A name means one person, and no erasure reaches the batches that only the backup has.
     for (proto::BackupBatch& batch : *snapshot_.mutable_batches()) {
       if (follows_cluster(batch) || !batch.has_files()) continue;
@@ -254,28 +261,6 @@ class BackupCreation {
     }
   }
 
-  /// The run has read no chunk that the backup already had.
-  void report_damage() {
-    Result<std::vector<proto::LostSlot>> slots = list_lost_slots(session_);
-    if (slots && !slots->empty()) {
-      std::this_thread::sleep_for(kDamageConfirmationDelay);
-      slots = list_lost_slots(session_);
-    }
-    if (!slots) {
-      options_.observer.report_notice("cannot check the cluster for lost chunks: " +
-                                      slots.get_error().message);
-      return;
-    }
-    std::map<std::string, size_t> chunk_counts;
-    for (const proto::LostSlot& slot : *slots) ++chunk_counts[slot.batch_name()];
-    for (const auto& [name, count] : chunk_counts) {
-      report_.failures.push_back(
-          fmt::format("the cluster has lost {} chunks of batch \"{}\"; the backup keeps its copies "
-                      "for `fidelis backup restore --damaged-only`",
-                      count, name));
-    }
-  }
-
   void record_backup(uint64_t withdrawal_digest) const {
     proto::RecordBackupRequest request;
     request.mutable_record()->set_unix_seconds(catalog_unix_seconds_);
@@ -302,6 +287,7 @@ class BackupCreation {
   TimePoint progress_time_ = Clock::now();
   bool has_reported_wait_ = false;
   bool has_timed_out_ = false;
+  bool has_outdated_annotation_ = false;
   BackupReport report_;
 };
 

@@ -9,6 +9,7 @@
 #include "backup/backup_verification.h"
 #include "backup/batch_import.h"
 #include "backup/catalog_export.h"
+#include "backup/damage_report.h"
 #include "backup/snapshot_merge.h"
 #include "base/compression.h"
 #include "base/failpoint.h"
@@ -93,12 +94,17 @@ class BackupRestoration {
       FIDELIS_TRY(import_annotation());
       FIDELIS_TRY(import_freezes());
     }
+    if (!stored_batch_names_.empty()) {
+      report_lost_chunks(
+          *session_, [&](const std::string& name) { return stored_batch_names_.contains(name); },
+          options_.observer, report_);
+    }
     return report_;
   }
 
  private:
   /// Returns the batches that the cluster lacks, in commit order.
-  Result<std::vector<const proto::BackupBatch*>> select_batches() const {
+  Result<std::vector<const proto::BackupBatch*>> select_batches() {
     std::vector<const proto::BackupBatch*> candidates;
     for (const proto::BackupBatch& batch : snapshot_.batches()) {
       if (batch.has_files() || is_committed(batch)) candidates.push_back(&batch);
@@ -115,7 +121,7 @@ class BackupRestoration {
       if (stored == nullptr) {
         if (!is_whole || is_committed(batch)) batches.push_back(&batch);
       } else if (is_committed(*stored)) {
-        continue;
+        stored_batch_names_.insert(stored->record().batch_name());
       } else if (!is_whole) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "the cluster has withdrawn {}, which a restore never undoes; restore it "
@@ -336,6 +342,8 @@ class BackupRestoration {
   const proto::BackupSnapshot snapshot_;
   /// Of the cluster, before any change.
   proto::BackupSnapshot catalog_;
+  /// Of the selected batches that the cluster has already.
+  std::set<std::string> stored_batch_names_;
   BackupReport report_;
 };
 

@@ -41,8 +41,9 @@ Result<BackupReport> verify_backup(const std::filesystem::path& path,
     }
     if (!batch.has_files()) continue;
     if (!is_committed(batch)) {
-      observer.report_notice(
-          fmt::format("the backup keeps the withdrawn {}", describe_batch(snapshot, batch)));
+      observer.report_notice(fmt::format(
+          "the backup keeps the withdrawn {}{}", describe_batch(snapshot, batch),
+          check_complete_batch(snapshot, batch) ? "" : ", but lacks chunks to restore it"));
     }
     add_failure(directory.load_manifest(batch));
     const Result<ChunkList> chunks = directory.load_chunk_list(batch);

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "base/digest.h"
 #include "base/text.h"
 #include "model/sample_name_hash.h"
 
@@ -71,6 +72,28 @@ void add_absent_batches(const proto::BackupSnapshot& previous, proto::BackupSnap
                   batches.pointer_end());
     }
   }
+}
+
+/// Keeps the annotation of `previous` unless an import of `catalog` has followed it.
+void merge_annotation(const proto::BackupSnapshot& previous, proto::BackupSnapshot& catalog) {
+  if (previous.annotation_frame().empty() ||
+      previous.annotation_frame() == catalog.annotation_frame())
+    return;
+  const auto& imports = catalog.annotation_digests();
+  auto former_imports = previous.annotation_digests();
+  if (former_imports.empty()) {
+    // An earlier release recorded no imports, so one that the catalog lacks counts as the latest.
+    const std::string digest =
+        compute_digest(view_as_bytes(previous.annotation_frame())).serialize_bytes();
+    if (std::ranges::count(imports, digest) != 0) return;
+    former_imports = imports;
+    *former_imports.Add() = digest;
+  }
+  // A coordinator of an earlier release lists no imports.
+  if (imports.empty() ? !catalog.annotation_frame().empty() : !is_prefix(imports, former_imports))
+    return;
+  catalog.set_annotation_frame(previous.annotation_frame());
+  *catalog.mutable_annotation_digests() = std::move(former_imports);
 }
 
 void merge_freeze(proto::BackupFreeze previous, proto::BackupSnapshot& catalog) {
@@ -166,7 +189,7 @@ proto::BackupSnapshot merge_catalog(const proto::BackupSnapshot& previous,
     }
   }
   for (const proto::BackupFreeze& freeze : previous.freezes()) merge_freeze(freeze, merged);
-  if (merged.annotation_frame().empty()) merged.set_annotation_frame(previous.annotation_frame());
+  merge_annotation(previous, merged);
   merged.set_run_number(previous.run_number());
   *merged.mutable_pruned_batch_ids() = previous.pruned_batch_ids();
   return merged;

@@ -200,7 +200,8 @@ bool may_contain_name(const HeaderLine& line, const RedactedNames& names) {
   });
 }
 
-void add_later_reuses(const CatalogSnapshot& snapshot, const Batch& reusing_batch, RedactedNames& names) {
+void add_later_reuses(const CatalogSnapshot& snapshot, const Batch& reusing_batch,
+                      RedactedNames& names) {
   const uint64_t batch_id = get_batch_origin(snapshot, reusing_batch).batch_id();
   for (const Batch* batch : snapshot.list_committed_batches()) {
     const proto::BatchRecord& record = batch->record;

@@ -11,6 +11,7 @@ from harness.backups import (
     list_backup_chunks,
     list_sample_names,
     read_answers,
+    run_failing,
     run_killed,
 )
 from harness.catalog_faults import lose_and_recover_catalog
@@ -148,3 +149,12 @@ def test_lost_tile_lists_all_samples_while_it_blocks_an_erasure(cluster, directo
     cluster.run_command("withdraw", "--yes", "a0")
     assert [row["samples"] for row in list_damage(cluster)] == [None, None]
     assert cluster.run_command("admin", "list-damage").stdout.count("\tall\n") == 2
+
+
+def test_restore_names_a_stored_batch_with_lost_chunks(cluster, directory):
+    """Regression test for W195."""
+    ingest_small_batch(cluster, directory, "a", ["a0"])
+    cluster.run_command("backup", "create", directory / "backup")
+    delete_chunks(cluster, keeps_replicas=False)
+    error_text = run_failing(cluster, "backup", "restore", directory / "backup", "--yes")
+    assert 'lost 2 chunks of batch "a"' in error_text and "--damaged-only" in error_text

@@ -62,6 +62,33 @@ def test_omitted_batch_keeps_its_position_unless_it_is_replaced(cluster, start_c
     assert list_samples(target) == ["omitted", "kept", "replaced", "added"]
 
 
+def test_backup_keeps_an_annotation_that_a_recovery_has_lost(cluster, start_cluster, directory):
+    """Regression test for L88."""
+    backup, genes = directory / "backup", directory / "genes.bed"
+    ingest_small_batch(cluster, directory, "a", ["a"])
+    for start in (50, 450):
+        genes.write_text(f"chr1\t{start}\t{start + 100}\tALPHA\n")
+        cluster.run_command("genes", "import", genes)
+    cluster.run_command("backup", "create", backup)
+    records = cluster.view_records("--gene=ALPHA")
+
+    cluster.stop_cluster()
+    record_paths = list(cluster.directory.glob("machines/*/chunks/*/records/event*"))
+    last_name = max(path.name for path in record_paths)
+    for path in record_paths:
+        if path.name == last_name:
+            path.unlink()
+    lose_and_recover_catalog(cluster, "--allow-incomplete")
+    assert cluster.view_records("--gene=ALPHA") != records
+    for _ in range(2):
+        assert "lost its latest gene annotation" in run_failing(cluster, "backup", "create", backup)
+    target = start_cluster()
+    target.run_command("backup", "restore", backup, "--yes")
+    assert target.view_records("--gene=ALPHA") == records
+    cluster.run_command("genes", "import", genes)
+    cluster.run_command("backup", "create", backup)
+
+
 def test_empty_cluster_leaves_the_time_of_the_backup(cluster, directory):
     """Regression test for S69: the operator repeats the withdrawals that followed that time."""
     backup = directory / "backup"

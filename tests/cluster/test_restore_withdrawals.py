@@ -85,7 +85,9 @@ def test_ingester_gets_no_site_grant_during_a_restore(cluster, target, directory
     ):
         _, parts = fetch_response(connection, "GetPartsRequest", encode_fields({1: b"hidden"}))
         attempt_field = b"\x09" + parse_fields(parts)[1][0]
-        assert b"unknown stripe" in fetch_response(connection, "GetSiteGrantRequest", attempt_field)[1]
+        assert (
+            b"unknown stripe" in fetch_response(connection, "GetSiteGrantRequest", attempt_field)[1]
+        )
 
 
 def test_undo_restores_the_freezes_that_had_the_batch(cluster, target, directory, backup):
@@ -180,4 +182,7 @@ def test_restore_in_another_order_shows_no_withdrawn_name(cluster, target, direc
     target.run_command("backup", "restore", backup, "--yes")
     for store in (cluster, target):
         headers = {n: store.run_command("view", "-h", "--batch", n).stdout for n in lines}
-        assert [name for name, line in lines.items() if line in headers[name]] == ["third", "fourth"]
+        assert [name for name, line in lines.items() if line in headers[name]] == [
+            "third",
+            "fourth",
+        ]

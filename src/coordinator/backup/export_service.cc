@@ -101,6 +101,16 @@ void add_freezes(const CatalogSnapshot& snapshot, const proto::ExportCatalogRequ
   }
 }
 
+void add_annotation_digests(const CatalogSnapshot& snapshot, proto::BackupSnapshot& response) {
+  for (const proto::CatalogEvent& event : list_events(snapshot)) {
+    for (const proto::CatalogWrite& write : event.writes()) {
+      if (proto::PagedValue value;
+          write.key() == kAnnotationKey && value.ParseFromString(write.value()))
+        response.add_annotation_digests(value.digest());
+    }
+  }
+}
+
 }  // namespace
 
 ExportService::ExportService(const CoordinatorContext& context) : context_(context) {
@@ -130,6 +140,7 @@ Result<proto::BackupSnapshot> ExportService::export_catalog(
   if (request.includes_annotation() && snapshot->find_value(kAnnotationKey) != nullptr) {
     response.set_annotation_frame(FIDELIS_TRY(
         snapshot->read_paged_value(snapshot->parse_value<proto::PagedValue>(kAnnotationKey))));
+    add_annotation_digests(*snapshot, response);
   }
   return response;
 }

@@ -103,6 +103,33 @@ TEST(SnapshotMerge, OmittedBatchesKeepTheirPositions) {
   EXPECT_EQ(list_batch_ids(earlier_release), expected_ids);
 }
 
+/// Each character stands for the frame of one import.
+proto::BackupSnapshot import_annotations(std::string_view frames) {
+  proto::BackupSnapshot snapshot;
+  for (const char frame : frames) {
+    snapshot.set_annotation_frame(std::string(1, frame));
+    snapshot.add_annotation_digests(
+        compute_digest(view_as_bytes(snapshot.annotation_frame())).serialize_bytes());
+  }
+  return snapshot;
+}
+
+TEST(SnapshotMerge, OnlyALaterImportReplacesTheAnnotation) {
+  const auto merge_frames = [](const proto::BackupSnapshot& previous, std::string_view frames) {
+    return merge_catalog(previous, import_annotations(frames)).annotation_frame();
+  };
+  proto::BackupSnapshot previous = import_annotations("ab");
+  EXPECT_EQ(merge_frames(previous, "a"), "b");
+  EXPECT_EQ(merge_frames(previous, "aa"), "a");
+  EXPECT_EQ(merge_frames(previous, "aba"), "a");
+  EXPECT_EQ(merge_frames(import_annotations("aba"), "ab"), "a");
+  // As an earlier release wrote it.
+  previous.clear_annotation_digests();
+  EXPECT_EQ(merge_frames(previous, "abc"), "c");
+  EXPECT_EQ(merge_frames(previous, "a"), "b");
+  EXPECT_EQ(merge_frames(merge_catalog(previous, import_annotations("a")), "ac"), "c");
+}
+
 TEST(SnapshotMerge, OnlyALaterWithdrawalAppliesToAReusedName) {
   proto::Manifest manifest;
   for (const char* name : {"s0", "s1", "s2"}) manifest.add_sample_names(name);
