@@ -12,3 +12,4 @@ Status: fixed.
 
 - `tests/cluster/test_restore_withdrawals.py::test_undo_returns_no_erased_info_key`
 - `tests/cluster/test_restore_withdrawals.py::test_info_key_that_the_backup_has_erased_is_refused`
+- `tests/cluster/test_restore_after_recovery.py::test_restore_of_an_omitted_batch_returns_no_erased_info_key`

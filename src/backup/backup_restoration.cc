@@ -265,8 +265,7 @@ class BackupRestoration {
     if (status) {
       ++report_.batch_count;
       hit_failpoint("restore.batch_imported");
-      report_changed_order(batch);
-      return {};
+      return report_changed_order(batch);
     }
     const Error error = status.get_error().add_context(
         fmt::format("{} is not restored", describe_batch(snapshot_, batch)));
@@ -278,18 +277,25 @@ class BackupRestoration {
     return {};
   }
 
-  void report_changed_order(const proto::BackupBatch& batch) const {
+  /// A batch that a recovery has omitted regains its position, so only the catalog can tell.
+  Status report_changed_order(const proto::BackupBatch& batch) const {
+    const proto::BackupSnapshot catalog = FIDELIS_TRY(export_catalog(*session_, false));
+    std::set<uint64_t> preceding_ids;
+    for (const proto::BackupBatch& stored : catalog.batches()) {
+      if (stored.batch_id() == batch.batch_id()) break;
+      if (is_committed(stored)) preceding_ids.insert(stored.batch_id());
+    }
     const auto& batches = snapshot_.batches();
     const auto position =
         std::ranges::find(batches, batch.batch_id(), &proto::BackupBatch::batch_id);
     const auto later = std::find_if(position, batches.end(), [&](const proto::BackupBatch& other) {
-      const proto::BackupBatch* stored = find_batch(catalog_, other.batch_id());
-      return stored != nullptr && is_committed(*stored);
+      return preceding_ids.contains(other.batch_id());
     });
-    if (later == batches.end()) return;
+    if (later == batches.end()) return {};
     options_.observer.report_notice(
         fmt::format("{} now follows {}, so the order of the samples differs from the backup's",
                     describe_batch(snapshot_, batch), describe_batch(snapshot_, *later)));
+    return {};
   }
 
   Status import_annotation() {

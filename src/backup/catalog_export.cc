@@ -4,7 +4,7 @@ namespace fidelis {
 namespace {
 
 /// A freeze has up to 256 KiB, and a response also has the batches.
-constexpr uint64_t kFreezePageBytes = 16 << 20;
+constexpr uint64_t kFreezePageBytes = 4 << 20;
 
 Result<proto::BackupSnapshot> fetch_page(Session& session, bool includes_annotation,
                                          uint32_t first_freeze_index, uint64_t max_freeze_bytes) {

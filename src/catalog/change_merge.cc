@@ -483,6 +483,7 @@ std::optional<BatchRecord> make_name_tombstone(const BatchRecord& omitted,
   tombstone.set_state(proto::BATCH_STATE_WITHDRAWN);
   if (tombstone.commit_sequence() == 0) tombstone.set_commit_sequence(merged.events.size() + 1);
   add_name_hashes(hashes, tombstone);
+  append_missing(omitted.erased_info_keys(), *tombstone.mutable_erased_info_keys());
   return tombstone;
 }
 

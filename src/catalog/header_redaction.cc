@@ -210,7 +210,7 @@ void add_later_reuses(const CatalogSnapshot& snapshot, const Batch& reusing_batc
     if (origin.batch_id() != record.attempt_id() &&
         (std::ranges::count(origin.later_batch_ids(), batch_id) != 0 ||
          record.commit_unix_seconds() < reusing_batch.record.commit_unix_seconds())) {
-      names.later_reuses.emplace(record.attempt_id(), reusing_batch.record.commit_sequence());
+      names.later_reuses.emplace(record.attempt_id(), get_order_sequence(reusing_batch.record));
     }
   }
 }
@@ -251,7 +251,7 @@ RedactedNames collect_redacted_names(const CatalogSnapshot& snapshot) {
       if (withdrawn_indexes.contains(sample_index++)) continue;
       const auto found = names.entries_by_hash.find(hash_sample_name(name));
       if (found != names.entries_by_hash.end()) {
-        found->second = {.name = name, .reuse_sequence = batch->record.commit_sequence()};
+        found->second = {.name = name, .reuse_sequence = get_order_sequence(batch->record)};
         has_reused_name = true;
       }
     }
@@ -294,7 +294,7 @@ std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames&
     if (!batch_names) batch_names = collect_batch_names(batch);
     const BatchNames& own_names = *batch_names;
     const uint64_t reuse_sequence = found->second.reuse_sequence;
-    if (reuse_sequence <= batch.record.commit_sequence() && !own_names.withdrawn.contains(name) &&
+    if (reuse_sequence <= get_order_sequence(batch.record) && !own_names.withdrawn.contains(name) &&
         !names.later_reuses.contains({batch.record.attempt_id(), reuse_sequence})) {
       return false;
     }

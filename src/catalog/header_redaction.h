@@ -23,7 +23,7 @@ struct RedactedNames {
   struct Entry {
     /// Empty if only the hash remains, after the withdrawal of the whole batch.
     std::string name;
-    /// The commit sequence of the batch in which a remaining sample has the name again. From that
+    /// get_order_sequence() of the batch in which a remaining sample has the name again. From that
     /// batch on, the name refers to that sample.
     uint64_t reuse_sequence = UINT64_MAX;
   };

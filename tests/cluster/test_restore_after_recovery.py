@@ -5,6 +5,7 @@ import time
 
 from harness import wait_until
 from harness.backups import (
+    ingest_samples,
     ingest_small_batch,
     list_samples,
     read_answers,
@@ -15,9 +16,9 @@ from harness.catalog_faults import lose_and_recover_catalog
 from harness.chunk_files import list_chunks
 
 
-def recover_without_chunks(cluster, chunks):
+def recover_without_chunks(cluster, is_lost=lambda _: True):
     cluster.stop_cluster()
-    for chunk in chunks:
+    for chunk in filter(is_lost, list_chunks(cluster)):
         chunk.path.unlink()
     lose_and_recover_catalog(cluster, "--allow-incomplete")
 
@@ -32,7 +33,7 @@ def test_restore_of_omitted_batches_keeps_a_reused_name(cluster, directory):
     cluster.run_command("backup", "create", backup)
     records = cluster.view_records()
     for runs_backup in (False, True):
-        recover_without_chunks(cluster, list_chunks(cluster))
+        recover_without_chunks(cluster)
         assert list_samples(cluster) == []
         if runs_backup:
             assert 'has lost batch "week-2"' in run_failing(cluster, "backup", "create", backup)
@@ -50,8 +51,7 @@ def test_omitted_batch_keeps_its_position_unless_it_is_replaced(cluster, start_c
     ingest_small_batch(cluster, directory, "kept", ["kept"])
     cluster.wait_for_chunks()
     cluster.run_command("backup", "create", backup)
-    chunks = list_chunks(cluster)
-    recover_without_chunks(cluster, [c for c in chunks if c.stripe.startswith(tuple(attempt_ids))])
+    recover_without_chunks(cluster, lambda chunk: chunk.stripe.startswith(tuple(attempt_ids)))
     ingest_small_batch(cluster, directory, "replacement", ["replaced", "added"])
     assert 'has lost batch "omitted"' in run_failing(cluster, "backup", "create", backup)
     cluster.stop_cluster()
@@ -87,6 +87,20 @@ def test_backup_keeps_an_annotation_that_a_recovery_has_lost(cluster, start_clus
     assert target.view_records("--gene=ALPHA") == records
     cluster.run_command("genes", "import", genes)
     cluster.run_command("backup", "create", backup)
+
+
+def test_restore_of_an_omitted_batch_returns_no_erased_info_key(cluster, directory):
+    """Regression test for S74."""
+    backup = directory / "backup"
+    ingest_samples(cluster, directory, "a")
+    cluster.run_command("withdraw", "--yes", "a0", "--keep-info=MQ,QD")
+    cluster.wait_for_chunks()
+    cluster.run_command("backup", "create", backup)
+    cluster.run_command("withdraw", "--yes", "a0", "--keep-info=QD")
+    records = cluster.view_records()
+    recover_without_chunks(cluster)
+    cluster.run_command("backup", "restore", backup, "--yes")
+    assert cluster.view_records() == records
 
 
 def test_empty_cluster_leaves_the_time_of_the_backup(cluster, directory):
@@ -141,8 +155,9 @@ def test_backup_repairs_a_stripe_whose_record_precedes_an_erasure(start_cluster,
     # Its trailer has the stripe's record from before the erasure.
     chunks = list_chunks(cluster)
     survivor = next(chunk for chunk in chunks if not chunk.is_secondary and chunk.version == 0)
-    lost_chunks = [c for c in chunks if c.stripe == survivor.stripe and c != survivor]
-    recover_without_chunks(cluster, lost_chunks)
+    recover_without_chunks(
+        cluster, lambda chunk: chunk.stripe == survivor.stripe and chunk != survivor
+    )
     assert cluster.run_command("admin", "list-damage").stdout
     result = cluster.run_command("backup", "restore", backup, "--damaged-only", "--yes")
     assert "is restriped" in result.stderr

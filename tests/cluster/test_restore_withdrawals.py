@@ -60,6 +60,19 @@ def test_sample_that_the_backup_has_withdrawn_is_refused(cluster, target, direct
     assert f"{case}2" in list_samples(target) and person not in list_samples(target)
 
 
+def test_withdrawn_sample_in_an_unfinished_ingest_is_refused(cluster, target, directory, backup):
+    """Regression test for S67."""
+    ingest_small_batch(cluster, directory, "finished", ["dora", "finished0"])
+    cluster.run_command("withdraw", "--yes", "dora")
+    create_backup(cluster, backup)
+    ingest_small_batch(target, directory, "unfinished", ["dora"], "--part=1/2")
+    restore = ("backup", "restore", backup, "--yes")
+    assert 'the unfinished ingest of batch "unfinished"' in run_failing(target, *restore)
+    target.ingest_batch("unfinished", "--abort")
+    target.run_command(*restore)
+    assert list_samples(target) == ["finished0"]
+
+
 def test_restore_of_one_batch_checks_the_others(cluster, target, directory, backup):
     """Regression test for S87."""
     ingest_small_batch(cluster, directory, "older", ["older0", "older1"])
@@ -149,6 +162,13 @@ def test_undo_excuses_no_later_withdrawal(cluster, target, start_cluster, direct
     target.run_command("withdraw", "--yes", "--batch", "twice")
     create_backup(target, second_backup)
     error_text = run_failing(standby, "backup", "restore", second_backup, "--yes")
+    assert 'the backup has withdrawn batch "twice"' in error_text
+
+    # So does the backup of a cluster that has only restored that withdrawal.
+    successor, third_backup = start_cluster(), directory / "third"
+    successor.run_command("backup", "restore", second_backup, "--yes")
+    create_backup(successor, third_backup)
+    error_text = run_failing(standby, "backup", "restore", third_backup, "--yes")
     assert 'the backup has withdrawn batch "twice"' in error_text
 
 

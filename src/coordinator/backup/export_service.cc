@@ -5,7 +5,9 @@
 #include "catalog/batch_origins.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/change_merge.h"
 #include "catalog/event_history.h"
+#include "catalog/omitted_batches.h"
 #include "catalog/restripe_state.h"
 #include "catalog/withdrawal_migration.h"
 #include "coordinator/add_method.h"
@@ -52,6 +54,22 @@ void add_batches(const CatalogSnapshot& snapshot, proto::BackupSnapshot& respons
     return std::tuple(get_order_sequence(entry.record()), entry.record().commit_sequence(),
                       entry.batch_id());
   });
+}
+
+/// The recoveries of earlier releases gave the tombstone of an omitted batch no erased INFO keys.
+void add_omitted_keys(const CatalogSnapshot& snapshot, proto::BackupSnapshot& response) {
+  std::optional<std::vector<proto::BatchRecord>> omitted_records;
+  for (proto::BackupBatch& entry : *response.mutable_batches()) {
+    proto::BatchRecord& record = *entry.mutable_record();
+    if (entry.source_batch_id() == 0 || record.state() != proto::BATCH_STATE_WITHDRAWN ||
+        !record.erased_info_keys().empty())
+      continue;
+    if (!omitted_records) omitted_records = list_omitted_batches(snapshot);
+    for (const proto::BatchRecord& omitted : *omitted_records) {
+      if (make_name_tombstone_id(omitted.attempt_id()) == record.attempt_id())
+        *record.mutable_erased_info_keys() = omitted.erased_info_keys();
+    }
+  }
 }
 
 /// Returns the sequence of the event that has withdrawn each batch, by attempt ID.
@@ -136,6 +154,7 @@ Result<proto::BackupSnapshot> ExportService::export_catalog(
   response.set_unix_seconds(get_unix_seconds());
   response.set_withdrawal_digest(compute_withdrawal_digest(*snapshot));
   add_batches(*snapshot, response);
+  add_omitted_keys(*snapshot, response);
   add_freezes(*snapshot, request, response);
   if (request.includes_annotation() && snapshot->find_value(kAnnotationKey) != nullptr) {
     response.set_annotation_frame(FIDELIS_TRY(

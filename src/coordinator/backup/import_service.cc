@@ -1,12 +1,14 @@
 #include "coordinator/backup/import_service.h"
 
 #include <set>
+#include <unordered_set>
 
 #include "catalog/batch_compatibility.h"
 #include "catalog/batch_origins.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/omitted_batches.h"
+#include "catalog/withdrawal.h"
 #include "coordinator/add_method.h"
 #include "coordinator/ingest/batch_conflicts.h"
 #include "coordinator/ingest/batch_publication.h"
@@ -48,6 +50,26 @@ proto::Manifest describe_remaining_samples(const proto::Manifest& manifest,
     if (!withdrawn.contains(index)) samples.add_sample_names(manifest.sample_names(index));
   }
   return samples;
+}
+
+/// An ingest compares its names with the withdrawn ones only at its start.
+Status check_reserved_names(const CatalogSnapshot& snapshot, const proto::BatchRecord& withdrawn) {
+  const std::unordered_set<uint64_t> hashes(withdrawn.withdrawn_name_hashes().begin(),
+                                            withdrawn.withdrawn_name_hashes().end());
+  const WithdrawnNames known_names(snapshot);
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (!batch->is_ingesting()) continue;
+    for (const std::string& name : batch->manifest->sample_names()) {
+      if (!hashes.contains(hash_sample_name(name)) || known_names.find_batch(name) != nullptr)
+        continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the backup has withdrawn sample \"{}\", which the unfinished ingest of "
+                        "batch \"{}\" has; "
+                        "abort that ingest, or finish it and run `fidelis withdraw` first",
+                        name, batch->record.batch_name());
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -124,8 +146,10 @@ Result<proto::Empty> ImportService::import_withdrawal(
   }
   FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) -> Status {
     if (find_batch_by_origin(snapshot, source.attempt_id()) != nullptr) return {};
+    FIDELIS_TRY(check_reserved_names(snapshot, source));
     proto::BatchRecord record;
     record.set_attempt_id(source.attempt_id());
+    *record.mutable_erased_info_keys() = source.erased_info_keys();
     record.set_batch_name(source.batch_name());
     record.set_state(source.state());
     record.set_commit_unix_seconds(source.commit_unix_seconds());
@@ -133,9 +157,10 @@ Result<proto::Empty> ImportService::import_withdrawal(
     if (!is_page) record.set_commit_sequence(snapshot.get_last_sequence() + 1);
     Transaction creation;
     add_record_change({}, record, creation);
-    if (request.source_batch_id() != 0) {
+    if (request.source_batch_id() != 0 || request.undo_count() != 0) {
       proto::BatchOrigin origin;
       origin.set_source_batch_id(request.source_batch_id());
+      origin.set_undo_count(request.undo_count());
       creation.put_value(make_origin_key(record.attempt_id()), origin.SerializeAsString());
     }
     FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(creation)));
