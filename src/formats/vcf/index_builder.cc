@@ -106,7 +106,9 @@ IndexBuilder::PendingRecord IndexBuilder::parse_columns(std::string_view columns
   return record;
 }
 
-void IndexBuilder::add_records(const OutputBuffer& records, std::span<const size_t> start_offsets) {
+void IndexBuilder::add_records(const OutputBuffer& records, std::span<const size_t> start_offsets,
+                               std::span<const int64_t> span_ends) {
+  FIDELIS_CHECK(is_bcf_ || span_ends.size() == start_offsets.size());
   SpanCursor cursor(records);
   for (size_t index = 0; index < start_offsets.size(); ++index) {
     const size_t offset = start_offsets[index];
@@ -116,8 +118,12 @@ void IndexBuilder::add_records(const OutputBuffer& records, std::span<const size
       record.contig_index = cursor.read_integer<int32_t>(offset + 8);
       record.start = cursor.read_integer<int32_t>(offset + 12);
       record.end = record.start + cursor.read_integer<int32_t>(offset + 16);
+      // POS 0 is the telomere.
+      record.start = std::max<int64_t>(record.start, 0);
+      record.end = std::max(record.end, record.start + 1);
     } else {
       record = parse_columns(read_site_columns(cursor, offset));
+      record.end = std::max(record.end, span_ends[index]);
     }
     record.end_offset =
         record_size_bytes_ +
@@ -167,8 +173,10 @@ Status IndexBuilder::write_index(const std::filesystem::path& data_path) {
       throw std::bad_alloc();
   }
   const std::filesystem::path path = get_index_path(data_path, format_);
+  // htslib reads a path that starts with a word and a colon as a URL.
+  const std::filesystem::path local_path = "." / path;
   if (hts_idx_finish(index_.get(), file_offset_ << 16) == 0 &&
-      hts_idx_save_as(index_.get(), data_path.c_str(), path.c_str(),
+      hts_idx_save_as(index_.get(), data_path.c_str(), local_path.c_str(),
                       format_ == IndexFormat::kCsi ? HTS_FMT_CSI : HTS_FMT_TBI) == 0) {
     return {};
   }

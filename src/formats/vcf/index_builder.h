@@ -28,8 +28,11 @@ class IndexBuilder {
 
   /// Takes the whole BGZF blocks of the header.
   void add_header(const OutputBuffer& blocks);
-  /// Takes uncompressed records, and the offset of each, before the blocks that hold them.
-  void add_records(const OutputBuffer& records, std::span<const size_t> start_offsets);
+  /// Takes uncompressed records, and the offset of each, before the blocks that hold them. For
+  /// VCF, `span_ends` has each record's zero-based exclusive end, which SVLEN or FORMAT/LEN may
+  /// set.
+  void add_records(const OutputBuffer& records, std::span<const size_t> start_offsets,
+                   std::span<const int64_t> span_ends);
   /// Takes the next whole BGZF blocks.
   /// Errors: kInvalidArgument for a position that the format cannot hold.
   Status add_blocks(const OutputBuffer& blocks);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 
 #include "base/byte_io.h"
 #include "codec/typed_value.h"
@@ -25,7 +26,8 @@ Result<IdFormat> IdFormat::parse_format(std::string_view text) {
   const auto make_format_error = [text] {
     return make_error(ErrorCode::kInvalidArgument,
                       "--set-id \"{}\" must have at least one of %CHROM, %POS, %END, %ID, %REF, "
-                      "%ALT and %FIRST_ALT, no other % and no white space",
+                      "%ALT and %FIRST_ALT, no other tag, no letter, digit or {{ directly after a "
+                      "tag, and no white space",
                       text);
   };
   IdFormat format;
@@ -47,6 +49,9 @@ Result<IdFormat> IdFormat::parse_format(std::string_view text) {
     format.parts_.back().column = static_cast<Column>(name - kColumnNames.begin());
     format.parts_.emplace_back();
     text.remove_prefix(name->size());
+    // bcftools reads another tag, such as %POS0 or %ALT{0}.
+    if (!text.empty() && (std::isalnum(static_cast<unsigned char>(text[0])) != 0 || text[0] == '{'))
+      return make_format_error();
   }
   if (format.parts_.size() == 1) return make_format_error();
   return format;

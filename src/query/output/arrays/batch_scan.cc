@@ -69,6 +69,7 @@ ViewPlan make_batch_plan(const ScanSnapshot& snapshot, const ViewPlan& whole,
   matrix->shard = whole.matrix->shard;
   ViewPlan plan = make_view_plan(snapshot, matrix, whole.options, sample_order);
   FIDELIS_CHECK(plan.site_mode != SiteMode::kMerged);
+  plan.id_format = whole.id_format;
   plan.contig_indexes = whole.contig_indexes;
   plan.header.contig_names = whole.header.contig_names;
   return plan;
@@ -148,6 +149,8 @@ Result<BatchScan> open_batch_scan(ScanClient& client, ScanRequest request, ViewO
   BatchScan result{{std::move(scan), make_view_plan(snapshot, std::move(matrix), options, {}),
                     memory_limit_bytes}};
   View& view = result.view;
+  if (options.id_format)
+    view.plan.id_format = FIDELIS_TRY(IdFormat::parse_format(*options.id_format));
   view.plan.header.sample_names = std::vector<std::string>();
   view.warnings = describe_omitted_info_keys(snapshot, view.plan);
   FIDELIS_TRY(check_view_info_keys(snapshot, options));

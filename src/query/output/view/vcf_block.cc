@@ -5,13 +5,20 @@
 
 namespace fidelis {
 
-Status append_vcf_block(const ViewPlan& plan, const RowBlock& block, OutputBuffer& output) {
+Status append_vcf_block(const ViewPlan& plan, const RowBlock& block, OutputBuffer& output,
+                        std::vector<int64_t>* span_ends) {
   // In fewer rows, a column's fixed cost outweighs its gain.
   constexpr uint32_t kMinColumnRowCount = 64;
   VcfFormatter formatter(plan.header, output);
+  const auto append_record = [&](const OutputRecord& record, bool has_info_text) {
+    if (span_ends != nullptr)
+      span_ends->push_back(int64_t{record.site.position} + record.site.reference_length);
+    return formatter.append_record(record, has_info_text);
+  };
   if (plan.site_mode == SiteMode::kMerged || block.row_count < kMinColumnRowCount) {
-    return visit_block_records(
-        plan, block, [&](const OutputRecord& record) { return formatter.append_record(record); });
+    return visit_block_records(plan, block, [&](const OutputRecord& record) {
+      return append_record(record, /*has_info_text=*/false);
+    });
   }
   const ColumnBatch batch = FIDELIS_TRY(make_column_batch(plan, block));
   const InfoTextWriter writer(plan.header);
@@ -28,7 +35,7 @@ Status append_vcf_block(const ViewPlan& plan, const RowBlock& block, OutputBuffe
     info.add_column(texts.emplace_back(std::move(*text)), entry_indexes);
   }
   return visit_column_records(plan, batch, info, [&](const OutputRecord& record) {
-    return formatter.append_record(record, /*has_info_text=*/true);
+    return append_record(record, /*has_info_text=*/true);
   });
 }
 

@@ -40,12 +40,15 @@ OutputBuffer format_header(const OutputHeader& header, const OutputFormat& forma
 }
 
 /// `row_size_estimate` passes from block to block, and saves the copies of a growing buffer.
+/// `span_ends` is as for append_vcf_block().
 Result<OutputBuffer> format_block(const ViewPlan& plan, const RowBlock& block,
                                   const OutputFormat& format,
-                                  std::atomic<size_t>& row_size_estimate) {
+                                  std::atomic<size_t>& row_size_estimate,
+                                  std::vector<int64_t>* span_ends) {
   OutputBuffer buffer;
   buffer.reserve_bytes(std::min(kMaxInitialBytes, row_size_estimate * block.row_count * 5 / 4));
-  FIDELIS_TRY((format.is_bcf ? append_bcf_block : append_vcf_block)(plan, block, buffer));
+  FIDELIS_TRY(format.is_bcf ? append_bcf_block(plan, block, buffer)
+                            : append_vcf_block(plan, block, buffer, span_ends));
   row_size_estimate = buffer.get_copied_size() / block.row_count;
   return buffer;
 }
@@ -66,13 +69,21 @@ Status write_records(const View& view, const OutputFormat& format, RecordWriter&
                        });
   }
   std::atomic<size_t> row_size_estimate = 0;
-  const Status status = view.scan->run_scan<RecordWriter::Records>(
-      [&](RowBlock& block) -> Result<RecordWriter::Records> {
-        return writer.prepare_records(
-            FIDELIS_TRY(format_block(view.plan, block, format, row_size_estimate)));
+  struct FormattedBlock {
+    RecordWriter::Records records;
+    /// For the index of VCF.
+    std::vector<int64_t> span_ends;
+  };
+  const Status status = view.scan->run_scan<FormattedBlock>(
+      [&](RowBlock& block) -> Result<FormattedBlock> {
+        std::vector<int64_t> span_ends;
+        OutputBuffer buffer = FIDELIS_TRY(format_block(view.plan, block, format, row_size_estimate,
+                                                       index ? &span_ends : nullptr));
+        return FormattedBlock{writer.prepare_records(std::move(buffer)), std::move(span_ends)};
       },
-      [&](RecordWriter::Records records) {
-        if (index) index->add_records(records.buffer, records.start_offsets);
+      [&](FormattedBlock block) {
+        RecordWriter::Records& records = block.records;
+        if (index) index->add_records(records.buffer, records.start_offsets, block.span_ends);
         return compressor ? compressor->add_records(std::move(records))
                           : writer.write_records(records);
       },
@@ -121,7 +132,9 @@ void record_command(const ViewOptions& options, const std::string& freeze_name,
   for (const auto& [kind, value] : lines) {
     std::erase_if(header.lines, [&](const HeaderLine& line) { return line.get_kind() == kind; });
     if (value.empty()) continue;
-    std::string text = fmt::format("##{}={}", kind, value);
+    // A value that starts with "<" makes a line structured.
+    std::string text = value.starts_with('<') ? fmt::format("##{}=%3C{}", kind, value.substr(1))
+                                              : fmt::format("##{}={}", kind, value);
     std::ranges::replace_if(text, [](unsigned char byte) { return byte < ' '; }, ' ');
     header.lines.push_back({std::move(text)});
   }
