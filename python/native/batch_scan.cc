@@ -23,9 +23,10 @@ using BatchStream = BasicBlockStream<BatchArrays>;
 struct BatchCursor {
   BatchCursor(const Connection& connection, const Query& query)
       : scan(call_blocking([=]() -> Result<std::shared_ptr<const BatchScan>> {
-          ScanRequest request = FIDELIS_TRY(query.make_request(*connection.session));
-          BatchScan opened = FIDELIS_TRY(
-              open_batch_scan(*connection.scan_client, std::move(request), query.options));
+          BatchScan opened =
+              FIDELIS_TRY(query.start_query(*connection.session, [&](ScanRequest request) {
+                return open_batch_scan(*connection.scan_client, std::move(request), query.options);
+              }));
           const auto owner =
               std::make_shared<std::pair<Connection, BatchScan>>(connection, std::move(opened));
           return std::shared_ptr<const BatchScan>(bind_to_process(owner), &owner->second);

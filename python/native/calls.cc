@@ -20,11 +20,11 @@ struct RunningCalls {
 
 Result<TableStream> start_calls(const Connection& connection, const Selection& selection,
                                 const CallScanOptions& options, const ExecutionOptions& execution) {
-  ScanRequest request = FIDELIS_TRY(resolve_selection(*connection.session, selection));
-  request = FIDELIS_TRY(execution.apply_options(std::move(request)));
-  const std::optional<Shard> shard = request.shard;
   CallScan scan =
-      FIDELIS_TRY(CallScan::open_scan(*connection.scan_client, std::move(request), options));
+      FIDELIS_TRY(execution.start_query(*connection.session, selection, [&](ScanRequest request) {
+        return CallScan::open_scan(*connection.scan_client, std::move(request), options);
+      }));
+  const std::optional<Shard> shard = scan.get_plan().shard;
   const auto query = std::make_shared<RunningCalls>(connection, std::move(scan));
   const auto stats = std::make_shared<CountStats>();
   const auto produce_blocks = [query, stats](const BlockStream::Consumer& add_block,

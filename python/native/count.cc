@@ -114,10 +114,11 @@ struct CountResult {
 
 Result<CountScan> open_count_scan(const Connection& connection, const Selection& selection,
                                   const CountOptions& options, const ExecutionOptions& execution) {
-  ScanRequest request =
-      FIDELIS_TRY(resolve_grouped_selection(*connection.session, selection, options.groups));
-  request = FIDELIS_TRY(execution.apply_options(std::move(request)));
-  return CountScan::open_scan(*connection.scan_client, std::move(request), options);
+  Session& session = *connection.session;
+  return execution.start_query(session, selection, [&](ScanRequest request) -> Result<CountScan> {
+    FIDELIS_TRY(select_grouped_samples(session, selection, options.groups, request));
+    return CountScan::open_scan(*connection.scan_client, std::move(request), options);
+  });
 }
 
 Result<CountResult> collect_counts(const Connection& connection, const Selection& selection,
@@ -136,7 +137,7 @@ Result<CountResult> collect_counts(const Connection& connection, const Selection
   };
   const CountStats stats =
       FIDELIS_TRY(scan.run_scan(add_alleles, size_check.make_progress_callback()));
-  return CountResult{table.take_arrays(), stats, scan.get_request().shard};
+  return CountResult{table.take_arrays(), stats, scan.get_plan().shard};
 }
 
 struct RunningCount {
@@ -168,7 +169,7 @@ TableStream stream_counts(const Connection& connection, const Selection& selecti
   return {bind_to_process(std::make_shared<BlockStream>(produce_blocks)),
           stats,
           {},
-          query->scan.get_request().shard};
+          query->scan.get_plan().shard};
 }
 
 SampleList load_group_table(const Connection& connection, const std::string& path,

@@ -25,7 +25,8 @@ using PlainRanges = std::map<std::string, std::vector<std::pair<int64_t, int64_t
 using PlainExtents =
     std::pair<uint32_t, std::map<std::string, std::tuple<uint8_t, uint32_t, bool>>>;
 using PlainPlan = std::tuple<nb::bytes, std::vector<std::string>, std::vector<std::string>,
-                             KeyVersions, std::vector<double>, bool, std::optional<nb::bytes>>;
+                             KeyVersions, std::vector<double>, bool, std::optional<nb::bytes>,
+                             std::set<uint64_t>, std::vector<std::string>>;
 
 struct DatasetIndex : RowIndex {
   /// The listed samples that `batch_names` have, after reading their file.
@@ -47,13 +48,14 @@ Result<std::vector<std::string>> list_pinned_samples(Session& session, const Sca
 }
 
 DatasetIndex run_index(const Connection& connection, const Query& query, uint64_t chunk_row_count) {
-  return call_cancellable([=](const std::stop_token& stop_token) -> Result<DatasetIndex> {
-    ScanRequest request = FIDELIS_TRY(query.make_request(*connection.session));
-    FIDELIS_TRY(resolve_variants(*connection.scan_client, request));
-    RowIndex index = FIDELIS_TRY(
-        index_rows(*connection.scan_client, request, query.options, chunk_row_count, stop_token));
-    auto sample_names = FIDELIS_TRY(list_pinned_samples(*connection.session, request, index));
-    return DatasetIndex{std::move(index), std::move(sample_names)};
+  return call_cancellable([=](const std::stop_token& stop_token) {
+    return query.start_query(*connection.session, [&](ScanRequest request) -> Result<DatasetIndex> {
+      FIDELIS_TRY(resolve_variants(*connection.scan_client, request));
+      RowIndex index = FIDELIS_TRY(
+          index_rows(*connection.scan_client, request, query.options, chunk_row_count, stop_token));
+      auto sample_names = FIDELIS_TRY(list_pinned_samples(*connection.session, request, index));
+      return DatasetIndex{std::move(index), std::move(sample_names)};
+    });
   });
 }
 
@@ -102,13 +104,17 @@ PlainPlan convert_plan(const DatasetIndex& index) {
           plan.key_versions,
           plan.stored_site_sizes,
           plan.has_implicit_info_keys,
-          variants};
+          variants,
+          plan.optional_attempt_ids,
+          plan.filter_names};
 }
 
 DatasetPlan restore_plan(const PlainPlan& plain) {
   const auto& [token, contig_order, batch_names, key_versions, site_sizes, has_implicit_info_keys,
-               variants] = plain;
+               variants, optional_attempt_ids, filter_names] = plain;
   DatasetPlan plan{{}, contig_order, batch_names, key_versions, site_sizes, has_implicit_info_keys};
+  plan.optional_attempt_ids = optional_attempt_ids;
+  plan.filter_names = filter_names;
   if (!plan.dependencies.ParseFromArray(token.c_str(), static_cast<int>(token.size())))
     throw nb::value_error("invalid snapshot token");
   if (variants) {
@@ -133,11 +139,13 @@ nb::tuple read_row_chunk(const Connection& connection, const Query& query,
   const DatasetPlan plan = restore_plan(plain_plan);
   auto [arrays, has_undeclared_cells] =
       call_cancellable([=](const std::stop_token& stop_token) -> Result<std::pair<ArraySet, bool>> {
-        ScanRequest request = FIDELIS_TRY(query.make_request(*connection.session));
-        request.regions = restore_regions(regions);
-        request.loads_sample_names = false;
-        const View view = FIDELIS_TRY(
-            open_dataset_view(*connection.scan_client, std::move(request), query.options, plan));
+        const View view =
+            FIDELIS_TRY(query.start_query(*connection.session, [&](ScanRequest request) {
+              request.regions = restore_regions(regions);
+              request.loads_sample_names = false;
+              return open_dataset_view(*connection.scan_client, std::move(request), query.options,
+                                       plan);
+            }));
         view.scan->set_stop_token(stop_token);
         ArraySet rows = FIDELIS_TRY(read_arrays(view, *connection.pool, restore_extents(extents)));
         return std::pair(std::move(rows), view.plan.matrix->has_undeclared_cells.load());

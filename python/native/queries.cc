@@ -29,8 +29,9 @@ struct Cursor {
 
 Cursor open_cursor(const Connection& connection, const Query& query) {
   return call_blocking([=]() -> Result<Cursor> {
-    ScanRequest request = FIDELIS_TRY(query.make_request(*connection.session));
-    View view = FIDELIS_TRY(open_view(*connection.scan_client, std::move(request), query.options));
+    View view = FIDELIS_TRY(query.start_query(*connection.session, [&](ScanRequest request) {
+      return open_view(*connection.scan_client, std::move(request), query.options);
+    }));
     const auto owner = std::make_shared<std::pair<Connection, View>>(connection, std::move(view));
     return Cursor{{bind_to_process(owner), &owner->second}, connection.pool};
   });
@@ -39,10 +40,11 @@ Cursor open_cursor(const Connection& connection, const Query& query) {
 std::string estimate_query(const Connection& connection, const Query& query,
                            const std::string& path) {
   return call_blocking([=]() -> Result<std::string> {
-    ScanRequest request = FIDELIS_TRY(query.make_request(*connection.session));
     const OutputFormat format = FIDELIS_TRY(choose_output_format("", path));
-    return format_estimate_json(FIDELIS_TRY(
-        estimate_view(*connection.scan_client, std::move(request), query.options, format)));
+    return format_estimate_json(
+        FIDELIS_TRY(query.start_query(*connection.session, [&](ScanRequest request) {
+          return estimate_view(*connection.scan_client, std::move(request), query.options, format);
+        })));
   });
 }
 

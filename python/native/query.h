@@ -4,7 +4,7 @@
 #include <string>
 
 #include "query/output/view/view_options.h"
-#include "query/selection/selection.h"
+#include "query/selection/query_start.h"
 
 namespace fidelis::python {
 
@@ -14,10 +14,20 @@ struct ExecutionOptions {
   std::optional<size_t> memory_limit_bytes;
 
   /// Errors: those of parse_layout().
-  Result<ScanRequest> apply_options(ScanRequest request) const {
+  Status apply_options(ScanRequest& request) const {
     request.layout = FIDELIS_TRY(parse_layout(layout));
     request.memory_limit_bytes = memory_limit_bytes.value_or(request.memory_limit_bytes);
-    return request;
+    return {};
+  }
+
+  /// As fidelis::start_query(), with these options.
+  template <typename Function, typename Outcome = std::invoke_result_t<Function, ScanRequest>>
+  Outcome start_query(Session& session, const Selection& selection,
+                      const Function& open_query) const {
+    return fidelis::start_query(session, selection, [&](ScanRequest request) -> Outcome {
+      FIDELIS_TRY(apply_options(request));
+      return open_query(std::move(request));
+    });
   }
 };
 
@@ -27,9 +37,10 @@ struct Query {
   ViewOptions options;
   ExecutionOptions execution;
 
-  /// Errors: those of resolve_selection() and parse_layout().
-  Result<ScanRequest> make_request(Session& session) const {
-    return execution.apply_options(FIDELIS_TRY(resolve_selection(session, selection)));
+  /// As fidelis::start_query().
+  template <typename Function>
+  auto start_query(Session& session, const Function& open_query) const {
+    return execution.start_query(session, selection, open_query);
   }
 };
 

@@ -57,10 +57,10 @@ nanobind::tuple run_sample_count(const Connection& connection, const Selection& 
                                  const MatrixOptions& matrix, const ExecutionOptions& execution) {
   const SampleSumTable table =
       call_cancellable([=](const std::stop_token& stop_token) -> Result<SampleSumTable> {
-        ScanRequest request = FIDELIS_TRY(resolve_selection(*connection.session, selection));
-        request = FIDELIS_TRY(execution.apply_options(std::move(request)));
-        return sum_samples(*connection.scan_client, std::move(request),
-                           {.matrix = matrix, .stop_token = stop_token});
+        return execution.start_query(*connection.session, selection, [&](ScanRequest request) {
+          return sum_samples(*connection.scan_client, std::move(request),
+                             {.matrix = matrix, .stop_token = stop_token});
+        });
       });
   SampleColumns columns(table);
   for (size_t column = 0; column < kSampleCountNames.size(); ++column) {
@@ -76,10 +76,10 @@ nanobind::tuple run_score(const Connection& connection, const Selection& selecti
                           const MatrixOptions& matrix, const ExecutionOptions& execution) {
   const ScoreTable table =
       call_cancellable([=](const std::stop_token& stop_token) -> Result<ScoreTable> {
-        ScoreRequest score = FIDELIS_TRY(resolve_score_selection(*connection.session, selection));
-        score.request = FIDELIS_TRY(execution.apply_options(std::move(score.request)));
-        return compute_scores(*connection.scan_client, std::move(score),
-                              {.matrix = matrix, .stop_token = stop_token});
+        return compute_scores(
+            *connection.scan_client, selection,
+            [&](ScanRequest& request) { return execution.apply_options(request); },
+            {.matrix = matrix, .stop_token = stop_token});
       });
   SampleColumns columns(table.sums);
   columns.add_column("ALLELE_CT", [&](size_t index) { return table.get_allele_count(index); });

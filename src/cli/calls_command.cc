@@ -8,6 +8,7 @@
 #include "formats/text_output.h"
 #include "query/output/calls/call_format.h"
 #include "query/output/query_estimate.h"
+#include "query/selection/query_start.h"
 #include "query/selection/shard_selection.h"
 
 namespace fidelis {
@@ -29,15 +30,21 @@ Status run_calls(const CommandLine& command_line, const CallsArguments& argument
   TextOutput output = FIDELIS_TRY(TextOutput::create_output(arguments.output_path));
   stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const auto session = FIDELIS_TRY(command_line.open_session(thread_count));
-  ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
-  FIDELIS_TRY(arguments.configure_request(request));
   ScanClient client(session, make_query_client_options(arguments.memory_limit_bytes, thread_count));
   if (arguments.is_dry_run) {
-    return print_estimate(estimate_calls(client, std::move(request), arguments.options.matrix,
-                                         arguments.options.field_names));
+    return print_estimate(start_query(
+        *session, arguments.selection, [&](ScanRequest request) -> Result<QueryEstimate> {
+          FIDELIS_TRY(arguments.configure_request(request));
+          return estimate_calls(client, std::move(request), arguments.options.matrix,
+                                arguments.options.field_names);
+        }));
   }
-  const std::string shard_header = format_shard_header(request.shard);
-  CallScan scan = FIDELIS_TRY(CallScan::open_scan(client, std::move(request), arguments.options));
+  const auto open_scan = [&](ScanRequest request) -> Result<CallScan> {
+    FIDELIS_TRY(arguments.configure_request(request));
+    return CallScan::open_scan(client, std::move(request), arguments.options);
+  };
+  CallScan scan = FIDELIS_TRY(start_query(*session, arguments.selection, open_scan));
+  const std::string shard_header = format_shard_header(scan.get_plan().shard);
   // The header waits for the first calls, so that a refused --max-af leaves the file as it was.
   std::string header =
       arguments.omits_header ? "" : shard_header + format_calls_header(scan.get_columns());

@@ -12,6 +12,7 @@
 #include "query/output/count/count_format.h"
 #include "query/output/query_estimate.h"
 #include "query/output/samples/sample_counts.h"
+#include "query/selection/query_start.h"
 #include "query/selection/shard_selection.h"
 
 namespace fidelis {
@@ -25,11 +26,16 @@ struct CountArguments : TableArguments {
   bool is_dry_run = false;
 };
 
-Result<CountStats> write_sample_counts(ScanClient& client, ScanRequest request,
-                                       const CountArguments& arguments, TextOutput& output) {
-  const SampleSumTable table = FIDELIS_TRY(sum_samples(
-      client, std::move(request),
-      {.matrix = arguments.options.matrix, .progress = make_progress_bar("count", "sites")}));
+Result<CountStats> write_sample_counts(ScanClient& client, const CountArguments& arguments,
+                                       TextOutput& output) {
+  const auto sum_counts = [&](ScanRequest request) -> Result<SampleSumTable> {
+    FIDELIS_TRY(arguments.configure_request(request));
+    return sum_samples(
+        client, std::move(request),
+        {.matrix = arguments.options.matrix, .progress = make_progress_bar("count", "sites")});
+  };
+  const SampleSumTable table =
+      FIDELIS_TRY(start_query(client.get_session(), arguments.selection, sum_counts));
   FIDELIS_TRY(write_sample_table(arguments, table, format_sample_count_header(),
                                  std::bind_front(append_sample_count_row, std::cref(table)),
                                  output));
@@ -50,25 +56,35 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
         load_sample_table(*session, *arguments.groups_path, SampleColumns::kNameAndGroup,
                           arguments.selection.freeze_name.value_or(""), arguments.group_column));
   }
-  ScanRequest request =
-      FIDELIS_TRY(resolve_grouped_selection(*session, arguments.selection, options.groups));
-  FIDELIS_TRY(arguments.configure_request(request));
+  const auto configure_request = [&](ScanRequest& request) -> Status {
+    FIDELIS_TRY(select_grouped_samples(*session, arguments.selection, options.groups, request));
+    return arguments.configure_request(request);
+  };
   ScanClient client(session, make_query_client_options(arguments.memory_limit_bytes, thread_count));
   if (arguments.is_dry_run) {
     const size_t group_count =
         options.groups
             ? std::set(options.groups->groups.begin(), options.groups->groups.end()).size()
             : 1;
-    return print_estimate(estimate_count(client, std::move(request), options.matrix, group_count));
+    return print_estimate(start_query(
+        *session, arguments.selection, [&](ScanRequest request) -> Result<QueryEstimate> {
+          FIDELIS_TRY(configure_request(request));
+          return estimate_count(client, std::move(request), options.matrix, group_count);
+        }));
   }
   if (arguments.counts_per_sample) {
-    return stats_file.write_json(format_count_stats_json(
-        FIDELIS_TRY(write_sample_counts(client, std::move(request), arguments, output))));
+    return stats_file.write_json(
+        format_count_stats_json(FIDELIS_TRY(write_sample_counts(client, arguments, output))));
   }
+  const auto open_scan = [&](ScanRequest request) -> Result<CountScan> {
+    FIDELIS_TRY(configure_request(request));
+    return CountScan::open_scan(client, std::move(request), options);
+  };
+  CountScan scan = FIDELIS_TRY(start_query(*session, arguments.selection, open_scan));
   const bool lists_carriers = arguments.options.lists_carriers;
   std::string text = arguments.omits_header
                          ? ""
-                         : format_shard_header(request.shard) +
+                         : format_shard_header(scan.get_plan().shard) +
                                format_count_header(lists_carriers, options.groups.has_value());
   const auto write_alleles = [&](std::span<const AlleleCount> alleles) -> Status {
     for (const AlleleCount& allele : alleles) append_count_row(allele, lists_carriers, text);
@@ -77,8 +93,7 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
     return {};
   };
   const CountStats stats =
-      FIDELIS_TRY(count_alleles(*session, client, std::move(request), options, write_alleles,
-                                arguments.make_progress_callback("count")));
+      FIDELIS_TRY(scan.run_scan(write_alleles, arguments.make_progress_callback("count")));
   FIDELIS_TRY(output.finish_output());
   print_count_warnings(stats);
   return stats_file.write_json(format_count_stats_json(stats));

@@ -19,11 +19,10 @@ Status run_score(const CommandLine& command_line, const ScoreArguments& argument
   stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const unsigned thread_count = arguments.choose_thread_count();
   const auto session = FIDELIS_TRY(command_line.open_session(thread_count));
-  ScoreRequest score = FIDELIS_TRY(resolve_score_selection(*session, arguments.selection));
-  FIDELIS_TRY(arguments.configure_request(score.request));
   ScanClient client(session, make_query_client_options(arguments.memory_limit_bytes, thread_count));
   const ScoreTable table = FIDELIS_TRY(compute_scores(
-      client, std::move(score),
+      client, arguments.selection,
+      [&](ScanRequest& request) { return arguments.configure_request(request); },
       {.matrix = arguments.matrix, .progress = make_progress_bar("score", "sites")}));
   FIDELIS_TRY(write_sample_table(arguments, table.sums, kScoreHeader,
                                  std::bind_front(append_score_row, std::cref(table)), output));

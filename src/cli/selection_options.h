@@ -10,7 +10,7 @@ namespace fidelis {
 struct QueryEstimate;
 
 /// Adds -r, -R, --gene, -s, -S, --batch and --freeze to `command`. Parsing fills `selection`, which
-/// must outlive it; pass that to resolve_selection().
+/// must outlive it; pass that to start_query().
 void add_selection_options(CLI::App& command, Selection& selection);
 
 /// Adds --unlisted, which sets `unlisted`.

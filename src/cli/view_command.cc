@@ -9,6 +9,7 @@
 #include "query/output/query_estimate.h"
 #include "query/output/view/stats_json.h"
 #include "query/output/view/view.h"
+#include "query/selection/query_start.h"
 
 namespace fidelis {
 namespace {
@@ -85,17 +86,32 @@ Status run_view(const CommandLine& command_line, ViewArguments& arguments, Stats
   FIDELIS_TRY(complete_arguments(arguments));
   stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const auto session = FIDELIS_TRY(command_line.open_session(arguments.thread_count));
-  ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
-  configure_query_memory(arguments.memory_limit_bytes, arguments.thread_count, is_lookup(request));
-  request.layout = FIDELIS_TRY(parse_layout(arguments.layout));
-  request.memory_limit_bytes = arguments.memory_limit_bytes;
-  request.loads_sample_names = arguments.output.includes_header;
-  ScanClient client(
-      session, make_query_client_options(arguments.memory_limit_bytes, arguments.thread_count));
-  if (arguments.is_dry_run)
-    return print_estimate(
-        estimate_view(client, std::move(request), arguments.view, arguments.output.format));
-  const View view = FIDELIS_TRY(open_view(client, std::move(request), arguments.view));
+  std::optional<ScanClient> client;
+  const auto configure_request = [&](ScanRequest& request) -> Status {
+    if (!client) {
+      configure_query_memory(arguments.memory_limit_bytes, arguments.thread_count,
+                             is_lookup(request));
+      client.emplace(
+          session, make_query_client_options(arguments.memory_limit_bytes, arguments.thread_count));
+    }
+    request.layout = FIDELIS_TRY(parse_layout(arguments.layout));
+    request.memory_limit_bytes = arguments.memory_limit_bytes;
+    request.loads_sample_names = arguments.output.includes_header;
+    return {};
+  };
+  if (arguments.is_dry_run) {
+    return print_estimate(start_query(
+        *session, arguments.selection, [&](ScanRequest request) -> Result<QueryEstimate> {
+          FIDELIS_TRY(configure_request(request));
+          return estimate_view(*client, std::move(request), arguments.view,
+                               arguments.output.format);
+        }));
+  }
+  const auto open_request = [&](ScanRequest request) -> Result<View> {
+    FIDELIS_TRY(configure_request(request));
+    return open_view(*client, std::move(request), arguments.view);
+  };
+  const View view = FIDELIS_TRY(start_query(*session, arguments.selection, open_request));
   const bool writes_to_terminal = arguments.output.path == "-" && isatty(STDOUT_FILENO) != 0;
   const Status status =
       write_view(view, arguments.output,

@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
 #include "coordinator/add_method.h"
+#include "coordinator/planning/query_snapshot.h"
 #include "model/contig_name.h"
 #include "model/gene_limits.h"
 #include "model/refseq_chromosomes.h"
@@ -161,7 +162,9 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
   const auto table = FIDELIS_TRY(get_table(*snapshot));
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
-  const BatchSet& batches = *FIDELIS_TRY(index->get_batch_set(request.freeze_name()));
+  const std::shared_ptr<const BatchSet> query_batches =
+      FIDELIS_TRY(get_query_batches(*index, request.freeze_name(), request.query_snapshot()));
+  const BatchSet& batches = *query_batches;
   if (const Status status =
           check_assembly(table->assembly, batches.contigs, list_assembly_names(batches));
       !status)

@@ -137,6 +137,13 @@ Status add_sample_selection(Session& session, std::span<const std::string> sampl
     request.mutable_sample_names()->Assign(sample_names.begin(), sample_names.end());
     return {};
   }
+  // A batch that is committed between the pages may reuse an excluded name.
+  if (request.excludes_samples() && !request.snapshot_token().has_query_snapshot()) {
+    proto::CheckSnapshotRequest& token = *request.mutable_snapshot_token();
+    token.set_freeze_name(request.freeze_name());
+    *token.mutable_query_snapshot() =
+        get_query_snapshot(FIDELIS_TRY(fetch_store_state(session, request.freeze_name())));
+  }
   *request.mutable_located_samples() =
       FIDELIS_TRY(locate_samples(session, pages, request.excludes_samples()));
   return {};
@@ -155,8 +162,10 @@ Status check_excluded_samples(Session& session, std::span<const std::string> sam
 Result<std::vector<size_t>> find_unknown_samples(Session& session,
                                                  std::span<const std::string> sample_names,
                                                  const std::vector<std::string>& batch_names,
-                                                 const std::string& freeze_name) {
+                                                 const std::string& freeze_name,
+                                                 const proto::QuerySnapshot* query_snapshot) {
   proto::FindUnknownSamplesRequest request;
+  if (query_snapshot != nullptr) *request.mutable_query_snapshot() = *query_snapshot;
   request.mutable_batch_names()->Assign(batch_names.begin(), batch_names.end());
   request.set_freeze_name(freeze_name);
   std::vector<size_t> name_indexes;
@@ -175,10 +184,21 @@ Result<std::vector<size_t>> find_unknown_samples(Session& session,
   return name_indexes;
 }
 
-Result<std::vector<proto::Contig>> list_contigs(Session& session, const std::string& freeze_name) {
+Result<proto::ListContigsResponse> fetch_store_state(Session& session,
+                                                     const std::string& freeze_name) {
   proto::ListContigsRequest request;
   request.set_freeze_name(freeze_name);
-  const auto response = FIDELIS_TRY(session.call_coordinator<proto::ListContigsResponse>(request));
+  return session.call_coordinator<proto::ListContigsResponse>(request);
+}
+
+proto::QuerySnapshot get_query_snapshot(const proto::ListContigsResponse& state, bool uses_genes) {
+  proto::QuerySnapshot query_snapshot = state.query_snapshot();
+  if (!uses_genes) query_snapshot.clear_annotation_digest();
+  return query_snapshot;
+}
+
+Result<std::vector<proto::Contig>> list_contigs(Session& session, const std::string& freeze_name) {
+  const auto response = FIDELIS_TRY(fetch_store_state(session, freeze_name));
   return std::vector(response.contigs().begin(), response.contigs().end());
 }
 

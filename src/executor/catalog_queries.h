@@ -25,16 +25,17 @@ Result<proto::PlanScanResponse> parse_scan_plan(const proto::SerializedPlan& ser
                                                 ThreadPool* thread_pool = nullptr);
 
 /// Sets `sample_names` of `request`, or `located_samples` for a list that takes several pages.
-/// `excludes_samples` must be set already. Errors: kNotFound for a sample.
+/// Its other selections and `snapshot_token` must be set already. The token of a long exclusion
+/// list gets a QuerySnapshot if it has none. Errors: kNotFound for a sample or the freeze.
 Status add_sample_selection(Session& session, std::span<const std::string> sample_names,
                             proto::PlanScanRequest& request);
 
 /// Returns the ascending indexes of the names that are withdrawn or in no selected batch.
-/// Errors: kNotFound for a batch or a freeze.
-Result<std::vector<size_t>> find_unknown_samples(Session& session,
-                                                 std::span<const std::string> sample_names,
-                                                 const std::vector<std::string>& batch_names = {},
-                                                 const std::string& freeze_name = "");
+/// Errors: kNotFound for a batch or a freeze; kConflict for `query_snapshot`.
+Result<std::vector<size_t>> find_unknown_samples(
+    Session& session, std::span<const std::string> sample_names,
+    const std::vector<std::string>& batch_names = {}, const std::string& freeze_name = "",
+    const proto::QuerySnapshot* query_snapshot = nullptr);
 
 /// Errors: kNotFound for a name that no sample has, and no withdrawn one had.
 Status check_excluded_samples(Session& session, std::span<const std::string> sample_names);
@@ -48,6 +49,14 @@ Result<proto::PlanScanResponse> request_scan_plan(Session& session,
 /// Returns the committed batches of the store, or of a freeze, in commit order.
 Result<std::vector<proto::BatchSummary>> list_batches(Session& session,
                                                       const std::string& freeze_name = "");
+
+/// Returns the state of the store, or of a freeze, as the first request of a query.
+Result<proto::ListContigsResponse> fetch_store_state(Session& session,
+                                                     const std::string& freeze_name);
+
+/// Returns the QuerySnapshot of `state`, with the annotation only if the query `uses_genes`.
+proto::QuerySnapshot get_query_snapshot(const proto::ListContigsResponse& state,
+                                        bool uses_genes = false);
 
 /// Returns the contigs of the store, or of a freeze, in output order.
 Result<std::vector<proto::Contig>> list_contigs(Session& session,

@@ -18,6 +18,10 @@
 
 namespace fidelis {
 
+namespace proto {
+class QuerySnapshot;
+}  // namespace proto
+
 class SnapshotToken;
 class VariantMatches;
 struct PedigreeTable;
@@ -59,6 +63,9 @@ struct ScanRequest {
   /// resolve_variants() replaces the query by its matches. open_matrix_scan() returns their rows.
   std::shared_ptr<const VariantQuery> variant_query;
   std::shared_ptr<const VariantMatches> variants;
+  /// The state in which the selection's names were looked up, or null if none was. The plan has
+  /// only its batches, or fails with kConflict.
+  std::shared_ptr<const proto::QuerySnapshot> query_snapshot;
   /// Empty for the current catalog.
   std::string freeze_name;
   /// Set by select_shard(), with `regions`. open_matrix_scan() omits the rows of earlier shards.

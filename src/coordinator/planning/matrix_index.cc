@@ -83,6 +83,10 @@ MergedContigs merge_contigs(std::span<const IndexedBatch* const> batches,
   return list;
 }
 
+std::string compute_contigs_digest(const MergedContigs& list) {
+  return compute_digest(view_as_bytes(list.serialized_contigs)).serialize_bytes();
+}
+
 BatchSet make_batch_set(std::vector<const IndexedBatch*> batches, const MergedContigs& list,
                         const std::string& contigs_digest) {
   BatchSet set{std::move(batches), list.contigs, list.names, list.serialized_contigs,
@@ -119,6 +123,7 @@ Result<std::shared_ptr<const MatrixIndex>> MatrixIndex::build_index(const Catalo
                                                                     const MatrixIndex* previous) {
   auto index = std::make_shared<MatrixIndex>();
   index->redacted_names_ = collect_redacted_names(snapshot);
+  index->annotation_digest_ = snapshot.parse_value<proto::PagedValue>(kAnnotationKey).digest();
   const RedactedNames changed_names =
       previous != nullptr ? find_changed_names(previous->redacted_names_, index->redacted_names_)
                           : RedactedNames();
@@ -215,12 +220,20 @@ Result<const BatchSet*> MatrixIndex::get_batch_set(const std::string& freeze_nam
   }
   const auto batches = list_batches(freeze_name.empty() ? nullptr : &*freeze);
   MergedContigs list = merge_contigs(batches, parse_freeze(freeze_name).site_density());
-  const std::string digest =
-      compute_digest(view_as_bytes(list.serialized_contigs)).serialize_bytes();
+  const std::string digest = compute_contigs_digest(list);
   const MergedContigs& shared_list =
       contig_lists_.try_emplace(digest, std::move(list)).first->second;
   return &batch_sets_.emplace(freeze_name, make_batch_set(batches, shared_list, digest))
               .first->second;
+}
+
+std::shared_ptr<const BatchSet> MatrixIndex::make_batch_subset(
+    const std::string& freeze_name, std::vector<const IndexedBatch*> batches) const {
+  const auto owner = std::make_shared<std::pair<MergedContigs, std::optional<BatchSet>>>();
+  auto& [list, set] = *owner;
+  list = merge_contigs(batches, parse_freeze(freeze_name).site_density());
+  set.emplace(make_batch_set(std::move(batches), list, compute_contigs_digest(list)));
+  return {owner, &*set};
 }
 
 proto::FreezeRecord MatrixIndex::parse_freeze(const std::string& freeze_name) const {

@@ -74,6 +74,11 @@ class MatrixIndex {
 
   /// An empty `freeze_name` selects the whole store. Errors: kNotFound.
   Result<const BatchSet*> get_batch_set(const std::string& freeze_name) const;
+  /// Returns the set of some `batches` of that selection, which is not cached.
+  std::shared_ptr<const BatchSet> make_batch_subset(const std::string& freeze_name,
+                                                    std::vector<const IndexedBatch*> batches) const;
+  /// Empty without a gene annotation.
+  const std::string& get_annotation_digest() const { return annotation_digest_; }
   const IndexedBatch* find_batch(uint64_t attempt_id) const;
   /// Without their site densities.
   const std::vector<proto::FreezeRecord>& get_freezes() const { return freezes_; }
@@ -105,6 +110,7 @@ class MatrixIndex {
   std::optional<SampleLocation> find_match(std::string_view sample_name, bool is_withdrawn) const;
 
   RedactedNames redacted_names_;
+  std::string annotation_digest_;
   std::vector<IndexedBatch> batches_;
   std::vector<proto::FreezeRecord> freezes_;
   /// By name. Successive indexes share them, because a site density can have 256 KiB.

@@ -6,6 +6,7 @@
 #include "catalog/withdrawal.h"
 #include "coordinator/add_method.h"
 #include "coordinator/planning/freeze_density.h"
+#include "coordinator/planning/query_snapshot.h"
 #include "coordinator/planning/sample_selection.h"
 #include "coordinator/planning/scan_planner.h"
 #include "coordinator/planning/snapshot_check.h"
@@ -235,6 +236,7 @@ Result<proto::ListContigsResponse> QueryService::list_contigs(
   proto::ListContigsResponse response;
   response.mutable_contigs()->Assign(set.contigs.begin(), set.contigs.end());
   for (const std::string& name : list_assembly_names(set)) response.add_assembly_names(name);
+  *response.mutable_query_snapshot() = make_query_snapshot(*index, set);
   return response;
 }
 

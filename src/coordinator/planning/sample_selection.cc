@@ -4,6 +4,7 @@
 #include <iterator>
 #include <map>
 
+#include "coordinator/planning/query_snapshot.h"
 #include "model/sample_runs.h"
 
 namespace fidelis {
@@ -60,11 +61,13 @@ Result<std::vector<SelectedBatch>> include_samples(std::span<const IndexedBatch*
   for (auto& [batch, indexes] : samples) {
     if (indexes.empty()) continue;
     if (!std::ranges::binary_search(batches, batch)) {
+      const std::string_view selection = !request.batch_names().empty()   ? "batches"
+                                         : !request.freeze_name().empty() ? "freeze"
+                                                                          : "snapshot";
       return make_error(ErrorCode::kNotFound,
                         "sample \"{}\" is in batch \"{}\", which is outside the selected {}",
                         batch->manifest->sample_names(static_cast<int>(indexes.front())),
-                        batch->record.batch_name(),
-                        request.batch_names().empty() ? "freeze" : "batches");
+                        batch->record.batch_name(), selection);
     }
     selected.push_back({batch, std::move(indexes)});
   }
@@ -76,10 +79,9 @@ Result<std::vector<SelectedBatch>> exclude_samples(std::span<const IndexedBatch*
                                                    const proto::PlanScanRequest& request) {
   std::vector<SelectedBatch> selected;
   for (const IndexedBatch* batch : batches) {
-    // A later batch may reuse an excluded name. The scan began before its commit, so may omit it.
+    // A later batch may reuse an excluded name. A request with a QuerySnapshot has none.
     if (request.has_located_samples() &&
         batch->record.commit_sequence() > request.located_samples().sequence()) {
-      if (request.batch_names().empty() && request.freeze_name().empty()) continue;
       return make_outdated_location_error(batch->record.attempt_id());
     }
     SelectedBatch selection{.batch = batch};
@@ -110,8 +112,9 @@ Result<proto::LocatedSamples> find_samples(const MatrixIndex& index,
 
 Result<proto::FindUnknownSamplesResponse> find_unknown_samples(
     const MatrixIndex& index, const proto::FindUnknownSamplesRequest& request) {
-  const BatchSet& set = *FIDELIS_TRY(index.get_batch_set(request.freeze_name()));
-  const auto batches = FIDELIS_TRY(set.select_batches(request.batch_names()));
+  const std::shared_ptr<const BatchSet> set =
+      FIDELIS_TRY(get_query_batches(index, request.freeze_name(), request.query_snapshot()));
+  const auto batches = FIDELIS_TRY(set->select_batches(request.batch_names()));
   proto::FindUnknownSamplesResponse response;
   for (int name_index = 0; name_index < request.sample_names_size(); ++name_index) {
     const auto location = index.find_sample(request.sample_names(name_index));

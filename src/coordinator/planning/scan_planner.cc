@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "coordinator/planning/query_snapshot.h"
 #include "coordinator/planning/sample_selection.h"
 #include "model/manifest_parts.h"
 #include "model/sample_runs.h"
@@ -177,7 +178,9 @@ Result<proto::SerializedPlan> plan_scan(const CatalogSnapshot& snapshot, const M
                                         const proto::PlanScanRequest& request,
                                         size_t max_slot_count, ManifestPartEncoder* encoder,
                                         const GrantIssuer& issuer) {
-  const BatchSet& set = *FIDELIS_TRY(index.get_batch_set(request.freeze_name()));
+  const std::shared_ptr<const BatchSet> query_batches = FIDELIS_TRY(
+      get_query_batches(index, request.freeze_name(), request.snapshot_token().query_snapshot()));
+  const BatchSet& set = *query_batches;
   const auto batches = FIDELIS_TRY(set.select_batches(request.batch_names()));
   const RegionSet regions = parse_regions(request.regions());
   FIDELIS_TRY(check_contigs(regions, set));

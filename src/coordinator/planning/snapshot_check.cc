@@ -4,6 +4,7 @@
 
 #include "catalog/withdrawal.h"
 #include "coordinator/planning/freeze_density.h"
+#include "coordinator/planning/query_snapshot.h"
 #include "matrix/known_ploidies.h"
 #include "matrix/sample_phases.h"
 #include "model/info_keys.h"
@@ -123,6 +124,8 @@ Status check_snapshot(const MatrixIndex& index, const proto::CheckSnapshotReques
     FIDELIS_TRY(check_ploidies(*batch, dependencies, request.ploidy_contigs()));
     FIDELIS_TRY(check_phase(*batch, dependencies));
   }
+  if (request.has_query_snapshot())
+    FIDELIS_TRY(get_query_batches(index, request.freeze_name(), request.query_snapshot()));
   return {};
 }
 

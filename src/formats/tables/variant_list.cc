@@ -166,6 +166,7 @@ void VariantList::index_patterns(
   // Two spellings of a contig get one index.
   std::vector<uint32_t> indexes(contig_indexes_.size());
   store_contigs_.resize(indexes.size());
+  store_contig_indexes_.clear();
   for (const auto& [name, index] : contig_indexes_) {
     const std::string& contig = store_contigs_[index] = find_store_name(name);
     indexes[index] =

@@ -22,13 +22,12 @@ constexpr size_t kMaxPlanGapCount = 4096;
 
 /// Returns what must still hold when `request` is planned.
 std::optional<proto::CheckSnapshotRequest> list_preconditions(const ScanRequest& request) {
-  if (!request.snapshot_token && !request.shard) return std::nullopt;
+  if (!request.snapshot_token && !request.shard && !request.query_snapshot) return std::nullopt;
   proto::CheckSnapshotRequest dependencies;
   if (request.snapshot_token) dependencies = request.snapshot_token->get_dependencies();
-  if (request.shard) {
-    dependencies.set_freeze_name(request.freeze_name);
-    dependencies.set_freeze_content_digest(request.shard->content_digest);
-  }
+  dependencies.set_freeze_name(request.freeze_name);
+  if (request.shard) dependencies.set_freeze_content_digest(request.shard->content_digest);
+  if (request.query_snapshot) *dependencies.mutable_query_snapshot() = *request.query_snapshot;
   return dependencies;
 }
 
@@ -39,7 +38,6 @@ Result<proto::PlanScanRequest> make_plan_request(Session& session, const ScanReq
     message.mutable_regions()->Add(intervals.begin(), intervals.end());
   }
   message.set_excludes_samples(request.excludes_samples);
-  FIDELIS_TRY(add_sample_selection(session, request.sample_names, message));
   message.mutable_batch_names()->Add(request.batch_names.begin(), request.batch_names.end());
   message.set_freeze_name(request.freeze_name);
   message.set_includes_all_sites(request.includes_all_sites);
@@ -50,6 +48,7 @@ Result<proto::PlanScanRequest> make_plan_request(Session& session, const ScanReq
                           !request.lists_tile_slots);
   if (auto preconditions = list_preconditions(request))
     *message.mutable_snapshot_token() = std::move(*preconditions);
+  FIDELIS_TRY(add_sample_selection(session, request.sample_names, message));
   return message;
 }
 

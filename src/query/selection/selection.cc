@@ -10,7 +10,6 @@
 #include "formats/tables/variant_table.h"
 #include "proto/genes.pb.h"
 #include "query/selection/shard_selection.h"
-#include "query/selection/store_assembly.h"
 #include "query/selection/variant_selection.h"
 
 namespace fidelis {
@@ -22,23 +21,9 @@ Error make_empty_list_error(std::string_view kind) {
   return make_error(ErrorCode::kInvalidArgument, "the {} list is empty", kind);
 }
 
-Result<Intervals> resolve_regions(Session& session, std::string_view text,
-                                  const std::string& freeze_name) {
-  if (!needs_contig_names(text)) return parse_regions(text);
-  std::vector<std::string> contig_names;
-  for (const proto::Contig& contig : FIDELIS_TRY(list_contigs(session, freeze_name)))
-    contig_names.push_back(contig.name());
-  return parse_regions(text, contig_names);
-}
-
-Result<Intervals> find_gene_intervals(Session& session, const std::vector<std::string>& names,
-                                      const std::string& freeze_name) {
-  if (names.empty()) return make_empty_list_error("gene");
-  proto::FindGenesRequest request;
-  request.set_freeze_name(freeze_name);
-  request.mutable_names()->Add(names.begin(), names.end());
-  const auto response = FIDELIS_TRY(session.call_coordinator<proto::FindGenesResponse>(request));
-  return Intervals(response.intervals().begin(), response.intervals().end());
+void add_region(const proto::Interval& interval, RegionSet::RangesByContig& ranges) {
+  const int64_t start = interval.end() == 0 ? -1 : static_cast<int64_t>(interval.start());
+  ranges[interval.contig()].push_back({start, static_cast<int64_t>(interval.end())});
 }
 
 /// Points to --variants-file if the file has alleles.
@@ -55,44 +40,6 @@ Result<StatedAssembly> read_regions_file(const std::string& path, RegionsFormat 
   if (!read_variant_file(path, nullptr, list) || !list.has_alleles()) return assembly;
   return make_error(assembly.get_error().code, "{}; the file has alleles, so use --variants-file",
                     assembly.get_error().message);
-}
-
-Result<std::optional<RegionSet>> resolve_rows(Session& session, const Selection& selection,
-                                              uint64_t& listed_region_count) {
-  const int source_count = selection.regions.has_value() + selection.regions_file.has_value() +
-                           selection.gene_names.has_value();
-  if (selection.regions_format && !selection.regions_file) {
-    return make_error(ErrorCode::kInvalidArgument, "a regions format needs a regions file");
-  }
-  if (source_count == 0) return std::nullopt;
-  if (source_count > 1) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "regions, a regions file and genes exclude each other");
-  }
-  const std::string freeze_name = selection.freeze_name.value_or("");
-  RegionSet::RangesByContig ranges;
-  const auto add_interval = [&](const proto::Interval& interval) {
-    const int64_t start = interval.end() == 0 ? -1 : static_cast<int64_t>(interval.start());
-    ++listed_region_count;
-    ranges[interval.contig()].push_back({start, static_cast<int64_t>(interval.end())});
-  };
-  if (selection.regions_file) {
-    const RegionsFormat format = selection.regions_format
-                                     ? FIDELIS_TRY(parse_regions_format(*selection.regions_format))
-                                     : RegionsFormat::kDetected;
-    const StatedAssembly assembly =
-        FIDELIS_TRY(read_regions_file(*selection.regions_file, format, add_interval));
-    if (!assembly.is_empty()) {
-      const Status status = check_store_assembly(session, assembly);
-      if (!status) return status.get_error().add_context(*selection.regions_file);
-    }
-  } else {
-    const Intervals intervals = FIDELIS_TRY(
-        selection.regions ? resolve_regions(session, *selection.regions, freeze_name)
-                          : find_gene_intervals(session, *selection.gene_names, freeze_name));
-    std::ranges::for_each(intervals, add_interval);
-  }
-  return RegionSet(std::move(ranges));
 }
 
 Result<std::vector<std::string>> resolve_sample_names(Session& session, const Selection& selection,
@@ -127,10 +74,12 @@ Result<std::vector<std::string>> resolve_sample_names(Session& session, const Se
   return names;
 }
 
+}  // namespace
+
 Status remove_unknown_samples(Session& session, ScanRequest& request) {
   std::vector<std::string>& names = request.sample_names;
-  const std::vector<size_t> unknown_indexes =
-      FIDELIS_TRY(find_unknown_samples(session, names, request.batch_names, request.freeze_name));
+  const std::vector<size_t> unknown_indexes = FIDELIS_TRY(find_unknown_samples(
+      session, names, request.batch_names, request.freeze_name, request.query_snapshot.get()));
   if (unknown_indexes.empty()) return {};
   const std::string message =
       fmt::format("{} of {} listed samples are unknown, such as \"{}\"", unknown_indexes.size(),
@@ -145,8 +94,6 @@ Status remove_unknown_samples(Session& session, ScanRequest& request) {
   log_warning("{}", message);
   return {};
 }
-
-}  // namespace
 
 std::vector<std::string> split_name_list(std::string_view text) {
   std::vector<std::string> names;
@@ -164,33 +111,127 @@ Result<std::optional<Layout>> parse_layout(std::string_view text) {
                     text);
 }
 
-Result<ScanRequest> resolve_selection(Session& session, const Selection& selection) {
-  if (selection.batch_names && selection.batch_names->empty()) {
+Status SelectionResolver::parse_rows() {
+  const int source_count = selection_.regions.has_value() + selection_.regions_file.has_value() +
+                           selection_.gene_names.has_value();
+  if (selection_.regions_format && !selection_.regions_file) {
+    return make_error(ErrorCode::kInvalidArgument, "a regions format needs a regions file");
+  }
+  if (source_count > 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "regions, a regions file and genes exclude each other");
+  }
+  if (selection_.gene_names && selection_.gene_names->empty()) return make_empty_list_error("gene");
+  if (!selection_.regions_file) return {};
+  const RegionsFormat format = selection_.regions_format
+                                   ? FIDELIS_TRY(parse_regions_format(*selection_.regions_format))
+                                   : RegionsFormat::kDetected;
+  RegionSet::RangesByContig ranges;
+  regions_assembly_ = FIDELIS_TRY(
+      read_regions_file(*selection_.regions_file, format, [&](const proto::Interval& interval) {
+        ++parsed_request_.listed_region_count;
+        add_region(interval, ranges);
+      }));
+  parsed_request_.regions = RegionSet(std::move(ranges));
+  return {};
+}
+
+Status SelectionResolver::parse_inputs() {
+  if (selection_.batch_names && selection_.batch_names->empty()) {
     return make_empty_list_error("batch");
   }
-  if (selection.freeze_name && selection.freeze_name->empty()) {
+  if (selection_.freeze_name && selection_.freeze_name->empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the freeze name is empty");
   }
-  ScanRequest request;
-  request.sample_names = FIDELIS_TRY(resolve_sample_names(session, selection, request));
-  request.excludes_samples = selection.excludes_samples && !request.sample_names.empty();
-  request.regions = FIDELIS_TRY(resolve_rows(session, selection, request.listed_region_count));
-  if (selection.batch_names) request.batch_names = *selection.batch_names;
-  request.freeze_name = selection.freeze_name.value_or("");
-  if (selection.ignores_unknown_samples && !request.sample_names.empty()) {
-    FIDELIS_TRY(remove_unknown_samples(session, request));
+  ScanRequest& request = parsed_request_;
+  request.sample_names = FIDELIS_TRY(resolve_sample_names(session_, selection_, request));
+  request.excludes_samples = selection_.excludes_samples && !request.sample_names.empty();
+  if (selection_.batch_names) request.batch_names = *selection_.batch_names;
+  request.freeze_name = selection_.freeze_name.value_or("");
+  request.includes_all_sites = selection_.includes_all_sites;
+  FIDELIS_TRY(parse_rows());
+  variant_query_ = FIDELIS_TRY(parse_variants(selection_, variants_assembly_));
+  return {};
+}
+
+bool SelectionResolver::needs_store_state() const {
+  return selection_.ignores_unknown_samples || selection_.gene_names || variant_query_ ||
+         !regions_assembly_.is_empty() ||
+         (selection_.regions && needs_contig_names(*selection_.regions));
+}
+
+Status SelectionResolver::check_stated_assembly(const StatedAssembly& assembly,
+                                                const std::string& source) const {
+  if (assembly.is_empty()) return {};
+  const std::vector<proto::Contig> contigs(state_->contigs().begin(), state_->contigs().end());
+  const Status status = check_assembly(
+      assembly, contigs, {state_->assembly_names().begin(), state_->assembly_names().end()});
+  if (!status) return status.get_error().add_context(source);
+  return {};
+}
+
+Result<Intervals> SelectionResolver::resolve_intervals(const ScanRequest& request) const {
+  if (selection_.regions) {
+    if (!needs_contig_names(*selection_.regions)) return parse_regions(*selection_.regions);
+    std::vector<std::string> contig_names;
+    for (const proto::Contig& contig : state_->contigs()) contig_names.push_back(contig.name());
+    return parse_regions(*selection_.regions, contig_names);
   }
-  request.includes_all_sites = selection.includes_all_sites;
-  const std::shared_ptr<VariantQuery> query =
-      FIDELIS_TRY(select_variants(session, selection, request));
-  if (!selection.shard) return request;
-  RegionSet other_shard_ranges = FIDELIS_TRY(select_shard(session, *selection.shard, request));
-  if (query) query->other_shard_ranges = std::move(other_shard_ranges);
-  if (request.includes_all_sites) add_shard_option("all_sites", "1", request);
-  if (request.variant_query)
-    add_shard_option("variants", request.variant_query->list.compute_digest().format_hex(),
-                     request);
+  proto::FindGenesRequest message;
+  message.set_freeze_name(request.freeze_name);
+  message.mutable_names()->Add(selection_.gene_names->begin(), selection_.gene_names->end());
+  *message.mutable_query_snapshot() = *request.query_snapshot;
+  const auto response = FIDELIS_TRY(session_.call_coordinator<proto::FindGenesResponse>(message));
+  return Intervals(response.intervals().begin(), response.intervals().end());
+}
+
+Result<ScanRequest> SelectionResolver::resolve_request() {
+  ScanRequest request;
+  if (needs_store_state()) {
+    request = parsed_request_;
+    state_ = FIDELIS_TRY(fetch_store_state(session_, request.freeze_name));
+    request.query_snapshot = std::make_shared<proto::QuerySnapshot>(
+        get_query_snapshot(*state_, /*uses_genes=*/selection_.gene_names.has_value()));
+  } else {
+    // The plan is the only lookup, so no further call follows.
+    request = std::move(parsed_request_);
+  }
+  FIDELIS_TRY(check_stated_assembly(regions_assembly_, selection_.regions_file.value_or("")));
+  if (selection_.regions || selection_.gene_names) {
+    const Intervals intervals = FIDELIS_TRY(resolve_intervals(request));
+    RegionSet::RangesByContig ranges;
+    for (const proto::Interval& interval : intervals) add_region(interval, ranges);
+    request.listed_region_count = intervals.size();
+    request.regions = RegionSet(std::move(ranges));
+  }
+  if (selection_.ignores_unknown_samples && !request.sample_names.empty()) {
+    FIDELIS_TRY(remove_unknown_samples(session_, request));
+  }
+  FIDELIS_TRY(check_stated_assembly(variants_assembly_,
+                                    selection_.variants_file.value_or("the data frame")));
+  if (variant_query_) select_variants(variant_query_, state_->contigs(), request);
+  if (!selection_.shard) return request;
+  RegionSet other_shard_ranges = FIDELIS_TRY(select_shard(session_, *selection_.shard, request));
+  if (variant_query_) variant_query_->other_shard_ranges = std::move(other_shard_ranges);
   return request;
+}
+
+bool SelectionResolver::is_outdated_error(const Error& error) const {
+  if (!state_) return false;
+  if (error.code == ErrorCode::kConflict) return true;
+  // A name may have been withdrawn, or committed, since the lookup.
+  if (error.code != ErrorCode::kNotFound ||
+      (!selection_.ignores_unknown_samples && !parsed_request_.names_samples()))
+    return false;
+  const auto state = fetch_store_state(session_, parsed_request_.freeze_name);
+  return state &&
+         state->query_snapshot().content_digest() != state_->query_snapshot().content_digest();
+}
+
+Result<ScanRequest> resolve_selection(Session& session, const Selection& selection) {
+  SelectionResolver resolver(session, selection);
+  FIDELIS_TRY(resolver.parse_inputs());
+  return resolver.resolve_request();
 }
 
 }  // namespace fidelis

@@ -7,6 +7,8 @@
 
 #include "executor/scan_request.h"
 #include "executor/session.h"
+#include "model/annotation_assembly.h"
+#include "proto/coordinator.pb.h"
 #include "query/selection/sample_file.h"
 
 namespace fidelis {
@@ -62,10 +64,46 @@ std::vector<std::string> split_name_list(std::string_view text);
 /// Converts "position" or "sample" to that layout, and "auto" to none.
 Result<std::optional<Layout>> parse_layout(std::string_view text);
 
-/// Reads the files, looks up the genes, and returns a request whose `sample_names` are in the
-/// requested order. Unknown contigs, samples and batches are refused when the scan is opened.
-/// Errors: kInvalidArgument for bad syntax, an empty list or a repeated sample; kNotFound for a
-/// missing file or an unknown gene.
+/// Turns a Selection, which must outlive it, into requests. It reads each file once, since it may
+/// be a pipe.
+class SelectionResolver {
+ public:
+  SelectionResolver(Session& session, const Selection& selection)
+      : session_(session), selection_(selection) {}
+
+  /// Errors: kInvalidArgument for bad syntax, an empty list or a repeated sample; kNotFound for a
+  /// missing file.
+  Status parse_inputs();
+  /// Looks up all names in one state of the store, and returns a request whose `sample_names` are
+  /// in the requested order. Unknown contigs, samples and batches are refused when the scan is
+  /// opened. A further call needs is_outdated_error(), and that no earlier request is in use.
+  /// Errors: kNotFound for an unknown gene; kConflict; those of check_assembly().
+  Result<ScanRequest> resolve_request();
+  /// Whether a change of the store since resolve_request() may have caused `error`.
+  bool is_outdated_error(const Error& error) const;
+
+ private:
+  Status parse_rows();
+  bool needs_store_state() const;
+  Status check_stated_assembly(const StatedAssembly& assembly, const std::string& source) const;
+  Result<std::vector<proto::Interval>> resolve_intervals(const ScanRequest& request) const;
+
+  Session& session_;
+  const Selection& selection_;
+  /// What does not depend on the store.
+  ScanRequest parsed_request_;
+  std::shared_ptr<VariantQuery> variant_query_;
+  StatedAssembly regions_assembly_;
+  StatedAssembly variants_assembly_;
+  /// That of the last request, if it needed one.
+  std::optional<proto::ListContigsResponse> state_;
+};
+
+/// Both steps of a SelectionResolver. A query uses start_query() instead.
 Result<ScanRequest> resolve_selection(Session& session, const Selection& selection);
+
+/// Removes, with a warning, the `sample_names` that the selected batches of the request's
+/// `query_snapshot` lack. Errors: kNotFound if no selected sample remains; kConflict.
+Status remove_unknown_samples(Session& session, ScanRequest& request);
 
 }  // namespace fidelis

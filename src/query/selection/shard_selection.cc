@@ -1,10 +1,12 @@
 #include "query/selection/shard_selection.h"
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/byte_io.h"
 #include "base/digest.h"
 #include "query/selection/shard_regions.h"
+#include "query/selection/variant_selection.h"
 
 namespace fidelis {
 namespace {
@@ -63,6 +65,27 @@ std::string compute_shard_digest(const Shard& shard, const RegionSet& regions) {
   return compute_digest(bytes).format_hex();
 }
 
+std::vector<std::string> sort_distinct_names(std::vector<std::string> names) {
+  std::ranges::sort(names);
+  names.erase(std::ranges::unique(names).begin(), names.end());
+  return names;
+}
+
+/// Adds what `request` selects besides its regions. A default changes no digest.
+void add_shard_selection(ScanRequest& request) {
+  if (request.includes_all_sites) add_shard_option("all_sites", "1", request);
+  if (request.variant_query) {
+    add_shard_option("variants", request.variant_query->list.compute_digest().format_hex(),
+                     request);
+  }
+  add_shard_list("batches", sort_distinct_names(request.batch_names), request);
+  if (request.excludes_samples) {
+    add_shard_list("excluded_samples", sort_distinct_names(request.sample_names), request);
+  } else {
+    add_shard_list("samples", request.sample_names, request);
+  }
+}
+
 }  // namespace
 
 Result<RegionSet> select_shard(Session& session, std::string_view text, ScanRequest& request) {
@@ -80,6 +103,7 @@ Result<RegionSet> select_shard(Session& session, std::string_view text, ScanRequ
   request.regions = cut_shard_regions(freeze.density(), *request.regions, shard);
   if (selects_all_contigs) request.regions = remove_withdrawn_contigs(freeze, *request.regions);
   request.shard = std::move(shard);
+  add_shard_selection(request);
   return other_ranges;
 }
 
@@ -87,6 +111,15 @@ void add_shard_option(std::string_view name, std::string_view value, ScanRequest
   if (!request.shard) return;
   const std::string text = fmt::format("{} {}={}", request.shard->digest, name, value);
   request.shard->digest = compute_digest(view_as_bytes(text)).format_hex();
+}
+
+void add_shard_list(std::string_view name, std::span<const std::string> values,
+                    ScanRequest& request) {
+  if (!request.shard || values.empty()) return;
+  DigestBuilder builder;
+  for (const std::string& value : values)
+    builder.add_bytes(view_as_bytes(fmt::format("{}:{}", value.size(), value)));
+  add_shard_option(name, builder.get_digest().format_hex(), request);
 }
 
 std::string format_shard_header(const std::optional<Shard>& shard) {

@@ -2,10 +2,8 @@
 
 #include <set>
 
-#include "executor/catalog_queries.h"
 #include "formats/tables/text_lines.h"
 #include "formats/tables/variant_table.h"
-#include "query/selection/store_assembly.h"
 
 namespace fidelis {
 namespace {
@@ -31,19 +29,15 @@ std::string find_store_contig(const std::set<std::string>& store_names, const st
   return "";
 }
 
-Status read_entries(Session& session, const Selection& selection, VariantList& list) {
+Result<StatedAssembly> read_entries(const Selection& selection, VariantList& list) {
   if (selection.variants_file && (selection.variant_names || selection.variants_frame)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "variants and a variants file exclude each other");
   }
   if (selection.variants_file || selection.variants_frame) {
-    const StatedAssembly assembly = FIDELIS_TRY(
-        selection.variants_file
-            ? read_variant_file(*selection.variants_file, selection.variant_weights, list)
-            : read_variant_frame(*selection.variants_frame, selection.variant_weights, list));
-    const Status status = assembly.is_empty() ? Status() : check_store_assembly(session, assembly);
-    if (status) return {};
-    return status.get_error().add_context(selection.variants_file.value_or("the data frame"));
+    return selection.variants_file
+               ? read_variant_file(*selection.variants_file, selection.variant_weights, list)
+               : read_variant_frame(*selection.variants_frame, selection.variant_weights, list);
   }
   if (selection.variant_names->empty())
     return make_error(ErrorCode::kInvalidArgument, "the variant list is empty");
@@ -52,7 +46,7 @@ Status read_entries(Session& session, const Selection& selection, VariantList& l
       return make_error(ErrorCode::kInvalidArgument, "the ID \"{}\" names no variant", name);
     list.add_entry(list_identifier_patterns(name));
   }
-  return {};
+  return StatedAssembly();
 }
 
 RegionSet list_positions(const VariantQuery& query) {
@@ -79,24 +73,28 @@ bool VariantQuery::may_overlap_regions(const VariantList::StoredPattern& pattern
                           {pattern.key, std::max(end, pattern.key + 1)});
 }
 
-Result<std::shared_ptr<VariantQuery>> select_variants(Session& session, const Selection& selection,
-                                                      ScanRequest& request) {
+Result<std::shared_ptr<VariantQuery>> parse_variants(const Selection& selection,
+                                                     StatedAssembly& assembly) {
   if (!selection.variant_names && !selection.variants_file && !selection.variants_frame)
     return std::shared_ptr<VariantQuery>();
   auto query = std::make_shared<VariantQuery>();
-  query->regions = request.regions;
   query->ignores_unknown_variants = selection.ignores_unknown_variants;
   query->has_weights = selection.variant_weights != nullptr;
   query->partitions_regions = query->has_weights && !selection.gene_names;
-  FIDELIS_TRY(read_entries(session, selection, query->list));
+  assembly = FIDELIS_TRY(read_entries(selection, query->list));
+  return query;
+}
+
+void select_variants(const std::shared_ptr<VariantQuery>& query,
+                     const google::protobuf::RepeatedPtrField<proto::Contig>& contigs,
+                     ScanRequest& request) {
+  query->regions = request.regions;
   std::set<std::string> store_names;
-  for (const proto::Contig& contig : FIDELIS_TRY(list_contigs(session, request.freeze_name)))
-    store_names.insert(contig.name());
+  for (const proto::Contig& contig : contigs) store_names.insert(contig.name());
   query->list.index_patterns(std::bind_front(find_store_contig, std::cref(store_names)));
   if (!query->list.has_plain_ids()) request.regions = list_positions(*query);
   request.variant_query = query;
   request.includes_all_sites = true;
-  return query;
 }
 
 }  // namespace fidelis

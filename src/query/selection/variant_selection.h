@@ -29,10 +29,15 @@ struct VariantQuery {
   bool may_overlap_regions(const VariantList::StoredPattern& pattern) const;
 };
 
-/// If `selection` has variants, sets the query of `request` and returns it, and otherwise null.
-/// Unless some have only an ID, it also narrows the regions to their positions.
-/// Errors: kInvalidArgument for an empty list; those of read_variant_file() and check_assembly().
-Result<std::shared_ptr<VariantQuery>> select_variants(Session& session, const Selection& selection,
-                                                      ScanRequest& request);
+/// Returns null unless `selection` has variants. Sets `assembly` to what their file states.
+/// Errors: kInvalidArgument for an empty list; those of read_variant_file().
+Result<std::shared_ptr<VariantQuery>> parse_variants(const Selection& selection,
+                                                     StatedAssembly& assembly);
+
+/// Maps `query` to the store's `contigs`, and sets it as that of `request`. Unless some variants
+/// have only an ID, it also narrows the regions to their positions.
+void select_variants(const std::shared_ptr<VariantQuery>& query,
+                     const google::protobuf::RepeatedPtrField<proto::Contig>& contigs,
+                     ScanRequest& request);
 
 }  // namespace fidelis

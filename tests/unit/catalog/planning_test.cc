@@ -6,6 +6,7 @@
 #include "coordinator/ingest/batch_conflicts.h"
 #include "coordinator/operations/grant_keys.h"
 #include "coordinator/planning/manifest_part_encoder.h"
+#include "coordinator/planning/query_snapshot.h"
 #include "coordinator/planning/sample_selection.h"
 #include "coordinator/planning/scan_planner.h"
 #include "executor/batch_grants.h"
@@ -307,12 +308,17 @@ TEST_F(PlanningTest, ExcludedNameThatIsReusedBeforeThePlanStaysExcluded) {
   const std::string name = first_.get_sample_name(9);
   apply_writes(first_.make_writes(first_.make_manifest(), {9}));
   request_.set_excludes_samples(true);
+  const proto::QuerySnapshot query_snapshot =
+      make_query_snapshot(*index_, **index_->get_batch_set(""));
   locate_samples({name});
   const SyntheticBatch third{.batch_index = 2};
   proto::Manifest manifest = third.make_manifest();
   manifest.set_sample_names(4, name);
   apply_writes(third.make_writes(manifest));
+  EXPECT_TRUE(plan_scan(*snapshot_, *index_, request_, 1000).has_code(ErrorCode::kConflict));
+  *request_.mutable_snapshot_token()->mutable_query_snapshot() = query_snapshot;
   EXPECT_EQ(get_plan().batches_size(), 2);
+  request_.clear_snapshot_token();
   locate_samples({name, second_.get_sample_name(0)});
   EXPECT_THAT(get_plan().batches(1).sample_runs(), ElementsAre(1, 9));
   EXPECT_THAT(get_plan().batches(2).sample_runs(), ElementsAre(0, 4, 1, 5));

@@ -1,8 +1,10 @@
 #include "query/output/arrays/dataset_plan.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
+#include "executor/catalog_queries.h"
 #include "executor/snapshot_token.h"
 #include "matrix/known_ploidies.h"
 #include "model/info_keys.h"
@@ -60,6 +62,83 @@ bool selects_string_info_key(const ScanSnapshot& snapshot, const ViewOptions& op
   });
 }
 
+Result<View> open_exact_view(ScanClient& client, ScanRequest request, const ViewOptions& options,
+                             const DatasetPlan& plan) {
+  request.snapshot_token = narrow_token(plan.dependencies, request, options);
+  request.contig_order = plan.contig_order;
+  request.stored_ploidy_batch_names = plan.stored_ploidy_batch_names;
+  request.key_versions = plan.key_versions;
+  request.variants = plan.variants;
+  if (plan.variants || request.includes_all_sites) {
+    request.includes_all_sites = true;
+    request.known_attempt_ids.emplace();
+    for (const proto::BatchDependencies& batch : plan.dependencies.batches())
+      request.known_attempt_ids->push_back(batch.attempt_id());
+    std::ranges::sort(*request.known_attempt_ids);
+  }
+  ViewOptions part_options = options;
+  part_options.is_dataset_part = true;
+  part_options.has_implicit_info_keys = plan.has_implicit_info_keys;
+  Result<View> view = plan_view(client, std::move(request), std::move(part_options));
+  // Every key of the request was valid for the dataset.
+  if (view.has_code(ErrorCode::kInvalidArgument)) {
+    return make_error(ErrorCode::kConflict, "selected data has been withdrawn: {}",
+                      view.get_error().message);
+  }
+  if (!view) return view;
+  // An empty `batch_names` also selects later batches.
+  if (std::ssize(view->scan->get_snapshot().batches) != plan.dependencies.batches_size())
+    return Error{ErrorCode::kConflict, "a batch has been committed since the dataset was opened"};
+  // A chunk's sites may be larger than the dataset's mean because of annotations that it omits.
+  std::span<const double> max_site_sizes = plan.stored_site_sizes;
+  if (selects_string_info_key(view->scan->get_snapshot(), options)) max_site_sizes = {};
+  FIDELIS_TRY(check_view_memory(*view, options, max_site_sizes));
+  return view;
+}
+
+/// Removes the optional batches that have been withdrawn from `plan`, and returns whether it had
+/// any.
+Result<bool> remove_withdrawn_batches(Session& session, DatasetPlan& plan) {
+  std::set<uint64_t> withdrawn_ids = plan.optional_attempt_ids;
+  for (const proto::BatchSummary& batch : FIDELIS_TRY(list_batches(session)))
+    withdrawn_ids.erase(batch.attempt_id());
+  for (int index = plan.dependencies.batches_size() - 1; index >= 0; --index) {
+    const uint64_t attempt_id = plan.dependencies.batches(index).attempt_id();
+    if (!withdrawn_ids.contains(attempt_id)) continue;
+    plan.optional_attempt_ids.erase(attempt_id);
+    plan.dependencies.mutable_batches()->DeleteSubrange(index, 1);
+    plan.stored_site_sizes.erase(plan.stored_site_sizes.begin() + index);
+  }
+  return !withdrawn_ids.empty();
+}
+
+/// Gives the contigs and filters of `view` the indexes of the dataset, whose header also had those
+/// of the batches that have been withdrawn.
+void restore_header_indexes(const DatasetPlan& plan, View& view) {
+  OutputHeader& header = view.plan.header;
+  std::map<std::string_view, int32_t> contig_indexes;
+  for (const std::string& name : plan.contig_order)
+    contig_indexes.emplace(name, static_cast<int32_t>(contig_indexes.size()));
+  for (int32_t& index : view.plan.contig_indexes) {
+    if (index != kNoKey) index = contig_indexes.at(header.contig_names[index]);
+  }
+  header.contig_names = plan.contig_order;
+  std::map<std::string, int32_t> key_indexes;
+  std::erase_if(header.lines, [&](const HeaderLine& line) {
+    if (line.get_kind() != "FILTER") return false;
+    key_indexes.emplace(line.find_attribute("ID"), line.dictionary_index);
+    return true;
+  });
+  for (const std::string& name : plan.filter_names) {
+    const auto [entry, is_new] =
+        key_indexes.emplace(name, static_cast<int32_t>(header.key_names.size()));
+    if (is_new) header.key_names.push_back(name);
+    header.lines.push_back({fmt::format("##FILTER=<ID={}>", name), entry->second});
+  }
+  view.plan.info_actions.resize(header.key_names.size(), InfoAction::kDrop);
+  view.plan.info_dependences.resize(header.key_names.size());
+}
+
 }  // namespace
 
 DatasetPlan make_dataset_plan(const View& view) {
@@ -111,37 +190,36 @@ void add_span_dependencies(const ScanSnapshot& snapshot, const RowBlock& block, 
   }
 }
 
+void find_optional_batches(const ScanSnapshot& snapshot, const std::vector<bool>& has_records,
+                           DatasetPlan& plan) {
+  // One batch's definition of a key decides how the values of the others are returned.
+  std::map<std::string_view, std::set<std::pair<std::string_view, std::string_view>>> definitions;
+  for (const ScanBatch& batch : snapshot.batches) {
+    for (const proto::KeyDefinition& key : batch.manifest->info_keys())
+      definitions[key.name()].emplace(key.number(), key.type());
+  }
+  for (int index = 0; index < plan.dependencies.batches_size(); ++index) {
+    const proto::BatchDependencies& batch = plan.dependencies.batches(index);
+    if (!has_records[index] && batch.sample_runs().empty() && batch.hidden_info_keys().empty() &&
+        std::ranges::all_of(batch.info_keys(),
+                            [&](const std::string& name) { return definitions[name].size() == 1; }))
+      plan.optional_attempt_ids.insert(batch.attempt_id());
+  }
+}
+
 Result<View> open_dataset_view(ScanClient& client, ScanRequest request, const ViewOptions& options,
                                const DatasetPlan& plan) {
-  request.snapshot_token = narrow_token(plan.dependencies, request, options);
-  request.contig_order = plan.contig_order;
-  request.stored_ploidy_batch_names = plan.stored_ploidy_batch_names;
-  request.key_versions = plan.key_versions;
-  request.variants = plan.variants;
-  if (plan.variants || request.includes_all_sites) {
-    request.includes_all_sites = true;
-    request.known_attempt_ids.emplace();
-    for (const proto::BatchDependencies& batch : plan.dependencies.batches())
-      request.known_attempt_ids->push_back(batch.attempt_id());
-    std::ranges::sort(*request.known_attempt_ids);
+  if (plan.optional_attempt_ids.empty())
+    return open_exact_view(client, std::move(request), options, plan);
+  Result<View> view = open_exact_view(client, request, options, plan);
+  DatasetPlan remaining_plan = plan;
+  ViewOptions merged_options = options;
+  merged_options.merges_sites = true;
+  while (view.has_code(ErrorCode::kConflict) &&
+         FIDELIS_TRY(remove_withdrawn_batches(client.get_session(), remaining_plan))) {
+    view = open_exact_view(client, request, merged_options, remaining_plan);
+    if (view) restore_header_indexes(plan, *view);
   }
-  ViewOptions part_options = options;
-  part_options.is_dataset_part = true;
-  part_options.has_implicit_info_keys = plan.has_implicit_info_keys;
-  Result<View> view = plan_view(client, std::move(request), std::move(part_options));
-  // Every key of the request was valid for the dataset.
-  if (view.has_code(ErrorCode::kInvalidArgument)) {
-    return make_error(ErrorCode::kConflict, "selected data has been withdrawn: {}",
-                      view.get_error().message);
-  }
-  if (!view) return view;
-  // An empty `batch_names` also selects later batches.
-  if (std::ssize(view->scan->get_snapshot().batches) != plan.dependencies.batches_size())
-    return Error{ErrorCode::kConflict, "a batch has been committed since the dataset was opened"};
-  // A chunk's sites may be larger than the dataset's mean because of annotations that it omits.
-  std::span<const double> max_site_sizes = plan.stored_site_sizes;
-  if (selects_string_info_key(view->scan->get_snapshot(), options)) max_site_sizes = {};
-  FIDELIS_TRY(check_view_memory(*view, options, max_site_sizes));
   return view;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,10 @@ struct DatasetPlan {
   bool has_implicit_info_keys = false;
   /// For ScanRequest; null without a variant list.
   std::shared_ptr<const VariantMatches> variants;
+  /// The batches of `dependencies` whose withdrawal changes no row.
+  std::set<uint64_t> optional_attempt_ids;
+  /// The columns of variant_filter.
+  std::vector<std::string> filter_names;
 };
 
 /// The result does not depend on spans.
@@ -30,6 +35,11 @@ DatasetPlan make_dataset_plan(const View& view);
 /// Adds the spans of each batch that may have FORMAT/LEN in a record of `block`. The withdrawal of
 /// any of its samples may shorten them.
 void add_span_dependencies(const ScanSnapshot& snapshot, const RowBlock& block, DatasetPlan& plan);
+
+/// Sets `optional_attempt_ids`. `has_records` tells, by batch, whether it has a record in or near
+/// the dataset's rows.
+void find_optional_batches(const ScanSnapshot& snapshot, const std::vector<bool>& has_records,
+                           DatasetPlan& plan);
 
 /// As open_view(), for a request that selects no more than the one of `plan` did.
 /// Errors: also kConflict when a withdrawal has changed what the view returns.

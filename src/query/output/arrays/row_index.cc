@@ -191,10 +191,10 @@ void list_keys(const ArraySchema& schema, RowIndex& index) {
 
 /// Runs the scan of `sites`, and sets the chunks and the extents of its keys. These get the array
 /// names of `full_schema`, because a name depends on the other keys. `biallelic_shapes` is
-/// measured only for RowForm::kSplit.
+/// measured only for RowForm::kSplit. `has_records` is as for find_optional_batches().
 Result<StoredShapes> measure_sites(const View& sites, const ArraySchema& full_schema,
                                    RowChunker chunker, RowIndex& index,
-                                   StoredShapes& biallelic_shapes) {
+                                   StoredShapes& biallelic_shapes, std::vector<bool>& has_records) {
   const ArraySchema schema(sites.plan);
   StoredShapes shapes;
   for (const BatchMapping& batch : sites.plan.batches) shapes.emplace_back(batch.fields.size());
@@ -204,6 +204,10 @@ Result<StoredShapes> measure_sites(const View& sites, const ArraySchema& full_sc
       [&](RowBlock& block) { return measure_block(schema, std::move(block)); },
       [&](const MeasuredBlock& measured) {
         add_span_dependencies(sites.scan->get_snapshot(), measured.block, index.plan);
+        for (size_t batch_index = 0; batch_index < has_records.size(); ++batch_index) {
+          if (measured.block.batches[batch_index].sites->get_site_count() > 0)
+            has_records[batch_index] = true;
+        }
         // Also without rows: block boundaries vary, and each scan must cover the same records.
         add_stored_shapes(sites.scan->get_snapshot(), measured.block, shapes);
         if (sites.plan.matrix->row_form == RowForm::kSplit)
@@ -256,6 +260,7 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
   site_request.batch_names = index.batch_names;
   ViewOptions site_options = make_site_options(options, schema);
   StoredShapes biallelic_shapes;
+  std::vector<bool> has_records(view.plan.batches.size());
   const auto scan_sites = [&]() -> Result<StoredShapes> {
     const View sites =
         FIDELIS_TRY(open_dataset_view(client, site_request, site_options, index.plan));
@@ -266,7 +271,7 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
     }
     return measure_sites(
         sites, schema, RowChunker(request.regions, view.plan.header.contig_names, chunk_row_count),
-        index, biallelic_shapes);
+        index, biallelic_shapes, has_records);
   };
   StoredShapes shapes = FIDELIS_TRY(scan_sites());
   std::vector<std::string> names = list_revealing_fields(view, shapes, index.extents.allele_count);
@@ -299,6 +304,8 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
       index.extents.keys[key.array_name].shape.value_count = index.extents.allele_count - 1;
     }
   }
+  find_optional_batches(view.scan->get_snapshot(), has_records, index.plan);
+  index.plan.filter_names = schema.filter_names;
   equalize_dimensions(schema, index.extents);
   index.empty_arrays = allocate_arrays(schema, index.extents.select_keys(schema), 0);
   return index;

@@ -41,6 +41,7 @@ class CallScan {
                                     const CallScanOptions& options);
 
   const ScanSnapshot& get_snapshot() const { return counts_.get_snapshot(); }
+  const MatrixPlan& get_plan() const { return counts_.get_plan(); }
   const std::vector<CallColumn>& get_columns() const { return schema_.columns; }
 
   /// Calls `process` with consecutive calls on worker threads, and each function that it returns

@@ -10,6 +10,7 @@
 #include "query/output/count/allele_row_size.h"
 #include "query/plan/matrix_scan.h"
 #include "query/plan/variant_search.h"
+#include "query/selection/shard_selection.h"
 
 namespace fidelis {
 namespace {
@@ -237,6 +238,8 @@ Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
   // Only the batch of a carrier is needed for its rows.
   if (options.locates_calls) request.includes_all_sites = false;
   FIDELIS_TRY(resolve_variants(client, request));
+  if (options.is_non_reference_only && !options.locates_calls)
+    add_shard_option("non_reference", "1", request);
   CountScan scan;
   scan.client_ = &client;
   scan.matrix_ = FIDELIS_TRY(
@@ -316,13 +319,6 @@ Result<CountStats> CountScan::run_scan(const AlleleConsumer& consume,
   stats.has_corrupt_reads |= scan->get_stats().corrupt_read_count > 0;
   stats.has_undeclared_cells = get_plan().has_undeclared_cells;
   return stats;
-}
-
-Result<CountStats> count_alleles(Session& /*session*/, ScanClient& client, ScanRequest request,
-                                 const CountOptions& options, const AlleleConsumer& consume,
-                                 const ProgressCallback& progress) {
-  return FIDELIS_TRY(CountScan::open_scan(client, std::move(request), options))
-      .run_scan(consume, progress);
 }
 
 }  // namespace fidelis

@@ -16,7 +16,7 @@ struct CountOptions {
   bool is_non_reference_only = false;
   MatrixOptions matrix;
   /// Gives each allele one count per group, in place of that of all selected samples, which still
-  /// decides whether the allele is returned. See resolve_grouped_selection().
+  /// decides whether the allele is returned. See select_grouped_samples().
   std::optional<SampleList> groups;
   /// For a CallScan: fills AlleleCount::records. Unless `matrix.frequency_filter` needs them, the
   /// mask and the absent cells are ignored, so the carrier counts are upper bounds.
@@ -75,10 +75,5 @@ class CountScan {
   std::stop_token stop_token_;
   ScanStats read_stats_;
 };
-
-/// Opens and runs a CountScan. `client` must use `session`.
-Result<CountStats> count_alleles(Session& session, ScanClient& client, ScanRequest request,
-                                 const CountOptions& options, const AlleleConsumer& consume,
-                                 const ProgressCallback& progress = {});
 
 }  // namespace fidelis

@@ -6,20 +6,22 @@
 
 #include "executor/catalog_queries.h"
 #include "formats/tables/group_labels.h"
+#include "query/selection/shard_selection.h"
 
 namespace fidelis {
 
-Result<ScanRequest> resolve_grouped_selection(Session& session, const Selection& selection,
-                                              const std::optional<SampleList>& groups) {
-  ScanRequest request = FIDELIS_TRY(resolve_selection(session, selection));
-  if (!groups) return request;
+Status select_grouped_samples(Session& session, const Selection& selection,
+                              const std::optional<SampleList>& groups, ScanRequest& request) {
+  if (!groups) return {};
+  add_shard_list("group_samples", groups->names, request);
+  add_shard_list("groups", groups->groups, request);
   if (request.names_samples()) {
     const std::unordered_set<std::string_view> names(groups->names.begin(), groups->names.end());
     for (const std::string& name : request.sample_names) {
       if (names.contains(name)) continue;
       return make_error(ErrorCode::kInvalidArgument, "selected sample \"{}\" is in no group", name);
     }
-    return request;
+    return {};
   }
   const std::vector<std::string> excluded_names = std::move(request.sample_names);
   if (!excluded_names.empty()) FIDELIS_TRY(check_excluded_samples(session, excluded_names));
@@ -28,13 +30,10 @@ Result<ScanRequest> resolve_grouped_selection(Session& session, const Selection&
   for (const std::string& name : groups->names) {
     if (seen_names.insert(name).second) names.push_back(name);
   }
-  const Selection samples{.sample_names = std::move(names),
-                          .ignores_unknown_samples = selection.ignores_unknown_samples,
-                          .batch_names = selection.batch_names,
-                          .freeze_name = selection.freeze_name};
-  request.sample_names = FIDELIS_TRY(resolve_selection(session, samples)).sample_names;
+  if (names.empty()) return make_error(ErrorCode::kInvalidArgument, "the sample list is empty");
+  request.sample_names = std::move(names);
   request.excludes_samples = false;
-  return request;
+  return selection.ignores_unknown_samples ? remove_unknown_samples(session, request) : Status();
 }
 
 Result<CountedGroups> locate_groups(const ScanSnapshot& snapshot,

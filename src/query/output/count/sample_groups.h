@@ -10,10 +10,12 @@
 /// The groups of `fidelis count --groups`. A sample may be in several.
 namespace fidelis {
 
-/// As resolve_selection(), for the samples of `groups`; the selection's samples narrow those.
-/// Errors: also kInvalidArgument for a selected sample without a group.
-Result<ScanRequest> resolve_grouped_selection(Session& session, const Selection& selection,
-                                              const std::optional<SampleList>& groups);
+/// Makes `request`, which is that of `selection`, select the samples of `groups`, if present. The
+/// selection's samples narrow those.
+/// Errors: kInvalidArgument for a selected sample without a group; those of
+/// remove_unknown_samples().
+Status select_grouped_samples(Session& session, const Selection& selection,
+                              const std::optional<SampleList>& groups, ScanRequest& request);
 
 struct CountedGroups {
   /// In the order of their first rows.

@@ -216,7 +216,7 @@ Status check_summed_fields(const ScanRequest& request, const MatrixScan& matrix,
 
 SampleSumTable::SampleSumTable(const ScanRequest& request, const ScanSnapshot& snapshot,
                                std::vector<SampleSums> batch_sums)
-    : shard(request.shard), batch_sums_(std::move(batch_sums)) {
+    : batch_sums_(std::move(batch_sums)) {
   for (uint32_t batch_index = 0; batch_index < snapshot.batches.size(); ++batch_index) {
     const SampleNames& names =
         batch_names_.emplace_back(snapshot.batches[batch_index].sample_names);
@@ -256,6 +256,7 @@ Result<SampleSumTable> sum_samples(ScanClient& client, ScanRequest request,
   return catch_allocation_failure([&]() -> Result<SampleSumTable> {
     FIDELIS_TRY(pipeline.finish_groups());
     SampleSumTable table = pipeline.take_table(request);
+    table.shard = matrix.plan->shard;
     table.stats.site_bytes = scan.get_stats().bytes_read.get_total();
     table.stats.has_corrupt_reads |= scan.get_stats().corrupt_read_count > 0;
     table.stats.has_undeclared_cells = matrix.plan->has_undeclared_cells;

@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "query/output/count/count_format.h"
 #include "query/plan/variant_search.h"
+#include "query/selection/query_start.h"
 #include "query/selection/shard_selection.h"
 #include "query/selection/variant_selection.h"
 
@@ -58,26 +59,16 @@ void log_skipped_entries(const EntryScorer& scorer, const VariantList& list,
   }
 }
 
-}  // namespace
-
-Result<ScoreRequest> resolve_score_selection(Session& session, Selection selection) {
-  ScoreRequest score;
-  selection.variant_weights = &score.weights;
-  score.request = FIDELIS_TRY(resolve_selection(session, selection));
-  const std::span weights(score.weights);
-  const Digest digest =
-      compute_digest({reinterpret_cast<const uint8_t*>(weights.data()), weights.size_bytes()});
-  add_shard_option("weights", digest.format_hex(), score.request);
-  return score;
-}
-
-Result<ScoreTable> compute_scores(ScanClient& client, ScoreRequest score,
-                                  SampleSumOptions options) {
-  const std::shared_ptr<const VariantQuery> query = score.request.variant_query;
-  FIDELIS_CHECK(query != nullptr && query->list.get_entry_count() == score.weights.size());
-  FIDELIS_TRY(resolve_variants(client, score.request));
-  const std::shared_ptr<const VariantMatches> matches = score.request.variants;
-  EntryScorer scorer(score.weights, *matches, options.matrix.frequency_filter.is_active());
+Result<ScoreTable> score_request(ScanClient& client, ScanRequest request,
+                                 std::span<const double> entry_weights, SampleSumOptions options) {
+  const Digest digest = compute_digest(
+      {reinterpret_cast<const uint8_t*>(entry_weights.data()), entry_weights.size_bytes()});
+  add_shard_option("weights", digest.format_hex(), request);
+  const std::shared_ptr<const VariantQuery> query = request.variant_query;
+  FIDELIS_CHECK(query != nullptr && query->list.get_entry_count() == entry_weights.size());
+  FIDELIS_TRY(resolve_variants(client, request));
+  const std::shared_ptr<const VariantMatches> matches = request.variants;
+  EntryScorer scorer(entry_weights, *matches, options.matrix.frequency_filter.is_active());
   FIDELIS_TRY(check_refused_entries(scorer, *query));
   uint64_t row_count = 0;
   options.score_rows = [&](const MatrixPlan& plan, const RowBlock& block,
@@ -87,11 +78,25 @@ Result<ScoreTable> compute_scores(ScanClient& client, ScoreRequest score,
     row_count += std::ranges::count_if(weights, &RowWeights::is_summed);
     return weights;
   };
-  SampleSumTable sums = FIDELIS_TRY(sum_samples(client, std::move(score.request), options));
+  SampleSumTable sums = FIDELIS_TRY(sum_samples(client, std::move(request), options));
   log_skipped_entries(scorer, query->list, row_count - sums.stats.allele_count);
   return ScoreTable{
-      std::move(sums), scorer.get_scale(), score.weights.size(),
+      std::move(sums), scorer.get_scale(), entry_weights.size(),
       static_cast<uint64_t>(std::ranges::count(scorer.get_states(), EntryState::kScored))};
+}
+
+}  // namespace
+
+Result<ScoreTable> compute_scores(ScanClient& client, Selection selection,
+                                  const std::function<Status(ScanRequest&)>& configure_request,
+                                  const SampleSumOptions& options) {
+  std::vector<double> weights;
+  selection.variant_weights = &weights;
+  return start_query(client.get_session(), selection,
+                     [&](ScanRequest request) -> Result<ScoreTable> {
+                       FIDELIS_TRY(configure_request(request));
+                       return score_request(client, std::move(request), weights, options);
+                     });
 }
 
 void append_score_row(const ScoreTable& table, size_t sample_index, std::string& text) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "query/output/samples/entry_scorer.h"
@@ -8,16 +9,6 @@
 
 /// The table of `fidelis score`.
 namespace fidelis {
-
-/// A request for the rows of a weights file, and the weight of each of its entries.
-struct ScoreRequest {
-  ScanRequest request;
-  std::vector<double> weights;
-};
-
-/// `selection.variants_file` or `selection.variants_frame` has the weights.
-/// Errors: those of resolve_selection().
-Result<ScoreRequest> resolve_score_selection(Session& session, Selection selection);
 
 struct ScoreTable {
   int64_t get_allele_count(size_t index) const {
@@ -35,9 +26,13 @@ struct ScoreTable {
 };
 
 /// Sums the weights on the nodes, and logs a warning for every kind of entry that it skips.
-/// `options.score_rows` is ignored. Errors: those of resolve_variants() and sum_samples();
+/// `selection.variants_file` or `selection.variants_frame` has the weights, and `configure_request`
+/// sets how the scan runs. `options.score_rows` is ignored.
+/// Errors: those of start_query(), resolve_variants() and sum_samples();
 /// kInvalidArgument for a repeated or ambiguous entry, unless unknown variants are ignored.
-Result<ScoreTable> compute_scores(ScanClient& client, ScoreRequest score, SampleSumOptions options);
+Result<ScoreTable> compute_scores(ScanClient& client, Selection selection,
+                                  const std::function<Status(ScanRequest&)>& configure_request,
+                                  const SampleSumOptions& options);
 
 inline constexpr const char* kScoreHeader = "#SAMPLE\tALLELE_CT\tSCORE_SUM\n";
 void append_score_row(const ScoreTable& table, size_t sample_index, std::string& text);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "executor/catalog_queries.h"
 #include "formats/output_file.h"
 #include "formats/pgen/pgen_file.h"
 #include "formats/tables/text_lines.h"
@@ -44,10 +45,11 @@ Status check_sample_names(std::span<const std::string> sample_names) {
     return make_error(ErrorCode::kInvalidArgument, "PGEN needs at least one sample");
   }
   for (const std::string& name : sample_names) {
-    if (name == "0" || name.starts_with('#') || name.find(' ') != std::string::npos) {
+    if (name == "0" || name.starts_with('#') ||
+        std::ranges::any_of(name, [](unsigned char byte) { return byte <= ' '; })) {
       return make_error(ErrorCode::kUnsupported,
                         "PLINK 2 cannot read the sample name \"{}\": it is 0, starts with # or has "
-                        "a space; exclude the sample, or write BCF",
+                        "a space or a control character; exclude the sample, or write BCF",
                         name);
     }
   }
@@ -218,6 +220,10 @@ Status prepare_pgen_view(ScanClient& client, ScanRequest& request, ViewOptions& 
     add_shard_option("half_call", std::to_string(static_cast<int>(options.half_call_mode)),
                      request);
   if (options.includes_field(kGenotypeFieldName)) return {};
+  if (!request.query_snapshot) {
+    request.query_snapshot = std::make_shared<proto::QuerySnapshot>(get_query_snapshot(
+        FIDELIS_TRY(fetch_store_state(client.get_session(), request.freeze_name))));
+  }
   // GT gives the ploidy of DS, but a request may name only a field that the store has.
   ScanRequest site_request = request;
   site_request.field_names.emplace();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "query/selection/shard_selection.h"
+
 namespace fidelis {
 
 bool ViewOptions::includes_field(std::string_view name) const {
@@ -14,6 +16,11 @@ bool ViewOptions::includes_info_key(std::string_view name) const {
 }
 
 void ViewOptions::configure_request(ScanRequest& request) const {
+  if (is_non_reference_only) add_shard_option("non_reference", "1", request);
+  // A variant list implies split rows.
+  if (row_form != RowForm::kStored && !request.variants)
+    add_shard_option("row_form", std::to_string(static_cast<int>(row_form)), request);
+  if (id_format) add_shard_option("set_id", *id_format, request);
   request.field_names = field_names;
   request.returns_alternate_counts = false;
   // A split row also depends on the records around it.

@@ -51,6 +51,8 @@ struct ViewOptions {
   /// `info_key_names` selects arrays of a dataset whose query named no keys, so a record that lacks
   /// AC, AN or AF does not get it.
   bool has_implicit_info_keys = false;
+  /// Gives one batch the site columns of several, for a dataset whose other batches are withdrawn.
+  bool merges_sites = false;
   /// As for IdFormat::parse_format().
   std::optional<std::string> id_format;
   /// Unless `command` is empty, the header records these two and the freeze.
@@ -64,13 +66,14 @@ struct ViewOptions {
            matrix.frequency_filter.is_active() || includes_field("GT");
   }
   bool changes_stored_rows() const {
-    return forces_computed_keys || row_form == RowForm::kSplit || matrix.depends_on_calls();
+    return forces_computed_keys || merges_sites || row_form == RowForm::kSplit ||
+           matrix.depends_on_calls();
   }
   bool reads_cells() const { return reads_genotypes() || !field_names->empty(); }
   const InfoColumn& get_info_column(const SiteBlock& sites) const {
     return includes_info ? sites.info : sites.structural_info;
   }
-  /// Sets the fields and site columns that `request` must read.
+  /// Sets the fields and site columns that `request` must read, and completes its shard's digest.
   void configure_request(ScanRequest& request) const;
 };
 
