@@ -12,3 +12,4 @@ Status: fixed.
 Tests:
 
 - `tests/cluster/test_variant_meaning.py::test_multiallelic_record_counts_once`
+- `tests/cluster/test_variant_meaning.py::test_alleles_of_one_record_add_up`

@@ -13,3 +13,4 @@ Tests:
 
 - `tests/cluster/test_variant_meaning.py::test_shards_and_regions_add_up`
 - `tests/cluster/test_variant_meaning.py::test_shard_reports_a_variant_on_a_contig_without_records`
+- `tests/cluster/test_variant_meaning.py::test_alleles_of_one_record_add_up`

@@ -11,3 +11,4 @@ Status: fixed.
 Tests:
 
 - `tests/cluster/test_sample_tables.py::test_psam_has_the_stated_family_and_sex`
+- `tests/cluster/test_sample_tables.py::test_fam_file_has_any_number_of_phenotypes`

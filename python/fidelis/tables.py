@@ -62,7 +62,10 @@ def check_column_name(name: object, known_names: Iterable[str] | None = None) ->
     """
     text = normalize_column_name(name)
     # pandas, Polars and R generate these.
-    if not isinstance(name, str) or text in ("column0", "column1", "v1"):
+    if name is None or (text == "0" and not isinstance(name, str)) or text in ("column1", "v1"):
+        return
+    # As in KING's and PLINK's tables of relatives.
+    if re.fullmatch(r"i?id[12]", text):
         return
     if re.search(r"\d", text) or (known_names is not None and text not in known_names):
         raise InvalidArgumentError(
@@ -90,6 +93,9 @@ def convert_names(names: Names | None) -> list[str] | None:
             )
         check_column_name(columns[0])
         return list(map(convert_name, names[columns[0]]))
+    if hasattr(names, "dtype"):
+        # That of a series.
+        check_column_name(getattr(names, "name", None))
     # Bytes would iterate as integers.
     if isinstance(names, Iterable) and not isinstance(names, bytes | bytearray):
         return list(map(convert_name, names))
@@ -100,9 +106,6 @@ def convert_withdrawn_names(samples: Names | None) -> list[str] | None:
     names = convert_names(samples)
     if is_data_frame(samples):
         check_column_name(list_column_names(samples)[0], SAMPLE_COLUMN)
-    else:
-        # That of a series.
-        check_column_name(getattr(samples, "name", None))
     return names
 
 
@@ -120,8 +123,14 @@ def format_cell(value: object) -> str:
 
 def format_frame(table: Table, parameter_name: str) -> str:
     """Returns the header and the rows with tabs, for the reader of files."""
-    if any(getattr(getattr(table, "index", None), "names", ())):
-        table = cast(Any, table).reset_index()
+    index_names = [
+        name
+        for name in getattr(getattr(table, "index", None), "names", ())
+        # xarray numbers the rows of this dimension.
+        if name not in (None, "variants", *list_column_names(table))
+    ]
+    if index_names:
+        table = cast(Any, table).reset_index(index_names)
     names = list_column_names(table)
     if len(set(names)) < len(names):
         raise InvalidArgumentError(f"{parameter_name} has a repeated name in the columns {names}")

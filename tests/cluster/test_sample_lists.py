@@ -153,7 +153,9 @@ def test_truncated_table_erases_no_unlisted_sample(directory, variant):
         batch_path = write_small_vcf(directory / "batch.vcf", ["S1", "S23", "S123"])
         cluster.ingest_batch("batch", batch_path)
         source = "-" if "pipe" in variant else table_path
-        result = cluster.run_command("withdraw", "--yes", "-S", source, input=text, check=False)
+        # With --yes, stdin must not be a pipe.
+        with table_path.open() as file:
+            result = cluster.run_command("withdraw", "--yes", "-S", source, stdin=file, check=False)
         sample_names = cluster.run_command("samples").stdout.split()
     assert "S1" in sample_names, f"exit_code={result.returncode} remaining {sample_names=}"
 

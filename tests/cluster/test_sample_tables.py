@@ -16,9 +16,9 @@ def store(shared_cluster, tmp_path_factory):
 
 @pytest.fixture
 def run_with_table(store, tmp_path):
-    def run_command(*arguments, text, name="table.txt"):
+    def run_command(*arguments, text, name="table.txt", **options):
         (tmp_path / name).write_text(text)
-        return store.run_command(*arguments, tmp_path / name, check=False)
+        return store.run_command(*arguments, tmp_path / name, check=False, **options)
 
     return run_command
 
@@ -26,8 +26,9 @@ def run_with_table(store, tmp_path):
 @pytest.mark.parametrize(
     "text", ["S2,\nS1", "S2\nS1", "S1", "day,sample\n3,S2\n4,S1", "FID IID\n0 S1", "0 S2\n0 S1"]
 )
-def test_truncated_table_withdraws_nobody(store, run_with_table, text):
-    result = run_with_table("withdraw", "--yes", "-S", text=text, name="table.csv")
+@pytest.mark.parametrize("flags", [["--yes"], []])
+def test_truncated_table_withdraws_nobody(store, run_with_table, text, flags):
+    result = run_with_table("withdraw", *flags, "-S", text=text, name="table.csv", input="y\n")
     assert "may be truncated" in result.stderr
     assert {"S1", "S2"} <= set(store.run_command("samples").stdout.splitlines())
 
@@ -70,6 +71,7 @@ def test_second_column_that_may_be_a_relative_is_not_selected(store, run_with_ta
     store.run_command("withdraw", "--yes", "W2")
     assert "ambiguous" in run_with_table("view", "-S", text="W2\tS3\n").stderr
     assert "ambiguous" in run_with_table("withdraw", "--yes", "-S", text="other\tS3\n").stderr
+    assert "ambiguous" in run_with_table("withdraw", "--yes", "-S", text="S1\tS1\tS3\n").stderr
 
 
 @pytest.mark.parametrize(
@@ -124,7 +126,8 @@ def test_family_name_beside_a_withdrawn_individual_is_not_withdrawn(store, run_w
 
 def test_name_cut_from_a_withdrawn_one_withdraws_nobody(store, run_with_table):
     store.run_command("withdraw", "--yes", "T12")
-    run_with_table("withdraw", "--yes", "-S", text="T12\n"[:2])
+    for flags in (["--yes"], []):
+        run_with_table("withdraw", *flags, "-S", text="T12\n"[:2], input="y\n")
     assert "T1" in store.run_command("samples").stdout.splitlines()
 
 
@@ -146,3 +149,19 @@ def test_psam_has_the_stated_family_and_sex(store, run_with_table, tmp_path):
     ):
         assert cause in run_with_table(*arguments, text=text).stderr
         assert run_with_table("view", "-S", text=text).returncode == 0
+
+
+@pytest.mark.parametrize("ending", ["", " 1.5 3.2", " -9\t"])
+def test_fam_file_has_any_number_of_phenotypes(run_with_table, tmp_path, ending):
+    """Regression test for W177."""
+    arguments = ["view", "-o", tmp_path / "out.pgen", "-S"]
+    run_with_table(*arguments, text=f"F S1 0 0 2{ending}\n", name="a.fam").check_returncode()
+    assert (tmp_path / "out.psam").read_text().splitlines()[1:] == ["F\tS1\t2"]
+
+
+def test_whole_second_column_is_checked(store, tmp_path):
+    """Regression test for W196. The first 300 individuals are not stored."""
+    rows = [f"F{index}\tX{index}\n" for index in range(300)]
+    (tmp_path / "list.txt").write_text("".join(rows) + "F\tS1\n")
+    arguments = ["view", "-h", "--force-samples", "-S", f"^{tmp_path}/list.txt"]
+    assert "ambiguous" in store.run_command(*arguments, check=False).stderr

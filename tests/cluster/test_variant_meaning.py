@@ -26,11 +26,19 @@ JOINT_RECORDS = [
     "chr1 1400 sv1 A <DEL> END=1410 0/1 0/0 0/0 0/0",
     "chr1 1400 sv2 A <DEL> END=1490 0/0 0/1 0/0 0/0",
     "chr1 1500 rs15 A G . 0/0 0/1 1/1 0/0",
+    "chr1 1550 rs16 A G . 0/0 0/1 1/1 0/0",
+    "chr1 1560 chr1_1560_A_G;chr1_1560_A_T A G,T . 0/0 0/1 1/2 2/2",
+    "chr1 1570 chr1:1570:A:G A G,T . 0/0 0/1 1/2 2/2",
+    "chr1 1580 rs18 CA C,CAA . 0/0 0/1 1/2 2/2",
     "chr1 1600 twice A G . 0/1 0/0 0/0 0/0",
     "chr2 100 twice A G . 0/1 0/0 0/0 0/0",
     "chr2 200 rs22 A G . 0/0 0/1 1/1 0/0",
 ]
-OTHER_RECORDS = ["chr1 1500 . A T . 0/1 1/1", "chr2 200 rs22 A G . 0/0 0/0"]
+OTHER_RECORDS = [
+    "chr1 1500 . A T . 0/1 1/1",
+    "chr1 1550 rs17 A AT . 0/1 1/1",
+    "chr2 200 rs22 A G . 0/0 0/0",
+]
 
 
 def write_records(path, prefix, records):
@@ -128,7 +136,8 @@ def test_numbered_alleles_follow_their_producer(compute_scores):
     saige = "CHR POS MarkerID Allele1 Allele2 AC_Allele2 BETA\n1 100 rs1 A G 9 1\n"
     metal = "MarkerName Allele1 Allele2 Effect Direction\nrs1 g a 1 +\n"
     regenie = "CHROM GENPOS ID ALLELE0 ALLELE1 TEST BETA\n1 100 rs1 A G ADD 1\n"
-    for text in (saige, metal, regenie):
+    bolt = "SNP CHR BP GENPOS ALLELE1 ALLELE0 BETA\nrs1 1 100 0.01 G A 1\n"
+    for text in (saige, metal, regenie, bolt):
         assert compute_scores(text) == [0, 1, 2, 0], text
     assert "effect allele is ambiguous" in compute_scores("SNP Allele1 Allele2 BETA\nrs1 A G 1\n")
 
@@ -142,6 +151,7 @@ def test_numbered_alleles_follow_their_producer(compute_scores):
         ("rsid,A1,beta,note\nrs1,G,0,75,\n", "the row has 5 columns"),
         ("#rsid|risk_allele|odds_ratio\nrs1|G|0.5\n", "names no effect allele"),
         ("# SNP A1 OR\nrs1 G 0.5\n", "logarithm"),
+        ("rs1|G|0.5\n#rsid|A1|OR\n", "rows above this header"),
         ("#SNP A2 BETA\nrs1 G 0.5\n", "names no effect allele"),
         ("locus,rsid,A1,beta\nx,rs2,T,1\n#2,rs1,G,1\n", "may be a comment"),
         ("rsid;A1;beta\nrs2;T;1\n#NV;G;1\n", "names no variant"),
@@ -161,11 +171,13 @@ def test_no_weight_is_lost_or_shifted(compute_scores, text, cause):
         "Hits of March 2026\nrsid|A1|beta\nrs1|G|0.25\n",
         "Lead SNPs for height\nExported today\nrsid|A1|beta\nrs1|G|0.25\n",
         "# SNP A1 BETA\nrs1 G 0.25\n#rs2 T 1\n",
+        "# Height SNP weights\nrs1 G 0.25\n",
+        "# SNP weights height\nrs1 G 0.25\n",
         "# variants for height\nrs1 G 0.25\n",
     ],
 )
 def test_weights_as_users_save_them(compute_scores, text):
-    """Regression test for W132, D80 and D82."""
+    """Regression test for W132, W199, D80 and D82."""
     assert compute_scores(text) == [0, 0.25, 0.5, 0]
 
 
@@ -177,6 +189,9 @@ def test_weights_as_users_save_them(compute_scores, text):
         "sv1 sv2\n",
         "1:200:C:T|1:900:CA:C\n",
         "Lead SNPs\nrs1|rs2\n",
+        "# Lead SNP\nrs1 rs2\n",
+        "Variant list\nrs1,rs2\n",
+        "SNP list\nrs1 rs2\n",
     ],
 )
 def test_list_with_several_variants_per_line_is_refused(list_rows, text):
@@ -192,11 +207,13 @@ def test_list_with_several_variants_per_line_is_refused(list_rows, text):
         "chr1|100|A|G|SNP\nchr1|200|C|T|SNP\n",
         "Variant list\nchrom|pos|ref|alt\nchr1|100|A|G\nchr1|200|C|T\n",
         "# chrom pos alt ref\n1 100 G A\n1 200 T C\n",
+        "# BRCA1 variants\nrs1 benign\nrs2 benign\n",
+        "#CHROM|POS|ID|REF|ALT\n1|100|.|A|G\n#1|900|rs9|CA|C\n1|200|.|C|T\n",
         "#lead rsid\nrs3 rs1\nrs3 rs2\n",
     ],
 )
 def test_lists_as_users_save_them(list_rows, text):
-    """Regression test for W130, D80 and D81."""
+    """Regression test for W199, W130, D80 and D81."""
     assert list_rows(text) == ["rs1", "rs2"]
 
 
@@ -240,9 +257,20 @@ def test_id_tells_an_insertion_from_a_deletion(compute_scores, list_rows):
     assert "in no batch" in list_rows("1 rs90 0 900 CA C\n")
 
 
-def test_reference_weight_omits_the_alleles_of_other_batches(run_with_text):
+def test_bim_row_of_a_repeat_prefers_its_second_allele_as_reference(run_with_text):
+    """Regression test for D95. The deletion and the insertion have one ID."""
+    for alleles, expected in (("C CA", ["CA", "C"]), ("CA C", ["C", "CA"])):
+        result = run_with_text("count", "-H", "--variants-file", text=f"1 rs18 0 1580 {alleles}\n")
+        assert [line.split()[2:4] for line in result.stdout.splitlines()] == [expected]
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["rs15 A 1\n", "SNP A1 A2 BETA\nrs15 A G 1\n", "SNP CHR BP A1 A2 BETA\nrs15 1 1500 A G 1\n"],
+)
+def test_reference_weight_omits_the_alleles_of_other_batches(run_with_text, text):
     """Regression test for W139. Batch b has A>T there, without the ID."""
-    lines = run_with_text("score", "-H", "--weights", text="rs15 A 1\n").stdout.splitlines()
+    lines = run_with_text("score", "-H", "--weights", text=text).stdout.splitlines()
     assert [line.split()[1:] for line in lines] == [["2", copies] for copies in "210210"]
 
 
@@ -252,6 +280,29 @@ def test_reference_weight_omits_the_alleles_of_other_batches(run_with_text):
 def test_multiallelic_record_counts_once(assert_equals_plink2, text):
     """Regression test for W140."""
     assert_equals_plink2(text)
+
+
+def test_insertion_of_another_batch_is_another_variant(compute_scores):
+    """Regression test for W197. Batch b has A>AT at the SNP rs16."""
+    assert compute_scores("rs16 A 1\n", "--batch=b") == [2, 2]
+    assert compute_scores("rs16 A 1\nrs17 A 10\n", "--batch=b") == [12, 2]
+
+
+def test_alleles_of_one_record_add_up(run_with_text):
+    """Regression test for W140 and W141. The alleles of each record change different bases."""
+    text = "rsid chr pos A1 beta\nrs4 1 NA A 1\nrs4 1 NA GT 10\n"
+    text += ". 1 500 C 100\n. 1 500 CAT 1000\n. 1 600 G 0.5\n"
+
+    def list_values(*options):
+        result = run_with_text("score", "-H", "--freeze=all", *options, "--weights", text=text)
+        result.check_returncode()
+        return [float(cell) for line in result.stdout.splitlines() for cell in line.split()[1:]]
+
+    options = [f"--regions=chr1:{span}" for span in ("1-400", "401-501", "502-")]
+    assert add_scores(map(list_values, options)) == list_values()
+    # The shards are cut after the listed positions.
+    text = "chr pos A1 beta\n1 100 G 1\n1 500 C 100\n1 500 CAT 1000\n1 600 G 0.5\n"
+    assert add_scores(list_values(f"--shard={number}/6") for number in range(1, 7)) == list_values()
 
 
 def add_scores(results):
@@ -315,7 +366,7 @@ def test_end_tells_structural_variants_apart(list_rows):
 
 def test_results_of_plink2_and_catalog_rows_are_scored(assert_equals_plink2, compute_scores):
     """Regression test for D83."""
-    assert_equals_plink2("rs8;rs80 G 1\n")
+    assert_equals_plink2("rs8;rs80 G 1\nchr1_1560_A_G;chr1_1560_A_T G 10\nchr1:1570:A:G T 100\n")
     header = "#CHROM|POS|ID|REF|ALT|A1|TEST|BETA\n"
     assert compute_scores(header + "1|600|rs6|A|G,T|T|ADD|1\n") == [0, 1, 2, 0]
     assert compute_scores(header + "1|600|rs6|A|G,T|A|ADD|1\n") == [1, 0, 0, 0]

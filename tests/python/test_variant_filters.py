@@ -272,7 +272,12 @@ def test_nodes_return_only_the_sites_of_an_id(store, client):
     ids = run_program("bcftools", "query", "-f", "%ID\n", store.joint_path).stdout.split()
     found = client.read(fields=[], info=False, variants=ids[100])
     assert set(found["variant_id"].tolist()) == {ids[100]}
-    searched = client.read(fields=[], info=False)
+    mixed = client.read(fields=[], info=False, variants=[ids[100], "7:1:A:G"], force_variants=True)
+    assert mixed["variant_id"].tolist() == found["variant_id"].tolist()
+    # For a position with one allele, the client reads the positions, alleles and IDs.
+    contigs, positions, *_ = zip(*query_rows(store.joint_path), strict=True)
+    table = {"chr": contigs, "pos": positions, "A1": ["NN"] * len(positions)}
+    searched = client.read(fields=[], info=False, variants=table, force_variants=True)
     assert found.stats["bytes_read"]["total"] < searched.stats["bytes_read"]["total"] / 4
 
 

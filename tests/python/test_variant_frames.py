@@ -48,11 +48,23 @@ def test_frame_of_weights_has_no_comments(client):
 def test_first_name_is_not_lost_as_a_header(client):
     """Regression test for L89."""
     frame = pandas.read_csv(io.StringIO("S1\nS2\n"))
-    for samples in (frame, frame.iloc[:, 0], frame.rename(columns={"S1": "anna"})):
+    for samples in (
+        frame,
+        frame.iloc[:, 0],
+        *(frame.set_axis([name], axis=1) for name in ("anna", 1001)),
+    ):
         with pytest.raises(fidelis.InvalidArgumentError, match="header=None"):
             client.withdraw(samples, confirm=False)
-    with pytest.raises(fidelis.InvalidArgumentError, match="header=None"):
-        client.count(exclude_samples=frame)
+    for samples in (frame, frame.iloc[:, 0]):
+        with pytest.raises(fidelis.InvalidArgumentError, match="header=None"):
+            client.count(exclude_samples=samples)
     for options in ({"header": None}, {"names": ["Sample ID"]}):
         frame = pandas.read_csv(io.StringIO("S1\n"), **options)
         assert client.withdraw(frame, confirm=False).sample_count == 1
+
+
+def test_index_and_unused_columns_change_nothing(client):
+    """Regression test for D94."""
+    frame = pandas.DataFrame({"variant_id": ["1:1000:G:C", None], "END": [1, None], "end": None})
+    for variants in (frame.set_index("variant_id", drop=False), frame.rename_axis("variants")):
+        assert client.count(variants=variants)["ALT"].tolist() == ["C"]

@@ -235,6 +235,12 @@ bool IntervalParser::is_row(const TableRow& row) const {
          (row.separator != ' ' || has_contig_form(contig));
 }
 
+bool IntervalParser::has_default_meaning(const TableRow& row) {
+  const Result<proto::Interval> named = parse_columns(row);
+  const Result<proto::Interval> unnamed = parse_columns({TableHeader(), row.cells, row.separator});
+  return !named || !unnamed || named->SerializeAsString() == unnamed->SerializeAsString();
+}
+
 bool IntervalParser::is_comment(std::string_view line) const {
   return TableParser::is_comment(line) || is_track_line(line);
 }

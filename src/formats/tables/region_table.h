@@ -38,6 +38,7 @@ class IntervalParser : public TableParser {
   bool is_header(const TableHeader& header) const override;
   bool is_data(const TableRow& row) const override;
   bool is_row(const TableRow& row) const override;
+  bool has_default_meaning(const TableRow& row) override;
   bool is_comment(std::string_view line) const override;
   bool allows_extra_cells(const TableRow& row, char separator) const override;
   bool allows_trailing_separators(const TableRow& row) const override;

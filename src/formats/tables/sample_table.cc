@@ -30,19 +30,21 @@ struct PlinkRows {
   void add_row(const TableRow& row) {
     static const ColumnNames kSexCodes = {"0", "1", "2", "-9", "NA"};
     if (!is_possible) return;
-    const Result<TableCells> split_row =
-        row.cells.size() > 1 ? Result<TableCells>(row.cells) : split_cells(row.line, ' ');
+    const bool has_tabs = std::ranges::count(row.cells, "") + 1 < std::ssize(row.cells);
+    Result<TableCells> split_row =
+        has_tabs ? Result<TableCells>(row.cells) : split_cells(row.line, ' ');
     if (row.header.is_present() || row.separator != '\t' || !split_row || split_row->size() < 2 ||
         (*split_row)[1].empty()) {
       *this = {.is_possible = false};
       return;
     }
-    const TableCells& cells = *split_row;
+    TableCells& cells = *split_row;
+    while (cells.back().empty()) cells.pop_back();
     has_fam_shape &=
         cells.size() == kFamColumnCount && std::ranges::count(kSexCodes, cells[kFamSexIndex]) != 0;
     has_families |= cells[0] != "0" && cells[0] != cells[1];
     names.push_back(cells[1]);
-    pedigrees.push_back({cells[0], cells.size() == kFamColumnCount ? cells[kFamSexIndex] : ""});
+    pedigrees.push_back({cells[0], cells.size() > kFamSexIndex ? cells[kFamSexIndex] : ""});
   }
 
   bool is_possible = true;
@@ -168,6 +170,8 @@ class SampleParser final : public TableParser {
       select_plink_individuals();
     } else if (!has_unnamed_columns_) {
       table_.second_words = std::move(plink_rows_.names);
+    } else {
+      ignore_all_names(plink_rows_.names);
     }
     return std::move(table_);
   }
@@ -203,15 +207,27 @@ class SampleParser final : public TableParser {
 
   /// The names of the other reading are reported, except for PLINK's FID 0.
   void select_plink_individuals() {
-    const std::vector<std::string> other_names =
+    std::vector<std::string> other_names =
         std::exchange(table_.names, std::move(plink_rows_.names));
+    const bool is_fam = plink_rows_.has_fam_shape || suffix_ == ".fam";
+    // The further columns of a .fam file name the parents.
+    if (!is_fam) std::ranges::copy(table_.ignored_names, std::back_inserter(other_names));
     table_.ignored_names.clear();
-    std::unordered_set<std::string_view> seen_names(table_.names.begin(), table_.names.end());
-    seen_names.insert("0");
-    for (const std::string& name : other_names) {
+    std::erase(other_names, "0");
+    ignore_all_names(other_names);
+    if (!has_pedigrees_) return;
+    table_.pedigrees = std::move(plink_rows_.pedigrees);
+    if (is_fam) return;
+    for (Pedigree& pedigree : table_.pedigrees) pedigree.sex.clear();
+  }
+
+  /// Adds those of `names` that are not listed, however many they are.
+  void ignore_all_names(std::span<const std::string> names) {
+    std::unordered_set<std::string> seen_names(table_.names.begin(), table_.names.end());
+    seen_names.insert(table_.ignored_names.begin(), table_.ignored_names.end());
+    for (const std::string& name : names) {
       if (seen_names.insert(name).second) table_.ignored_names.push_back(name);
     }
-    if (has_pedigrees_) table_.pedigrees = std::move(plink_rows_.pedigrees);
   }
 
   bool uses_pedigree(const TableHeader& header) const {

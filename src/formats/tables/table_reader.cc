@@ -166,6 +166,7 @@ class TableReader {
   Status read_comment(std::string_view line, size_t line_number) {
     std::optional<HeaderRow> header = match_header(line, /*is_comment=*/true);
     if (header && !header->may_be_sentence()) {
+      FIDELIS_TRY(add_line_context(check_earlier_rows(*header), path_, line_number));
       if (provisional_header_) parser_.parse_skipped_line(provisional_header_->line);
       return adopt_leading_header(std::move(*header), leading_lines_.size());
     }
@@ -175,6 +176,19 @@ class TableReader {
     if (is_before_data_ && leading_comments_.size() < kMaxLeadingCommentCount)
       leading_comments_.push_back({std::string(line), line_number});
     return check_comment(line, line_number);
+  }
+
+  /// `sort` may have moved `header` below some of its rows.
+  Status check_earlier_rows(const HeaderRow& header) {
+    if (!has_rows_ || header_.header.is_present()) return {};
+    const Result<TableCells> cells = split_cells(first_row_, header.separator);
+    if (!cells || cells->size() != header.header.get_names().size() ||
+        !is_row(header, first_row_) ||
+        parser_.has_default_meaning({header.header, *cells, header.separator, first_row_}))
+      return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the rows above this header have another meaning under it; move it to the "
+                      "top, or give them their own header");
   }
 
   Status check_comment(std::string_view line, size_t line_number) const {
@@ -290,6 +304,7 @@ class TableReader {
                  .may_follow_title = header_.separator == ' ' && separator != ' ',
                  .possible_header = possible_header_ ? &possible_header_->header : nullptr};
     if (row.header.is_present()) FIDELIS_TRY(align_cells(line, row));
+    if (!has_rows_) first_row_ = line;
     has_rows_ = true;
     return parser_.parse_row(row);
   }
@@ -356,6 +371,7 @@ class TableReader {
   std::optional<HeaderRow> possible_header_;
   /// Whether a row has followed `header_`.
   bool has_rows_ = false;
+  std::string first_row_;
   bool has_row_names_ = false;
   size_t column_count_ = 0;
   size_t first_cell_count_ = 0;
@@ -443,6 +459,7 @@ Status read_frame_text(std::string_view name, std::string_view text, TableParser
   for (size_t row_number = 0; !text.empty(); ++row_number) {
     const std::string_view line = text.substr(0, text.find('\n'));
     text.remove_prefix(std::min(line.size() + 1, text.size()));
+    if (row_number > 0 && is_empty_row(line)) continue;
     TableCells cells = FIDELIS_TRY(split_cells(line, '\t'));
     if (row_number == 0) {
       header = TableHeader(cells, /*is_comment=*/false);

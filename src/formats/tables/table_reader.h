@@ -80,6 +80,8 @@ class TableParser {
   virtual bool is_header_of(const TableRow& /*row*/, bool has_header_form) const {
     return has_header_form;
   }
+  /// Whether a row that was read without a header means the same under the header of `row`.
+  virtual bool has_default_meaning(const TableRow& /*row*/) { return true; }
   /// Whether `line` is a comment. A comment before the data may also be the header.
   virtual bool is_comment(std::string_view line) const;
   /// Returns the separator of a line for which the header gives none.

@@ -17,7 +17,10 @@ const ColumnChoices kContigColumn = {
     {"hmchr", "hmchrom"},
     {"chrom", "chr", "chrname", "chromosome", "chromosomename", "contig", "seqnames"}};
 const ColumnChoices kPositionColumn = {
-    {"hmpos"}, {"pos", "position", "chrposition", "bp", "basepairlocation", "genpos"}};
+    {"hmpos"},
+    {"pos", "position", "chrposition", "bp", "basepairlocation"},
+    // regenie's position. Beside BP, it is BOLT-LMM's genetic position.
+    {"genpos"}};
 const ColumnChoices kIdColumn = {{"hmrsid"},
                                  {"variant", "variants", "variantid", "varid", "snp", "snps",
                                   "snpid", "marker", "markerid", "markername"},
@@ -126,7 +129,12 @@ bool is_variant_header_of(const TableRow& row, bool has_header_form) {
   if (header.has_column(kSentenceWords) || column_count > row.cells.size()) return false;
   if (has_allele_column(header)) return true;
   if (has_position_columns(header)) return has_header_form;
-  return column_count == row.cells.size() && is_variant_row(row);
+  const Result<VariantColumns> columns = find_variant_columns(header);
+  if (!columns || column_count != row.cells.size() || !has_digit(row.get_cell(columns->id)))
+    return false;
+  // After a space, it must change the meaning of a row that has no other.
+  return has_header_form || (columns->id == 0 ? header.has_column({"or", "oddsratio", "hr"})
+                                              : !has_variant_form(row.cells[0]));
 }
 
 bool is_variant_data(const TableRow& row) {
@@ -143,6 +151,7 @@ bool is_variant_row(const TableRow& row) {
     const std::string_view cell = row.get_cell(index);
     return !cell.empty() && !cell.starts_with('#') && cell.find(' ') == kNotFound;
   };
+  if (columns->contig == 0 && row.cells[0].starts_with('#')) return false;
   if (columns->is_vep())
     return is_value(0) && row.get_cell(columns->location).find(':') != kNotFound;
   const size_t allele_index = columns->effect == kNoColumn ? columns->reference : columns->effect;
@@ -188,11 +197,14 @@ Result<VariantColumns> find_variant_columns(const TableHeader& header) {
         std::pair(&kAlternateColumn, &columns.alternate),
         std::pair(&kEffectColumn, &columns.effect), std::pair(&other_column, &columns.other),
         std::pair(&kInferredOtherColumn, &columns.inferred_other),
-        std::pair(&kEndColumn, &columns.end), std::pair(&kInfoColumn, &columns.info),
+
         std::pair(&kLocationColumn, &columns.location), std::pair(&kAlleleColumn, &columns.allele),
         std::pair(&kUploadedColumn, &columns.uploaded)}) {
     FIDELIS_TRY(find_column(*choices, *index));
   }
+  // Only a symbolic allele needs them.
+  columns.has_ambiguous_end =
+      !find_column(kEndColumn, columns.end) || !find_column(kInfoColumn, columns.info);
   if (columns.is_vep()) FIDELIS_TRY(find_column(kFeatureColumn, columns.feature));
   if (is_saige_result(header)) std::swap(columns.effect, columns.other);
   const Status id_status = find_column(kIdColumn, columns.id);

@@ -25,6 +25,8 @@ struct VariantColumns {
   size_t feature = kNoColumn;
   /// The PGS Catalog and the GWAS Catalog leave the position empty where they could not map it.
   bool is_harmonized = false;
+  /// Several columns are named END or INFO.
+  bool has_ambiguous_end = false;
   /// A .bim file, whose second allele is usually REF.
   bool prefers_other_as_reference = false;
 

@@ -89,7 +89,8 @@ MatchKind compare_ids(const VariantPattern& pattern, const RecordAlleles& record
   if (pattern.id.empty()) return kind;
   bool has_other_id = false;
   for (const std::string_view id : split_text(pattern.id, ';')) {
-    if (std::ranges::count(record.ids, id) != 0) return MatchKind::kIdentified;
+    if (std::ranges::count(record.ids, id) != 0)
+      return pattern.flags.is_fallback ? MatchKind::kIdentifiedFallback : MatchKind::kIdentified;
     has_other_id |= std::ranges::count(record.ids, make_id_form(id), make_id_form) != 0;
   }
   // The alleles of a SNP identify it, and its ID may have been merged into another.
@@ -123,6 +124,7 @@ bool is_base_sequence(std::string_view text) {
 }
 
 VariantPattern parse_variant_identifier(std::string_view text) {
+  if (text.find(';') != kNotFound) return {.id = text};
   // The name of a contig may have separators too.
   for (size_t end = text.find_first_of(":-_", 1); end != kNotFound;
        end = text.find_first_of(":-_", end + 1)) {
@@ -242,7 +244,7 @@ void VariantList::match_position(uint32_t contig_index, const RecordAlleles& rec
           continue;
         const MatchKind kind = compare_ids(pattern, record, index);
         matches.push_back({stored.entry_index, index, kind, stored.flags,
-                           kind == MatchKind::kIdentified || has_one_allele(pattern)});
+                           kind >= MatchKind::kIdentifiedFallback || has_one_allele(pattern)});
       }
     };
     match_patterns(allele.position);

@@ -70,7 +70,8 @@ enum class MatchKind : uint8_t {
   kContradicted,
   kFallback,
   kPrimary,
-  /// The record also has the entry's ID.
+  /// As kFallback and kPrimary, if the record also has the entry's ID.
+  kIdentifiedFallback,
   kIdentified,
 };
 
@@ -123,7 +124,6 @@ class VariantList {
   bool has_plain_ids() const { return has_plain_ids_; }
   /// Whether some pattern has both a position and an ID, or a position and only one allele.
   bool compares_record_ids() const { return compares_record_ids_; }
-  size_t get_text_size() const { return text_.size(); }
   /// Ascending by contig index and key.
   std::span<const StoredPattern> get_patterns() const { return patterns_; }
   std::span<const StoredPattern> get_id_patterns() const;

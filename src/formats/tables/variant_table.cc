@@ -52,6 +52,10 @@ std::string_view find_info_value(std::string_view info, std::string_view prefix,
 Result<int64_t> parse_allele_end(const TableRow& row, const VariantColumns& columns,
                                  const VariantPattern& pattern, size_t alternate_index) {
   if (get_allele_kind(pattern.alternate) != AlleleKind::kSymbolic) return 0;
+  if (columns.has_ambiguous_end) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the header is ambiguous: several columns mean END or INFO; rename one");
+  }
   if (const std::string_view end = row.get_cell(columns.end); !is_missing_value(end))
     return parse_variant_position(end);
   const std::string_view info = row.get_cell(columns.info);
@@ -153,10 +157,28 @@ Result<Patterns> make_effect_patterns(const TableRow& row, const VariantColumns&
     if (pattern.reference.empty()) {
       add_unordered_patterns(pattern, effect, other, columns.prefers_other_as_reference, patterns);
     } else {
-      FIDELIS_TRY(add_ordered_patterns(pattern, effect, patterns));
+      // The record with an ID such as "1:100:A:G" may have further ALT alleles.
+      const Status status = add_ordered_patterns(pattern, effect, patterns);
+      if (loci.size() == 1 || columns.has_ordered_alleles()) FIDELIS_TRY(status);
     }
   }
   return patterns;
+}
+
+/// A title such as "Variant list" reads as a header, under which the other variants of a line would
+/// be ignored.
+Status check_title(const TableRow& row, const VariantColumns& columns) {
+  const bool may_be_title =
+      row.may_follow_title || (row.separator == ' ' && row.header.has_column({"list", "set"}));
+  for (size_t index = 0; may_be_title && !columns.has_positions() && index < row.cells.size();
+       ++index) {
+    if (index == columns.id || !has_variant_form(row.cells[index])) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "\"{:.60}\" is not in the variants' column, but the header may be a title; "
+                      "begin a title with ##, or separate a header as its rows are",
+                      row.cells[index]);
+  }
+  return {};
 }
 
 class VariantParser final : public TableParser {
@@ -173,6 +195,16 @@ class VariantParser final : public TableParser {
   }
   bool is_data(const TableRow& row) const override { return is_variant_data(row); }
   bool is_row(const TableRow& row) const override { return is_variant_row(row); }
+
+  bool has_default_meaning(const TableRow& row) override {
+    const Result<VariantColumns> named = find_variant_columns(row.header);
+    const auto unnamed = infer_position_columns(row.cells, suffix_ == ".bim");
+    if (!named || !unnamed) return true;
+    const VariantColumns columns =
+        unnamed->value_or(VariantColumns{.id = 0, .effect = named->effect == 1 ? 1 : kNoColumn});
+    return named->list_required_columns() == columns.list_required_columns() &&
+           (weights_ == nullptr || WeightColumn().read_header(row.header));
+  }
 
   // plink2 writes the IDs of one record as in "rs1;rs9".
   char choose_separator(std::string_view line) const override {
@@ -283,12 +315,7 @@ class VariantParser final : public TableParser {
   Result<VariantColumns> find_columns(const TableRow& row) {
     if (row.header.is_present()) {
       if (!named_columns_) FIDELIS_TRY(read_header(row.header));
-      if (row.may_follow_title && named_columns_->id != 0 && has_variant_form(row.cells[0])) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "\"{:.60}\" is not in the variants' column, but the header has another "
-                          "separator and may be a title; begin a title with ##",
-                          row.cells[0]);
-      }
+      FIDELIS_TRY(check_title(row, *named_columns_));
       return *named_columns_;
     }
     if (is_vcf_) return kVcfColumns;

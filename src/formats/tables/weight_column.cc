@@ -117,6 +117,7 @@ Status WeightColumn::check_model(const TableRow& row) const {
 
 Result<double> WeightColumn::parse_weight(const TableRow& row, bool is_unmapped) {
   if (!row.header.is_present()) {
+    FIDELIS_TRY(check_weight_type(weight_type_));
     size_t cell_count = row.cells.size();
     while (cell_count > 3 && row.cells[cell_count - 1].empty()) --cell_count;
     if (cell_count == 3 && is_base_sequence(row.cells[1])) return parse_weight_text(row.cells[2]);

@@ -24,7 +24,7 @@ bool choose_reading(Rows& rows) {
     if (row.kind == MatchKind::kContradicted) contradicted_rows.push_back(row);
   }
   std::erase_if(rows, [&](const FoundRow& row) {
-    return row.kind != MatchKind::kIdentified &&
+    return row.kind < MatchKind::kIdentifiedFallback &&
            std::ranges::count(contradicted_rows, row.get_row(), &FoundRow::get_row) != 0;
   });
   for (const FoundRow& row : rows) best_kind = std::max(best_kind, row.kind);
@@ -51,13 +51,15 @@ bool is_one_variant(const VariantQuery& query, const Rows& rows) {
 }
 
 /// Gives the rows of one variant the same number at its first position, and kCountedVariantNumber
-/// at the others. `rows` are those of one contig.
+/// at the others, or if its first row is not selected. `rows` are those of one contig.
 void add_matches(std::span<FoundRow> rows, std::vector<VariantMatch>& matches) {
   const auto get_variant = [](const FoundRow& row) {
     return std::pair(row.position - row.record_offset, row.record_key);
   };
-  std::ranges::sort(rows, {},
-                    [&](const FoundRow& row) { return std::pair(get_variant(row), row.position); });
+  std::ranges::sort(rows, {}, [&](const FoundRow& row) {
+    return std::tuple(get_variant(row), row.position, row.is_padded, row.allele_hash,
+                      row.entry_index);
+  });
   matches.reserve(rows.size());
   const FoundRow* first = nullptr;
   uint16_t number = 0;
@@ -66,9 +68,10 @@ void add_matches(std::span<FoundRow> rows, std::vector<VariantMatch>& matches) {
       first = &row;
       number = number % (kCountedVariantNumber - 1) + 1;
     }
-    const uint16_t variant_number = row.record_key == 0               ? 0
-                                    : row.position == first->position ? number
-                                                                      : kCountedVariantNumber;
+    if (!row.is_selected) continue;
+    const bool is_counted = first->is_selected && row.position == first->position;
+    const uint16_t variant_number =
+        row.record_key == 0 ? 0 : (is_counted ? number : kCountedVariantNumber);
     matches.push_back(
         {row.position, row.allele_hash, row.entry_index, row.is_swapped, row.role, variant_number});
   }
@@ -123,11 +126,18 @@ void select_found_rows(const VariantQuery& query, FoundRows& found) {
     for (const FoundRow& row : rows) record_key = std::max(record_key, row.record_key);
     rows.erase(std::ranges::unique(rows, has_equal_effect).begin(), rows.end());
     const bool is_ambiguous = !has_one_reading || !is_one_variant(query, rows);
+    FoundRow first_row = *std::ranges::min_element(
+        rows, {}, [](const FoundRow& row) { return std::pair(row.position, row.is_padded); });
     if (remove_unselected_rows(query, found.contigs, query.has_weights && !is_ambiguous, rows))
       boundary_entries.push_back(entry_index);
     found.outcomes[entry_index] =
         is_ambiguous && !rows.empty() ? EntryOutcome::kAmbiguous : EntryOutcome::kFound;
     if (is_ambiguous) continue;
+    if (rows.empty() && query.has_weights && record_key != 0) {
+      first_row.record_key = record_key;
+      first_row.is_selected = false;
+      found.unselected_rows.push_back(first_row);
+    }
     for (FoundRow& row : rows) {
       row.record_key = query.has_weights ? record_key : 0;
       if (query.has_weights && row.position != rows[0].position) row.role = MatchRole::kShifted;
@@ -146,11 +156,13 @@ VariantMatches make_variant_matches(FoundRows found) {
   std::erase_if(found.rows, [&](const FoundRow& row) {
     return found.outcomes[row.entry_index] == EntryOutcome::kAmbiguous;
   });
+  std::ranges::copy(std::exchange(found.unselected_rows, {}), std::back_inserter(found.rows));
   std::ranges::sort(found.rows, {}, &FoundRow::contig_index);
   VariantMatches::MatchesByContig matches;
   for (uint32_t index = 0; index < found.contigs.size(); ++index) {
     const auto rows = std::ranges::equal_range(found.rows, index, {}, &FoundRow::contig_index);
-    if (!rows.empty()) add_matches(rows, matches[found.contigs[index]]);
+    if (std::ranges::any_of(rows, &FoundRow::is_selected))
+      add_matches(rows, matches[found.contigs[index]]);
   }
   found.rows = Rows();
   return VariantMatches(std::move(matches));

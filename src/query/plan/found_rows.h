@@ -23,6 +23,8 @@ struct FoundRow {
   bool counts_reference = false;
   /// Whether the first base of the row is only padding.
   bool is_padded = false;
+  /// False for one of FoundRows::unselected_rows.
+  bool is_selected = true;
   /// Equal for the alleles of one record, or 0 if the entry names a split row.
   uint32_t record_key = 0;
   /// The bases of the row, and of the record's REF.
@@ -41,6 +43,8 @@ struct FoundRows {
 
   std::vector<std::string> contigs;
   std::vector<FoundRow> rows;
+  /// The rows of weights in other regions or shards, where their variant may count instead.
+  std::vector<FoundRow> unselected_rows;
   /// By entry.
   std::vector<EntryOutcome> outcomes;
 

@@ -30,11 +30,32 @@ bool is_own_row(std::span<const FoundRow> entry_rows, const StoredRow& stored) {
   });
 }
 
+bool is_indel(const NormalizedAllele& allele) {
+  return allele.reference.size() != allele.alternate.size();
+}
+
+/// As for `bcftools merge -m both`, a SNP and an indel in separate records are separate variants.
+bool has_own_type(std::span<const FoundRow> entry_rows, std::span<const StoredRow> stored_rows,
+                  const NormalizedAllele& allele) {
+  for (const StoredRow& stored : stored_rows) {
+    for (size_t index = 0; index < stored.alleles.size(); ++index) {
+      if (stored.alleles[index].kind == allele.kind &&
+          is_indel(stored.alleles[index]) == is_indel(allele) &&
+          std::ranges::count(entry_rows, stored.hashes[index], &FoundRow::allele_hash) != 0)
+        return true;
+    }
+  }
+  return false;
+}
+
 /// `stored_rows` are those at the position of `entry_rows[0]`.
 void find_siblings(std::span<const FoundRow> entry_rows, const RowBlock& block,
                    std::span<const StoredRow> stored_rows, SiblingSearch::Findings& findings) {
   const FoundRow& first = entry_rows[0];
   for (const StoredRow& stored : stored_rows) {
+    if (std::ranges::none_of(stored.alleles,
+                             std::bind_front(has_own_type, entry_rows, stored_rows)))
+      continue;
     for (size_t index = 0; index < stored.alleles.size(); ++index) {
       const NormalizedAllele& allele = stored.alleles[index];
       if (allele.is_symbolic() || allele.kind == AlleleKind::kUnspecified ||
@@ -52,6 +73,8 @@ void find_siblings(std::span<const FoundRow> entry_rows, const RowBlock& block,
           (is_separate ? findings.separate_rows : findings.siblings).emplace_back(first);
       row.allele_hash = stored.hashes[index];
       row.role = MatchRole::kSibling;
+      // It must not precede the rows that decide where the variant counts.
+      row.is_padded = true;
     }
   }
 }

@@ -32,9 +32,11 @@ enum class SearchKind : uint8_t { kIds, kPositions };
 
 class BlockMatcher {
  public:
-  BlockMatcher(const VariantList& list, const std::string& contig, SearchKind kind, bool reads_ids)
-      : list_(list),
-        contig_index_(list.find_contig_index(contig)),
+  BlockMatcher(const VariantQuery& query, const std::string& contig, SearchKind kind,
+               bool reads_ids)
+      : list_(query.list),
+        has_weights_(query.has_weights),
+        contig_index_(list_.find_contig_index(contig)),
         kind_(kind),
         reads_ids_(reads_ids) {}
 
@@ -57,7 +59,20 @@ class BlockMatcher {
     } else {
       list_.match_position(*contig_index_, record_, matches_);
     }
-    for (const PatternMatch& match : matches_) rows_.push_back(make_row(match));
+    for (PatternMatch match : matches_) {
+      // As for plink2, a weight of the REF of a record that its ID names counts no ALT allele.
+      if (!has_weights_ || !match.flags.is_swapped || !match.flags.is_unordered ||
+          match.flags.counts_reference || !match.names_record) {
+        rows_.push_back(make_row(match));
+        continue;
+      }
+      match.flags.counts_reference = true;
+      for (match.allele_index = 0; match.allele_index < record_.alleles.size();
+           ++match.allele_index) {
+        if (record_.alleles[match.allele_index].kind != AlleleKind::kUnspecified)
+          rows_.push_back(make_row(match));
+      }
+    }
   }
 
   /// Most rows are in several batches.
@@ -89,6 +104,7 @@ class BlockMatcher {
   }
 
   const VariantList& list_;
+  const bool has_weights_;
   const std::optional<uint32_t> contig_index_;
   const SearchKind kind_;
   const bool reads_ids_;
@@ -141,10 +157,11 @@ RegionSet list_searched_positions(const VariantQuery& query, const FoundRows& id
   for (const StoredPattern& pattern : get_position_patterns(list)) {
     const std::string& contig = list.get_store_contig(pattern.contig_index);
     if (contig.empty() || !query.may_overlap_regions(pattern)) continue;
-    // Trimming may move the row of a pattern with one allele into this shard.
-    if (query.is_in_shard(contig, pattern.key) ||
-        (!list.find_pattern_end(pattern) &&
-         query.is_in_shard(contig, pattern.key + kMaxContextLength)))
+    // Trimming may move the row of a pattern with one allele to any later position.
+    const auto other_ranges = find_overlapping_ranges(query.other_shard_ranges.get_ranges(contig),
+                                                      {pattern.key, pattern.key + 1});
+    if (other_ranges.empty() ||
+        (!list.find_pattern_end(pattern) && other_ranges[0].end != PositionRange().end))
       is_searched[pattern.entry_index] = true;
   }
   RegionSet::RangesByContig ranges;
@@ -269,7 +286,7 @@ class VariantSearch {
     const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan(std::move(search)));
     const auto& contigs = scan->get_snapshot().contigs;
     const auto match_block = [&](RowBlock& block) -> Result<BlockMatches> {
-      BlockMatcher matcher(query_.list, contigs[block.contig_index].name(), kind, reads_ids);
+      BlockMatcher matcher(query_, contigs[block.contig_index].name(), kind, reads_ids);
       for (uint32_t row_index = 0; row_index < block.row_count; ++row_index) {
         for (size_t index = 0; index < block.batches.size(); ++index) {
           const BatchRows& rows = block.batches[index];

@@ -173,6 +173,11 @@ const std::map<std::string, Change> kUnambiguousChanges = {
 const std::map<std::string, Change> kAmbiguousChanges = {
     {"header below some rows",
      [](Table& table, Random& random) { std::swap(table.lines[0], table.draw_row(random)); }},
+    {"header with # below some rows",
+     [](Table& table, Random& random) {
+       table.lines[0][0].insert(0, "#");
+       std::swap(table.lines[0], table.draw_row(random));
+     }},
     {"empty cells removed",
      [](Table& table, Random&) {
        for (TableCells& cells : table.lines) std::erase(cells, "");

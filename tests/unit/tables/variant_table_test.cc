@@ -134,7 +134,8 @@ TEST_F(VariantFile, EffectAlleleMayBeEitherAllele) {
   EXPECT_TRUE(assembly_.is_empty());
   EXPECT_EQ(match_rows("glm", "#CHROM\tPOS\tID\tREF\tALT\tA1\n1\t100\t.\tA\tT\tA\n"), "1s");
   EXPECT_EQ(match_rows("weights", "1:100:A:G A 0.5\nrs1 T 0.1\n"), "0s 1");
-  EXPECT_THAT(match_rows("weights", "1:100:A:G C 0.5\n"), HasSubstr("neither REF"));
+  EXPECT_EQ(match_rows("weights", "1:100:A:G C 0.5\n"), "");
+  EXPECT_THAT(match_rows("glm", "CHROM POS REF ALT A1\n1 100 A G C\n"), HasSubstr("neither REF"));
 }
 
 TEST_F(VariantFile, ErrorsNameTheLineAndTheCause) {

@@ -85,6 +85,7 @@ void EntryScorer::check_position(std::span<const VariantMatch> matches, bool fil
     if (filters_rows && states_[match.entry_index] != EntryState::kUnmatched)
       refuse_entry(match.entry_index, EntryState::kAmbiguous);
     states_[match.entry_index] = std::max(states_[match.entry_index], EntryState::kMatched);
+    if (match.role == MatchRole::kSibling) continue;
     const auto [effect, is_new] =
         effect_entries.try_emplace({match.allele_hash, match.is_swapped}, match.entry_index);
     if (is_new) continue;
