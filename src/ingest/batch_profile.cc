@@ -1,11 +1,14 @@
 #include "ingest/batch_profile.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/log.h"
 #include "matrix/local_alleles.h"
 #include "matrix/sample_phases.h"
 #include "model/contig_name.h"
+#include "model/locus_keys.h"
 #include "model/profile_version.h"
 
 namespace fidelis {
@@ -80,8 +83,8 @@ Status BatchProfile::add_block(const RecordBlock& block) {
       std::string::npos;
   for (uint32_t site_index = 0; site_index < block.sites.get_site_count(); ++site_index) {
     const Record record{block.sites, site_index, schema_};
-    has_reference_blocks_ =
-        has_reference_blocks_ || record.is_coverage_block(block.locus_key_indexes);
+    if (!has_reference_blocks_ && record.is_coverage_block(block.locus_key_indexes))
+      FIDELIS_TRY(add_reference_block(record));
     add_structural_start(record);
     if (has_undecided_phase) add_phases(block.cells, site_index);
     if (declaration_.unlisted_policy() == proto::UNLISTED_POLICY_REFERENCE) {
@@ -118,6 +121,22 @@ void BatchProfile::add_structural_start(const Record& record) {
   if (std::ranges::none_of(alleles_, &NormalizedAllele::is_structural)) return;
   std::set<int64_t>& starts = structural_starts_[contigs_[record.sites.contig_index].name];
   if (starts.size() <= kMaxStructuralStartCount) starts.insert(record.get_position());
+}
+
+Status BatchProfile::add_reference_block(const Record& record) {
+  has_reference_blocks_ = true;
+  if (declaration_.unlisted_policy() != proto::UNLISTED_POLICY_REFERENCE ||
+      record.sites.allele_counts[record.site_index] > 1 || record.has_block_length()) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "{}:{}: a record with ALT=. and END is a reference block, and samples are missing "
+      "outside of their blocks, which contradicts --unlisted reference; for a gVCF give "
+      "--unlisted missing or no --unlisted, and for a repeat or copy number locus remove "
+      "END or add one of the INFO keys {}",
+      contigs_[record.sites.contig_index].name, record.get_position() + 1,
+      fmt::join(kLocusKeyNames, ", "));
 }
 
 Status BatchProfile::check_left_alignment(const Record& record) {

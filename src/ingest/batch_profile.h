@@ -24,7 +24,8 @@ class BatchProfile {
   BatchProfile(proto::Manifest declaration, bool is_part)
       : declaration_(std::move(declaration)), is_part_(is_part) {}
 
-  /// Errors: kInvalidArgument for an indel that is not left-aligned, where unlisted is reference.
+  /// Errors: kInvalidArgument where unlisted is reference, for an indel that is not left-aligned
+  /// and for a first block with ALT=. and END.
   Status add_records(const InputRecords& records);
 
   /// Has only the unlisted policy and the callable ranges.
@@ -38,6 +39,7 @@ class BatchProfile {
 
   void close_tracker();
   Status add_block(const RecordBlock& block);
+  Status add_reference_block(const Record& record);
   Status check_left_alignment(const Record& record);
   void add_phases(const CellBlock& cells, uint32_t site_index);
   void add_structural_start(const Record& record);

@@ -9,39 +9,22 @@
 namespace fidelis {
 namespace {
 
-/// Returns the get_allele_bit() of each of `alleles` that may contain one of `parts`.
-uint64_t find_containing_alleles(std::span<const NormalizedAllele> alleles,
-                                 std::span<const NormalizedAllele> parts) {
-  uint64_t allele_bits = 0;
+/// Returns those of `alleles` that may contain one of `parts`.
+AlleleSet find_containing_alleles(std::span<const NormalizedAllele> alleles,
+                                  std::span<const NormalizedAllele> parts) {
+  AlleleSet containing;
   for (size_t index = 0; index < alleles.size(); ++index) {
     if (std::ranges::any_of(parts, std::bind_front(may_contain_allele, std::cref(alleles[index]))))
-      allele_bits |= get_allele_bit(index + 1);
+      containing.add_allele(index + 1);
   }
-  return allele_bits;
+  return containing;
+}
+
+bool is_substitution(const NormalizedAllele& allele) {
+  return allele.kind == AlleleKind::kSequence && allele.reference.size() == allele.alternate.size();
 }
 
 }  // namespace
-
-void AbsentSamples::add_batch(Absence absence, uint32_t sample_count, SiteTally calls) {
-  const bool biases_frequency = absence == Absence::kOtherRow || absence == Absence::kUndeclared ||
-                                absence == Absence::kUnknownPloidy ||
-                                absence == Absence::kUnknownOverlap;
-  defines_frequency &= !biases_frequency;
-  has_undeclared_batch |= absence == Absence::kUndeclared;
-  has_unknown_ploidy |= absence == Absence::kUnknownPloidy;
-  has_unknown_overlap |= absence == Absence::kUnknownOverlap;
-  if (biases_frequency || absence == Absence::kUnlisted) {
-    unlisted_count += sample_count;
-    return;
-  }
-  (absence == Absence::kAssumed ? assumed_count : derived_count) += calls.called_sample_count;
-  called_allele_count += calls.called_allele_count;
-  if (absence == Absence::kInsideBlocks) {
-    inside_block_count += calls.called_sample_count;
-  } else {
-    missing_count += sample_count - calls.called_sample_count;
-  }
-}
 
 AbsenceResolver::AbsenceResolver(const MatrixPlan& plan, const RowBlock& block)
     : plan_(plan), block_(block), cursors_(plan.has_context ? plan.batches.size() : 0) {
@@ -63,6 +46,7 @@ void AbsenceResolver::clear_row(const NormalizedAllele* split_allele) {
   span_.end = reference_end_ = std::numeric_limits<int64_t>::min();
   if (split_allele == nullptr) return;
   span_.start = split_allele->position;
+  span_.end = split_allele->end;
   reference_end_ = span_.start + std::ssize(split_allele->reference);
   add_allele(*split_allele);
 }
@@ -95,13 +79,69 @@ void AbsenceResolver::add_allele(const NormalizedAllele& allele) {
 
 Absence AbsenceResolver::resolve_batch(uint32_t batch_index) {
   if (!plan_.has_context) return report_undeclared();
-  if (is_block_) return Absence::kOtherRow;
+  if (is_block_) return Absence::kOtherAlleles;
+  const Absence absence = choose_rule(batch_index);
+  if (absence == Absence::kDerived && has_high_ploidy_evidence(batch_index))
+    return Absence::kUnknownPloidy;
+  return has_derivation(absence) && has_ungenotyped_evidence(batch_index) ? Absence::kNotCalled
+                                                                          : absence;
+}
+
+bool AbsenceResolver::has_high_ploidy_evidence(uint32_t batch_index) const {
+  const std::optional<FieldId> field_id = plan_.batches[batch_index].schema.fields.genotype;
+  const SiteBlock& sites = *block_.batches[batch_index].sites;
+  return field_id && std::ranges::any_of(derivation_.evidence, [&](const Evidence& evidence) {
+           return find_field_shape(sites.get_format(evidence.site_key), *field_id).value_count >
+                  kMaxDerivedPloidy;
+         });
+}
+
+bool AbsenceResolver::has_ungenotyped_evidence(uint32_t batch_index) const {
+  return std::ranges::any_of(derivation_.evidence, [&](const Evidence& evidence) {
+    if (evidence.overlapping_alleles.is_empty()) return false;
+    const Record record = plan_.get_record(block_, batch_index, evidence.site_key);
+    return !record.has_genotypes() && !record.is_reference_block();
+  });
+}
+
+std::optional<Derivation> AbsenceResolver::find_relaxed_derivation() const {
+  if (relaxed_final_calls_)
+    return Derivation{.rule = DerivationRule::kAssumedReference,
+                      .reference_calls = relaxed_final_calls_};
+  // A block that is not called as reference names no allele, and so is an ordinary no-call.
+  const auto has_overlapping_variant = [](const Evidence& evidence) {
+    const AlleleSet& alleles = evidence.overlapping_alleles;
+    return !alleles.is_empty() && alleles != AlleleSet::make_all_alternates();
+  };
+  if (std::ranges::none_of(derivation_.evidence, has_overlapping_variant)) return std::nullopt;
+  Derivation relaxed = derivation_;
+  for (Evidence& evidence : relaxed.evidence) {
+    if (has_overlapping_variant(evidence)) evidence.overlapping_alleles = {};
+  }
+  return relaxed;
+}
+
+uint32_t AbsenceResolver::count_batch_alleles(uint32_t batch_index) {
+  const uint32_t sample_count = plan_.batches[batch_index].sample_count;
+  const BatchCursor& cursor = cursors_[batch_index];
+  if (cursor.contig != nullptr) find_reference_calls(batch_index);
+  // A sample of unknown ploidy counts as diploid.
+  if (!cursor.reference.calls) return 2 * sample_count;
+  const SiteTally calls = cursor.reference.calls->tally;
+  const bool has_unknown_ploidies = lacks_ploidies(batch_index, sample_count, calls);
+  return calls.called_allele_count +
+         (has_unknown_ploidies ? 2 * (sample_count - calls.called_sample_count) : 0);
+}
+
+Absence AbsenceResolver::choose_rule(uint32_t batch_index) {
+  relaxed_final_calls_.reset();
   find_overlaps(batch_index);
   derivation_.evidence.clear();
   derivation_.length = 0;
   derivation_.length_range.reset();
   derivation_.record_count = 0;
   if (const std::optional<Absence> absence = resolve_by_other_records(batch_index)) return *absence;
+  flag_composing_alleles(batch_index);
   // A monomorphic locus acts as a block only for a row that it covers completely. The blocks that
   // start in a variant record leave the assumption to the other samples.
   const auto acts_as_block = [&](const Overlap& overlap) {
@@ -138,6 +178,13 @@ bool AbsenceResolver::lists_allele_elsewhere(uint32_t batch_index, uint32_t site
   });
 }
 
+bool AbsenceResolver::has_allele_in_other_row(uint32_t site_index) const {
+  return std::ranges::any_of(overlaps_, [&](const Overlap& overlap) {
+    return overlap.evidence.site_key != site_index && overlap.lists_allele &&
+           overlap.passes_filters;
+  });
+}
+
 std::vector<Evidence> AbsenceResolver::list_filtered_alleles(uint32_t batch_index,
                                                              uint32_t site_index) {
   std::vector<NormalizedAllele> source_alleles;
@@ -151,7 +198,7 @@ std::vector<Evidence> AbsenceResolver::list_filtered_alleles(uint32_t batch_inde
       const NormalizedAllele& allele = record_alleles_[index];
       if (std::ranges::count(alleles_, allele) > 0 &&
           std::ranges::count(source_alleles, allele) == 0)
-        evidence.overlapping_alleles |= get_allele_bit(index + 1);
+        evidence.overlapping_alleles.add_allele(index + 1);
     }
   }
   return records;
@@ -182,7 +229,7 @@ void AbsenceResolver::open_site(uint32_t batch_index, uint32_t site_index) {
        .start = record.get_position(),
        .end = site.end,
        .uses_length = overlap.passes_filters,
-       .overlapping_alleles = overlap.is_block ? overlap.evidence.overlapping_alleles : 0,
+       .overlapping_alleles = overlap.is_block ? overlap.evidence.overlapping_alleles : AlleleSet(),
        .ignores_carrier_lengths = overlap.evidence.ignores_carrier_lengths});
 }
 
@@ -213,10 +260,10 @@ void AbsenceResolver::find_overlaps(uint32_t batch_index, bool includes_length_o
   if (context_end < span_.end || std::ranges::none_of(alleles_, is_final_insertion)) return;
   for (; index < sites.get_site_count() && sites.positions[index] == context_end; ++index) {
     plan_.get_record(block_, batch_index, index).normalize_alleles(record_alleles_);
-    const uint64_t allele_bits = find_containing_alleles(record_alleles_, alleles_);
-    if (allele_bits == 0) continue;
-    overlaps_.push_back({.evidence = {.site_key = index, .overlapping_alleles = allele_bits},
-                         .ambiguous_alleles = allele_bits});
+    const AlleleSet containing = find_containing_alleles(record_alleles_, alleles_);
+    if (containing.is_empty()) continue;
+    overlaps_.push_back({.evidence = {.site_key = index, .overlapping_alleles = containing},
+                         .ambiguous_alleles = containing});
   }
 }
 
@@ -229,7 +276,7 @@ AbsenceResolver::Overlap AbsenceResolver::describe_overlap(uint32_t batch_index,
   Evidence& evidence = overlap.evidence;
   if (overlap.is_block) {
     overlap.passes_filters = rules.block_passes_filters(record.sites, site_index);
-    evidence.overlapping_alleles = ~get_allele_bit(0);
+    evidence.overlapping_alleles = AlleleSet::make_all_alternates();
   } else {
     overlap.passes_filters = rules.passes_filters(record.sites, site_index);
     compare_alleles(record, overlap);
@@ -271,15 +318,30 @@ void AbsenceResolver::compare_alleles(const Record& record, Overlap& overlap) {
     };
     const bool may_match = relates_to_row(may_be_same_event);
     overlap.may_be_same_event |= may_match;
-    const bool may_contain_row = relates_to_row(may_contain_allele);
-    if (may_match || may_contain_row) overlap.ambiguous_alleles |= get_allele_bit(index + 1);
-    if (!may_match && allele.is_symbolic() && keeps_reference_bases(allele)) continue;
-    // Nearly every sample has a small variant somewhere inside a structural one.
-    const int64_t end = is_symbolic_ && !may_match ? reference_end_ : span_.end;
-    if (may_contain_row || (allele.position < end && span_.start < allele.end)) {
-      overlap.evidence.overlapping_alleles |= get_allele_bit(index + 1);
-    }
+    // A call of <NON_REF> is one of any allele that the record does not list.
+    const bool is_ambiguous =
+        relates_to_row(may_contain_allele) ||
+        (may_match && allele.position < span_.end && span_.start < allele.end) ||
+        (is_block_allele(allele.alternate) && overlaps_row(allele));
+    if (is_ambiguous) overlap.ambiguous_alleles.add_allele(index + 1);
+    if (is_ambiguous || overlaps_row(allele))
+      overlap.evidence.overlapping_alleles.add_allele(index + 1);
   }
+}
+
+bool AbsenceResolver::overlaps_row(const NormalizedAllele& allele) const {
+  if (allele.is_symbolic() && keeps_reference_bases(allele)) return false;
+  // Nearly every sample has a small variant somewhere inside a structural one.
+  if (allele.position >= (is_symbolic_ ? reference_end_ : span_.end) || allele.end <= span_.start)
+    return false;
+  // A substitution removes no base. For a SNP, flag_composing_alleles() tells whether it may be a
+  // part of the row's allele, but only in the row's context.
+  const auto may_conflict = [&](const NormalizedAllele& row_allele) {
+    if (is_compound_allele(row_allele)) return has_whole_span_ || is_compound_allele(allele);
+    return is_substitution(row_allele) && allele.position <= row_allele.position &&
+           row_allele.position < allele.end;
+  };
+  return !is_substitution(allele) || std::ranges::any_of(alleles_, may_conflict);
 }
 
 bool AbsenceResolver::is_spelled_row_locus(const Record& record) const {
@@ -300,28 +362,30 @@ bool AbsenceResolver::is_symbolic_row_locus(const Record& record) const {
 void AbsenceResolver::flag_composing_alleles(uint32_t batch_index) {
   if (std::ranges::none_of(alleles_, is_compound_allele)) return;
   std::vector<NormalizedAllele> alleles;
-  std::vector<std::pair<Overlap*, uint64_t>> allele_bits;
+  std::vector<std::pair<Overlap*, uint32_t>> allele_indexes;
   for (Overlap& overlap : overlaps_) {
     if (!overlap.has_alleles || overlap.is_spelled_locus) continue;
     plan_.get_record(block_, batch_index, overlap.evidence.site_key)
         .normalize_alleles(record_alleles_);
     for (size_t index = 0; index < record_alleles_.size(); ++index) {
       alleles.push_back(std::move(record_alleles_[index]));
-      allele_bits.emplace_back(&overlap, get_allele_bit(index + 1));
+      allele_indexes.emplace_back(&overlap, index + 1);
     }
   }
-  if (allele_bits.empty()) return;
+  if (allele_indexes.empty()) return;
   for (const NormalizedAllele& whole : alleles_) {
-    alleles.resize(allele_bits.size());
+    alleles.resize(allele_indexes.size());
     // A carrier of `whole` also has an overlapping part, so the calls of these are not needed.
     if (is_complex_allele(whole)) add_preceding_parts(batch_index, whole, alleles);
     // The alleles of one record exclude each other.
-    const bool has_one_record = alleles.size() == allele_bits.size() &&
-                                allele_bits.front().first == allele_bits.back().first;
+    const bool has_one_record = alleles.size() == allele_indexes.size() &&
+                                allele_indexes.front().first == allele_indexes.back().first;
     if (has_one_record || !may_compose_allele(whole, alleles)) continue;
-    for (size_t index = 0; index < allele_bits.size(); ++index) {
-      const auto [overlap, allele_bit] = allele_bits[index];
-      if (may_contain_allele(whole, alleles[index])) overlap->ambiguous_alleles |= allele_bit;
+    for (size_t index = 0; index < allele_indexes.size(); ++index) {
+      const auto [overlap, allele_index] = allele_indexes[index];
+      if (!may_contain_allele(whole, alleles[index])) continue;
+      overlap->ambiguous_alleles.add_allele(allele_index);
+      overlap->evidence.overlapping_alleles.add_allele(allele_index);
     }
   }
 }
@@ -418,13 +482,13 @@ std::optional<Absence> AbsenceResolver::resolve_by_other_records(uint32_t batch_
   for (const Overlap& overlap : overlaps_) {
     const bool gives_calls = excludes_row(overlap) && overlap.passes_filters;
     has_calls |= gives_calls;
-    if (!gives_calls && overlap.ambiguous_alleles == 0) continue;
+    if (!gives_calls && overlap.ambiguous_alleles.is_empty()) continue;
     derivation_.evidence.push_back({.site_key = overlap.evidence.site_key,
                                     .end = gives_calls ? 1 : 0,
                                     .overlapping_alleles = overlap.ambiguous_alleles});
   }
   if (!has_calls) return Absence::kNotCalled;
-  if (plan_.row_form == RowForm::kStored) return Absence::kOtherRow;
+  if (plan_.row_form == RowForm::kStored) return Absence::kOtherAlleles;
   derivation_.rule = DerivationRule::kOtherRecords;
   derivation_.reference_calls.reset();
   if (add_length_blocks(batch_index) && has_unknown_coverage(batch_index))
@@ -432,7 +496,18 @@ std::optional<Absence> AbsenceResolver::resolve_by_other_records(uint32_t batch_
   return Absence::kDerived;
 }
 
+bool AbsenceResolver::has_continuous_records() const {
+  int64_t end = 0;
+  for (const Overlap& overlap : overlaps_) {
+    if (overlap.passes_filters && overlap.evidence.start <= end)
+      end = std::max(end, overlap.evidence.end);
+  }
+  return span_.start + end >= get_context_end(span_.start, span_.end);
+}
+
 Absence AbsenceResolver::resolve_by_blocks(uint32_t batch_index) {
+  if (plan_.batches[batch_index].has_ambiguous_blocks && !has_continuous_records())
+    return Absence::kUncallable;
   if (has_unknown_coverage(batch_index)) return resolve_span_by_blocks(batch_index);
   derivation_.rule = DerivationRule::kReferenceBlocks;
   derivation_.reference_calls.reset();
@@ -442,29 +517,37 @@ Absence AbsenceResolver::resolve_by_blocks(uint32_t batch_index) {
 Absence AbsenceResolver::resolve_unlisted(uint32_t batch_index) {
   const BatchRules& rules = plan_.batches[batch_index];
   if (!rules.unlisted) return report_undeclared();
-  BatchCursor& cursor = cursors_[batch_index];
-  if (cursor.contig == nullptr || !cursor.contig->is_callable(span_)) return Absence::kUnlisted;
+  if (!rules.assumption) return Absence::kUnlisted;
+  const BatchCursor& cursor = cursors_[batch_index];
+  if (cursor.contig == nullptr || !cursor.contig->is_callable(span_)) return Absence::kUncallable;
   const bool needs_whole_span = get_context_end(span_.start, span_.end) < reference_end_ ||
                                 may_have_later_overlap(batch_index);
-  if (needs_whole_span && !can_read_span()) return Absence::kUnknownOverlap;
-  if (span_.start < cursor.reference.range.start || span_.start >= cursor.reference.range.end) {
-    cursor.reference = rules.assumption->find_calls(*cursor.contig, span_.start);
-    // A reference count of this block's own, for which the other workers do not contend.
-    auto& calls = cursor.reference.calls;
-    calls = {std::make_shared<std::shared_ptr<const ReferenceCalls>>(calls), calls.get()};
-  }
-  if (!cursor.reference.calls) return Absence::kUnknownPloidy;
+  if (needs_whole_span && !plan_.span_reader) return Absence::kUnknownOverlap;
+  find_reference_calls(batch_index);
+  // Without a record on chrY, the batch may have no sample with that contig.
+  if (!cursor.reference.calls)
+    return cursor.contig->has_records ? Absence::kUnknownPloidy : Absence::kUncallable;
   if (needs_whole_span) return resolve_unlisted_span(batch_index);
   return assume_reference(cursor.reference.calls);
+}
+
+void AbsenceResolver::find_reference_calls(uint32_t batch_index) {
+  BatchCursor& cursor = cursors_[batch_index];
+  if (cursor.reference.range.start <= span_.start && span_.start < cursor.reference.range.end)
+    return;
+  cursor.reference = plan_.batches[batch_index].assumption->find_calls(*cursor.contig, span_.start);
+  // A reference count of this block's own, for which the other workers do not contend.
+  auto& calls = cursor.reference.calls;
+  calls = {std::make_shared<std::shared_ptr<const ReferenceCalls>>(calls), calls.get()};
 }
 
 Absence AbsenceResolver::assume_reference(const std::shared_ptr<const ReferenceCalls>& calls) {
   for (const Overlap& overlap : overlaps_) {
     const Evidence& evidence = overlap.evidence;
-    if (!overlap.passes_filters && evidence.end > 0) return Absence::kNotCalled;
+    if (!overlap.passes_filters && evidence.end > 0) return Absence::kUncalledOverlap;
     if (evidence.uses_length) {
       derivation_.evidence.push_back(evidence);
-    } else if (evidence.end > 0 || evidence.overlapping_alleles != 0) {
+    } else if (evidence.end > 0 || !evidence.overlapping_alleles.is_empty()) {
       derivation_.evidence.push_back({.site_key = evidence.site_key,
                                       .end = std::min<int64_t>(evidence.end, 1),
                                       .overlapping_alleles = evidence.overlapping_alleles});

@@ -2,57 +2,10 @@
 
 #include <vector>
 
+#include "matrix/absent_samples.h"
 #include "matrix/matrix_plan.h"
 
 namespace fidelis {
-
-/// A longer symbolic allele is examined only in its context. It may span most of a contig, which a
-/// lookup inside it would have to read.
-inline constexpr int64_t kMaxExaminedSymbolicLength = 10'000;
-
-/// What the cells of a batch are in a row that it does not list.
-enum class Absence : uint8_t {
-  /// Missing, because the batch's calls at this position are in another row.
-  kOtherRow,
-  /// Missing, because the batch's record is filtered out, or its reference blocks leave a gap.
-  kNotCalled,
-  /// Missing, because the batch has nothing there, and the declaration says no more.
-  kUnlisted,
-  /// As kUnlisted, but without a declaration: the samples may be reference.
-  kUndeclared,
-  /// Missing, because the samples are reference, but the ploidy of none of them is known.
-  kUnknownPloidy,
-  /// Missing, because an overlapping allele or block may start in a part that is not examined.
-  kUnknownOverlap,
-  kDerived,
-  kAssumed,
-  /// The batch lists the row, and its samples without a call there may be inside their blocks.
-  kInsideBlocks,
-};
-
-inline bool has_derivation(Absence absence) { return absence >= Absence::kDerived; }
-
-/// The selected samples of the batches that do not list a row.
-struct AbsentSamples {
-  /// Those with a derived or assumed call, and their share of AN.
-  uint32_t derived_count = 0;
-  uint32_t assumed_count = 0;
-  uint32_t called_allele_count = 0;
-  /// Those of `derived_count` that are missing in their batch's record of the row.
-  uint32_t inside_block_count = 0;
-  /// The others.
-  uint32_t missing_count = 0;
-  uint32_t unlisted_count = 0;
-  /// False when AC / AN leaves out samples for a reason that depends on their genotypes.
-  bool defines_frequency = true;
-  /// Whether Absence::kUndeclared, kUnknownPloidy and kUnknownOverlap are among those reasons.
-  bool has_undeclared_batch = false;
-  bool has_unknown_ploidy = false;
-  bool has_unknown_overlap = false;
-
-  /// `calls` is the result of the Derivation, if `absence` has one.
-  void add_batch(Absence absence, uint32_t sample_count, SiteTally calls = {});
-};
 
 /// Decides the absent cells of the rows of one block; docs/reference/matrix.md has the rules. Not
 /// thread-safe.
@@ -80,6 +33,12 @@ class AbsenceResolver {
   bool resolves_sources() const { return resolves_sources_; }
   /// Valid after a result for which has_derivation() holds, until the next call.
   const Derivation& get_derivation() const { return derivation_; }
+  /// After a result of kDerived or kAssumed, returns the derivation in which the carriers of an
+  /// overlapping allele are non-carriers of the row's, or nothing if no sample can differ.
+  std::optional<Derivation> find_relaxed_derivation() const;
+  /// Returns the batch's share of AN if all of
+  /// its selected samples were called.
+  uint32_t count_batch_alleles(uint32_t batch_index);
   /// The list that Derivation::length_range selects from. It grows from row to row.
   std::span<const Evidence> get_length_records(uint32_t batch_index) const {
     return cursors_[batch_index].length_records;
@@ -99,6 +58,8 @@ class AbsenceResolver {
   /// Whether a record of the batch other than its source `site_index` lists one of the row's
   /// alleles, so that the row lacks some of that allele's carriers.
   bool lists_allele_elsewhere(uint32_t batch_index, uint32_t site_index);
+  /// After lists_allele_elsewhere(), whether one of such records passes the filters.
+  bool has_allele_in_other_row(uint32_t site_index) const;
   /// After lists_allele_elsewhere(), returns those of such records that fail the filters, with the
   /// row's alleles that the source lacks as `overlapping_alleles`.
   std::vector<Evidence> list_filtered_alleles(uint32_t batch_index, uint32_t site_index);
@@ -137,8 +98,8 @@ class AbsenceResolver {
     /// Whether it calls the row's repeat or copy number locus, and whether it does so in bases.
     bool is_row_locus = false;
     bool is_spelled_locus = false;
-    /// The get_allele_bit() of each allele whose carriers may carry one of the row's.
-    uint64_t ambiguous_alleles = 0;
+    /// The alleles whose carriers may carry one of the row's.
+    AlleleSet ambiguous_alleles;
   };
 
   void clear_row(const NormalizedAllele* split_allele);
@@ -149,11 +110,13 @@ class AbsenceResolver {
   void find_overlaps(uint32_t batch_index, bool includes_length_only = true);
   Overlap describe_overlap(uint32_t batch_index, uint32_t site_index);
   void compare_alleles(const Record& record, Overlap& overlap);
+  /// Whether a carrier of `allele` may lack the bases of the row, or spell them differently.
+  bool overlaps_row(const NormalizedAllele& allele) const;
   bool is_spelled_row_locus(const Record& record) const;
   /// `record_alleles_` are those of `record`.
   bool is_symbolic_row_locus(const Record& record) const;
-  /// Adds the parts of a compound allele of the row to Overlap::ambiguous_alleles, if the batch
-  /// lists all of them.
+  /// Makes the parts of a compound allele of the row ambiguous and overlapping, if the batch lists
+  /// all of them.
   void flag_composing_alleles(uint32_t batch_index);
   /// Appends the indels that may be parts of `whole`, from the records that end before the row.
   void add_preceding_parts(uint32_t batch_index, const NormalizedAllele& whole,
@@ -162,11 +125,20 @@ class AbsenceResolver {
   bool may_have_later_overlap(uint32_t batch_index) const;
   /// Whether a sample's blocks may cover the row's context, and records beyond it decide its call.
   bool has_unknown_coverage(uint32_t batch_index) const;
+  /// Whether the records that pass the filters cover the row's context without a gap.
+  bool has_continuous_records() const;
   /// Appends the evidence for DerivationRule::kReferenceBlocks. Returns whether any covers a base.
   bool add_block_evidence();
   /// Completes a derivation whose evidence is its records, for the samples without a call in them.
   /// Returns false if no other record reaches the row by FORMAT/LEN.
   bool add_length_blocks(uint32_t batch_index);
+  Absence choose_rule(uint32_t batch_index);
+  /// Whether a record of the evidence has a call that a DerivedCall cannot describe.
+  bool has_high_ploidy_evidence(uint32_t batch_index) const;
+  /// Whether a record of the evidence has an overlapping allele, but no genotypes.
+  bool has_ungenotyped_evidence(uint32_t batch_index) const;
+  /// Sets BatchCursor::reference to the calls at the row.
+  void find_reference_calls(uint32_t batch_index);
   std::optional<Absence> resolve_by_other_records(uint32_t batch_index);
   Absence resolve_by_blocks(uint32_t batch_index);
   Absence resolve_unlisted(uint32_t batch_index);
@@ -176,11 +148,15 @@ class AbsenceResolver {
 
   /// These examine a row beyond its context, and are in absent_span.cc.
   using SpanVisitor = std::function<Status(AbsenceResolver&)>;
-  bool can_read_span() const;
-  /// Calls `visit_part` with a resolver for each block of the span, after its find_overlaps().
-  bool visit_span(uint32_t batch_index, const SpanVisitor& visit_part) const;
+  /// Returns the part of the row's span in which a record may stop the assumption.
+  std::optional<std::vector<PositionRange>> list_examined_ranges(uint32_t batch_index,
+                                                                 int64_t examined_end) const;
+  /// Calls `visit_part` with a resolver for each block of `ranges`, after its find_overlaps().
+  bool visit_span(uint32_t batch_index, std::vector<PositionRange> ranges,
+                  const SpanVisitor& visit_part) const;
   Result<std::vector<EvidenceCells>> read_evidence(uint32_t batch_index, ScratchArena& arena) const;
-  void set_final_calls(uint32_t batch_index, std::vector<DerivedCall> calls);
+  void set_final_calls(uint32_t batch_index, std::vector<DerivedCall> calls,
+                       std::vector<DerivedCall> relaxed_calls);
   Absence resolve_span_by_blocks(uint32_t batch_index);
   Absence resolve_unlisted_span(uint32_t batch_index);
 
@@ -204,6 +180,8 @@ class AbsenceResolver {
   std::vector<NormalizedAllele> record_alleles_;
   std::vector<Overlap> overlaps_;
   Derivation derivation_;
+  /// After set_final_calls(), the calls of find_relaxed_derivation(), if they differ.
+  std::shared_ptr<const ReferenceCalls> relaxed_final_calls_;
   /// Keeps the results of set_final_calls() until the next row, since its cells point into them.
   std::vector<std::shared_ptr<const ReferenceCalls>> final_calls_;
 };

@@ -68,27 +68,33 @@ void add_calls(const PackedRow& row, std::span<uint32_t> counts) {
   }
 }
 
-uint32_t count_called_samples(const TypedValue& codes, uint32_t allele_count) {
+uint32_t count_complete_calls(const TypedValue& codes, uint32_t allele_count) {
   const size_t code_count = codes.data.size() / get_value_size(codes.shape.type);
   const size_t ploidy = codes.shape.value_count;
   uint32_t sample_count = 0;
   for (size_t first = 0; first < code_count; first += ploidy) {
-    bool is_called = false;
-    for (size_t index = first; index < first + ploidy && !is_called; ++index)
-      is_called = static_cast<uint32_t>(decode_allele(codes.get_integer(index))) < allele_count;
-    sample_count += is_called ? 1 : 0;
+    bool is_complete = false;
+    for (size_t index = first; index < first + ploidy; ++index) {
+      const int32_t code = codes.get_integer(index);
+      if (code == kEndOfVectorInt32) break;
+      is_complete = static_cast<uint32_t>(decode_allele(code)) < allele_count;
+      if (!is_complete) break;
+    }
+    sample_count += is_complete ? 1 : 0;
   }
   return sample_count;
 }
 
-uint32_t count_called_samples(const PackedRow& row, uint32_t allele_count) {
+uint32_t count_complete_calls(const PackedRow& row, uint32_t allele_count) {
   const WordTally tally = tally_words(row.words);
   uint32_t sample_count = tally.diploid_count + tally.haploid_count;
   const auto is_called = [&](const ListedCode& value) {
     return static_cast<uint32_t>(decode_allele(value.code)) < allele_count;
   };
-  for (std::span<const ListedCode> codes = row.listed_codes; !codes.empty();)
-    sample_count += std::ranges::any_of(take_listed_cell(codes), is_called) ? 1 : 0;
+  for (std::span<const ListedCode> codes = row.listed_codes; !codes.empty();) {
+    const std::span<const ListedCode> cell = trim_listed_cell(take_listed_cell(codes));
+    sample_count += !cell.empty() && std::ranges::all_of(cell, is_called) ? 1 : 0;
+  }
   return sample_count;
 }
 

@@ -16,10 +16,13 @@ struct SiteTally {
   uint32_t called_sample_count = 0;
   /// AN.
   uint32_t called_allele_count = 0;
+  /// The called samples with a missing allele.
+  uint32_t partial_call_count = 0;
 
   void add_tally(const SiteTally& other) {
     called_sample_count += other.called_sample_count;
     called_allele_count += other.called_allele_count;
+    partial_call_count += other.partial_call_count;
   }
   bool operator==(const SiteTally&) const = default;
 };
@@ -45,9 +48,14 @@ inline void add_calls(const TypedValue& codes, std::span<uint32_t> counts) {
 /// The same for packed calls.
 void add_calls(const PackedRow& row, std::span<uint32_t> counts);
 
-/// Return the number of samples with a called allele, in a record of `allele_count` alleles.
-uint32_t count_called_samples(const TypedValue& codes, uint32_t allele_count);
-uint32_t count_called_samples(const PackedRow& row, uint32_t allele_count);
+/// Removes the end-of-vector codes from a result of take_listed_cell().
+inline std::span<const ListedCode> trim_listed_cell(std::span<const ListedCode> cell) {
+  return {cell.begin(), std::ranges::find(cell, kEndOfVectorInt32, &ListedCode::code)};
+}
+
+/// Return the number of calls without a missing allele, in a record of `allele_count` alleles.
+uint32_t count_complete_calls(const TypedValue& codes, uint32_t allele_count);
+uint32_t count_complete_calls(const PackedRow& row, uint32_t allele_count);
 
 /// Returns AF, or nothing when AN is 0.
 inline std::optional<double> compute_allele_frequency(uint32_t copy_count,

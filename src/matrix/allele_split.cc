@@ -1,22 +1,26 @@
 #include "matrix/allele_split.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "matrix/variant_matches.h"
 
 namespace fidelis {
 namespace {
 
-/// Adds each of `sources` to the first row of `allele` that lacks its batch.
-void add_allele(NormalizedAllele allele, std::vector<AlleleSource> sources,
+/// Adds each of `sources` to the first row of `allele` that lacks its batch. Returns whether that
+/// has given the allele a further row.
+bool add_allele(NormalizedAllele allele, std::vector<AlleleSource> sources,
                 std::vector<AlleleRow>& rows) {
   // Trimming moves an allele forwards only, so few rows follow it.
   auto end = rows.end();
   while (end != rows.begin() && (end - 1)->allele.position > allele.position) --end;
   auto row = end;
   while (row != rows.begin() && (row - 1)->allele.position == allele.position) --row;
+  bool has_row = false;
   for (; row != end && !sources.empty(); ++row) {
     if (row->allele != allele) continue;
+    has_row = true;
     // The row shows the REF base if any batch gives it.
     if (row->allele.reference == "N") row->allele = allele;
     std::erase_if(sources, [&](const AlleleSource& source) {
@@ -27,7 +31,37 @@ void add_allele(NormalizedAllele allele, std::vector<AlleleSource> sources,
       return true;
     });
   }
-  if (!sources.empty()) rows.insert(end, {std::move(allele), std::move(sources)});
+  if (sources.empty()) return false;
+  rows.insert(end, {std::move(allele), std::move(sources)});
+  return has_row;
+}
+
+void link_repeated_alleles(std::vector<AlleleRow>& rows) {
+  for (auto row = rows.begin(); row != rows.end(); ++row) {
+    for (auto later = row + 1;
+         later != rows.end() && later->allele.position == row->allele.position; ++later) {
+      if (later->allele != row->allele) continue;
+      std::ranges::copy(later->sources, std::back_inserter(row->repeated_sources));
+      std::ranges::copy(row->sources, std::back_inserter(later->repeated_sources));
+    }
+  }
+}
+
+/// Whether a batch that is no source of `row` has a record with an allele at the row's position.
+bool has_foreign_variant(const MatrixPlan& plan, const RowBlock& block, const AlleleRow& row) {
+  for (uint32_t batch_index = 0; batch_index < plan.batches.size(); ++batch_index) {
+    if (std::ranges::binary_search(row.sources, batch_index, {}, &AlleleSource::batch_index))
+      continue;
+    const SiteBlock& sites = *block.batches[batch_index].sites;
+    const auto [first, end] = std::ranges::equal_range(sites.positions, row.allele.position);
+    for (uint32_t site = first - sites.positions.begin(); site < end - sites.positions.begin();
+         ++site) {
+      if (plan.batches[batch_index].passes_filters(sites, site) &&
+          plan.get_record(block, batch_index, site).has_specified_allele())
+        return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -37,6 +71,7 @@ std::vector<AlleleRow> split_alleles(const MatrixPlan& plan, const RowBlock& blo
   rows.reserve(block.row_count);
   std::vector<AlleleSource> sources;
   std::vector<NormalizedAllele> alleles;
+  bool has_repeated_allele = false;
   const std::string_view contig =
       plan.variants ? std::string_view(plan.contigs[block.contig_index].name()) : "";
   for (uint32_t row_index = 0; row_index < block.row_count; ++row_index) {
@@ -52,11 +87,50 @@ std::vector<AlleleRow> split_alleles(const MatrixPlan& plan, const RowBlock& blo
       if (allele.kind != AlleleKind::kUnspecified && block.owns_position(allele.position) &&
           plan.is_requested(block, {allele.position, allele.end}) &&
           (!plan.variants || !plan.variants->find_matches(contig, allele).empty())) {
-        add_allele(std::move(allele), sources, rows);
+        has_repeated_allele |= add_allele(std::move(allele), sources, rows);
       }
     }
   }
+  if (has_repeated_allele) link_repeated_alleles(rows);
   return rows;
+}
+
+void add_monomorphic_rows(const MatrixPlan& plan, const RowBlock& block,
+                          std::vector<AlleleRow>& rows) {
+  std::vector<AlleleRow> added_rows;
+  const auto get_position = [](const AlleleRow& row) { return row.allele.position; };
+  for (uint32_t row_index = 0; row_index < block.row_count; ++row_index) {
+    AlleleRow row;
+    plan.visit_records(block, row_index, [&](uint32_t batch_index, uint32_t site_index) {
+      const Record record = plan.get_record(block, batch_index, site_index);
+      if (record.has_specified_allele() || plan.batches[batch_index].is_reference_block(record))
+        return;
+      row.sources.push_back({batch_index, site_index});
+      row.allele = {.position = record.get_position(),
+                    .end = record.get_reference_end(),
+                    .kind = AlleleKind::kUnspecified};
+    });
+    if (row.sources.empty() || !block.owns_position(row.allele.position) ||
+        !plan.is_requested(block, {row.allele.position, row.allele.end}))
+      continue;
+    const auto lacks_batch = [&](const AlleleRow& other) {
+      return !std::ranges::includes(other.sources, row.sources, {}, &AlleleSource::batch_index,
+                                    &AlleleSource::batch_index);
+    };
+    const auto same_position =
+        std::ranges::equal_range(rows, row.allele.position, {}, get_position);
+    if (std::ranges::any_of(same_position, lacks_batch) || has_foreign_variant(plan, block, row))
+      continue;
+    row.allele.reference.assign(row.allele.end - row.allele.position, 'N');
+    added_rows.push_back(std::move(row));
+  }
+  if (added_rows.empty()) return;
+  std::vector<AlleleRow> allele_rows = std::exchange(rows, {});
+  std::merge(std::move_iterator(allele_rows.begin()), std::move_iterator(allele_rows.end()),
+             std::move_iterator(added_rows.begin()), std::move_iterator(added_rows.end()),
+             std::back_inserter(rows), [](const AlleleRow& left, const AlleleRow& right) {
+               return left.allele.position < right.allele.position;
+             });
 }
 
 }  // namespace fidelis

@@ -10,32 +10,40 @@ namespace {
 /// One stored GT cell.
 struct StoredCall {
   DerivedCall counts;
-  uint64_t allele_bits = 0;
+  /// These three also describe a masked call.
+  bool has_allele = false;
+  bool has_alternate = false;
+  bool has_overlapping_allele = false;
 
   bool is_complete() const { return counts.ploidy > 0 && counts.called_count == counts.ploidy; }
 };
 
-StoredCall read_call(const FieldCells& genotypes, size_t sample_index) {
+StoredCall read_call(const Evidence& evidence, const FieldCells& genotypes, size_t sample_index) {
   StoredCall call;
   if (!genotypes.has_integers()) return call;
   const TypedValue cell = genotypes.get_cell(sample_index);
-  for (uint32_t index = 0; index < std::min<uint32_t>(cell.shape.value_count, UINT8_MAX); ++index) {
+  for (uint32_t index = 0; index < cell.shape.value_count; ++index) {
     const int32_t code = cell.get_integer(index);
     if (code == kEndOfVectorInt32) break;
-    ++call.counts.ploidy;
-    if (decode_allele(code) < 0) continue;
-    ++call.counts.called_count;
-    call.allele_bits |= get_allele_bit(decode_allele(code));
+    const int32_t allele = decode_allele(code);
+    if (index < kMaxDerivedPloidy) {
+      ++call.counts.ploidy;
+      call.counts.called_count += allele >= 0 ? 1 : 0;
+    }
+    if (allele < 0) continue;
+    call.has_allele = true;
+    call.has_alternate |= allele > 0;
+    call.has_overlapping_allele |= evidence.overlapping_alleles.has_allele(allele);
   }
   return call;
 }
 
-StoredCall read_call(const EvidenceCells& cells, size_t sample_index) {
-  StoredCall call = read_call(cells.genotypes, sample_index);
-  if (call.counts.called_count == 0) {
-    call.allele_bits = read_call(cells.unmasked_genotypes, sample_index).allele_bits;
-  }
-  return call;
+StoredCall read_call(const Evidence& evidence, const EvidenceCells& cells, size_t sample_index) {
+  const StoredCall call = read_call(evidence, cells.genotypes, sample_index);
+  if (call.has_allele) return call;
+  StoredCall unmasked = read_call(evidence, cells.unmasked_genotypes, sample_index);
+  unmasked.counts = call.counts;
+  return unmasked;
 }
 
 /// The result is not positive for a sample without a FORMAT/LEN block.
@@ -43,7 +51,7 @@ int64_t get_sample_length(const Evidence& evidence, const EvidenceCells& cells,
                           size_t sample_index) {
   const int64_t length = read_block_length(cells.lengths, sample_index);
   const bool is_ignored = length > 0 && evidence.ignores_carrier_lengths &&
-                          read_call(cells, sample_index).allele_bits > get_allele_bit(0);
+                          read_call(evidence, cells, sample_index).has_alternate;
   return is_ignored ? 0 : length;
 }
 
@@ -75,28 +83,28 @@ DerivedCall derive_from_blocks(const Derivation& derivation, std::span<const Evi
 
 DerivedCall derive_from_records(const Derivation& derivation, std::span<const EvidenceCells> cells,
                                 const LengthCoverage& coverage, size_t sample_index) {
-  DerivedCall result{.called_count = UINT8_MAX};
+  std::optional<DerivedCall> result;
   bool has_call = false;
   for (size_t index = 0; index < derivation.record_count; ++index) {
     const Evidence& evidence = derivation.evidence[index];
-    const StoredCall call = read_call(cells[index], sample_index);
-    if ((call.allele_bits & evidence.overlapping_alleles) != 0) return {call.counts.ploidy, 0};
+    const StoredCall call = read_call(evidence, cells[index], sample_index);
+    if (call.has_overlapping_allele) return {call.counts.ploidy, 0};
     if (evidence.end <= 0) continue;
-    has_call |= call.allele_bits != 0;
-    if (call.counts.called_count < result.called_count) result = call.counts;
+    has_call |= call.has_allele;
+    if (!result || call.counts.called_count < result->called_count) result = call.counts;
   }
   if (derivation.length_range && !has_call) {
     const DerivedCall call = derive_from_blocks(derivation, cells, coverage, sample_index);
     if (call.called_count > 0) return call;
   }
-  return derivation.rule == DerivationRule::kUncalledSamples || result.ploidy == 0 ? DerivedCall()
-                                                                                   : result;
+  return derivation.rule == DerivationRule::kUncalledSamples ? DerivedCall()
+                                                             : result.value_or(DerivedCall());
 }
 
 bool contradicts_reference(const Evidence& evidence, const EvidenceCells& cells,
                            size_t sample_index) {
-  const StoredCall call = read_call(cells, sample_index);
-  return (call.allele_bits & evidence.overlapping_alleles) != 0 ||
+  const StoredCall call = read_call(evidence, cells, sample_index);
+  return call.has_overlapping_allele ||
          (!call.is_complete() && get_sample_end(evidence, cells, sample_index) > 0);
 }
 
@@ -134,8 +142,8 @@ void SampleCoverage::add_record(const Evidence& evidence, const EvidenceCells& c
   if (evidence.is_length_only &&
       evidence.start + std::max<int64_t>(0, get_sample_length(evidence, cells, sample_index)) <= 0)
     return;
-  const StoredCall call = read_call(cells, sample_index);
-  if ((call.allele_bits & evidence.overlapping_alleles) != 0) ploidy = 0;
+  const StoredCall call = read_call(evidence, cells, sample_index);
+  if (call.has_overlapping_allele) ploidy = 0;
   const int64_t record_end = get_sample_end(evidence, cells, sample_index);
   if (!call.is_complete() || evidence.start > end || record_end <= 0) return;
   end = std::max(end, record_end);
@@ -144,9 +152,7 @@ void SampleCoverage::add_record(const Evidence& evidence, const EvidenceCells& c
 
 SiteTally tally_calls(std::span<const DerivedCall> calls) {
   SiteTally tally;
-  for (const DerivedCall call : calls) {
-    tally.add_tally({call.called_count > 0 ? 1U : 0U, call.called_count});
-  }
+  for (const DerivedCall call : calls) tally.add_tally(call.tally_copies(1));
   return tally;
 }
 
@@ -217,8 +223,8 @@ void LengthCoverage::add_record(const Evidence& record, const EvidenceCells& cel
     const int64_t length = get_sample_length(record, cells, sample);
     if (length <= 0) continue;
     const int64_t end = std::min(record.end, record.start + length);
-    const StoredCall call = read_call(cells, sample);
-    if ((call.allele_bits & record.overlapping_alleles) != 0) {
+    const StoredCall call = read_call(record, cells, sample);
+    if (call.has_overlapping_allele) {
       extend_block(0, sample, end);
     } else if (record.uses_length && call.is_complete()) {
       extend_block(call.counts.ploidy, sample, end);
@@ -267,12 +273,12 @@ void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> c
 
 bool has_overlapping_allele(const Evidence& evidence, const EvidenceCells& cells,
                             size_t sample_index) {
-  return (read_call(cells, sample_index).allele_bits & evidence.overlapping_alleles) != 0;
+  return read_call(evidence, cells, sample_index).has_overlapping_allele;
 }
 
 bool covers_sample(const Evidence& evidence, const EvidenceCells& cells, size_t sample_index) {
   return get_sample_end(evidence, cells, sample_index) > 0 &&
-         read_call(cells, sample_index).is_complete();
+         read_call(evidence, cells, sample_index).is_complete();
 }
 
 }  // namespace fidelis

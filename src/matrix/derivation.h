@@ -7,11 +7,14 @@
 #include <vector>
 
 #include "matrix/allele_counts.h"
+#include "matrix/allele_set.h"
 #include "matrix/local_alleles.h"
 
 /// How the samples of a batch get calls in a row that the batch does not list. A derivation is
 /// planned from site columns alone, and evaluated wherever the cells are: in a client or on a node.
 namespace fidelis {
+
+inline constexpr uint32_t kMaxDerivedPloidy = UINT8_MAX;
 
 /// A call without an ALT allele of its row.
 struct DerivedCall {
@@ -20,6 +23,10 @@ struct DerivedCall {
   /// The alleles that are REF; the others are missing.
   uint8_t called_count = 0;
 
+  SiteTally tally_copies(uint32_t call_count) const {
+    if (called_count == 0) return {};
+    return {call_count, call_count * called_count, called_count < ploidy ? call_count : 0};
+  }
   bool operator==(const DerivedCall&) const = default;
 };
 
@@ -57,8 +64,8 @@ struct Evidence {
   int64_t end = 0;
   /// Whether FORMAT/LEN, counted from `start`, replaces `end` for the samples that have it.
   bool uses_length = false;
-  /// The get_allele_bit() of each allele that overlaps the row.
-  uint64_t overlapping_alleles = 0;
+  /// The alleles whose carriers are missing in the row.
+  AlleleSet overlapping_alleles;
   /// Whether the record reaches the row only by FORMAT/LEN. It then says nothing about a sample
   /// whose own LEN, counted from `start`, does not.
   bool is_length_only = false;
@@ -67,11 +74,6 @@ struct Evidence {
 
   auto operator<=>(const Evidence&) const = default;
 };
-
-/// Alleles from index 63 on share a bit, which errs towards missing calls.
-constexpr uint64_t get_allele_bit(size_t allele_index) {
-  return uint64_t{1} << std::min<size_t>(allele_index, 63);
-}
 
 enum class DerivationRule : uint8_t {
   /// A sample without an overlapping allele is a non-carrier as far as it is called in all of the

@@ -2,6 +2,7 @@
 
 #include <charconv>
 #include <cmath>
+#include <map>
 
 namespace fidelis {
 namespace {
@@ -24,15 +25,8 @@ Status check_frequency_is_defined(const MatrixPlan& plan, const RowFrequency& ro
         "missing leaves the batch out of AN, and -s can exclude the samples that are missing "
         "there");
   }
-  if (row.absent_samples.has_unknown_overlap) {
-    return make_undefined_error(fmt::format(
-        "the allele spans over {} bases, and a batch may have records in the rest of it, which "
-        "are not examined; filter by AC and AN without --{}, or give regions without the "
-        "allele",
-        kMaxContextLength, option_name));
-  }
-  // A split row lacks calls only if a batch lists its allele twice, which no option resolves.
-  if (!row.absent_samples.defines_frequency && plan.row_form != RowForm::kSplit) {
+  if (plan.row_form != RowForm::kSplit &&
+      (row.absent_samples.other_row_count > 0 || row.absent_samples.has_incomplete_source)) {
     return make_undefined_error(
         "a batch has its calls in another row, or did not test one of its alleles; give "
         "--split-alleles");
@@ -44,16 +38,93 @@ bool is_missing_fraction(const FrequencyOption& option) {
   return option.bound == &FrequencyFilter::max_missing_fraction;
 }
 
-std::optional<double> measure_row(const MatrixPlan& plan, const RowFrequency& row,
-                                  const FrequencyOption& option, bool is_minor) {
-  if (is_missing_fraction(option))
-    return static_cast<double>(plan.sample_count - row.called_sample_count) / plan.sample_count;
-  const uint32_t copy_count = is_minor
-                                  ? row.minor_copy_count.value_or(std::min(
-                                        row.copy_count, row.called_allele_count - row.copy_count))
-                                  : row.copy_count;
-  if (option.is_count) return copy_count;
-  return compute_allele_frequency(copy_count, row.called_allele_count);
+/// The values that a row could have if the calls that it lacks were known.
+struct ValueRange {
+  double min_value = 0;
+  double max_value = 0;
+};
+
+ValueRange take_minimum(ValueRange left, ValueRange right) {
+  return {std::min(left.min_value, right.min_value), std::min(left.max_value, right.max_value)};
+}
+
+ValueRange measure_missing_fraction(const MatrixPlan& plan, const RowFrequency& row) {
+  const double sample_count =
+      std::max({plan.count_contig_samples(row.contig), row.complete_call_count, 1U});
+  const double missing_count = sample_count - row.complete_call_count;
+  // No option joins the rows of an allele that a batch lists twice.
+  const double other_row_count =
+      plan.row_form == RowForm::kSplit ? 0 : row.absent_samples.other_row_count;
+  return {std::max(0.0, missing_count - other_row_count) / sample_count,
+          missing_count / sample_count};
+}
+
+/// Returns nothing for AF with an AN of 0.
+std::optional<ValueRange> measure_alleles(const MatrixPlan& plan, const RowFrequency& row,
+                                          bool is_count, bool is_minor) {
+  const AbsentSamples& absent = row.absent_samples;
+  double copy_count = row.copy_count;
+  double total = row.called_allele_count;
+  // The copies that other rows may have.
+  double other_count = absent.has_split_allele && plan.row_form != RowForm::kSplit ? UINT32_MAX : 0;
+  if (const std::optional<RepeatedAllele>& repeated = row.repeated_allele) {
+    copy_count = repeated->min_copy_count;
+    total = repeated->called_allele_count + absent.called_allele_count;
+    other_count = repeated->max_copy_count - copy_count;
+  }
+  const double omitted_count = absent.omitted_allele_count;
+  const double reference_count = total - copy_count;
+  const double alternate_count = is_minor && !row.repeated_allele
+                                     ? row.min_alternate_count.value_or(row.copy_count)
+                                     : copy_count;
+  ValueRange alternate{alternate_count, alternate_count + other_count};
+  ValueRange reference{reference_count - other_count, reference_count + omitted_count};
+  if (!is_count) {
+    if (total == 0) return std::nullopt;
+    alternate = {alternate.min_value / (total + omitted_count), alternate.max_value / total};
+    reference = {reference.min_value / total, reference.max_value / (total + omitted_count)};
+  }
+  if (!is_minor) return alternate;
+  ValueRange minor = take_minimum(alternate, reference);
+  if (!is_count) minor.max_value = std::min(minor.max_value, 0.5);
+  return minor;
+}
+
+Error make_undecided_error(const MatrixPlan& plan, const RowFrequency& row,
+                           const FrequencyOption& option, ValueRange range) {
+  const std::string subject =
+      fmt::format("--{} cannot decide {}:{},", option.name, row.contig, row.position + 1);
+  const bool needs_frequency = !option.is_count && !is_missing_fraction(option);
+  if (plan.row_form != RowForm::kSplit && !needs_frequency &&
+      (row.absent_samples.other_row_count > 0 || row.absent_samples.has_split_allele)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} because a batch has its calls in another row; give --split-alleles",
+                      subject);
+  }
+  std::string_view cause =
+      "a batch that lacks the row has samples with an overlapping allele, or a filtered "
+      "overlapping record, which AN leaves out; bound AC with --min-ac or --max-ac instead, or "
+      "give "
+      "regions without the allele";
+  if (row.repeated_allele) {
+    cause =
+        "a batch lists the allele twice; give regions without the allele, or ingest the batch with "
+        "one record for it";
+  } else if (row.absent_samples.has_unknown_overlap) {
+    cause =
+        "the FORMAT/LEN blocks of a batch are examined only in the first bases of a long allele; "
+        "bound AC with --min-ac or --max-ac instead, or give regions without the allele";
+  } else if (row.absent_samples.has_uncallable_batch) {
+    cause =
+        "a batch with --unlisted reference lacks the row outside its callable regions or contigs, "
+        "so that AN leaves out its non-carriers; give regions that are callable in all selected "
+        "batches, select only the batches that cover the row, or bound AC with --min-ac or "
+        "--max-ac "
+        "instead";
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} whose value is between {:g} and {:g}, because {}", subject, range.min_value,
+                    range.max_value, cause);
 }
 
 Status check_bound_order(const std::optional<FrequencyBound>& minimum,
@@ -68,8 +139,27 @@ Status check_bound_order(const std::optional<FrequencyBound>& minimum,
 
 }  // namespace
 
+RepeatedAllele RepeatedAllele::sum_tallies(std::span<const Tally> tallies) {
+  std::map<uint32_t, RepeatedAllele> batches;
+  for (const auto [batch_index, copy_count, called_allele_count] : tallies) {
+    RepeatedAllele& batch = batches[batch_index];
+    batch.min_copy_count = std::max(batch.min_copy_count, copy_count);
+    batch.max_copy_count += copy_count;
+    batch.called_allele_count = std::max(batch.called_allele_count, called_allele_count);
+  }
+  RepeatedAllele sum;
+  for (const auto& [batch_index, batch] : batches) {
+    sum.min_copy_count += batch.min_copy_count;
+    sum.max_copy_count += std::min(batch.max_copy_count, batch.called_allele_count);
+    sum.called_allele_count += batch.called_allele_count;
+  }
+  return sum;
+}
+
 Result<bool> passes_frequency_filter(const MatrixPlan& plan, const RowFrequency& row) {
   if (!plan.frequency_filter.is_active()) return true;
+  const FrequencyOption* undecided_option = nullptr;
+  ValueRange undecided_range;
   for (const bool needs_frequency : {false, true}) {
     for (const FrequencyOption& option : kFrequencyOptions) {
       const std::optional<FrequencyBound>& bound = plan.frequency_filter.*option.bound;
@@ -77,12 +167,22 @@ Result<bool> passes_frequency_filter(const MatrixPlan& plan, const RowFrequency&
       if (needs_frequency != (bound->is_minor || !(option.is_count || is_missing_fraction(option))))
         continue;
       if (needs_frequency) FIDELIS_TRY(check_frequency_is_defined(plan, row, option.name));
-      const std::optional<double> value = measure_row(plan, row, option, bound->is_minor);
-      if (!value || (option.is_minimum ? *value < bound->value : *value > bound->value))
+      const std::optional<ValueRange> range =
+          is_missing_fraction(option)
+              ? measure_missing_fraction(plan, row)
+              : measure_alleles(plan, row, option.is_count, bound->is_minor);
+      const auto passes_bound = [&](double value) {
+        return option.is_minimum ? value >= bound->value : value <= bound->value;
+      };
+      if (!range || (!passes_bound(range->min_value) && !passes_bound(range->max_value)))
         return false;
+      if (passes_bound(range->min_value) && passes_bound(range->max_value)) continue;
+      undecided_option = &option;
+      undecided_range = *range;
     }
   }
-  return true;
+  if (undecided_option == nullptr) return true;
+  return make_undecided_error(plan, row, *undecided_option, undecided_range);
 }
 
 Status set_frequency_bound(std::string_view name, std::string_view text, FrequencyFilter& filter) {

@@ -6,6 +6,22 @@
 
 namespace fidelis {
 
+/// The counts of an allele that a batch lists twice, over the sources of all its rows.
+struct RepeatedAllele {
+  /// The counts of one source.
+  struct Tally {
+    uint32_t batch_index = 0;
+    uint32_t copy_count = 0;
+    uint32_t called_allele_count = 0;
+  };
+  static RepeatedAllele sum_tallies(std::span<const Tally> tallies);
+
+  /// The records of one batch may call the same copies, or different ones.
+  uint32_t min_copy_count = 0;
+  uint32_t max_copy_count = 0;
+  uint32_t called_allele_count = 0;
+};
+
 /// What a FrequencyFilter tests, over the selected samples.
 struct RowFrequency {
   std::string_view contig;
@@ -14,15 +30,17 @@ struct RowFrequency {
   uint32_t copy_count = 0;
   uint32_t called_allele_count = 0;
   AbsentSamples absent_samples;
-  /// The samples with a stored, derived or assumed call.
-  uint32_t called_sample_count = 0;
-  /// The count of the least frequent allele; needed only with several ALT alleles.
-  std::optional<uint32_t> minor_copy_count;
+  /// The samples whose stored, derived or assumed call has no missing allele.
+  uint32_t complete_call_count = 0;
+  /// The least AC; needed only with several ALT alleles.
+  std::optional<uint32_t> min_alternate_count;
+  /// If it is set, the bounds of AC and AF test these counts instead.
+  std::optional<RepeatedAllele> repeated_allele;
 };
 
 /// Whether `row` passes MatrixPlan::frequency_filter. A row with an AN of 0 fails a bound of AF.
-/// Errors: kFailedPrecondition where the row passes the bounds that do not need AF, and AF is
-/// undefined, except by an allele that a batch lists twice.
+/// Errors: kFailedPrecondition where no bound rejects the row, and one depends on calls that the
+/// row lacks.
 Result<bool> passes_frequency_filter(const MatrixPlan& plan, const RowFrequency& row);
 
 /// A member of FrequencyFilter, as users name it.

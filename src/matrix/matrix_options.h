@@ -95,4 +95,8 @@ inline constexpr const char* kUndeclaredBatchWarning =
     "without --unlisted lacks them; give --unlisted reference if the batches list every site that "
     "has a carrier, or else --unlisted missing";
 
+inline constexpr const char* kBiasedPgenWarning =
+    "PLINK 2 computes a biased frequency for some rows, because a batch lists their allele twice, "
+    "or lacks them outside its callable regions; `count` gives those rows no AF";
+
 }  // namespace fidelis

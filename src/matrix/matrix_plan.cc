@@ -30,12 +30,15 @@ bool has_info_key(const proto::Manifest& manifest, std::string_view name) {
 BatchRules::BatchRules(const std::shared_ptr<const proto::Manifest>& manifest,
                        const std::vector<uint32_t>& sample_indexes, const MatrixOptions& options)
     : schema(make_record_schema(*manifest, options.mask)),
+      ploidies(*manifest, sample_indexes),
       sample_count(static_cast<uint32_t>(sample_indexes.size())),
       unlisted(options.unlisted ? options.unlisted : get_declaration(*manifest)),
-      has_fixed_sites(get_declaration(*manifest) == Unlisted::kMissing),
+      has_fixed_sites((has_batch_profile(*manifest) ? get_declaration(*manifest)
+                                                    : options.unlisted) == Unlisted::kMissing),
       has_one_sample(std::ranges::equal(manifest->sample_group_starts(), std::array{0U, 1U})),
       is_fully_phased(manifest->is_fully_phased()),
       has_reference_blocks(manifest->has_reference_blocks()),
+      is_block_flag_known(has_batch_profile(*manifest)),
       may_have_reference_blocks(has_reference_blocks || schema.fields.block_length ||
                                 has_info_key(*manifest, "END")),
       manifest_(manifest) {
@@ -53,21 +56,25 @@ BatchRules::BatchRules(const std::shared_ptr<const proto::Manifest>& manifest,
 }
 
 bool BatchRules::is_reference_block(const Record& record) const {
-  const bool may_be_locus = !has_reference_blocks && has_batch_profile(*manifest_) &&
+  const bool may_be_locus = !has_reference_blocks && is_block_flag_known &&
                             record.sites.allele_counts[record.site_index] == 1 &&
                             !record.has_block_length();
   return !may_be_locus && record.is_reference_block();
+}
+
+bool BatchRules::declares_block_allele() const {
+  const auto has_line = [&](std::string_view prefix) {
+    return manifest_->header_text().find(prefix) != std::string::npos;
+  };
+  return has_line("##ALT=<ID=NON_REF") || has_line("##ALT=<ID=*");
 }
 
 void BatchRules::select_coverage_fields(RowForm row_form) {
   CallFields& fields = schema.fields;
   // A gVCF may have a record per base, without END. A joint call keeps the header of its gVCFs,
   // to which GenotypeGVCFs adds RGQ.
-  const auto has_line = [&](std::string_view prefix) {
-    return manifest_->header_text().find(prefix) != std::string::npos;
-  };
   const bool is_joint_call = !has_one_sample && find_field_id(*manifest_, "RGQ").has_value();
-  const bool is_gvcf = !is_joint_call && (has_line("##ALT=<ID=NON_REF") || has_line("##ALT=<ID=*"));
+  const bool is_gvcf = !is_joint_call && declares_block_allele();
   if (!has_reference_blocks && !fields.block_length && !is_gvcf) return;
   fields.coverage_min_depth = find_field_id(*manifest_, kMinDepthFieldName);
   fields.coverage_depth = find_field_id(*manifest_, "DP");
@@ -121,6 +128,22 @@ bool BatchRules::has_listed_filter(const SiteBlock& sites, uint32_t site_index) 
 
 bool BatchRules::block_passes_filters(const SiteBlock& sites, uint32_t site_index) const {
   return passes_filters(sites, site_index) || read_filters(sites, site_index).data.empty();
+}
+
+uint32_t MatrixPlan::count_contig_samples(std::string_view contig) const {
+  if (!PloidyZones(contig, 0).is_chromosome_y()) return sample_count;
+  uint32_t count = 0;
+  for (const BatchRules& batch : batches) count += batch.ploidies.get_chromosome_y_sample_count();
+  return count;
+}
+
+uint8_t MatrixPlan::find_uncalled_ploidy(uint32_t contig_index, int64_t position) const {
+  const proto::Contig& contig = contigs[contig_index];
+  uint8_t ploidy = kUnknownPloidy;
+  for (const BatchRules& batch : batches)
+    ploidy = std::max(ploidy, batch.ploidies.find_max_ploidy(contig, position));
+  if (ploidy != kUnknownPloidy) return ploidy;
+  return PloidyZones(contig.name(), 0).is_chromosome_y() ? 1 : 2;
 }
 
 bool MatrixPlan::has_block_lengths() const {

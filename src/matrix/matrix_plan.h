@@ -13,6 +13,7 @@
 #include "matrix/record.h"
 #include "matrix/reference_assumption.h"
 #include "matrix/row_block.h"
+#include "matrix/sample_ploidies.h"
 #include "matrix/span_reader.h"
 #include "model/shard.h"
 
@@ -36,9 +37,13 @@ class BatchRules {
   /// False when the header defines none of the filter names.
   bool may_pass_filters() const { return !filter_indexes_ || !filter_indexes_->empty(); }
 
+  /// Whether the header declares <NON_REF> or <*>.
+  bool declares_block_allele() const;
+
   /// Whether a record with a structural allele may start in `range` of `contig`.
   bool may_have_structural_start(std::string_view contig, PositionRange range) const;
 
+  const std::string& get_name() const { return manifest_->batch_name(); }
   Error add_batch_name(const Error& error) const;
   /// As the functions of these names, with the batch's name in their errors.
   Result<FieldCells> read_genotypes(const CellBlock& cells, uint32_t site_index,
@@ -55,19 +60,26 @@ class BatchRules {
   void select_coverage_fields(RowForm row_form);
 
   RecordSchema schema;
+  SamplePloidies ploidies;
   /// 0 for a batch that only contributes rows.
   uint32_t sample_count = 0;
   /// The query's value, or else the batch's; absent when neither has one.
   std::optional<Unlisted> unlisted;
   /// Set when `unlisted` is kReference.
   std::shared_ptr<const ReferenceAssumption> assumption;
-  /// Whether the batch was ingested with Unlisted::kMissing, whatever the query's value.
+  /// Whether the batch was ingested with Unlisted::kMissing, whatever the query's value. For a
+  /// batch of a version without declarations, the query's value counts.
   bool has_fixed_sites = false;
   /// Whether the batch was ingested with one sample, whose FORMAT/LEN is then the record's span.
   bool has_one_sample = false;
   /// Its derived and assumed calls are then phased too.
   bool is_fully_phased = false;
   bool has_reference_blocks = false;
+  /// False while the manifest lacks that flag, and the records have not been probed for it.
+  bool is_block_flag_known = false;
+  /// Whether the batch has blocks despite Unlisted::kReference, and they may be monomorphic loci,
+  /// so that the samples between them may be reference.
+  bool has_ambiguous_blocks = false;
   /// Also true where only the header tells: for FORMAT/LEN, for a monomorphic locus, and for a
   /// manifest without a profile.
   bool may_have_reference_blocks = false;
@@ -106,6 +118,13 @@ struct MatrixPlan {
   mutable std::optional<RegionSet> candidate_positions;
   /// Set once a row has left AF undefined for lack of a declaration.
   mutable std::atomic<bool> has_undeclared_cells = false;
+  /// Set once a PGEN has a row whose missing calls bias its frequency, as by kBiasedPgenWarning.
+  mutable std::atomic<bool> has_biased_pgen_rows = false;
+
+  /// Returns the number of selected samples that have the contig.
+  uint32_t count_contig_samples(std::string_view contig) const;
+  /// Returns the ploidy of a row in which no selected sample has a call.
+  uint8_t find_uncalled_ploidy(uint32_t contig_index, int64_t position) const;
 
   /// Whether a sample's call in a record's row may be in an earlier record, with FORMAT/LEN.
   bool has_block_lengths() const;

@@ -9,6 +9,7 @@
 
 namespace fidelis {
 
+struct AlleleRow;
 struct NormalizedAllele;
 
 /// In an allele map, an ALT allele that a split row leaves out.
@@ -58,6 +59,8 @@ struct MatrixRow {
   Bytes alleles;
   /// The only ALT allele of a split row, and otherwise null.
   const NormalizedAllele* split_allele = nullptr;
+  /// Set for a split row whose allele has further rows.
+  const AlleleRow* repeated_allele = nullptr;
 };
 
 inline const SiteBlock& get_sites(const RowBlock& block, const SiteSource& source) {

@@ -5,6 +5,7 @@
 #include "matrix/allele_merge.h"
 #include "matrix/allele_split.h"
 #include "matrix/local_alleles.h"
+#include "matrix/reference_conflict.h"
 
 namespace fidelis {
 namespace {
@@ -91,7 +92,9 @@ Status visit_merged_rows(const MatrixPlan& plan, const RowBlock& block,
 Status visit_split_rows(const MatrixPlan& plan, const RowBlock& block,
                         const RowVisitor& visit_row) {
   MatrixRow row{.allele_count = 2};
-  for (const auto& [allele, sources] : split_alleles(plan, block)) {
+  for (const AlleleRow& allele_row : split_alleles(plan, block)) {
+    const auto& [allele, sources, repeated_sources] = allele_row;
+    row.repeated_allele = repeated_sources.empty() ? nullptr : &allele_row;
     row.position = allele.position;
     row.reference_length = static_cast<uint32_t>(allele.end - allele.position);
     row.split_allele = &allele;
@@ -113,6 +116,7 @@ Status visit_split_rows(const MatrixPlan& plan, const RowBlock& block,
 
 Status visit_matrix_rows(const MatrixPlan& plan, const RowBlock& block,
                          const RowVisitor& visit_row) {
+  FIDELIS_TRY(check_block_references(plan, block));
   if (plan.row_form == RowForm::kSplit) return visit_split_rows(plan, block, visit_row);
   return plan.row_form == RowForm::kMerged ? visit_merged_rows(plan, block, visit_row)
                                            : visit_stored_rows(plan, block, visit_row);

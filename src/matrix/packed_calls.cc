@@ -185,8 +185,7 @@ class WordDeriver {
 
   void set_calls(Position word, uint64_t samples, DerivedCall call) {
     if (call.called_count == 0) return;
-    const uint32_t sample_count = std::popcount(samples);
-    tally_.add_tally({sample_count, sample_count * call.called_count});
+    tally_.add_tally(call.tally_copies(std::popcount(samples)));
     if (call.called_count < call.ploidy || call.ploidy > 2) return list_calls(word, samples, call);
     GenotypeWord& output = output_.words[word.index];
     (call.ploidy == 2 ? output.diploid : output.flags) |= samples;

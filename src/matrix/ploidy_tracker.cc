@@ -16,9 +16,21 @@ namespace {
 /// calls inside a deletion.
 constexpr int64_t kMinAgreementPercent = 90;
 
+/// Returns 0 for a cell without a called allele.
+size_t measure_ploidy(const TypedValue& codes, size_t sample_index) {
+  const size_t width = codes.shape.value_count;
+  size_t ploidy = 0;
+  bool is_called = false;
+  for (; ploidy < width; ++ploidy) {
+    const int32_t code = codes.get_integer((sample_index * width) + ploidy);
+    if (code == kEndOfVectorInt32) break;
+    is_called |= decode_allele(code) >= 0;
+  }
+  return is_called ? ploidy : 0;
+}
+
 /// Writes the ploidy of each cell, and kUnknownPloidy for one without a called allele.
 void measure_ploidies(const TypedValue& codes, std::span<uint8_t> ploidies) {
-  const size_t width = codes.shape.value_count;
   if (codes.shape == FieldShape{ValueType::kInt8, 2}) {
     // The same result, in a form that is vectorized.
     const auto* __restrict const input = reinterpret_cast<const int8_t*>(codes.data.data());
@@ -30,16 +42,8 @@ void measure_ploidies(const TypedValue& codes, std::span<uint8_t> ploidies) {
     }
     return;
   }
-  for (size_t sample = 0; sample < ploidies.size(); ++sample) {
-    size_t ploidy = 0;
-    bool is_called = false;
-    for (; ploidy < width; ++ploidy) {
-      const int32_t code = codes.get_integer((sample * width) + ploidy);
-      if (code == kEndOfVectorInt32) break;
-      is_called |= decode_allele(code) >= 0;
-    }
-    ploidies[sample] = is_called ? ploidy : kUnknownPloidy;
-  }
+  for (size_t sample = 0; sample < ploidies.size(); ++sample)
+    ploidies[sample] = measure_ploidy(codes, sample);
 }
 
 /// False may also mean that the codes are wider than int8.
@@ -78,14 +82,29 @@ PloidyTracker::PloidyTracker(const PloidyZones& zones, PositionRange zone, uint3
       sample_runs_(zones.has_unknown_borders() ? sample_count : 0) {}
 
 void PloidyTracker::add_genotypes(int64_t position, const TypedValue& codes) {
-  if (codes.data.empty() || codes.shape.value_count > UINT8_MAX) return;
-  const auto record_ploidy = static_cast<uint8_t>(codes.shape.value_count);
+  if (codes.data.empty()) return;
   if (record_count_++ == 0) first_position_ = position;
+  if (codes.shape.value_count > UINT8_MAX) return add_wide_genotypes(position, codes);
+  const auto record_ploidy = static_cast<uint8_t>(codes.shape.value_count);
   ++cell_counts_[record_ploidy].common_count;
   if (zones_.is_autosome() && has_only_called_alleles(codes)) return;
   ploidies_.resize(sample_count_);
   measure_ploidies(codes, ploidies_);
   correct_counts(record_ploidy);
+  extend_runs(position);
+}
+
+void PloidyTracker::add_wide_genotypes(int64_t position, const TypedValue& codes) {
+  ploidies_.resize(sample_count_);
+  for (size_t sample = 0; sample < sample_count_; ++sample) {
+    const size_t ploidy = measure_ploidy(codes, sample);
+    ploidies_[sample] = ploidy > UINT8_MAX ? kUnknownPloidy : ploidy;
+    if (ploidy == 0) continue;
+    // Unlike a no-call, a call of a higher ploidy counts against the default.
+    std::vector<int32_t>& corrections = cell_counts_[ploidies_[sample]].corrections;
+    corrections.resize(sample_count_);
+    ++corrections[sample];
+  }
   extend_runs(position);
 }
 

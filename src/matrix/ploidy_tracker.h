@@ -66,6 +66,8 @@ class PloidyTracker {
   };
 
   int64_t count_calls(uint32_t sample_index) const;
+  /// For cells of over 255 values, whose ploidy a manifest records as unknown.
+  void add_wide_genotypes(int64_t position, const TypedValue& codes);
   void correct_counts(uint8_t record_ploidy);
   void extend_runs(int64_t position);
   /// Returns false when the runs of the sample do not describe it.

@@ -73,7 +73,7 @@ bool has_block_end(const Record& record) {
 }  // namespace
 
 int64_t Record::get_variant_end() const {
-  if (!has_block_length() || !has_specified_allele(sites, site_index)) return get_end();
+  if (!has_block_length() || !has_specified_allele()) return get_end();
   SpanKeys keys = schema.span_keys;
   if (has_block_end(*this)) keys.end_key_index = -1;
   const int64_t end = get_position() + std::max(1U, measure_span(sites, site_index, keys));
@@ -88,6 +88,17 @@ int64_t Record::get_reference_end() const {
   ByteReader reader(sites.alleles.get_value(site_index));
   return std::min(get_end(),
                   get_position() + std::max<int64_t>(1, std::ssize(read_allele(reader))));
+}
+
+bool Record::has_specified_allele() const {
+  return fidelis::has_specified_allele(sites, site_index);
+}
+
+bool Record::has_genotypes() const {
+  return std::ranges::any_of(sites.get_format(site_index), [&](const RecordField& field) {
+    return field.field_id == schema.fields.genotype ||
+           field.field_id == schema.fields.local_genotype;
+  });
 }
 
 bool Record::has_block_length() const {
@@ -106,8 +117,7 @@ bool Record::has_block_alleles() const {
 
 bool Record::is_reference_block() const {
   const uint16_t pair_count = sites.structural_info.pair_counts[site_index];
-  if ((pair_count == 0 && !has_block_length()) || has_specified_allele(sites, site_index))
-    return false;
+  if ((pair_count == 0 && !has_block_length()) || has_specified_allele()) return false;
   const bool is_trimmed_variant = pair_count > 1 && sites.allele_counts[site_index] == 1;
   return has_block_length() ||
          (!is_trimmed_variant && read_end(sites, site_index, schema.span_keys));

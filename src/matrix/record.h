@@ -26,6 +26,10 @@ struct Record {
   /// The end of the bases of REF, which END and SVLEN do not extend.
   int64_t get_reference_end() const;
 
+  /// Whether an ALT allele is other than ".", <*>, <NON_REF> and <X>.
+  bool has_specified_allele() const;
+  /// Whether it has GT or LGT.
+  bool has_genotypes() const;
   /// Whether it has FORMAT/LEN.
   bool has_block_length() const;
   /// Whether ALT is "." or lists <*> or <NON_REF>, so that the FORMAT/LEN of any call is a block.

@@ -36,10 +36,11 @@ CallFields find_call_fields(
     const std::function<std::optional<FieldId>(std::string_view)>& find_field) {
   CallFields fields{.genotype = find_field(kGenotypeFieldName),
                     .local_genotype = find_field("LGT"),
+                    .local_allele_lists = {find_field("LA"), find_field("LAA")},
                     .block_length = find_field("LEN")};
   if (fields.local_genotype) {
-    fields.local_alleles = find_field("LA");
-    fields.local_alternates = find_field("LAA");
+    fields.local_alleles = fields.local_allele_lists[0];
+    fields.local_alternates = fields.local_allele_lists[1];
   }
   return fields;
 }

@@ -30,6 +30,8 @@ struct CallFields {
   std::optional<FieldId> local_genotype;
   std::optional<FieldId> local_alleles;
   std::optional<FieldId> local_alternates;
+  /// LA and LAA, also without LGT. No call then needs them, but the other local fields do.
+  std::array<std::optional<FieldId>, 2> local_allele_lists;
   /// LEN.
   std::optional<FieldId> block_length;
   /// MIN_DP and DP, where cells are derived from the batch's blocks. The first of them that a call

@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace fidelis {
+namespace {
+
+uint64_t find_contig_length(const proto::Manifest& manifest, std::string_view name) {
+  const auto contig = std::ranges::find(manifest.contigs(), name, &proto::Contig::name);
+  return contig == manifest.contigs().end() ? 0 : contig->length();
+}
+
+}  // namespace
 
 bool ReferenceAssumption::Contig::is_callable(PositionRange range) const {
   if (!callable_bounds) return true;
@@ -29,9 +37,16 @@ ReferenceAssumption::ReferenceAssumption(std::shared_ptr<const proto::Manifest> 
     }
   }
   for (const proto::ContigRanges& ranges : manifest_->callable_ranges()) {
-    if (const auto contig = contigs_.find(ranges.contig()); contig != contigs_.end()) {
-      contig->second.callable_bounds.emplace(ranges.bounds().data(), ranges.bounds().size());
+    auto contig = contigs_.find(ranges.contig());
+    if (contig == contigs_.end()) {
+      // Only the zones of chrX depend on the length.
+      PloidyZones zones(ranges.contig(), 0);
+      if (zones.is_chromosome_x())
+        zones = {ranges.contig(), find_contig_length(*manifest_, ranges.contig())};
+      contig =
+          contigs_.emplace(ranges.contig(), Contig{.zones = zones, .has_records = false}).first;
     }
+    contig->second.callable_bounds.emplace(ranges.bounds().data(), ranges.bounds().size());
   }
   for (const proto::PloidyZone& zone : manifest_->ploidy_zones()) {
     if (const auto contig = contigs_.find(zone.contig()); contig != contigs_.end()) {

@@ -26,13 +26,14 @@ inline uint8_t get_zone_ploidy(const proto::PloidyZone& zone, uint32_t sample_in
 /// Where, and with which ploidies, the unlisted cells of one batch are reference. Thread-safe.
 class ReferenceAssumption {
  public:
-  /// A contig on which the batch has records.
+  /// A contig on which the batch has records or callable ranges.
   struct Contig {
     PloidyZones zones;
     /// Absent for no limit; as proto::ContigRanges::bounds.
     std::optional<std::span<const int64_t>> callable_bounds;
     /// By the start of the zone.
     std::map<int64_t, const proto::PloidyZone*> recorded_zones;
+    bool has_records = true;
 
     bool is_callable(PositionRange range) const;
   };
@@ -46,7 +47,7 @@ class ReferenceAssumption {
   ReferenceAssumption(std::shared_ptr<const proto::Manifest> manifest,
                       std::vector<uint32_t> sample_indexes);
 
-  /// Returns null when the batch has no record on the contig.
+  /// Returns null when the batch has neither on the contig.
   const Contig* find_contig(std::string_view name) const;
   CallRange find_calls(const Contig& contig, int64_t position) const;
   /// Whether `calls` lives as long as this object, so that output may refer to its cells.

@@ -4,6 +4,7 @@
 #include <cctype>
 
 #include "codec/typed_value.h"
+#include "matrix/matrix_plan.h"
 
 namespace fidelis {
 namespace {
@@ -39,6 +40,35 @@ std::optional<ReferenceConflict> find_reference_conflict(const SiteBlock& own,
     }
   }
   return std::nullopt;
+}
+
+Status check_block_references(const MatrixPlan& plan, const RowBlock& block) {
+  if (!plan.derives_cells()) return {};
+  // The first record of each of the current position's rows, whose other records have its REF.
+  std::vector<std::pair<uint32_t, std::string_view>> references;
+  int64_t current_position = 0;
+  for (uint32_t row_index = 0; row_index < block.row_count; ++row_index) {
+    uint32_t batch_index = 0;
+    while (block.batches[batch_index].site_indexes[row_index] == kNoSite) ++batch_index;
+    const BatchRows& rows = block.batches[batch_index];
+    const int64_t position = rows.sites->positions[rows.site_indexes[row_index]];
+    const std::string_view reference = get_reference(*rows.sites, rows.site_indexes[row_index]);
+    if (std::exchange(current_position, position) != position) references.clear();
+    for (const auto& [other_index, other_reference] : references) {
+      if (other_index == batch_index || are_references_compatible(reference, other_reference) ||
+          !block.owns_position(position))
+        continue;
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "{}:{} has REF={:.20} in batch \"{}\" and REF={:.20} in batch \"{}\", so they "
+          "were called on different references; select only one of them, and withdraw the wrong "
+          "one",
+          plan.contigs[block.contig_index].name(), position + 1, other_reference,
+          plan.batches[other_index].get_name(), reference, plan.batches[batch_index].get_name());
+    }
+    references.emplace_back(batch_index, reference);
+  }
+  return {};
 }
 
 }  // namespace fidelis

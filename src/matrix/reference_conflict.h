@@ -4,9 +4,13 @@
 #include <optional>
 #include <string_view>
 
+#include "base/result.h"
 #include "codec/site_block.h"
 
 namespace fidelis {
+
+struct MatrixPlan;
+struct RowBlock;
 
 /// The alleles point into the compared blocks.
 struct ReferenceConflict {
@@ -21,5 +25,9 @@ struct ReferenceConflict {
 /// the allele column, and `other` is not empty.
 std::optional<ReferenceConflict> find_reference_conflict(const SiteBlock& own,
                                                          const SiteBlock& other);
+
+/// An ingest cannot compare its records with those of a batch that is damaged at the time.
+/// Errors: kFailedPrecondition if the query derives cells, and two batches disagree in `block`.
+Status check_block_references(const MatrixPlan& plan, const RowBlock& block);
 
 }  // namespace fidelis

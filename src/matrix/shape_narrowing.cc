@@ -103,7 +103,7 @@ bool has_any_value(const FieldCells& cells, uint32_t sample_count) {
 
 bool is_omissible_field(const CallFields& fields, FieldId field_id) {
   return field_id != fields.genotype && field_id != fields.local_genotype &&
-         field_id != fields.local_alleles && field_id != fields.local_alternates &&
+         std::ranges::count(fields.local_allele_lists, field_id) == 0 &&
          field_id != fields.block_length;
 }
 
@@ -135,8 +135,10 @@ void omit_fields(BatchRows& rows, const CallFields& fields,
 void omit_unused_fields(BatchRows& rows, const CallFields& fields, uint32_t withdrawal_count,
                         bool has_all_samples) {
   omit_fields(rows, fields, [&](uint32_t site_index, const RecordField& field) {
+    // Earlier versions marked LA and LAA in a batch without LGT.
+    if (!is_omissible_field(fields, field.field_id)) return false;
     if (is_removed_field(field, withdrawal_count)) return true;
-    return has_all_samples && is_omissible_field(fields, field.field_id) &&
+    return has_all_samples &&
            !has_any_value(find_field_cells(rows.cells, site_index, field.field_id),
                           rows.cells.sample_count);
   });

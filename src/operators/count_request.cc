@@ -29,7 +29,9 @@ void encode_evidence(const Evidence& evidence, proto::Evidence& encoded) {
   encoded.set_start(evidence.start);
   encoded.set_end(evidence.end);
   encoded.set_uses_length(evidence.uses_length);
-  encoded.set_overlapping_alleles(static_cast<int64_t>(evidence.overlapping_alleles));
+  encoded.set_overlapping_alleles(static_cast<int64_t>(evidence.overlapping_alleles.bits));
+  const std::vector<uint32_t>& high_indexes = evidence.overlapping_alleles.high_indexes;
+  encoded.mutable_high_allele_indexes()->Assign(high_indexes.begin(), high_indexes.end());
   encoded.set_is_length_only(evidence.is_length_only);
   encoded.set_ignores_carrier_lengths(evidence.ignores_carrier_lengths);
 }
@@ -39,7 +41,8 @@ Evidence decode_evidence(const proto::Evidence& encoded) {
           std::min(encoded.start(), kMaxOffset),
           encoded.end(),
           encoded.uses_length(),
-          static_cast<uint64_t>(encoded.overlapping_alleles()),
+          {static_cast<uint64_t>(encoded.overlapping_alleles()),
+           {encoded.high_allele_indexes().begin(), encoded.high_allele_indexes().end()}},
           encoded.is_length_only(),
           encoded.ignores_carrier_lengths()};
 }

@@ -31,16 +31,19 @@ class SiteCounter {
       alleles_[0].add_tally({tally.count_alternates(), tally.heterozygous_count,
                              tally.homozygous_count, tally.hemizygous_count});
     }
-    for (std::span<const ListedCode> codes = row.listed_codes; !codes.empty();)
+    for (std::span<const ListedCode> codes = row.listed_codes; !codes.empty();) {
+      const std::span<const ListedCode> cell = take_listed_cell(codes);
       add_cell(
-          take_listed_cell(codes), [](ListedCode value) { return decode_allele(value.code); }, 1);
+          cell, trim_listed_cell(cell).size(),
+          [](ListedCode value) { return decode_allele(value.code); }, 1);
+    }
     if (carriers_ == nullptr) return;
     for (uint32_t index = 0; index < alleles_.size(); ++index)
       append_carriers(row, index + 1, first_sample_index_, carriers_[index]);
   }
 
   /// Adds `call_count` copies of `cell`. `read_allele` returns the allele index of its elements.
-  void add_cell(const auto& cell, const auto& read_allele, uint32_t call_count) {
+  void add_cell(const auto& cell, size_t ploidy, const auto& read_allele, uint32_t call_count) {
     const auto get_allele = [&](const auto& value) {
       const int32_t allele = read_allele(value);
       return allele <= std::ssize(alleles_) ? allele : -1;
@@ -48,7 +51,8 @@ class SiteCounter {
     const auto called_count = static_cast<uint32_t>(
         std::ranges::count_if(cell, [](int32_t allele) { return allele >= 0; }, get_allele));
     const auto count_calls_if = [=](bool condition) { return condition ? call_count : 0; };
-    site_.add_tally({count_calls_if(called_count != 0), call_count * called_count});
+    site_.add_tally({count_calls_if(called_count != 0), call_count * called_count,
+                     count_calls_if(called_count != 0 && called_count < ploidy)});
     for (auto value = cell.begin(); value != cell.end(); ++value) {
       const int32_t allele = get_allele(*value);
       if (allele <= 0 || std::ranges::find(cell, allele, get_allele) != value) continue;
@@ -96,7 +100,21 @@ void GenotypeCounts::add_genotypes(uint32_t site_index, const PackedRow& row) {
 
 void GenotypeCounts::add_equal_calls(uint32_t site_index, std::span<const int32_t> allele_indexes,
                                      uint32_t call_count) {
-  SiteCounter(*this, site_index, 0).add_cell(allele_indexes, std::identity(), call_count);
+  SiteCounter(*this, site_index, 0)
+      .add_cell(allele_indexes, allele_indexes.size(), std::identity(), call_count);
+}
+
+void GenotypeCounts::select_sites(std::span<const size_t> site_indexes) {
+  GenotypeCounts source = std::exchange(*this, GenotypeCounts({}, false));
+  for (const size_t site : site_indexes) {
+    sites.push_back(source.sites[site]);
+    for (size_t allele = source.allele_offsets[site]; allele < source.allele_offsets[site + 1];
+         ++allele) {
+      alleles.push_back(source.alleles[allele]);
+      if (!source.carriers.empty()) carriers.push_back(std::move(source.carriers[allele]));
+    }
+    allele_offsets.push_back(alleles.size());
+  }
 }
 
 void append_carriers(const PackedRow& row, uint32_t allele_index, uint32_t first_sample_index,

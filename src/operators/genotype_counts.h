@@ -50,6 +50,9 @@ struct GenotypeCounts {
   void add_equal_calls(uint32_t site_index, std::span<const int32_t> allele_indexes,
                        uint32_t call_count);
 
+  /// Keeps only the sites `site_indexes`, which are distinct, in that order.
+  void select_sites(std::span<const size_t> site_indexes);
+
   bool operator==(const GenotypeCounts&) const = default;
 
   std::vector<SiteTally> sites;

@@ -109,7 +109,7 @@ SiteTally PageCounter::tally_derivation(const Derivation& derivation, uint32_t s
         cell < site_calls_.size() ? site_calls_[cell].call_count : remaining_count;
     remaining_count -= call_count;
     const DerivedCall call = derive_call(derivation, {&cells, 1}, {}, cell, assumed_call);
-    if (call.called_count > 0) tally.add_tally({call_count, call_count * call.called_count});
+    tally.add_tally(call.tally_copies(call_count));
   }
   return tally;
 }

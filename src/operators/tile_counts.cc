@@ -16,10 +16,14 @@ int32_t count_extra_alleles(const SiteTally& site) {
 }
 
 SiteTally decode_tally(CountedRectangle rectangle, uint32_t missing_count,
-                       int32_t extra_allele_count) {
+                       int32_t extra_allele_count, uint32_t partial_call_count) {
   const uint32_t called_count = rectangle.sample_count - missing_count;
-  return {called_count, (2 * called_count) + extra_allele_count};
+  return {called_count, (2 * called_count) + extra_allele_count, partial_call_count};
 }
+
+bool fits_column(const auto& column, int size) { return column.empty() || column.size() == size; }
+
+auto get_value(const auto& column, int index) { return column.empty() ? 0 : column[index]; }
 
 Error make_mismatch_error(CountedRectangle rectangle) {
   return make_error(ErrorCode::kCorruption,
@@ -58,6 +62,7 @@ void append_tile_counts(const GenotypeCounts& counts, uint32_t sample_count,
   for (const SiteTally& site : counts.sites) {
     encoded.add_missing_sample_counts(sample_count - site.called_sample_count);
     encoded.add_extra_allele_counts(count_extra_alleles(site));
+    encoded.add_partial_call_counts(site.partial_call_count);
   }
   for (const AlleleTally& allele : counts.alleles) {
     encoded.add_heterozygous_counts(allele.heterozygous_count);
@@ -79,6 +84,8 @@ void drop_zero_columns(proto::TileCounts& encoded) {
   drop_column(encoded.mutable_extra_allele_counts());
   drop_column(encoded.mutable_hemizygous_counts());
   drop_column(encoded.mutable_extra_copy_counts());
+  drop_column(encoded.mutable_partial_call_counts());
+  drop_column(encoded.mutable_derived_partial_call_counts());
   for (proto::TileCounts& group : *encoded.mutable_groups()) drop_zero_columns(group);
 }
 
@@ -87,6 +94,7 @@ void append_derived_counts(std::span<const SiteTally> tallies, uint32_t sample_c
   for (const SiteTally& tally : tallies) {
     encoded.add_derived_missing_sample_counts(sample_count - tally.called_sample_count);
     encoded.add_derived_extra_allele_counts(count_extra_alleles(tally));
+    encoded.add_derived_partial_call_counts(tally.partial_call_count);
   }
 }
 
@@ -95,12 +103,14 @@ Result<std::vector<SiteTally>> read_derived_counts(const proto::TileCounts& enco
                                                    size_t derivation_count) {
   std::vector<SiteTally> tallies(derivation_count);
   if (encoded.derived_missing_sample_counts_size() != std::ssize(tallies) ||
-      encoded.derived_extra_allele_counts_size() != std::ssize(tallies)) {
+      encoded.derived_extra_allele_counts_size() != std::ssize(tallies) ||
+      !fits_column(encoded.derived_partial_call_counts(), static_cast<int>(tallies.size()))) {
     return make_mismatch_error(rectangle);
   }
   for (int index = 0; index < std::ssize(tallies); ++index) {
     tallies[index] = decode_tally(rectangle, encoded.derived_missing_sample_counts(index),
-                                  encoded.derived_extra_allele_counts(index));
+                                  encoded.derived_extra_allele_counts(index),
+                                  get_value(encoded.derived_partial_call_counts(), index));
   }
   return tallies;
 }
@@ -111,14 +121,9 @@ Status add_tile_counts(const proto::TileCounts& encoded, CountedRectangle rectan
   const uint32_t first_allele = counts.allele_offsets[rectangle.first_site_index];
   const auto allele_count = static_cast<int>(
       counts.allele_offsets[rectangle.first_site_index + rectangle.site_count] - first_allele);
-  const auto fits_column = [](const auto& column, int size) {
-    return column.empty() || column.size() == size;
-  };
-  const auto get_value = [](const auto& column, int index) {
-    return column.empty() ? 0 : column[index];
-  };
   if (encoded.missing_sample_counts_size() != site_count ||
       !fits_column(encoded.extra_allele_counts(), site_count) ||
+      !fits_column(encoded.partial_call_counts(), site_count) ||
       encoded.heterozygous_counts_size() != allele_count ||
       encoded.homozygous_counts_size() != allele_count ||
       !fits_column(encoded.hemizygous_counts(), allele_count) ||
@@ -128,7 +133,8 @@ Status add_tile_counts(const proto::TileCounts& encoded, CountedRectangle rectan
   for (int index = 0; index < site_count; ++index) {
     counts.sites[rectangle.first_site_index + index].add_tally(
         decode_tally(rectangle, encoded.missing_sample_counts(index),
-                     get_value(encoded.extra_allele_counts(), index)));
+                     get_value(encoded.extra_allele_counts(), index),
+                     get_value(encoded.partial_call_counts(), index)));
   }
   int gap_index = 0;
   for (int index = 0; index < allele_count; ++index) {

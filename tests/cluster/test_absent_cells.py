@@ -98,9 +98,9 @@ def test_nothing_is_assumed_against_the_evidence(batches):
     ]
     batches.add_batch(records, DECLARATION)
     assert batches.view_cells() == [
-        "10 A ./. 0/1 ./. 0/0",
+        "10 A 0/0 0/1 ./. 0/0",
         "12 T 0/1 ./. ./. 0/0",
-        "19 T 0/1 0/0 0/0 ./.",
+        "19 T 0/1 0/0 0/0 0/0",
         "20 C ./. 0/0 0/0 0/1",
         "100 <DEL> 0/0 1/1 ./. 0/0",
         "150 G 0/1 ./. 0/0 0/0",
@@ -109,8 +109,8 @@ def test_nothing_is_assumed_against_the_evidence(batches):
     ]
     assert batches.count_alleles("-r", "chr1:150,chr2") == [
         "100 <DEL> 2 6 0.333333 1 0 0 1",
-        "150 G 1 6 0.166667 1 0 0 2",
-        "5 G 1 2 0.5 0 3 0 0",
+        "150 G 1 6 . 1 0 0 2",
+        "5 G 1 2 . 0 3 0 0",
     ]
 
 
@@ -119,7 +119,7 @@ def test_small_variant_does_not_hide_a_carrier_of_an_overlapping_structural_one(
     batches.add_batch(["100 A G . . GT 0/0 0/0", "100 A <DEL> . END=510 GT 1/1 0/0"], DECLARATION)
     for form in ([], ["--merge-alleles"], ["--split-alleles"]):
         assert batches.view_cells(*form)[0] == "100 <DEL> 0/1 ./. 0/0"
-    assert batches.count_alleles()[0] == "100 <DEL> 1 4 0.25 1 0 0 1"
+    assert batches.count_alleles()[0] == "100 <DEL> 1 4 . 1 0 0 1"
 
 
 def test_carrier_of_an_allele_far_inside_a_long_one_is_not_assumed(batches):
@@ -127,7 +127,7 @@ def test_carrier_of_an_allele_far_inside_a_long_one_is_not_assumed(batches):
     batches.add_batch(["1300 C <DEL> . END=5000 GT 1/1"], DECLARATION)
     for form in ([], ["--merge-alleles"], ["--split-alleles"]):
         assert batches.view_cells(*form)[0] == "1000 <DEL> 0/1 ./."
-    assert batches.count_alleles()[0] == "1000 <DEL> 1 2 0.5 1 0 0 0"
+    assert batches.count_alleles()[0] == "1000 <DEL> 1 2 . 1 0 0 0"
 
 
 def test_callable_regions_limit_the_assumption(batches, tmp_path):
@@ -151,7 +151,7 @@ def test_filters_act_on_each_batch_before_the_merge(batches):
         assert batches.view_cells("-f", "PASS", *form) == ["10 G 0/1 ./. 0/0", "21 T 0/1 ./. ./."]
     assert batches.count_alleles("--apply-filters=PASS,.") == [
         "10 G 1 4 0.25 1 0 1 0",
-        "21 T 1 2 0.5 2 0 0 0",
+        "21 T 1 2 . 2 0 0 0",
         "30 G 1 4 0.25 1 0 0 1",
     ]
     for names, message in (("pass", "case-sensitive"), ("", "empty")):
@@ -189,7 +189,7 @@ def test_evidence_in_another_site_group_and_without_nodes(start_cluster, tmp_pat
     expected = [
         row
         for position in positions
-        for row in (f"{position} A 1 6 0.166667 1 0 0 0", f"{position + 1} T 1 4 0.25 2 0 0 1")
+        for row in (f"{position} A 1 8 0.125 0 0 0 1", f"{position + 1} T 1 4 . 2 0 0 1")
     ]
     stats_path = tmp_path / "stats.json"
     assert batches.count_alleles("--stats", stats_path)[1:] == expected

@@ -36,13 +36,15 @@ def test_long_allele_beside_blocks(batches):
         "1000 <DEL> 1 4 0.25 0 0 1 0",
         "2000 <DEL> 1 4 0.25 0 0 1 0",
         "3000 <DEL> 1 2 0.5 1 0 0 0",
-        "4000 <DEL> 1 2 0.5 1 0 0 0",
+        "4000 <DEL> 1 2 . 1 0 0 0",
         "5000 <DEL> 1 2 0.5 1 0 0 0",
         "5000 G 0 4 0 0 0 1 0",
     ]
     for command in ("count", "calls", "view", "view --merge-alleles", "view --split-alleles"):
-        rows = batches.run_query(*command.split(), "--max-af=0.3", "-rchr1:1-4100")[0]
+        rows = batches.run_query(*command.split(), "--max-af=0.3", "-rchr1:1-3100")[0]
         assert [row[1] for row in rows] == ["1000", "2000"]
+        with pytest.raises(RuntimeError, match=r"chr1:4000, .* between 0\.25 and 0\.5,"):
+            batches.run_query(*command.split(), "--max-af=0.3", "-rchr1:1-4100")
 
 
 def test_any_sample_of_unknown_ploidy_leaves_the_frequency_undefined(batches, tmp_path):

@@ -228,7 +228,7 @@ def test_masked_carrier_of_an_overlapping_allele_is_not_reference(batches):
     batches.add_batch(["50 A G . . GT 1|1"])
     options = ["--min-gq=20", "--absent-mask-field=mask", "-r", "chr1:50"]
     assert batches.view_cells(*options, "--fields=GT")[1] == "50 G 0/1 ./. 0/0 0/0 ./."
-    assert batches.count_alleles(*options)[1] == "50 G 1 6 0.166667 2 0 0 2"
+    assert batches.count_alleles(*options)[1] == "50 G 1 6 . 2 0 0 2"
 
 
 def test_end_tells_symbolic_alleles_apart(batches):

@@ -99,7 +99,8 @@ def test_fixed_site_list_excludes_only_its_own_alleles(batches):
     assert get_calls(batches, "10 GTT") == get_calls(batches, "20 T") == "0/1 ./. ./."
     assert "10 GTT 1 2 0.5 0 2 0 0" in batches.count_alleles()
     assert get_calls(batches, "30 T") == "0/1 0/0 ./."
-    assert get_calls(batches, "10 GTT", REFERENCE) == "0/1 ./. 0/0"
+    assert get_calls(batches, "10 GTT", REFERENCE) == "0/1 0/0 0/0"
+    assert get_calls(batches, "20 T", REFERENCE) == "0/1 ./. 0/0"
     assert get_calls(batches, "10 C", MISSING) == "0/0 0/1 0/0"
 
 
@@ -171,9 +172,11 @@ def test_carrier_of_an_insertion_and_a_snp_is_not_reference_for_their_complex_al
     batches.add_batch(["101 C TG . . GT 0/1", "101 CAAA C . . GT 0/1"], REFERENCE)
     batches.add_batch(["100 A AT . . GT 1/1 0/0 0/1", "101 C G . . GT 1/1 0/0 0/0"], REFERENCE)
     assert get_calls(batches, "101 TG") == "0/1 ./. 0/0 0/0"
-    for max_frequency, row_count in (("0.15", 0), ("0.17", 1)):
+    for max_frequency, row_count in (("0.12", 0), ("0.17", 1)):
         rows = batches.run_query("calls", f"--max-af={max_frequency}", "-rchr1:101")[0]
         assert sum("TG" in row for row in rows) == row_count
+    with pytest.raises(RuntimeError, match=r"chr1:101, .* between 0\.125 and 0\.166667"):
+        batches.run_query("calls", "--max-af=0.15", "-rchr1:101")
     merged_rows = batches.view_cells("--merge-alleles")
     assert set(batches.view_cells("--merge-alleles", "-rchr1:103")) <= set(merged_rows)
 
@@ -234,21 +237,26 @@ def test_long_deletion_that_a_batch_lacks_has_a_frequency(batches):
 def test_whole_span_of_a_long_deletion_is_examined(batches, tmp_path):
     batches.add_batch([f"100 A{'C' * 20_000} A PASS . GT:DP 0/1:9"], REFERENCE, keys=DEPTH_KEYS)
     records = [
-        "150 C G PASS . GT:DP 0/1:9 0/0:9 0/0:9 0/0:9 0/0:9",
+        "150 C CG PASS . GT:DP 0/1:9 0/0:9 0/0:9 0/0:9 0/0:9",
         "9000 C G LowQual . GT:DP 0/0:9 ./.:9 0/0:9 0/0:1 0/0:9",
-        "20100 C G PASS . GT:DP 0/0:9 0/0:9 1/1:9 0/0:9 0/0:9",
+        "20100 C CG PASS . GT:DP 0/0:9 0/0:9 1/1:9 0/0:9 0/0:9",
         "20101 C G PASS . GT:DP 0/0:9 0/0:9 0/0:9 0/0:9 1/1:9",
     ]
     batches.add_batch(records, REFERENCE, "--samples-per-tile=2", keys=DEPTH_KEYS)
     assert get_calls(batches, "100 A") == "0/1 ./. ./. ./. 0/0 0/0"
-    assert batches.count_alleles("-rchr1:100") == ["100 A 1 6 0.166667 3 0 0 2"]
+    assert batches.count_alleles("-rchr1:100") == ["100 A 1 6 . 3 0 0 2"]
     assert get_calls(batches, "100 A", "--min-dp=5") == "0/1 ./. ./. ./. ./. 0/0"
     assert get_calls(batches, "100 A", "-fPASS") == "0/1" + " ./." * 5
     carrier, name = batches.names
     assert get_calls(batches, "100 A", f"-s{carrier}-0,{name}-2,{name}-4") == "0/1 ./. 0/0"
-    (tmp_path / "groups.tsv").write_text(f"{carrier}-0\tg\n{name}-2\tg\n{name}-4\tg\n")
-    (row,) = batches.run_query("count", "-rchr1:100", "--groups", tmp_path / "groups.tsv")[0]
-    assert "0.25" in row
+    (tmp_path / "groups.tsv").write_text(
+        f"{carrier}-0\tg\n{name}-2\tg\n{name}-4\tg\n{name}-1\th\n{name}-3\th\n"
+    )
+    rows = batches.run_query("count", "-rchr1:100", "--groups", tmp_path / "groups.tsv")[0]
+    assert ["\t1\t4\t.\t" in "\t".join(rows[0]), "\t0\t2\t0\t" in "\t".join(rows[1])] == [
+        True,
+        True,
+    ]
     batches.cluster.run_command("withdraw", "--yes", f"{name}-0")
     assert get_calls(batches, "100 A") == "0/1 ./. ./. 0/0 0/0"
 
@@ -259,10 +267,10 @@ def test_only_the_same_event_counts_in_the_remainder_of_a_symbolic_allele(batche
     records = ["900 A G . . GT 0/0 1/1 ./.", "1000 A <DEL> . END=5000 GT 0/1 0/0 0/0"]
     batches.add_batch(records, REFERENCE)
     assert get_calls(batches, "100 <DEL>") == "0/1 ./. 0/0 0/0"
-    assert batches.count_alleles("-rchr1:9000") == ["200 <DEL> 1 2 . 0 3 0 0"]
+    assert batches.count_alleles("-rchr1:9000") == ["200 <DEL> 1 6 . 1 0 0 2"]
     for command in ("count", "calls", "view", "view --merge-alleles", "view --split-alleles"):
-        with pytest.raises(RuntimeError, match=r"chr1:200,.* spans over 200 bases"):
-            batches.run_query(*command.split(), "--max-af=0.3")
+        rows = batches.run_query(*command.split(), "--max-af=0.3", "-rchr1:9000")[0]
+        assert [row[1] for row in rows] == ["200"]
 
 
 @pytest.mark.xfail(reason="S58", strict=True, raises=AssertionError)
@@ -357,6 +365,7 @@ def test_carrier_length_does_not_keep_the_span_of_a_withdrawn_block(batches, fie
 
 
 def test_stored_batch_without_the_spans_of_its_variant_records_is_refused(tmp_path):
+    """Regression test for W163."""
     restore_deployment(REPOSITORY_DIRECTORY / "tests/fixtures/format-3/blocks.tar.xz", tmp_path)
     with lock_fixed_ports(), Cluster(tmp_path, machine_count=7) as cluster:
 
@@ -364,7 +373,14 @@ def test_stored_batch_without_the_spans_of_its_variant_records_is_refused(tmp_pa
             lines = cluster.run_command("count", "-H", *options).stdout.splitlines()
             return [int(line.split()[5]) for line in lines]
 
-        for command in (["count"], ["count", "-rchr1:110"], ["view", "--split-alleles"]):
+        assert len(cluster.view_records("-H", "--batch=lengths", "-rchr1:100-110")) > 0
+        for command in (
+            ["count"],
+            ["count", "-rchr1:110"],
+            ["view", "--split-alleles"],
+            ["view", "-rchr1:110"],
+            ["view", "-G", "-rchr1:110"],
+        ):
             with pytest.raises(RuntimeError, match=r'"lengths" .* chr1:100, .* ingest it again'):
                 cluster.run_command(*command, "--batch=lengths")
         assert list_allele_numbers("--batch=lengths", "-rchr1:100,chr1:150") == [4, 4]

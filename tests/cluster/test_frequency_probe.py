@@ -1,13 +1,16 @@
 """A selective frequency filter runs on counts first, and returns the rows of the whole scan."""
 
 import json
+import math
 import random
+import re
 
 import pytest
 
 from harness import Cohort, wait_until
 from harness.literal_batches import write_literal_batch
 from harness.masked_cohort import KEYS
+from harness.split_cohort import trim_allele
 
 COHORT = Cohort(samples_per_batch=2560, site_count=4000)
 SAMPLE_COUNT = 128
@@ -51,7 +54,21 @@ def draw_cells(generator, alternate_count):
     ]
 
 
-def draw_records(generator, has_blocks):
+def draw_site(generator, contig, position, sites_by_allele):
+    """All batches list an allele in the same row, without which a bound of AC is undecided."""
+    while True:
+        reference, alternates = draw_alleles(generator, position)
+        site = (position, reference, alternates)
+        alleles = [(contig, *trim_allele(position, reference, alt)) for alt in alternates]
+        known_sites = [sites_by_allele[allele] for allele in alleles if allele in sites_by_allele]
+        if not known_sites:
+            sites_by_allele.update(dict.fromkeys(alleles, site))
+            return reference, alternates
+        if known_sites[0][0] == position:
+            return known_sites[0][1:]
+
+
+def draw_records(generator, has_blocks, sites_by_allele):
     records = []
     for contig in ("chr1", "chr2"):
         end = 0
@@ -60,7 +77,7 @@ def draw_records(generator, has_blocks):
                 cells = " ".join(draw_cells(generator, 0))
                 block = f"{BASES[end + 1]} <*> . END={position - 1} GT:DP:GQ {cells}"
                 records.append(f"{contig}:{end + 1} {block}")
-            reference, alternates = draw_alleles(generator, position)
+            reference, alternates = draw_site(generator, contig, position, sites_by_allele)
             cells = " ".join(draw_cells(generator, len(alternates)))
             site = f"{reference} {','.join(alternates)} {generator.choice(['.'] * 9 + ['LowQual'])}"
             records.append(f"{contig}:{position} {site} . GT:DP:GQ {cells}")
@@ -74,8 +91,9 @@ def store(start_module_cluster, tmp_path_factory):
     cluster = start_module_cluster()
     cluster.ingest_batch("cohort", COHORT.write_batch(directory))
     generator = random.Random(1)
+    sites_by_allele = {}
     for batch, options in BATCH_OPTIONS.items():
-        records = draw_records(generator, batch == "blocks")
+        records = draw_records(generator, batch == "blocks", sites_by_allele)
         path = write_literal_batch(directory / f"{batch}.vcf", list_samples(batch), records, KEYS)
         cluster.ingest_batch(batch, path, "--samples-per-tile=64", *options)
     cluster.wait_for_chunks()
@@ -121,8 +139,18 @@ def test_probed_rows_are_those_of_the_whole_scan(run_view, seed):
     assert stats["cell_count"] < all_stats["cell_count"] / 2
     if row_form == ["--split-alleles"]:
         counted_lines = [(line, *read_counts(line)) for line in all_lines]
-        expected = [line for line, ac, an in counted_lines if an > 0 and ac / an >= 0.06]
-        assert run_view(*options, "--min-af=0.06")[0] == expected
+        passing_lines = [(line, ac) for line, ac, an in counted_lines if an > 0 and ac / an >= 0.06]
+        # AN cannot exceed this, so the bound of AC drops each row that the other leaves undecided.
+        min_count = math.ceil(0.06 * 2 * SAMPLE_COUNT * len(batches))
+        expected = [line for line, ac in passing_lines if ac >= min_count]
+        assert run_view(*options, "--min-af=0.06", f"--min-ac={min_count}")[0] == expected
+        try:
+            lines = run_view(*options, "--min-af=0.06")[0]
+        except RuntimeError as error:
+            locus = re.search(r"cannot decide (\w+):(\d+),", str(error)).expand(r"\1\t\2\t")
+            assert any(line.startswith(locus) and ";AF=" not in line for line, _ in passing_lines)
+        else:
+            assert lines == [line for line, _ in passing_lines]
 
 
 def test_rows_after_the_end_of_a_probe_are_read(run_view):

@@ -175,6 +175,30 @@ def test_counts_omit_a_withdrawn_sample_before_its_erasure(program_directory, cl
     assert result.stdout == "first 7  A C AN=4 DP=15\nsecond 7  A C AN=2 DP=10\n"
 
 
+def test_counts_before_an_erasure_follow_the_order_of_files(program_directory, cluster, tmp_path):
+    """Regression test for H121."""
+    calls_by_position = {100: "0/1", 300: "1", 200: "./."}
+    for name in ("first", "second"):
+        paths = [
+            write_literal_batch(
+                tmp_path / f"{position}.vcf",
+                [f"{name}-a", f"{name}-b"],
+                [f"{position} A C . AN=9 GT:DP {call}:10 1/1:5"],
+                KEYS,
+            )
+            for position, call in calls_by_position.items()
+        ]
+        cluster.ingest_batch(name, *paths)
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("withdraw", "--yes", "second-b")
+    result = run_program(program_directory / "print_depths", "chr1", env=cluster.environment)
+    assert re.findall(r"second (\d+) .* AN=(\d)", result.stdout) == [
+        ("100", "2"),
+        ("200", "0"),
+        ("300", "1"),
+    ]
+
+
 def test_program_of_the_released_manual_runs(program_directory, store):
     result = run_program(program_directory / "released", env=store.environment, cwd=store.directory)
     assert result.stdout.splitlines() == ["3", "first-b 3", "2"]

@@ -152,7 +152,7 @@ def list_differences(batches, joint, male_sample=None, pgen_options=()):
 
 
 def carries_overlapping_allele(joint, difference):
-    """The joint call has 0/0 for a carrier of another allele that changes a base of the row's REF.
+    """The joint call has 0/0 for a carrier of an overlapping allele other than a SNP.
 
     Its batch has no call at the row, and that haplotype is not reference, so it is missing.
     """
@@ -162,7 +162,8 @@ def carries_overlapping_allele(joint, difference):
         and any(
             joint.get_counts(other, difference.sample)[0] > 0
             for other in joint.list_overlapping_alleles(difference.allele)
-            if other.alternate.isalpha() or other.alternate == "<CN0>"
+            if other.alternate == "<CN0>"
+            or (other.alternate.isalpha() and len(other.reference + other.alternate) > 2)
         )
     )
 
@@ -181,8 +182,8 @@ DELETIONS_OVER_A_NO_CALL = {(10409, REFERENCE, NO_CALL): 1, (10421, REFERENCE, N
 @pytest.mark.parametrize(
     ("name", "overlapping_count", "expected"),
     [
-        # All but 54 are carriers of <CN0>, inside its 12,820 bases.
-        ("vcflib_1kg_phase3_2504s_chr22", 1446, {}),
+        # Nearly all are carriers of <CN0>, inside its 12,820 bases.
+        ("vcflib_1kg_phase3_2504s_chr22", 1442, {}),
         ("hail_joint_100s_chr22", 1, {}),
         ("glow_joint_2535s_chr20", 2, {}),
         ("cyvcf2_joint_189s_chr1", 90, DELETIONS_OVER_A_NO_CALL),
@@ -214,16 +215,17 @@ DELETIONS_WITHOUT_READS = {
 # The gVCF has 0/0 in a deletion's record, whose REF covers the row. Hail uses only blocks.
 EXOME_ROWS_INSIDE_RECORDS = {(10699868, NO_CALL, REFERENCE): 1, (10699884, NO_CALL, REFERENCE): 1}
 GENOME_ROWS_INSIDE_RECORDS = {(18039623, NO_CALL, REFERENCE): 1}
-# Hail drops HG00096's call of an insertion and <NON_REF>, in the five rows of its record.
-CALL_WITH_UNSPECIFIED_ALLELE = {(18141023, NO_CALL, (1, 2)): 1, (18141023, NO_CALL, REFERENCE): 4}
+# Hail drops HG00096's call of an insertion and <NON_REF>, in the five rows of its record. The
+# store has no call either in the two that the gVCF does not list.
+CALL_WITH_UNSPECIFIED_ALLELE = {(18141023, NO_CALL, (1, 2)): 1, (18141023, NO_CALL, REFERENCE): 2}
 
 
 @pytest.mark.parametrize(
     ("name", "overlapping_count", "expected"),
     [
-        ("gatk_exomes.hail_dense", 1, DELETIONS_WITHOUT_READS | EXOME_ROWS_INSIDE_RECORDS),
+        ("gatk_exomes.hail_dense", 0, DELETIONS_WITHOUT_READS | EXOME_ROWS_INSIDE_RECORDS),
         ("gatk_genomes.hail_dense", 7, GENOME_ROWS_INSIDE_RECORDS | CALL_WITH_UNSPECIFIED_ALLELE),
-        ("gatk_reblocked_chrx.hail_dense", 5, {}),
+        ("gatk_reblocked_chrx.hail_dense", 4, {}),
         ("deepvariant.hail_dense", 0, {}),
         ("deepvariant.glnexus", 0, {}),
     ],
@@ -244,4 +246,4 @@ def test_sparse_export_beside_the_dense_one(batches, tmp_path):
     # The sparse export has GT=0/0 in the haploid blocks of the male.
     others = [item for item in differences if item[1:] != ("NA12891", (0, 1), REFERENCE)]
     assert len(differences) - len(others) == 673
-    assert_differences(joint, others, 5, {})
+    assert_differences(joint, others, 4, {})

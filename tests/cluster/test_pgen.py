@@ -105,12 +105,12 @@ def check_pgen_equals_import(
     "selection",
     [
         ["--batch=a"],
-        ["--batch=a,b"],
-        ["--batch=a,b", "--unlisted=reference", "--layout=sample"],
+        ["--batch=a,b", "--merge-alleles"],
+        ["--batch=a,b", "--unlisted=reference", "--layout=sample", "--merge-alleles"],
         ["--batch=a", "-s", "^a3,a700", "--non-reference"],
         ["--batch=a,b", "--merge-alleles", "--unlisted=reference"],
         ["--batch=b", "--split-alleles", "--non-reference"],
-        ["-s", "b_7,a5,b_1"],
+        ["-s", "b_7,a5,b_1", "--merge-alleles"],
         # The width of a sample index changes here.
         ["-s", ",".join(SAMPLES["a"][:256]), "--no-info"],
     ],
@@ -139,8 +139,8 @@ def test_split_rows_have_the_dosages_of_each_allele(store, tmp_path):
 def test_carrier_inside_a_long_deletion_is_missing(store, tmp_path):
     records = {
         "outer": f"900000 A{'C' * 300} A . . GT 0/1 0/0 0/0",
-        "inner": "900250 C G . . GT 0/0 0/1 0/0",
-        "last": "900300 C G . . GT 0/1 0/0 0/0",
+        "inner": "900250 C CG . . GT 0/0 0/1 0/0",
+        "last": "900300 C CG . . GT 0/1 0/0 0/0",
     }
     for name, record in records.items():
         samples = [f"{name}{index}" for index in range(3)]

@@ -7,6 +7,7 @@ import pytest
 
 from harness import wait_until
 from harness.deployment import end_servers
+from harness.literal_batches import write_literal_batch
 from harness.small_vcf import write_small_vcf
 
 
@@ -38,6 +39,26 @@ def test_batch_that_was_lost_with_its_disks_is_withdrawn_before_the_next_ingest(
     cluster.run_command("withdraw", "--yes", "--batch=batch")
     cluster.ingest_batch("batch", "--allow-reused-names", path)
     assert len(cluster.view_records()) == 21
+
+
+def test_conflicting_reference_beside_accepted_damage_derives_no_cell(cluster, tmp_path):
+    """Regression test for W162."""
+    paths = [
+        write_literal_batch(tmp_path / f"{base}.vcf", [base], [f"100 {base} G . . GT 1/1"])
+        for base in "AC"
+    ]
+    cluster.ingest_batch("lost", paths[0], wait=True)
+    cluster.run_command("backup", "create", tmp_path / "backup")
+    destroy_disks(cluster, cluster.get_machine_names())
+    cluster.start_cluster()
+    wait_until(lambda: cluster.get_status()["unreadable_stripe_count"] > 0)
+    cluster.run_command("admin", "accept-damage", "--yes")
+    cluster.ingest_batch("next", paths[1])
+    cluster.run_command("backup", "restore", tmp_path / "backup", "--damaged-only", "--yes")
+    for command in (["count"], ["count", "--per-sample"], ["view", "--split-alleles"]):
+        with pytest.raises(RuntimeError, match='chr1:100 has REF=A in batch "lost" and REF=C in'):
+            cluster.run_command(*command)
+    assert len(cluster.view_records("-H", "--batch=lost", "--split-alleles")) == 1
 
 
 def test_unreadable_stripe_does_not_prevent_the_ingest_of_another_batch(cluster, tmp_path):

@@ -1,6 +1,7 @@
 """A random joint call keeps its frequencies in batches that each spell it in their own way."""
 
 import random
+import re
 from dataclasses import dataclass
 
 import pytest
@@ -145,8 +146,13 @@ def test_frequencies_equal_those_of_the_joint_call(batches, seed):
         arguments = [*command.split(), f"--max-af={MAX_FREQUENCY}"]
         rows, _ = batches.run_query(*arguments, "-r", regions)
         assert {get_allele_key(row[1], row[column]) for row in rows} == rare_keys
-        if undefined_positions:
-            with pytest.raises(RuntimeError, match="spans over 200 bases"):
-                batches.run_query(*arguments)
-        else:
-            assert batches.run_query(*arguments)[0] == rows
+        try:
+            all_rows, _ = batches.run_query(*arguments)
+        except RuntimeError as error:
+            position = re.search(r"cannot decide chr1:(\d+), .* FORMAT/LEN", str(error))[1]
+            assert int(position) in undefined_positions
+            continue
+        assert [row for row in all_rows if int(row[1]) in positions] == rows
+        assert {get_allele_key(row[1], row[column]) for row in all_rows} == {
+            key for key, (count, total) in expected_counts.items() if count / total <= MAX_FREQUENCY
+        }

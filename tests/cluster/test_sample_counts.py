@@ -1,6 +1,7 @@
 """`fidelis count --per-sample` against `bcftools stats` and against counts worked out by hand."""
 
 import json
+import re
 
 import pytest
 
@@ -31,7 +32,12 @@ def count_samples(cluster, *arguments):
 def assert_equals_view(cluster, *arguments):
     """`view` derives the absent cells in the client. Only stored calls have a DP in the counts."""
     text = cluster.run_command("view", "--split-alleles", "--fields=GT", *arguments).stdout
-    expected = count_with_bcftools(text)
+    has_bounds = any(re.match("--m..-a[cf]|--max-missing", str(a)) for a in arguments)
+    lines = [] if has_bounds else cluster.view_records("-H", "--fields=GT", *arguments)
+    rows = [line.split("\t") for line in lines]
+    variant_loci = {tuple(row[:2]) for row in rows if row[4] not in (".", "<NON_REF>")}
+    monomorphic_rows = [r for r in rows if tuple(r[:2]) not in variant_loci and "END=" not in r[7]]
+    expected = count_with_bcftools(text + "".join("\t".join(r) + "\n" for r in monomorphic_rows))
     assert any(counts["N_HET"] for counts in expected.values())
     assert_sample_counts(count_samples(cluster, *arguments), expected, has_depths=False)
 

@@ -96,7 +96,7 @@ def test_inexact_length_is_refused_only_where_it_decides_an_end(batches):
 def test_end_inside_the_reference_hides_no_carrier(batches):
     batches.add_batch(["100 ACGT A . END=100 GT 1/1"], DECLARATION)
     batches.add_batch(["102 G T . . GT 0/1"], DECLARATION)
-    assert batches.view_cells("-rchr1:102") == ["100 A 1/1 ./.", "102 T ./. 0/1"]
+    assert batches.view_cells("-rchr1:102") == ["100 A 1/1 0/0", "102 T ./. 0/1"]
 
 
 def test_each_allele_has_its_own_end(batches):

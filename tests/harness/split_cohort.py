@@ -79,6 +79,18 @@ class SplitCohort:
         sites = [site for sites in self.sites_by_window for site in sites]
         return {key: value for site in sites for key, value in site.count_alleles() if value[0]}
 
+    def list_alleles_without_frequency(self) -> set[Allele]:
+        """Returns the SNPs that a batch lacks, although it has a carrier of their deletion."""
+        return {
+            allele
+            for sites in self.sites_by_window
+            for site in sites
+            for start in range(0, self.sample_count, self.samples_per_batch)
+            for calls in [site.calls[start : start + self.samples_per_batch]]
+            if site.alleles == ["T", "A"] and {None} <= set().union(*calls) <= {None, 0}
+            for allele, _ in site.count_alleles()
+        }
+
     def make_sites(self, contig: str, start: int, ploidies: tuple[int, int]) -> Iterator[Site]:
         for unit_index in range(UNIT_COUNT):
             position = start + unit_index * len(REFERENCE_UNIT) + 1
@@ -91,13 +103,12 @@ class SplitCohort:
                     site.uncalled_samples = frozenset([sample])
                 yield site
                 continue
-            # A carrier of one of these overlapping alleles has no call for the other.
+            # A carrier of the deletion has no call at the SNP.
             deletion = Site(contig, position, ["CATCG", "C"], self.make_calls(2, ploidies))
             snp = Site(contig, position + 2, ["T", "A"], self.make_calls(2, ploidies))
-            for site, other in ((deletion, snp), (snp, deletion)):
-                for sample, call in enumerate(site.calls):
-                    if 1 in call:
-                        other.calls[sample] = (None,) * len(call)
+            for sample, call in enumerate(deletion.calls):
+                if 1 in call:
+                    snp.calls[sample] = (None,) * len(call)
             yield from (deletion, snp)
 
     def make_calls(self, allele_count: int, ploidies: tuple[int, int]) -> list[Call]:

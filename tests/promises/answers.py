@@ -1,10 +1,11 @@
 """Computes the answer that the documents promise for a query."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 
 from promises.batches import split_call
-from promises.cells import Cell, list_cells
+from promises.cells import OTHER_ROW_ORIGINS, UNDEFINED_ORIGINS, Cell, list_cells
 from promises.queries import SAMPLE_SUMS, Query
 from promises.rows import MatrixRow, list_rows
 from promises.sample_sums import compute_sample_sums
@@ -24,7 +25,8 @@ from promises.tables import (
 class RowCells:
     """A row's cells by sample name, in the order of batch and input, and their tallies."""
 
-    def __init__(self, row: MatrixRow, cells: dict[str, Cell]) -> None:
+    def __init__(self, row: MatrixRow, cells: dict[str, Cell], contig_sample_count: int) -> None:
+        self.contig_sample_count = contig_sample_count
         self.row, self.cells = row, cells
         self.identity = f"{row.span.contig} {row.span.start} {row.ref} {','.join(row.alts)}"
         self.call_counts = Counter((origin, fields["GT"]) for origin, fields in cells.values())
@@ -36,23 +38,42 @@ class RowCells:
                 allele_counts[allele] += count
         self.alt_counts = [allele_counts[str(index + 1)] for index in range(len(row.alts))]
         self.allele_number = allele_counts.total() - allele_counts["."]
-        self.unlisted_count = self.origin_counts["unlisted"] + self.origin_counts["undefined"]
-        self.defines_frequency = self.origin_counts.keys().isdisjoint({"undefined", "untested"})
+        self.unlisted_count = sum(self.origin_counts[o] for o in ("unlisted", *UNDEFINED_ORIGINS))
+        self.other_row_count = sum(self.origin_counts[origin] for origin in OTHER_ROW_ORIGINS)
+        omitted_counts = [int(f["OMITTED"]) for _, f in cells.values() if "OMITTED" in f]
+        self.omitted_allele_count = sum(omitted_counts)
+        self.bounds_frequency = not any(
+            self.origin_counts[o] for o in (*UNDEFINED_ORIGINS, "untested")
+        )
+        self.defines_frequency = self.bounds_frequency and not omitted_counts
 
-    def is_within_bound(self, name: str, text: str) -> bool:
-        limit, _, suffix = text.partition(":")
-        value: float = sum(self.alt_counts)
-        if suffix == "minor":
-            value = min(self.allele_number - value, *self.alt_counts)
+    def list_possible_values(self, name: str, *, is_minor: bool) -> list[float]:
+        """Returns the two ends of the value's range, or nothing for an AF without AN."""
         if name == "max-missing-fraction":
-            calls = self.call_counts.items()
-            missing_count = sum(n for (_, call), n in calls if set(split_call(call)) == {"."})
-            value = missing_count / len(self.cells)
-        elif name.endswith("-af"):
-            if not self.allele_number:
-                return False
-            value /= self.allele_number
-        return value >= float(limit) if name.startswith("min") else value <= float(limit)
+            complete_count = sum(n for (_, call), n in self.call_counts.items() if "." not in call)
+            total = max(self.contig_sample_count, complete_count, 1)
+            missing_count = total - complete_count
+            return [missing_count / total, max(0, missing_count - self.other_row_count) / total]
+        copy_count = sum(self.alt_counts)
+        if name.endswith("-ac") and not is_minor:
+            return [copy_count, math.inf if self.origin_counts["other-row"] else copy_count]
+        if name.endswith("-af") and not self.allele_number:
+            return []
+        totals = [self.allele_number, self.allele_number + self.omitted_allele_count]
+        divisors = totals if name.endswith("-af") else [1, 1]
+        if not is_minor:
+            return [copy_count / divisor for divisor in divisors]
+        alternates = [min(self.alt_counts) / divisor for divisor in divisors]
+        references = [(n - copy_count) / d for n, d in zip(totals, divisors, strict=True)]
+        limit = 0.5 if name.endswith("-af") else math.inf
+        return [min(*alternates, *references), min(max(alternates), max(references), limit)]
+
+    def judge_bound(self, name: str, text: str) -> set[bool]:
+        """Returns the verdicts at the ends of the value's range."""
+        limit, _, suffix = text.partition(":")
+        values = self.list_possible_values(name, is_minor=suffix == "minor")
+        is_minimum = name.startswith("min")
+        return {v >= float(limit) if is_minimum else v <= float(limit) for v in values} or {False}
 
     def is_selected(self, query: Query) -> bool:
         """Raises RefusalError."""
@@ -60,13 +81,20 @@ class RowCells:
             return False
         if query.bounds and self.row.is_block:
             return False
+        refusal = RefusalError(f"{self.row.span.contig}:{self.row.span.start},")
         bounds = query.bounds.items()
         frequency_bounds = {(n, text) for n, text in bounds if n.endswith("-af") or ":" in text}
-        if not all(self.is_within_bound(*bound) for bound in bounds - frequency_bounds):
+        verdicts = [self.judge_bound(*bound) for bound in bounds - frequency_bounds]
+        if {False} in verdicts:
             return False
-        if frequency_bounds and not self.defines_frequency:
-            raise RefusalError(f"{self.row.span.contig}:{self.row.span.start},")
-        return all(self.is_within_bound(*bound) for bound in frequency_bounds)
+        if frequency_bounds and not self.bounds_frequency:
+            raise refusal
+        verdicts += [self.judge_bound(*bound) for bound in frequency_bounds]
+        if {False} in verdicts:
+            return False
+        if {False, True} in verdicts or (query.output == "pgen" and self.other_row_count):
+            raise refusal
+        return True
 
     def get_tallies(self) -> dict[str, str]:
         tallies = {"AC": ",".join(map(str, self.alt_counts)), "AN": str(self.allele_number)}
@@ -82,7 +110,7 @@ class RowCells:
         for (origin, genotype), count in self.call_counts.items():
             called = "".join(sorted(split_call(genotype))).replace(".", "")
             names = {"": "N_MISSING", "1": "N_HEMI", "01": "N_HET", "11": "N_HOM"}
-            is_unlisted = origin in ("unlisted", "undefined")
+            is_unlisted = origin in ("unlisted", *UNDEFINED_ORIGINS)
             counts["N_UNLISTED" if is_unlisted else names.get(called, "N_NONCARRIER")] += count
         counts["N_DERIVED"] = self.origin_counts["derived"]
         counts["N_ASSUMED"] = self.origin_counts["assumed"]
@@ -97,7 +125,13 @@ def list_sample_names(selection: Selection) -> list[str]:
 
 def compute_row_cells(row: MatrixRow, query: Query, selection: Selection) -> RowCells:
     cells = [c for index, part in enumerate(selection) for c in list_cells(row, index, part, query)]
-    return RowCells(row, dict(zip(list_sample_names(selection), cells, strict=True)))
+    contig_sample_count = sum(
+        part.batch.get_ploidy(row.span.contig, index) is not None
+        for part in selection
+        for index in part.sample_indexes
+    )
+    names = list_sample_names(selection)
+    return RowCells(row, dict(zip(names, cells, strict=True)), contig_sample_count)
 
 
 def list_refusal_texts(query: Query, selection: Selection) -> Iterator[str]:

@@ -9,13 +9,22 @@ from promises.rows import MatrixRow, normalize_allele, passes_filters
 from promises.selection import RefusalError, SelectedBatch
 
 # The origin and the FORMAT values. The origin is "stored", "derived", "assumed", "missing",
-# "unlisted", or "undefined" and "untested" for an unlisted and a stored cell without an AF.
+# "unlisted", "untested" for a stored cell without an AF, or one of UNDEFINED_ORIGINS. The value
+# OMITTED of a missing or unlisted cell counts the alleles that AN leaves out selectively.
 Cell = tuple[str, dict[str, str]]
 
 NO_CALL = {"GT": "./."}
 MISSING: Cell = ("missing", NO_CALL)
 UNLISTED: Cell = ("unlisted", NO_CALL)
 UNDEFINED: Cell = ("undefined", NO_CALL)
+# The batch has the row's allele, or only other alleles of its position, in another row.
+OTHER_ROW_ORIGINS = ("other-row", "other-alleles")
+# Of unlisted cells that refuse every bound of AF.
+UNDEFINED_ORIGINS = ("undefined", *OTHER_ROW_ORIGINS)
+
+
+def make_omitted_cell(origin: str, allele_count: int) -> Cell:
+    return origin, {**NO_CALL, "OMITTED": str(allele_count)}
 
 
 def get_masked_fields(record: Record, sample_index: int, query: Query) -> dict[str, str]:
@@ -76,18 +85,30 @@ def is_called_in(record: Record, sample_index: int, query: Query) -> bool:
     return "." not in get_masked_fields(record, sample_index, query)["GT"]
 
 
-def carries_overlapping_allele(records: list[Record], span: Region, sample_index: int) -> bool:
+def carries_overlapping_allele(
+    records: list[Record], span: Region, sample_index: int, *, is_indel_row: bool
+) -> bool:
+    """A SNP does not overlap an indel."""
     return any(
-        record.position + len(normalize_allele(record.ref, record.alts[int(allele) - 1])[0])
-        > span.start
+        record.position + len(ref) > span.start and not (is_indel_row and len(ref) == len(alt))
         for record in records
         for allele in split_call(record.get_fields(sample_index)["GT"])
         if allele not in ".0"
+        for ref, alt in [normalize_allele(record.ref, record.alts[int(allele) - 1])]
     )
 
 
+def has_indel(row: MatrixRow) -> bool:
+    return any(len(alt) != len(row.ref) for alt in row.alts)
+
+
 def derive_from_blocks(
-    records: list[Record], span: Region, sample_index: int, query: Query
+    records: list[Record],
+    span: Region,
+    sample_index: int,
+    query: Query,
+    *,
+    is_indel_row: bool = False,
 ) -> Cell:
     """Rules 3 and 4."""
     covered_end = span.start - 1
@@ -99,10 +120,13 @@ def derive_from_blocks(
     for record in called_records:
         if record.position <= covered_end + 1:
             covered_end = max(covered_end, record.end)
-    if covered_end < span.end or carries_overlapping_allele(records, span, sample_index):
+    if covered_end < span.end:
         return MISSING
     sources = [record.get_fields(sample_index) for record in called_records]
-    fields = {"GT": "/".join("0" * len(split_call(sources[0]["GT"])))}
+    ploidy = len(split_call(sources[0]["GT"]))
+    if carries_overlapping_allele(records, span, sample_index, is_indel_row=is_indel_row):
+        return make_omitted_cell("missing", ploidy)
+    fields = {"GT": "/".join("0" * ploidy)}
     for name in ("GQ", "DP"):
         values = [source[name] for source in sources if source.get(name, ".") != "."]
         fields[name] = min(values, key=int, default=".")
@@ -131,23 +155,28 @@ def list_unlisted_cells(
     policy = query.unlisted or selected.state.unlisted
     if policy != "reference":
         return [UNLISTED if policy else UNDEFINED] * len(indexes)
-    if not batch.records[contig] or not batch.is_callable(row.span):
-        return [UNLISTED] * len(indexes)
-    if contig == "chrY" and not any(
+    has_known_ploidy = contig != "chrY" or any(
         ploidy and name not in selected.state.withdrawn_samples
         for name, ploidy in zip(batch.sample_names, batch.y_ploidies, strict=True)
-    ):
+    )
+    ploidies = [(batch.get_ploidy(contig, i) or 0) if has_known_ploidy else 2 for i in indexes]
+    # Every batch has records on chr1, and only chrY can be callable without any.
+    if not batch.records[contig] or not batch.is_callable(row.span):
+        return [make_omitted_cell("unlisted", ploidy) for ploidy in ploidies]
+    if not has_known_ploidy:
         return [UNDEFINED] * len(indexes)
     if not records and contig != "chrY":
         return [("assumed", {"GT": "0/0"})] * len(indexes)
+    if not all(passes_filters(record, query) for record in records):
+        return [make_omitted_cell("missing", ploidy) for ploidy in ploidies]
     cells: list[Cell] = []
-    for index in indexes:
-        ploidy = batch.get_ploidy(contig, index)
-        is_called = all(is_called_in(record, index, query) for record in records)
-        if ploidy and is_called and not carries_overlapping_allele(records, row.span, index):
-            cells.append(("assumed", {"GT": "/".join("0" * ploidy)}))
-        else:
+    for index, ploidy in zip(indexes, ploidies, strict=True):
+        if not ploidy or not all(is_called_in(record, index, query) for record in records):
             cells.append(MISSING)
+        elif carries_overlapping_allele(records, row.span, index, is_indel_row=has_indel(row)):
+            cells.append(make_omitted_cell("missing", ploidy))
+        else:
+            cells.append(("assumed", {"GT": "/".join("0" * ploidy)}))
     return cells
 
 
@@ -164,7 +193,7 @@ def list_absent_cells(row: MatrixRow, selected: SelectedBatch, query: Query) -> 
         if not passing_variants or any(record not in passing_variants for record in sources):
             return [MISSING] * len(indexes)
         if query.form == "stored":
-            return [UNDEFINED] * len(indexes)
+            return [("other-row" if sources else "other-alleles", NO_CALL)] * len(indexes)
         return [
             derive_non_carrier(passing_variants, index, query, has_blocks=selected.batch.has_blocks)
             for index in indexes
@@ -173,7 +202,10 @@ def list_absent_cells(row: MatrixRow, selected: SelectedBatch, query: Query) -> 
         mask = query.min_gq, query.min_dp, query.absent_mask_field
         return derive_inside_block(records[0], row.span.contig, indexes, mask)
     if selected.batch.has_blocks:
-        return [derive_from_blocks(records, row.span, index, query) for index in indexes]
+        return [
+            derive_from_blocks(records, row.span, index, query, is_indel_row=has_indel(row))
+            for index in indexes
+        ]
     return list_unlisted_cells(records, row, selected, query)
 
 
@@ -200,5 +232,8 @@ def list_cells(
                 for origin, fields in cells
             ]
     if row.span.contig == "chrY":
-        cells = [(origin, {"GT": "."} if fields is NO_CALL else fields) for origin, fields in cells]
+        cells = [
+            (origin, fields | {"GT": "."} if fields["GT"] == "./." else fields)
+            for origin, fields in cells
+        ]
     return cells

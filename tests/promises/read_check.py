@@ -69,7 +69,6 @@ class ReadCheck:
         self.query: Query = operation.query
         # Whether the documents define the order of the rows at one position.
         self.is_ordered = self.query.form != "merge" and not self.query.apply_filters
-        self.is_ordered &= not (self.query.command == "calls" and self.query.has_all_sites())
         interval = operation.start, operation.end
         if backup := timeline.backups.get(operation.backup):
             interval = backup.start, backup.end
@@ -195,13 +194,14 @@ class ReadCheck:
         )
 
     def is_row_refusal(self) -> bool:
-        """Whether a variant is in no batch, a mask lacks its field, or an AF is undefined."""
+        """Whether a variant is in no batch, a mask lacks its field, or a row lacks calls."""
         selections = [c for c in self.candidates if not isinstance(c, Refusal)]
         if MASK_ERROR.search(self.operation.stderr):
             return any(map(self.is_mask_refusal, selections))
         return "--absent-mask-field" not in self.operation.stderr and any(
             text in self.operation.stderr
-            for selection in selections * bool(self.query.bounds or self.query.variants)
+            for selection in selections
+            * bool(self.query.bounds or self.query.variants or self.query.output == "pgen")
             for text in list_refusal_texts(self.query, selection)
         )
 

@@ -25,10 +25,11 @@ def index_first_values(info: list[str]) -> dict[str, str]:
     return {get_key(entry): entry for entry in reversed(info)}
 
 
-def merge_leading_columns(records: list[Record]) -> list[str]:
-    identifiers = {record.identifier for record in records} - {"."}
+def merge_leading_columns(row: MatrixRow, records: list[Record]) -> list[str]:
+    """`records` are those of the batches with a selected sample."""
+    identifiers = {record.identifier for record, _ in row.sources.values()} - {"."}
     qualities = [record.quality for record in records if record.quality != "."]
-    filter_names = {record.filter_name for record in records}
+    filter_names = {record.filter_name for record in records} | {"."}
     return [
         ";".join(identifiers) or ".",
         max(qualities, key=int, default="."),
@@ -40,7 +41,9 @@ def compute_site_columns(
     row: MatrixRow, selection: Selection, query: Query, tallies: dict[str, str]
 ) -> list[str]:
     """`tallies` has those of TALLY_KEYS that are defined for the selected samples."""
-    infos = [list_visible_info(record, selection[i]) for i, (record, _) in row.sources.items()]
+    records = {i: record for i, (record, _) in row.sources.items() if selection[i].sample_indexes}
+    infos = [list_visible_info(record, selection[i]) for i, record in records.items()]
+    infos = infos or [[f"END={row.span.end}"] * row.is_block]
     info = infos[0]
     is_recomputed = query.form == "split" or query.min_gq or query.min_dp or query.bounds
     if len(selection) == 1 and not is_recomputed:
@@ -55,5 +58,4 @@ def compute_site_columns(
     info += [f"{key}={value}" for key, value in tallies.items()]
     if query.info_keys is not None:
         info = [entry for entry in info if get_key(entry) in (*query.info_keys, "END")]
-    records = [record for record, _ in row.sources.values()]
-    return format_site_columns(merge_leading_columns(records), info)
+    return format_site_columns(merge_leading_columns(row, list(records.values())), info)

@@ -81,9 +81,6 @@ def parse_vcf(query: Query, header: list[str], rows: list[list[str]]) -> Table:
                 for cell in set(row[9:])
             }
             cells = [converted[cell] for cell in row[9:]]
-            # The documents leave open the ploidy of a row without any call of a selected sample.
-            if query.has_all_sites() and row[0] == "chrY" and all(c[:3] == "./." for c in cells):
-                cells = [cell.removeprefix("./") for cell in cells]
         if has_site_columns(query):
             cells[:0] = format_site_columns([row[2], row[5], row[6]], row[7].split(";"))
         table.rows.append((" ".join([*row[:2], *row[3:5]]), cells))

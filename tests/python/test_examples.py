@@ -44,7 +44,7 @@ def list_alleles(path):
 
 def test_bcftools_reads_the_pipe(environment, path):
     result = run_program(EXAMPLE_DIRECTORY / "rare_variants.sh", REGION, env=environment)
-    expected = [list(map(str, row)) for row in list_alleles(path) if 0 < row[4] / row[5] < 0.01]
+    expected = [list(map(str, row)) for row in list_alleles(path) if 0 < row[4] / row[5] <= 0.01]
     assert expected
     assert sorted(line.split() for line in result.stdout.splitlines()) == sorted(expected)
 

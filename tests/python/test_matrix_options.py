@@ -23,7 +23,7 @@ def client(start_module_cluster, tmp_path_factory):
 def test_undefined_frequency_is_masked_with_a_warning(client):
     with pytest.warns(UserWarning, match="unlisted"):
         frequencies = client.count()["AF"]
-    assert frequencies.tolist() == [None, 0.25, 1]
+    assert frequencies.tolist() == [None, 0.25, None]
     assert np.isnan(np.asarray(frequencies)[0])
     with pytest.warns(UserWarning, match="unlisted"):
         assert client.read()["variant_AN"].tolist() == [2, 4, 2]

@@ -1,8 +1,10 @@
 """A joint-called cohort, split into batches, gives the joint file's answers in every interface."""
 
 import json
+import math
 import random
 
+import numpy as np
 import pytest
 
 import fidelis
@@ -10,6 +12,7 @@ from harness.split_cohort import REFERENCE_UNIT, UNIT_COUNT, WINDOWS, Site, Spli
 
 COHORT = SplitCohort(seed=1)
 EXPECTED_COUNTS = COHORT.count_alleles()
+ALLELES_WITHOUT_FREQUENCY = COHORT.list_alleles_without_frequency()
 # Each kind of delivery is also the prefix of its batch and sample names.
 KINDS = ["carriers", "blocks"]
 # The second one makes every position a block of the scan.
@@ -49,7 +52,10 @@ def run_count(store, kind, *arguments):
         carriers = [int(name.removeprefix(kind)) for name in row["CARRIERS"].split(",")]
         allele = (row["CHROM"], int(row["POS"]), row["REF"], row["ALT"])
         counts[allele] = (int(row["AC"]), int(row["AN"]), carriers)
-        assert float(row["AF"]) == pytest.approx(int(row["AC"]) / int(row["AN"]), rel=1e-5)
+        if allele in ALLELES_WITHOUT_FREQUENCY:
+            assert row["AF"] == "."
+        else:
+            assert float(row["AF"]) == pytest.approx(int(row["AC"]) / int(row["AN"]), rel=1e-5)
     assert len(counts) == len(lines)
     return counts
 
@@ -82,7 +88,10 @@ def test_count_equals_the_joint_file_and_runs_on_the_nodes(store, kind, tmp_path
 
 @pytest.mark.parametrize("execution", EXECUTIONS)
 def test_split_rows_are_those_of_count(store, kind, execution):
-    expected = [(allele, EXPECTED_COUNTS[allele], True) for allele in run_count(store, kind)]
+    expected = [
+        (allele, EXPECTED_COUNTS[allele], allele not in ALLELES_WITHOUT_FREQUENCY)
+        for allele in run_count(store, kind)
+    ]
     assert run_view(store, kind, "--split-alleles", *execution) == expected
 
 
@@ -130,8 +139,12 @@ def test_python_equals_the_joint_file(store, kind, layout):
     assert table["AC"].tolist() == arrays["variant_AC"][:, 0].tolist() == copies
     assert table["AN"].tolist() == arrays["variant_AN"].tolist() == totals
     assert (calls >= 0).sum(axis=(1, 2)).tolist() == totals
-    assert table["AF"].tolist() == arrays["variant_AF"][:, 0].tolist()
-    assert table["AF"].tolist() == pytest.approx((table["AC"] / table["AN"]).tolist())
+    frequencies = [
+        math.nan if allele in ALLELES_WITHOUT_FREQUENCY else copy_count / total
+        for allele, copy_count, total in zip(alleles, copies, totals, strict=True)
+    ]
+    assert table["AF"].filled(math.nan).tolist() == pytest.approx(frequencies, nan_ok=True)
+    np.testing.assert_array_equal(table["AF"].filled(math.nan), arrays["variant_AF"][:, 0])
     names = [[f"{kind}{sample}" for sample in samples] for samples in carriers]
     assert [row.tolist() for row in table["CARRIERS"]] == names
     assert [arrays["sample_id"][row].tolist() for row in (calls == 1).any(axis=2)] == names

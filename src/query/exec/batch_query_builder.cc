@@ -64,8 +64,8 @@ void BatchQueryBuilder::request_length_records(uint32_t batch_index,
 }
 
 const uint32_t* BatchQueryBuilder::request_derivation(uint32_t batch_index,
-                                                      const AbsenceResolver& resolver) {
-  Derivation derivation = resolver.get_derivation();
+                                                      const AbsenceResolver& resolver,
+                                                      Derivation derivation) {
   if (derivation.length_range) {
     request_length_records(batch_index, resolver.get_length_records(batch_index),
                            *derivation.length_range);

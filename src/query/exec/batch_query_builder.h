@@ -27,7 +27,12 @@ class BatchQueryBuilder {
   /// Requests the current derivation of `resolver`, which is that of the block, and its evidence.
   /// Returns its index in BatchQuery::derivations, which is set by finish_queries() and lives as
   /// long as the builder. Equal derivations share one.
-  const uint32_t* request_derivation(uint32_t batch_index, const AbsenceResolver& resolver);
+  const uint32_t* request_derivation(uint32_t batch_index, const AbsenceResolver& resolver) {
+    return request_derivation(batch_index, resolver, resolver.get_derivation());
+  }
+  /// The same for a result of AbsenceResolver::find_relaxed_derivation().
+  const uint32_t* request_derivation(uint32_t batch_index, const AbsenceResolver& resolver,
+                                     Derivation derivation);
 
   /// Of the queries, and of their tasks' requests.
   uint64_t get_size_bytes() const { return size_bytes_; }

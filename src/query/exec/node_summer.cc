@@ -52,7 +52,8 @@ Status NodeSummer::add_terms(std::span<const BatchTerms> terms) {
   for (size_t index = 0; index < terms.size(); ++index) {
     const Batch& batch = batches_[index];
     if (!batch.tiles) return batch.tiles.get_error();
-    if (!batch.fields.has_genotypes()) continue;
+    const bool sums_depths = !computes_scores_ && find_summed_depth(snapshot_.batches[index]);
+    if (!batch.fields.has_genotypes() && !sums_depths) continue;
     CountTasks tasks = divide_query(terms[index].query, {});
     for (const CountTask& task : tasks.tile_tasks)
       FIDELIS_TRY(submit_tasks(index, terms[index], task, stream));

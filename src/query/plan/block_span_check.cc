@@ -93,8 +93,10 @@ Result<RegionSet> find_length_records(Scan& scan, const RecordSchema& schema,
 
 }  // namespace
 
-Status check_length_spans(ScanClient& client, const ScanRequest& request, const ScanBatch& batch) {
+Status check_length_spans(ScanClient& client, const ScanRequest& request, const ScanBatch& batch,
+                          bool derives_cells) {
   const proto::Manifest& manifest = *batch.manifest;
+  if (!derives_cells && !request.regions) return {};
   if (manifest.profile_version() >= kVariantLengthProfileVersion || !find_field_id(manifest, "LEN"))
     return {};
   const RecordSchema schema = make_record_schema(manifest);
@@ -112,11 +114,15 @@ Status check_length_spans(ScanClient& client, const ScanRequest& request, const 
       const PositionRange excess{
           rows.sites->get_end(index),
           position + find_max_reference_length(rows.cells, index, schema.fields)};
-      if (excess.start >= excess.end ||
-          (request.regions &&
-           find_overlapping_ranges(request.regions->get_ranges(contig), excess).empty())) {
+      const auto is_requested = [&](PositionRange range) {
+        return !request.regions ||
+               !find_overlapping_ranges(request.regions->get_ranges(contig), range).empty();
+      };
+      if (excess.start >= excess.end || !is_requested(excess)) continue;
+      const bool is_in_earlier_shard = request.shard && request.shard->start_contig == contig &&
+                                       position < request.shard->start_position;
+      if (!derives_cells && (is_in_earlier_shard || is_requested({position, excess.start})))
         continue;
-      }
       return make_error(ErrorCode::kFailedPrecondition,
                         "batch \"{}\" has a reference call with FORMAT/LEN at {}:{}, {}",
                         manifest.batch_name(), contig, position + 1, kSpanRemedy);

@@ -106,10 +106,6 @@ void request_block_records(const MatrixPlan& matrix, ScanRequest& request) {
 Status correct_profiles(ScanClient& client, const ScanPlan& plan, const RegionSet& long_spans,
                         MatrixPlan& matrix) {
   const std::vector<ScanBatch>& batches = plan.snapshot.batches;
-  if (matrix.has_block_lengths()) {
-    for (const ScanBatch& batch : batches)
-      FIDELIS_TRY(check_length_spans(client, plan.request, batch));
-  }
   for (size_t index = 0; batches.size() > 1 && index < batches.size(); ++index) {
     if (batches[index].sample_indexes.empty()) continue;
     FIDELIS_TRY(correct_batch_profile(client, plan.request, batches[index], matrix.batches[index]));
@@ -144,7 +140,13 @@ Result<std::shared_ptr<MatrixPlan>> plan_matrix_scan(
   } while (!covers_regions(plan.snapshot, context.ranges));
 
   FIDELIS_TRY(omit_unused_fields(client, plan, use, *matrix));
-  if (use == MatrixUse::kCalls && matrix->derives_cells()) {
+  const bool derives_calls = use == MatrixUse::kCalls && matrix->derives_cells();
+  // Only the derived cells of a split row depend on a block.
+  if (derives_calls || (use != MatrixUse::kHeader && row_form != RowForm::kSplit)) {
+    for (const ScanBatch& batch : plan.snapshot.batches)
+      FIDELIS_TRY(check_length_spans(client, plan.request, batch, derives_calls));
+  }
+  if (derives_calls) {
     FIDELIS_TRY(correct_profiles(client, plan, context.long_spans, *matrix));
     for (BatchRules& rules : matrix->batches) rules.select_coverage_fields(matrix->row_form);
   }

@@ -71,6 +71,11 @@ class ProfileCorrector {
     return find_block(std::nullopt, UINT64_MAX);
   }
 
+  /// Whether one of the first records is a block with <NON_REF> or <*>.
+  Result<bool> has_symbolic_block() const {
+    return find_block(std::nullopt, kProbedSiteCount, /*needs_block_allele=*/true);
+  }
+
   Status measure_ploidies(const std::stop_token& stop_token, AutosomalZones& zones) const {
     const RegionSet regions = select_unmeasured_autosomes(manifest_, request_.regions, zones);
     if (!schema_.fields.has_genotypes() || regions.get_contigs().empty()) return {};
@@ -110,7 +115,8 @@ class ProfileCorrector {
     return client_.open_scan(std::move(request));
   }
 
-  Result<bool> find_block(std::optional<RegionSet> regions, uint64_t max_site_count) const {
+  Result<bool> find_block(std::optional<RegionSet> regions, uint64_t max_site_count,
+                          bool needs_block_allele = false) const {
     std::vector<int32_t> locus_key_indexes;
     for (const std::string_view name : kLocusKeyNames) {
       if (const auto index = find_dictionary_index(manifest_, "INFO", name))
@@ -126,8 +132,9 @@ class ProfileCorrector {
     bool has_block = false;
     const Status status = scan->consume_blocks([&](const RowBlock& block) -> Status {
       for (uint32_t index = 0; index < block.row_count; ++index) {
-        has_block =
-            Record{*block.batches[0].sites, index, schema_}.is_coverage_block(locus_key_indexes);
+        const SiteBlock& sites = *block.batches[0].sites;
+        has_block = Record{sites, index, schema_}.is_coverage_block(locus_key_indexes) &&
+                    (!needs_block_allele || sites.allele_counts[index] > 1);
         if (has_block || ++site_count == max_site_count) {
           return make_error(ErrorCode::kCancelled, "the probe is complete");
         }
@@ -281,13 +288,21 @@ proto::MeasuredPloidies collect_measured_ploidies(const AutosomalZones& zones) {
 
 Status correct_batch_profile(ScanClient& client, const ScanRequest& request, const ScanBatch& batch,
                              BatchRules& rules) {
-  if (batch.manifest->profile_version() >= kExactProfileVersion) return {};
+  const bool has_exact_profile = batch.manifest->profile_version() >= kExactProfileVersion;
+  if (has_exact_profile && !(rules.assumption && rules.has_reference_blocks)) return {};
   const ProfileCorrector corrector(client, request, batch);
   // The flag decides what a batch's variant records and the gaps between its blocks cover.
   const bool lacks_flag = !has_batch_profile(*batch.manifest) && rules.may_have_reference_blocks;
-  if (lacks_flag || rules.has_reference_blocks)
+  if (!has_exact_profile && (lacks_flag || rules.has_reference_blocks))
     rules.has_reference_blocks = FIDELIS_TRY(corrector.has_reference_blocks());
-  if (!rules.assumption || rules.has_reference_blocks) return {};
+  rules.is_block_flag_known = true;
+  if (!rules.assumption) return {};
+  if (rules.has_reference_blocks) {
+    const bool is_gvcf = rules.schema.fields.block_length || rules.declares_block_allele() ||
+                         FIDELIS_TRY(corrector.has_symbolic_block());
+    rules.has_ambiguous_blocks = !is_gvcf;
+    return {};
+  }
   std::shared_ptr<proto::Manifest> manifest;
   if (batch.manifest->has_measured_ploidies()) {
     manifest = replace_autosomal_zones(*batch.manifest, batch.manifest->measured_ploidies());

@@ -19,10 +19,11 @@ class SpanProbe : public SpanReader {
         snapshot_(scan.get_snapshot()),
         matrix_(matrix) {}
 
-  bool read_span(uint32_t batch_index, uint32_t contig_index, PositionRange range,
-                 const BlockVisitor& visit_block) override {
+  bool read_span(uint32_t batch_index, uint32_t contig_index, std::vector<PositionRange> ranges,
+                 SpanContent content, const BlockVisitor& visit_block) override {
     if (has_failed_) return false;
-    const Status status = scan_span(batch_index, contig_index, range, visit_block);
+    const Status status =
+        scan_span(batch_index, contig_index, std::move(ranges), content, visit_block);
     if (status) return true;
     const MutexLock lock(mutex_);
     if (!has_failed_.exchange(true)) status_ = status;
@@ -36,15 +37,15 @@ class SpanProbe : public SpanReader {
   }
 
  private:
-  Status scan_span(uint32_t batch_index, uint32_t contig_index, PositionRange range,
-                   const BlockVisitor& visit_block) const {
+  Status scan_span(uint32_t batch_index, uint32_t contig_index, std::vector<PositionRange> ranges,
+                   SpanContent content, const BlockVisitor& visit_block) const {
     const ScanBatch& batch = snapshot_.batches[batch_index];
     const RecordSchema& schema = matrix_.batches[batch_index].schema;
     const size_t thread_count = client_.get_resources().options.thread_pool->get_max_thread_count();
-    RegionSet::RangesByContig ranges;
-    ranges[snapshot_.contigs[contig_index].name()].push_back(range);
+    RegionSet::RangesByContig ranges_by_contig;
+    ranges_by_contig[snapshot_.contigs[contig_index].name()] = std::move(ranges);
     ScanPlan plan{
-        {.regions = RegionSet(std::move(ranges)),
+        {.regions = RegionSet(std::move(ranges_by_contig)),
          .batch_names = {batch.manifest->batch_name()},
          .freeze_name = request_.freeze_name,
          .snapshot_token = batch.token,
@@ -55,8 +56,10 @@ class SpanProbe : public SpanReader {
          .memory_limit_bytes = request_.memory_limit_bytes / kLimitDivisor / thread_count}};
     if (request_.layout == Layout::kSampleMajor) plan.request.layout = request_.layout;
     if (schema.has_allele_keys()) plan.request.add_info_keys(kAlleleKeyNames);
-    for (const FieldId field_id : schema.fields.list_field_ids())
-      plan.request.field_names->push_back(batch.manifest->format_keys(field_id).name());
+    if (content == SpanContent::kCalls) {
+      for (const FieldId field_id : schema.fields.list_field_ids())
+        plan.request.field_names->push_back(batch.manifest->format_keys(field_id).name());
+    }
     plan.snapshot = FIDELIS_TRY(client_.fetch_snapshot(plan.request));
     // The token has confirmed that none of them is withdrawn.
     plan.snapshot.batches.at(0).sample_indexes = batch.sample_indexes;

@@ -86,7 +86,8 @@ Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField>
   if (row.sources.empty() && record.fields.empty() && plan_.genotype_key_index != kNoKey) {
     OutputField& field = record.fields.emplace_back();
     field.key_index = plan_.genotype_key_index;
-    field.shape = {ValueType::kInt8, 2};
+    field.shape = {ValueType::kInt8,
+                   plan_.matrix->find_uncalled_ploidy(block_.contig_index, row.position)};
   }
   keep_dosages_diploid(row, record);
   joins_runs_ ? join_runs(record) : convert_runs(record);

@@ -28,10 +28,7 @@ bool lacks_key(const ViewPlan& plan, const SiteBlock& sites, uint32_t site_index
                const NamedCountKey& key) {
   if (has_info_key(sites.info, site_index, key.key_index)) return false;
   if (key.action != InfoAction::kAlleleNumber && sites.allele_counts[site_index] < 2) return false;
-  const CallFields& fields = plan.matrix->batches[0].schema.fields;
-  return std::ranges::any_of(sites.get_format(site_index), [&](const RecordField& field) {
-    return field.field_id == fields.genotype || field.field_id == fields.local_genotype;
-  });
+  return Record{sites, site_index, plan.matrix->batches[0].schema}.has_genotypes();
 }
 
 }  // namespace

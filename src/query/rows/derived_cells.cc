@@ -43,7 +43,7 @@ Status DerivedCells::derive_cells(const MatrixRow& row) {
   const MatrixPlan& matrix = *plan_.matrix;
   fields_.clear();
   samples_ = {};
-  removed_reference_count_ = 0;
+  removed_reference_count_ = removed_call_count_ = 0;
   const bool is_remapped = matrix.row_form == RowForm::kMerged && !row.alleles.empty();
   if (row.sources.size() == matrix.batches.size() && !is_remapped && !resolver_.resolves_sources())
     return {};
@@ -53,11 +53,12 @@ Status DerivedCells::derive_cells(const MatrixRow& row) {
     if (matrix.batches[source.batch_index].sample_count == 0) continue;
     if (is_remapped && !source.allele_map.empty() &&
         resolver_.lists_allele_elsewhere(source.batch_index, source.site_index)) {
-      samples_.defines_frequency = false;
+      samples_.add_incomplete_source();
+      samples_.has_split_allele |= resolver_.has_allele_in_other_row(source.site_index);
       if (plan_.options.reads_genotypes()) FIDELIS_TRY(mask_filtered_carriers(source));
     }
     if (is_remapped && resolver_.has_untested_allele(source.batch_index, source.site_index))
-      samples_.defines_frequency = false;
+      samples_.add_incomplete_source();
     if (resolver_.resolves_sources() && plan_.options.reads_genotypes())
       FIDELIS_TRY(add_uncalled_samples(source));
   }
@@ -73,6 +74,8 @@ Status DerivedCells::add_absent_batch(uint32_t batch_index) {
   const Absence absence = resolver_.resolve_batch(batch_index);
   if (!has_derivation(absence)) {
     samples_.add_batch(absence, batch.sample_count);
+    if (omits_non_carriers(absence))
+      samples_.omitted_allele_count += resolver_.count_batch_alleles(batch_index);
     return absence == Absence::kUnknownOverlap ? plan_.matrix->get_status() : Status();
   }
   const Derivation& derivation = resolver_.get_derivation();
@@ -81,8 +84,11 @@ Status DerivedCells::add_absent_batch(uint32_t batch_index) {
       (plan_.depth_key_index != kNoKey || plan_.quality_key_index != kNoKey);
   // Nothing then depends on the calls, and the scan may have read LGT without LAA.
   if (!derives_values && !plan_.options.reads_genotypes()) return {};
+  // First, because each derivation replaces the calls of the previous one.
+  const SiteTally relaxed_tally = FIDELIS_TRY(tally_relaxed_calls(batch_index));
   const SiteTally tally =
       FIDELIS_TRY(add_genotypes(batch_index, derivation, plan_.genotype_key_index));
+  samples_.add_omitted_alleles(tally, relaxed_tally);
   samples_.add_batch(absence, batch.sample_count, tally);
   if (absence == Absence::kAssumed &&
       resolver_.lacks_ploidies(batch_index, batch.sample_count,
@@ -96,9 +102,20 @@ Status DerivedCells::add_absent_batch(uint32_t batch_index) {
   return {};
 }
 
+Result<SiteTally> DerivedCells::tally_relaxed_calls(uint32_t batch_index) {
+  if (!plan_.counts_alleles && !plan_.matrix->frequency_filter.is_active()) return SiteTally();
+  const std::optional<Derivation> relaxed = resolver_.find_relaxed_derivation();
+  if (!relaxed) return SiteTally();
+  if (relaxed->evidence.empty()) return relaxed->reference_calls->tally;
+  return add_genotypes(batch_index, *relaxed, kNoKey);
+}
+
 Status DerivedCells::add_uncalled_samples(const SiteSource& source) {
   const auto absence = resolver_.resolve_source(source.batch_index, source.site_index);
-  if (absence == Absence::kUnknownOverlap) samples_.add_batch(Absence::kUnknownOverlap, 0);
+  if (absence == Absence::kUnknownOverlap) {
+    samples_.add_batch(Absence::kUnknownOverlap, 0);
+    samples_.omitted_allele_count += resolver_.count_batch_alleles(source.batch_index);
+  }
   if (absence != Absence::kInsideBlocks) return {};
   // In the other forms the cells stay as ingested, and the blocks have rows of their own.
   const bool is_split = plan_.matrix->row_form == RowForm::kSplit;
@@ -107,7 +124,7 @@ Status DerivedCells::add_uncalled_samples(const SiteSource& source) {
   if (is_split) {
     samples_.add_batch(Absence::kInsideBlocks, 0, tally);
   } else if (tally.called_sample_count > 0) {
-    samples_.defines_frequency = false;
+    samples_.add_incomplete_source();
   }
   return {};
 }
@@ -137,6 +154,9 @@ Status DerivedCells::mask_filtered_carriers(const SiteSource& source) {
       }
     }
   }
+  const uint32_t allele_count = get_sites(block_, source).allele_counts[source.site_index];
+  removed_call_count_ += count_complete_calls(stored.get_cells(rules.sample_count), allele_count) -
+                         count_complete_calls(masked.get_cells(rules.sample_count), allele_count);
   if (plan_.genotype_key_index != kNoKey)
     fields_.push_back(
         {source.batch_index, plan_.genotype_key_index, masked, true, nullptr, &source});

@@ -45,9 +45,13 @@ class DerivedCells {
   const AbsentSamples& get_samples() const { return samples_; }
   /// The number of REF alleles in the sources' calls that get_fields() makes missing.
   uint32_t get_removed_reference_count() const { return removed_reference_count_; }
+  /// The number of those calls that had no missing allele.
+  uint32_t get_removed_call_count() const { return removed_call_count_; }
 
  private:
   Status add_absent_batch(uint32_t batch_index);
+  /// Evaluates AbsenceResolver::find_relaxed_derivation(), if the row needs its AF.
+  Result<SiteTally> tally_relaxed_calls(uint32_t batch_index);
   /// Handles the samples of `source` that have no call in it, because they are inside blocks.
   Status add_uncalled_samples(const SiteSource& source);
   /// Makes REF missing in the calls of the samples that carry an allele of the row in a filtered
@@ -75,6 +79,7 @@ class DerivedCells {
   std::vector<BatchField> fields_;
   AbsentSamples samples_;
   uint32_t removed_reference_count_ = 0;
+  uint32_t removed_call_count_ = 0;
   std::vector<EvidenceCells> evidence_cells_;
   std::vector<DerivedCall> calls_;
 };

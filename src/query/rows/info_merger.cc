@@ -88,10 +88,12 @@ bool InfoMerger::combine_values(Candidate& candidate, const TypedValue& value) {
 }
 
 void InfoMerger::add_pair(const MatrixRow& row, size_t source_index, const InfoPair& pair) {
-  const SiteSource& source = row.sources[source_index];
+  const SiteSource& source = *sources_[source_index];
   const int32_t key_index = plan_.batches[source.batch_index].map_key_index(pair.key_index);
   const InfoAction action = plan_.get_info_action(key_index);
-  if (!copies_stored_value(action)) return;
+  if (!copies_stored_value(action) ||
+      (source_index >= sampled_source_count_ && action != InfoAction::kCopy))
+    return;
   uint32_t& index = candidate_indexes_[key_index];
   if (index < candidates_.size() && candidates_[index].key_index == key_index) {
     Candidate& candidate = candidates_[index];
@@ -128,7 +130,7 @@ void InfoMerger::add_pair(const MatrixRow& row, size_t source_index, const InfoP
 }
 
 void InfoMerger::add_source(const MatrixRow& row, size_t source_index) {
-  const SiteSource& source = row.sources[source_index];
+  const SiteSource& source = *sources_[source_index];
   const SiteBlock& sites = get_sites(block_, source);
   // A later source adds only structural keys, and statistics rarely agree for more than a few.
   const std::vector<uint16_t>& structural_counts = sites.structural_info.pair_counts;
@@ -145,12 +147,25 @@ void InfoMerger::add_source(const MatrixRow& row, size_t source_index) {
   });
 }
 
+void InfoMerger::order_sources(const MatrixRow& row) {
+  sources_.clear();
+  const auto add_sources = [&](bool has_samples) {
+    for (const SiteSource& source : row.sources) {
+      if ((plan_.batches[source.batch_index].sample_count > 0) == has_samples)
+        sources_.push_back(&source);
+    }
+  };
+  add_sources(true);
+  sampled_source_count_ = sources_.size();
+  if (sources_.size() < row.sources.size()) add_sources(false);
+}
+
 void InfoMerger::merge_info(const MatrixRow& row, std::span<const uint32_t> allele_counts,
                             const AbsentSamples& absent_samples, OutputSite& site) {
   arena_.release_bytes();
   candidates_.clear();
-  for (size_t index = 0; copies_pairs_ && index < row.sources.size(); ++index)
-    add_source(row, index);
+  if (copies_pairs_) order_sources(row);
+  for (size_t index = 0; index < sources_.size(); ++index) add_source(row, index);
   size_t max_size_bytes = 4 * get_max_pair_size(row.allele_count);
   for (const Candidate& candidate : candidates_) {
     max_size_bytes += kMaxKeyPrefixBytes + candidate.value.data.size();
@@ -159,7 +174,7 @@ void InfoMerger::merge_info(const MatrixRow& row, std::span<const uint32_t> alle
   uint8_t* end = start;
   site.info_pair_count = 0;
   for (const Candidate& candidate : candidates_) {
-    if (candidate.source_count < row.sources.size()) continue;
+    if (candidate.source_count < sampled_source_count_) continue;
     end = write_type_descriptor(write_typed_index(end, candidate.key_index), candidate.value.shape);
     end = copy_bytes(candidate.value.data, end);
     ++site.info_pair_count;

@@ -30,6 +30,8 @@ class InfoMerger {
     size_t source_count;
   };
 
+  void order_sources(const MatrixRow& row);
+  /// `source_index` is into `sources_`.
   void add_source(const MatrixRow& row, size_t source_index);
   void add_pair(const MatrixRow& row, size_t source_index, const InfoPair& pair);
   /// Returns nothing for a value that does not fit the alleles of its record.
@@ -43,6 +45,10 @@ class InfoMerger {
   /// False when no stored pair can reach the output.
   const bool copies_pairs_;
   ScratchArena arena_;
+  /// The row's sources with a selected sample, and then the others, which give only the keys that
+  /// define the alleles.
+  std::vector<const SiteSource*> sources_;
+  size_t sampled_source_count_ = 0;
   std::vector<Candidate> candidates_;
   /// The candidates that all earlier sources agree on, and whose key the current one has not had.
   size_t pending_count_ = 0;

@@ -43,10 +43,17 @@ Status InfoRecounter::recount_block(RowBlock& block) {
   std::ranges::transform(batches_, queries.begin(), [&](const RecountedBatch& batch) {
     return make_batch_query(block.batches[batch.batch_index]);
   });
-  const std::vector<BatchCounts> counts = FIDELIS_TRY(counter_.count_batches(queries));
+  const std::vector<BatchQuery> row_order_queries = queries;
+  // The files of a batch, and so its stored sites, need not be in the order of their positions.
+  for (BatchQuery& query : queries) std::ranges::sort(query.sites, {}, &CountedSite::key);
+  std::vector<BatchCounts> counts = FIDELIS_TRY(counter_.count_batches(queries));
   for (size_t index = 0; index < batches_.size(); ++index) {
     BatchRows& rows = block.batches[batches_[index].batch_index];
     if (rows.sites->info.pair_counts.empty()) continue;
+    std::vector<size_t> site_indexes;
+    for (const CountedSite& site : row_order_queries[index].sites)
+      site_indexes.push_back(queries[index].find_site_index(site.key));
+    counts[index].sites.select_sites(site_indexes);
     // The stored sites may be in the client's cache.
     const auto sites = std::make_shared<SiteBlock>(*rows.sites);
     interleave_info(sites->info);

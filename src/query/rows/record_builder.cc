@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "matrix/allele_counts.h"
+#include "matrix/allele_split.h"
 #include "matrix/frequency_filter.h"
 #include "matrix/matrix_rows.h"
 #include "matrix/undecided_mask.h"
@@ -42,14 +43,15 @@ class RecordBuilder {
         FIDELIS_TRY(check_mask_fields(*plan_.matrix, block_, source.batch_index, source.site_index,
                                       arena_));
     }
-    if (packed_runs_) FIDELIS_TRY(packed_runs_->start_row(row));
     const bool filters_frequency = plan_.matrix->frequency_filter.is_active();
     const bool needs_counts = plan_.counts_alleles || filters_frequency;
+    repeated_allele_.reset();
+    const bool has_other_copies = row.repeated_allele != nullptr &&
+                                  (needs_counts || plan_.options.writes_pgen) &&
+                                  FIDELIS_TRY(count_repeated_allele(*row.repeated_allele));
+    if (packed_runs_) FIDELIS_TRY(packed_runs_->start_row(row));
     if (needs_counts || plan_.options.is_non_reference_only) {
-      const bool has_all_genotypes =
-          packed_runs_
-              ? packed_runs_->count_alleles(row, allele_counts_)
-              : FIDELIS_TRY(count_row_alleles(*plan_.matrix, block_, row, allele_counts_, arena_));
+      const bool has_all_genotypes = FIDELIS_TRY(count_alleles(row));
       if (row.sources.empty()) allele_counts_.resize(row.allele_count);
       if (plan_.options.is_non_reference_only &&
           !may_have_carrier(row.allele_count, allele_counts_, has_all_genotypes)) {
@@ -57,7 +59,8 @@ class RecordBuilder {
       }
     }
     if (reads_cells_) FIDELIS_TRY(derived_cells_.derive_cells(listed_row));
-    const AbsentSamples& absent_samples = derived_cells_.get_samples();
+    AbsentSamples absent_samples = derived_cells_.get_samples();
+    absent_samples.defines_frequency &= !has_other_copies;
     if (needs_counts && absent_samples.called_allele_count > 0) {
       allele_counts_.resize(row.allele_count);
       allele_counts_[0] += absent_samples.called_allele_count;
@@ -65,7 +68,9 @@ class RecordBuilder {
     if (needs_counts && !allele_counts_.empty())
       allele_counts_[0] -= derived_cells_.get_removed_reference_count();
     if (filters_frequency && !FIDELIS_TRY(passes_filter(listed_row, absent_samples))) return {};
-    site_merger_.merge_site(listed_row, record_.site);
+    if (plan_.options.writes_pgen)
+      FIDELIS_TRY(check_pgen_row(listed_row, absent_samples, has_other_copies));
+    site_merger_.merge_site(listed_row, row.sources, record_.site);
     info_merger_.merge_info(listed_row, allele_counts_, absent_samples, record_.site);
     if (packed_runs_) {
       record_.packed_runs = packed_runs_->get_runs();
@@ -92,12 +97,62 @@ class RecordBuilder {
     return true;
   }
 
-  Result<uint32_t> count_called_source_samples(const MatrixRow& row) {
+  /// Sets `allele_counts_`, as count_row_alleles(). `row` is the current one of `packed_runs_`.
+  Result<bool> count_alleles(const MatrixRow& row) {
+    if (packed_runs_) return packed_runs_->count_alleles(row, allele_counts_);
+    return count_row_alleles(*plan_.matrix, block_, row, allele_counts_, arena_);
+  }
+
+  /// Sets `repeated_allele_`. Returns whether the allele's other rows have a copy.
+  Result<bool> count_repeated_allele(const AlleleRow& allele) {
+    std::vector<RepeatedAllele::Tally> tallies;
+    bool has_other_copies = false;
+    for (const auto* const sources : {&allele.sources, &allele.repeated_sources}) {
+      for (const auto [batch_index, site_index, allele_index] : *sources) {
+        const uint32_t allele_count = block_.batches[batch_index].sites->allele_counts[site_index];
+        const MatrixRow row{.sources = {{batch_index, site_index,
+                                         make_split_allele_map(allele_count, allele_index)}},
+                            .allele_count = 2};
+        if (!has_samples(row.sources[0])) continue;
+        FIDELIS_TRY(check_mask_fields(*plan_.matrix, block_, batch_index, site_index, arena_));
+        if (packed_runs_) FIDELIS_TRY(packed_runs_->start_row(row));
+        if (!FIDELIS_TRY(count_alleles(row))) continue;
+        tallies.push_back({batch_index, allele_counts_[1], allele_counts_[0] + allele_counts_[1]});
+        has_other_copies |= sources == &allele.repeated_sources && allele_counts_[1] > 0;
+      }
+    }
+    repeated_allele_ = RepeatedAllele::sum_tallies(tallies);
+    return has_other_copies;
+  }
+
+  bool is_variant_row(const MatrixRow& row) const {
+    const SiteSource& source = row.sources[0];
+    return row.allele_count > 1 &&
+           !plan_.matrix->get_record(block_, source.batch_index, source.site_index)
+                .is_reference_block();
+  }
+
+  /// A PGEN has no AF that could be left undefined, and PLINK 2 computes one from the row's calls.
+  Status check_pgen_row(const MatrixRow& row, const AbsentSamples& absent_samples,
+                        bool has_other_copies) const {
+    const MatrixPlan& matrix = *plan_.matrix;
+    if (has_other_copies || absent_samples.has_uncallable_batch) matrix.has_biased_pgen_rows = true;
+    if (matrix.row_form == RowForm::kSplit ||
+        (absent_samples.other_row_count == 0 && !absent_samples.has_split_allele) ||
+        !is_variant_row(row))
+      return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a PGEN cannot hold {}:{}, because a batch has its calls in another row, so "
+                      "that PLINK 2 would compute a wrong frequency; give --split-alleles",
+                      matrix.contigs[block_.contig_index].name(), row.position + 1);
+  }
+
+  Result<uint32_t> count_complete_source_calls(const MatrixRow& row) {
     uint32_t sample_count = 0;
     for (const SiteSource& source : row.sources) {
       if (!has_samples(source)) continue;
       if (packed_runs_) {
-        sample_count += count_called_samples(*packed_runs_->get_runs()[source.batch_index].calls,
+        sample_count += count_complete_calls(*packed_runs_->get_runs()[source.batch_index].calls,
                                              row.allele_count);
         continue;
       }
@@ -106,27 +161,26 @@ class RecordBuilder {
           FIDELIS_TRY(plan_.matrix->batches[source.batch_index].read_genotypes(
               rows.cells, source.site_index, arena_));
       if (!genotypes.has_integers()) continue;
-      sample_count += count_called_samples(genotypes.get_cells(rows.cells.sample_count),
+      sample_count += count_complete_calls(genotypes.get_cells(rows.cells.sample_count),
                                            rows.sites->allele_counts[source.site_index]);
     }
     return sample_count;
   }
 
   Result<bool> passes_filter(const MatrixRow& row, const AbsentSamples& absent_samples) {
-    const SiteSource& source = row.sources[0];
-    if (allele_counts_.empty() || row.allele_count < 2 ||
-        plan_.matrix->get_record(block_, source.batch_index, source.site_index)
-            .is_reference_block()) {
-      return false;
-    }
+    if (allele_counts_.empty() || !is_variant_row(row)) return false;
     const uint32_t total = std::reduce(allele_counts_.begin(), allele_counts_.end());
-    uint32_t called_sample_count = absent_samples.derived_count + absent_samples.assumed_count;
-    if (plan_.matrix->frequency_filter.max_missing_fraction)
-      called_sample_count += FIDELIS_TRY(count_called_source_samples(row));
+    uint32_t complete_call_count = 0;
+    if (plan_.matrix->frequency_filter.max_missing_fraction) {
+      complete_call_count = FIDELIS_TRY(count_complete_source_calls(row)) +
+                            absent_samples.derived_count + absent_samples.assumed_count -
+                            absent_samples.partial_call_count -
+                            derived_cells_.get_removed_call_count();
+    }
     return passes_frequency_filter(
-        *plan_.matrix,
-        {plan_.matrix->contigs[block_.contig_index].name(), row.position, total - allele_counts_[0],
-         total, absent_samples, called_sample_count, std::ranges::min(allele_counts_)});
+        *plan_.matrix, {plan_.matrix->contigs[block_.contig_index].name(), row.position,
+                        total - allele_counts_[0], total, absent_samples, complete_call_count,
+                        std::ranges::min(std::span(allele_counts_).subspan(1)), repeated_allele_});
   }
 
   const ViewPlan& plan_;
@@ -142,6 +196,7 @@ class RecordBuilder {
   ScratchArena arena_;
   std::vector<uint32_t> allele_counts_;
   MatrixRow sampled_row_;
+  std::optional<RepeatedAllele> repeated_allele_;
   OutputRecord record_;
 };
 

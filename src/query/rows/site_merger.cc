@@ -18,14 +18,15 @@ uint8_t* reserve_bytes(Bytes& buffer, size_t size_bytes) {
 
 }  // namespace
 
-void SiteMerger::merge_site(const MatrixRow& row, OutputSite& site) {
+void SiteMerger::merge_site(const MatrixRow& row, std::span<const SiteSource> sampled_sources,
+                            OutputSite& site) {
   const SiteSource& source = row.sources[0];
   const SiteBlock& sites = get_sites(block_, source);
   const uint32_t index = source.site_index;
   site = {.contig_index = plan_.contig_indexes[block_.contig_index],
           .position = row.position,
           .reference_length = row.reference_length,
-          .quality_bits = sites.quality_bits[index],
+          .quality_bits = kMissingFloatBits,
           .allele_count = row.allele_count,
           .id = sites.ids.get_value(index),
           .alleles = row.alleles.empty() ? sites.alleles.get_value(index) : ByteSpan(row.alleles)};
@@ -36,8 +37,8 @@ void SiteMerger::merge_site(const MatrixRow& row, OutputSite& site) {
                                site.reference_length, site.id, site.alleles, formatted_id_);
     site.id = formatted_id_;
   }
-  merge_qualities(row, site);
-  merge_filters(row, site);
+  merge_qualities(sampled_sources, site);
+  merge_filters(sampled_sources, site);
 }
 
 void SiteMerger::merge_ids(const MatrixRow& row, OutputSite& site) {
@@ -62,8 +63,8 @@ void SiteMerger::merge_ids(const MatrixRow& row, OutputSite& site) {
   site.id = id_;
 }
 
-void SiteMerger::merge_qualities(const MatrixRow& row, OutputSite& site) const {
-  for (const SiteSource& source : row.sources) {
+void SiteMerger::merge_qualities(std::span<const SiteSource> sources, OutputSite& site) const {
+  for (const SiteSource& source : sources) {
     const uint32_t bits = get_sites(block_, source).quality_bits[source.site_index];
     if (site.quality_bits == kMissingFloatBits ||
         std::bit_cast<float>(bits) > std::bit_cast<float>(site.quality_bits)) {
@@ -72,9 +73,9 @@ void SiteMerger::merge_qualities(const MatrixRow& row, OutputSite& site) const {
   }
 }
 
-void SiteMerger::merge_filters(const MatrixRow& row, OutputSite& site) {
+void SiteMerger::merge_filters(std::span<const SiteSource> sources, OutputSite& site) {
   filter_indexes_.clear();
-  for (const SiteSource& source : row.sources) {
+  for (const SiteSource& source : sources) {
     const TypedValue filters =
         parse_typed_value(get_sites(block_, source).filters.get_value(source.site_index));
     for (uint32_t index = 0; filters.is_integer() && index < filters.shape.value_count; ++index) {

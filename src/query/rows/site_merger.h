@@ -15,13 +15,15 @@ class SiteMerger {
   /// Both arguments must outlive the merger.
   SiteMerger(const ViewPlan& plan, const RowBlock& block) : plan_(plan), block_(block) {}
 
-  /// `site` is valid until the next call.
-  void merge_site(const MatrixRow& row, OutputSite& site);
+  /// QUAL and FILTER come from `sampled_sources`, the sources with a selected sample. `site` is
+  /// valid until the next call.
+  void merge_site(const MatrixRow& row, std::span<const SiteSource> sampled_sources,
+                  OutputSite& site);
 
  private:
   void merge_ids(const MatrixRow& row, OutputSite& site);
-  void merge_qualities(const MatrixRow& row, OutputSite& site) const;
-  void merge_filters(const MatrixRow& row, OutputSite& site);
+  void merge_qualities(std::span<const SiteSource> sources, OutputSite& site) const;
+  void merge_filters(std::span<const SiteSource> sources, OutputSite& site);
 
   const ViewPlan& plan_;
   const RowBlock& block_;

@@ -104,7 +104,7 @@ Derivation make_random_derivation(Random& random, uint32_t site, uint32_t sample
                         .evidence = {{.site_key = site,
                                       .start = draw_offset() / 2,
                                       .end = draw_offset(),
-                                      .overlapping_alleles = random() & ~get_allele_bit(0)}}};
+                                      .overlapping_alleles = {random() & ~uint64_t{1}}}}};
   derivation.record_count = derivation.rule == DerivationRule::kOtherRecords ? 1 : 0;
   if (derivation.rule == DerivationRule::kAssumedReference)
     derivation.reference_calls =

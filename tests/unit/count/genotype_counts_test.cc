@@ -49,7 +49,9 @@ TEST(GenotypeCounts, ClassifiesEveryPloidy) {
                                     2,    1,        2,        kEnd, kEnd, kMissing, 1,
                                     kEnd, kMissing, kMissing, kEnd, 9,    0,        kEnd};
   const GenotypeCounts counts = count_cells(make_cells<int8_t>(ValueType::kInt8, 3, alleles), 3);
-  EXPECT_EQ(counts.sites[0], (SiteTally{.called_sample_count = 6, .called_allele_count = 11}));
+  EXPECT_EQ(
+      counts.sites[0],
+      (SiteTally{.called_sample_count = 6, .called_allele_count = 11, .partial_call_count = 2}));
   EXPECT_THAT(counts.alleles, ElementsAre(AlleleTally{6, 1, 1, 1}, AlleleTally{2, 1, 0, 1}));
   EXPECT_THAT(counts.carriers, ElementsAre(ElementsAre(1, 2, 4), ElementsAre(2, 3)));
 }

@@ -75,7 +75,7 @@ class PackedCalls : public testing::Test {
     for (Evidence& evidence : derivation.evidence) {
       evidence = {.start = draw_offset() / 2,
                   .end = draw_offset(),
-                  .overlapping_alleles = random_() & ~get_allele_bit(0)};
+                  .overlapping_alleles = {random_() & ~uint64_t{1}}};
     }
     if (derivation.rule == DerivationRule::kOtherRecords)
       derivation.record_count = derivation.evidence.size();

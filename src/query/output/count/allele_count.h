@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "matrix/absent_cells.h"
+#include "matrix/frequency_filter.h"
 #include "operators/genotype_counts.h"
 
 namespace fidelis {
@@ -45,12 +45,16 @@ struct AlleleCount {
   uint32_t called_allele_count = 0;
   /// Samples with a called allele, but not this one.
   uint32_t non_carrier_count = 0;
+  /// The carriers and non-carriers with a missing allele.
+  uint32_t partial_call_count = 0;
   /// Samples without a called allele, although their batch has data there.
   uint32_t missing_count = 0;
   /// Samples whose batch says nothing of the allele.
   uint32_t unlisted_count = 0;
   /// The share of the above that comes from batches that do not list the allele.
   AbsentSamples absent_samples;
+  /// Set for all samples, and not for a group, if a batch lists the allele twice.
+  std::optional<RepeatedAllele> repeated_allele;
   /// In the order of batch and input; empty unless requested.
   std::vector<std::string_view> carriers;
   /// The group whose samples these are; empty without groups.
@@ -68,6 +72,15 @@ struct AlleleCount {
   std::optional<double> compute_frequency() const {
     if (!absent_samples.defines_frequency) return std::nullopt;
     return compute_allele_frequency(tally.copy_count, called_allele_count);
+  }
+  RowFrequency get_row_frequency() const {
+    return {.contig = contig,
+            .position = allele.position,
+            .copy_count = tally.copy_count,
+            .called_allele_count = called_allele_count,
+            .absent_samples = absent_samples,
+            .complete_call_count = tally.count_carriers() + non_carrier_count - partial_call_count,
+            .repeated_allele = repeated_allele};
   }
 };
 

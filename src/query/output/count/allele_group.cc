@@ -3,23 +3,14 @@
 #include <algorithm>
 
 #include "matrix/matrix_rows.h"
+#include "matrix/reference_conflict.h"
 
 namespace fidelis {
 namespace {
 
 /// Keeps `site_indexes` of `counts` and of its groups, and no derivation.
 void select_counts(std::span<const size_t> site_indexes, BatchCounts& counts) {
-  GenotypeCounts source = std::exchange(counts.sites, GenotypeCounts({}, false));
-  GenotypeCounts& selected = counts.sites;
-  for (const size_t site : site_indexes) {
-    selected.sites.push_back(source.sites[site]);
-    for (size_t allele = source.allele_offsets[site]; allele < source.allele_offsets[site + 1];
-         ++allele) {
-      selected.alleles.push_back(source.alleles[allele]);
-      if (!source.carriers.empty()) selected.carriers.push_back(std::move(source.carriers[allele]));
-    }
-    selected.allele_offsets.push_back(selected.alleles.size());
-  }
+  counts.sites.select_sites(site_indexes);
   counts.derivations = std::vector<SiteTally>();
   for (BatchCounts& group : counts.groups) select_counts(site_indexes, group);
 }
@@ -62,6 +53,7 @@ AlleleTally sum_alternate_tallies(const GenotypeCounts& counts, size_t site_inde
 Result<BlockAlleles> list_block_alleles(const MatrixPlan& plan, RowBlock block) {
   BlockAlleles alleles{std::make_shared<RowBlock>(std::move(block))};
   if (plan.row_form == RowForm::kSplit) {
+    FIDELIS_TRY(check_block_references(plan, *alleles.block));
     alleles.rows = split_alleles(plan, *alleles.block);
     return alleles;
   }
@@ -142,6 +134,14 @@ Status AlleleGroup::count_rows(const MatrixPlan& plan, NodeCounter& counter) {
     add_absent_samples(term.row_index, term.batch_index, term.absence,
                        plan.batches[term.batch_index].sample_count,
                        counts.derivations[*term.derivation_index], group_calls);
+    if (term.relaxed_index == nullptr) continue;
+    const auto add_omitted_alleles = [&](const BatchCounts& subset, AbsentSamples& samples) {
+      samples.add_omitted_alleles(subset.derivations[*term.derivation_index],
+                                  subset.derivations[*term.relaxed_index]);
+    };
+    add_omitted_alleles(counts, rows_[term.row_index].absent_samples);
+    for (size_t index = 0; index < counts.groups.size(); ++index)
+      add_omitted_alleles(counts.groups[index], get_group_samples(term.row_index)[index]);
   }
   sum_totals();
   release_queries();
@@ -180,42 +180,14 @@ BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part
   };
   builder_->start_block(block, charge_site);
   AbsenceResolver resolver(plan, block);
-  const auto add_derived_term = [&](uint32_t batch_index, Absence absence) {
-    derived_terms_.push_back({static_cast<uint32_t>(rows_.size() - 1), batch_index, absence,
-                              builder_->request_derivation(batch_index, resolver)});
-    tally_bytes_ += sizeof(DerivedTerm);
-  };
-  const auto add_absent_batch = [&](uint32_t batch_index) {
-    const Absence absence = resolver.resolve_batch(batch_index);
-    const uint32_t sample_count = plan.batches[batch_index].sample_count;
-    const size_t row_index = rows_.size() - 1;
-    if (!has_derivation(absence)) {
-      return add_absent_samples(row_index, batch_index, absence, sample_count);
-    }
-    if (absence == Absence::kAssumed) report_unknown_ploidies(resolver, batch_index);
-    if (resolver.get_derivation().evidence.empty()) {
-      const auto& calls = resolver.get_derivation().reference_calls;
-      return add_absent_samples(row_index, batch_index, absence, sample_count, calls->tally,
-                                tally_reference_groups(batch_index, calls));
-    }
-    add_derived_term(batch_index, absence);
-  };
   const size_t first_row_index = rows_.size();
   for (AlleleRow& row : part.rows) {
     if (is_full()) break;
-    for (const auto [batch_index, site_index, allele_index] : row.sources) {
-      const SiteBlock& sites = *block.batches[batch_index].sites;
-      CarrierRecord record{batch_index, builder_->request_site(batch_index, site_index),
-                           allele_index, sites.allele_counts[site_index],
-                           sites.reference_lengths[site_index]};
-      for (const RecordField& field : sites.get_format(site_index)) {
-        record.cell_size_bytes += field.shape.get_cell_size();
-      }
-      sources_.push_back({record});
-    }
+    rows_.push_back({plan.contigs[block.contig_index].name(), &row, sources_.size()});
+    if (!options_.counts_absent_samples) row.repeated_sources.clear();
+    for (const AlleleSource& source : row.sources) add_source(block, source);
+    for (const AlleleSource& source : row.repeated_sources) add_source(block, source);
     group_absent_samples_.resize(group_absent_samples_.size() + groups_->names.size());
-    rows_.push_back(
-        {plan.contigs[block.contig_index].name(), &row, sources_.size() - row.sources.size()});
     if (options_.probes_rows) rows_.back().context = find_row_context(block, row);
     if (!options_.counts_absent_samples) continue;
     const bool is_split = plan.row_form == RowForm::kSplit;
@@ -228,13 +200,14 @@ BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part
           return resolver.lists_allele_elsewhere(source.batch_index, source.site_index) ||
                  resolver.has_untested_allele(source.batch_index, source.site_index);
         });
-    plan.visit_absent_batches(row.sources, add_absent_batch);
+    plan.visit_absent_batches(
+        row.sources, [&](uint32_t batch_index) { add_absent_batch(plan, resolver, batch_index); });
     for (const AlleleSource& source : row.sources) {
       const auto absence = resolver.resolve_source(source.batch_index, source.site_index);
       if (absence == Absence::kInsideBlocks && is_split)
-        add_derived_term(source.batch_index, Absence::kInsideBlocks);
+        add_derived_term(resolver, source.batch_index, Absence::kInsideBlocks);
       rows_.back().has_inexact_counts |= absence == Absence::kInsideBlocks && !is_split;
-      if (absence == Absence::kUnknownOverlap) report_unknown_overlap(source.batch_index);
+      if (absence == Absence::kUnknownOverlap) report_unknown_overlap(resolver, source.batch_index);
     }
   }
   const std::span added_rows = std::span(rows_).subspan(first_row_index);
@@ -247,6 +220,57 @@ BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part
   for (size_t index = 0; index < added_rows.size(); ++index)
     added_rows[index].listed = &part.rows[index];
   return remainder;
+}
+
+void AlleleGroup::add_source(const RowBlock& block, const AlleleSource& source) {
+  const auto [batch_index, site_index, allele_index] = source;
+  const SiteBlock& sites = *block.batches[batch_index].sites;
+  CarrierRecord record{batch_index, builder_->request_site(batch_index, site_index), allele_index,
+                       sites.allele_counts[site_index], sites.reference_lengths[site_index]};
+  for (const RecordField& field : sites.get_format(site_index))
+    record.cell_size_bytes += field.shape.get_cell_size();
+  sources_.push_back({record});
+}
+
+void AlleleGroup::add_absent_batch(const MatrixPlan& plan, AbsenceResolver& resolver,
+                                   uint32_t batch_index) {
+  const Absence absence = resolver.resolve_batch(batch_index);
+  const uint32_t sample_count = plan.batches[batch_index].sample_count;
+  const size_t row_index = rows_.size() - 1;
+  if (omits_non_carriers(absence))
+    rows_.back().absent_samples.omitted_allele_count += resolver.count_batch_alleles(batch_index);
+  if (!has_derivation(absence))
+    return add_absent_samples(row_index, batch_index, absence, sample_count);
+  if (absence == Absence::kAssumed) report_unknown_ploidies(resolver, batch_index);
+  if (!resolver.get_derivation().evidence.empty())
+    return add_derived_term(resolver, batch_index, absence);
+  const std::shared_ptr<const ReferenceCalls>& calls = resolver.get_derivation().reference_calls;
+  add_absent_samples(row_index, batch_index, absence, sample_count, calls->tally,
+                     tally_reference_groups(batch_index, calls));
+  const std::optional<Derivation> relaxed = resolver.find_relaxed_derivation();
+  if (!relaxed) return;
+  const ReferenceCalls& relaxed_calls = *relaxed->reference_calls;
+  rows_.back().absent_samples.add_omitted_alleles(calls->tally, relaxed_calls.tally);
+  for (size_t index = 0; AbsentSamples & group : get_group_samples(row_index)) {
+    const std::vector<uint32_t>& samples = groups_->batches[batch_index][index++];
+    group.add_omitted_alleles(tally_calls(calls->calls, samples),
+                              tally_calls(relaxed_calls.calls, samples));
+  }
+}
+
+void AlleleGroup::add_derived_term(const AbsenceResolver& resolver, uint32_t batch_index,
+                                   Absence absence) {
+  DerivedTerm& term = derived_terms_.emplace_back(
+      rows_.size() - 1, batch_index, absence, builder_->request_derivation(batch_index, resolver));
+  tally_bytes_ += sizeof(DerivedTerm);
+  if (absence == Absence::kInsideBlocks) return;
+  if (std::optional<Derivation> relaxed = resolver.find_relaxed_derivation())
+    term.relaxed_index = builder_->request_derivation(batch_index, resolver, std::move(*relaxed));
+}
+
+std::span<AbsentSamples> AlleleGroup::get_group_samples(size_t row_index) {
+  const size_t group_count = groups_->names.size();
+  return std::span(group_absent_samples_).subspan(row_index * group_count, group_count);
 }
 
 void AlleleGroup::report_unknown_ploidies(const AbsenceResolver& resolver, uint32_t batch_index) {
@@ -262,7 +286,8 @@ void AlleleGroup::report_unknown_ploidies(const AbsenceResolver& resolver, uint3
   }
 }
 
-void AlleleGroup::report_unknown_overlap(uint32_t batch_index) {
+void AlleleGroup::report_unknown_overlap(AbsenceResolver& resolver, uint32_t batch_index) {
+  rows_.back().absent_samples.omitted_allele_count += resolver.count_batch_alleles(batch_index);
   rows_.back().absent_samples.add_batch(Absence::kUnknownOverlap, 0);
   const std::span groups = std::span(group_absent_samples_).last(groups_->names.size());
   for (size_t index = 0; index < groups.size(); ++index) {
@@ -326,6 +351,7 @@ AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> grou
                     .allele = row.listed->allele,
                     .called_allele_count = absent.called_allele_count,
                     .non_carrier_count = absent.derived_count + absent.assumed_count,
+                    .partial_call_count = absent.partial_call_count,
                     .missing_count = absent.missing_count,
                     .unlisted_count = absent.unlisted_count,
                     .absent_samples = absent,
@@ -346,6 +372,7 @@ AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> grou
     count.tally.add_tally(tally);
     count.called_allele_count += site.called_allele_count;
     count.non_carrier_count += site.called_sample_count - tally.count_carriers();
+    count.partial_call_count += site.partial_call_count;
     count.missing_count += sample_count - site.called_sample_count;
     if (options_.locates_calls && tally.count_carriers() > 0) {
       count.records.emplace_back(record).carrier_count = tally.count_carriers();
@@ -353,7 +380,27 @@ AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> grou
     }
   }
   count.missing_count -= absent.inside_block_count;
+  if (!row.listed->repeated_sources.empty()) add_repeated_sources(row_index, group_index, count);
   return count;
+}
+
+void AlleleGroup::add_repeated_sources(size_t row_index, std::optional<size_t> group_index,
+                                       AlleleCount& count) const {
+  const Row& row = rows_[row_index];
+  const size_t source_count = row.listed->sources.size() + row.listed->repeated_sources.size();
+  std::vector<RepeatedAllele::Tally> tallies;
+  uint32_t copy_count = 0;
+  for (const auto& [record, site_index] :
+       std::span(sources_).subspan(row.first_source_index, source_count)) {
+    const GenotypeCounts& counts = get_counts(record.batch_index, group_index);
+    tallies.push_back(
+        {record.batch_index,
+         counts.alleles[counts.allele_offsets[site_index] + record.allele_index - 1].copy_count,
+         counts.sites[site_index].called_allele_count});
+    copy_count += tallies.back().copy_count;
+  }
+  count.absent_samples.defines_frequency &= copy_count == count.tally.copy_count;
+  if (!group_index) count.repeated_allele = RepeatedAllele::sum_tallies(tallies);
 }
 
 void AlleleGroup::name_carriers(size_t row_index, std::optional<size_t> group_index,

@@ -80,8 +80,9 @@ class AlleleGroup {
     uint32_t row_index;
     uint32_t batch_index;
     Absence absence;
-    /// Into BatchQuery::derivations.
+    /// Into BatchQuery::derivations. The second is null without a relaxed derivation.
     const uint32_t* derivation_index;
+    const uint32_t* relaxed_index = nullptr;
   };
 
   AlleleGroup(const ScanSnapshot& snapshot, const CountedGroups& groups, Options options);
@@ -91,6 +92,10 @@ class AlleleGroup {
   }
   /// Adds the rows of `part` until the group is full, and moves the others to the result.
   BlockAlleles add_alleles(const MatrixPlan& plan, BlockAlleles& part);
+  void add_source(const RowBlock& block, const AlleleSource& source);
+  /// These two add to the last row. The second takes the resolver's current derivation.
+  void add_absent_batch(const MatrixPlan& plan, AbsenceResolver& resolver, uint32_t batch_index);
+  void add_derived_term(const AbsenceResolver& resolver, uint32_t batch_index, Absence absence);
   Status count_rows(const MatrixPlan& plan, NodeCounter& counter);
   /// Sets `counts_`. An estimate becomes that many heterozygous carriers of each allele.
   Status count_batches(NodeCounter& counter);
@@ -98,7 +103,7 @@ class AlleleGroup {
   void release_queries();
   /// These two make AF undefined in the last row, and in its groups with an affected sample.
   void report_unknown_ploidies(const AbsenceResolver& resolver, uint32_t batch_index);
-  void report_unknown_overlap(uint32_t batch_index);
+  void report_unknown_overlap(AbsenceResolver& resolver, uint32_t batch_index);
   /// Fills `totals_` on the counting thread, so that the one that delivers has little to do.
   void sum_totals();
   std::span<const Source> get_sources(size_t row_index) const;
@@ -110,6 +115,10 @@ class AlleleGroup {
   void add_absent_samples(size_t row_index, uint32_t batch_index, Absence absence,
                           uint32_t sample_count, SiteTally calls = {},
                           std::span<const SiteTally> group_calls = {});
+  /// Makes AF undefined if the allele has copies in another row.
+  void add_repeated_sources(size_t row_index, std::optional<size_t> group_index,
+                            AlleleCount& count) const;
+  std::span<AbsentSamples> get_group_samples(size_t row_index);
   std::span<const SiteTally> tally_reference_groups(
       uint32_t batch_index, const std::shared_ptr<const ReferenceCalls>& calls);
 
@@ -118,7 +127,7 @@ class AlleleGroup {
   Options options_;
   std::vector<BlockAlleles> parts_;
   std::vector<Row> rows_;
-  /// One per source of each row.
+  /// One per source of each row, followed by its AlleleRow::repeated_sources.
   std::vector<Source> sources_;
   /// One per row.
   std::vector<AlleleCount> totals_;

@@ -8,7 +8,7 @@ uint64_t measure_row(const AlleleRow& row) {
   // An AlleleSource, two copies of a CarrierRecord, and the tallies.
   constexpr uint64_t kSourceBytes = 160;
   return (2 * (sizeof(AlleleCount) + row.allele.reference.size() + row.allele.alternate.size())) +
-         (row.sources.size() * kSourceBytes);
+         ((row.sources.size() + row.repeated_sources.size()) * kSourceBytes);
 }
 
 uint64_t measure_sites(const RowBlock& block) {

@@ -189,7 +189,7 @@ class CountPipeline {
     AlleleCount total = group.take_total_count();
     if (options_.is_non_reference_only && total.tally.copy_count == 0) return {};
     if (!options_.probes_rows &&
-        !FIDELIS_TRY(passes_frequency_filter(plan_, get_row_frequency(total))))
+        !FIDELIS_TRY(passes_frequency_filter(plan_, total.get_row_frequency())))
       return {};
     ++allele_count_;
     if (sample_groups_.names.empty()) alleles_.push_back(std::move(total));
@@ -222,12 +222,6 @@ class CountPipeline {
 
 }  // namespace
 
-RowFrequency get_row_frequency(const AlleleCount& count) {
-  return {count.contig,           count.allele.position,
-          count.tally.copy_count, count.called_allele_count,
-          count.absent_samples,   count.tally.count_carriers() + count.non_carrier_count};
-}
-
 Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
                                        CountOptions options) {
   request.field_names.emplace();
@@ -235,8 +229,6 @@ Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
   request.lists_tile_slots = true;
   request.loads_sample_names = options.lists_carriers || options.groups || options.locates_calls;
   request.is_ordered = true;
-  // Only the batch of a carrier is needed for its rows.
-  if (options.locates_calls) request.includes_all_sites = false;
   FIDELIS_TRY(resolve_variants(client, request));
   if (options.is_non_reference_only && !options.locates_calls)
     add_shard_option("non_reference", "1", request);

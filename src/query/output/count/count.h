@@ -26,8 +26,6 @@ struct CountOptions {
 };
 
 /// What a FrequencyFilter tests.
-RowFrequency get_row_frequency(const AlleleCount& count);
-
 /// Receives consecutive alleles, possibly none, on the calling thread. Its error ends the count.
 using AlleleConsumer = std::function<Status(std::span<const AlleleCount>)>;
 

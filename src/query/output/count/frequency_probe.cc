@@ -103,7 +103,7 @@ class CandidateCollector {
   /// The scan itself reports a row whose AF is undefined.
   bool may_pass_filter(const AlleleCount& row) const {
     if (row.has_inexact_counts) return true;
-    const Result<bool> passes = passes_frequency_filter(plan_, get_row_frequency(row));
+    const Result<bool> passes = passes_frequency_filter(plan_, row.get_row_frequency());
     return !passes || *passes;
   }
 

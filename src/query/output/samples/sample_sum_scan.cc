@@ -147,11 +147,8 @@ class SumPipeline {
         RowWeight& weight = **next_weight++;
         if (count.tally.heterozygous_count + count.tally.homozygous_count == 1)
           weight.allele_flags |= kSingletonFlag;
-        const RowFrequency frequency{
-            count.contig,           count.allele.position,
-            count.tally.copy_count, count.called_allele_count,
-            count.absent_samples,   count.tally.count_carriers() + count.non_carrier_count};
-        if (!FIDELIS_TRY(passes_frequency_filter(plan_, frequency))) weight.call_weight = 0;
+        if (!FIDELIS_TRY(passes_frequency_filter(plan_, count.get_row_frequency())))
+          weight.call_weight = 0;
       }
     }
     return {};
@@ -248,8 +245,11 @@ Result<SampleSumTable> sum_samples(ScanClient& client, ScanRequest request,
   SumPipeline pipeline(client, request, matrix, options);
   const ScopedCancellation cancellation(options.stop_token, [&] { pipeline.finish_tasks(); });
   const auto split_block = [&](RowBlock& block) -> Result<BlockAlleles> {
-    std::vector<AlleleRow> rows = split_alleles(*matrix.plan, block);
-    return BlockAlleles{std::make_shared<RowBlock>(std::move(block)), std::move(rows)};
+    const MatrixPlan& plan = *matrix.plan;
+    BlockAlleles alleles = FIDELIS_TRY(list_block_alleles(plan, std::move(block)));
+    if (!options.score_rows && !plan.variants && !plan.frequency_filter.is_active())
+      add_monomorphic_rows(plan, *alleles.block, alleles.rows);
+    return alleles;
   };
   FIDELIS_TRY(scan.run_scan<BlockAlleles>(
       split_block, std::bind_front(&SumPipeline::add_alleles, &pipeline), options.progress));

@@ -226,6 +226,7 @@ Status prepare_index(const OutputOptions& options) {
 std::vector<std::string> View::list_warnings() const {
   std::vector<std::string> messages = warnings;
   if (plan.matrix->has_undeclared_cells) messages.emplace_back(kUndeclaredBatchWarning);
+  if (plan.matrix->has_biased_pgen_rows) messages.emplace_back(kBiasedPgenWarning);
   return messages;
 }
 
