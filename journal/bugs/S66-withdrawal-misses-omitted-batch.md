@@ -12,7 +12,10 @@ Status: fixed.
 - **Rejected.** Withdrawing the name again without the option: repeating the audit log's withdrawals would erase the later sample. Refusing
   every former name: a cumulative list could never be applied again.
 - **Cost.** A new field in the batch record. After a lost record, repeating an earlier `withdraw --batch` exits with 1.
+- **Review.** A model found that a partial restore, and a restore of a withdrawn batch, still appended no event. With the option, any cluster
+  that has restored a batch since the name's last withdrawal now does.
 
 **Regression tests.**
 
+- `tests/cluster/test_repeated_recovery.py::test_withdrawal_reaches_a_reused_name_that_is_not_restored_yet`
 - `tests/cluster/test_repeated_recovery.py::test_withdrawal_reaches_a_reused_name_of_an_omitted_batch`

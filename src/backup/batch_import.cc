@@ -25,6 +25,19 @@ constexpr unsigned kWriteWindow = 4;
 /// A batch that is left out loses its position, so one failed read must not decide that.
 constexpr int kMaxReadCount = 3;
 
+/// Whether the sequences of `backup` are those of `catalog`. A restore changes the attempt IDs, and
+/// a cluster that is deployed again keeps its ID.
+bool has_same_history(const proto::BackupSnapshot& backup, const proto::BackupSnapshot& catalog) {
+  bool has_restored_batch = false;
+  for (const proto::BackupBatch& batch : backup.batches()) {
+    const proto::BackupBatch* stored = find_batch(catalog, batch.batch_id());
+    if (stored == nullptr || !is_committed(*stored)) continue;
+    if (stored->record().attempt_id() == batch.record().attempt_id()) return true;
+    has_restored_batch |= stored->record().former_commit_sequence() == 0;
+  }
+  return !has_restored_batch && backup.cluster_id() == catalog.cluster_id();
+}
+
 }  // namespace
 
 Result<IngestOptions> make_write_options() {
@@ -225,6 +238,7 @@ Status BatchImport::commit_batch() {
     request.set_compares_definitions(FIDELIS_TRY(compare_references(catalog)));
     *request.mutable_record() = batch_.record();
     request.mutable_record()->clear_manifest();
+    if (!has_same_history(snapshot_, catalog)) request.mutable_record()->clear_commit_sequence();
     hit_failpoint("restore.before_commit");
     Status status = call_until_repaired(*session_, request, kMinCommitTimeout);
     if (!status.has_code(ErrorCode::kConflict)) return status;

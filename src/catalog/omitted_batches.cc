@@ -51,18 +51,16 @@ std::vector<proto::BatchRecord> list_omitted_batches(const CatalogSnapshot& snap
 }
 
 void rejoin_freezes(const CatalogSnapshot& snapshot, uint64_t batch_id,
-                    uint64_t backup_commit_sequence, proto::BatchRecord& record) {
+                    const proto::BatchRecord& source, proto::BatchRecord& record) {
   std::vector<proto::BatchRecord> former_records = list_omitted_batches(snapshot);
   std::erase_if(former_records, [&](const proto::BatchRecord& omitted) {
     return get_batch_origin(snapshot, {.record = omitted}).batch_id() != batch_id;
   });
   const std::vector<proto::CatalogEvent> events = list_events(snapshot);
-  if (const uint64_t event_index = backup_commit_sequence - 1;
+  if (const uint64_t event_index = source.commit_sequence() - 1;
       former_records.empty() && event_index < events.size() &&
       is_placeholder(events[event_index])) {
-    proto::BatchRecord& lost = former_records.emplace_back();
-    lost.set_attempt_id(batch_id);
-    lost.set_commit_sequence(backup_commit_sequence);
+    former_records.push_back(source);
   }
   if (former_records.empty()) return;
   record.set_former_commit_sequence(get_order_sequence(former_records.front()));

@@ -13,9 +13,10 @@ namespace fidelis {
 std::vector<proto::BatchRecord> list_omitted_batches(const CatalogSnapshot& snapshot);
 
 /// Gives `record`, a restored batch, the position and the freezes that `batch_id` had before a
-/// recovery left it out. If its commit's record is lost, `backup_commit_sequence` stands for it.
+/// recovery left it out. If its commit's record is lost, `source`, the backup's record, stands for
+/// it. That has no `commit_sequence` if it is of another history.
 void rejoin_freezes(const CatalogSnapshot& snapshot, uint64_t batch_id,
-                    uint64_t backup_commit_sequence, proto::BatchRecord& record);
+                    const proto::BatchRecord& source, proto::BatchRecord& record);
 
 /// Returns the committed batches, and the ingests with a finished part.
 std::set<uint64_t> list_attempts_with_content(const CatalogSnapshot& snapshot);

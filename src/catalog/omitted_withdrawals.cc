@@ -9,6 +9,7 @@
 #include <unordered_set>
 
 #include "base/random.h"
+#include "catalog/batch_origins.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/event_history.h"
 #include "catalog/name_hash_pages.h"
@@ -152,9 +153,14 @@ Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
                                      sequences));
   }
   if (!request.allows_reused_names() || request.is_dry_run()) return {};
-  // Nothing names the samples of a lost commit, or of a batch that a restore found withdrawn.
+  // Nothing names the samples of a lost commit, or of the batches that a restore has not added.
   for (const proto::CatalogEvent& event : events) {
-    if (is_placeholder(event)) absent_sequence = std::max(absent_sequence, event.sequence());
+    const bool is_restore = std::ranges::any_of(list_batch_writes(event), [&](const auto& record) {
+      return has_write(event, make_origin_key(record.attempt_id()));
+    });
+    if (is_restore || is_placeholder(event)) {
+      absent_sequence = std::max(absent_sequence, event.sequence() + 1);
+    }
   }
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     if (batch->is_removed())

@@ -248,3 +248,48 @@ def test_recovery_deletes_the_databases_of_earlier_epochs(cluster):
         wait_until(lambda: not any(cluster.directory.glob("machines/*/etcd/member")))
         wait_until(lambda: len(list_epochs()) == 1)
     assert list_samples(cluster) == ["A"]
+
+
+def test_restored_batch_joins_no_freeze_that_lacked_it(cluster, start_cluster, tmp_path):
+    """Regression test for W200."""
+    ingest_samples(cluster, "a", ["A"])
+    cluster.run_command("freeze", "create", "release")
+    ingest_samples(cluster, "b", ["B"])
+    cluster.run_command("backup", "create", tmp_path / "first")
+    cluster.stop_cluster()
+    target = start_cluster()
+    for options in (["--batch=a"], ["--batch=b"]):
+        target.run_command("backup", "restore", tmp_path / "first", "--yes", *options)
+    paths = list_last_event_records(target)
+    target.run_command("backup", "restore", tmp_path / "first", "--yes")
+    target.run_command("backup", "create", tmp_path / "second")
+    recover_without_files(target, paths)
+    target.run_command("backup", "restore", tmp_path / "second", "--yes", "--batch=b")
+    assert list_samples(target) == ["A", "B"]
+    assert list_samples(target, "--freeze=release") == ["A"]
+
+    # The other cluster's batch "a" has the sequence of a record that this one loses.
+    other = start_cluster()
+    other.run_command("freeze", "create", "lost")
+    paths = list_last_event_records(other)
+    other.run_command("freeze", "create", "empty")
+    recover_without_files(other, paths)
+    other.run_command("backup", "restore", tmp_path / "first", "--yes", "--batch=a")
+    assert list_samples(other, "--freeze=empty") == []
+
+
+def test_withdrawal_reaches_a_reused_name_that_is_not_restored_yet(
+    cluster, start_cluster, tmp_path
+):
+    """Regression test for S66."""
+    backup = tmp_path / "backup"
+    ingest_samples(cluster, "a", ["A", "S"])
+    withdraw(cluster, "S")
+    ingest_samples(cluster, "b", ["B", "S"], "--allow-reused-names")
+    cluster.run_command("backup", "create", backup)
+    cluster.stop_cluster()
+    target = start_cluster()
+    target.run_command("backup", "restore", backup, "--yes", "--batch=a")
+    withdraw(target, "--allow-reused-names", "S")
+    target.run_command("backup", "restore", backup, "--yes")
+    assert list_samples(target) == ["A", "B"]
