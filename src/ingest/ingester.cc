@@ -247,7 +247,9 @@ class Ingester::Execution {
           "comparing part {}/{} of batch \"{}\" with the one that an earlier version stored",
           options_.part->number, options_.part->count, options_.batch_name));
     }
-    if (has_legacy_digest || part_.content_digest() == compute_content_digest()) {
+    if (has_legacy_digest || part_.content_digest() == compute_content_digest() ||
+        (!options_.part &&
+         part_.content_digest() == add_declaration(reader_->compute_legacy_content_digest()))) {
       // The earlier ingest may have ended before its records were written to the nodes.
       if (!is_committed) return send_finish(cluster.attempt_id(), cluster.finished_writer_id());
       FIDELIS_TRY(check_committed_declarations(cluster.committed_attempt_id()));

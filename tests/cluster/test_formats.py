@@ -64,6 +64,42 @@ def test_phases_survive_a_mix_of_versions(store, tmp_path):
     assert read_rows(store, "view", "-sE,A,D,F")[0][9:] == ["/0|1", "0|1", "|0/1", "1|0"]
 
 
+def write_bcf_with_codes(vcf_path, codes):
+    """Replaces the GT codes of the last record, which htslib's releases write differently."""
+    content = run_program("bcftools", "view", "--no-version", "-Ou", vcf_path, text=False).stdout
+    vcf_path.with_suffix(".bcf").write_bytes(content[: -len(codes)] + bytes(codes))
+    return vcf_path.with_suffix(".bcf")
+
+
+def test_bcf_output_has_no_phase_bit_in_a_haploid_call_before_version_4_4(store, tmp_path):
+    """Regression test for W175."""
+    for name in "AB":
+        path = write_vcf(tmp_path / "a.vcf", "4.2", f"{name}1 {name}2", "1 9 . A G . . . GT 0 1")
+        store.ingest_batch(name, write_bcf_with_codes(path, [3, 5]))
+    for option, codes in (
+        ("--batch=A", [2, 4]),
+        ("-sA2", [4]),
+        ("-sA2,A1", [4, 2]),
+        ("--split-alleles", [2, 4, 2, 4]),
+    ):
+        assert store.run_command("view", "-Ou", option, text=False).stdout.endswith(bytes(codes))
+
+
+@pytest.mark.parametrize(("version", "codes"), [("4.2", [3, 5, 2, 4]), ("4.4", [2, 5, 2, 4])])
+def test_repeated_ingest_ignores_phase_bits_without_a_meaning(store, tmp_path, version, codes):
+    """Regression test for W175."""
+    for name in "AB":
+        path = write_vcf(
+            tmp_path / "a.vcf", version, f"{name}1 {name}2", "1 9 . A G . . . GT 0|1 0/1"
+        )
+        paths = [path, write_bcf_with_codes(path, codes)]
+        for repeated_path in paths if name == "A" else reversed(paths):
+            store.ingest_batch(name, repeated_path)
+        path.write_text(path.read_text().replace("0|1", "0/1"))
+        result = store.run_command("ingest", "--batch", name, path, check=False)
+        assert "different content" in result.stderr
+
+
 def test_stream_without_records_is_refused(store, tmp_path):
     assert_refused(store, write_vcf(tmp_path / "a.vcf", "4.2", "A"), "no records", from_stdin=True)
 

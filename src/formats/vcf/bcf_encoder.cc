@@ -1,5 +1,7 @@
 #include "formats/vcf/bcf_encoder.h"
 
+#include <algorithm>
+
 #include "formats/vcf/genotype_phase.h"
 
 namespace fidelis {
@@ -16,6 +18,12 @@ bool needs_first_phases(const OutputHeader& header, const OutputField& field) {
 FieldShape choose_output_shape(const OutputHeader& header, const OutputField& field) {
   if (field.shape.value_count != 1 || !needs_first_phases(header, field)) return field.shape;
   return {field.shape.type, 2};
+}
+
+/// Whether `field` is a GT of one value per call, whose stored phase bits are cleared. They have no
+/// meaning before VCF 4.4, but some writers set them.
+bool clears_first_phases(const OutputHeader& header, const OutputField& field) {
+  return is_haploid_genotype_field(header, field) && !header.has_absolute_phases();
 }
 
 /// Appends the end-of-vector code to each of `call_count` haploid calls, in place.
@@ -43,7 +51,7 @@ void append_genotypes(const OutputHeader& header, const OutputRecord& record, Fi
     if (!header.has_phase_prefixes[sample])
       clear_first_phase_bits(shape, calls.subspan(sample * cell_size, cell_size));
   }
-  toggle_implicit_phases(shape, calls);
+  if (header.has_absolute_phases()) toggle_implicit_phases(shape, calls);
   if (is_padded) pad_haploid_calls(cell_size, header.sample_names.size(), calls.data());
   output.commit_bytes(is_padded ? end + size_bytes : end);
 }
@@ -77,7 +85,7 @@ void append_large_fields(const OutputHeader& header, const OutputRecord& record,
     const FieldShape shape = choose_output_shape(header, field);
     output.commit_bytes(
         write_bcf_field_prefix(output.reserve_bytes(kMaxKeyPrefixBytes), {field.key_index, shape}));
-    if (needs_first_phases(header, field)) {
+    if (needs_first_phases(header, field) || clears_first_phases(header, field)) {
       append_genotypes(header, record, field.shape, shape != field.shape, &record.get_run(index, 0),
                        output);
     } else {
@@ -99,6 +107,11 @@ uint8_t* write_small_fields(const OutputRecord& record, uint8_t* output) {
 }
 
 }  // namespace
+
+bool is_haploid_genotype_field(const OutputHeader& header, const OutputField& field) {
+  return field.key_index == header.genotype_key_index && field.shape.value_count == 1 &&
+         TypedValue{field.shape}.is_integer();
+}
 
 Error make_bcf_limit_error(const OutputHeader& header, OutputSite site, BcfRecordSizes sizes) {
   return make_error(ErrorCode::kUnsupported,
@@ -125,7 +138,10 @@ Status append_bcf_record(const OutputHeader& header, const OutputRecord& record,
   }
   if (!fits_bcf_limits(site, sizes)) return make_bcf_limit_error(header, site, sizes);
   const bool is_small =
-      sizes.fields_size_bytes < OutputBuffer::kMinReferenceBytes && !header.has_absolute_phases();
+      sizes.fields_size_bytes < OutputBuffer::kMinReferenceBytes && !header.has_absolute_phases() &&
+      std::ranges::none_of(
+          record.fields,
+          [&](const OutputField& field) { return clears_first_phases(header, field); });
   uint8_t* end = output.reserve_bytes(
       sizes.site_size_bytes + (is_small ? sizes.fields_size_bytes + kMaxKeyPrefixBytes : 0));
   write_bcf_fixed_words(end, site, sizes);

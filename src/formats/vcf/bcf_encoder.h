@@ -61,4 +61,7 @@ inline uint8_t* write_bcf_field_prefix(uint8_t* output, const OutputField& field
 Status append_bcf_record(const OutputHeader& header, const OutputRecord& record,
                          OutputBuffer& output);
 
+/// Whether `field` is a GT of one value per call. Its stored cells are not valid output.
+bool is_haploid_genotype_field(const OutputHeader& header, const OutputField& field);
+
 }  // namespace fidelis

@@ -295,6 +295,9 @@ Status BatchReader::add_slices(std::vector<DecodedSlice> slices) {
       FIDELIS_TRY(order_checker_.check_block(block, get_dictionary().get_contigs()));
       input.record_digest.add_bytes({block.record_digests.front().bytes.data(),
                                      block.record_digests.size() * sizeof(Digest)});
+      input.unprefixed_record_digest.add_bytes(
+          {block.unprefixed_record_digests.front().bytes.data(),
+           block.unprefixed_record_digests.size() * sizeof(Digest)});
       block.file_index = static_cast<uint32_t>(input_index_);
       blocks.push_back(std::make_shared<const RecordBlock>(std::move(block)));
     }
@@ -348,6 +351,17 @@ std::vector<uint32_t> BatchReader::get_contig_order() const {
 }
 
 Digest BatchReader::compute_content_digest() const {
+  std::vector<Digest> file_digests;
+  file_digests.reserve(inputs_.size());
+  for (const Input& input : inputs_) {
+    file_digests.push_back(input.has_phase_prefixes()
+                               ? input.record_digest.get_digest()
+                               : input.unprefixed_record_digest.get_digest());
+  }
+  return compute_batch_digest(sample_names_, header_, std::move(file_digests));
+}
+
+Digest BatchReader::compute_legacy_content_digest() const {
   return compute_batch_digest(sample_names_, header_, list_file_digests());
 }
 

@@ -85,6 +85,8 @@ class BatchReader {
   /// Covers the samples, the declared names and types, and the records. It does not depend on the
   /// other header lines, the compression, or the order of files with equal headers.
   Digest compute_content_digest() const;
+  /// The content digest that an earlier version stored, which covers phase bits without a meaning.
+  Digest compute_legacy_content_digest() const;
   std::vector<Digest> list_file_digests() const;
   /// Also covers Numbers and contig lengths, and takes the records as the files spell them, with
   /// each file's dictionary, so that join_batch() has no effect on it.
@@ -107,6 +109,7 @@ class BatchReader {
     /// Of what gives the bytes of a BCF record their meaning.
     Digest encoding_digest;
     DigestBuilder record_digest;
+    DigestBuilder unprefixed_record_digest;
     DigestBuilder raw_digest;
     bool has_records = false;
     bool has_stored_phase_bits = false;

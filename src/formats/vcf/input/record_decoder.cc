@@ -275,6 +275,13 @@ class BlockBuilder {
   }
 
   void append_digest(uint32_t site) {
+    block_.record_digests.push_back(compute_record_digest(site, false));
+    block_.unprefixed_record_digests.push_back(block_.has_stored_phase_bits
+                                                   ? compute_record_digest(site, true)
+                                                   : block_.record_digests.back());
+  }
+
+  Digest compute_record_digest(uint32_t site, bool clears_phase_bits) {
     const SiteBlock& sites = block_.sites;
     digest_input_.clear();
     append_fixed(
@@ -289,11 +296,16 @@ class BlockBuilder {
     for (const RecordField& field : sites.get_format(site)) {
       append_fixed(digest_input_, field.field_id);
       append_type_descriptor(digest_input_, field.shape);
-      append_fixed(digest_input_,
-                   compute_digest({get_column(field.field_id).rows[site],
-                                   field.shape.get_cell_size() * source_.sample_count}));
+      ByteSpan row(get_column(field.field_id).rows[site],
+                   field.shape.get_cell_size() * source_.sample_count);
+      if (clears_phase_bits && source_.dictionary.format_keys[field.field_id].name == "GT") {
+        unprefixed_calls_.assign(row.begin(), row.end());
+        clear_first_phase_bits(field.shape, unprefixed_calls_);
+        row = unprefixed_calls_;
+      }
+      append_fixed(digest_input_, compute_digest(row));
     }
-    block_.record_digests.push_back(compute_digest(digest_input_));
+    return compute_digest(digest_input_);
   }
 
   const RecordSource& source_;
@@ -308,6 +320,7 @@ class BlockBuilder {
   RecordFormat format_;
   std::vector<int32_t> filter_indexes_;
   Bytes digest_input_;
+  Bytes unprefixed_calls_;
 };
 
 int32_t get_contig_index(const RawRecord& record) {

@@ -41,6 +41,8 @@ struct RecordBlock {
   /// Per record: its RawRecord::number, and a digest of all of its values.
   std::vector<uint64_t> record_numbers;
   std::vector<Digest> record_digests;
+  /// The same, with bit 0 of each call's first allele cleared.
+  std::vector<Digest> unprefixed_record_digests;
   uint32_t file_index = 0;
   /// The size of the records as uncompressed BCF.
   size_t record_size_bytes = 0;

@@ -1,5 +1,7 @@
 #include "query/output/view/bcf_block.h"
 
+#include <ranges>
+
 #include "codec/column_joiner.h"
 #include "codec/simd/plane.h"
 #include "formats/vcf/bcf_encoder.h"
@@ -124,6 +126,12 @@ void write_records(const ColumnBatch& batch, ColumnJoiner& joiner,
   output.commit_bytes(end);
 }
 
+bool has_haploid_genotypes(const OutputHeader& header, const ColumnBatch& batch) {
+  return std::ranges::any_of(batch.formats | std::views::join, [&](const StoredField& stored) {
+    return is_haploid_genotype_field(header, stored.field);
+  });
+}
+
 /// Serves one batch whose samples keep their order.
 Status append_columns(const OutputHeader& header, const ColumnBatch& batch, OutputBuffer& output) {
   const size_t row_count = batch.get_row_count();
@@ -149,8 +157,11 @@ Status append_columns(const OutputHeader& header, const ColumnBatch& batch, Outp
 }  // namespace
 
 Status append_bcf_block(const ViewPlan& plan, const RowBlock& block, OutputBuffer& output) {
-  if (plan.keeps_stored_cells() && !plan.header.has_absolute_phases()) {
-    FIDELIS_TRY(append_columns(plan.header, FIDELIS_TRY(make_column_batch(plan, block)), output));
+  std::optional<ColumnBatch> columns;
+  if (plan.keeps_stored_cells() && !plan.header.has_absolute_phases())
+    columns = FIDELIS_TRY(make_column_batch(plan, block));
+  if (columns && !has_haploid_genotypes(plan.header, *columns)) {
+    FIDELIS_TRY(append_columns(plan.header, *columns, output));
   } else {
     FIDELIS_TRY(visit_block_records(plan, block, [&](const OutputRecord& record) {
       return append_bcf_record(plan.header, record, output);
