@@ -1,4 +1,6 @@
 # docs/operations/monitoring.md says what to do for each alert.
+# increase() misses what a process counts before its first scrape, so the rules of rare events also
+# test for a counter that is new, or whose process has restarted.
 groups:
   - name: fidelis
     rules:
@@ -28,7 +30,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The second layout has been incomplete for 12 hours"}
       - alert: FidelisCorruptionFound
-        expr: increase(fidelis_node_corrupt_chunks_total[1h]) > 0
+        expr: >-
+          increase(fidelis_node_corrupt_chunks_total[1h]) > 0
+          or fidelis_node_corrupt_chunks_total > 0 unless fidelis_node_corrupt_chunks_total offset 1h
+          or fidelis_node_corrupt_chunks_total > 0 and resets(process_cpu_seconds_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} found corrupt chunks"}
       - alert: FidelisDiskSpaceLow
@@ -60,7 +65,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} keeps a withdrawn batch in its etcd database"}
       - alert: FidelisNodeReadOnly
-        expr: fidelis_node_writable == 0 or increase(fidelis_disk_write_errors_total[1h]) > 0
+        expr: >-
+          fidelis_node_writable == 0
+          or increase(fidelis_disk_write_errors_total[1h]) > 0
+          or fidelis_disk_write_errors_total > 0 unless fidelis_disk_write_errors_total offset 1h
+          or fidelis_disk_write_errors_total > 0 and resets(process_cpu_seconds_total[1h]) > 0
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} accepts no chunks, or a write has failed"}
@@ -105,6 +114,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Repair, transposition and scrub are paused"}
       - alert: FidelisAuditFailing
-        expr: increase(fidelis_audit_failures_total[10m]) > 0
+        expr: >-
+          increase(fidelis_audit_failures_total[10m]) > 0
+          or fidelis_audit_failures_total > 0 unless fidelis_audit_failures_total offset 10m
+          or fidelis_audit_failures_total > 0 and resets(process_cpu_seconds_total[10m]) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot write its audit log"}

@@ -38,14 +38,17 @@ std::vector<const MethodInfo*> list_chunk_methods() {
           &get_method_info<proto::EncodeSparsePartRequest>()};
 }
 
-void publish_gauges(const proto::HeartbeatRequest& heartbeat, const ChunkStoreSummary& summary) {
+void publish_gauges(const proto::HeartbeatRequest& heartbeat, const ChunkStoreSummary& summary,
+                    const std::filesystem::path& data_directory) {
   const auto set_gauge = [](std::string_view name, std::string_view help, uint64_t value) {
     get_gauge(name, help).set_value(static_cast<double>(value));
   };
   set_gauge("fidelis_node_disk_available_bytes", "Free space beyond the reserve.",
             heartbeat.available_bytes());
-  set_gauge("fidelis_node_disk_capacity_bytes", "Bytes of chunks plus available bytes.",
-            heartbeat.available_bytes() + summary.used_bytes);
+  std::error_code error;
+  const std::filesystem::space_info disk = std::filesystem::space(data_directory, error);
+  if (!error)
+    set_gauge("fidelis_node_disk_capacity_bytes", "The size of the file system.", disk.capacity);
   set_gauge("fidelis_node_writable", "1 unless the disk is full or a write has just failed.",
             heartbeat.is_writable() ? 1 : 0);
   set_gauge("fidelis_node_chunks", "Stored chunks.", summary.chunk_count);
@@ -201,7 +204,7 @@ Result<proto::HeartbeatRequest> StorageNode::make_heartbeat() {
   heartbeat.set_is_writable(store_->is_writable());
   *heartbeat.mutable_degraded_chunks() = degraded_reads_.make_report(Clock::now());
   *heartbeat.mutable_load() = measure_load(*load_meter_, *store_);
-  publish_gauges(heartbeat, summary);
+  publish_gauges(heartbeat, summary, config_.data_directory);
   return heartbeat;
 }
 

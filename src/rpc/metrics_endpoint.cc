@@ -3,17 +3,18 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <limits>
 
 #include "base/metrics.h"
 #include "base/process_limits.h"
 #include "rpc/certificate.h"
+#include "rpc/tls_context.h"
 
 namespace fidelis {
 namespace {
 
 void update_process_metrics(const std::vector<std::filesystem::path>& certificate_files) {
-  int64_t expiry_unix_seconds = std::numeric_limits<int64_t>::max();
+  // Servers keep their connections, so without this a failed reload could stay unnoticed.
+  int64_t expiry_unix_seconds = TlsContext::reload_all_contexts();
   for (const std::filesystem::path& path : certificate_files) {
     const auto certificate = read_certificate(path);
     expiry_unix_seconds =

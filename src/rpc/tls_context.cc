@@ -85,6 +85,17 @@ Signer find_signer(const STACK_OF(X509) * chain, const SSL_CTX& context) {
   return X509_cmp(root, current_root) == 0 ? Signer::kCurrentRoot : Signer::kFormerRoot;
 }
 
+struct ContextRegistry {
+  Mutex mutex;
+  std::vector<std::weak_ptr<TlsContext>> contexts FIDELIS_GUARDED_BY(mutex);
+};
+
+/// It is never destroyed, since a scrape may run during the exit.
+ContextRegistry& get_context_registry() {
+  static auto* const registry = new ContextRegistry();
+  return *registry;
+}
+
 }  // namespace
 
 Metric& get_reload_failure_counter() {
@@ -96,9 +107,34 @@ Result<std::shared_ptr<TlsContext>> TlsContext::create_context(TlsFiles files) {
   initialize_openssl();
   get_reload_failure_counter();
   std::shared_ptr<TlsContext> context(new TlsContext(std::move(files)));
-  const MutexLock lock(context->mutex_);
-  FIDELIS_TRY(context->reload_if_changed());
+  {
+    const MutexLock lock(context->mutex_);
+    FIDELIS_TRY(context->reload_if_changed());
+  }
+  ContextRegistry& registry = get_context_registry();
+  const MutexLock lock(registry.mutex);
+  std::erase_if(registry.contexts, [](const auto& other) { return other.expired(); });
+  registry.contexts.push_back(context);
   return context;
+}
+
+int64_t TlsContext::reload_all_contexts() {
+  std::vector<std::weak_ptr<TlsContext>> contexts;
+  {
+    ContextRegistry& registry = get_context_registry();
+    const MutexLock lock(registry.mutex);
+    contexts = registry.contexts;
+  }
+  int64_t expiry_unix_seconds = INT64_MAX;
+  for (const std::weak_ptr<TlsContext>& weak_context : contexts) {
+    const std::shared_ptr<TlsContext> context = weak_context.lock();
+    if (!context) continue;
+    const SslPointer connection = context->create_connection();
+    const CertificateSummary summary =
+        summarize_certificate(*SSL_get_certificate(connection.get()));
+    expiry_unix_seconds = std::min(expiry_unix_seconds, summary.expiry_unix_seconds);
+  }
+  return expiry_unix_seconds;
 }
 
 SslPointer TlsContext::create_connection() {

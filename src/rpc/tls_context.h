@@ -25,6 +25,9 @@ class TlsContext {
   SslPointer create_connection();
   /// Of the roots that the next connection trusts, the current one first.
   std::vector<std::string> list_root_fingerprints();
+  /// Reads the changed files of every context of this process, as create_connection() does. Returns
+  /// the earliest expiry of the certificates that are then in use, in Unix seconds.
+  static int64_t reload_all_contexts();
 
  private:
   using ContextPointer = std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)>;

@@ -55,3 +55,14 @@ def test_root_file_that_ends_within_a_begin_line_is_invalid(shared_cluster):
     assert call_servers(shared_cluster, shared_cluster.directory / "admin", MACHINE) == [0, 0]
     path.write_text(content)
     assert count_reload_failures(shared_cluster, "node-0") > failure_count
+
+
+def test_each_scrape_reports_a_key_that_cannot_be_loaded(shared_cluster):
+    """Regression test for D89. No connection is made between the scrapes."""
+    path = shared_cluster.directory / "config" / MACHINE / "server.key"
+    content = path.read_text()
+    counts = [count_reload_failures(shared_cluster, "node-0")]
+    path.write_text((path.parents[1] / "machine-01" / "server.key").read_text())
+    counts += [count_reload_failures(shared_cluster, "node-0") for _ in range(5)]
+    path.write_text(content)
+    assert counts == sorted(set(counts))

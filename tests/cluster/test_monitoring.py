@@ -1,6 +1,7 @@
 """Metrics, alert rules and the status page."""
 
 import re
+import shutil
 import urllib.error
 
 import pytest
@@ -61,6 +62,32 @@ def test_lag_and_pause_fire_their_alerts_and_no_unrelated_one(cluster, tmp_path)
         "FidelisCorruptionFound": 0,
     }
     check_alerts(samples, expected_counts, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("alert", "counter"),
+    [
+        ("FidelisCorruptionFound", "fidelis_node_corrupt_chunks_total"),
+        ("FidelisNodeReadOnly", "fidelis_disk_write_errors_total"),
+        ("FidelisAuditFailing", "fidelis_audit_failures_total"),
+    ],
+)
+def test_alert_fires_for_an_event_before_the_first_scrape(alert, counter, tmp_path):
+    """Regression test for D89. The process starts 7 minutes before the rules are evaluated."""
+    for values, cpu_seconds, expected_count in (
+        ("0+0x600 _x172 1+0x30", "0+1x600 _x172 0+1x30", 1),
+        ("1+0x800", "0+1x772 0+1x30", 1),
+        ("1+0x800", "0+1x800", 0),
+        ("0+0x600 _x172 0+0x30", "0+1x600 _x172 0+1x30", 0),
+    ):
+        samples = {counter: values, "process_cpu_seconds_total": cpu_seconds}
+        check_alerts(samples, {alert: expected_count}, tmp_path)
+
+
+def test_disk_capacity_includes_other_files(cluster):
+    """Regression test for D89."""
+    metrics = fetch_metrics(cluster, "machine-00", "node-0")
+    assert metrics["fidelis_node_disk_capacity_bytes"] == shutil.disk_usage(cluster.directory).total
 
 
 def test_status_page_in_a_browser(cluster, tmp_path):

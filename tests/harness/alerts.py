@@ -10,11 +10,14 @@ ALERT_RULES = REPOSITORY_DIRECTORY / "deploy/prometheus/alerts.yml"
 
 
 def check_alerts(
-    samples: Mapping[str, float], expected_counts: Mapping[str, int], directory: Path
+    samples: Mapping[str, float | str], expected_counts: Mapping[str, int], directory: Path
 ) -> None:
-    """Raises RuntimeError unless 13 hours of `samples` fire each alert that many times."""
+    """Raises RuntimeError unless 13 hours of `samples` fire each alert that many times.
+
+    A sample is a constant, or has a value per minute in promtool's notation.
+    """
     series = [
-        {"series": name, "values": f"{value:f}+0x800"}
+        {"series": name, "values": value if isinstance(value, str) else f"{value:f}+0x800"}
         for name, value in samples.items()
         if "_bucket" not in name
     ]
