@@ -15,7 +15,7 @@ from fidelis.chunk_reader import ArrayGroup, ChunkReader, ClusterAddress, RowChu
 from fidelis.deferred_flag import make_deferred_attribute
 from fidelis.errors import InvalidArgumentError
 from fidelis.query import Names, QueryOptions, convert_names, make_query
-from fidelis.results import PADDING_ALLELE, has_mixed_ploidy, set_zarr_encodings
+from fidelis.results import PADDING_ALLELE, STRING_OBJECT_TYPE, has_mixed_ploidy, set_zarr_encodings
 
 try:
     import dask.array
@@ -239,6 +239,8 @@ def make_lazy_arrays(
         )
         for name, empty_array in group.empty_arrays.items():
             axes = "ijk"[: empty_array.ndim]
+            # to_zarr() would load a plain object array, and so lose its chunks.
+            dtype = STRING_OBJECT_TYPE if empty_array.dtype == object else empty_array.dtype
             yield (
                 name,
                 arrays.blockwise(
@@ -249,6 +251,6 @@ def make_lazy_arrays(
                     name=f"{name}-{token}",
                     new_axes=dict(zip(axes[1:], empty_array.shape[1:], strict=True)),
                     adjust_chunks={"i": row_counts},
-                    meta=empty_array,
+                    meta=np.empty(empty_array.shape, dtype),
                 ),
             )

@@ -16,6 +16,8 @@ if TYPE_CHECKING:
 
 NamedArray = tuple[str, list[str], NDArray[Any]]
 # In call_genotype, it follows the last allele of a call of lower ploidy.
+# Tells xarray that an object array has strings, which it otherwise infers from the elements.
+STRING_OBJECT_TYPE = np.dtype(object, metadata={"element_type": str})
 PADDING_ALLELE = -2
 
 
@@ -65,11 +67,14 @@ def set_zarr_encodings(dataset: "xarray.Dataset") -> "xarray.Dataset":
         # Zarr would omit a chunk of missing values and padding, which are NaNs like its fill value.
         if variable.dtype.kind == "f":
             variable.encoding["write_empty_chunks"] = True
+        if variable.dtype != object:
+            continue
         # xarray would infer float64 for an object array without elements.
-        if variable.dtype == object and variable.size == 0:
-            variable.data = np.empty(
-                variable.shape, np.dtype(object, metadata={"element_type": str})
-            )
+        if variable.size == 0:
+            variable.data = np.empty(variable.shape, STRING_OBJECT_TYPE)
+        # After chunk(), it would load the array to infer the type, and so lose the chunks.
+        elif isinstance(variable.data, np.ndarray) and isinstance(variable.data.flat[0], str):
+            variable.data = variable.data.view(STRING_OBJECT_TYPE)
     return escape_path_separators(dataset)
 
 

@@ -101,3 +101,17 @@ def test_dask_chunks_replace_the_default_zarr_chunks(client, tmp_path):
     assert dataset["variant_position"].encoding["chunks"] == (42,)
     dataset["variant_position"].encoding["chunks"] = (7,)
     assert dataset.chunk(variants=14)["variant_position"].encoding["chunks"] == (7,)
+
+
+def test_lazy_string_arrays_keep_their_chunks_in_zarr(client, tmp_path):
+    """Regression test for D88."""
+    options = {"regions": "chr1:1-40", "batches": "a"}
+    arrays = client.read(**options)
+    for dataset in (
+        client.open_dataset(chunk_row_count=16, **options),
+        arrays.to_xarray().chunk(variants=16),
+    ):
+        dataset.to_zarr(tmp_path / "x.zarr", mode="w")
+        saved = xarray.open_zarr(tmp_path / "x.zarr")
+        assert {saved[name].encoding["chunks"][0] for name in saved if "variant_" in name} == {16}
+        assert saved["variant_CSQ"].values.tolist() == arrays["variant_CSQ"].tolist()
