@@ -15,6 +15,22 @@
 namespace fidelis {
 namespace {
 
+/// Names the batch, and the positions of the group's first and last records.
+std::string describe_site_group(const proto::Manifest& manifest, uint32_t site_group_index) {
+  const auto& spans = manifest.site_groups(static_cast<int>(site_group_index)).spans();
+  const auto describe_span = [&](const proto::SiteSpan& span) {
+    return fmt::format("{}:{}-{}", manifest.contigs(static_cast<int>(span.contig_index())).name(),
+                       span.first_position() + 1, span.last_position() + 1);
+  };
+  std::string text = fmt::format("batch \"{}\"", manifest.batch_name());
+  if (!spans.empty()) text += " region " + describe_span(*spans.begin());
+  if (spans.size() > 1) text += " to " + describe_span(*spans.rbegin());
+  return fmt::format("{} site_group_index={}", text, site_group_index);
+}
+
+}  // namespace
+namespace {
+
 struct PendingTask {
   /// The indexes of the batch, the site group and the sample group.
   std::tuple<size_t, uint32_t, uint32_t> tile_key;
@@ -164,8 +180,8 @@ class TaskExecutor::State {
   Status start_task(FetchContext& fetch, TaskReads& reads, TaskIterator pending) {
     const auto [batch_index, site_group_index, sample_group_index] = pending->tile_key;
     const ScanBatch& batch = snapshot.batches[batch_index];
-    auto description = std::make_shared<const std::string>(fmt::format(
-        "batch \"{}\" site_group_index={}", batch.manifest->batch_name(), site_group_index));
+    auto description =
+        std::make_shared<const std::string>(describe_site_group(*batch.manifest, site_group_index));
     const auto tile = tiles_.find(pending->tile_key);
     if (tile == tiles_.end()) {
       return make_error(ErrorCode::kCorruption, "{}: the scan plan lacks sample_group_index={}",
