@@ -11,6 +11,7 @@
 #include "query.h"
 #include "query/output/arrays/array_layout.h"
 #include "query/output/query_estimate.h"
+#include "query/output/view/pgen_output.h"
 #include "query/output/view/stats_json.h"
 #include "string_caster.h"
 
@@ -63,6 +64,7 @@ void configure_export(Query& query, const std::string& path, const std::string& 
   options.field_names = take_value(choose_output_fields(format, options.field_names));
   options.returns_arrays = false;
   options.writes_pgen = query.selection.loads_pedigrees = format.is_pgen;
+  if (format.is_pgen) query.selection.contig_order = list_chromosome_names();
   options.command = command;
   options.version = version;
   options.compresses_records = format.compression_level.has_value();

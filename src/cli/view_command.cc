@@ -7,6 +7,7 @@
 #include "cli/selection_options.h"
 #include "cli/standard_streams.h"
 #include "query/output/query_estimate.h"
+#include "query/output/view/pgen_output.h"
 #include "query/output/view/stats_json.h"
 #include "query/output/view/view.h"
 #include "query/selection/query_start.h"
@@ -48,6 +49,7 @@ Status complete_arguments(ViewArguments& arguments) {
       FIDELIS_TRY(choose_output_fields(arguments.output.format, arguments.view.field_names));
   arguments.view.writes_pgen = arguments.output.format.is_pgen;
   arguments.selection.loads_pedigrees = arguments.output.format.is_pgen;
+  if (arguments.output.format.is_pgen) arguments.selection.contig_order = list_chromosome_names();
   arguments.view.compresses_records = arguments.output.format.compression_level.has_value();
   arguments.view.half_call_mode = FIDELIS_TRY(pgen::parse_half_call_mode(arguments.half_call));
   for (const auto& path : list_output_paths(arguments.output.format, arguments.output.path)) {

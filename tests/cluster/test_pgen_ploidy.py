@@ -3,7 +3,7 @@
 import pytest
 
 from harness import run_program
-from harness.literal_batches import COMMON_KEYS, write_literal_batch
+from harness.literal_batches import COMMON_KEYS, LiteralBatches, write_literal_batch
 
 KEYS = [*COMMON_KEYS, "FORMAT DS A Float", "FORMAT GQ 1 Integer"]
 GRCH38_LENGTH = ",length=156040895"
@@ -43,11 +43,18 @@ def run_plink2(batches, *arguments):
 
 
 def check_counts_and_list_sexes(batches, *selection, half_call="error"):
-    assert export_pgen(batches, "--half-call", half_call, *selection).stderr == ""
+    """Only an unknown sex on chrX gets a warning."""
+    stderr = export_pgen(batches, "--half-call", half_call, *selection).stderr
     run_plink2(batches, "--freq", "counts")
     expected = [row.split()[2:4] for row in batches.count_alleles(*selection)]
     assert [row[-2:] for row in read_table(batches, "acount")[1:]] == expected
-    return [row[2] for row in read_table(batches, "psam")[1:]]
+    sexes = [row[2] for row in read_table(batches, "psam")[1:]]
+    if "NA" in sexes and "chrX" in [row[0] for row in read_table(batches, "pvar")]:
+        [warning] = stderr.splitlines()
+        assert f"SEX is NA for {sexes.count('NA')} of {len(sexes)} samples" in warning
+    else:
+        assert stderr == ""
+    return sexes
 
 
 @pytest.mark.parametrize("x_length", [GRCH38_LENGTH, ""], ids=["known", "unknown"])
@@ -75,7 +82,8 @@ def test_ploidies_that_no_sex_describes_need_a_decision(batches, record):
     assert f'sample_count=1, such as "{samples[1]}"' in result.stderr
     assert not (batches.directory / "x.pgen").read_bytes().startswith(b"\x6c\x1b")
     assert check_counts_and_list_sexes(batches, "-s", samples[0]) in (["NA"], ["2"])
-    assert export_pgen(batches, "--allow-ploidy-conflicts").stderr == ""
+    warnings = export_pgen(batches, "--allow-ploidy-conflicts").stderr.splitlines()
+    assert all("SEX is NA" in warning for warning in warnings)
     run_plink2(batches, "--validate")
 
 
@@ -105,3 +113,54 @@ def test_files_have_the_columns_and_the_order_that_regenie_needs(batches):
     export_pgen(batches)
     assert read_table(batches, "psam") == [["#FID", "IID", "SEX"], ["0", sample, "NA"]]
     assert [row[0] for row in read_table(batches, "pvar")[1:]] == ["chr1", "chr2", "chr10", "chrX"]
+
+
+def test_batch_of_females_gets_a_warning_until_its_sex_is_stated(batches):
+    """Regression test for W178."""
+    samples = add_batch(batches, ["chrX:50000000 A G . . GT 1 0/1"])
+    samples += add_batch(batches, ["chrX:50000000 A G . . GT 0/0 0/1 1/1"])
+    assert check_counts_and_list_sexes(batches) == ["1", "2", "NA", "NA", "NA"]
+    path = batches.directory / "sexes.tsv"
+    rows = [f"{name}\t{'M' if name == samples[0] else 'F'}\n" for name in samples]
+    path.write_text("".join(["IID\tSEX\n", *rows]))
+    assert check_counts_and_list_sexes(batches, "-S", path) == ["1", "2", "2", "2", "2"]
+
+
+@pytest.mark.parametrize("contig", ["chrY", "chrM"])
+def test_mixed_ploidies_on_a_haploid_contig_need_a_decision(batches, contig):
+    """Regression test for W176 and W194."""
+    for calls in ("1 1", "0/0 1/1"):
+        add_batch(batches, [f"{contig}:5000 A G . . GT {calls}"])
+    result = export_pgen(batches, check=False)
+    assert result.returncode == 1 and f"each call on {contig} once" in result.stderr
+    export_pgen(batches, "--allow-ploidy-conflicts")
+    for name, frequency in zip(batches.names, ("1", "0.5"), strict=True):
+        export_pgen(batches, "--batch", name)
+        run_plink2(batches, "--freq")
+        assert read_table(batches, "afreq")[1][-2] == frequency
+
+
+def test_refseq_accessions_get_the_names_of_plink2(start_cluster, tmp_path):
+    """Regression test for W176."""
+    batches = LiteralBatches(start_cluster(), tmp_path)
+    calls = {"NC_000023.11": "1 0/0", "NC_000024.10": "1 .", "NC_012920.1": "1 0"}
+    add_batch(batches, [f"{contig}:5000 A G . . GT {cells}" for contig, cells in calls.items()])
+    assert check_counts_and_list_sexes(batches) == ["1", "2"]
+    assert [row[0] for row in read_table(batches, "pvar")[1:]] == ["X", "Y", "MT"]
+
+
+def test_shards_do_not_hide_a_conflict_between_chromosomes(batches):
+    """Regression test for W188."""
+    records = [
+        f"{contig}:{position} A G . . GT {calls}"
+        for contig, calls in (("chrX", "1/1 0/0"), ("chrY", "1/1 ./."))
+        for position in range(5_000_000, 5_000_020)
+    ]
+    add_batch(batches, records)
+    freeze = batches.directory.name
+    batches.cluster.run_command("freeze", "create", freeze)
+    export_pgen(batches, "--freeze", freeze, "--shard=1/4")
+    result = export_pgen(batches, "--freeze", freeze, "--shard=4/4", check=False)
+    assert result.returncode == 1 and "without --shard" in result.stderr
+    export_pgen(batches, "--freeze", freeze, "--shard=4/4", "--allow-ploidy-conflicts")
+    assert [row[2] for row in read_table(batches, "psam")[1:]] == ["NA", "NA"]

@@ -57,6 +57,16 @@ Result<IdFormat> IdFormat::parse_format(std::string_view text) {
   return format;
 }
 
+bool IdFormat::has_column(Column column) const {
+  return std::ranges::find(parts_, column, &Part::column) != parts_.end();
+}
+
+IdFormat IdFormat::add_symbolic_ends() const {
+  IdFormat format = *this;
+  format.appends_symbolic_ends_ = has_column(Column::kAlternate) && !has_column(Column::kEnd);
+  return format;
+}
+
 void IdFormat::append_id(std::string_view contig, int64_t position, uint32_t reference_length,
                          ByteSpan id, ByteSpan alleles, Bytes& output) const {
   ByteReader id_reader(id);
@@ -75,6 +85,10 @@ void IdFormat::append_id(std::string_view contig, int64_t position, uint32_t ref
     text += replace_empty_text(read_string(reader));
     while (column == Column::kAlternate && !reader.get_remaining().empty())
       text.append(",").append(read_string(reader));
+  }
+  if (ByteReader reader(alleles);
+      appends_symbolic_ends_ && read_string(reader).size() != reference_length) {
+    text.append(":").append(std::to_string(position + reference_length));
   }
   append_typed_string(output, view_as_bytes(text));
 }

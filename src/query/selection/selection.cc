@@ -210,6 +210,7 @@ Result<ScanRequest> SelectionResolver::resolve_request() {
   FIDELIS_TRY(check_stated_assembly(variants_assembly_,
                                     selection_.variants_file.value_or("the data frame")));
   if (variant_query_) select_variants(variant_query_, state_->contigs(), request);
+  request.contig_order = selection_.contig_order;
   if (!selection_.shard) return request;
   RegionSet other_shard_ranges = FIDELIS_TRY(select_shard(session_, *selection_.shard, request));
   if (variant_query_) variant_query_->other_shard_ranges = std::move(other_shard_ranges);

@@ -44,6 +44,8 @@ struct Selection {
   std::optional<std::string> regions_format;
   /// Sets ScanRequest::pedigrees.
   bool loads_pedigrees = false;
+  /// Sets ScanRequest::contig_order, in which the shards are cut too.
+  std::vector<std::string> contig_order;
 
   /// Each as for list_identifier_patterns(). The regions keep those that overlap them.
   std::optional<std::vector<std::string>> variant_names;

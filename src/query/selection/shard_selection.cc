@@ -34,6 +34,22 @@ Result<proto::GetSiteDensityResponse> fetch_site_density(Session& session,
   return session.call_coordinator<proto::GetSiteDensityResponse>(message);
 }
 
+/// Puts the contigs of `first_names` first, as a scan does. Returns whether that changed the order.
+bool reorder_contigs(std::span<const std::string> first_names, proto::SiteDensity& density) {
+  // The rank and the index of each contig.
+  std::vector<std::pair<ptrdiff_t, int>> order;
+  order.reserve(density.contigs_size());
+  for (int index = 0; index < density.contigs_size(); ++index) {
+    const auto name = std::ranges::find(first_names, density.contigs(index).contig());
+    order.emplace_back(name - first_names.begin(), index);
+  }
+  if (std::ranges::is_sorted(order)) return false;
+  std::ranges::sort(order);
+  auto contigs = std::exchange(*density.mutable_contigs(), {});
+  for (const auto& [rank, index] : order) *density.add_contigs() = std::move(contigs[index]);
+  return true;
+}
+
 RegionSet select_all_contigs(const proto::GetSiteDensityResponse& freeze) {
   RegionSet::RangesByContig ranges;
   for (const proto::ContigDensity& contig : freeze.density().contigs())
@@ -94,7 +110,8 @@ Result<RegionSet> select_shard(Session& session, std::string_view text, ScanRequ
     return make_error(ErrorCode::kInvalidArgument,
                       "--shard needs --freeze, so that all shards read the same batches");
   }
-  const auto freeze = FIDELIS_TRY(fetch_site_density(session, request));
+  auto freeze = FIDELIS_TRY(fetch_site_density(session, request));
+  const bool is_reordered = reorder_contigs(request.contig_order, *freeze.mutable_density());
   const bool selects_all_contigs = !request.regions;
   if (selects_all_contigs) request.regions = select_all_contigs(freeze);
   shard.content_digest = freeze.content_digest();
@@ -104,6 +121,7 @@ Result<RegionSet> select_shard(Session& session, std::string_view text, ScanRequ
   if (selects_all_contigs) request.regions = remove_withdrawn_contigs(freeze, *request.regions);
   request.shard = std::move(shard);
   add_shard_selection(request);
+  if (is_reordered) add_shard_list("contig_order", request.contig_order, request);
   return other_ranges;
 }
 

@@ -1,12 +1,17 @@
 #include "query/output/view/pgen_output.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 
+#include "base/byte_io.h"
+#include "codec/typed_value.h"
 #include "executor/catalog_queries.h"
 #include "formats/output_file.h"
 #include "formats/pgen/pgen_file.h"
 #include "formats/tables/text_lines.h"
 #include "formats/vcf/vcf_formatter.h"
+#include "matrix/allele.h"
 #include "query/output/view/sample_sexes.h"
 #include "query/rows/record_builder.h"
 #include "query/selection/selection.h"
@@ -18,27 +23,15 @@ namespace {
 /// PLINK 2's names of PloidyRegion::kPar1 and kPar2.
 constexpr std::array kParNames = {"PAR1", "PAR2"};
 
+/// PLINK 2 takes these RefSeq accessions for diploid contigs, so the .pvar file has its own names.
+constexpr std::array<std::pair<std::string_view, std::string_view>, 3> kAccessionNames = {
+    {{"NC_000023.", "X"}, {"NC_000024.", "Y"}, {"NC_012920.", "MT"}}};
+
 struct PgenBlock {
   pgen::EncodedRecords records;
   OutputBuffer variant_lines;
   SexChromosomeCalls calls;
 };
-
-/// Returns the contig names that PLINK 2 knows, in its order, which regenie requires.
-std::vector<std::string> list_chromosome_names() {
-  constexpr int kMaxAutosomeNumber = 95;
-  std::vector<std::string> names;
-  const auto add_spellings = [&](const auto& code) {
-    for (const char* prefix : {"", "chr", "Chr", "CHR"})
-      names.push_back(fmt::format("{}{}", prefix, code));
-  };
-  for (int number = 0; number <= kMaxAutosomeNumber; ++number) {
-    add_spellings(number);
-    if (number < 10) add_spellings(fmt::format("0{}", number));
-  }
-  for (const char* code : {"PAR1", "X", "PAR2", "Y", "XY", "M", "MT"}) add_spellings(code);
-  return names;
-}
 
 Status check_sample_names(std::span<const std::string> sample_names) {
   if (sample_names.empty()) {
@@ -112,15 +105,67 @@ Status check_ploidy_conflicts(const View& view, const SexChromosomeCalls& calls,
       ErrorCode::kUnsupported,
       "PLINK 2 takes the ploidy on chrX and chrY from SEX, which contradicts some calls of "
       "sample_count={}, such as \"{}\", so its allele counts there would differ from those of "
-      "`fidelis count`; export chrY by itself if males are diploid on chrX, exclude such samples, "
-      "or give --allow-ploidy-conflicts",
-      names.size(), names[0]);
+      "`fidelis count`; export chrY by itself{} if males are diploid on chrX, state SEX in the "
+      "table of -S if it is unknown, exclude such samples, or give --allow-ploidy-conflicts",
+      names.size(), names[0], view.scan->get_request().shard ? " and without --shard" : "");
 }
 
-/// Returns null for a region whose ploidy does not depend on the sex.
+/// PLINK 2 gives all calls on chrY and chrM one weight, and `count` gives a diploid call two.
+Status check_mixed_ploidies(const View& view, const SexChromosomeCalls& calls) {
+  const std::vector<std::string>& names = view.plan.header.sample_names;
+  const auto indexes = std::views::iota(size_t{0}, names.size());
+  for (const PloidyRegion region : {PloidyRegion::kY, PloidyRegion::kMitochondrial}) {
+    const auto& ploidies = calls[static_cast<size_t>(region)];
+    if (!ploidies) continue;
+    const auto haploid = std::ranges::find_if(
+        indexes, [&](size_t index) { return ploidies->has_haploid_call(index); });
+    const auto diploid = std::ranges::find_if(
+        indexes, [&](size_t index) { return ploidies->has_diploid_call(index); });
+    if (haploid == indexes.end() || diploid == indexes.end()) continue;
+    return make_error(
+        ErrorCode::kUnsupported,
+        "PLINK 2 counts each call on {} once, but sample \"{}\" has a haploid call there and "
+        "\"{}\" "
+        "a diploid one, so its frequencies would differ from those of `fidelis count`; select "
+        "samples of one ploidy, leave the contig out, or give --allow-ploidy-conflicts",
+        region == PloidyRegion::kY ? "chrY" : "chrM", names[*haploid], names[*diploid]);
+  }
+  return {};
+}
+
+void report_unknown_sexes(const View& view, const SexChromosomeCalls& calls,
+                          std::span<const Sex> sexes) {
+  const auto unknown_count = std::ranges::count(sexes, Sex::kUnknown);
+  if (unknown_count == 0 || !calls[static_cast<size_t>(PloidyRegion::kX)]) return;
+  view.warnings.push_back(fmt::format(
+      "SEX is NA for {} of {} samples, such as \"{}\", whose ploidies do not show it; `plink2 "
+      "--glm` leaves such samples out on chrX; state it in a column SEX of the table of -S",
+      unknown_count, sexes.size(),
+      view.plan.header.sample_names[std::ranges::find(sexes, Sex::kUnknown) - sexes.begin()]));
+}
+
+bool returns_dosages(const View& view) {
+  const auto has_dosages = [](const ScanBatch& batch) {
+    return !batch.sample_indexes.empty() && find_field_id(*batch.manifest, kDosageFieldName);
+  };
+  return view.plan.options.includes_field(kDosageFieldName) &&
+         std::ranges::any_of(view.scan->get_snapshot().batches, has_dosages);
+}
+
+/// Errors: kUnsupported if the filter would judge a row by calls that its dosages replace.
+Status check_frequency_filter(const View& view) {
+  if (!view.plan.matrix->frequency_filter.is_active() || !returns_dosages(view)) return {};
+  return make_error(
+      ErrorCode::kUnsupported,
+      "the bounds of AF, AC and the missing fraction test GT, but DS replaces GT in a PGEN and has "
+      "other frequencies; export without them, and filter with `plink2 --maf X --geno X dosage`, "
+      "or give the alleles that `fidelis count` keeps to --variants-file");
+}
+
+/// Returns null for a region in which PLINK 2 takes every call for diploid.
 pgen::ObservedPloidies* find_region_calls(SexChromosomeCalls& calls, PloidyRegion region,
                                           size_t sample_count) {
-  if (region > PloidyRegion::kY) return nullptr;
+  if (region > PloidyRegion::kMitochondrial) return nullptr;
   auto& ploidies = calls[static_cast<size_t>(region)];
   return ploidies ? &*ploidies : &ploidies.emplace(sample_count);
 }
@@ -128,6 +173,11 @@ pgen::ObservedPloidies* find_region_calls(SexChromosomeCalls& calls, PloidyRegio
 /// A .pvar file is VCF without samples. Its last two contigs are the PARs.
 OutputHeader make_pvar_header(const OutputHeader& header) {
   OutputHeader result{header.lines, header.key_names, header.contig_names};
+  for (std::string& name : result.contig_names) {
+    for (const auto& [accession, chromosome] : kAccessionNames) {
+      if (convert_to_upper_case(name).starts_with(accession)) name = chromosome;
+    }
+  }
   result.contig_names.insert(result.contig_names.end(), kParNames.begin(), kParNames.end());
   result.rounded_info_key_index = header.rounded_info_key_index;
   std::erase_if(result.lines, [](const HeaderLine& line) { return line.get_kind() == "FORMAT"; });
@@ -140,7 +190,7 @@ OutputHeader make_pvar_header(const OutputHeader& header) {
 ViewPlan choose_genotype_form(const View& view) {
   ViewPlan plan = view.plan;
   const std::vector<ScanBatch>& batches = view.scan->get_snapshot().batches;
-  const auto returns_dosages = [&](const ScanBatch& batch) {
+  const auto has_dosage_column = [&](const ScanBatch& batch) {
     return plan.options.includes_field(kDosageFieldName) &&
            find_field_id(*batch.manifest, kDosageFieldName);
   };
@@ -150,7 +200,7 @@ ViewPlan choose_genotype_form(const View& view) {
   if (plan.matrix->row_form == RowForm::kMerged || !plan.sample_order.empty() ||
       !plan.options.includes_field(kGenotypeFieldName) ||
       (plan.site_mode == SiteMode::kMerged && plan.genotype_key_index == kNoKey) ||
-      std::ranges::any_of(batches, returns_dosages) ||
+      std::ranges::any_of(batches, has_dosage_column) ||
       std::ranges::any_of(plan.matrix->batches, needs_lengths)) {
     return plan;
   }
@@ -189,15 +239,40 @@ OutputBuffer encode_spaces(OutputBuffer lines) {
   return result;
 }
 
+/// Appends ":2", ":3" and so on to an ID that an earlier row at its position has, because
+/// `plink2 --pmerge-list` joins such rows.
+class RepeatedIds {
+ public:
+  /// The new `site.id` is valid until the next call.
+  void number_id(OutputSite& site) {
+    if (std::exchange(position_, site.position) != site.position) row_counts_.clear();
+    ByteReader reader(site.id);
+    const std::string id(view_as_text(read_typed_value(reader).value_or(TypedValue{}).data));
+    const uint32_t row_count = ++row_counts_[id];
+    if (row_count == 1) return;
+    numbered_id_.clear();
+    append_typed_string(numbered_id_, view_as_bytes(fmt::format("{}:{}", id, row_count)));
+    site.id = numbered_id_;
+  }
+
+ private:
+  int64_t position_ = -1;
+  std::map<std::string, uint32_t> row_counts_;
+  Bytes numbered_id_;
+};
+
 Result<PgenBlock> encode_block(const ViewPlan& plan, const OutputHeader& pvar_header,
                                const SampleSexes& sexes, const RowBlock& block) {
   PgenBlock result;
   VcfFormatter formatter(pvar_header, result.variant_lines);
   pgen::RecordEncoder encoder(plan.header, plan.options.half_call_mode);
   OutputRecord variant;
+  RepeatedIds repeated_ids;
+  const bool numbers_ids = plan.id_format && plan.id_format->identifies_alleles();
   FIDELIS_TRY(visit_block_records(plan, block, [&](const OutputRecord& record) -> Status {
     const PloidyRegion region = sexes.find_region(block.contig_index, record.site.position);
     variant.site = record.site;
+    if (numbers_ids) repeated_ids.number_id(variant.site);
     if (region == PloidyRegion::kPar1 || region == PloidyRegion::kPar2) {
       variant.site.contig_index = static_cast<int32_t>(plan.header.contig_names.size()) +
                                   (region == PloidyRegion::kPar2 ? 1 : 0);
@@ -213,6 +288,21 @@ Result<PgenBlock> encode_block(const ViewPlan& plan, const OutputHeader& pvar_he
 }
 
 }  // namespace
+
+std::vector<std::string> list_chromosome_names() {
+  constexpr int kMaxAutosomeNumber = 95;
+  std::vector<std::string> names;
+  const auto add_spellings = [&](const auto& code) {
+    for (const char* prefix : {"", "chr", "Chr", "CHR"})
+      names.push_back(fmt::format("{}{}", prefix, code));
+  };
+  for (int number = 0; number <= kMaxAutosomeNumber; ++number) {
+    add_spellings(number);
+    if (number < 10) add_spellings(fmt::format("0{}", number));
+  }
+  for (const char* code : {"PAR1", "X", "PAR2", "Y", "XY", "M", "MT"}) add_spellings(code);
+  return names;
+}
 
 Status prepare_pgen_view(ScanClient& client, ScanRequest& request, ViewOptions& options) {
   request.contig_order = list_chromosome_names();
@@ -246,6 +336,7 @@ Status write_pgen_files(const View& view, const OutputOptions& options,
   }
   const std::vector<std::string>& sample_names = view.plan.header.sample_names;
   FIDELIS_TRY(check_sample_names(sample_names));
+  FIDELIS_TRY(check_frequency_filter(view));
   const std::vector<StatedPedigree> pedigrees =
       FIDELIS_TRY(read_pedigrees(sample_names, view.scan->get_request().pedigrees.get()));
   const std::vector<std::filesystem::path> paths = list_output_paths(options.format, options.path);
@@ -256,13 +347,16 @@ Status write_pgen_files(const View& view, const OutputOptions& options,
   OutputBuffer header_text;
   append_vcf_header(pvar_header, header_text);
   FIDELIS_TRY(pvar_file.write_buffer(header_text));
-  const ViewPlan plan = choose_genotype_form(view);
-  const SampleSexes sample_sexes(plan, view.scan->get_snapshot(), pedigrees);
+  ViewPlan plan = choose_genotype_form(view);
+  if (plan.id_format) plan.id_format = plan.id_format->add_symbolic_ends();
+  const SampleSexes sample_sexes(plan, view.scan->get_snapshot(), pedigrees,
+                                 view.scan->get_request().shard.has_value());
   SexChromosomeCalls calls;
   FIDELIS_TRY(view.scan->run_scan<PgenBlock>(
       [&](RowBlock& block) { return encode_block(plan, pvar_header, sample_sexes, block); },
       [&](const PgenBlock& block) -> Status {
-        for (const PloidyRegion region : {PloidyRegion::kX, PloidyRegion::kY}) {
+        for (const PloidyRegion region :
+             {PloidyRegion::kX, PloidyRegion::kY, PloidyRegion::kMitochondrial}) {
           if (const auto& ploidies = block.calls[static_cast<size_t>(region)])
             find_region_calls(calls, region, plan.sample_count)->merge_ploidies(*ploidies);
         }
@@ -271,7 +365,11 @@ Status write_pgen_files(const View& view, const OutputOptions& options,
       },
       progress));
   const std::vector<Sex> sexes = sample_sexes.choose_sexes(calls);
-  if (!options.allows_ploidy_conflicts) FIDELIS_TRY(check_ploidy_conflicts(view, calls, sexes));
+  if (!options.allows_ploidy_conflicts) {
+    FIDELIS_TRY(check_ploidy_conflicts(view, calls, sexes));
+    FIDELIS_TRY(check_mixed_ploidies(view, calls));
+  }
+  report_unknown_sexes(view, calls, sexes);
   FIDELIS_TRY(psam_file.write_text(format_psam(sample_names, sexes, pedigrees)));
   FIDELIS_TRY(psam_file.finish_output());
   FIDELIS_TRY(pvar_file.finish_output());

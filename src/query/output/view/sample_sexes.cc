@@ -29,7 +29,7 @@ struct StoredPloidies {
     if (ploidy == 2) extend_hull(diploid_hull, range);
   }
   Sex infer_sex() const {
-    if (haploid_hull != kEmptyHull || (y_ploidy == 1 && diploid_hull == kEmptyHull))
+    if (haploid_hull != kEmptyHull || (y_ploidy != kUnknownPloidy && diploid_hull == kEmptyHull))
       return Sex::kMale;
     return is_diploid_in_haploid_zone && y_ploidy == kUnknownPloidy ? Sex::kFemale : Sex::kUnknown;
   }
@@ -89,7 +89,8 @@ struct SampleCalls {
 };
 
 SampleCalls get_sample_calls(const SexChromosomeCalls& calls, size_t sample_index) {
-  const auto& [x_calls, y_calls] = calls;
+  const auto& x_calls = calls[static_cast<size_t>(PloidyRegion::kX)];
+  const auto& y_calls = calls[static_cast<size_t>(PloidyRegion::kY)];
   return {x_calls && x_calls->has_haploid_call(sample_index),
           x_calls && x_calls->has_diploid_call(sample_index),
           y_calls &&
@@ -99,11 +100,13 @@ SampleCalls get_sample_calls(const SexChromosomeCalls& calls, size_t sample_inde
 }  // namespace
 
 SampleSexes::SampleSexes(const ViewPlan& plan, const ScanSnapshot& snapshot,
-                         std::span<const StatedPedigree> pedigrees) {
+                         std::span<const StatedPedigree> pedigrees, bool is_shard)
+    : is_shard_(is_shard) {
   std::optional<PloidyZones> known_zones;
   for (const proto::Contig& contig : snapshot.contigs) {
     const PloidyZones zones(contig.name(), contig.length());
     PloidyRegion& region = contig_regions_.emplace_back(PloidyRegion::kOther);
+    if (!zones.is_autosome()) region = PloidyRegion::kMitochondrial;
     if (zones.is_chromosome_y()) region = PloidyRegion::kY;
     if (zones.is_chromosome_x()) region = PloidyRegion::kX;
     if (zones.is_chromosome_x() && !zones.has_unknown_borders()) known_zones = zones;
@@ -132,6 +135,7 @@ PloidyRegion SampleSexes::find_region(uint32_t contig_index, int64_t position) c
 
 std::vector<Sex> SampleSexes::choose_sexes(const SexChromosomeCalls& calls) const {
   std::vector<Sex> sexes = stored_sexes_;
+  if (is_shard_) return sexes;
   for (size_t index = 0; index < sexes.size(); ++index) {
     const auto [has_haploid_x, has_diploid_x, has_y] = get_sample_calls(calls, index);
     if (sexes[index] == Sex::kUnknown && (has_haploid_x || has_y) && !has_diploid_x)

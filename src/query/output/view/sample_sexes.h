@@ -20,10 +20,11 @@ struct StatedPedigree {
 };
 
 /// The parts of the genome whose ploidy PLINK 2 distinguishes. On the first two, it depends on sex.
-enum class PloidyRegion : uint8_t { kX, kY, kPar1, kPar2, kOther };
+enum class PloidyRegion : uint8_t { kX, kY, kMitochondrial, kPar1, kPar2, kOther };
 
-/// The calls of some output rows in PloidyRegion::kX and kY; absent for a region without a row.
-using SexChromosomeCalls = std::array<std::optional<pgen::ObservedPloidies>, 2>;
+/// The calls of some output rows in PloidyRegion::kX, kY and kMitochondrial; absent for a region
+/// without a row.
+using SexChromosomeCalls = std::array<std::optional<pgen::ObservedPloidies>, 3>;
 
 /// Chooses the sexes and the pseudoautosomal regions (PARs) with which PLINK 2 gives each call of a
 /// view its ploidy. docs/reference/output.md has the rules. Immutable.
@@ -31,11 +32,12 @@ class SampleSexes {
  public:
   /// `pedigrees` is empty or by output sample. A stated sex replaces the stored one.
   SampleSexes(const ViewPlan& plan, const ScanSnapshot& snapshot,
-              std::span<const StatedPedigree> pedigrees);
+              std::span<const StatedPedigree> pedigrees, bool is_shard);
 
   /// `contig_index` is into ScanSnapshot::contigs.
   PloidyRegion find_region(uint32_t contig_index, int64_t position) const;
-  /// Returns the sex of each output sample. `calls` decide where the stored ploidies do not.
+  /// Returns the sex of each output sample. `calls` decide where the stored ploidies do not,
+  /// except in a shard: all shards must have the same sexes, and each sees only its own calls.
   std::vector<Sex> choose_sexes(const SexChromosomeCalls& calls) const;
 
  private:
@@ -45,6 +47,7 @@ class SampleSexes {
   std::vector<Sex> stored_sexes_;
   /// The part of chrX between the PARs; all of it if the output needs none.
   PositionRange hemizygous_range_{.start = -1};
+  bool is_shard_;
 };
 
 /// Whether PLINK 2 counts one of the sample's `calls` with another ploidy, or not at all.

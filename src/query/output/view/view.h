@@ -19,8 +19,8 @@ struct View {
   uint64_t memory_limit_bytes = 0;
   /// That of the scan's client.
   ThreadPool* thread_pool = nullptr;
-  /// From planning.
-  std::vector<std::string> warnings = {};
+  /// Those of the plan, and those that write_view() adds.
+  mutable std::vector<std::string> warnings = {};
 
   /// Returns `warnings` and those of the rows. Call it after the scan.
   std::vector<std::string> list_warnings() const;
