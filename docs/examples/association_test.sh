@@ -6,4 +6,4 @@ set -euo pipefail
 
 fidelis view -r "$1" -S <(tail -n +2 "$2" | cut -f 1) --no-info --split-alleles \
   -o "$3.pgen" "${@:4}"
-plink2 --pfile "$3" --pheno "$2" --glm allow-no-covars --memory 1024 --out "$3"
+plink2 --pfile "$3" --pheno "$2" --glm allow-no-covars --allow-extra-chr --memory 1024 --out "$3"

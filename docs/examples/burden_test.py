@@ -4,12 +4,19 @@ PHENOTYPES is a TSV with the columns IID and CASE (1 or 0).
 """
 
 import argparse
+import sys
 import tempfile
 
 import pandas as pd
 from scipy.stats import fisher_exact
 
 import fidelis
+
+# Every release of VEP rates these terms HIGH. A column IMPACT adds those of its own release.
+HIGH_IMPACT_PATTERN = (
+    r"\b(?:stop_gained|frameshift_variant|splice_(?:donor|acceptor)_variant|(?:start|stop)_lost"
+    r"|transcript_(?:ablation|amplification))\b"
+)
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("vep_table")
@@ -20,16 +27,20 @@ parser.add_argument("--min-dp", type=int)
 arguments = parser.parse_args()
 
 with open(arguments.vep_table) as file:
-    comment_count = sum(line.startswith("##") for line in file)
-vep = pd.read_table(arguments.vep_table, skiprows=comment_count, dtype=str)
-vep = vep[vep["Consequence"].str.contains("stop_gained|frameshift|splice_donor|splice_acceptor")]
-phenotypes = pd.read_table(arguments.phenotypes, dtype={"IID": str})
+    comments = [line for line in file if line.startswith("##")]
+vep = pd.read_table(arguments.vep_table, skiprows=len(comments), dtype=str, na_filter=False)
+vep = vep[vep["Consequence"].str.contains(HIGH_IMPACT_PATTERN) | (vep.get("IMPACT") == "HIGH")]
+phenotypes = pd.read_table(arguments.phenotypes, converters={"IID": str})
+if set(phenotypes["CASE"].dropna()) != {0, 1}:
+    sys.exit("CASE must be 1 for a case, 0 for a control or NA, and both groups need a sample")
 
 client = fidelis.connect()
 print("GENE", "CASE_CARRIERS", "CONTROL_CARRIERS", "P", sep="\t")
 for gene, rows in vep.groupby("Gene"):
-    with tempfile.NamedTemporaryFile() as mask:
-        rows.to_csv(mask.name, sep="\t", index=False)
+    with tempfile.NamedTemporaryFile("w") as mask:
+        # The comments state the assembly, which the query checks.
+        mask.writelines([*comments, rows.to_csv(sep="\t", index=False)])
+        mask.flush()
         calls = client.calls(
             samples=phenotypes["IID"],
             fields="GT",

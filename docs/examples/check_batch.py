@@ -18,6 +18,9 @@ batch, region, plot_path = sys.argv[1:]
 with fidelis.connect() as client:
     counts = pandas.DataFrame(client.count_samples(region)).set_index("SAMPLE")
     is_new = counts.index.isin(client.list_samples(batch=batch))
+row_count = (counts.N_CALLED + counts.N_MISSING).max()
+if is_new.all() or not is_new.any() or row_count == 0:
+    sys.exit(f"the comparison needs variants in {region}, and samples both in {batch} and outside")
 
 metrics = pandas.DataFrame(
     {
@@ -28,7 +31,12 @@ metrics = pandas.DataFrame(
     }
 )
 distances = (metrics - metrics[~is_new].median()).abs()
-deviations = distances / (1.4826 * distances[~is_new].median()).where(lambda spread: spread > 0)
+# Most samples may have one value, such as no missing call, so the spread is at least one step.
+min_spreads = pandas.Series([1 / row_count, 1 / row_count, 1, 0.1], metrics.columns)
+spreads = (1.4826 * distances[~is_new].median()).clip(lower=min_spreads)
+for metric in spreads.index[spreads.isna()]:
+    print(f"the other batches have no {metric}, so it is not compared", file=sys.stderr)
+deviations = distances / spreads
 for (sample, metric), deviation in deviations[is_new].stack().items():
     if deviation > MAX_DEVIATION:
         print(f"{sample}\t{metric}\t{metrics.at[sample, metric]:.4g}")

@@ -1,0 +1,263 @@
+"""The recipes of docs/guide/analyses.md, on inputs that the tutorial's store lacks."""
+
+import os
+import random
+import re
+import shutil
+import sys
+
+import pytest
+
+import fidelis
+from harness import REPOSITORY_DIRECTORY, get_program_path, run_program
+from harness.sample_sums import Weight, parse_sample_table, write_catalog_weights
+from harness.vcf_text import define_key, write_vcf
+
+pytestmark = pytest.mark.shares_cluster
+
+EXAMPLE_DIRECTORY = REPOSITORY_DIRECTORY / "docs" / "examples"
+HEADER_LINES = [
+    define_key("INFO", "END", 1, "Integer"),
+    define_key("INFO", "SVLEN", "A", "Integer"),
+    define_key("FORMAT", "GQ", 1, "Integer"),
+    define_key("FORMAT", "DP", 1, "Integer"),
+    define_key("FORMAT", "DS", "A", "Float"),
+]
+PLINK2 = ["plink2", "--memory", 700, "--threads", 1, "--allow-extra-chr"]
+
+
+class RecipeStore:
+    """Runs programs in the test's directory, with `fidelis` in their PATH."""
+
+    def __init__(self, cluster, directory):
+        self.cluster = cluster
+        self.directory = directory
+        self.samples = []
+        search_path = [directory / "bin", get_program_path().parent, os.environ["PATH"]]
+        self.environment = cluster.environment | {
+            "PATH": os.pathsep.join(map(str, search_path)),
+            "MPLCONFIGDIR": str(directory),
+        }
+
+    def add_batch(self, name, records, unlisted="reference"):
+        """Each record is (CHROM, POS, REF, ALT, INFO, FORMAT, cells)."""
+        samples = [f"{name}{index}" for index in range(len(records[0][-1]))]
+        lines = [
+            f"{contig} {position} . {reference} {alternate} . . {info} {keys} {' '.join(cells)}"
+            for contig, position, reference, alternate, info, keys, cells in records
+        ]
+        contigs = list(dict.fromkeys(record[0] for record in records))
+        path = self.directory / f"{name}.vcf"
+        write_vcf(path, samples, lines, HEADER_LINES, contigs, None)
+        self.cluster.ingest_batch(name, "--allow-reused-names", f"--unlisted={unlisted}", path)
+        self.samples += samples
+        (self.directory / "samples.txt").write_text("\n".join([*self.samples, ""]))
+
+    def run_program(self, *arguments, check=True):
+        return run_program(*arguments, check=check, cwd=self.directory, env=self.environment)
+
+    def run_example(self, name, *arguments, check=True):
+        interpreter = sys.executable if name.endswith(".py") else "bash"
+        return self.run_program(interpreter, EXAMPLE_DIRECTORY / name, *arguments, check=check)
+
+    def create_freeze(self):
+        self.cluster.run_command("freeze", "create", self.directory.name)
+        return self.directory.name
+
+    def read_rows(self, name):
+        lines = (self.directory / name).read_text().splitlines()
+        return [line.split("\t") for line in lines if not line.startswith("#")]
+
+
+@pytest.fixture
+def recipes(cluster, tmp_path):
+    return RecipeStore(cluster, tmp_path)
+
+
+def make_snp(contig, position, cells, keys="GT"):
+    return contig, position, "A", "G", ".", keys, cells
+
+
+def add_annotated_variants(recipes, annotations):
+    """Each element has the (Gene, SYMBOL, Consequence, IMPACT) of a SNP with one carrier."""
+    lines = ["#Uploaded_variation\tLocation\tAllele\tGene\tSYMBOL\tConsequence\tIMPACT"]
+    records = []
+    for carrier, rows in enumerate(annotations):
+        cells = [f"0/{int(index == carrier)}:50:30" for index in range(100)]
+        records.append(make_snp("chr17", 100 + carrier, cells, "GT:GQ:DP"))
+        lines += ["\t".join([".", f"chr17:{100 + carrier}", "G", *row]) for row in rows]
+    recipes.add_batch("a", records)
+    (recipes.directory / "vep.txt").write_text("\n".join([*lines, ""]))
+    rows = [f"{name}\t{int(index < 50)}\n" for index, name in enumerate(recipes.samples)]
+    (recipes.directory / "phenotypes.tsv").write_text("".join(["IID\tCASE\n", *rows]))
+
+
+def test_burden_example_counts_only_high_impact_terms(recipes):
+    """Regression test for W180."""
+    terms = {
+        "splice_donor_variant,intron_variant": "-",
+        "start_lost": "-",
+        "feature_truncation": "HIGH",
+        "splice_donor_5th_base_variant,intron_variant": "LOW",
+        "splice_donor_region_variant,intron_variant": "LOW",
+        "splice_donor_region_variant": "LOW",
+    }
+    add_annotated_variants(recipes, [[("G1", "-", *pair)] for pair in terms.items()])
+    output = recipes.run_example("burden_test.py", "vep.txt", "phenotypes.tsv").stdout
+    assert [line.split()[:3] for line in output.splitlines()[1:]] == [["G1", "3", "0"]]
+
+    path = recipes.directory / "phenotypes.tsv"
+    path.write_text(path.read_text().replace("\t1\n", "\t2\n").replace("\t0\n", "\t1\n"))
+    result = recipes.run_example("burden_test.py", "vep.txt", path, check=False)
+    assert (result.returncode, result.stdout) == (1, "") and "CASE must be" in result.stderr
+
+
+def test_burden_recipe_omits_the_variants_of_a_nested_gene(recipes):
+    """Regression test for W181."""
+    outer_gene, nested_gene = ("ENSG1", "BRCA1"), ("ENSG2", "GENE2")
+    annotations = [
+        [(*outer_gene, "stop_gained", "HIGH")],
+        [(*outer_gene, "intron_variant", "MODIFIER"), (*nested_gene, "stop_gained", "HIGH")],
+        [(*outer_gene, "splice_donor_region_variant", "LOW")],
+    ]
+    add_annotated_variants(recipes, annotations)
+    (recipes.directory / "genes.bed").write_text("chr17\t0\t5000\tBRCA1\n")
+    recipes.run_program("fidelis", "genes", "import", "genes.bed")
+    page = (REPOSITORY_DIRECTORY / "docs/guide/analyses.md").read_text()
+    [code] = [code for code in re.findall("```sh\n(.*?)```", page, re.S) if "carriers.tsv" in code]
+    recipes.run_program("bash", "-e", "-c", code.replace("release-1", recipes.create_freeze()))
+    assert [row[1] for row in recipes.read_rows("carriers.tsv")] == ["100"]
+
+
+def test_gwas_export_keeps_structural_variants_apart(recipes):
+    """Regression test for W182."""
+    sites = [("<DEL>", "END=2000"), ("<DEL>", "END=9000"), ("<INS>", "SVLEN=90")]
+    sites.append(("<INS>", "SVLEN=300"))
+    records = [make_snp("chr1", position, ["0/1"] * 20) for position in range(1, 41)]
+    for count, (alternate, info) in enumerate(sites, 1):
+        cells = [
+            "0/1" if index % 5 == count and index < 5 * count else "0/0" for index in range(20)
+        ]
+        records.append(("chr2", 1000, "N", alternate, info, "GT", cells))
+    recipes.add_batch("a", records)
+    recipes.run_example("gwas_export.sh", recipes.create_freeze(), "samples.txt", 3, "gwas")
+    recipes.run_program(*PLINK2, "--pfile", "gwas", "--freq", "counts")
+    rows = [row for row in recipes.read_rows("plink2.acount") if "<" in row[1]]
+    assert {row[1]: row[-2:] for row in rows} == {
+        "chr2:1000:N:<DEL>:2000": ["1", "40"],
+        "chr2:1000:N:<DEL>:9000": ["2", "40"],
+        "chr2:1000:N:<INS>": ["3", "40"],
+        "chr2:1000:N:<INS>:2": ["4", "40"],
+    }
+
+
+@pytest.mark.parametrize("shard_count", [1, 3])
+def test_gwas_export_filters_by_the_dosages(recipes, shard_count):
+    """Regression test for W183."""
+    common_cells = ["0/0:0.25"] * 100
+    rare_cells = ["0/1:0.55"] * 3 + ["0/0:0"] * 97
+    records = [
+        make_snp("chr1", position, common_cells if position % 2 else rare_cells, "GT:DS")
+        for position in range(1, 41)
+    ]
+    recipes.add_batch("a", records, "missing")
+    arguments = [recipes.create_freeze(), "samples.txt", shard_count, "gwas", "--fields", "GT,DS"]
+    recipes.run_example("gwas_export.sh", *arguments)
+    assert [int(row[1]) for row in recipes.read_rows("gwas.pvar")] == list(range(1, 41, 2))
+
+    client = fidelis.connect(recipes.cluster.config_path, thread_count=1)
+    with pytest.raises(fidelis.FidelisError, match="plink2 --maf"):
+        client.export(recipes.directory / "x.pgen", fields=["GT", "DS"], min_af=0.01)
+    client.export(recipes.directory / "x.pgen", min_af=0.01)
+    assert [int(row[1]) for row in recipes.read_rows("x.pvar")] == list(range(2, 41, 2))
+
+
+def test_gwas_export_refuses_shards_across_a_withdrawal(recipes):
+    """Regression test for W184."""
+    recipes.add_batch("a", [make_snp("chr1", position, ["0/1"] * 5) for position in range(1, 41)])
+    (recipes.directory / "failed.txt").write_text("a4\n")
+    wrapper_path = recipes.directory / "bin" / "fidelis"
+    wrapper_path.parent.mkdir()
+    wrapper_path.write_text(
+        "#!/bin/bash\n"
+        f'if [[ "$*" == *"--shard 2/2"* ]]; then "{get_program_path()}" withdraw --yes a0; fi\n'
+        f'exec "{get_program_path()}" "$@"\n'
+    )
+    wrapper_path.chmod(0o755)
+    arguments = ["gwas_export.sh", recipes.create_freeze(), "^failed.txt", 2, "gwas"]
+    result = recipes.run_example(*arguments, check=False)
+    assert result.returncode == 1 and "export them again" in result.stderr
+    assert not (recipes.directory / "gwas.psam").exists()
+    shutil.rmtree(wrapper_path.parent)
+    recipes.run_example(*arguments)
+    assert [row[1] for row in recipes.read_rows("gwas.psam")] == ["a1", "a2", "a3"]
+
+
+def test_gwas_export_merges_any_contig_order_and_a_single_shard(recipes):
+    """Regression test for D78."""
+    contigs = ["chrM", "chr10", "chrUn_a", "chrY", "chr1", "chrX", "chrUn_b", "chr2"]
+    records = [
+        make_snp(contig, position, ["1", "0"] if contig[3] in "MXY" else ["0/1", "0/0"])
+        for contig in contigs
+        for position in range(5_000_001, 5_000_021)
+    ]
+    recipes.add_batch("a", records)
+    freeze = recipes.create_freeze()
+    recipes.run_program("fidelis", "view", "--set-id=%CHROM:%POS:%REF:%ALT", "-o", "whole.pgen")
+    expected = [row[2] for row in recipes.read_rows("whole.pvar")]
+    for shard_count in (1, 2, 5):
+        recipes.run_example("gwas_export.sh", freeze, "samples.txt", shard_count, "gwas")
+        assert [row[2] for row in recipes.read_rows("gwas.pvar")] == expected
+
+
+def test_catalog_score_imputes_the_mean_as_plink2(recipes):
+    """Regression test for W185."""
+    generator = random.Random(2)
+    weights, records = [], []
+    for index in range(100):
+        contig, frequency = "chr1" if index < 90 else "chrX", generator.uniform(0.1, 0.9)
+        alleles = [str(int(generator.random() < frequency)) for _ in range(122)]
+        is_haploid = [contig == "chrX" and sample % 2 == 0 for sample in range(61)]
+        cells = ["/".join(alleles[2 * sample :][: 2 - is_haploid[sample]]) for sample in range(61)]
+        position, alternate = 5_000_000 + 10 * index, generator.choice(["G", "AT"])
+        records.append((contig, position, "A", alternate, ".", "GT", cells))
+        effect_allele = generator.choice(["A", alternate])
+        weights.append(Weight(*records[-1][:4], effect_allele, round(generator.gauss(0, 1), 4)))
+    for name, samples, tested_records in (
+        ("a", slice(0, 30), records),
+        ("b", slice(30, 60), [record for index, record in enumerate(records) if index % 5]),
+        ("c", slice(60, 61), records[:10]),
+    ):
+        batch_records = [(*record[:-1], record[-1][samples]) for record in tested_records]
+        recipes.add_batch(name, batch_records, "missing")
+    path = write_catalog_weights(recipes.directory / "weights.txt", weights)
+    result = recipes.run_example("catalog_score.sh", path)
+    assert result.stdout.endswith("c0\tNA\tNA\n") and "1 samples have too few" in result.stderr
+    actual = parse_sample_table(result.stdout.removesuffix("c0\tNA\tNA\n"))
+
+    recipes.run_program("fidelis", "view", "--set-id=%POS", "-o", "joint.vcf")
+    rows = [f"{name}\t{1 + index % 2}\n" for index, name in enumerate(recipes.samples)]
+    (recipes.directory / "joint.psam").write_text("".join(["#IID\tSEX\n", *rows]))
+    path.write_text(
+        "".join(f"{row.position} {row.effect_allele} {row.weight}\n" for row in weights)
+    )
+    recipes.run_program(*PLINK2, "--vcf", "joint.vcf", "--psam", "joint.psam", "--score", path)
+    expected = {row[0]: float(row[-1]) for row in recipes.read_rows("plink2.sscore")[:-1]}
+    averages = {name: row["SCORE_AVG"] for name, row in actual.items()}
+    assert averages == pytest.approx(expected, abs=1e-6)
+
+
+def test_check_batch_finds_an_outlier_among_equal_samples(recipes):
+    """Regression test for W186."""
+    for name in ("old", "new"):
+        records = []
+        for position in range(1, 101):
+            cells = [f"0/{(position + index) % 2}" for index in range(10)]
+            if name == "new":
+                cells[0] = "./." if position > 20 else cells[0]
+                cells[1] = "./." if position == 1 else cells[1]
+            records.append(make_snp("chr1", position, cells))
+        recipes.add_batch(name, records)
+        result = recipes.run_example("check_batch.py", name, "chr1", "plot.png", check=False)
+        assert (result.returncode == 0) == (name == "new"), result.stderr
+    assert result.stdout == "new0\tmissing fraction\t0.8\n"
