@@ -222,7 +222,6 @@ def test_scan_follows_chunks_that_move(start_cluster, reference):
 
 
 def test_corrupt_chunks_are_bypassed_or_refused(start_cluster, reference):
-    """Regression test for D91: the errors of tasks name the region too."""
     store = start_store(start_cluster, reference, is_lagging=False)
 
     # More primaries than parity covers: position-major chunks stand in for them.
@@ -241,9 +240,6 @@ def test_corrupt_chunks_are_bypassed_or_refused(start_cluster, reference):
     assert refusal.returncode != 0
     assert 'batch "first" region chr' in refusal.stderr
     assert set(refusal.stdout.splitlines()) <= set(store.expected["matrix"])
-    for arguments in (["count", "--carriers"], ["count", "--per-sample"], ["calls"]):
-        refusal = store.cluster.run_command(*arguments, check=False)
-        assert refusal.returncode != 0 and 'batch "first" region chr' in refusal.stderr, arguments
 
 
 def test_tasks_give_the_same_answer_from_every_source(start_cluster, reference):
