@@ -10,4 +10,4 @@ Status: fixed.
 
 **Regression test.**
 
-- `tests/cluster/test_scan.py::test_corrupt_chunks_are_bypassed_or_refused`
+- `tests/cluster/test_task_errors.py::test_tasks_name_the_region_of_an_unreadable_stripe`
