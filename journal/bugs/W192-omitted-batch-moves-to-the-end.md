@@ -5,8 +5,8 @@ Status: fixed.
 - **Found by** a model that tested the operator's tools at 59e34c3b.
 - **Symptom.** After a forced recovery and the nightly `create`, a restore to a new cluster gave every query and freeze another order of samples, with exit code 0.
 - **Cause.** The snapshot appended the batches that the catalog lacked, so that a replacement was restored first.
-- **Fix.** Each follows its former predecessor. A restore postpones only an omitted batch whose name or samples a later one has. In a snapshot of an earlier release, the commit's time and sequence give the position.
-- **Cost.** If a later batch conflicts with an omitted one only in REF or in a definition, the restore stops at the later one, and names the conflict. Restore the others first with `--batch`, or prune the omitted one.
+- **Fix.** Each follows its former predecessor, also a withdrawn one, which the first fix had missed. A restore postpones only an omitted batch that conflicts with a later one. In a snapshot of an earlier release, the commit's time and sequence give the position.
+- **Cost.** A restore compares each omitted batch with the later ones ([H151](H151-omitted-batch-blocks-live-batches.md)).
 
 **Regression tests.**
 

@@ -12,6 +12,8 @@
 #include "backup/damage_report.h"
 #include "backup/snapshot_merge.h"
 #include "base/failpoint.h"
+#include "executor/catalog_queries.h"
+#include "model/sample_name_hash.h"
 
 namespace fidelis {
 namespace {
@@ -98,7 +100,9 @@ class BackupCreation {
                         "the catalog was recovered during the backup; run it again");
     }
     const NameHashes withdrawn_names = find_added_withdrawals(catalog, snapshot_);
-    snapshot_ = merge_catalog(snapshot_, catalog);
+    proto::BackupSnapshot merged = merge_catalog(snapshot_, catalog);
+    FIDELIS_TRY(mark_returned_samples(find_added_withdrawals(snapshot_, catalog), merged));
+    snapshot_ = std::move(merged);
     catalog_unix_seconds_ = catalog.unix_seconds();
     has_outdated_annotation_ = !catalog.annotation_frame().empty() &&
                                catalog.annotation_frame() != snapshot_.annotation_frame();
@@ -106,6 +110,20 @@ class BackupCreation {
     for (proto::BackupBatch& batch : *snapshot_.mutable_batches()) {
       if (follows_cluster(batch) || !batch.has_files()) continue;
       apply_withdrawals(withdrawn_names, batch);
+    }
+    return {};
+  }
+
+  /// The ingest of a new batch could not refuse the withdrawn names that the cluster lacks.
+  Status mark_returned_samples(const NameHashes& lost_names, proto::BackupSnapshot& merged) const {
+    if (lost_names.empty()) return {};
+    for (proto::BackupBatch& batch : *merged.mutable_batches()) {
+      if (!is_committed(batch) || find_batch(snapshot_, batch.batch_id()) != nullptr) continue;
+      for (const std::string& name :
+           FIDELIS_TRY(list_samples(session_, {batch.record().batch_name()}))) {
+        if (const uint64_t hash = hash_sample_name(name); lost_names.contains(hash))
+          batch.add_unresolved_name_hashes(hash);
+      }
     }
     return {};
   }
@@ -230,6 +248,12 @@ class BackupCreation {
                                 : ErasureCounts::describe_record(batch.record()));
     if (is_committed(batch)) ++report_.batch_count;
     if (follows_cluster(batch)) {
+      if (!batch.unresolved_name_hashes().empty()) {
+        failures.push_back(
+            fmt::format("{} has {} samples that the backup had withdrawn before; run `fidelis "
+                        "withdraw` for those of your list of withdrawn samples",
+                        name, batch.unresolved_name_hashes_size()));
+      }
       if (progress_.at(batch.batch_id()).outcome->is_complete()) return;
       failures.push_back(describe_incomplete_batch(batch) +
                          (!batch.has_files() || batch.files().missing_chunk_count() != 0
@@ -238,7 +262,7 @@ class BackupCreation {
                          (has_unerased_files ? ", which hold withdrawn values" : ""));
       return;
     }
-    if (!batch.unresolved_name_hashes().empty()) {
+    if (batch.has_files() && !batch.unresolved_name_hashes().empty()) {
       failures.push_back(
           fmt::format("the files of {} may hold values of withdrawn samples, and {}; repair that "
                       "file, or pass --prune-batch",

@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 #include <set>
 
 #include "backup/backup_verification.h"
 #include "backup/batch_import.h"
 #include "backup/catalog_export.h"
 #include "backup/damage_report.h"
+#include "backup/replaced_batches.h"
 #include "backup/snapshot_merge.h"
 #include "base/compression.h"
 #include "base/failpoint.h"
@@ -24,10 +24,6 @@ namespace {
 constexpr size_t kMaxListedSampleCount = 20;
 /// 4 MiB in a transaction, which has the record and its event.
 constexpr int kPageHashCount = 1 << 18;
-
-bool is_omitted(const proto::BackupBatch* batch) {
-  return batch->divergence() == proto::DIVERGENCE_OMITTED;
-}
 
 std::vector<std::string> select_names(const auto& sample_names, const NameHashes& hashes) {
   std::vector<std::string> names;
@@ -67,7 +63,7 @@ class BackupRestoration {
       if (!status) report_.failures.push_back(status.get_error().message);
       return !status;
     });
-    postpone_replaced_batches(batches);
+    postpone_replaced_batches(directory_, batches);
     RestorePlan plan{.cluster_id = snapshot_.cluster_id(),
                      .unix_seconds = snapshot_.unix_seconds()};
     for (const proto::BackupBatch* batch : batches) {
@@ -136,37 +132,6 @@ class BackupRestoration {
     return batches;
   }
 
-  /// Moves each omitted batch whose name or samples were ingested again to the end, so that the
-  /// conflict leaves out that batch and not its replacement.
-  void postpone_replaced_batches(std::vector<const proto::BackupBatch*>& batches) const {
-    if (std::ranges::none_of(batches, is_omitted)) return;
-    std::set<std::string> batch_names;
-    NameHashes sample_hashes;
-    std::vector<const proto::BackupBatch*> replaced_batches;
-    for (const proto::BackupBatch* batch : batches | std::views::reverse) {
-      // The import reports a manifest that cannot be read.
-      const Result<proto::Manifest> manifest = directory_.load_manifest(*batch);
-      if (!manifest) continue;
-      NameHashes hashes;
-      for (const std::string& name : manifest->sample_names())
-        hashes.insert(hash_sample_name(name));
-      for (const uint64_t hash : batch->withdrawn_name_hashes()) hashes.erase(hash);
-      const bool has_taken_name =
-          batch_names.contains(batch->record().batch_name()) ||
-          std::ranges::any_of(hashes, [&](uint64_t hash) { return sample_hashes.contains(hash); });
-      if (is_omitted(batch) && has_taken_name) {
-        replaced_batches.push_back(batch);
-      } else {
-        batch_names.insert(batch->record().batch_name());
-        sample_hashes.merge(hashes);
-      }
-    }
-    for (const proto::BackupBatch* batch : replaced_batches) {
-      std::erase(batches, batch);
-      batches.push_back(batch);
-    }
-  }
-
   /// A restore erases nothing that the cluster has, so it refuses one that has withdrawn data.
   Status check_withdrawals(const proto::BackupSnapshot& catalog) const {
     const NameHashes added_names = find_added_withdrawals(snapshot_, catalog);
@@ -175,12 +140,14 @@ class BackupRestoration {
       const proto::BackupBatch* batch = find_batch(snapshot_, stored.batch_id());
       if (batch != nullptr) FIDELIS_TRY(check_stored_withdrawals(*batch, stored));
       // The backup records which of its withdrawals apply to such a batch.
-      const bool is_tracked = batch != nullptr && (is_committed(*batch) || batch->has_files()) &&
-                              batch->unresolved_name_hashes().empty();
-      if (is_tracked || added_names.empty()) continue;
+      const bool is_tracked = batch != nullptr && (is_committed(*batch) || batch->has_files());
+      const NameHashes hashes = is_tracked ? NameHashes(batch->unresolved_name_hashes().begin(),
+                                                        batch->unresolved_name_hashes().end())
+                                           : added_names;
+      if (hashes.empty()) continue;
       const std::string& batch_name = stored.record().batch_name();
       const std::vector<std::string> names =
-          select_names(FIDELIS_TRY(list_samples(*session_, {batch_name})), added_names);
+          select_names(FIDELIS_TRY(list_samples(*session_, {batch_name})), hashes);
       if (!names.empty())
         return make_sample_error(describe_batch(catalog, stored), names.size(), names);
     }
@@ -269,7 +236,7 @@ class BackupRestoration {
     }
     const Error error = status.get_error().add_context(
         fmt::format("{} is not restored", describe_batch(snapshot_, batch)));
-    const bool is_replaced = is_omitted(&batch) && batch_import.has_conflict();
+    const bool is_replaced = is_omitted(batch) && batch_import.has_conflict();
     if (!batch_import.has_file_error() && !is_replaced) return error;
     // A target that was unmounted or has failed is no damage of one batch.
     FIDELIS_TRY(directory_.load_committed_snapshot());

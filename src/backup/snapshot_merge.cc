@@ -50,20 +50,34 @@ void merge_batch(const proto::BackupBatch& previous, proto::BackupBatch& current
   } else if (has_lost_withdrawal(previous, current)) {
     current = previous;
     current.set_divergence(proto::DIVERGENCE_LOST_WITHDRAWAL);
-  } else if (previous.has_files()) {
-    *current.mutable_files() = rebase_files(previous, current);
+  } else {
+    if (previous.has_files()) *current.mutable_files() = rebase_files(previous, current);
+    const NameHashes withdrawn(current.withdrawn_name_hashes().begin(),
+                               current.withdrawn_name_hashes().end());
+    for (const uint64_t hash : previous.unresolved_name_hashes()) {
+      if (!withdrawn.contains(hash)) current.add_unresolved_name_hashes(hash);
+    }
   }
 }
 
-/// Each follows its predecessor in `previous`.
+/// Each follows its predecessor in `previous`. So does a withdrawn batch with files, since a
+/// restore gives its record another sequence.
 void add_absent_batches(const proto::BackupSnapshot& previous, proto::BackupSnapshot& catalog) {
   auto& batches = *catalog.mutable_batches();
   std::ptrdiff_t next_index = 0;
   for (const proto::BackupBatch& batch : previous.batches()) {
     const auto found = std::ranges::find(batches, batch.batch_id(), &proto::BackupBatch::batch_id);
     if (found != batches.end()) {
-      // The sequence of an imported withdrawal says nothing about its position.
-      if (is_committed(*found)) next_index = found - batches.begin() + 1;
+      const auto position = batches.pointer_begin() + (found - batches.begin());
+      const auto next = batches.pointer_begin() + next_index;
+      if (is_committed(*found)) {
+        next_index = found - batches.begin() + 1;
+      } else if (found->has_files() && position < next) {
+        std::rotate(position, position + 1, next);
+      } else if (found->has_files()) {
+        std::rotate(next, position, position + 1);
+        ++next_index;
+      }
     } else if (!is_committed(batch) || batch.has_files()) {
       proto::BackupBatch& absent = *batches.Add() = batch;
       absent.set_divergence(is_committed(batch) ? proto::DIVERGENCE_OMITTED

@@ -17,6 +17,9 @@ using NameHashes = std::unordered_set<uint64_t>;
 inline bool is_committed(const proto::BackupBatch& batch) {
   return batch.record().state() == proto::BATCH_STATE_COMMITTED;
 }
+inline bool is_omitted(const proto::BackupBatch& batch) {
+  return batch.divergence() == proto::DIVERGENCE_OMITTED;
+}
 /// Whether runs copy the cluster's chunks of the batch. They only keep the files of another.
 inline bool follows_cluster(const proto::BackupBatch& batch) {
   return is_committed(batch) && batch.divergence() == proto::DIVERGENCE_NONE;

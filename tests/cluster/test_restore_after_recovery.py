@@ -14,6 +14,7 @@ from harness.backups import (
 )
 from harness.catalog_faults import lose_and_recover_catalog
 from harness.chunk_files import list_chunks
+from harness.small_vcf import write_small_vcf
 
 
 def recover_without_chunks(cluster, is_lost=lambda _: True):
@@ -43,23 +44,29 @@ def test_restore_of_omitted_batches_keeps_a_reused_name(cluster, directory):
 
 
 def test_omitted_batch_keeps_its_position_unless_it_is_replaced(cluster, start_cluster, directory):
-    """Regression test for W192."""
+    """Regression test for W192. Regression test for H151, where only REF conflicts."""
     backup = directory / "backup"
     for name in ("omitted", "replaced"):
         ingest_small_batch(cluster, directory, name, [name])
+    path = write_small_vcf(directory / "chr2.vcf", ["conflicting"], contig="chr2")
+    cluster.ingest_batch("conflicting", path)
     attempt_ids = {chunk.stripe.partition("-")[0] for chunk in list_chunks(cluster)}
     ingest_small_batch(cluster, directory, "kept", ["kept"])
     cluster.wait_for_chunks()
     cluster.run_command("backup", "create", backup)
     recover_without_chunks(cluster, lambda chunk: chunk.stripe.startswith(tuple(attempt_ids)))
     ingest_small_batch(cluster, directory, "replacement", ["replaced", "added"])
+    path = write_small_vcf(directory / "chr2.vcf", ["corrected"], contig="chr2")
+    path.write_text(path.read_text().replace("\tA\tG\t", "\tC\tG\t"))
+    cluster.ingest_batch("corrected", path)
     assert 'has lost batch "omitted"' in run_failing(cluster, "backup", "create", backup)
     cluster.stop_cluster()
 
     target = start_cluster()
     error_text = run_failing(target, "backup", "restore", backup, "--yes")
     assert 'batch "replaced" is not restored' in error_text
-    assert list_samples(target) == ["omitted", "kept", "replaced", "added"]
+    assert 'batch "conflicting" is not restored' in error_text
+    assert list_samples(target) == ["omitted", "kept", "replaced", "added", "corrected"]
 
 
 def test_backup_keeps_an_annotation_that_a_recovery_has_lost(cluster, start_cluster, directory):
@@ -101,6 +108,29 @@ def test_restore_of_an_omitted_batch_returns_no_erased_info_key(cluster, directo
     recover_without_chunks(cluster)
     cluster.run_command("backup", "restore", backup, "--yes")
     assert cluster.view_records() == records
+
+
+def test_backup_before_the_restore_hides_no_withdrawal(cluster, directory):
+    """Regression test for S67."""
+    create, restore = (
+        ("backup", "create", directory / "b"),
+        ("backup", "restore", directory / "b", "--yes"),
+    )
+    ingest_small_batch(cluster, directory, "week-1", ["a", "person"])
+    cluster.run_command("withdraw", "--yes", "person")
+    cluster.wait_for_chunks()
+    cluster.run_command(*create)
+    cluster.wipe_machines(cluster.get_machine_names())
+    cluster.start_cluster()
+    ingest_small_batch(cluster, directory, "week-2", ["b", "person"])
+    for _ in range(2):
+        assert "the backup had withdrawn before" in run_failing(cluster, *create)
+        assert "[person]; run `fidelis withdraw`" in run_failing(cluster, *restore)
+    cluster.run_command("withdraw", "--yes", "person")
+    cluster.run_command(*restore)
+    cluster.wait_for_chunks()
+    cluster.run_command(*create)
+    assert sorted(list_samples(cluster)) == ["a", "b"]
 
 
 def test_empty_cluster_leaves_the_time_of_the_backup(cluster, directory):

@@ -103,6 +103,17 @@ TEST(SnapshotMerge, OmittedBatchesKeepTheirPositions) {
   EXPECT_EQ(list_batch_ids(earlier_release), expected_ids);
 }
 
+TEST(SnapshotMerge, WithdrawnBatchesKeepTheirPositions) {
+  proto::BackupSnapshot previous;
+  for (const uint64_t batch_id : {1, 2, 3, 4}) add_files(add_batch(previous, batch_id));
+  proto::BackupSnapshot catalog;
+  // A restore imports the withdrawn batches first.
+  for (const uint64_t batch_id : {4, 1})
+    add_batch(catalog, batch_id).mutable_record()->set_state(proto::BATCH_STATE_WITHDRAWN);
+  add_batch(catalog, 3);
+  EXPECT_EQ(list_batch_ids(merge_catalog(previous, catalog)), list_batch_ids(previous));
+}
+
 /// Each character stands for the frame of one import.
 proto::BackupSnapshot import_annotations(std::string_view frames) {
   proto::BackupSnapshot snapshot;

@@ -1,0 +1,74 @@
+#include "backup/replaced_batches.h"
+
+#include <algorithm>
+
+#include "backup/snapshot_merge.h"
+#include "catalog/batch_compatibility.h"
+#include "model/sample_name_hash.h"
+
+namespace fidelis {
+namespace {
+
+struct LoadedBatch {
+  /// Its `attempt_id` is the batch ID.
+  proto::Manifest manifest;
+  ChunkList chunks;
+  /// Of the samples that are not withdrawn.
+  NameHashes sample_hashes;
+};
+
+Result<LoadedBatch> load_batch(const BackupDirectory& directory, const proto::BackupBatch& batch) {
+  LoadedBatch loaded;
+  loaded.manifest = FIDELIS_TRY(directory.load_manifest(batch));
+  loaded.manifest.set_attempt_id(batch.batch_id());
+  loaded.chunks = FIDELIS_TRY(directory.load_chunk_list(batch));
+  for (const std::string& name : loaded.manifest.sample_names())
+    loaded.sample_hashes.insert(hash_sample_name(name));
+  for (const uint64_t hash : batch.withdrawn_name_hashes()) loaded.sample_hashes.erase(hash);
+  return loaded;
+}
+
+/// Compares names, definitions and REF. A batch with an unreadable file conflicts with nothing,
+/// since its import fails.
+bool has_conflict(const BackupDirectory& directory, const proto::BackupBatch& omitted_batch,
+                  const proto::BackupBatch& later_batch) {
+  if (omitted_batch.record().batch_name() == later_batch.record().batch_name()) return true;
+  const Result<LoadedBatch> omitted = load_batch(directory, omitted_batch);
+  const Result<LoadedBatch> later = load_batch(directory, later_batch);
+  if (!omitted || !later) return false;
+  const auto load_sites = [&](uint64_t batch_id, uint32_t site_group_index) -> Result<Buffer> {
+    const BackupChunk* chunk = find_chunk(
+        (batch_id == omitted_batch.batch_id() ? omitted : later)->chunks,
+        {.site_group_index = site_group_index, .column_index = BackupChunk::kSiteColumn});
+    if (chunk == nullptr)
+      return make_error(ErrorCode::kNotFound, "the backup lacks site_group_index={}",
+                        site_group_index);
+    return directory.get_chunk_file(batch_id, *chunk).load_content();
+  };
+  return std::ranges::any_of(
+             later->sample_hashes,
+             [&](uint64_t hash) { return omitted->sample_hashes.contains(hash); }) ||
+         compare_stored_batches(later->manifest, omitted->manifest, load_sites)
+             .has_code(ErrorCode::kFailedPrecondition);
+}
+
+}  // namespace
+
+void postpone_replaced_batches(const BackupDirectory& directory,
+                               std::vector<const proto::BackupBatch*>& batches) {
+  std::vector<const proto::BackupBatch*> replaced_batches;
+  for (auto batch = batches.begin(); batch != batches.end(); ++batch) {
+    if (is_omitted(**batch) &&
+        std::any_of(batch + 1, batches.end(), [&](const proto::BackupBatch* later) {
+          return !is_omitted(*later) && has_conflict(directory, **batch, *later);
+        })) {
+      replaced_batches.push_back(*batch);
+    }
+  }
+  for (const proto::BackupBatch* batch : replaced_batches) {
+    std::erase(batches, batch);
+    batches.push_back(batch);
+  }
+}
+
+}  // namespace fidelis

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <vector>
+
+#include "backup/backup_directory.h"
+
+namespace fidelis {
+
+/// Moves each omitted batch that conflicts with a later one of `batches`, which the cluster still
+/// had, to the end. The conflict then leaves out that batch, and not its replacement.
+void postpone_replaced_batches(const BackupDirectory& directory,
+                               std::vector<const proto::BackupBatch*>& batches);
+
+}  // namespace fidelis
