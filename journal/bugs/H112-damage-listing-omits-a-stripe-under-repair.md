@@ -12,7 +12,7 @@ Status: fixed.
   Every page of the listing now refreshes the inventories.
 - **Check.** The test then passed 70 runs in a row. Before those, one run failed with "maintenance has found no machine for it" while its host could start no more threads; its logs were not kept.
 - **Rejected.** Waiting until no stripe is unconfirmed never ends during a large repair or erasure. Listing again in the client leaves `list-damage` wrong.
-- **Limit.** `status` can still count such a stripe as readable until the next inventories.
+- **Remainder.** `status` had the same mistake: [W169](W169-status-counts-lost-stripe.md).
 
 **Regression tests.**
 

@@ -1,6 +1,6 @@
 # S39: after drains, a machine that is down holds back an erasure on all others
 
-Status: fixed. The operator must run one command, which `status` names.
+Status: fixed. Since [S78](S78-erasure-waits-after-drains.md), the erasure needs no command of the operator.
 
 - **Found by** a model that tested the operator's procedures.
 - **Symptom.** The stripes of 10 machines have 7 slots. With 1 machine retired and 3 down, or 3 retired and 1 down, all 6 live machines

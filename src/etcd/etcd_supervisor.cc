@@ -244,6 +244,10 @@ Status EtcdSupervisor::check_voters(bool expedites_replacements) {
   return status;
 }
 
+std::set<std::string> EtcdSupervisor::list_unhealthy_voters() const {
+  return state_->replacer->list_unhealthy_voters();
+}
+
 int EtcdSupervisor::count_healthy_voters() const {
   return state_->replacer->count_healthy_voters();
 }

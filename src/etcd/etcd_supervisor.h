@@ -82,6 +82,8 @@ class EtcdSupervisor {
   /// The voters that follow a leader and reach the other coordinators, as far as this supervisor
   /// has heard.
   int count_healthy_voters() const;
+  /// The machines of the other voters.
+  std::set<std::string> list_unhealthy_voters() const;
 
  private:
   struct State;

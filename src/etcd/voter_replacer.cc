@@ -138,6 +138,15 @@ int VoterReplacer::count_healthy_voters() const {
       [](const auto& health) { return health.is_healthy && !health.member.is_learner(); }));
 }
 
+std::set<std::string> VoterReplacer::list_unhealthy_voters() const {
+  std::set<std::string> machines;
+  for (const MemberHealth& health : assess_candidates().members) {
+    if (health.is_healthy || health.member.is_learner()) continue;
+    machines.insert(health.member.candidate().machine());
+  }
+  return machines;
+}
+
 bool VoterReplacer::is_recent(TimePoint time) const {
   return peer_table_.get_time() - time < kReportLifetime;
 }

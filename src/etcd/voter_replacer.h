@@ -25,6 +25,7 @@ class VoterReplacer {
   /// As EtcdSupervisor::check_voters(), without an effect on the timeout. Call it after a probe.
   Status check_voters();
   int count_healthy_voters() const;
+  std::set<std::string> list_unhealthy_voters() const;
 
  private:
   bool is_recent(TimePoint time) const;

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "catalog/part_set.h"
 #include "catalog/stripe_origins.h"
+#include "maintenance/placement/chunk_position.h"
 #include "model/stripe_record.h"
 #include "proto/deletion.pb.h"
 #include "proto/node.pb.h"
@@ -76,8 +77,11 @@ Status ChunkDeleter::delete_attempt(const proto::BatchRecord& record,
 }
 
 Status ChunkDeleter::delete_surplus_chunks(const proto::Stripe& stripe,
-                                           std::span<const proto::Tombstone> tombstones) {
+                                           std::span<const proto::Tombstone> tombstones,
+                                           const std::set<uint32_t>& omitted_slot_indexes) {
+  FIDELIS_CHECK(omitted_slot_indexes.size() <= kParitySlotCount);
   for (const proto::Tombstone& tombstone : tombstones) {
+    FIDELIS_CHECK(omitted_slot_indexes.empty() || !names_current_chunk(stripe, tombstone));
     const ChunkKey key = make_chunk_key(tombstone.chunk_id());
     if (key.attempt_id != stripe.attempt_id() || key.stripe_index != stripe.stripe_index()) {
       return make_error(ErrorCode::kCorruption, "a tombstone names another stripe: {}",
@@ -87,7 +91,7 @@ Status ChunkDeleter::delete_surplus_chunks(const proto::Stripe& stripe,
   // Retaining a chunk removes its mark, and only marked chunks are deleted. So of several
   // deletions, the one that marks last keeps all the primaries that it has seen.
   return delete_copies(tombstones, [&]() -> Status {
-    if (const Status status = retain_primaries(stripe); !status) {
+    if (const Status status = retain_primaries(stripe, omitted_slot_indexes); !status) {
       return status.get_error().add_context("the stripe is not complete");
     }
     hit_failpoint("maintenance_before_delete");
@@ -143,18 +147,20 @@ Status ChunkDeleter::delete_copies(std::span<const proto::Tombstone> tombstones,
   return send_requests(deletions);
 }
 
-Status ChunkDeleter::retain_primaries(const proto::Stripe& stripe) {
+Status ChunkDeleter::retain_primaries(const proto::Stripe& stripe,
+                                      const std::set<uint32_t>& omitted_slot_indexes) {
   FIDELIS_TRY(validate_stripe(stripe));
-  std::vector<std::future<Result<proto::ChunkDescriptor>>> responses;
+  std::map<uint32_t, std::future<Result<proto::ChunkDescriptor>>> responses;
   for (uint32_t slot_index = 0; slot_index < get_slot_count(stripe); ++slot_index) {
+    if (omitted_slot_indexes.contains(slot_index)) continue;
     proto::RetainChunkRequest request;
     request.set_node_id(get_chunk(stripe, slot_index, false).node_id());
     *request.mutable_chunk_id() = make_chunk_id(stripe, slot_index, false);
-    responses.push_back(calls_.submit_call<proto::ChunkDescriptor>(find_address_(request.node_id()),
-                                                                   request, kDeletionTimeout));
+    responses[slot_index] = calls_.submit_call<proto::ChunkDescriptor>(
+        find_address_(request.node_id()), request, kDeletionTimeout);
   }
-  for (uint32_t slot_index = 0; slot_index < responses.size(); ++slot_index) {
-    if (matches_trailer(stripe, slot_index, FIDELIS_TRY(responses[slot_index].get()))) continue;
+  for (auto& [slot_index, response] : responses) {
+    if (matches_trailer(stripe, slot_index, FIDELIS_TRY(response.get()))) continue;
     return make_error(ErrorCode::kCorruption, "the record differs from the trailer of {}",
                       format_chunk_key(make_chunk_key(stripe, slot_index, false)));
   }

@@ -40,9 +40,11 @@ class ChunkDeleter {
 
   /// Deletes the copies that `tombstones` cover if every primary of `stripe` exists without them.
   /// Concurrent calls with contradictory records, from any processes, leave one complete stripe.
-  /// After an error, some of the copies may have been deleted.
+  /// After an error, some of the copies may have been deleted. For tombstones of replaced
+  /// versions, up to 3 `omitted_slot_indexes` need not exist, which leaves a readable stripe.
   Status delete_surplus_chunks(const proto::Stripe& stripe,
-                               std::span<const proto::Tombstone> tombstones);
+                               std::span<const proto::Tombstone> tombstones,
+                               const std::set<uint32_t>& omitted_slot_indexes = {});
 
   /// Whether `tombstone` names a readable copy of another part writer than that of `stripe`.
   Result<bool> is_foreign_copy(const proto::Stripe& stripe, const proto::Tombstone& tombstone);
@@ -58,7 +60,8 @@ class ChunkDeleter {
                        const std::function<Status()>& check_deletion);
 
  private:
-  Status retain_primaries(const proto::Stripe& stripe);
+  Status retain_primaries(const proto::Stripe& stripe,
+                          const std::set<uint32_t>& omitted_slot_indexes);
   /// `requests` is by node ID. Waits for all responses, and returns the first error.
   template <typename Request>
   Status send_requests(const std::map<uint32_t, Request>& requests);

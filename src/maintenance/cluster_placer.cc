@@ -75,9 +75,7 @@ std::optional<proto::PlaceStripeResponse> forward_placement(const CoordinatorCon
   return response ? std::optional(response.take_value()) : std::nullopt;
 }
 
-Status ClusterPlacer::place_primaries(proto::Stripe& stripe,
-                                      std::span<const uint32_t> failed_node_ids) {
-  const MutexLock lock(mutex_);
+void ClusterPlacer::update_placer() const {
   const SnapshotPointer previous = std::exchange(snapshot_, catalog_.get_snapshot());
   visit_stripe_changes(*previous, *snapshot_, [&](const auto* before, const auto* after) {
     const proto::Stripe old_stripe = before != nullptr ? before->parse_stripe() : proto::Stripe();
@@ -90,12 +88,17 @@ Status ClusterPlacer::place_primaries(proto::Stripe& stripe,
     return batch != nullptr && !batch->is_ingesting() && !batch->record.has_restripe();
   });
   placer_.update_nodes(list_placement_nodes());
+}
+
+Status ClusterPlacer::place_primaries(proto::Stripe& stripe,
+                                      std::span<const uint32_t> failed_node_ids) {
+  const MutexLock lock(mutex_);
+  update_placer();
   std::vector<uint32_t> excluded_node_ids = list_drained_holders(*snapshot_, stripe);
   excluded_node_ids.insert(excluded_node_ids.end(), failed_node_ids.begin(), failed_node_ids.end());
   Status status = placer_.place_primaries(stripe, excluded_node_ids);
   if (status) return {};
   const StripeCapacity capacity = measure_capacity();
-  FIDELIS_TRY(capacity.check_rack_spread(get_slot_count(stripe)));
   if (capacity.machine_count >= get_slot_count(stripe) ||
       parse_maintenance_settings(*snapshot_).drained_machines().empty()) {
     return status;
@@ -110,8 +113,31 @@ StripeCapacity ClusterPlacer::measure_capacity() const {
   return StripeCapacity::measure_capacity(list_placement_nodes());
 }
 
-Status ClusterPlacer::check_ingest_capacity() const {
-  return check_writable_capacity(list_placement_nodes());
+uint32_t ClusterPlacer::choose_data_slot_count() const {
+  return choose_ingest_data_slot_count(list_ingest_nodes());
+}
+
+Status ClusterPlacer::check_ingest_capacity(size_t min_slot_count) const {
+  return check_writable_capacity(list_ingest_nodes(), min_slot_count);
+}
+
+std::vector<PlacementNode> ClusterPlacer::list_ingest_nodes() const {
+  const std::vector<NodeStatus> statuses = registry_.list_nodes();
+  std::vector<PlacementNode> nodes = make_placement_nodes(statuses, *catalog_.get_snapshot());
+  if (!registry_.check_first_contact()) return nodes;
+  const uint32_t full_slot_count = choose_ingest_data_slot_count(nodes);
+  for (size_t index = 0; index < nodes.size(); ++index)
+    nodes[index].is_vacant = !statuses[index].is_live;
+  // The load of a large catalog is computed only where it matters.
+  if (choose_ingest_data_slot_count(nodes) == full_slot_count) return nodes;
+  const MutexLock lock(mutex_);
+  update_placer();
+  std::set<uint32_t> holder_node_ids;
+  for (const NodeLoad& node : placer_.get_load().get_nodes()) {
+    if (node.chunk_count != 0) holder_node_ids.insert(node.node_id);
+  }
+  for (PlacementNode& node : nodes) node.is_vacant &= !holder_node_ids.contains(node.node_id);
+  return nodes;
 }
 
 std::vector<PlacementNode> ClusterPlacer::list_placement_nodes() const {

@@ -34,24 +34,31 @@ class ClusterPlacer {
       : catalog_(catalog), registry_(registry) {}
 
   /// As StripePlacer::place_primaries(), where the nodes of drained machines count as failed.
-  /// Errors: also kFailedPrecondition when drains or labels have left no room for so wide a stripe.
+  /// Errors: also kFailedPrecondition when drains have left no room for so wide a stripe.
   Status place_primaries(proto::Stripe& stripe, std::span<const uint32_t> failed_node_ids);
 
   /// Of the registered machines that are not drained, live or not.
   StripeCapacity measure_capacity() const;
 
-  /// Errors: kResourceExhausted unless enough machines accept chunks for a stripe of full width.
-  Status check_ingest_capacity() const;
+  /// Returns the k of a new ingest or restripe.
+  uint32_t choose_data_slot_count() const;
+
+  /// As check_writable_capacity().
+  Status check_ingest_capacity(size_t min_slot_count = 0) const;
 
  private:
   std::vector<PlacementNode> list_placement_nodes() const;
+  /// Also sets PlacementNode::is_vacant.
+  std::vector<PlacementNode> list_ingest_nodes() const;
+  void update_placer() const FIDELIS_REQUIRES(mutex_);
 
   Catalog& catalog_;
   const NodeRegistry& registry_;
-  Mutex mutex_;
+  mutable Mutex mutex_;
   /// The catalog as `placer_` knows it.
-  SnapshotPointer snapshot_ FIDELIS_GUARDED_BY(mutex_) = std::make_shared<CatalogSnapshot>();
-  StripePlacer placer_ FIDELIS_GUARDED_BY(mutex_);
+  mutable SnapshotPointer snapshot_ FIDELIS_GUARDED_BY(mutex_) =
+      std::make_shared<CatalogSnapshot>();
+  mutable StripePlacer placer_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

@@ -1,5 +1,7 @@
 #include "maintenance/inventory_poller.h"
 
+#include <fmt/ranges.h>
+
 #include "base/log.h"
 #include "rpc/expired_servers.h"
 
@@ -69,6 +71,25 @@ void InventoryPoller::detect_common_disk_stall() {
     reachable_count += inventory.is_reachable();
   }
   if (stalled_count > reachable_count) common_stall_end_time_ = now + kStallRecoveryDuration;
+}
+
+Status InventoryPoller::check_heartbeating_nodes(std::span<const NodeStatus> nodes,
+                                                 Duration max_duration) const {
+  std::set<std::string> machines;
+  for (const NodeStatus& node : nodes) {
+    const auto state = states_.find(node.record.node_id());
+    const NodeInventory* inventory = table_.get_inventories().find_node(node.record.node_id());
+    if (node.is_live && node.heartbeat.is_writable() && state != states_.end() &&
+        !state->second.has_disk_error && inventory->unreachable_since &&
+        Clock::now() - *inventory->unreachable_since <= max_duration) {
+      machines.insert(node.record.machine());
+    }
+  }
+  if (machines.empty()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the maintenance leader cannot tell whether chunks are lost: it does not reach "
+                    "machines=[{}], which send heartbeats. Repair their network, or stop them",
+                    fmt::join(machines, ", "));
 }
 
 void InventoryPoller::request_liveness_check(uint32_t node_id, bool has_short_timeout) {
@@ -148,6 +169,8 @@ void InventoryPoller::start_poll(const NodeStatus& node, NodeState& state, int64
           polled.has_short_timeout = false;
           polled.disk_stall_time =
               response.has_code(ErrorCode::kBusy) ? std::optional(Clock::now()) : std::nullopt;
+          polled.has_disk_error = !response && !response.has_code(ErrorCode::kUnavailable) &&
+                                  !response.has_code(ErrorCode::kTimeout);
           polled.completed_refresh = std::max(polled.completed_refresh, refresh);
           apply_inventory(node_id, response, revision);
         });

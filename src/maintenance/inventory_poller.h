@@ -58,6 +58,10 @@ class InventoryPoller {
   /// whether it is still running.
   bool has_undecided_retirement() const { return has_undecided_retirement_; }
 
+  /// Errors: kUnavailable, naming the machines, if a node has been unreachable for at most
+  /// `max_duration` although its heartbeats report a working disk. Others may reach it.
+  Status check_heartbeating_nodes(std::span<const NodeStatus> nodes, Duration max_duration) const;
+
   /// Returns the nodes whose chunks have changed since the last call.
   std::vector<uint32_t> take_changed_node_ids() { return std::exchange(changed_node_ids_, {}); }
 
@@ -73,6 +77,8 @@ class InventoryPoller {
     int64_t poll_revision = 0;
     /// Set while the node's latest answer is that its disk is stalled.
     std::optional<TimePoint> disk_stall_time;
+    /// The latest poll has failed with an error of the node's disk.
+    bool has_disk_error = false;
     bool is_poll_requested = false;
     bool has_short_timeout = false;
     bool is_polling = false;

@@ -223,8 +223,12 @@ class JobExecution {
     if (const Status status = deleter_.confirm_record(batch->record); !status) {
       return log_failure("cannot erase", status.get_error());
     }
+    proto::Stripe stripe = make_readable_stripe();
+    for (const uint32_t slot_index : job_.omitted_slot_indexes) {
+      get_mutable_chunk(stripe, slot_index, false).set_node_id(0);
+    }
     proto::EraseStripeRequest request =
-        make_erasure_request(*batch, make_readable_stripe(), job_.erasure_limit);
+        make_erasure_request(*batch, std::move(stripe), job_.erasure_limit);
     if (!request.slots().empty()) {
       if (const Status status = prepare_rewrite(*batch, *request.mutable_stripe()); !status) {
         return log_failure("cannot erase", status.get_error());
@@ -303,7 +307,9 @@ class JobExecution {
     if (!tombstones) return log_failure("cannot delete chunks", tombstones.get_error());
     if (tombstones->empty()) return;
     // `stripe_` may already have locations that are not published yet.
-    if (const Status status = deleter_.delete_surplus_chunks(job_.stripe, *tombstones); !status) {
+    if (const Status status =
+            deleter_.delete_surplus_chunks(job_.stripe, *tombstones, job_.omitted_slot_indexes);
+        !status) {
       return log_failure("cannot delete chunks", status.get_error());
     }
     if (job_.stripe.version() != 0) discard_decoded_chunks();

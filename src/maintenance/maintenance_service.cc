@@ -26,7 +26,9 @@ Error explain_leader_error(const Error& error, Catalog& catalog, const proto::Ca
   if (!error.is_retryable()) return error;
   if (space.alarms().empty()) {
     const Result<SnapshotPointer> snapshot = catalog.wait_for_revision(0, Duration::zero());
-    if (snapshot || !catalog.get_load_id()) return error;
+    if (snapshot) return error;
+    // A standby's error names the voters.
+    if (!catalog.get_load_id()) return snapshot.get_error().add_context(error.message);
     return make_error(ErrorCode::kUnavailable, "{}", snapshot.get_error().message);
   }
   return error.add_context(
@@ -93,7 +95,7 @@ struct MaintenanceService::Leader {
     for (const auto& [machine, node_ids] : set->members) status.add_record_machines(machine);
     for (const auto& [machine, node_ids] : set->successor) status.add_next_record_machines(machine);
     status.set_record_margin(compute_record_margin(status));
-    status.set_rack_margin(compute_rack_margin(status));
+    status.set_rack_margin(compute_rack_margin(status, supervisor.list_unhealthy_voters()));
     if (catalog_status) return status;
     status.set_pending_catalog_work(catalog_status.get_error().message);
     // The client repeats its request at once.

@@ -11,14 +11,14 @@
 namespace fidelis {
 namespace {
 
-/// Returns the rack losses that leave 4 of `members` live.
-int compute_quorum_margin(const proto::ClusterStatus& status, const MachineSet& members) {
+/// Returns the rack losses that leave enough of the quorum's machines live.
+int compute_quorum_margin(const proto::ClusterStatus& status, const Quorum& quorum) {
   // By label, or by the name of a machine without one.
   std::map<std::pair<std::string, std::string>, int> member_counts;
   int remaining_count = 0;
   for (const proto::MachineStatus& machine : status.machines()) {
     if (std::ranges::none_of(machine.nodes(), &proto::NodeStatus::is_live) ||
-        !members.contains(machine.name())) {
+        !quorum.machines.contains(machine.name())) {
       continue;
     }
     ++member_counts[{machine.rack(), machine.rack().empty() ? machine.name() : ""}];
@@ -29,7 +29,7 @@ int compute_quorum_margin(const proto::ClusterStatus& status, const MachineSet& 
     const auto largest =
         std::ranges::max_element(member_counts, {}, [](const auto& entry) { return entry.second; });
     remaining_count -= member_counts.extract(largest).mapped();
-    if (remaining_count < kQuorumCount) break;
+    if (remaining_count < quorum.required_count) break;
   }
   return margin;
 }
@@ -62,12 +62,19 @@ void describe_racks(std::span<const PlacementNode> nodes, proto::ClusterStatus& 
   status.set_rack_count(StripeCapacity::measure_capacity(nodes).labelled_rack_count);
 }
 
-int compute_rack_margin(const proto::ClusterStatus& status) {
+int count_required_voters(const proto::ClusterStatus& status) {
+  return std::max(kQuorumCount, (status.voter_machines_size() / 2) + 1);
+}
+
+int compute_rack_margin(const proto::ClusterStatus& status, const MachineSet& unhealthy_voters) {
   if (status.racks().empty()) return status.stripe_rack_margin();
-  int margin = compute_quorum_margin(
-      status, {status.voter_machines().begin(), status.voter_machines().end()});
+  MachineSet voters(status.voter_machines().begin(), status.voter_machines().end());
+  for (const std::string& machine : unhealthy_voters) voters.erase(machine);
+  int margin = compute_quorum_margin(status, {voters, count_required_voters(status)});
+  margin = std::min(margin, compute_lease_margin(
+                                status, std::bind_front(compute_quorum_margin, std::cref(status))));
   for (const MachineSet& members : list_usable_members(status)) {
-    margin = std::min(margin, compute_quorum_margin(status, members));
+    margin = std::min(margin, compute_quorum_margin(status, {members}));
   }
   return std::min(margin, status.stripe_rack_margin());
 }

@@ -23,6 +23,8 @@ constexpr Duration kRefreshTimeout = 2s;
 constexpr Duration kSettleTimeout = 1s;
 /// Spans the gap between two requests of a `wait` command.
 constexpr Duration kGraceSuspensionTime = kRefreshTimeout + 2 * kSettleTimeout;
+/// A coordinator that reaches more machines has replaced the leader by then.
+constexpr Duration kLeaderReplacementDuration = 25s;
 /// Spans the gap between two tries of a commit.
 constexpr Duration kExpeditedRepairDuration = 15s;
 
@@ -119,6 +121,9 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
     status.mutable_erasure_blocking_machines()->Assign(machines.begin(), machines.end());
     status.set_is_settled(machines.empty());
   }
+  if (!request.waits_until_settled() && scheduler_.get_table().get_margin_counts().contains(-1)) {
+    FIDELIS_TRY(poller_.check_heartbeating_nodes(nodes_, kLeaderReplacementDuration));
+  }
   *status.mutable_repair() = repair_totals_;
   describe_cluster(*snapshot_, nodes_, scheduler_, status);
   describe_progress(repair_progress_, status);
@@ -157,7 +162,11 @@ Result<proto::ListDamageResponse> Reconciler::list_damage(const proto::ListDamag
   lock.unlock();
   FIDELIS_TRY(refresh_inventories());
   const MutexLock listing_lock(mutex_);
-  return list_lost_slots(*earlier_snapshot, *snapshot_, scheduler_.get_table(), request);
+  proto::ListDamageResponse response =
+      list_lost_slots(*earlier_snapshot, *snapshot_, scheduler_.get_table(), request);
+  if (!response.slots().empty())
+    FIDELIS_TRY(poller_.check_heartbeating_nodes(nodes_, Duration::max()));
+  return response;
 }
 
 bool Reconciler::is_settled() const {

@@ -25,14 +25,16 @@ class Reconciler {
   ~Reconciler();
 
   /// Leaves `scrub` empty. A fresh status has every change that was acknowledged before the call.
-  /// Errors: kUnavailable without etcd, or until a round has seen those changes.
+  /// Errors: kUnavailable without etcd, until a round has seen those changes, and for a while
+  /// if a stripe is unreadable and InventoryPoller::check_heartbeating_nodes() fails.
   Result<proto::ClusterStatus> get_status(const proto::GetStatusRequest& request);
 
   /// Asks every node for its inventory. Errors: kUnavailable while one's liveness is unknown.
   Status refresh_inventories();
   /// As list_storage_obstacles().
   std::vector<std::string> list_stop_obstacles(const MachineSet& machines);
-  /// As list_lost_slots(), after refresh_inventories() and with its errors.
+  /// As list_lost_slots(), after refresh_inventories() and with its errors. It lists no loss
+  /// while InventoryPoller::check_heartbeating_nodes() fails.
   Result<proto::ListDamageResponse> list_damage(const proto::ListDamageRequest& request);
 
   /// Returns once a round has seen `revision` and no job is running. Errors: kUnavailable.

@@ -4,10 +4,27 @@
 
 #include "base/text.h"
 #include "cluster/fault_policy.h"
-#include "etcd/etcd_config.h"
+#include "maintenance/rack_status.h"
 #include "maintenance/record_set_status.h"
 
 namespace fidelis {
+
+namespace {
+
+Status check_lease_members(const MachineSet& machines, const proto::ClusterStatus& status) {
+  const auto count_spare_members = [&](const Quorum& quorum) {
+    const auto is_stopped = [&](const std::string& machine) { return machines.contains(machine); };
+    return quorum.count_spare_machines() -
+           static_cast<int>(std::ranges::count_if(quorum.machines, is_stopped));
+  };
+  if (compute_lease_margin(status, count_spare_members) >= 0) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the record set would lack over {0} members, and have at most {0} without a dead disk",
+      kToleratedLossCount);
+}
+
+}  // namespace
 
 Result<MachineSet> resolve_stopped_machines(const proto::CheckStopRequest& request,
                                             const proto::ClusterStatus& status) {
@@ -43,6 +60,8 @@ std::vector<std::string> list_storage_obstacles(const MachineSet& machines,
   std::set<uint32_t> node_ids;
   for (PlacementNode& node : nodes) {
     const bool is_stopped = machines.contains(node.machine);
+    node.is_vacant = !table.get_inventories().find_node(node.node_id)->sends_heartbeats &&
+                     table.get_load().get_node(node.node_id).chunk_count == 0;
     if (is_stopped) node_ids.insert(node.node_id);
     node.accepts_chunks = !is_stopped && table.get_load().get_node(node.node_id).accepts_chunks;
   }
@@ -79,15 +98,16 @@ Status check_remaining_voters(const MachineSet& machines, const proto::ClusterSt
   // The nodes have just been asked, whereas the supervisor notices a dead voter a moment later.
   const int remaining_count =
       std::clamp(static_cast<int>(status.healthy_voter_count()) - stopped_count, 0, live_count);
-  if (remaining_count >= kQuorumCount) return {};
+  const int required_count = count_required_voters(status);
+  if (remaining_count >= required_count) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "the catalog would have {} healthy voters, and needs {}", remaining_count,
-                    kQuorumCount);
+                    required_count);
 }
 
 Status check_remaining_members(const MachineSet& machines, const proto::ClusterStatus& status) {
   const size_t remaining_count = count_usable_members(status, machines);
-  if (remaining_count > kToleratedLossCount) return {};
+  if (remaining_count > kToleratedLossCount) return check_lease_members(machines, status);
   return make_error(ErrorCode::kFailedPrecondition,
                     "the record set would have {} live members that are writable, and needs {}",
                     remaining_count, kToleratedLossCount + 1);

@@ -43,13 +43,22 @@ Result<proto::BuildChunkResponse> build_chunk(const NodeContext& context,
                                 .source_concurrency = std::max(1U, request.source_concurrency()),
                                 .storage = spill_store.get_storage(),
                                 .is_demanded = request.is_demanded()};
+  FIDELIS_TRY(
+      validate_stored_chunk(request.stripe(), request.slot_index(), request.is_secondary()));
+  // The inventory lists this file, so an erasure deletes it before it completes, which ends the
+  // build.
+  const auto writer = context.store.create_writer(
+      make_chunk_key(request.stripe(), request.slot_index(), request.is_secondary()),
+      {.is_demanded = request.is_demanded()});
+  if (!writer) return context.store.record_write_status(writer.get_error()).get_error();
   const RecoveredChunk chunk = FIDELIS_TRY(load_chunk(context, request, options));
+  if (call.is_cancelled()) return make_error(ErrorCode::kCancelled, "the build was cancelled");
   proto::Stripe stripe = request.stripe();
   set_content(chunk.summary,
               get_mutable_chunk(stripe, request.slot_index(), request.is_secondary()));
-  FIDELIS_TRY(context.store.store_chunk(stripe, request.slot_index(), request.is_secondary(),
-                                        request.generation(), chunk.payload,
-                                        request.is_demanded()));
+  FIDELIS_TRY(context.store.store_chunk(**writer, stripe, request.slot_index(),
+                                        request.is_secondary(), request.generation(),
+                                        chunk.payload));
   hit_failpoint("build_before_response");
   get_counter("fidelis_node_built_chunks_total", "Chunks transposed, rebuilt or moved here.")
       .add_value();

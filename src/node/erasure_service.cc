@@ -31,12 +31,22 @@ class StripeErasure {
 
   Result<proto::EraseStripeResponse> erase_stripe() {
     FIDELIS_TRY(validate_stripe(stripe_));
+    // The inventory lists this file, so a later erasure deletes it before it completes.
+    const auto marker_file = FIDELIS_TRY(
+        context_.store.create_writer({stripe_.attempt_id(), stripe_.stripe_index(),
+                                      get_data_slot_count(stripe_), false, stripe_.version()},
+                                     {}));
     for (const proto::SlotErasure& erasure : request_.slots()) FIDELIS_TRY(rewrite_slot(erasure));
     FIDELIS_TRY(rewrite_parity());
     proto::EraseStripeResponse response;
     // Each chunk file carries the whole new record, so nothing is written before it is complete.
     for (const auto& [slot_index, payload] : new_primaries_) {
       const uint32_t node_id = get_chunk(stripe_, slot_index, false).node_id();
+      if (node_id == 0) continue;
+      if (std::error_code ignored;
+          options_.stop_token.stop_requested() || !exists(marker_file->get_path(), ignored)) {
+        return make_error(ErrorCode::kCancelled, "the erasure was cancelled or superseded");
+      }
       const std::string address = FIDELIS_TRY(find_node_address(request_.nodes(), node_id));
       const Status status = write_chunk(context_.rpc_client, address, stripe_, slot_index, false,
                                         ByteSource(payload), options_);
@@ -58,7 +68,7 @@ class StripeErasure {
         .payload.load_all();
   }
 
-  /// A primary stays on its node; a secondary is left for the reconciler to build.
+  /// A primary stays on its node, or without one; a secondary is left for the reconciler to build.
   void replace_chunk(uint32_t slot_index, bool is_secondary, const ChunkSummary& summary) {
     proto::Chunk& chunk = get_mutable_chunk(stripe_, slot_index, is_secondary);
     set_content(summary, chunk);

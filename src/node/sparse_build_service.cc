@@ -106,7 +106,7 @@ class SparseBuild {
     if (chunk) {
       FIDELIS_TRY(check_withdrawals());
       set_content(chunk->summary, get_mutable_chunk(stripe, slot_.slot_index(), false));
-      FIDELIS_TRY(context_.store.store_chunk(stripe, slot_.slot_index(), false,
+      FIDELIS_TRY(context_.store.store_chunk(*unfinished_file, stripe, slot_.slot_index(), false,
                                              slot_.primary().version(), chunk->bytes));
       hit_failpoint("sparse_build_before_response");
       set_content(chunk->summary, *response.mutable_content());

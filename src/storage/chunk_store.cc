@@ -19,6 +19,8 @@ namespace {
 
 /// A later write uses a new file, so it is safe; the pause only steers placement elsewhere.
 constexpr Duration kUnwritableDuration = 10s;
+/// More than a file system stores in an inode.
+constexpr size_t kWriteProbeBytes = 128 << 10;
 constexpr uint64_t kStorePartBytes = 512 * kPagePayloadBytes;
 
 /// An empty file, named as a chunk's file followed by `extension`, records that chunk's health.
@@ -128,8 +130,18 @@ Status ChunkStore::probe_deletion() const {
   return sync_directory(directory_);
 }
 
+Status ChunkStore::probe_write() const {
+  const std::filesystem::path path = directory_ / "write_probe";
+  FIDELIS_TRY(write_file_atomically(path, std::string(kWriteProbeBytes, 'x')));
+  return remove_file(path);
+}
+
 Result<std::vector<StoredChunkPointer>> ChunkStore::scan_directory() {
   FIDELIS_TRY(check_directory());
+  if (const TimePoint failure_time = unwritable_until_;
+      failure_time != probed_failure_time_.load() && probe_write()) {
+    probed_failure_time_ = failure_time;
+  }
   if (refuses_deletions_ && !probe_deletion().has_code(ErrorCode::kIoError)) {
     set_inventory_flag(refuses_deletions_, false);
   }
@@ -202,8 +214,9 @@ Status ChunkStore::check_free_space(uint64_t size_bytes) const {
 }
 
 bool ChunkStore::is_writable() const {
-  return Clock::now() >= unwritable_until_.load() && get_available_bytes() > 0 &&
-         !refuses_deletions_ && handle_.check_path();
+  const TimePoint end_time = unwritable_until_;
+  return Clock::now() >= end_time && end_time == probed_failure_time_.load() &&
+         get_available_bytes() > 0 && !refuses_deletions_ && handle_.check_path();
 }
 
 Status ChunkStore::record_write_status(Status status) {
@@ -223,6 +236,16 @@ Result<std::unique_ptr<ChunkFileWriter>> ChunkStore::create_writer(const ChunkKe
 Status ChunkStore::store_chunk(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
                                uint64_t generation, const ByteSource& payload, bool is_demanded) {
   FIDELIS_TRY(validate_stored_chunk(stripe, slot_index, is_secondary));
+  const auto writer =
+      create_writer(make_chunk_key(stripe, slot_index, is_secondary), {.is_demanded = is_demanded});
+  if (!writer) return record_write_status(writer.get_error());
+  return store_chunk(**writer, stripe, slot_index, is_secondary, generation, payload);
+}
+
+Status ChunkStore::store_chunk(ChunkFileWriter& writer, const proto::Stripe& stripe,
+                               uint32_t slot_index, bool is_secondary, uint64_t generation,
+                               const ByteSource& payload) {
+  FIDELIS_TRY(validate_stored_chunk(stripe, slot_index, is_secondary));
   const ChunkKey key = make_chunk_key(stripe, slot_index, is_secondary);
   proto::ChunkDescriptor descriptor;
   *descriptor.mutable_chunk_id() = make_chunk_id(key);
@@ -231,16 +254,15 @@ Status ChunkStore::store_chunk(const proto::Stripe& stripe, uint32_t slot_index,
 
   return record_write_status([&]() -> Status {
     FIDELIS_TRY(check_free_space(payload.get_size()));
-    const auto writer = FIDELIS_TRY(create_writer(key, {.is_demanded = is_demanded}));
     const auto seal_part = [&](uint64_t offset) -> Result<Buffer> {
       const uint64_t size_bytes = std::min<uint64_t>(kStorePartBytes, payload.get_size() - offset);
-      return seal_pages(key, writer->get_page_count(),
+      return seal_pages(key, writer.get_page_count(),
                         FIDELIS_TRY(payload.load_range({offset, size_bytes})).get_span());
     };
     uint64_t offset = 0;
     for (; payload.get_size() - offset > kStorePartBytes; offset += kStorePartBytes)
-      FIDELIS_TRY(writer->append_pages(FIDELIS_TRY(seal_part(offset)).get_span()));
-    return publish_chunk(*writer, FIDELIS_TRY(seal_part(offset)).get_span(), descriptor,
+      FIDELIS_TRY(writer.append_pages(FIDELIS_TRY(seal_part(offset)).get_span()));
+    return publish_chunk(writer, FIDELIS_TRY(seal_part(offset)).get_span(), descriptor,
                          Overwrite::kReplaceExisting);
   }());
 }

@@ -72,6 +72,9 @@ class ChunkStore {
   /// Writes and publishes a chunk of `stripe` in the maintenance class, replacing any other copy.
   Status store_chunk(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
                      uint64_t generation, const ByteSource& payload, bool is_demanded = false);
+  /// The same with the chunk's unused `writer`. It fails if a deletion has removed that file.
+  Status store_chunk(ChunkFileWriter& writer, const proto::Stripe& stripe, uint32_t slot_index,
+                     bool is_secondary, uint64_t generation, const ByteSource& payload);
 
   /// Marks the chunks that `tombstones` cover. A restart or a replacement removes a mark.
   void mark_chunks(std::span<const ChunkFileName> tombstones, uint64_t deletion_id);
@@ -100,7 +103,8 @@ class ChunkStore {
 
   /// Free space beyond the reserve.
   uint64_t get_available_bytes() const;
-  /// False when the disk is full or refuses deletions, and for a while after a failed write.
+  /// False when the disk is full or refuses deletions. After a failed write it is false for a
+  /// while, and until scan_directory() has written a file.
   bool is_writable() const;
   /// Passes `status` through, and notes a failure of the disk for is_writable().
   Status record_write_status(Status status);
@@ -121,6 +125,7 @@ class ChunkStore {
 
   void set_inventory_flag(std::atomic<bool>& flag, bool value);
   Status probe_deletion() const;
+  Status probe_write() const;
   Status load_inventory() FIDELIS_REQUIRES(mutation_mutex_);
   Status load_chunk_file(const ChunkFileName& name) FIDELIS_REQUIRES(mutation_mutex_);
   Status write_health_marker(StoredChunk& chunk, ChunkHealth health)
@@ -147,6 +152,8 @@ class ChunkStore {
   Disk disk_;
   ChunkReader reader_;
   std::atomic<TimePoint> unwritable_until_{};
+  /// The value of `unwritable_until_` before the last successful probe_write().
+  std::atomic<TimePoint> probed_failure_time_{};
   /// Set once a chunk has been damaged. Maintenance then reads back all that it writes.
   std::atomic<bool> has_found_damage_ = false;
   std::atomic<bool> refuses_deletions_ = false;

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Cohort, read_bcftools_records, wait_until
-from harness.deployment import end_servers
+from harness.deployment import end_servers, read_server_config
 from harness.ingest_parts import PartedBatch, resume_process
 from harness.small_vcf import write_small_vcf
 
@@ -124,20 +124,32 @@ def test_wait_needs_the_voters_of_rebooting_machines(cluster):
 
 
 def test_status_names_the_machines_that_an_erasure_lacks(start_cluster, tmp_path):
-    cluster = start_cluster(machine_count=10)
+    """An erasure omits up to 3 absent primaries, so this takes 4 of the 11."""
+    cluster = start_cluster(machine_count=14)
     samples = [f"S{index}" for index in range(100)]
     path = write_small_vcf(tmp_path / "batch.vcf", samples)
     cluster.ingest_batch("batch", path, "--samples-per-tile=10", wait=True)
-    drain_machines(cluster, cluster.get_machine_names()[7:])
-    cluster.kill_machines(["machine-06"])
+    drain_machines(cluster, cluster.get_machine_names()[11:])
+    cluster.kill_machines(cluster.get_machine_names()[7:11])
     cluster.run_command("withdraw", "--yes", *samples[::10])
     wait_until(lambda: cluster.get_status()["missing_chunk_count"] > 0)
 
-    expected_text = "the erasure needs 7 live, writable machines"
+    expected_text = "the erasure needs 11 live, writable machines"
     assert expected_text in cluster.run_command("status").stdout
     assert expected_text in cluster.run_command("wait", "--timeout=1", check=False).stderr
-    cluster.run_command("admin", "drain", "--cancel", "machine-07")
+    cluster.run_command("admin", "drain", "--cancel", "machine-11")
     wait_until(lambda: cluster.get_status()["erasure"]["required_machine_count"] == 0)
     cluster.start_cluster()
     cluster.wait_for_chunks()
     assert cluster.get_status()["erasure"]["has_erased_cells"]
+
+
+def test_standby_names_the_voters_for_a_status(start_cluster):
+    """Regression test for H148."""
+    cluster = start_cluster(machine_count=8)
+    address = read_server_config(cluster, "machine-07", "coordinator")["advertise_address"]
+    tls_table = "".join((cluster.directory / "client.toml").read_text().partition("[tls]")[1:])
+    config_path = cluster.directory / "standby.toml"
+    config_path.write_text(f'coordinators = ["{address}"]\n{tls_table}')
+    assert "machine-07" not in cluster.get_status()["voter_machines"]
+    cluster.run_command("status", "--config", config_path)

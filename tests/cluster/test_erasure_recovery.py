@@ -1,6 +1,7 @@
 """An erasure that is unfinished when the catalog is lost."""
 
 import shutil
+import signal
 
 from harness import wait_until
 from harness.small_vcf import write_small_vcf
@@ -99,3 +100,28 @@ def test_drain_fails_while_the_machine_keeps_unlisted_chunks(start_cluster, tmp_
     cluster.run_command("admin", "scrub")
     cluster.run_command("admin", "drain", machine)
     assert cluster.get_status()["erasure"]["unlisted_attempt_ids"] == [attempt_id]
+
+
+def test_erasure_ends_a_build_of_the_former_cells(start_cluster, tmp_path):
+    """Regression test for S70."""
+    cluster = start_cluster(environment={"FIDELIS_FAILPOINT_DIRECTORY": str(tmp_path)})
+    (tmp_path / "build_after_transposition").write_text("pause")
+    cluster.ingest_batch("only", write_small_vcf(tmp_path / "only.vcf", ["A", "B"]))
+    wait_until((tmp_path / "build_after_transposition.hit").exists)
+
+    def list_former_files():
+        return list(cluster.directory.glob(f"machines/*/chunks/*/*-secondary-{1 << 31}-*"))
+
+    # The node's inventory lists this file.
+    assert [path.suffix for path in list_former_files()].count(".partial") == 1
+    cluster.run_command("withdraw", "--yes", "A")
+
+    def has_rewritten_stripes():
+        cluster.run_command("wait", "--timeout=2", check=False)
+        return cluster.get_status()["erasure"]["pending_stripe_count"] == 0
+
+    wait_until(has_rewritten_stripes, timeout=180)
+    assert not cluster.get_status()["erasure"]["has_erased_cells"]
+    cluster.signal_machines(cluster.get_machine_names(), signal.SIGCONT)
+    wait_until(lambda: cluster.get_status()["erasure"]["has_erased_cells"], timeout=180)
+    assert not list_former_files()

@@ -21,15 +21,15 @@ from harness.small_vcf import write_small_vcf
 pytestmark = pytest.mark.timeout(900)
 
 
-@pytest.mark.parametrize("variant", ["default", "one-down"], indirect=True)
+@pytest.mark.parametrize("variant", ["default", "one-down", "one-down-restripe"], indirect=True)
 def test_erasure_without_spare_machine(directory, variant):
-    """Regression test for S39. An erasure finishes beside 3 machines that are down, except on
-    those, which it names.
+    """Regression test for S39 and S78. An erasure finishes beside 3 machines that are down, except
+    on those, which it names.
 
     The stripes of 10 machines have 7 slots. One machine is retired and 3 others go down; with the
     variant "one-down", 3 are retired and 1 goes down. No machine is then free for a missing
-    primary, so the erasure needs the narrower stripes of `admin restripe`, which only a server's
-    certificate can read. In the control no machine is retired.
+    primary, so the erasure omits it. With "restripe", a server's certificate first rewrites the
+    batch with narrower stripes. In the control no machine is retired.
     """
     retired_count, down_count = (3, 1) if "one-down" in variant else (1, 3)
     if IS_CONTROL:
@@ -48,8 +48,7 @@ def test_erasure_without_spare_machine(directory, variant):
 
         cluster.run_command("withdraw", "--yes", *sample_names[::10])
         records = cluster.view_records("--no-info")
-        if retired_count != 0:
-            wait_until(lambda: "admin restripe" in cluster.run_command("status").stdout)
+        if retired_count != 0 and "restripe" in variant:
             result = cluster.run_command("admin", "restripe", "--yes", check=False)
             assert result.returncode == 1 and "--node-config" in result.stderr
             config_path = cluster.directory / "config" / machines[0] / "node-0.toml"
@@ -64,6 +63,14 @@ def test_erasure_without_spare_machine(directory, variant):
         holders |= {
             c.machine for c in chunks if c.slot_index == last_slots[c.stripe] and not c.version
         }
+        assert cluster.view_records("--no-info") == records
+        assert not erasure["has_erased_cells"]
+        # The omitted chunks are built once their machines return.
+        cluster.start_cluster()
+        cluster.wait_for_chunks()
+        assert cluster.get_status()["erasure"]["has_erased_cells"]
+        cluster.run_command("admin", "scrub")
+        assert cluster.get_status()["margin"] >= 3
         assert cluster.view_records("--no-info") == records
     live_holders = sorted(holders - set(machines[-down_count:]))
     description = (

@@ -19,6 +19,7 @@ from harness.etcd_gateway import find_etcd_leader
 from harness.modes import IS_CONTROL
 from harness.random_batches import RandomBatch, SiteList
 from harness.server_logs import count_maintenance_elections
+from harness.small_vcf import write_small_vcf
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -309,3 +310,22 @@ def test_wait_excludes_voter_with_closed_port(directory, exit_stack, variant):
         f"after `wait`, {is_voter=}; "
         f"without 3 other voters, `view` has exit_code={result.returncode}"
     )
+
+
+def test_leader_that_reaches_no_node_lists_no_damage(directory, exit_stack):
+    """Regression test for W172. The nodes' heartbeats still arrive, and every scan succeeds."""
+    faults = exit_stack.enter_context(start_faulty_cluster(directory, 10))
+    cluster = faults.cluster
+    cluster.ingest_batch("batch", write_small_vcf(directory / "a.vcf", ["A", "B"]), wait=True)
+    leader = faults.find_maintenance_leader()
+    leader_address = cluster.get_status()["leader_address"]
+    ports = faults.get_ports(faults.get_other_machines([leader]), "node")
+    faults.packet_filter.drop_packets("original", faults.get_group_ids([leader]), ports)
+
+    def has_new_leader():
+        assert cluster.run_command("admin", "list-damage", check=False).stdout == ""
+        result = cluster.run_command("status", "--json", check=False)
+        return result.returncode == 0 and leader_address not in result.stdout
+
+    wait_until(has_new_leader, timeout=300)
+    assert cluster.run_command("admin", "list-damage").stdout == ""

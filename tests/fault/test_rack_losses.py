@@ -111,17 +111,21 @@ def test_labelled_store_survives_two_racks_after_wait(start_cluster, batch_paths
 
 
 def test_commit_waits_until_its_stripes_survive_a_rack(start_cluster, batch_paths):
+    """Regression test for H136."""
     cluster = start_cluster(machine_count=28)
     cluster.run_command("admin", "pause-maintenance")
     cluster.ingest_batch("a", batch_paths[0], "--part=1/1", *SMALL_TILES)
+    cluster.ingest_batch("b", batch_paths[1], "--part=1/1", *SMALL_TILES)
     # One rack of 22 machines and six of 1 can hold 9 of a stripe's 20 primaries.
     for index, machine in enumerate(cluster.get_machine_names()):
         for path in (cluster.directory / "config" / machine).glob("*.toml"):
             path.write_text(f'rack = "r{min(index, 6)}"\n{path.read_text()}')
     cluster.start_cluster()
     assert "r6 " in cluster.run_command("status").stdout.split("; too large")[0].splitlines()[-1]
-    with pytest.raises(RuntimeError, match="too wide to survive the loss of a rack"):
-        cluster.ingest_batch("a", "--commit")
+    # That width does not fail an ingest that began before the labels.
+    cluster.ingest_batch("b", "--commit")
+    assert_batch_matches(cluster, "b", batch_paths[1])
+    cluster.run_command("withdraw", "--yes", "--batch=b")
 
     cluster.start_cluster("--racks=7")
     cluster.ingest_batch("a", "--commit")

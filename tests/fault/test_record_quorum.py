@@ -1,12 +1,14 @@
 """A record set that has no write quorum, while etcd has its own."""
 
 import errno
+import time
 
 from disk_faults import start_disk_fault_cluster
 
 from harness import wait_until
 
 REMEDY = "recover-catalog --allow-incomplete"
+UNWRITABLE_SECONDS = 10
 
 
 def test_full_members_are_reported_with_the_remedy(directory):
@@ -21,11 +23,26 @@ def test_full_members_are_reported_with_the_remedy(directory):
         def read_error(*arguments):
             return cluster.run_command(*arguments, check=False).stderr
 
-        wait_until(lambda: REMEDY in read_error("freeze", "create", "refused"), timeout=300)
+        assert REMEDY in read_error("freeze", "create", "refused")
         wait_until(lambda: cluster.get_status()["record_margin"] == -1)
-        wait_until(lambda: cluster.get_status()["rack_margin"] == 0)
-        wait_until(lambda: REMEDY in cluster.run_command("status").stdout)
+        assert cluster.get_status()["rack_margin"] == 0
+        assert REMEDY in cluster.run_command("status").stdout
         wait_until(lambda: REMEDY in read_error("wait", "--timeout=2"))
         cluster.run_command("admin", *REMEDY.split())
         cluster.run_command("freeze", "create", "accepted")
         cluster.wait_for_chunks()
+
+
+def test_node_is_unwritable_until_a_write_succeeds(directory):
+    """Regression test for W171."""
+    with start_disk_fault_cluster(directory, 7) as (cluster, faults):
+        cluster.wait_for_chunks()
+        faults.set_actions("machine-06", write=errno.ENOSPC)
+        cluster.run_command("freeze", "create", "release")
+        wait_until(lambda: cluster.get_status()["record_margin"] == 2)
+        deadline = time.monotonic() + UNWRITABLE_SECONDS + 4
+        while time.monotonic() < deadline:
+            assert cluster.get_status()["record_margin"] == 2
+            time.sleep(0.1)
+        faults.set_actions("machine-06")
+        wait_until(lambda: cluster.get_status()["record_margin"] == 3)

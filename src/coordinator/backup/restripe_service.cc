@@ -79,8 +79,7 @@ Result<proto::PlanRestripeResponse> RestripeService::plan_restripe(
                       request.attempt_id());
   }
   proto::PlanRestripeResponse response;
-  response.set_data_slot_count(
-      choose_data_slot_count(placer_.measure_capacity().get_max_slot_count()));
+  response.set_data_slot_count(placer_.choose_data_slot_count());
   response.set_first_stripe_index(count_issued_stripes(*batch));
   return response;
 }
@@ -104,8 +103,8 @@ Result<proto::Empty> RestripeService::begin_restripe(const proto::BeginRestripeR
                         "restripe again",
                         request.attempt_id());
     }
-    const Status capacity = check_writable_capacity(list_placement_nodes(snapshot),
-                                                    request.data_slot_count() + kParitySlotCount);
+    const Status capacity =
+        placer_.check_ingest_capacity(request.data_slot_count() + kParitySlotCount);
     // Another coordinator may have later heartbeats.
     if (!capacity) return Error{ErrorCode::kUnavailable, capacity.get_error().message};
     proto::BatchRecord record = batch->record;

@@ -122,9 +122,8 @@ Result<proto::BeginIngestResponse> IngestService::attempt_begin(
   const BatchSet& stored = *FIDELIS_TRY(index->get_batch_set(""));
   response.mutable_format_keys()->Assign(stored.format_keys.begin(), stored.format_keys.end());
   response.mutable_info_keys()->Assign(stored.info_keys.begin(), stored.info_keys.end());
-  const StripeCapacity capacity = placer_.measure_capacity();
-  response.set_machine_count(capacity.machine_count);
-  response.set_max_data_slot_count(choose_data_slot_count(capacity.get_max_slot_count()));
+  response.set_machine_count(placer_.measure_capacity().machine_count);
+  response.set_max_data_slot_count(placer_.choose_data_slot_count());
   google::protobuf::RepeatedPtrField<proto::NodeEndpoint> endpoints;
   context_.registry.add_endpoints(endpoints);
   response.set_has_rotating_disks(has_rotating_majority(endpoints));

@@ -118,11 +118,8 @@ Status confirm_rack_spread(const CoordinatorContext& context, const Batch& batch
   for (const auto& stored : batch.stripes) {
     if (!stored) continue;
     const proto::Stripe stripe = stored->parse_stripe();
-    if (Status status = capacity.check_rack_spread(get_slot_count(stripe)); !status) {
-      // That batch is older than the labels or drains.
-      if (batch.is_committed()) continue;
-      return status;
-    }
+    // That ingest began before the labels, and finishes as one that was committed before them.
+    if (get_slot_count(stripe) > capacity.spread_slot_count) continue;
     std::map<std::string_view, uint32_t> primary_counts;
     for (const proto::Slot& slot : stripe.slots()) {
       const std::string_view rack = racks[slot.primary().node_id()];

@@ -11,9 +11,9 @@ Status check_replaced_disks(const CoordinatorContext& context);
 
 /// Asks the nodes now whether they hold every primary of the attempt intact. The catalog keeps a
 /// stripe's primaries on distinct machines, so success means k+3 distinct live machines. With 7
-/// racks it also means at most 3 of them in each rack.
+/// racks it also means at most 3 of them in each rack, if the racks can hold so wide a stripe.
 /// Errors: kUnavailable, naming the first missing chunk, whose repair then needs no grace period;
-/// those of check_replaced_disks() and StripeCapacity::check_rack_spread().
+/// those of check_replaced_disks().
 Status confirm_primaries(const CoordinatorContext& context, const Batch& batch);
 
 }  // namespace fidelis

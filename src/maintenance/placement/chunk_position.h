@@ -48,6 +48,13 @@ inline bool has_complete_secondaries(const proto::Stripe& stripe) {
          get_data_slot_count(stripe);
 }
 
+/// Whether `tombstone` names a copy of the recorded version of a chunk. False for a sparse slot.
+inline bool names_current_chunk(const proto::Stripe& stripe, const proto::Tombstone& tombstone) {
+  const proto::ChunkId& id = tombstone.chunk_id();
+  return id.slot_index() < get_slot_count(stripe) &&
+         id.version() == get_chunk(stripe, id.slot_index(), id.is_secondary()).version();
+}
+
 /// Returns every primary, then every secondary, built or not. It omits the sparse slots.
 inline std::vector<ChunkPosition> list_chunk_positions(const proto::Stripe& stripe) {
   std::vector<ChunkPosition> positions;

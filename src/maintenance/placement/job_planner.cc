@@ -32,6 +32,9 @@ JobPlanner::JobPlanner(proto::Stripe stripe, int64_t revision, const StripeAsses
            .tombstones = assessment.tombstones} {
   for (const auto& [position, node_id] : assessment.substitute_node_ids) {
     get_mutable_chunk(job_.readable_stripe, position).set_node_id(node_id);
+    if (assessment.omits_absent_primaries && !position.is_secondary) {
+      job_.omitted_slot_indexes.insert(position.slot_index);
+    }
   }
 }
 
@@ -117,7 +120,9 @@ void JobPlanner::add_slow_disk_move(const ChunkNeed& need, bool uses_primary,
 }
 
 void JobPlanner::add_erasure() {
-  if (assessment_.lacks_primary() || !job_.transfers.empty()) return;
+  if ((assessment_.lacks_primary() && !assessment_.omits_absent_primaries) ||
+      !job_.transfers.empty())
+    return;
   for (const ChunkPosition position : list_chunk_positions(job_.stripe)) {
     const proto::Chunk& chunk = get_chunk(job_.stripe, position);
     if (!is_replaced_before_publication(position) ||
@@ -132,19 +137,22 @@ void JobPlanner::add_erasure() {
   // Without any target the erasure is tried anyway, since it may not rewrite those slots.
   if (is_limited_ || !job_.transfers.empty()) return;
 
-  const auto get_failure_count = [&](const proto::Slot& slot) {
-    return exclusions_.get_failure_count(get_machine_index(slot.primary().node_id()));
+  std::vector<uint32_t> worker_node_ids;
+  for (uint32_t slot_index = 0; slot_index < get_slot_count(job_.stripe); ++slot_index) {
+    if (job_.omitted_slot_indexes.contains(slot_index)) continue;
+    worker_node_ids.push_back(get_chunk(job_.stripe, slot_index, false).node_id());
+  }
+  const auto get_failure_count = [&](uint32_t node_id) {
+    return exclusions_.get_failure_count(get_machine_index(node_id));
   };
   const unsigned min_failure_count =
-      get_failure_count(*std::ranges::min_element(job_.stripe.slots(), {}, get_failure_count));
-  for (const proto::Slot& slot : job_.stripe.slots()) {
-    if (get_failure_count(slot) != min_failure_count ||
+      get_failure_count(std::ranges::min(worker_node_ids, {}, get_failure_count));
+  for (const uint32_t node_id : worker_node_ids) {
+    if (get_failure_count(node_id) != min_failure_count ||
         limiter_.is_cluster_busy(TransferReason::kErasure) ||
-        limiter_.is_source_busy(TransferReason::kErasure, 0) ||
-        limiter_.is_target_busy(slot.primary().node_id()))
+        limiter_.is_source_busy(TransferReason::kErasure, 0) || limiter_.is_target_busy(node_id))
       continue;
-    job_.transfers.push_back(
-        {.reason = TransferReason::kErasure, .target_node_id = slot.primary().node_id()});
+    job_.transfers.push_back({.reason = TransferReason::kErasure, .target_node_id = node_id});
     limiter_.add_transfer(job_.transfers.back());
     return add_erased_secondaries();
   }
@@ -170,10 +178,7 @@ void JobPlanner::add_erased_secondaries() {
 void JobPlanner::retain_surplus_copies() {
   if (job_.transfers.empty() && !is_limited_) return;
   std::erase_if(job_.tombstones, [&](const proto::Tombstone& tombstone) {
-    const proto::ChunkId& chunk_id = tombstone.chunk_id();
-    const ChunkPosition position{chunk_id.slot_index(), chunk_id.is_secondary()};
-    return !position.is_sparse() &&
-           is_current_version(job_.stripe, {.position = position, .version = chunk_id.version()});
+    return names_current_chunk(job_.stripe, tombstone);
   });
 }
 

@@ -29,6 +29,8 @@ struct StripeJob {
   /// it is published with all of them or not at all. An erasure skips the slots that it keeps.
   std::vector<Transfer> dependent_transfers;
   std::vector<proto::Tombstone> tombstones;
+  /// With StripeAssessment::omits_absent_primaries: the slots that an erasure or a deletion omits.
+  std::set<uint32_t> omitted_slot_indexes;
   ErasureLimit erasure_limit;
   /// Cancels the transfers of a sparse job.
   std::stop_source stop_source = std::stop_source(std::nostopstate);
@@ -54,7 +56,8 @@ class JobPlanner {
   /// Adds the move of a secondary that can be read, but is built from its primary if
   /// `uses_primary`.
   void add_slow_disk_move(const ChunkNeed& need, bool uses_primary, const NodePenalty& penalty);
-  /// Adds the rewrite of the stripe if every primary is intact and the job has no other transfer.
+  /// Adds the rewrite of the stripe if the job has no other transfer, and every primary is intact
+  /// or can be omitted.
   /// Where a chunk's node cannot store the new version, it adds that chunk's move instead.
   void add_erasure();
 

@@ -14,6 +14,9 @@ struct PlacementNode {
   bool is_drained = false;
   /// The same for all nodes of a machine; empty without a label.
   std::string rack;
+  /// Down and without a recorded chunk, as after its repair. Only a new stripe's width considers
+  /// it.
+  bool is_vacant = false;
 };
 
 }  // namespace fidelis

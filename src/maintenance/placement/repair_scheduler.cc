@@ -392,6 +392,11 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
     starts_erasure = now >= start_time;
     if (!starts_erasure) retry_time = start_time;
   }
+  if (starts_erasure && assessment.omits_absent_primaries && !policy_.skips_grace_period) {
+    const TimePoint start_time = find_omission_time(planner.get_job());
+    starts_erasure = now >= start_time;
+    if (!starts_erasure) retry_time = std::min(retry_time, start_time);
+  }
   bool is_sparse_job_limited = false;
   const auto try_sparse_job = [&] {
     const bool is_started = start_sparse_job(planner.get_job().stripe, assessment, now, retry_time,
@@ -450,6 +455,17 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
   if (repair_time != TimePoint::max()) return defer_stripe(repair_time);
   table_.dequeue_stripe(priority);
   return true;
+}
+
+TimePoint RepairScheduler::find_omission_time(const StripeJob& job) const {
+  TimePoint time = TimePoint::min();
+  for (const uint32_t slot_index : job.omitted_slot_indexes) {
+    const NodeInventory* node =
+        table_.get_inventories().find_node(get_chunk(job.stripe, slot_index, false).node_id());
+    if (node == nullptr || !node->unreachable_since || node->is_drained) continue;
+    time = std::max(time, *node->unreachable_since + options_.grace_period);
+  }
+  return time;
 }
 
 TimePoint RepairScheduler::find_repair_time(const proto::Stripe& stripe,

@@ -113,6 +113,9 @@ class RepairScheduler {
                            TimePoint now, std::vector<StripeJob>& jobs);
   /// Returns false when the stripe stays in the queue because of the transfer limits.
   bool plan_stripe(StripePriority priority, TimePoint now, std::vector<StripeJob>& jobs);
+  /// An erasure makes an omitted primary useless, so it gives that node the grace period to return,
+  /// whatever the margin.
+  TimePoint find_omission_time(const StripeJob& job) const;
   /// Returns when the stripe's first repair or erasure is due, or else TimePoint::max().
   TimePoint find_repair_time(const proto::Stripe& stripe, const StripeAssessment& assessment) const;
   /// Cancels the stripe's running job if it is preemptible, and a repair or an erasure is due.

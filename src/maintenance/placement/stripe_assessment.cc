@@ -22,9 +22,10 @@ class StripeAssessor {
  public:
   StripeAssessor(const proto::Stripe& stripe, int64_t revision, const InventoryIndex& inventories,
                  const LoadModel& load, const std::set<uint32_t>& stopped_node_ids,
-                 const proto::Stripe* earlier_stripe)
+                 const proto::Stripe* earlier_stripe, std::span<const int64_t> chunk_revisions)
       : stripe_(stripe),
         earlier_stripe_(earlier_stripe),
+        chunk_revisions_(chunk_revisions),
         revision_(revision),
         inventories_(inventories),
         load_(load),
@@ -64,8 +65,13 @@ class StripeAssessor {
         assess_copy(copy);
       }
     }
-    // ChunkDeleter would refuse them.
-    if (result_.lacks_primary()) result_.tombstones.clear();
+    if (result_.lacks_primary()) {
+      result_.omits_absent_primaries = can_omit_absent_primaries();
+      // ChunkDeleter would refuse them.
+      std::erase_if(result_.tombstones, [&](const proto::Tombstone& tombstone) {
+        return !result_.omits_absent_primaries || names_current_chunk(stripe_, tombstone);
+      });
+    }
     result_.totals[Total::kDueTombstoneCount] = std::ssize(result_.tombstones);
     result_.totals[Total::kUnerasedStripeCount] =
         stripe_.erased_sample_count() < batch.withdrawn_sample_count ||
@@ -119,13 +125,25 @@ class StripeAssessor {
     return copy.node_id == chunk.node_id() && copy.generation >= chunk.generation();
   }
 
-  bool is_in_earlier_stripe(ChunkPosition position) const {
-    if (earlier_stripe_ == nullptr || get_slot_count(*earlier_stripe_) != get_slot_count(stripe_))
-      return false;
-    const proto::Chunk& earlier = get_chunk(*earlier_stripe_, position);
-    const proto::Chunk& chunk = get_chunk(stripe_, position);
-    return earlier.node_id() == chunk.node_id() && earlier.version() == chunk.version() &&
-           earlier.generation() == chunk.generation();
+  /// Whether the chunk is lost if `node` lacks it.
+  bool is_inventory_conclusive(ChunkPosition position, const NodeInventory& node) const {
+    const int64_t revision =
+        chunk_revisions_.empty() ? revision_ : chunk_revisions_[get_chunk_revision_index(position)];
+    return node.revision >= revision ||
+           (earlier_stripe_ != nullptr && has_same_copy(stripe_, *earlier_stripe_, position));
+  }
+
+  bool can_omit_absent_primaries() const {
+    std::vector<uint32_t> machines;
+    for (uint32_t slot_index = 0; slot_index < get_slot_count(stripe_); ++slot_index) {
+      if (result_.substitute_node_ids.contains({slot_index, false})) continue;
+      machines.push_back(
+          load_.get_node(get_chunk(stripe_, slot_index, false).node_id()).machine_index);
+    }
+    return machines.size() >= get_data_slot_count(stripe_) &&
+           std::ranges::none_of(load_.get_nodes(), [&](const NodeLoad& node) {
+             return node.accepts_chunks && std::ranges::count(machines, node.machine_index) == 0;
+           });
   }
 
   void assess_chunk(ChunkPosition position) {
@@ -150,7 +168,7 @@ class StripeAssessor {
       return candidate.position == position && is_recorded_copy(candidate);
     });
     if (copy == copies_.end() || copy->is_corrupt) {
-      if (node->revision >= revision_ || is_in_earlier_stripe(position)) {
+      if (is_inventory_conclusive(position, *node)) {
         result_.totals[Total::kCorruptChunkCount] += copy != copies_.end() ? 1 : 0;
         add_unreadable_chunk({position, TransferReason::kRepair});
         return;
@@ -237,6 +255,7 @@ class StripeAssessor {
 
   const proto::Stripe& stripe_;
   const proto::Stripe* const earlier_stripe_;
+  const std::span<const int64_t> chunk_revisions_;
   const int64_t revision_;
   const InventoryIndex& inventories_;
   const LoadModel& load_;
@@ -250,6 +269,15 @@ class StripeAssessor {
 
 }  // namespace
 
+bool has_same_copy(const proto::Stripe& stripe, const proto::Stripe& other,
+                   ChunkPosition position) {
+  if (get_slot_count(other) != get_slot_count(stripe)) return false;
+  const proto::Chunk& chunk = get_chunk(stripe, position);
+  const proto::Chunk& other_chunk = get_chunk(other, position);
+  return other_chunk.node_id() == chunk.node_id() && other_chunk.version() == chunk.version() &&
+         other_chunk.generation() == chunk.generation();
+}
+
 bool is_current_version(const proto::Stripe& stripe, const ChunkCopy& copy) {
   if (copy.position.is_sparse()) return has_current_tiles(stripe, copy);
   return copy.position.slot_index < get_slot_count(stripe) &&
@@ -259,8 +287,10 @@ bool is_current_version(const proto::Stripe& stripe, const ChunkCopy& copy) {
 StripeAssessment assess_stripe(const proto::Stripe& stripe, int64_t revision, BatchPolicy batch,
                                const InventoryIndex& inventories, const LoadModel& load,
                                const std::set<uint32_t>& stopped_node_ids,
-                               const proto::Stripe* earlier_stripe) {
-  return StripeAssessor(stripe, revision, inventories, load, stopped_node_ids, earlier_stripe)
+                               const proto::Stripe* earlier_stripe,
+                               std::span<const int64_t> chunk_revisions) {
+  return StripeAssessor(stripe, revision, inventories, load, stopped_node_ids, earlier_stripe,
+                        chunk_revisions)
       .assess_all(batch);
 }
 

@@ -123,23 +123,35 @@ struct StripeAssessment {
   /// For each chunk that cannot be read at its recorded location: a node with an unrecorded intact
   /// copy, else 0.
   std::map<ChunkPosition, uint32_t> substitute_node_ids;
-  /// Due on reachable nodes; some may not be in the record yet. Empty while lacks_primary().
+  /// Due on reachable nodes; some may not be in the record yet. While lacks_primary(), only
+  /// those of replaced versions are due, and only with `omits_absent_primaries`.
   std::vector<proto::Tombstone> tombstones;
   /// Those that BatchPolicy::keeps_foreign_copies applies to.
   std::vector<ChunkCopy> foreign_copies;
   /// Nodes whose inventory disagrees with the record but is older. Nothing may be done to the
   /// stripe until they have answered again.
   std::vector<uint32_t> unconfirmed_node_ids;
+  /// Up to 3 primaries are absent, and no machine is free for them. An erasure then proceeds
+  /// without those.
+  bool omits_absent_primaries = false;
 
-  bool lacks_primary() const {
-    return std::ranges::any_of(substitute_node_ids,
-                               [](const auto& entry) { return !entry.first.is_secondary; });
+  size_t count_absent_primaries() const {
+    return std::ranges::count_if(substitute_node_ids,
+                                 [](const auto& entry) { return !entry.first.is_secondary; });
   }
+  bool lacks_primary() const { return count_absent_primaries() != 0; }
   bool needs_erasure() const { return totals[Total::kUnerasedStripeCount] != 0; }
   bool has_work() const {
     return !needs.empty() || !sparse_needs.empty() || !tombstones.empty() || needs_erasure();
   }
 };
+
+/// Returns the chunk's index in the `chunk_revisions` of assess_stripe(), which are those of the
+/// first record with its present node, version and generation.
+inline size_t get_chunk_revision_index(ChunkPosition position) {
+  return (2 * position.slot_index) + (position.is_secondary ? 1 : 0);
+}
+bool has_same_copy(const proto::Stripe& stripe, const proto::Stripe& other, ChunkPosition position);
 
 /// False for a copy that counts in Total::kReplacedCopyCount.
 bool is_current_version(const proto::Stripe& stripe, const ChunkCopy& copy);
@@ -147,9 +159,11 @@ bool is_current_version(const proto::Stripe& stripe, const ChunkCopy& copy);
 /// `revision` is the record's. `load` must know the stripe's nodes. The margins leave out the
 /// chunks on `stopped_node_ids`. `earlier_stripe` is a record of the stripe that preceded every
 /// reachable node's inventory, so a chunk that has not changed since is never unconfirmed.
+/// Nor is one whose node's inventory is as recent as its element of `chunk_revisions`.
 StripeAssessment assess_stripe(const proto::Stripe& stripe, int64_t revision, BatchPolicy batch,
                                const InventoryIndex& inventories, const LoadModel& load,
                                const std::set<uint32_t>& stopped_node_ids = {},
-                               const proto::Stripe* earlier_stripe = nullptr);
+                               const proto::Stripe* earlier_stripe = nullptr,
+                               std::span<const int64_t> chunk_revisions = {});
 
 }  // namespace fidelis

@@ -33,19 +33,18 @@ int StripeCapacity::get_promised_rack_margin(bool has_complete_secondaries) cons
   return (requires_rack_spread() ? 1 : 0) + (has_complete_secondaries && rack_count > 1 ? 1 : 0);
 }
 
-Status StripeCapacity::check_rack_spread(size_t slot_count) const {
-  if (!requires_rack_spread() || slot_count <= spread_slot_count) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "after drains or new rack labels, this ingest's stripes are too wide to "
-                    "survive the loss of a rack; run it again from the start: "
-                    "slot_count={} max_slot_count={}",
-                    slot_count, spread_slot_count);
-}
-
 uint32_t choose_data_slot_count(size_t max_slot_count) {
   constexpr size_t kReservedSlotCount = 2 * kParitySlotCount;
   return std::clamp<size_t>(max_slot_count - std::min(max_slot_count, kReservedSlotCount), 1,
                             kMaxDataSlotCount);
+}
+
+uint32_t choose_ingest_data_slot_count(std::span<const PlacementNode> nodes) {
+  std::vector<PlacementNode> present_nodes;
+  std::ranges::remove_copy_if(nodes, std::back_inserter(present_nodes), &PlacementNode::is_vacant);
+  const auto present = StripeCapacity::measure_capacity(present_nodes);
+  const bool counts_racks = StripeCapacity::measure_capacity(nodes).requires_rack_spread();
+  return choose_data_slot_count(counts_racks ? present.spread_slot_count : present.machine_count);
 }
 
 Status check_writable_capacity(std::span<const PlacementNode> nodes, size_t min_slot_count) {
@@ -53,9 +52,11 @@ Status check_writable_capacity(std::span<const PlacementNode> nodes, size_t min_
   std::ranges::copy_if(nodes, std::back_inserter(writable_nodes), &PlacementNode::accepts_chunks);
   const auto total = StripeCapacity::measure_capacity(nodes);
   const auto writable = StripeCapacity::measure_capacity(writable_nodes);
-  const size_t required_count = std::max<size_t>(
-      min_slot_count, choose_data_slot_count(total.get_max_slot_count()) + kParitySlotCount);
-  const bool counts_racks = total.requires_rack_spread();
+  const size_t required_count =
+      std::max<size_t>(min_slot_count, choose_ingest_data_slot_count(nodes) + kParitySlotCount);
+  // A stripe that is too wide for the racks is placed without them.
+  const bool counts_racks =
+      total.requires_rack_spread() && required_count <= total.spread_slot_count;
   const size_t writable_count = counts_racks ? writable.spread_slot_count : writable.machine_count;
   if (writable_count >= required_count) return {};
   return make_error(ErrorCode::kResourceExhausted,

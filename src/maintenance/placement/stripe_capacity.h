@@ -21,8 +21,6 @@ struct StripeCapacity {
 
   /// Whether a new stripe must have at most 3 primaries in each rack.
   bool requires_rack_spread() const;
-  /// Errors: kFailedPrecondition if that is required, and impossible for `slot_count` slots.
-  Status check_rack_spread(size_t slot_count) const;
   /// The rack losses that a stripe which fits the racks survives once the cluster has settled.
   int get_promised_rack_margin(bool has_complete_secondaries) const;
   size_t get_max_slot_count() const {
@@ -34,6 +32,9 @@ struct StripeCapacity {
 /// Returns k: 17, or `max_slot_count` - 6 so that a stripe still fits without 3 machines or one
 /// rack, and at least 1.
 uint32_t choose_data_slot_count(size_t max_slot_count);
+
+/// Returns the k of a new ingest, for the machines that are neither drained nor vacant.
+uint32_t choose_ingest_data_slot_count(std::span<const PlacementNode> nodes);
 
 /// Errors: kResourceExhausted unless those of `nodes` that accept chunks can hold a stripe of full
 /// width, and one of `min_slot_count` slots.

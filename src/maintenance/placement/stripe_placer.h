@@ -28,6 +28,8 @@ class StripePlacer {
   /// `has_ended`.
   void forget_unrecorded_stripes(const std::function<bool(uint64_t attempt_id)>& has_ended);
 
+  const LoadModel& get_load() const { return load_; }
+
  private:
   void forget_unrecorded_stripe(StripeId stripe_id);
 

@@ -49,6 +49,11 @@ void StripeTable::update_stripe(const StripeRecord& record) {
     last_rewrite_revision_ = std::max(last_rewrite_revision_, record.revision);
   }
   entry.record = record;
+  entry.chunk_revisions.resize(size_t{2} * get_slot_count(stripe));
+  for (const ChunkPosition position : list_chunk_positions(stripe)) {
+    if (has_same_copy(stripe, previous, position)) continue;
+    entry.chunk_revisions[get_chunk_revision_index(position)] = record.revision;
+  }
   entry.node_ids.clear();
   for (const ChunkPosition position : list_located_positions(stripe)) {
     entry.node_ids.push_back(get_chunk(stripe, position).node_id());
@@ -158,8 +163,10 @@ uint32_t StripeTable::find_blocked_erasure_slot_count() const {
       continue;
     }
     const proto::Stripe stripe = entry.record.parse_stripe();
-    if (get_slot_count(stripe) > std::max<size_t>(max_slot_count, machine_indexes.size()) &&
-        assess_record(stripe, entry.record.revision).lacks_primary()) {
+    if (get_slot_count(stripe) <= std::max<size_t>(max_slot_count, machine_indexes.size()))
+      continue;
+    const StripeAssessment assessment = assess_record(stripe, entry.record.revision);
+    if (assessment.count_absent_primaries() > kParitySlotCount) {
       max_slot_count = get_slot_count(stripe);
     }
   }
@@ -205,7 +212,7 @@ size_t StripeTable::count_unreadable_stripes(const std::set<uint32_t>& stopped_n
     }
     const StripeAssessment assessment =
         assess_stripe(entry.record.parse_stripe(), entry.record.revision, {}, inventories_, load_,
-                      stopped_node_ids);
+                      stopped_node_ids, nullptr, entry.chunk_revisions);
     if (assessment.margin < 0) ++stripe_count;
   }
   return stripe_count;
@@ -223,9 +230,14 @@ std::optional<StripeId> StripeTable::find_next_stripe(StripeId stripe_id) const 
 
 StripeAssessment StripeTable::assess_record(const proto::Stripe& stripe, int64_t revision) const {
   const BatchPolicy batch = get_batch(stripe.attempt_id());
+  std::span<const int64_t> chunk_revisions;
+  if (const auto entry = entries_.find(get_stripe_id(stripe));
+      entry != entries_.end() && entry->second.record.revision == revision) {
+    chunk_revisions = entry->second.chunk_revisions;
+  }
   return assess_stripe(stripe, revision,
                        batch.covers_stripe(stripe.stripe_index()) ? batch : BatchPolicy(),
-                       inventories_, load_);
+                       inventories_, load_, {}, nullptr, chunk_revisions);
 }
 
 void StripeTable::reserve_load(const proto::Stripe& planned_stripe) {

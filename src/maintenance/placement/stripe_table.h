@@ -64,7 +64,8 @@ class StripeTable {
   /// The nodes with a copy that counts in Total::kReplacedCopyCount, and perhaps retired ones.
   std::set<uint32_t> list_replaced_copy_holders() const;
   /// The most slots of a stripe whose erasure waits for a primary's repair, among those with more
-  /// slots than there are machines that accept chunks. Zero without such a stripe.
+  /// slots than there are machines that accept chunks, and too many absent ones to proceed. Zero
+  /// without such a stripe.
   uint32_t find_blocked_erasure_slot_count() const;
   const Totals& get_totals() const { return totals_; }
   /// The number of stripes by margin; it holds no zeros.
@@ -109,6 +110,8 @@ class StripeTable {
     StripeRecord record;
     /// The recorded locations, for finding a node's stripes without parsing.
     std::vector<uint32_t> node_ids;
+    /// As for assess_stripe().
+    std::vector<int64_t> chunk_revisions;
     /// The latest assessment, as counted in totals_, the margin counts and queue_.
     Totals totals;
     int margin = 0;

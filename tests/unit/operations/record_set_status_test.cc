@@ -50,5 +50,28 @@ TEST(RecordSetStatus, MarginsAreThoseOfTheWeakerOfSetAndSuccessor) {
   expect_margins(status, 0);
 }
 
+// Regression test for H123.
+TEST(RecordSetStatus, MemberWithADeadDiskCountsOnlyWhileAllButThreeMembersAnswer) {
+  proto::ClusterStatus status = make_status();
+  status.add_record_machines("7");
+  EXPECT_EQ(compute_record_margin(status), 4);
+  EXPECT_TRUE(check_remaining_members({"1", "2", "3", "4"}, status));
+  status.mutable_machines(0)->add_nodes()->set_is_live(false);
+  EXPECT_EQ(compute_record_margin(status), 3);
+  EXPECT_FALSE(check_remaining_members({"1", "2", "3", "4"}, status));
+  EXPECT_TRUE(check_remaining_members({"0", "2", "3", "4"}, status));
+  for (auto& machine : *status.mutable_machines()) machine.add_nodes()->set_is_live(false);
+  expect_margins(status, 3);
+}
+
+// Regression test for H124.
+TEST(RecordSetStatus, EightVotersNeedFive) {
+  proto::ClusterStatus status = make_status();
+  status.add_voter_machines("7");
+  status.set_healthy_voter_count(8);
+  EXPECT_FALSE(check_remaining_voters({"0", "1", "2", "3"}, status));
+  EXPECT_TRUE(check_remaining_voters({"0", "1", "2"}, status));
+}
+
 }  // namespace
 }  // namespace fidelis

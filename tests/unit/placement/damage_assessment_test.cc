@@ -27,6 +27,9 @@ TEST(DamageAssessment, LossOutlastsARecordThatIsLaterThanTheInventories) {
   table.update_stripe({stripe.SerializeAsString(), kLaterRevision});
   table.assess_changes();
 
+  // Regression test for W169.
+  EXPECT_EQ(cluster.get_margin(), -1);
+  EXPECT_EQ(table.count_unreadable_stripes({get_chunk(stripe, 1, false).node_id()}), 1);
   EXPECT_TRUE(table.list_possibly_unreadable_stripes({}).contains(stripe_id));
   const StripeAssessment assessment = assess_stripe(
       stripe, kLaterRevision, {}, table.get_inventories(), table.get_load(), {}, &earlier_stripe);

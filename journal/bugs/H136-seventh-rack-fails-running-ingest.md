@@ -1,0 +1,13 @@
+# H136: the first host of a seventh rack fails the running ingests
+
+Status: fixed.
+
+- **Found by** a model that tested racks.
+- **Symptom.** An ingest with stripes of 20 failed at its commit, because six racks and one host hold only 19 at 3 for each rack. New labels did the same to finished parts.
+- **Cause.** The commit refused a stripe that was too wide for the racks, although an ingest cannot change its width.
+- **Fix.** Such a stripe is committed, like one that was committed before the labels. A stripe that the racks can hold still waits for its spread.
+- **Cost.** That batch survives a rack only once its second layout is built. If that does not give it the promised rack margin, `wait` names `admin restripe`.
+
+**Regression tests.**
+
+- `tests/fault/test_rack_losses.py::test_commit_waits_until_its_stripes_survive_a_rack`
