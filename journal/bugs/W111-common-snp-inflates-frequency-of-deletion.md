@@ -23,3 +23,4 @@ Tests:
 
 - `tests/cluster/test_frequency_bias.py::test_carrier_of_a_snp_is_reference_for_a_deletion_around_it`
 - `tests/cluster/test_frequency_bias.py::test_filtered_overlapping_record_leaves_no_frequency`
+- `tests/cluster/test_frequency_bias.py::test_filtered_record_of_another_allele_leaves_no_frequency`

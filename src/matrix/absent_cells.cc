@@ -24,6 +24,14 @@ bool is_substitution(const NormalizedAllele& allele) {
   return allele.kind == AlleleKind::kSequence && allele.reference.size() == allele.alternate.size();
 }
 
+/// Returns how many of the batch's selected samples have the contig of `block`.
+uint32_t count_contig_samples(const MatrixPlan& plan, const RowBlock& block, uint32_t batch_index) {
+  const BatchRules& rules = plan.batches[batch_index];
+  return PloidyZones(plan.contigs[block.contig_index].name(), 0).is_chromosome_y()
+             ? rules.ploidies.get_chromosome_y_sample_count()
+             : rules.sample_count;
+}
+
 }  // namespace
 
 AbsenceResolver::AbsenceResolver(const MatrixPlan& plan, const RowBlock& block)
@@ -126,7 +134,7 @@ uint32_t AbsenceResolver::count_batch_alleles(uint32_t batch_index) {
   const BatchCursor& cursor = cursors_[batch_index];
   if (cursor.contig != nullptr) find_reference_calls(batch_index);
   // A sample of unknown ploidy counts as diploid.
-  if (!cursor.reference.calls) return 2 * sample_count;
+  if (!cursor.reference.calls) return 2 * count_contig_samples(plan_, block_, batch_index);
   const SiteTally calls = cursor.reference.calls->tally;
   const bool has_unknown_ploidies = lacks_ploidies(batch_index, sample_count, calls);
   return calls.called_allele_count +
@@ -487,7 +495,11 @@ std::optional<Absence> AbsenceResolver::resolve_by_other_records(uint32_t batch_
                                     .end = gives_calls ? 1 : 0,
                                     .overlapping_alleles = overlap.ambiguous_alleles});
   }
-  if (!has_calls) return Absence::kNotCalled;
+  if (!has_calls) {
+    const BatchRules& rules = plan_.batches[batch_index];
+    return rules.assumption && !rules.has_reference_blocks ? Absence::kUncalledOverlap
+                                                           : Absence::kNotCalled;
+  }
   if (plan_.row_form == RowForm::kStored) return Absence::kOtherAlleles;
   derivation_.rule = DerivationRule::kOtherRecords;
   derivation_.reference_calls.reset();
@@ -519,14 +531,18 @@ Absence AbsenceResolver::resolve_unlisted(uint32_t batch_index) {
   if (!rules.unlisted) return report_undeclared();
   if (!rules.assumption) return Absence::kUnlisted;
   const BatchCursor& cursor = cursors_[batch_index];
-  if (cursor.contig == nullptr || !cursor.contig->is_callable(span_)) return Absence::kUncallable;
+  const auto report_uncallable = [&] {
+    return count_contig_samples(plan_, block_, batch_index) > 0 ? Absence::kUncallable
+                                                                : Absence::kUnlisted;
+  };
+  if (cursor.contig == nullptr || !cursor.contig->is_callable(span_)) return report_uncallable();
   const bool needs_whole_span = get_context_end(span_.start, span_.end) < reference_end_ ||
                                 may_have_later_overlap(batch_index);
   if (needs_whole_span && !plan_.span_reader) return Absence::kUnknownOverlap;
   find_reference_calls(batch_index);
   // Without a record on chrY, the batch may have no sample with that contig.
   if (!cursor.reference.calls)
-    return cursor.contig->has_records ? Absence::kUnknownPloidy : Absence::kUncallable;
+    return cursor.contig->has_records ? Absence::kUnknownPloidy : report_uncallable();
   if (needs_whole_span) return resolve_unlisted_span(batch_index);
   return assume_reference(cursor.reference.calls);
 }

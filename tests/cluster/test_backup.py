@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import re
 import shutil
 import types
 
@@ -20,6 +21,7 @@ from harness.backups import (
     run_paused,
     write_batch,
 )
+from harness.frequency_text import format_frequency
 from harness.modes import WRITES_FIXTURE
 from harness.users import add_user, run_as
 
@@ -336,8 +338,22 @@ def test_backup_keeps_a_batch_that_a_recovery_has_omitted(cluster, directory):
     assert "copied 0 chunks" in cluster.run_command("backup", "create", backup).stderr
 
 
+def add_former_frequency(record):
+    """The fixture has AC / AN as the AF of the rows outside the callable range of "exomes"."""
+
+    def format_counts(match):
+        total = int(match[2])
+        frequencies = (format_frequency(int(count) / total) for count in match[1].split(","))
+        return f"{match[0]}AF={','.join(frequencies)};"
+
+    contig, position, _ = record.split("\t", 2)
+    if contig == "#CHROM" or (contig == "chr1" and int(position) <= 900):
+        return record
+    return re.sub(r"AC=([\d,]+);AN=(\d+);(?=N_UNLISTED=[1-9])", format_counts, record)
+
+
 def compute_record_digest(cluster, query):
-    records = split_records(cluster.run_command(*query.split()).stdout)
+    records = map(add_former_frequency, split_records(cluster.run_command(*query.split()).stdout))
     return hashlib.sha256("\n".join(records).encode()).hexdigest()
 
 

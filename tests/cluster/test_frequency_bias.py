@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from harness.errors import PromiseViolationError
 from harness.literal_batches import COMMON_KEYS
 
 REFERENCE = "--unlisted=reference"
@@ -119,6 +120,38 @@ def test_filtered_overlapping_record_leaves_no_frequency(batches):
     batches.add_batch(["101 A G LowQual . GT 0/1 0/0"], REFERENCE)
     assert get_frequency(batches, "100 C", "-fPASS") == "1 2 ."
     assert "between 0.166667 and 0.5" in judge_position(batches, 100, "-fPASS", "--max-af=0.2")
+
+
+def test_filtered_record_of_another_allele_leaves_no_frequency(batches):
+    """Regression test for W111."""
+    batches.add_batch(["100 A G PASS . GT 0/1"], REFERENCE)
+    batches.add_batch(["100 A T LowQual . GT 0/1 0/0"], REFERENCE)
+    assert get_frequency(batches, "100 G", "-fPASS") == "1 2 ."
+
+
+def test_batch_without_chromosome_y_omits_no_allele_there(batches):
+    """Regression test for D96."""
+    batches.add_batch(["chrY:100 A G . . GT 1 0"], REFERENCE)
+    batches.add_batch(["chrX:5000000 A G . . GT 0/1 0/0"], REFERENCE)
+    assert get_frequency(batches, "100 G") == "1 2 0.5"
+    batches.add_batch(["chrX:5000000 A G . . GT 1 0/0"], REFERENCE)
+    assert get_frequency(batches, "100 G") == "1 2 ."
+
+
+@pytest.mark.xfail(reason="W146", raises=PromiseViolationError, strict=True)
+def test_stored_row_of_an_allele_that_a_batch_lists_twice_has_no_partial_frequency(batches):
+    batches.add_batch(["100 A G . . GT 0/1 0/0", "100 A G . . GT 0/0 1/1"], REFERENCE)
+    batches.add_batch(["100 A G . . GT 0/0"], REFERENCE)
+    if "AC=1;AN=6;AF=" in (info := batches.view_info()[0]):
+        raise PromiseViolationError(f"{info=}")
+
+
+@pytest.mark.xfail(reason="W159", raises=PromiseViolationError, strict=True)
+def test_stray_call_on_chromosome_y_hides_no_missing_call(batches):
+    records = [f"chrY:{position} A G . . GT 1 0 ." for position in (100, 200, 300)]
+    batches.add_batch([*records, "chrY:400 A G . . GT 1 . 0"], REFERENCE)
+    if rows := batches.count_alleles("-rchrY:400", "--max-missing-fraction=0.1"):
+        raise PromiseViolationError(f"{rows=}")
 
 
 def test_two_estimates_of_a_duplication_have_no_frequency(batches):

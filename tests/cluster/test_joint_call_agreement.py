@@ -224,7 +224,7 @@ CALL_WITH_UNSPECIFIED_ALLELE = {(18141023, NO_CALL, (1, 2)): 1, (18141023, NO_CA
     ("name", "overlapping_count", "expected"),
     [
         ("gatk_exomes.hail_dense", 0, DELETIONS_WITHOUT_READS | EXOME_ROWS_INSIDE_RECORDS),
-        ("gatk_genomes.hail_dense", 7, GENOME_ROWS_INSIDE_RECORDS | CALL_WITH_UNSPECIFIED_ALLELE),
+        ("gatk_genomes.hail_dense", 5, GENOME_ROWS_INSIDE_RECORDS | CALL_WITH_UNSPECIFIED_ALLELE),
         ("gatk_reblocked_chrx.hail_dense", 4, {}),
         ("deepvariant.hail_dense", 0, {}),
         ("deepvariant.glnexus", 0, {}),

@@ -40,6 +40,15 @@ def test_unselected_batch_changes_no_site_column(batches, tmp_path):
         ]
 
 
+def test_unselected_batch_gives_the_partner_of_a_translocation(batches):
+    """Regression test for W201."""
+    keys = [*COMMON_KEYS, "INFO CHR2 1 String", "INFO POS2 1 Integer", "INFO DP 1 Integer"]
+    batches.add_batch(["100 A <TRA> . CHR2=chr2;POS2=500;DP=9 GT 0/1"], REFERENCE, keys=keys)
+    batches.add_batch(["900 A G . . GT 0/1"], REFERENCE)
+    rows = run_all_sites(batches, "view", [f"{batches.names[1]}-0"])
+    assert rows[0][7].startswith("CHR2=chr2;POS2=500;AC=0;")
+
+
 def test_row_without_a_call_has_the_ploidy_of_the_samples(batches):
     """Regression test for W160."""
     contigs = ("chr1", "chrX", "chrY")

@@ -120,6 +120,9 @@ def test_packed_pgen_equals_that_of_cells(store, tmp_path, seed):
     names, options = draw_selection(generator, store)
     options += ["--half-call", generator.choice(["haploid", "missing", "reference"])]
     options += generator.choice([[], ["--split-alleles"], ["--split-alleles", "--max-af=0.05"]])
+    if len(names) > 1 and "--split-alleles" not in options:
+        # A stored row is refused if another batch has other alleles at its position.
+        options.append("--split-alleles")
     if "--max-af=0.05" in options and "--unlisted=missing" not in options:
         # Some samples have no usual ploidy, so their assumption leaves AF undefined.
         options.append("--unlisted=missing")
@@ -138,7 +141,8 @@ def test_packed_pgen_equals_that_of_cells(store, tmp_path, seed):
 
 
 def test_mask_of_an_absent_field_is_refused(store, tmp_path):
-    for command in (["count"], ["view", "--half-call=missing", "-o", tmp_path / "output.pgen"]):
+    export = ["view", "--split-alleles", "--half-call=missing", "-o", tmp_path / "output.pgen"]
+    for command in (["count"], export):
         result = store.cluster.run_command(*command, *USUAL_MASK, check=False)
         assert result.returncode == 1 and "--absent-mask-field" in result.stderr
 

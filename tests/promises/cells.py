@@ -159,9 +159,11 @@ def list_unlisted_cells(
         ploidy and name not in selected.state.withdrawn_samples
         for name, ploidy in zip(batch.sample_names, batch.y_ploidies, strict=True)
     )
-    ploidies = [(batch.get_ploidy(contig, i) or 0) if has_known_ploidy else 2 for i in indexes]
+    ploidies = [batch.get_ploidy(contig, index) or 0 for index in indexes]
     # Every batch has records on chr1, and only chrY can be callable without any.
     if not batch.records[contig] or not batch.is_callable(row.span):
+        if not any(ploidies):
+            return [UNLISTED] * len(indexes)
         return [make_omitted_cell("unlisted", ploidy) for ploidy in ploidies]
     if not has_known_ploidy:
         return [UNDEFINED] * len(indexes)
@@ -190,8 +192,14 @@ def list_absent_cells(row: MatrixRow, selected: SelectedBatch, query: Query) -> 
     sources = [r for r in variants if any(normalize_allele(r.ref, a) in alleles for a in r.alts)]
     if sources or (variants and selected.state.unlisted != "missing"):
         passing_variants = [record for record in variants if passes_filters(record, query)]
-        if not passing_variants or any(record not in passing_variants for record in sources):
+        if any(record not in passing_variants for record in sources):
             return [MISSING] * len(indexes)
+        if not passing_variants:
+            batch = selected.batch
+            if batch.has_blocks or (query.unlisted or selected.state.unlisted) != "reference":
+                return [MISSING] * len(indexes)
+            ploidies = (batch.get_ploidy(row.span.contig, index) or 0 for index in indexes)
+            return [make_omitted_cell("missing", ploidy) for ploidy in ploidies]
         if query.form == "stored":
             return [("other-row" if sources else "other-alleles", NO_CALL)] * len(indexes)
         return [

@@ -91,9 +91,13 @@ void InfoMerger::add_pair(const MatrixRow& row, size_t source_index, const InfoP
   const SiteSource& source = *sources_[source_index];
   const int32_t key_index = plan_.batches[source.batch_index].map_key_index(pair.key_index);
   const InfoAction action = plan_.get_info_action(key_index);
-  if (!copies_stored_value(action) ||
-      (source_index >= sampled_source_count_ && action != InfoAction::kCopy))
-    return;
+  if (!copies_stored_value(action)) return;
+  if (source_index >= sampled_source_count_ && action != InfoAction::kCopy) {
+    // A source with samples has the keys that tell its allele from others.
+    const bool defines_allele =
+        std::ranges::count(kAlleleKeyNames, plan_.header.key_names[key_index]) > 0;
+    if (sampled_source_count_ > 0 || !defines_allele) return;
+  }
   uint32_t& index = candidate_indexes_[key_index];
   if (index < candidates_.size() && candidates_[index].key_index == key_index) {
     Candidate& candidate = candidates_[index];
