@@ -131,7 +131,19 @@ def test_packed_pgen_equals_that_of_cells(store, tmp_path, seed):
         options += [*mask, "--absent-mask-field=keep"]
     query = (store.cluster, tmp_path, "pgen", "view", *options)
     # No record has DS, but its selection keeps GT as cells.
-    expected, _ = run_query(*query, "--fields=GT,DS")
+    unbounded_query = [argument for argument in query if argument != "--max-af=0.05"]
+    expected, _ = run_query(*unbounded_query, "--fields=GT,DS")
+    if "--max-af=0.05" in options:
+        # A bound excludes DS, so VCF output tells which rows the cells select.
+        assert run_query(*unbounded_query)[0] == expected
+        expected, _ = run_query(*query, TILES)
+        variant_lines = (tmp_path / "output.pvar").read_text().splitlines()
+        half_call_index = options.index("--half-call")
+        view_options = options[:half_call_index] + options[half_call_index + 2 :]
+        records = store.cluster.view_records("-H", "--fields=GT", *view_options)
+        assert [line.split("\t")[:8] for line in variant_lines if line[0] != "#"] == [
+            record.split("\t")[:8] for record in records
+        ]
     needs_block_depths = store.names[1] in names and len(names) > 1
     reads_tiles = mask == MASKS[-1] or needs_block_depths
     wait_for_query_stats(
