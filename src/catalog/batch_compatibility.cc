@@ -31,10 +31,17 @@ Status check_contigs(const proto::Manifest& manifest,
                      const std::vector<proto::Contig>& stored_contigs) {
   std::unordered_map<std::string_view, uint64_t> lengths;
   std::unordered_map<std::string, std::string_view> names_by_normal_form;
+  const ContigNaming stored_naming(stored_contigs);
+  const ContigNaming naming(manifest.contigs());
+  const bool has_more_autosomes = naming.has_more_autosomes() || stored_naming.has_more_autosomes();
+  const auto normalize_name = [&](const ContigNaming& own_naming, const std::string& name) {
+    return has_more_autosomes ? normalize_contig_name(name) : own_naming.normalize_name(name);
+  };
   for (const proto::Contig& contig : stored_contigs) {
     lengths.emplace(contig.name(), contig.length());
-    names_by_normal_form.emplace(normalize_contig_name(contig.name()), contig.name());
+    names_by_normal_form.emplace(normalize_name(stored_naming, contig.name()), contig.name());
   }
+  const std::set<std::string_view> used_names = list_contigs_with_records(manifest);
   for (const proto::Contig& contig : manifest.contigs()) {
     if (const auto length = lengths.find(contig.name()); length != lengths.end()) {
       if (contig.length() == 0 || length->second == 0 || contig.length() == length->second)
@@ -44,8 +51,11 @@ Status check_contigs(const proto::Manifest& manifest,
                         "another reference assembly?",
                         contig.name(), contig.length(), length->second);
     }
-    const auto alias = names_by_normal_form.find(normalize_contig_name(contig.name()));
-    if (alias != names_by_normal_form.end()) {
+    const auto alias = names_by_normal_form.find(normalize_name(naming, contig.name()));
+    // A header may declare both spellings, if its records have the store's.
+    if (alias != names_by_normal_form.end() &&
+        (used_names.contains(contig.name()) ||
+         std::ranges::count(manifest.contigs(), alias->second, &proto::Contig::name) == 0)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "contig \"{}\" is named \"{}\" in earlier batches; rename it with "
                         "`bcftools annotate --rename-chrs`",
@@ -145,6 +155,21 @@ Status check_definitions(const proto::Manifest& manifest, const std::vector<prot
   FIDELIS_TRY(check_contigs(manifest, contigs));
   FIDELIS_TRY(check_key_types("FORMAT", manifest.format_keys(), format_keys));
   return check_key_types("INFO", manifest.info_keys(), info_keys);
+}
+
+Status check_contig_spellings(const proto::Manifest& manifest) {
+  const ContigNaming naming(manifest.contigs());
+  std::unordered_map<std::string, std::string_view> names_by_normal_form;
+  for (const std::string_view name : list_contigs_with_records(manifest)) {
+    const auto [entry, is_new] = names_by_normal_form.emplace(naming.normalize_name(name), name);
+    // chrM and MT can be different sequences.
+    if (is_new || entry->first == "m") continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "contigs \"{}\" and \"{}\" are one chromosome, and both have records; rename "
+                      "one with `bcftools annotate --rename-chrs`",
+                      entry->second, name);
+  }
+  return {};
 }
 
 Status compare_stored_batches(const proto::Manifest& manifest, const proto::Manifest& earlier,

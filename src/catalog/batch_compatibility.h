@@ -17,6 +17,9 @@ Status check_definitions(const proto::Manifest& manifest, const std::vector<prot
                          const std::vector<proto::KeyDefinition>& format_keys,
                          const std::vector<proto::KeyDefinition>& info_keys);
 
+/// Errors: kFailedPrecondition if the batch has records under two names of one chromosome.
+Status check_contig_spellings(const proto::Manifest& manifest);
+
 using SiteChunkLoader =
     std::function<Result<Buffer>(uint64_t attempt_id, uint32_t site_group_index)>;
 

@@ -192,7 +192,7 @@ DataManagementService::DataManagementService(const CoordinatorContext& context,
     : context_(context), indexes_(indexes), access_(access) {
   using Service = DataManagementService;
   add_method(context, Access::kIngesterOrAbove, Audit::kRecorded, *this, &Service::create_freeze);
-  add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &Service::list_freezes);
+  add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &Service::list_freezes);
   add_method(context, Access::kAdminOrServer, Audit::kRecorded, *this, &Service::withdraw_data);
 }
 

@@ -17,24 +17,6 @@ namespace {
 /// The annotation's record travels as one attachment.
 constexpr size_t kMaxAnnotationBytes = kMaxAttachmentBytes - (1 << 20);
 
-/// Returns the store's name of an annotation's contig, or "". A store never has both "17" and
-/// "chr17", so the choice is not ambiguous.
-std::string find_store_contig(const BatchSet& batches, const std::string& name) {
-  const std::string number = name.starts_with("chr") ? name.substr(3) : name;
-  const std::string alias = number == "M" ? "MT" : number == "MT" ? "M" : number;
-  for (const std::string& candidate : {name, number, "chr" + number, alias, "chr" + alias}) {
-    if (batches.contig_names.contains(candidate)) return candidate;
-  }
-  const std::optional<Chromosome> chromosome = find_refseq_chromosome(name);
-  if (!chromosome) return "";
-  const auto contig =
-      std::ranges::find(batches.contigs, find_store_contig(batches, std::string(chromosome->name)),
-                        &proto::Contig::name);
-  const bool is_same_sequence = contig != batches.contigs.end() &&
-                                (contig->length() == 0 || contig->length() == chromosome->length);
-  return is_same_sequence ? contig->name() : "";
-}
-
 std::string remove_ensembl_version(const std::string& name) {
   const size_t offset = name.find_last_not_of("0123456789");
   return name.starts_with("ENS") && name[offset] == '.' ? name.substr(0, offset) : name;
@@ -43,10 +25,9 @@ std::string remove_ensembl_version(const std::string& name) {
 /// An earlier release did not store the assembly that a file states. A whole annotation of another
 /// one has genes beyond the end of some contig.
 Status check_gene_starts(const std::map<std::string, uint64_t>& last_gene_starts,
-                         const BatchSet& batches) {
+                         const BatchSet& batches, const ContigFinder& finder) {
   std::map<std::string, uint64_t> starts;
-  for (const auto& [name, start] : last_gene_starts)
-    starts[find_store_contig(batches, name)] = start;
+  for (const auto& [name, start] : last_gene_starts) starts[finder.find_name(name)] = start;
   for (const proto::Contig& contig : batches.contigs) {
     const auto start = starts.find(contig.name());
     if (start == starts.end() || contig.length() == 0 || start->second < contig.length()) continue;
@@ -71,8 +52,9 @@ Status check_single_copy(const std::string& name, const proto::Interval& interva
 bool is_human_chromosome(const BatchSet& batches, const std::string& name) {
   const auto contig = std::ranges::find(batches.contigs, name, &proto::Contig::name);
   if (contig == batches.contigs.end()) return false;
+  const std::string form = ContigNaming(batches.contigs).normalize_name(name);
   return std::ranges::any_of(list_chromosomes("GRCh38"), [&](const Chromosome& chromosome) {
-    return normalize_contig_name(std::string(chromosome.name)) == normalize_contig_name(name) &&
+    return normalize_contig_name(chromosome.name) == form &&
            (contig->length() == 0 || contig->length() > chromosome.length / 2);
   });
 }
@@ -169,7 +151,8 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
           check_assembly(table->assembly, batches.contigs, list_assembly_names(batches));
       !status)
     return status.get_error().add_context("the gene annotation");
-  FIDELIS_TRY(check_gene_starts(table->last_gene_starts, batches));
+  const ContigFinder finder(batches.contigs);
+  FIDELIS_TRY(check_gene_starts(table->last_gene_starts, batches, finder));
   proto::FindGenesResponse response;
   const bool is_assembly_accepted = !table->is_of_earlier_release || !table->assembly.is_empty() ||
                                     FIDELIS_TRY(table->landmarks.verify_assembly(
@@ -189,12 +172,13 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
     // Without repetitions, the annotation bounds the response.
     if (!listed_names.insert(found->first).second) continue;
     const int previous_count = response.intervals_size();
-    for (proto::Interval interval : found->second) {
+    for (const proto::Interval& interval : found->second) {
       if (table->has_joined_copies) FIDELIS_TRY(check_single_copy(name, interval));
-      interval.set_contig(find_store_contig(batches, interval.contig()));
-      if (!is_assembly_accepted && is_human_chromosome(batches, interval.contig()))
-        return make_unverified_error("it may be of another assembly than the store");
-      if (!interval.contig().empty()) *response.add_intervals() = std::move(interval);
+      for (const std::string& contig : finder.list_names(interval.contig())) {
+        if (!is_assembly_accepted && is_human_chromosome(batches, contig))
+          return make_unverified_error("it may be of another assembly than the store");
+        (*response.add_intervals() = interval).set_contig(contig);
+      }
     }
     if (!table->is_confirmed && table->possibly_joined_names.contains(found->first)) {
       return make_unverified_error("gene \"" + name +

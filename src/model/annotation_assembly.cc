@@ -2,75 +2,75 @@
 
 #include <algorithm>
 
+#include "model/assembly_lengths.h"
 #include "model/assembly_names.h"
 #include "model/contig_name.h"
-#include "model/refseq_chromosomes.h"
 
 namespace fidelis {
 namespace {
 
-Status check_contig_lengths(const std::map<std::string, uint64_t>& contig_lengths,
-                            std::span<const proto::Contig> store_contigs) {
-  if (contig_lengths.empty()) return {};
-  std::map<std::string, std::string> names_by_normal_form;
-  for (const auto& [name, length] : contig_lengths) {
-    names_by_normal_form.emplace(normalize_contig_name(name), name);
+struct KnownLength {
+  std::string_view assembly_name;
+  const proto::Contig* contig = nullptr;
+};
+
+/// Returns the first contig that has its length in a known assembly, or none.
+KnownLength find_known_length(std::span<const proto::Contig> contigs) {
+  const ContigNaming naming(contigs);
+  for (const proto::Contig& contig : contigs) {
+    const std::string_view name =
+        find_length_assembly(naming.normalize_name(contig.name()), contig.length());
+    if (!name.empty()) return {name, &contig};
   }
+  return {};
+}
+
+Status check_contig_lengths(std::span<const proto::Contig> contigs,
+                            std::span<const proto::Contig> store_contigs) {
+  if (contigs.empty()) return {};
+  const ContigFinder finder(contigs);
+  std::map<std::string_view, uint64_t> lengths;
+  for (const proto::Contig& contig : contigs) lengths.emplace(contig.name(), contig.length());
   for (const proto::Contig& contig : store_contigs) {
-    const auto found = names_by_normal_form.find(normalize_contig_name(contig.name()));
-    if (found == names_by_normal_form.end() || contig.length() == 0) continue;
-    const std::string& name =
-        contig_lengths.contains(contig.name()) ? contig.name() : found->second;
-    const uint64_t length = contig_lengths.at(name);
-    // hg19 and GRCh37 differ in their mitochondrial sequence alone.
-    if (length == contig.length() || contig.name() == "chrM" || name == "chrM") continue;
+    const std::string name = finder.find_name(contig.name());
+    if (name.empty() || contig.length() == 0 || lengths.at(name) == contig.length()) continue;
+    // hg19 and GRCh37 differ in their mitochondrial sequence alone, and XY is a part of X.
+    const std::string form = normalize_contig_name(name);
+    if (contig.name() == "chrM" || name == "chrM" || form != normalize_contig_name(contig.name()))
+      continue;
     return make_error(ErrorCode::kFailedPrecondition,
                       "it is of another assembly: it gives {} length={}, but the store "
                       "has length={}",
-                      name, length, contig.length());
+                      name, lengths.at(name), contig.length());
   }
   return {};
 }
 
-Status check_assembly_name(const std::string& name, std::span<const proto::Contig> store_contigs) {
-  std::map<std::string, uint64_t> store_lengths;
-  for (const proto::Contig& contig : store_contigs) {
-    if (contig.length() != 0) store_lengths[normalize_contig_name(contig.name())] = contig.length();
-  }
-  for (const std::string_view known_name : {"GRCh37", "GRCh38"}) {
-    for (const Chromosome& chromosome : list_chromosomes(known_name)) {
-      const auto stored = store_lengths.find(normalize_contig_name(std::string(chromosome.name)));
-      if (stored == store_lengths.end()) continue;
-      if ((stored->second == chromosome.length) == (name == known_name)) continue;
+Status check_stated_names(const KnownLength& known, const std::set<std::string>& stated_names,
+                          const KnownLength& store_known,
+                          const std::set<std::string>& store_names) {
+  const auto list_names = [](const KnownLength& length, const std::set<std::string>& names) {
+    return length.contig == nullptr ? names : std::set{std::string(length.assembly_name)};
+  };
+  for (const std::string& name : list_names(known, stated_names)) {
+    for (const std::string& store_name : list_names(store_known, store_names)) {
+      if (name == store_name) continue;
+      const std::string store_evidence =
+          store_known.contig == nullptr
+              ? "the batches' headers state " + store_name
+              : fmt::format("the store's chromosome {} has length={}, as in {}",
+                            normalize_contig_name(store_known.contig->name()),
+                            store_known.contig->length(), store_name);
+      if (known.contig != nullptr) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "its contig lengths are of another assembly: {}, but {}", name,
+                          store_evidence);
+      }
       return make_error(ErrorCode::kFailedPrecondition,
-                        "its text or file name states the assembly {}, but the store's chromosome "
-                        "{} has length={}, {} in {}; convert the coordinates, or correct that name",
-                        name, chromosome.name, stored->second, name == known_name ? "unlike" : "as",
-                        known_name);
+                        "its text or file name states the assembly {}, but {}; convert the "
+                        "coordinates, or correct that name",
+                        name, store_evidence);
     }
-  }
-  return {};
-}
-
-Status check_header_assembly(const StatedAssembly& assembly, const std::string& store_name) {
-  if (!assembly.contig_lengths.empty()) {
-    std::vector<proto::Contig> contigs;
-    for (const auto& [name, length] : assembly.contig_lengths) {
-      contigs.emplace_back().set_name(name);
-      contigs.back().set_length(length);
-    }
-    if (check_assembly_name(store_name, contigs)) return {};
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "its contig lengths are of another assembly than {}, which the batches' "
-                      "headers state",
-                      store_name);
-  }
-  for (const std::string& name : assembly.names) {
-    if (name == store_name) continue;
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "its text or file name states the assembly {}, but the batches' headers "
-                      "state {}; convert the coordinates, or correct that name",
-                      name, store_name);
   }
   return {};
 }
@@ -85,18 +85,40 @@ std::set<std::string> find_header_assemblies(std::string_view header_text) {
     const std::string_view rest = header_text.substr(offset + prefix.size());
     names.merge(find_assembly_names(rest.substr(0, rest.find('\n'))));
   }
+  if (names.size() > 1) names.clear();
   return names;
+}
+
+bool has_known_length(std::span<const proto::Contig> contigs) {
+  return find_known_length(contigs).contig != nullptr;
 }
 
 Status check_assembly(const StatedAssembly& assembly, std::span<const proto::Contig> store_contigs,
                       const std::set<std::string>& store_names) {
-  if (store_names.size() == 1 && std::ranges::none_of(store_contigs, &proto::Contig::length))
-    return check_header_assembly(assembly, *store_names.begin());
-  if (!assembly.contig_lengths.empty())
-    return check_contig_lengths(assembly.contig_lengths, store_contigs);
-  for (const std::string& name : assembly.names)
-    FIDELIS_TRY(check_assembly_name(name, store_contigs));
-  return {};
+  if (assembly.is_empty()) return {};
+  std::vector<proto::Contig> contigs;
+  for (const auto& [name, length] : assembly.contig_lengths) {
+    contigs.emplace_back().set_name(name);
+    contigs.back().set_length(length);
+  }
+  const KnownLength known = find_known_length(contigs);
+  const KnownLength store_known = find_known_length(store_contigs);
+  // Where only one side has true lengths, the other's may be PLINK's.
+  if (known.assembly_name.empty() == store_known.assembly_name.empty())
+    FIDELIS_TRY(check_contig_lengths(contigs, store_contigs));
+  return check_stated_names(known, assembly.names, store_known, store_names);
+}
+
+Status check_batch_assembly(const proto::Manifest& manifest,
+                            std::span<const proto::Contig> store_contigs,
+                            const std::set<std::string>& store_names) {
+  const std::vector<proto::Contig> contigs(manifest.contigs().begin(), manifest.contigs().end());
+  const std::set<std::string> names = find_header_assemblies(manifest.header_text());
+  // An earlier release may have mixed assemblies. A batch of any of them changes nothing.
+  if (store_names.size() > 1 && std::ranges::includes(store_names, names)) return {};
+  const Status status = check_stated_names(find_known_length(contigs), names,
+                                           find_known_length(store_contigs), store_names);
+  return status ? status : status.get_error().add_context("the batch's header");
 }
 
 }  // namespace fidelis

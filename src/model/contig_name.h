@@ -1,15 +1,79 @@
 #pragma once
 
-#include <locale>
+#include <cstdint>
+#include <map>
+#include <set>
+#include <span>
 #include <string>
+#include <vector>
 
+#include "proto/manifest.pb.h"
+
+/// Decides which names are one contig (docs/reference/querying.md).
 namespace fidelis {
 
-/// Gives the UCSC and the Ensembl name of a contig one form: chr17 and 17, chrM and MT.
-inline std::string normalize_contig_name(std::string name) {
-  for (char& character : name) character = std::tolower(character, std::locale::classic());
-  if (name.starts_with("chr")) name.erase(0, 3);
-  return name == "mt" ? "m" : name;
-}
+/// Gives the names of a contig one form, such as "17", "x" or "m", whatever their case, "chr"
+/// prefix and leading zeros. It also knows the RefSeq accessions of human chromosomes, but not
+/// PLINK's codes, whose meaning depends on the other contigs.
+std::string normalize_contig_name(std::string_view name);
+
+/// Tells from the contigs of a header or store whether 23 to 26 are PLINK's codes for X, Y, XY and
+/// MT, or another species' autosomes.
+class ContigNaming {
+ public:
+  ContigNaming() = default;
+  explicit ContigNaming(const auto& contigs) {
+    for (const proto::Contig& contig : contigs) add_contig(contig.name(), contig.length());
+  }
+
+  /// `length` is 0 if it is unknown.
+  void add_contig(std::string_view name, uint64_t length);
+
+  /// As normalize_contig_name(), with the codes, for one of the added contigs.
+  std::string normalize_name(std::string_view name) const;
+  /// Whether the contigs show that their species has over 22 autosomes.
+  bool has_more_autosomes() const { return has_more_autosomes_; }
+
+  /// Whether the meaning of a result of normalize_contig_name() depends on the other contigs.
+  static bool may_be_code(std::string_view normal_form);
+
+ private:
+  bool has_more_autosomes_ = false;
+  bool has_named_sex_chromosome_ = false;
+  /// Whether 23 has the length of a human chrX, and 26 that of a mitochondrion.
+  bool has_x_length_ = false;
+  bool has_mitochondrial_length_ = false;
+};
+
+/// The result refers to `manifest`.
+std::set<std::string_view> list_contigs_with_records(const proto::Manifest& manifest);
+
+/// Returns those of a store's `contigs` that have no records in `manifests`, while another spelling
+/// has. bcftools declares both if a file's records and header differ.
+std::set<std::string> list_unused_spellings(std::span<const proto::Contig> contigs,
+                                            std::span<const proto::Manifest* const> manifests);
+
+/// Finds a store's contigs by the names of a query or file. `contigs` must outlive it.
+class ContigFinder {
+ public:
+  explicit ContigFinder(const auto& contigs) : naming_(contigs) {
+    for (const proto::Contig& contig : contigs)
+      contigs_[naming_.normalize_name(contig.name())].push_back(&contig);
+  }
+
+  /// Returns the store's spelling, or "". That is `name` if the store has it.
+  std::string find_name(std::string_view name) const;
+  /// Returns every contig that may have records of the chromosome: each spelling that an earlier
+  /// release accepted, and for X the pseudoautosomal contigs XY, PAR1 and PAR2.
+  std::vector<std::string> list_names(std::string_view name) const;
+
+ private:
+  std::span<const proto::Contig* const> get_contigs(std::string_view normal_form) const;
+  std::span<const proto::Contig* const> find_spellings(std::string_view name) const;
+
+  ContigNaming naming_;
+  /// By normal form.
+  std::map<std::string, std::vector<const proto::Contig*>, std::less<>> contigs_;
+};
 
 }  // namespace fidelis

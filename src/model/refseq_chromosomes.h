@@ -16,7 +16,7 @@ struct Chromosome {
 /// GTF files, unlike its GFF3 files, give neither its name nor its length.
 std::optional<Chromosome> find_refseq_chromosome(std::string_view accession);
 
-/// Returns the nuclear chromosomes of "GRCh37" or "GRCh38", and none for another assembly.
+/// Returns chromosomes 1 to 22, X and Y of "GRCh37" or "GRCh38", and none for another assembly.
 std::vector<Chromosome> list_chromosomes(std::string_view assembly_name);
 
 }  // namespace fidelis

@@ -5,6 +5,7 @@
 
 #include "catalog/batch_compatibility.h"
 #include "catalog/withdrawal.h"
+#include "model/annotation_assembly.h"
 
 namespace fidelis {
 namespace {
@@ -67,6 +68,8 @@ Status check_batch_conflicts(const proto::Manifest& manifest, const CatalogSnaps
                              const MatrixIndex& index) {
   const BatchSet& stored = *FIDELIS_TRY(index.get_batch_set(""));
   FIDELIS_TRY(check_definitions(manifest, stored.contigs, stored.format_keys, stored.info_keys));
+  FIDELIS_TRY(check_contig_spellings(manifest));
+  FIDELIS_TRY(check_batch_assembly(manifest, stored.contigs, list_assembly_names(stored)));
   return check_samples(manifest, snapshot, index);
 }
 

@@ -10,6 +10,7 @@
 #include "catalog/catalog_keys.h"
 #include "catalog/restripe_state.h"
 #include "model/annotation_assembly.h"
+#include "model/contig_name.h"
 #include "proto/coordinator.pb.h"
 
 namespace fidelis {
@@ -77,6 +78,14 @@ MergedContigs merge_contigs(std::span<const IndexedBatch* const> batches,
     }
   }
   restore_contig_order(density, contig_indexes, list.contigs);
+  // A query of such a name would return no rows, and a later batch could split the chromosome.
+  std::vector<const proto::Manifest*> manifests;
+  manifests.reserve(batches.size());
+  for (const IndexedBatch* batch : batches) manifests.push_back(&*batch->manifest);
+  const std::set<std::string> unused_names = list_unused_spellings(list.contigs, manifests);
+  for (const std::string& name : unused_names) list.names.erase(name);
+  std::erase_if(list.contigs,
+                [&](const proto::Contig& contig) { return unused_names.contains(contig.name()); });
   proto::PlanScanResponse response;
   response.mutable_contigs()->Assign(list.contigs.begin(), list.contigs.end());
   list.serialized_contigs = response.SerializeAsString();
@@ -321,7 +330,7 @@ Result<std::shared_ptr<const MatrixIndex>> MatrixIndexCache::get_index(
 std::set<std::string> list_assembly_names(const BatchSet& set) {
   std::set<std::string> names;
   // check_assembly() then ignores the names, so a query need not search every header.
-  if (std::ranges::any_of(set.contigs, &proto::Contig::length)) return names;
+  if (has_known_length(set.contigs)) return names;
   for (const IndexedBatch* batch : set.batches)
     names.merge(find_header_assemblies(batch->manifest->header_text()));
   return names;

@@ -1,33 +1,10 @@
 #include "query/selection/variant_selection.h"
 
-#include <set>
-
-#include "formats/tables/text_lines.h"
 #include "formats/tables/variant_table.h"
+#include "model/contig_name.h"
 
 namespace fidelis {
 namespace {
-
-/// Returns the store's spelling of a contig, or "". PLINK numbers the last chromosomes, and names
-/// the pseudoautosomal regions.
-std::string find_store_contig(const std::set<std::string>& store_names, const std::string& name) {
-  static const std::map<std::string, std::string> kAliases = {
-      {"23", "X"},   {"24", "Y"},   {"25", "X"}, {"26", "MT"}, {"XY", "X"},
-      {"PAR1", "X"}, {"PAR2", "X"}, {"M", "MT"}, {"MT", "MT"}};
-  std::string code = convert_to_lower_case(name).starts_with("chr") ? name.substr(3) : name;
-  // pandas writes a numeric column with missing values as floats.
-  if (code.ends_with(".0")) code.resize(code.size() - 2);
-  std::vector<std::string> candidates = {name, code, "chr" + code};
-  // In another species, 23 is an autosome.
-  if (const auto alias = kAliases.find(code); alias != kAliases.end()) {
-    candidates.insert(candidates.end(), {alias->second, "chr" + alias->second});
-    if (alias->second == "MT") candidates.insert(candidates.end(), {"M", "chrM"});
-  }
-  for (const std::string& candidate : candidates) {
-    if (store_names.contains(candidate)) return candidate;
-  }
-  return "";
-}
 
 Result<StatedAssembly> read_entries(const Selection& selection, VariantList& list) {
   if (selection.variants_file && (selection.variant_names || selection.variants_frame)) {
@@ -89,9 +66,8 @@ void select_variants(const std::shared_ptr<VariantQuery>& query,
                      const google::protobuf::RepeatedPtrField<proto::Contig>& contigs,
                      ScanRequest& request) {
   query->regions = request.regions;
-  std::set<std::string> store_names;
-  for (const proto::Contig& contig : contigs) store_names.insert(contig.name());
-  query->list.index_patterns(std::bind_front(find_store_contig, std::cref(store_names)));
+  const ContigFinder finder(contigs);
+  query->list.index_patterns(std::bind_front(&ContigFinder::find_name, &finder));
   if (!query->list.has_plain_ids()) request.regions = list_positions(*query);
   request.variant_query = query;
   request.includes_all_sites = true;

@@ -1,0 +1,156 @@
+#include "model/contig_name.h"
+
+#include <algorithm>
+#include <charconv>
+#include <locale>
+#include <unordered_map>
+#include <utility>
+
+#include "model/assembly_lengths.h"
+#include "model/refseq_chromosomes.h"
+
+namespace fidelis {
+namespace {
+
+constexpr uint64_t kFirstCode = 23;
+constexpr std::string_view kCodedNames[] = {"x", "y", "xy", "m"};
+constexpr uint64_t kLastCode = kFirstCode + std::size(kCodedNames) - 1;
+/// PLINK writes the last position + 1 as a length. These bound that of Y, of XY with only PAR1, and
+/// of MT. XY with PAR2 is longer than kMaxAutosomeLength.
+constexpr uint64_t kMaxCodedLengths[] = {UINT64_MAX, 62'500'000, 3'000'000, 1'000'000};
+constexpr uint64_t kMaxAutosomeLength = 150'000'000;
+
+/// Returns 0 unless `text` is a number.
+uint64_t parse_number(std::string_view text) {
+  uint64_t number = 0;
+  return std::from_chars(text.begin(), text.end(), number).ptr == text.end() ? number : 0;
+}
+
+std::string decode_name(std::string_view normal_form) {
+  if (!ContigNaming::may_be_code(normal_form)) return std::string(normal_form);
+  return std::string(kCodedNames[parse_number(normal_form) - kFirstCode]);
+}
+
+}  // namespace
+
+std::string normalize_contig_name(std::string_view name) {
+  std::string form(name);
+  for (char& character : form) character = std::tolower(character, std::locale::classic());
+  if (form.starts_with("nc_")) {
+    const uint64_t number = parse_number(std::string_view(form).substr(3, form.find('.') - 3));
+    // The rCRS, and the mitochondrion of hg19.
+    if (number == 12920 || number == 1807) return "m";
+    if (number >= 1 && number <= 24) return decode_name(std::to_string(number));
+  }
+  if (form.starts_with("chr")) form.erase(0, 3);
+  if (form.size() == 2 && form[0] == '0' && parse_number(form) != 0) form.erase(0, 1);
+  return form == "mt" ? "m" : form;
+}
+
+bool ContigNaming::may_be_code(std::string_view normal_form) {
+  const uint64_t number = normal_form.size() == 2 ? parse_number(normal_form) : 0;
+  return number >= kFirstCode && number <= kLastCode;
+}
+
+void ContigNaming::add_contig(std::string_view name, uint64_t length) {
+  const std::string form = normalize_contig_name(name);
+  const uint64_t number = parse_number(form);
+  has_named_sex_chromosome_ |= form == "x" || form == "y" || form == "z" || form == "w";
+  has_more_autosomes_ |= number > kLastCode;
+  if (!may_be_code(form)) return;
+  has_more_autosomes_ |=
+      length > kMaxCodedLengths[number - kFirstCode] && length < kMaxAutosomeLength;
+  has_x_length_ |= number == kFirstCode && !find_length_assembly("x", length).empty();
+  has_mitochondrial_length_ |=
+      number == kLastCode && length != 0 && length <= kMaxCodedLengths[kLastCode - kFirstCode];
+}
+
+std::string ContigNaming::normalize_name(std::string_view name) const {
+  const std::string form = normalize_contig_name(name);
+  const bool is_code =
+      has_x_length_ ||
+      (!has_more_autosomes_ &&
+       (!has_named_sex_chromosome_ || (has_mitochondrial_length_ && decode_name(form) == "m")));
+  return is_code ? decode_name(form) : form;
+}
+
+std::set<std::string_view> list_contigs_with_records(const proto::Manifest& manifest) {
+  std::set<std::string_view> names;
+  for (const proto::SiteGroup& group : manifest.site_groups()) {
+    for (const proto::SiteSpan& span : group.spans()) {
+      if (std::cmp_less(span.contig_index(), manifest.contigs_size()))
+        names.insert(manifest.contigs(static_cast<int>(span.contig_index())).name());
+    }
+  }
+  return names;
+}
+
+std::set<std::string> list_unused_spellings(std::span<const proto::Contig> contigs,
+                                            std::span<const proto::Manifest* const> manifests) {
+  const ContigNaming naming(contigs);
+  std::unordered_map<std::string, std::vector<std::string_view>> spellings;
+  for (const proto::Contig& contig : contigs)
+    spellings[naming.normalize_name(contig.name())].push_back(contig.name());
+  // chrM and MT can be different sequences.
+  std::erase_if(spellings,
+                [](const auto& entry) { return entry.second.size() == 1 || entry.first == "m"; });
+  if (spellings.empty()) return {};
+  std::set<std::string_view> used_names;
+  for (const proto::Manifest* manifest : manifests)
+    used_names.merge(list_contigs_with_records(*manifest));
+  const auto is_used = [&](std::string_view name) { return used_names.contains(name); };
+  std::set<std::string> unused_names;
+  for (const auto& [form, names] : spellings) {
+    if (std::ranges::none_of(names, is_used)) continue;
+    for (const std::string_view name : names) {
+      if (!is_used(name)) unused_names.emplace(name);
+    }
+  }
+  return unused_names;
+}
+
+std::span<const proto::Contig* const> ContigFinder::get_contigs(
+    std::string_view normal_form) const {
+  const auto found = contigs_.find(normal_form);
+  return found == contigs_.end() ? std::span<const proto::Contig* const>() : found->second;
+}
+
+std::span<const proto::Contig* const> ContigFinder::find_spellings(std::string_view name) const {
+  std::string form = normalize_contig_name(name);
+  // pandas writes a numeric column with missing values as floats.
+  if (form.ends_with(".0") && !contigs_.contains(form)) form.resize(form.size() - 2);
+  if (!contigs_.contains(form) && !naming_.has_more_autosomes()) form = decode_name(form);
+  if (!contigs_.contains(form) && (form == "par1" || form == "par2")) form = "xy";
+  if (!contigs_.contains(form) && form == "xy") form = "x";
+  const std::span<const proto::Contig* const> contigs = get_contigs(form);
+  // An accession also states the assembly.
+  const std::optional<Chromosome> chromosome = find_refseq_chromosome(name);
+  if (!chromosome || contigs.empty() || contigs[0]->name() == name) return contigs;
+  const uint64_t length = contigs[0]->length();
+  const bool is_same_sequence = length == 0 || length == chromosome->length ||
+                                (form != "m" && find_length_assembly(form, length).empty());
+  return contigs.first(is_same_sequence ? contigs.size() : 0);
+}
+
+std::string ContigFinder::find_name(std::string_view name) const {
+  const std::span<const proto::Contig* const> contigs = find_spellings(name);
+  if (contigs.empty()) return "";
+  return std::ranges::count(contigs, name, &proto::Contig::name) != 0 ? std::string(name)
+                                                                      : contigs[0]->name();
+}
+
+std::vector<std::string> ContigFinder::list_names(std::string_view name) const {
+  const std::string form = naming_.normalize_name(name);
+  const std::span<const proto::Contig* const> contigs = find_spellings(name);
+  // chrM and MT can be different sequences.
+  if (form == "m" && !contigs.empty()) return {find_name(name)};
+  std::vector<std::string> names;
+  for (const proto::Contig* contig : contigs) names.push_back(contig->name());
+  if (form != "x") return names;
+  for (const std::string_view part : {"xy", "par1", "par2"}) {
+    for (const proto::Contig* contig : get_contigs(part)) names.push_back(contig->name());
+  }
+  return names;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,113 @@
+"""Which names are one contig, and which assembly a store has."""
+
+import pytest
+
+from harness.vcf_text import format_contig, format_vcf
+
+pytestmark = pytest.mark.shares_cluster
+
+GRCH38_LENGTHS = {"1": 248_956_422, "17": 83_257_441, "X": 156_040_895}
+
+
+@pytest.fixture
+def ingest_records(cluster, tmp_path):
+    """Each record is "CHROM POS CALL...", of the allele A>G. `contigs` maps names to lengths."""
+
+    def ingest(name, contigs, records, *options, header_lines=(), check=True):
+        rows = [record.split() for record in records]
+        samples = [f"{name}{index}" for index in range(len(rows[0]) - 2)]
+        lines = [" ".join([*row[:2], ". A G . . . GT", *row[2:]]) for row in rows]
+        contig_lines = [format_contig(*contig) for contig in contigs.items()]
+        path = tmp_path / f"{name}.vcf"
+        path.write_text(format_vcf(header_lines, samples, lines, contig_lines=contig_lines))
+        return cluster.run_command("ingest", f"--batch={name}", *options, path, check=check)
+
+    return ingest
+
+
+def list_columns(cluster, indexes, *arguments):
+    lines = cluster.run_command(*arguments, "-H").stdout.splitlines()
+    return [" ".join(line.split("\t")[index] for index in indexes) for line in lines]
+
+
+def import_genes(cluster, tmp_path, text):
+    (tmp_path / "genes.bed").write_text(text)
+    cluster.run_command("genes", "import", tmp_path / "genes.bed")
+
+
+def test_declared_spelling_without_records_is_ignored(cluster, tmp_path, ingest_records):
+    """Regression test for W119."""
+    contigs = {"17": GRCH38_LENGTHS["17"], "chr17": None}
+    ingest_records("a", contigs, ["chr17 100 0/1"])
+    ingest_records("b", contigs, ["chr17 100 1/1"])
+    import_genes(cluster, tmp_path, "17\t50\t150\tGENE\n")
+    for option in ("--gene=GENE", "--variants=17:100:A:G"):
+        assert list_columns(cluster, [0, 1, 9, 10], "view", option) == ["chr17 100 0/1 1/1"]
+    assert '"chr17"' in cluster.run_command("view", "-r17", check=False).stderr
+    for declared in (contigs, {"17": None}):
+        result = ingest_records("c", declared, ["17 100 0/1"], check=False)
+        assert 'is named "chr17"' in result.stderr
+
+
+def test_no_name_splits_a_chromosome(ingest_records):
+    """Regression test for W120."""
+    length = GRCH38_LENGTHS["X"]
+    result = ingest_records("a", {"X": None, "chrX": None}, ["X 1 0/1", "chrX 2 0/1"], check=False)
+    assert "one chromosome" in result.stderr
+    ingest_records("a", {"X": length, "MT": None}, ["X 5000000 0/1"])
+    for name in ("23", "NC_000023.11", "chr23"):
+        result = ingest_records("b", {name: length}, [f"{name} 5000000 0/1"], check=False)
+        assert 'is named "X"' in result.stderr
+    assert 'is named "MT"' in ingest_records("b", {"26": None}, ["26 1 1"], check=False).stderr
+
+
+def test_stated_assembly_holds_for_batches_and_files(cluster, tmp_path, ingest_records):
+    """Regression test for W121 and W122. The length of chrM identifies no assembly."""
+    ingest_records("a", {"chr1": None}, ["chr1 100 0/1"], header_lines=["##reference=GRCh38.fa"])
+    ingest_records("b", {"chrM": 16569}, ["chrM 100 1"])
+    for contigs, lines in (({"chr1": None}, ["##reference=hg19.fa"]), ({"chr1": 249_250_621}, [])):
+        result = ingest_records("c", contigs, ["chr1 200 0/1"], header_lines=lines, check=False)
+        assert "GRCh37" in result.stderr and result.returncode == 1
+    weights = "effect_allele effect_weight hm_chr hm_pos\nG 1 1 100\n"
+    for command, option, name, text in (
+        ("count", "-R", "targets.{}.bed", "chr1\t0\t1000\n"),
+        ("score", "--weights", "PGS1_hmPOS_{}.txt", weights),
+    ):
+        for assembly, expected_code in (("GRCh37", 1), ("GRCh38", 0)):
+            path = tmp_path / name.format(assembly)
+            path.write_text(text)
+            result = cluster.run_command(command, option, path, check=False)
+            assert result.returncode == expected_code, result.stderr
+
+
+def test_length_of_no_known_assembly_proves_nothing(cluster, tmp_path, ingest_records):
+    """Regression test for D79. PLINK writes the last position + 1."""
+    ingest_records("a", {"1": 101}, ["1 100 0/1"])
+    (tmp_path / "a.hg38.bed").write_text("1\t0\t1000\n")
+    (tmp_path / "a.vcf").write_text(
+        f"##fileformat=VCFv4.2\n{format_contig('1', GRCH38_LENGTHS['1'])}\n1\t100\t.\tA\tG\n"
+    )
+    for name in ("a.hg38.bed", "a.vcf"):
+        assert list_columns(cluster, [1], "count", "-R", tmp_path / name) == ["100"]
+    # That of T2T-CHM13.
+    ingest_records("b", {"2": 242_696_752}, ["2 100 0/1"])
+    result = cluster.run_command("count", "-R", tmp_path / "a.hg38.bed", check=False)
+    assert "as in T2T-CHM13" in result.stderr
+
+
+def test_listed_contig_is_mapped_or_reported(cluster, ingest_records):
+    """Regression test for W123."""
+    ingest_records("a", {"chr2": None, "23": None}, ["chr2 100 0/1", "23 100 0/1"])
+    for names, contig in ((["02", "Chr2", "NC_000002.12"], "chr2"), (["X", "chrx"], "23")):
+        for name in names:
+            options = ["-r", contig, f"--variants={name}:100:A:G"]
+            assert list_columns(cluster, [0], "count", *options) == [contig]
+    result = cluster.run_command("count", "-rchr2", "--variants=two:100:A:G", check=False)
+    assert "in no batch" in result.stderr
+
+
+def test_gene_includes_the_pseudoautosomal_contig(cluster, tmp_path, ingest_records):
+    """Regression test for W125."""
+    ingest_records("a", {"23": None, "25": None}, ["23 650000 0/1", "25 630000 0/1"])
+    import_genes(cluster, tmp_path, "chrX\t624343\t659411\tSHOX\n")
+    assert list_columns(cluster, [0, 1], "count", "--gene=SHOX") == ["23 650000", "25 630000"]
