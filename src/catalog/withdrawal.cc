@@ -59,7 +59,8 @@ void redact_ploidies(const proto::BatchRecord& record, const proto::Manifest& ma
     exceptions.erase(std::remove_if(exceptions.begin(), exceptions.end(), is_withdrawn),
                      exceptions.end());
     const auto contig = contigs.find(zone.contig());
-    const PloidyZones zones(zone.contig(), contig == contigs.end() ? 0 : contig->second->length());
+    const PloidyZones zones(zone.contig(), contig == contigs.end() ? 0 : contig->second->length(),
+                            manifest.contigs());
     const uint8_t default_ploidy = zones.get_default_ploidy(zones.find_zone(zone.start()));
     if (auto compacted = compact_zone(std::move(zone), default_ploidy)) {
       *redacted_zones.Add() = std::move(*compacted);

@@ -174,10 +174,10 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
     const int previous_count = response.intervals_size();
     for (const proto::Interval& interval : found->second) {
       if (table->has_joined_copies) FIDELIS_TRY(check_single_copy(name, interval));
-      for (const std::string& contig : finder.list_names(interval.contig())) {
-        if (!is_assembly_accepted && is_human_chromosome(batches, contig))
+      for (const proto::Contig* contig : finder.list_contigs(interval.contig())) {
+        if (!is_assembly_accepted && is_human_chromosome(batches, contig->name()))
           return make_unverified_error("it may be of another assembly than the store");
-        (*response.add_intervals() = interval).set_contig(contig);
+        (*response.add_intervals() = interval).set_contig(contig->name());
       }
     }
     if (!table->is_confirmed && table->possibly_joined_names.contains(found->first)) {

@@ -87,6 +87,8 @@ struct ScanRequest {
   /// The FORMAT keys of a mask whose result depends on whether a record has them. The scan omits
   /// them after a withdrawal even if it does not read them, and sets ScanBatch::removed_fields.
   std::vector<std::string> mask_field_names;
+  /// For the audit log: the FORMAT keys that a mask may read besides `field_names`.
+  std::vector<std::string> audited_field_names;
   /// Returns each GT cell as one int8, as PLINK 2 does: its number of non-REF alleles, or
   /// kMissingAlternateCount. `field_names` must be only GT.
   bool returns_alternate_counts = false;

@@ -57,6 +57,8 @@ Status check_callable_contigs(const proto::Manifest& declaration,
 
 Status BatchProfile::add_records(const InputRecords& records) {
   contigs_.insert(contigs_.end(), records.new_contigs.begin(), records.new_contigs.end());
+  for (const HeaderContig& contig : records.new_contigs)
+    naming_.add_contig(contig.name, contig.length);
   proto::Manifest header;
   for (const HeaderKey& key : records.format_keys) header.add_format_keys()->set_name(key.name);
   schema_ = make_record_schema(header);
@@ -74,7 +76,7 @@ void BatchProfile::close_tracker() {
 Status BatchProfile::add_block(const RecordBlock& block) {
   const uint32_t contig_index = block.sites.contig_index;
   const uint32_t sample_count = block.cells.sample_count;
-  const PloidyZones zones(contigs_[contig_index].name, contigs_[contig_index].length);
+  const PloidyZones zones(contigs_[contig_index].name, contigs_[contig_index].length, naming_);
   PloidyTracker* tracker = nullptr;
   schema_.span_keys = block.span_keys;
   sample_phases_.resize(sample_count);
@@ -194,8 +196,8 @@ void merge_part_profiles(std::span<const proto::PartDescription> parts, proto::M
     for (const proto::PloidyCounts& counts : part.ploidy_counts()) {
       // A part that lacks the length of chrX has cut each of its zones into several.
       const proto::Contig& contig = manifest.contigs().at(static_cast<int>(counts.contig_index()));
-      const PositionRange zone =
-          PloidyZones(contig.name(), contig.length()).find_zone(counts.zone_start());
+      const PositionRange zone = PloidyZones(contig.name(), contig.length(), manifest.contigs())
+                                     .find_zone(counts.zone_start());
       counts_by_zone[{counts.contig_index(), zone.start}].push_back(&counts);
     }
   }
@@ -207,7 +209,7 @@ void merge_part_profiles(std::span<const proto::PartDescription> parts, proto::M
   }
   for (auto& [key, zone_counts] : counts_by_zone) {
     const proto::Contig& contig = manifest.contigs().at(key.first);
-    const PloidyZones zones(contig.name(), contig.length());
+    const PloidyZones zones(contig.name(), contig.length(), manifest.contigs());
     PloidyTracker tracker(zones, zones.find_zone(key.second), manifest.sample_names_size());
     std::ranges::sort(zone_counts, {}, &proto::PloidyCounts::first_position);
     for (const proto::PloidyCounts* counts : zone_counts) tracker.add_counts(*counts);

@@ -51,6 +51,7 @@ class BatchProfile {
   std::string sample_phases_;
   std::map<std::string, std::set<int64_t>> structural_starts_;
   std::vector<HeaderContig> contigs_;
+  ContigNaming naming_;
   RecordSchema schema_;
   /// Only the current zone has a tracker, because that takes several bytes per sample.
   std::map<ZoneKey, proto::PloidyCounts> ploidy_counts_;

@@ -19,10 +19,10 @@ std::map<std::string, std::string> list_known_ploidies(
     const bool is_known =
         zone.ploidies().find_first_not_of(static_cast<char>(kUnknownPloidy)) != std::string::npos;
     // A withdrawal removes a zone in which all remaining samples have the default.
-    if (is_known && PloidyZones(zone.contig(), 0).is_autosome()) continue;
+    if (is_known && PloidyZones(zone.contig(), 0, manifest.contigs()).is_autosome()) continue;
     const auto contig = contigs.find(zone.contig());
-    const PloidyZones borders(zone.contig(),
-                              contig == contigs.end() ? 0 : contig->second->length());
+    const PloidyZones borders(zone.contig(), contig == contigs.end() ? 0 : contig->second->length(),
+                              manifest.contigs());
     if (is_known && borders.get_default_ploidy(borders.find_zone(zone.start())) != kUnknownPloidy)
       continue;
     std::string& text = ranges_by_contig[zone.contig()];

@@ -131,7 +131,7 @@ bool BatchRules::block_passes_filters(const SiteBlock& sites, uint32_t site_inde
 }
 
 uint32_t MatrixPlan::count_contig_samples(std::string_view contig) const {
-  if (!PloidyZones(contig, 0).is_chromosome_y()) return sample_count;
+  if (!PloidyZones(contig, 0, contigs).is_chromosome_y()) return sample_count;
   uint32_t count = 0;
   for (const BatchRules& batch : batches) count += batch.ploidies.get_chromosome_y_sample_count();
   return count;
@@ -143,7 +143,7 @@ uint8_t MatrixPlan::find_uncalled_ploidy(uint32_t contig_index, int64_t position
   for (const BatchRules& batch : batches)
     ploidy = std::max(ploidy, batch.ploidies.find_max_ploidy(contig, position));
   if (ploidy != kUnknownPloidy) return ploidy;
-  return PloidyZones(contig.name(), 0).is_chromosome_y() ? 1 : 2;
+  return PloidyZones(contig.name(), 0, contigs).is_chromosome_y() ? 1 : 2;
 }
 
 bool MatrixPlan::has_block_lengths() const {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "matrix/allele.h"
-
 namespace fidelis {
 namespace {
 
@@ -29,14 +27,12 @@ constexpr auto kBordersOfAllAssemblies = [] {
 
 }  // namespace
 
-PloidyZones::PloidyZones(std::string_view contig_name, uint64_t contig_length) {
-  std::string name = convert_to_upper_case(contig_name);
-  if (name.starts_with("CHR")) name.erase(0, 3);
-  if (name == "X" || name == "23" || name.starts_with("NC_000023.")) kind_ = ContigKind::kX;
-  if (name == "Y" || name == "24" || name.starts_with("NC_000024.")) kind_ = ContigKind::kY;
-  if (name == "M" || name == "MT" || name.starts_with("NC_012920.")) {
-    kind_ = ContigKind::kMitochondrial;
-  }
+PloidyZones::PloidyZones(std::string_view contig_name, uint64_t contig_length,
+                         const ContigNaming& naming) {
+  const std::string name = naming.normalize_name(contig_name);
+  if (name == "x") kind_ = ContigKind::kX;
+  if (name == "y") kind_ = ContigKind::kY;
+  if (name == "m") kind_ = ContigKind::kMitochondrial;
   if (kind_ != ContigKind::kX) return;
   const Assembly* const assembly =
       std::ranges::find(kAssemblies, contig_length, &Assembly::chromosome_x_length);

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <ranges>
 #include <span>
 #include <string_view>
 
+#include "model/contig_name.h"
 #include "model/region_set.h"
 
 namespace fidelis {
@@ -14,7 +16,16 @@ inline constexpr uint8_t kUnknownPloidy = 0;
 /// pseudoautosomal regions (PARs), and any other contig nowhere.
 class PloidyZones {
  public:
-  PloidyZones(std::string_view contig_name, uint64_t contig_length);
+  /// `naming` decides whether a name such as "24" is PLINK's code.
+  PloidyZones(std::string_view contig_name, uint64_t contig_length,
+              const ContigNaming& naming = {});
+  /// `contigs` are all of the batch or the store. They are read only for such a name.
+  PloidyZones(std::string_view contig_name, uint64_t contig_length,
+              const std::ranges::range auto& contigs)
+      : PloidyZones(contig_name, contig_length,
+                    ContigNaming::may_be_code(normalize_contig_name(contig_name))
+                        ? ContigNaming(contigs)
+                        : ContigNaming()) {}
 
   PositionRange find_zone(int64_t position) const;
 

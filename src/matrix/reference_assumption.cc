@@ -5,9 +5,11 @@
 namespace fidelis {
 namespace {
 
-uint64_t find_contig_length(const proto::Manifest& manifest, std::string_view name) {
-  const auto contig = std::ranges::find(manifest.contigs(), name, &proto::Contig::name);
-  return contig == manifest.contigs().end() ? 0 : contig->length();
+/// An earlier release cut another species' autosomes 23 and 24 into the zones of chrX and chrY.
+bool is_obsolete_zone(const proto::PloidyZone& zone, const PloidyZones& zones) {
+  return zones.is_autosome() && ContigNaming::may_be_code(normalize_contig_name(zone.contig())) &&
+         (zone.start() != zones.find_zone(0).start ||
+          zone.ploidies().find(static_cast<char>(kUnknownPloidy)) != std::string::npos);
 }
 
 }  // namespace
@@ -31,26 +33,41 @@ ReferenceAssumption::ReferenceAssumption(std::shared_ptr<const proto::Manifest> 
       if (span.contig_index() >= has_records.size() || has_records[span.contig_index()]) continue;
       has_records[span.contig_index()] = true;
       const proto::Contig& stored = manifest_->contigs(static_cast<int>(span.contig_index()));
-      Contig contig{PloidyZones(stored.name(), stored.length())};
+      Contig contig{PloidyZones(stored.name(), stored.length(), manifest_->contigs())};
       if (!manifest_->callable_ranges().empty()) contig.callable_bounds.emplace();
       contigs_.emplace(stored.name(), std::move(contig));
     }
   }
-  for (const proto::ContigRanges& ranges : manifest_->callable_ranges()) {
-    auto contig = contigs_.find(ranges.contig());
-    if (contig == contigs_.end()) {
-      // Only the zones of chrX depend on the length.
-      PloidyZones zones(ranges.contig(), 0);
-      if (zones.is_chromosome_x())
-        zones = {ranges.contig(), find_contig_length(*manifest_, ranges.contig())};
-      contig =
-          contigs_.emplace(ranges.contig(), Contig{.zones = zones, .has_records = false}).first;
-    }
-    contig->second.callable_bounds.emplace(ranges.bounds().data(), ranges.bounds().size());
-  }
+  if (!manifest_->callable_ranges().empty()) add_callable_ranges();
   for (const proto::PloidyZone& zone : manifest_->ploidy_zones()) {
-    if (const auto contig = contigs_.find(zone.contig()); contig != contigs_.end()) {
+    const auto contig = contigs_.find(zone.contig());
+    if (contig != contigs_.end() && !is_obsolete_zone(zone, contig->second.zones))
       contig->second.recorded_zones.emplace(zone.start(), &zone);
+  }
+}
+
+void ReferenceAssumption::add_callable_ranges() {
+  std::vector<std::reference_wrapper<const proto::Contig>> chromosomes;
+  for (const proto::Contig& contig : manifest_->contigs()) {
+    if (contig.name().size() <= kMaxChromosomeNameSize || contigs_.contains(contig.name()))
+      chromosomes.emplace_back(contig);
+  }
+  const auto set_bounds = [&](std::string_view name, uint64_t length,
+                              const proto::ContigRanges& ranges) {
+    const Contig empty_contig{.zones = {name, length, chromosomes}, .has_records = false};
+    contigs_.try_emplace(name, empty_contig)
+        .first->second.callable_bounds.emplace(ranges.bounds().data(), ranges.bounds().size());
+  };
+  const ContigFinder finder(chromosomes);
+  // The ranges with the batch's own spelling come last, and replace any others.
+  for (const bool has_same_name : {false, true}) {
+    for (const proto::ContigRanges& ranges : manifest_->callable_ranges()) {
+      const std::vector<const proto::Contig*> found = finder.list_contigs(ranges.contig());
+      if (found.empty() && has_same_name) set_bounds(ranges.contig(), 0, ranges);
+      for (const proto::Contig* contig : found) {
+        if ((contig->name() == ranges.contig()) == has_same_name)
+          set_bounds(contig->name(), contig->length(), ranges);
+      }
     }
   }
 }

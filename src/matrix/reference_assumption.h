@@ -55,6 +55,8 @@ class ReferenceAssumption {
   const proto::Manifest& get_manifest() const { return *manifest_; }
 
  private:
+  /// Maps the contigs of `--callable` to those of the batch.
+  void add_callable_ranges();
   CallRange select_calls(const proto::PloidyZone& zone, PositionRange range,
                          int64_t position) const;
 

@@ -8,10 +8,10 @@ namespace fidelis {
 
 SamplePloidies::SamplePloidies(const proto::Manifest& manifest,
                                std::span<const uint32_t> sample_indexes)
-    : has_samples_(!sample_indexes.empty()) {
+    : manifest_(&manifest), has_samples_(!sample_indexes.empty()) {
   std::vector<bool> has_chromosome_y(sample_indexes.size(), !has_batch_profile(manifest));
   for (const proto::PloidyZone& zone : manifest.ploidy_zones()) {
-    const PloidyZones zones(zone.contig(), 0);
+    const PloidyZones zones(zone.contig(), 0, manifest.contigs());
     uint8_t& max_ploidy = max_ploidies_[{zone.contig(), zone.start()}];
     const bool needs_one_sample = zones.is_autosome() && zone.ploidies().size() == 1;
     for (size_t index = 0; index < sample_indexes.size(); ++index) {
@@ -28,7 +28,7 @@ SamplePloidies::SamplePloidies(const proto::Manifest& manifest,
 
 uint8_t SamplePloidies::find_max_ploidy(const proto::Contig& contig, int64_t position) const {
   if (!has_samples_) return kUnknownPloidy;
-  const PloidyZones zones(contig.name(), contig.length());
+  const PloidyZones zones(contig.name(), contig.length(), manifest_->contigs());
   const PositionRange zone = zones.find_zone(position);
   const auto recorded = max_ploidies_.find({contig.name(), zone.start});
   return recorded == max_ploidies_.end() ? zones.get_default_ploidy(zone) : recorded->second;

@@ -22,6 +22,7 @@ class SamplePloidies {
   uint32_t get_chromosome_y_sample_count() const { return chromosome_y_sample_count_; }
 
  private:
+  const proto::Manifest* manifest_;
   bool has_samples_;
   /// By contig and start of the zone.
   std::map<std::pair<std::string_view, int64_t>, uint8_t> max_ploidies_;

@@ -53,6 +53,7 @@ bool ContigNaming::may_be_code(std::string_view normal_form) {
 }
 
 void ContigNaming::add_contig(std::string_view name, uint64_t length) {
+  if (name.size() > kMaxChromosomeNameSize) return;
   const std::string form = normalize_contig_name(name);
   const uint64_t number = parse_number(form);
   has_named_sex_chromosome_ |= form == "x" || form == "y" || form == "z" || form == "w";
@@ -139,18 +140,19 @@ std::string ContigFinder::find_name(std::string_view name) const {
                                                                       : contigs[0]->name();
 }
 
-std::vector<std::string> ContigFinder::list_names(std::string_view name) const {
+std::vector<const proto::Contig*> ContigFinder::list_contigs(std::string_view name) const {
+  const std::span<const proto::Contig* const> spellings = find_spellings(name);
+  std::vector<const proto::Contig*> contigs(spellings.begin(), spellings.end());
   const std::string form = naming_.normalize_name(name);
-  const std::span<const proto::Contig* const> contigs = find_spellings(name);
-  // chrM and MT can be different sequences.
-  if (form == "m" && !contigs.empty()) return {find_name(name)};
-  std::vector<std::string> names;
-  for (const proto::Contig* contig : contigs) names.push_back(contig->name());
-  if (form != "x") return names;
-  for (const std::string_view part : {"xy", "par1", "par2"}) {
-    for (const proto::Contig* contig : get_contigs(part)) names.push_back(contig->name());
+  if (form == "m") {
+    // chrM and MT can be different sequences.
+    const std::string own_name = find_name(name);
+    std::erase_if(contigs, [&](const proto::Contig* contig) { return contig->name() != own_name; });
   }
-  return names;
+  if (form != "x") return contigs;
+  for (const std::string_view part : {"xy", "par1", "par2"})
+    std::ranges::copy(get_contigs(part), std::back_inserter(contigs));
+  return contigs;
 }
 
 }  // namespace fidelis

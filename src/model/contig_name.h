@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <ranges>
 #include <set>
 #include <span>
 #include <string>
@@ -11,6 +12,9 @@
 
 /// Decides which names are one contig (docs/reference/querying.md).
 namespace fidelis {
+
+/// That of "NC_000023.11". Most scaffolds have longer names.
+inline constexpr size_t kMaxChromosomeNameSize = 12;
 
 /// Gives the names of a contig one form, such as "17", "x" or "m", whatever their case, "chr"
 /// prefix and leading zeros. It also knows the RefSeq accessions of human chromosomes, but not
@@ -22,7 +26,7 @@ std::string normalize_contig_name(std::string_view name);
 class ContigNaming {
  public:
   ContigNaming() = default;
-  explicit ContigNaming(const auto& contigs) {
+  explicit ContigNaming(const std::ranges::range auto& contigs) {
     for (const proto::Contig& contig : contigs) add_contig(contig.name(), contig.length());
   }
 
@@ -56,7 +60,7 @@ std::set<std::string> list_unused_spellings(std::span<const proto::Contig> conti
 /// Finds a store's contigs by the names of a query or file. `contigs` must outlive it.
 class ContigFinder {
  public:
-  explicit ContigFinder(const auto& contigs) : naming_(contigs) {
+  explicit ContigFinder(const std::ranges::range auto& contigs) : naming_(contigs) {
     for (const proto::Contig& contig : contigs)
       contigs_[naming_.normalize_name(contig.name())].push_back(&contig);
   }
@@ -65,7 +69,7 @@ class ContigFinder {
   std::string find_name(std::string_view name) const;
   /// Returns every contig that may have records of the chromosome: each spelling that an earlier
   /// release accepted, and for X the pseudoautosomal contigs XY, PAR1 and PAR2.
-  std::vector<std::string> list_names(std::string_view name) const;
+  std::vector<const proto::Contig*> list_contigs(std::string_view name) const;
 
  private:
   std::span<const proto::Contig* const> get_contigs(std::string_view normal_form) const;

@@ -39,6 +39,18 @@ def test_audit_log_names_user_samples_regions_and_administration(cluster):
         assert find_entry(cluster, "admin", method)
 
 
+def test_mask_fields_and_freeze_listing_are_logged(cluster):
+    """Regression test for S85."""
+    user = add_user(cluster, "masking", "reader")
+    options = ["-r", "chr17:1-2", "--fields=GT", "--min-gq=30", "--absent-mask-field=mask"]
+    assert run_as(cluster, user, "view", *options).returncode == 0
+    assert {"GT", "GQ"} <= set(
+        find_entry(cluster, "masking", "PlanScanRequest")["request"]["field_names"]
+    )
+    assert run_as(cluster, user, "freeze", "list").returncode == 0
+    assert find_entry(cluster, "masking", "ListFreezesRequest")
+
+
 def test_writing_of_stripes_is_logged(cluster):
     attempt_id = find_entry(cluster, "admin", "CommitBatchRequest")["request"]["attempt_id"]
     stripe = find_entry(cluster, "admin", "RecordStripeRequest")["request"]["stripe"]

@@ -111,3 +111,34 @@ def test_gene_includes_the_pseudoautosomal_contig(cluster, tmp_path, ingest_reco
     ingest_records("a", {"23": None, "25": None}, ["23 650000 0/1", "25 630000 0/1"])
     import_genes(cluster, tmp_path, "chrX\t624343\t659411\tSHOX\n")
     assert list_columns(cluster, [0, 1], "count", "--gene=SHOX") == ["23 650000", "25 630000"]
+
+
+def test_plink_code_of_the_mitochondrion_counts_once(cluster, tmp_path, ingest_records):
+    """Regression test for W126."""
+    ingest_records("a", {"1": None, "26": 16569}, ["1 100 0/1", "26 73 1/1"])
+    (tmp_path / "weights.txt").write_text("1:100:A:G G 1\nMT:73:A:G G 10\n")
+    assert list_columns(cluster, [1, 2], "score", "--weights", tmp_path / "weights.txt") == ["3 11"]
+
+
+def test_callable_contig_may_have_another_spelling(cluster, tmp_path, ingest_records):
+    """Regression test for W124."""
+    (tmp_path / "callable.bed").write_text("1\t0\t1000\nX\t0\t9000000\nchr2\t0\t1000\n")
+    options = ["--unlisted=reference", "--callable", tmp_path / "callable.bed"]
+    contigs = dict.fromkeys(["1", "2", "23"])
+    ingest_records("a", contigs, ["1 100 0/1", "2 100 0/1", "23 5000000 0/1"], *options)
+    ingest_records("b", contigs, ["1 100 0/1", "2 200 0/1", "23 6000000 0/1"], *options)
+    assert list_columns(cluster, [5], "count") == ["4"] * 5
+
+
+def test_autosome_of_another_species_is_no_sex_chromosome(cluster, tmp_path, ingest_records):
+    """Regression test for W127. The lengths are those of cattle."""
+    contigs = {"23": 52_498_615, "24": 62_317_253, "26": 51_992_305, "X": 139_009_144}
+    names = ["23", "24", "26"]
+    ingest_records("a", contigs, [f"{name} 100 1/1" for name in names], "--unlisted=reference")
+    records = [f"{name} 200 0/1 ./. ./." for name in names]
+    ingest_records("b", contigs, records, "--unlisted=reference")
+    assert list_columns(cluster, [5], "count", "-r23:100,24:100,26:100") == ["8"] * 3
+    (tmp_path / "weights.txt").write_text("".join(f"{name}:100:A:G G 1\n" for name in names))
+    options = ["-sa0", "--weights", tmp_path / "weights.txt"]
+    assert list_columns(cluster, [1, 2], "score", *options) == ["6 6"]
+    cluster.run_command("view", "--batch=a", "-o", tmp_path / "a.pgen")

@@ -137,9 +137,10 @@ def test_callable_regions_must_name_a_contig_of_some_part(batch, tmp_path):
     batch.paths = [write_input(tmp_path / "1.vcf", ["5 A G . . GT 0/1"])]
     callable_path = tmp_path / "callable.bed"
     options = ["--unlisted=reference", "--callable", callable_path]
-    callable_path.write_text("1\t0\t9\n")
-    assert "name no contig" in batch.get_refusal(*batch.get_part_arguments(1), *options)
-    callable_path.write_text("NC_000001.11\t0\t9\n")
+    for name in ("1", "NC_000001.11"):
+        callable_path.write_text(f"{name}\t0\t9\n")
+        assert "name no contig" in batch.get_refusal(*batch.get_part_arguments(1), *options)
+    callable_path.write_text("CM000663.2\t0\t9\n")
     batch.ingest_part(1, *options)
     assert "name no contig" in batch.get_refusal("--commit")
 

@@ -58,12 +58,10 @@ void add_shard_options(const MatrixOptions& options, ScanRequest& request) {
   }
 }
 
-/// Returns ScanRequest::mask_field_names.
 std::vector<std::string> list_mask_field_names(const CallMask& mask) {
   std::vector<std::string> names;
   for (const MaskRule& rule : kMaskRules) {
-    // kMask gives the same calls for an absent field as for missing values.
-    if (!(mask.*rule.minimum) || mask.absent_field == AbsentMaskField::kMask) continue;
+    if (!(mask.*rule.minimum)) continue;
     for (const MaskRule::Field& field : rule.fields) names.emplace_back(field.name);
   }
   return names;
@@ -172,7 +170,10 @@ Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
   FIDELIS_CHECK(!request.variants || row_form == RowForm::kSplit);
   if (request.variants) request.add_info_keys(kAlleleKeyNames);
   add_shard_options(options, request);
-  request.mask_field_names = list_mask_field_names(options.mask);
+  request.audited_field_names = list_mask_field_names(options.mask);
+  // kMask gives the same calls for an absent field as for missing values.
+  if (options.mask.absent_field != AbsentMaskField::kMask)
+    request.mask_field_names = request.audited_field_names;
   if (options.filter_names) request.site_columns |= kSiteFilters;
   if (row_form == RowForm::kSplit || options.frequency_filter.is_active()) {
     request.site_columns |= kSiteAlleles | kSiteStructuralInfo;

@@ -14,7 +14,9 @@ namespace {
 /// Nearly every other record of a gVCF is a block.
 constexpr uint64_t kProbedSiteCount = 4096;
 
-bool is_autosome(const std::string& contig) { return PloidyZones(contig, 0).is_autosome(); }
+bool is_autosome(const proto::Manifest& manifest, const std::string& contig) {
+  return PloidyZones(contig, 0, manifest.contigs()).is_autosome();
+}
 
 /// Returns the whole of each autosome in `regions` that has records and is not in `zones`.
 RegionSet select_unmeasured_autosomes(const proto::Manifest& manifest,
@@ -27,7 +29,7 @@ RegionSet select_unmeasured_autosomes(const proto::Manifest& manifest,
   RegionSet::RangesByContig ranges;
   for (const uint32_t contig_index : contig_indexes) {
     const std::string& contig = manifest.contigs().at(static_cast<int>(contig_index)).name();
-    if (!is_autosome(contig) || zones.contains(contig)) continue;
+    if (!is_autosome(manifest, contig) || zones.contains(contig)) continue;
     if (!regions || !regions->get_ranges(contig).empty()) ranges[contig].emplace_back();
   }
   return RegionSet(std::move(ranges));
@@ -37,13 +39,15 @@ RegionSet select_unmeasured_autosomes(const proto::Manifest& manifest,
 std::shared_ptr<proto::Manifest> replace_autosomal_zones(const proto::Manifest& manifest,
                                                          const proto::MeasuredPloidies& measured) {
   if (measured.zones().empty() &&
-      std::ranges::none_of(manifest.ploidy_zones(), is_autosome, &proto::PloidyZone::contig)) {
+      std::ranges::none_of(manifest.ploidy_zones(),
+                           std::bind_front(is_autosome, std::cref(manifest)),
+                           &proto::PloidyZone::contig)) {
     return nullptr;
   }
   auto corrected = std::make_shared<proto::Manifest>(manifest);
   *corrected->mutable_ploidy_zones() = measured.zones();
   for (const proto::PloidyZone& zone : manifest.ploidy_zones()) {
-    if (!is_autosome(zone.contig())) *corrected->add_ploidy_zones() = zone;
+    if (!is_autosome(manifest, zone.contig())) *corrected->add_ploidy_zones() = zone;
   }
   return corrected;
 }
@@ -93,7 +97,7 @@ class ProfileCorrector {
       if (contig != snapshot.contigs[block.contig_index].name()) {
         finish_contig();
         contig = snapshot.contigs[block.contig_index].name();
-        const PloidyZones borders(contig, 0);
+        const PloidyZones borders(contig, 0, manifest_.contigs());
         tracker.emplace(borders, borders.find_zone(0), batch_.sample_indexes.size());
       }
       for (uint32_t site = 0; site < block.row_count; ++site)
@@ -178,7 +182,8 @@ class ProfileCorrector {
   /// `tracker` has the selected samples. The others get the ploidy of the first one.
   std::optional<proto::PloidyZone> describe_zone(const std::string& contig,
                                                  const PloidyTracker& tracker) const {
-    const uint8_t default_ploidy = PloidyZones(contig, 0).get_default_ploidy(tracker.get_zone());
+    const uint8_t default_ploidy =
+        PloidyZones(contig, 0, manifest_.contigs()).get_default_ploidy(tracker.get_zone());
     proto::PloidyZone zone;
     zone.set_contig(contig);
     zone.set_start(tracker.get_zone().start);

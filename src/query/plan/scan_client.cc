@@ -43,6 +43,11 @@ Result<proto::PlanScanRequest> make_plan_request(Session& session, const ScanReq
   message.set_includes_all_sites(request.includes_all_sites);
   if (request.field_names) {
     message.mutable_field_names()->Add(request.field_names->begin(), request.field_names->end());
+    // No name means any field.
+    for (const std::string& name : request.audited_field_names) {
+      if (!request.field_names->empty() && std::ranges::count(message.field_names(), name) == 0)
+        message.add_field_names(name);
+    }
   }
   message.set_omits_tiles(request.field_names && request.field_names->empty() &&
                           !request.lists_tile_slots);

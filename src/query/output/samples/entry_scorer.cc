@@ -26,8 +26,8 @@ std::span<const Element> take_run(std::span<const Element>& elements, const auto
 }
 
 /// plink2 scales each call of chrY and chrM to one allele, and any other to two.
-uint32_t get_scored_ploidy(const proto::Contig& contig) {
-  const PloidyZones zones(contig.name(), contig.length());
+uint32_t get_scored_ploidy(const proto::Contig& contig, const MatrixPlan& plan) {
+  const PloidyZones zones(contig.name(), contig.length(), plan.contigs);
   return zones.is_autosome() || zones.is_chromosome_x() ? 2 : 1;
 }
 
@@ -110,7 +110,7 @@ std::vector<RowWeights> EntryScorer::score_rows(const MatrixPlan& plan, const Ro
   }
   std::ranges::sort(entry_rows);
   std::vector<RowWeights> row_weights(rows.size());
-  const uint32_t ploidy = get_scored_ploidy(contig);
+  const uint32_t ploidy = get_scored_ploidy(contig, plan);
   std::vector<EntryRow> scored_rows;
   for (std::span<const EntryRow> remaining = entry_rows; !remaining.empty();) {
     const std::span<const EntryRow> run = take_run(remaining, &EntryRow::entry_index);

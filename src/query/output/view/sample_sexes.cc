@@ -41,7 +41,7 @@ std::vector<StoredPloidies> read_stored_ploidies(const ScanBatch& batch) {
   for (const proto::PloidyZone& zone : batch.manifest->ploidy_zones()) {
     const auto& contigs = batch.manifest->contigs();
     const auto contig = std::ranges::find(contigs, zone.contig(), &proto::Contig::name);
-    const PloidyZones zones(zone.contig(), contig == contigs.end() ? 0 : contig->length());
+    const PloidyZones zones(zone.contig(), contig == contigs.end() ? 0 : contig->length(), contigs);
     if (!zones.is_chromosome_x() && !zones.is_chromosome_y()) continue;
     const PositionRange range = zones.find_zone(zone.start());
     const bool has_haploid_sample =
@@ -104,7 +104,7 @@ SampleSexes::SampleSexes(const ViewPlan& plan, const ScanSnapshot& snapshot,
     : is_shard_(is_shard) {
   std::optional<PloidyZones> known_zones;
   for (const proto::Contig& contig : snapshot.contigs) {
-    const PloidyZones zones(contig.name(), contig.length());
+    const PloidyZones zones(contig.name(), contig.length(), snapshot.contigs);
     PloidyRegion& region = contig_regions_.emplace_back(PloidyRegion::kOther);
     if (!zones.is_autosome()) region = PloidyRegion::kMitochondrial;
     if (zones.is_chromosome_y()) region = PloidyRegion::kY;

@@ -1,0 +1,13 @@
+# W124: `--callable` ignores a contig with another spelling
+
+Status: fixed.
+
+- **Found** by a model that tested 59e34c3b.
+- **Symptom.** With `X` in the BED file and `23` in the VCF, the AF was 0.5 instead of 0.05.
+- **Cause.** The ranges were looked up by their literal name.
+- **Fix.** They are mapped to the batch's contigs when a query reads the manifest, so stored batches are corrected too.
+- **Cost.** None.
+
+Tests:
+
+- `tests/cluster/test_contig_identity.py::test_callable_contig_may_have_another_spelling`
