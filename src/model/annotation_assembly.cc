@@ -18,6 +18,7 @@ struct KnownLength {
 KnownLength find_known_length(std::span<const proto::Contig> contigs) {
   const ContigNaming naming(contigs);
   for (const proto::Contig& contig : contigs) {
+    if (contig.length() == 0 || contig.name().size() > kMaxChromosomeNameSize) continue;
     const std::string_view name =
         find_length_assembly(naming.normalize_name(contig.name()), contig.length());
     if (!name.empty()) return {name, &contig};
