@@ -27,7 +27,7 @@ bool is_substitution(const NormalizedAllele& allele) {
 /// Returns how many of the batch's selected samples have the contig of `block`.
 uint32_t count_contig_samples(const MatrixPlan& plan, const RowBlock& block, uint32_t batch_index) {
   const BatchRules& rules = plan.batches[batch_index];
-  return PloidyZones(plan.contigs[block.contig_index].name(), 0).is_chromosome_y()
+  return PloidyZones(plan.contigs[block.contig_index].name(), 0, plan.contigs).is_chromosome_y()
              ? rules.ploidies.get_chromosome_y_sample_count()
              : rules.sample_count;
 }
