@@ -142,3 +142,11 @@ def test_autosome_of_another_species_is_no_sex_chromosome(cluster, tmp_path, ing
     options = ["-sa0", "--weights", tmp_path / "weights.txt"]
     assert list_columns(cluster, [1, 2], "score", *options) == ["6 6"]
     cluster.run_command("view", "--batch=a", "-o", tmp_path / "a.pgen")
+
+
+@pytest.mark.xfail(reason="W120", strict=True, raises=AssertionError)
+def test_pseudoautosomal_variant_has_one_row(cluster, ingest_records):
+    """Regression test for W120. One batch has it on X, and the next on PLINK's XY."""
+    ingest_records("a", {"X": None}, ["X 630000 0/1"], "--unlisted=reference")
+    ingest_records("b", {"XY": None}, ["XY 630000 1/1"], "--unlisted=reference", check=False)
+    assert len(list_columns(cluster, [0], "count")) == 1
