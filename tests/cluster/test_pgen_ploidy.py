@@ -144,7 +144,8 @@ def test_refseq_accessions_get_the_names_of_plink2(start_cluster, tmp_path):
     """Regression test for W176."""
     batches = LiteralBatches(start_cluster(), tmp_path)
     calls = {"NC_000023.11": "1 0/0", "NC_000024.10": "1 .", "NC_012920.1": "1 0"}
-    add_batch(batches, [f"{contig}:5000 A G . . GT {cells}" for contig, cells in calls.items()])
+    # The header must not also declare chrX.
+    batches.add_batch([f"{contig}:5000 A G . . GT {cells}" for contig, cells in calls.items()])
     assert check_counts_and_list_sexes(batches) == ["1", "2"]
     assert [row[0] for row in read_table(batches, "pvar")[1:]] == ["X", "Y", "MT"]
 
