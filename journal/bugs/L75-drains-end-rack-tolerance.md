@@ -8,6 +8,7 @@ Status: fixed.
 - **Fix.** While 7 racks remain, a live machine's drain is refused if it leaves the live machines too few for the widest stripe, at 3 for each rack. The message names
   the remedies: a machine in a small rack, or `admin restripe`. The drain's moves keep the margins ([L76](L76-rebalancing-lowers-margin.md)).
   A stripe below the promised rack margin counts as a violation, and `wait` names the same remedies. That covers the stores that were drained earlier, which no move can mend.
+- **Review.** A model showed that the check counted a machine with a full disk. It counts only writable ones now, and a drain's move never lowers the promised rack margin: it waits.
 - **Not refused.** The drain of a machine that is down, which lowers nothing and is how it is retired. A drain to fewer than 7 racks ends P6 by its terms.
 - **Check.** In a simulation of 369 random layouts of 2 to 10 racks with up to 9 drains each, none of the 925 drains that left 7 racks lowered a margin after any job. Of 1,074 that left fewer, 64 lowered a
   rack margin above 1, and 7 lowered the margin from 4 to 3, all on fewer than 37 machines.
@@ -16,3 +17,4 @@ Status: fixed.
 **Regression tests.**
 
 - `tests/fault/test_step_margins.py::test_erasure_and_drains_keep_both_margins`
+- `MarginKeeping.FullDisksAreNotEvacuatedIntoOneRack`

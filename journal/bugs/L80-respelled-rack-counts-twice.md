@@ -7,6 +7,7 @@ Status: fixed.
 - **Cause.** The inventory compared only its own labels, and only without ASCII spaces and case.
 - **Fix.** `normalize_rack_label` builds on the normal form of group labels, and also drops leading zeros. `cluster configure` refuses two spellings, also against the hosts that the file omits, and a missing value.
   `Topology` takes two spellings for one rack, so placement and the records also treat earlier and hand-edited labels as one, and `wait` spreads their stripes.
+- **Review.** A model found that the first fix accepted `A - 1` beside `A-1`. All separators now count only between digits.
 - **Cost.** Two real racks such as `A-1` and `A1` count as one until one is renamed. `1.1`, `1.10` and `11` stay different.
 
 **Regression tests.**

@@ -42,8 +42,12 @@ Status check_rack_label(std::string_view label) {
 
 std::string normalize_rack_label(std::string_view label) {
   static const std::regex kLeadingZerosPattern("(^|[^0-9])0+(?=[0-9])");
+  static const std::regex kSeparatorPattern("[-./:,]+");
   // With the prefix, "1.10" is not the number 1.1.
-  const std::string form = normalize_label("rack " + std::string(label));
+  std::string form = normalize_label("rack " + std::string(label));
+  form = std::regex_replace(form, kSeparatorPattern, " ");
+  // Only a separator between digits has a meaning.
+  form = normalize_label(form);
   return std::regex_replace(form, kLeadingZerosPattern, "$1");
 }
 

@@ -1,5 +1,6 @@
 #include "maintenance/maintenance_settings.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/text.h"
@@ -26,9 +27,7 @@ Status check_rack_capacity(const CatalogSnapshot& snapshot, std::span<const Node
                            const std::string& machine) {
   std::vector<PlacementNode> all_nodes = make_placement_nodes(nodes, snapshot);
   std::vector<PlacementNode> live_nodes;
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    if (nodes[index].is_live) live_nodes.push_back(all_nodes[index]);
-  }
+  std::ranges::copy_if(all_nodes, std::back_inserter(live_nodes), &PlacementNode::accepts_chunks);
   const size_t present_count = StripeCapacity::measure_capacity(live_nodes).spread_slot_count;
   for (auto* placement_nodes : {&all_nodes, &live_nodes}) {
     std::erase_if(*placement_nodes, [&](const auto& node) { return node.machine == machine; });
@@ -39,12 +38,13 @@ Status check_rack_capacity(const CatalogSnapshot& snapshot, std::span<const Node
       remaining_count >= std::min(present_count, slot_count)) {
     return {};
   }
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "cannot drain machine \"{}\": the remaining live machines, counting at most 3 "
-                    "of each rack, cannot hold the widest stripe so that it survives the loss of a "
-                    "rack. Add or start a machine in a rack with fewer than 3, or run `fidelis "
-                    "admin restripe` first: remaining_machine_count={} required_machine_count={}",
-                    machine, remaining_count, slot_count);
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "cannot drain machine \"{}\": the remaining writable machines, counting at most 3 "
+      "of each rack, cannot hold the widest stripe so that it survives the loss of a "
+      "rack. Add or start a machine in a rack with fewer than 3, or run `fidelis "
+      "admin restripe` first: remaining_machine_count={} required_machine_count={}",
+      machine, remaining_count, slot_count);
 }
 
 Result<proto::MaintenanceSettings> update_drains(const CatalogSnapshot& snapshot,

@@ -73,6 +73,8 @@ def test_labels_spread_the_coordinators_that_clients_call_first(tmp_path):
         (HEADER, "new,new.invalid,rack1,/a\n", "differ only in case or spaces"),
         (HEADER, "new,new.invalid,Rack\u00a01,/a\n", "differ only in case or spaces"),
         (HEADER, "new,new.invalid,Rack-01,/a\n", "leading zeros"),
+        (HEADER, "new,new.invalid,Rack - 1,/a\n", "separators"),
+        (HEADER, "new,new.invalid,Rack/1,/a\n", "separators"),
         (HEADER, "new,new.invalid,NA,/a\n", "name=new has no rack"),
         (HEADER, "new,new.invalid,-,/a\n", "name=new has no rack"),
         (HEADER, "h0,h0.invalid,Rack 1,/b\n", 'name=h0 is in rack="Rack 0" and rack="Rack 1"'),

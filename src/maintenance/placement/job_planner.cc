@@ -267,6 +267,7 @@ std::vector<ChunkMove> JobPlanner::select_guarded_moves(const ChunkNeed& need,
 
 std::vector<ChunkMove> JobPlanner::select_moves(const ChunkNeed& need, const NodePenalty& penalty) {
   constexpr unsigned kAnyFailureCount = UINT_MAX;
+  NodeFilter is_eligible;
   // The batch of a move that blocks a commit has not been acknowledged, so it has no margin yet.
   if (need.reason >= TransferReason::kDrain && !need.blocks_commit) {
     const bool is_drain = need.reason == TransferReason::kDrain;
@@ -287,9 +288,13 @@ std::vector<ChunkMove> JobPlanner::select_moves(const ChunkNeed& need, const Nod
         capacity.get_promised_rack_margin(has_complete_secondaries(job_.stripe)));
     moves = select_guarded_moves(need, penalty, max_failure_count, guard);
     if (!moves.empty() || !is_drain) return moves;
+    guard.ignore_machine_margin();
+    is_eligible = [guard, position = need.position](NodeChoice choice) {
+      return guard.keeps_margins(std::array{ChunkMove{position, choice.node_id}});
+    };
   }
-  std::optional<uint32_t> node_id = select_target(need, penalty, 0);
-  if (!node_id) node_id = select_target(need, penalty, kAnyFailureCount);
+  std::optional<uint32_t> node_id = select_target(need, penalty, 0, is_eligible);
+  if (!node_id) node_id = select_target(need, penalty, kAnyFailureCount, is_eligible);
   return node_id ? std::vector{ChunkMove{need.position, *node_id}} : std::vector<ChunkMove>();
 }
 

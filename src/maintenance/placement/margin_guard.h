@@ -25,6 +25,7 @@ class MarginGuard {
   void add_move(ChunkMove move);
   /// Lets moves lower the rack margin to `rack_margin`.
   void limit_rack_margin(int rack_margin) { rack_margin_ = std::min(rack_margin_, rack_margin); }
+  void ignore_machine_margin() { machine_margin_ = -1; }
 
   /// Whether the margins hold with all of `moves` and with any subset of the added ones.
   bool keeps_margins(std::span<const ChunkMove> moves) const;

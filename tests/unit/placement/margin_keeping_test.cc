@@ -121,5 +121,26 @@ TEST(MarginKeeping, ErasureRebuildsEachSecondaryAndFirstMovesOneThatItCannotWrit
   EXPECT_EQ(std::ranges::count(job.dependent_transfers, node_id, &Transfer::target_node_id), 0);
 }
 
+// Regression test for L67 and L75.
+TEST(MarginKeeping, FullDisksAreNotEvacuatedIntoOneRack) {
+  SimulatedCluster cluster(7, 1, {}, 1);
+  cluster.label_racks(RackSizes(7, 1));
+  cluster.ingest_batch({.sample_group_count = 1, .site_group_count = 1});
+  cluster.run_until_idle();
+  cluster.add_machines(5, "0");
+  StripeTable& table = cluster.get_table();
+  std::vector<PlacementNode> nodes = table.get_nodes();
+  for (PlacementNode& node : nodes) node.accepts_chunks = node.node_id > 7;
+  table.update_nodes(nodes);
+  table.update_batch(table.find_next_stripe({})->attempt_id,
+                     {.is_committed = true, .withdrawn_sample_count = 1});
+  for (StripeJob job = cluster.plan_jobs().at(0);
+       job.transfers.empty() || job.transfers[0].reason != TransferReason::kErasure;
+       job = cluster.plan_jobs().at(0)) {
+    cluster.execute_job(job);
+    ASSERT_GE(get_margins(cluster).second, 2);
+  }
+}
+
 }  // namespace
 }  // namespace fidelis
