@@ -1,6 +1,6 @@
 # S66: `withdraw` exited with 0 for a sample that the next recovery returned
 
-Status: fixed.
+Status: open.
 
 - **Found by** a model that tested the write path.
 - **Symptom.** A name was withdrawn and used again, and a forced recovery omitted the later batch. Its withdrawal answered "Already
@@ -14,6 +14,13 @@ Status: fixed.
 - **Cost.** A new field in the batch record. After a lost record, repeating an earlier `withdraw --batch` exits with 1.
 - **Review.** A model found that a partial restore, and a restore of a withdrawn batch, still appended no event. With the option, any cluster
   that has restored a batch since the name's last withdrawal now does.
+- **Lost records.** Without the option, a name still got "Already withdrawn" if the later batch's commit record was lost. A name whose
+  withdrawn batch precedes a lost record or manifest is now refused, until the option has been passed once.
+- **Remainder.** Without the option, a name gets "Already withdrawn" and exit code 0 if only a backup has its later batch. A restore of that
+  batch then adds the sample. The cluster does not know the backup's other batches. Refusing every former name after a restore would stop the
+  repetition of withdrawals that each restore requires, and the option would then erase later samples. A fix must record the names of the
+  batches that a restore has not added. Until then, finish the restore first, or pass `--allow-reused-names`.
+- **Test.** `test_withdrawal_without_the_option_covers_a_batch_of_the_backup`, which is expected to fail.
 
 **Regression tests.**
 

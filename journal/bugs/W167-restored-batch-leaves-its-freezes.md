@@ -1,6 +1,6 @@
 # W167: a restored batch left its freezes for good
 
-Status: fixed.
+Status: open.
 
 - **Found by** a model that tested backup and restore.
 - **Symptom.** After a forced recovery had omitted a batch, `backup restore --batch` returned it. Its freezes answered without it.
@@ -10,6 +10,12 @@ Status: fixed.
   restores.
 - **Rejected.** Rewriting the freezes in the commit: each may have 256 KiB, and a merge would take the change for another freeze.
 - **Cost.** Two new fields in the batch record.
+- **Remainder.** A cluster that is deployed again on empty disks keeps its ID. If it has no batch in common with a backup of the earlier
+  deployment, and a forced recovery has lost the record with the sequence of that backup's batch, `restore --batch` takes the batch for the
+  lost one. It then joins the freezes that followed that record. The same ID and sequence are all that a cluster which has lost its only batch
+  shares with its own backup, so refusing the match would restore the first symptom. A fix needs the digest of each commit's event in the
+  backup, which the event after the lost one has as `previous_digest`.
+- **Test.** `test_batch_of_an_earlier_deployment_joins_no_freeze`, which is expected to fail.
 
 **Regression tests.**
 

@@ -8,7 +8,7 @@ Status: fixed.
 - **Cause.** The first fix of W167 described the lost batch by its batch ID, while freezes exclude attempt IDs. It also trusted the commit
   sequence of any backup.
 - **Fix.** The backup's whole record stands for the lost one. Its sequence counts only if the cluster has one of the backup's attempts, or
-  has its cluster ID and no copy from an ordinary restore.
+  has its cluster ID and no copy from an ordinary restore. An earlier deployment with the same ID is the remainder of W167.
 - **Cost.** None.
 
 **Regression tests.**

@@ -228,6 +228,12 @@ class CatalogRestoration {
     if (evidence.has_code(ErrorCode::kFailedPrecondition)) return {};
     FIDELIS_TRY(evidence);
     if (const Status reservation = check_reservation(history_, plan); !reservation) {
+      // can_improve_catalog() reports the parts of a catalog that is serving.
+      const bool is_served = is_dry_run_ && snapshot_.find_batch(attempt_id) != nullptr;
+      if (!is_served && !list_finished_writers(history_, attempt_id).empty()) {
+        return omit_event(history_.find_last_write(PartKeys(attempt_id).plan),
+                          reservation.get_error());
+      }
       response_.add_warnings(reservation.get_error().message);
       return {};
     }

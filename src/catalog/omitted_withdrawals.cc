@@ -70,6 +70,21 @@ Result<proto::Manifest> read_manifest(RecordReplicas& replicas, Events events,
   return proto::Manifest();
 }
 
+/// The record of `lost_sequence` may have the commit of a batch with any name.
+Status check_lost_record(uint64_t lost_sequence, const proto::WithdrawRequest& request,
+                         const ClearedSequences& sequences) {
+  for (const std::string& name : request.sample_names()) {
+    const auto cleared = sequences.find(hash_sample_name(name));
+    if (cleared == sequences.end() || cleared->second >= lost_sequence) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "sample \"{}\" was withdrawn, but the later record of sequence={} is lost, "
+                      "and may be a batch that has the name too; pass --allow-reused-names to "
+                      "withdraw that one, or remove the name from the list",
+                      name, lost_sequence);
+  }
+  return {};
+}
+
 Status check_absent_samples(const proto::BatchRecord& absent, const proto::Manifest& manifest,
                             const ClearedSequences& sequences) {
   const std::unordered_set withdrawn_indexes(absent.withdrawn_sample_indexes().begin(),
@@ -149,8 +164,15 @@ Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
     absent_sequence = std::max(absent_sequence, absent.commit_sequence());
     if (request.allows_reused_names() || absent.commit_sequence() <= least_sequence) continue;
     if (!replicas) replicas.emplace(event_log.list_replicas());
-    FIDELIS_TRY(check_absent_samples(absent, FIDELIS_TRY(read_manifest(*replicas, events, absent)),
-                                     sequences));
+    const proto::Manifest manifest = FIDELIS_TRY(read_manifest(*replicas, events, absent));
+    FIDELIS_TRY(manifest.sample_names().empty()
+                    ? check_lost_record(absent.commit_sequence(), request, sequences)
+                    : check_absent_samples(absent, manifest, sequences));
+  }
+  for (const proto::CatalogEvent& event : events) {
+    if (!request.allows_reused_names() && is_placeholder(event)) {
+      FIDELIS_TRY(check_lost_record(event.sequence(), request, sequences));
+    }
   }
   if (!request.allows_reused_names() || request.is_dry_run()) return {};
   // Nothing names the samples of a lost commit, or of the batches that a restore has not added.

@@ -15,6 +15,9 @@ namespace fidelis {
 namespace {
 
 constexpr Duration kRecordTimeout = 10s;
+/// Every node must complete a claim, which has 2 fsyncs and may wait for another record's 2. A node
+/// counts as stalled only once one of those takes 10 s.
+constexpr Duration kRequiredWriteTimeout = 45s;
 /// A node needs 4, and may distrust some keys.
 constexpr size_t kMaxEndorserCount = 16;
 constexpr int kMaxReadAttemptCount = 3;
@@ -189,7 +192,7 @@ Status RecordReplicas::claim_epoch(uint32_t epoch_number) const {
   proto::ClaimEpochRequest request = collect_endorsements(rpc_client_, nodes_, policy_);
   request.set_epoch_number(epoch_number);
   const auto replies =
-      call_nodes<proto::Empty>(rpc_client_, nodes_, request, {.timeout = kRecordTimeout});
+      call_nodes<proto::Empty>(rpc_client_, nodes_, request, {.timeout = kRequiredWriteTimeout});
   for (size_t index = 0; index < replies.size(); ++index) {
     if (replies[index]) continue;
     // A node whose disk fails still holds the fence in memory.

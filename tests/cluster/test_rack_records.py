@@ -4,8 +4,11 @@ import os
 import shutil
 import signal
 
+import pytest
+
 from harness import wait_until
 from harness.chunk_files import get_chunk_machine
+from harness.errors import PromiseViolationError, require_condition
 from harness.forced_recoveries import ingest_samples, list_event_records
 from harness.literal_batches import write_literal_batch
 from harness.servers import kill_all_machines
@@ -50,6 +53,30 @@ def test_erased_rack_forms_no_second_cluster(start_cluster):
 
     cluster.start_cluster()
     assert cluster.run_command("samples").stdout.split() == ["A"]
+
+
+@pytest.mark.xfail(reason="W117", raises=PromiseViolationError, strict=True)
+def test_erased_rack_that_predates_the_others_forms_no_second_cluster(cluster):
+    """The 7 initial voters keep the files that they had before 6 more racks were added."""
+    cluster.label_racks([7])
+    machines = cluster.get_machine_names()
+    paths = cluster.directory.glob("config/*/*.toml")
+    original_configs = {path: path.read_text() for path in paths}
+    cluster.machine_count = 13
+    cluster.start_cluster()
+    cluster.label_racks([7, 1, 1, 1, 1, 1, 1])
+    for path, text in original_configs.items():
+        path.write_text(text)
+    ingest_samples(cluster, "a", ["A"])
+    require_condition(len(cluster.get_racks()) == 7, "expected rack_count=7")
+    kill_all_machines(cluster)
+    cluster.wipe_machines(machines)
+    cluster.start_cluster("--no-wait", "--only", ",".join(machines))
+    try:
+        wait_until(lambda: cluster.run_command("samples", check=False).returncode == 0, timeout=120)
+    except TimeoutError:
+        return
+    raise PromiseViolationError("a second cluster serves while the machines with batch a are off")
 
 
 def test_new_cluster_starts_without_its_standbys_only_by_force(start_cluster):

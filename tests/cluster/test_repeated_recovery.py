@@ -175,9 +175,8 @@ def test_withdrawal_reaches_a_reused_name_of_an_omitted_batch(cluster, has_recor
 
     result = withdraw(cluster, "--batch=b", check=False)
     assert result.returncode == 1 and "repeat this withdrawal" in result.stderr
-    if has_record:
-        result = withdraw(cluster, "S", check=False)
-        assert result.returncode == 1 and "--allow-reused-names" in result.stderr
+    result = withdraw(cluster, "S", check=False)
+    assert result.returncode == 1 and "--allow-reused-names" in result.stderr
     withdraw(cluster, "--allow-reused-names", "S")
     withdraw(cluster, "S")
     recover_with_files(cluster, contents)
