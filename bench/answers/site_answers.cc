@@ -45,6 +45,14 @@ struct MatrixModel::BatchRecord {
     return (get_allele(sample, 0) == allele ? 1 : 0) + (get_allele(sample, 1) == allele ? 1 : 0);
   }
 
+  /// The sample has a call.
+  bool has_indel(size_t sample) const {
+    const auto is_indel = [&](size_t haplotype) {
+      return site.alleles[get_allele(sample, haplotype)].size() != site.alleles[0].size();
+    };
+    return is_indel(0) || is_indel(1);
+  }
+
   uint64_t sum_values() const {
     uint64_t sum = 0;
     for (const uint8_t code : rows[kGenotype].values) sum += std::max(code / 2, 1) - 1;
@@ -80,11 +88,22 @@ struct MatrixModel::BatchSite {
   /// Without `record`, the batch's records that overlap the site.
   std::vector<BatchRecord> overlapping_records;
 
+  bool has_overlapping_calls(size_t sample, bool is_masked) const {
+    return std::ranges::all_of(overlapping_records, [&](const BatchRecord& other) {
+      return other.is_called(sample, is_masked);
+    });
+  }
+
+  /// Whether AN leaves out the sample for its overlapping indel, which makes AF undefined.
+  bool is_omitted(size_t sample, bool is_masked) const {
+    return has_overlapping_calls(sample, is_masked) &&
+           std::ranges::any_of(overlapping_records,
+                               [&](const BatchRecord& other) { return other.has_indel(sample); });
+  }
+
   bool is_called(size_t sample, bool is_masked) const {
     if (record) return record->is_called(sample, is_masked);
-    return std::ranges::all_of(overlapping_records, [&](const BatchRecord& other) {
-      return other.is_called(sample, is_masked) && other.count_copies(sample, 0) == 2;
-    });
+    return has_overlapping_calls(sample, is_masked) && !is_omitted(sample, is_masked);
   }
 };
 
@@ -211,6 +230,7 @@ void MatrixModel::add_allele(const Site& site, const std::string& alternate,
   uint64_t calls_checksum = 0;
   uint64_t pgen_checksum = key;
   bool has_row = false;
+  bool has_omitted_sample = false;
   for (size_t index = 0; index < batch_count_; ++index) {
     const BatchSite& batch = batches[index];
     if (!batch.record && batch.overlapping_records.empty()) {
@@ -229,6 +249,7 @@ void MatrixModel::add_allele(const Site& site, const std::string& alternate,
         category = record != nullptr ? record->count_copies(sample, allele) : 0;
         if (record == nullptr) ++(batch.record ? derived_count : assumed_count);
       }
+      has_omitted_sample |= batch.is_omitted(sample, is_masked);
       ++sample_counts[category];
       if (category == 0) continue;
       const std::string& name = sample_names_[(index * samples_per_batch_) + sample];
@@ -243,7 +264,8 @@ void MatrixModel::add_allele(const Site& site, const std::string& alternate,
   const uint64_t copy_count = sample_counts[1] + (2 * sample_counts[2]);
   const uint64_t called_count = 2 * (sample_names_.size() - sample_counts[kMissingCategory]);
   const std::string count_line =
-      fmt::format("{}{}\t{}\t\t{}\t{}\t0\t{}\t{}\t0\t{}\t{}\t{}", prefix, copy_count, called_count,
+      fmt::format("{}{}\t{}\t{}\t{}\t{}\t0\t{}\t{}\t0\t{}\t{}\t{}", prefix, copy_count,
+                  called_count, has_omitted_sample || called_count == 0 ? "." : "",
                   sample_counts[1], sample_counts[2], sample_counts[0],
                   sample_counts[kMissingCategory], get_end(site), derived_count, assumed_count);
   const auto add_forms = [&](const std::string& filter) {

@@ -32,9 +32,10 @@ Number parse_column(std::string_view text) {
   return number;
 }
 
-/// Hashes a line of `count` without its AF, which must be AC / AN to six digits.
+/// Hashes a line of `count` without a defined AF, which must be AC / AN to six digits.
 inline Result<uint64_t> hash_count_line(std::string_view line) {
   const auto columns = split_columns<7>(line);
+  if (columns[6] == ".") return hash_bytes(0, line);
   const double frequency = parse_column<double>(columns[4]) / parse_column<double>(columns[5]);
   if (std::abs(parse_column<double>(columns[6]) - frequency) > 1e-5 * frequency) {
     return Error{ErrorCode::kCorruption, "wrong answer: AF is not AC / AN: " + std::string(line)};
