@@ -36,11 +36,16 @@ bool add_allele(NormalizedAllele allele, std::vector<AlleleSource> sources,
   return has_row;
 }
 
-void link_repeated_alleles(std::vector<AlleleRow>& rows) {
+void link_repeated_alleles(const MatrixPlan& plan, std::vector<AlleleRow>& rows) {
+  const auto has_samples = [&](const AlleleSource& source) {
+    return plan.batches[source.batch_index].sample_count > 0;
+  };
   for (auto row = rows.begin(); row != rows.end(); ++row) {
     for (auto later = row + 1;
          later != rows.end() && later->allele.position == row->allele.position; ++later) {
-      if (later->allele != row->allele) continue;
+      // A further row of only unselected batches has no call.
+      if (later->allele != row->allele || std::ranges::none_of(later->sources, has_samples))
+        continue;
       std::ranges::copy(later->sources, std::back_inserter(row->repeated_sources));
       std::ranges::copy(row->sources, std::back_inserter(later->repeated_sources));
     }
@@ -91,7 +96,7 @@ std::vector<AlleleRow> split_alleles(const MatrixPlan& plan, const RowBlock& blo
       }
     }
   }
-  if (has_repeated_allele) link_repeated_alleles(rows);
+  if (has_repeated_allele) link_repeated_alleles(plan, rows);
   return rows;
 }
 

@@ -49,6 +49,15 @@ def test_unselected_batch_gives_the_partner_of_a_translocation(batches):
     assert rows[0][7].startswith("CHR2=chr2;POS2=500;AC=0;")
 
 
+def test_duplicate_of_an_unselected_batch_passes_no_bound(batches):
+    """Regression test for W203."""
+    batches.add_batch(["100 A G . . GT 0/1", "100 A G . . GT 0/1"], REFERENCE)
+    batches.add_batch(["100 A G . . GT 0/1"], REFERENCE)
+    for command in ("count", "view"):
+        options = ["--variants=chr1:100:A:G", "--min-ac=1"]
+        assert len(run_all_sites(batches, command, [f"{batches.names[1]}-0"], *options)) == 1
+
+
 def test_row_without_a_call_has_the_ploidy_of_the_samples(batches):
     """Regression test for W160."""
     contigs = ("chr1", "chrX", "chrY")
