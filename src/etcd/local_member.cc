@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "etcd/etcd_client.h"
 #include "etcd/leadership_transfer.h"
 #include "etcd/revoked_hosts.h"
 
@@ -29,6 +30,10 @@ constexpr Duration kUnresponsiveLeaderTimeout = 10s;
 /// After this many of either, the data directory may be damaged, and is copied again.
 constexpr int kMaxFailedStartCount = 3;
 constexpr int kMaxUnresponsiveStopCount = 2;
+/// The catalog's kHeadKey. In a new epoch, the last transaction of the recovery creates it.
+constexpr auto kCatalogHeadKey = "head";
+constexpr Duration kRecoveryCheckInterval = 2s;
+constexpr Duration kRecoveryCheckTimeout = 500ms;
 
 Duration get_restart_delay(int failed_start_count) {
   return failed_start_count == 0 ? 0ms : 250ms * (1 << std::min(failed_start_count - 1, 7));
@@ -119,15 +124,7 @@ void LocalMember::refresh_report() {
       read_wal_summary(get_etcd_directory(config_, epoch_)).last_term > kBootstrapTerm) {
     delete_former_data();
   }
-  if (oldest_stored_epoch_ < epoch_ && std::ranges::any_of(
-                                           peers,
-                                           [&](const auto& peer) {
-                                             const Report& report = peer.second.report;
-                                             return report.membership().epoch() == epoch_ &&
-                                                    report.has_leader() && report.is_serving();
-                                           })) {
-    delete_earlier_epochs();
-  }
+  if (oldest_stored_epoch_ < epoch_ && has_recovered_catalog()) delete_earlier_epochs();
   const bool has_log = member != nullptr && has_log_entries(*member);
   // A member that cannot run must not keep the next one out of a start without a quorum.
   const bool is_failing = !process_ && failed_start_count_ >= kMaxFailedStartCount &&
@@ -468,6 +465,23 @@ void LocalMember::delete_former_data() {
   std::error_code error;
   std::filesystem::remove_all(get_former_directory(), error);
   former_wal_ = {};
+}
+
+bool LocalMember::has_recovered_catalog() {
+  if (Clock::now() < recovery_check_time_ + kRecoveryCheckInterval) return false;
+  std::vector<std::string> addresses;
+  for (const auto& [address, peer] : directory_.list_peers()) {
+    const Report& report = peer.report;
+    if (report.membership().epoch() == epoch_ && report.has_leader() && report.is_serving()) {
+      addresses.push_back(report.candidate().client_address());
+    }
+  }
+  if (addresses.empty()) return false;
+  recovery_check_time_ = Clock::now();
+  // The report of any one member may be stale.
+  EtcdClient client(addresses[generate_random_id() % addresses.size()], config_.tls);
+  const auto head = client.read_range({.key = kCatalogHeadKey}, kRecoveryCheckTimeout);
+  return head && !head->entries.empty();
 }
 
 void LocalMember::delete_earlier_epochs() {

@@ -64,6 +64,9 @@ class LocalMember {
   /// Makes the next start copy the leader's data, and moves the present data aside until then.
   Status prepare_new_copy(std::string_view reason);
   void delete_former_data();
+  /// Whether this epoch's recovery has finished. Until then, an earlier epoch may have the only
+  /// copy of an event. Asks a member at most every 2 s, and returns false in between.
+  bool has_recovered_catalog();
   /// Their databases hold the manifests of batches that are withdrawn later.
   void delete_earlier_epochs();
   void delete_data(std::string_view reason);
@@ -83,6 +86,7 @@ class LocalMember {
   uint64_t epoch_ = 0;
   /// No earlier epoch has data on this machine.
   uint64_t oldest_stored_epoch_ = 0;
+  TimePoint recovery_check_time_;
   WalSummary wal_;
   WalSummary former_wal_;
   /// The membership's version at the latest refresh_report().

@@ -2,6 +2,8 @@
 
 import random
 import shutil
+import signal
+import time
 
 import pytest
 
@@ -247,6 +249,30 @@ def test_recovery_deletes_the_databases_of_earlier_epochs(cluster):
         wait_until(lambda: not any(cluster.directory.glob("machines/*/etcd/member")))
         wait_until(lambda: len(list_epochs()) == 1)
     assert list_samples(cluster) == ["A"]
+
+
+def test_unfinished_recovery_keeps_the_database_of_the_earlier_epoch(start_cluster, tmp_path):
+    """Regression test for S83."""
+    cluster = start_cluster(environment={"FIDELIS_FAILPOINT_DIRECTORY": str(tmp_path)})
+    ingest_samples(cluster, "a", ["A"])
+    cluster.stop_cluster()
+    machines = cluster.get_machine_names()
+    for machine in machines[:4]:
+        shutil.rmtree(cluster.get_machine_directory(machine) / "etcd")
+    (tmp_path / "recovery_before_end").write_text("pause")
+    cluster.start_cluster("--no-wait")
+    try:
+        with cluster.start_command("admin", "recover-catalog") as recovery:
+            try:
+                wait_until((tmp_path / "recovery_before_end.hit").exists, timeout=120)
+            finally:
+                recovery.kill()
+        # Each supervisor checks every 2 s.
+        time.sleep(5)
+        for machine in machines[4:]:
+            assert (cluster.get_machine_directory(machine) / "etcd/member").exists()
+    finally:
+        cluster.signal_machines(machines, signal.SIGCONT)
 
 
 def test_restored_batch_joins_no_freeze_that_lacked_it(cluster, start_cluster, tmp_path):
