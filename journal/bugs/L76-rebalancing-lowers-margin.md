@@ -9,11 +9,13 @@ Status: fixed.
 - **Fix.** Placement ranks such a machine as weak for the primary too. `MarginGuard` computes both margins for every subset of a job's moves, and a rebalancing, drain, rack or slow-disk move
   takes only a node that keeps them. While a move may still raise a stripe's margin, its surplus copies stay, and `wait` also waits for a failed one.
   P1 and `test_growth_to_24_machines_reaches_the_storage_target_beside_scans` have their former strictness again.
+- **Full disks.** With 37 or more undrained machines, a drain, or an erasure that moves a chunk off a full disk, waits if no writable machine keeps the margin of 4.
 - **Rejected.** Only holding back the deletion. Scans and `status` use the record, which would still have had a margin of 3.
 - **Cost.** Rebalancing has fewer targets where a stripe has more rack margin than is promised. The placement tests, which simulate up to 1,000 machines, took 78 s instead of 66 to 70 s (one run, on a busy host).
 
 **Regression tests.**
 
 - `MarginKeeping.RebalancingAndDrainsKeepFourLosses`
+- `MarginKeeping.DrainWaitsForATargetThatKeepsFourLosses`
 - `MarginKeeping.RebalancingKeepsARackMarginAboveThePromisedOne`
 - `tests/fault/test_step_margins.py::test_growth_and_unequal_racks_keep_the_margin_of_four`

@@ -280,15 +280,17 @@ std::vector<ChunkMove> JobPlanner::select_moves(const ChunkNeed& need, const Nod
     // The stripe's next job can be a group of moves.
     if (!moves.empty() || !job_.transfers.empty()) return moves;
     const StripeCapacity& capacity = load_.get_capacity();
-    const bool lacks_promised_margin = need.reason == TransferReason::kMargin &&
-                                       capacity.machine_count >= kMinFourLossMachineCount;
+    const bool promises_four_losses =
+        load_.get_undrained_machine_count() >= kMinFourLossMachineCount;
+    const bool lacks_promised_margin =
+        need.reason == TransferReason::kMargin && promises_four_losses;
     if (!is_drain && !lacks_promised_margin) return {};
     // The margin that the cluster promises outweighs a rack margin that it does not.
     guard.limit_rack_margin(
         capacity.get_promised_rack_margin(has_complete_secondaries(job_.stripe)));
     moves = select_guarded_moves(need, penalty, max_failure_count, guard);
     if (!moves.empty() || !is_drain) return moves;
-    guard.ignore_machine_margin();
+    if (!promises_four_losses) guard.ignore_machine_margin();
     is_eligible = [guard, position = need.position](NodeChoice choice) {
       return guard.keeps_margins(std::array{ChunkMove{position, choice.node_id}});
     };

@@ -51,7 +51,8 @@ class JobPlanner {
   /// `penalty` is added to each candidate's cost. A move for the racks must be the job's first
   /// transfer, since each one changes the cost of the others. A move keeps the stripe's machine
   /// margin and rack margin. Where none can, a drain or a margin move gives up a rack margin that
-  /// the cluster does not promise, and as the last resort a drain gives up the machine margin.
+  /// the cluster does not promise, and as the last resort a drain gives up the machine margin
+  /// on fewer than 37 machines.
   void add_transfer(const ChunkNeed& need, const NodePenalty& penalty = {});
   /// Adds the move of a secondary that can be read, but is built from its primary if
   /// `uses_primary`.

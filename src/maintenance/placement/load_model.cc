@@ -68,8 +68,9 @@ bool LoadModel::update_nodes(std::span<const PlacementNode> nodes) {
     load.has_rack_label = !node.rack.empty();
     has_labels |= load.has_rack_label;
   }
-  const StripeCapacity capacity =
-      has_labels ? StripeCapacity::measure_capacity(nodes) : StripeCapacity();
+  StripeCapacity capacity = StripeCapacity::measure_capacity(nodes);
+  undrained_machine_count_ = capacity.machine_count;
+  if (!has_labels) capacity = {};
   return std::exchange(capacity_, capacity) != capacity || has_new_label;
 }
 

@@ -71,6 +71,7 @@ class LoadModel {
   uint32_t get_node_index(uint32_t node_id) const { return node_indexes_.at(node_id); }
   const NodeLoad& get_node(uint32_t node_id) const { return nodes_[get_node_index(node_id)]; }
   size_t get_machine_count() const { return machine_indexes_.size(); }
+  size_t get_undrained_machine_count() const { return undrained_machine_count_; }
   /// Includes the racks that machines have left.
   size_t get_rack_count() const { return rack_count_; }
   /// All zeros without labels.
@@ -125,6 +126,7 @@ class LoadModel {
   std::unordered_map<std::string, uint32_t> labelled_rack_indexes_;
   std::unordered_map<std::string, uint32_t> unlabelled_rack_indexes_;
   uint32_t rack_count_ = 0;
+  size_t undrained_machine_count_ = 0;
   StripeCapacity capacity_;
   std::map<GroupKey, Shares> groups_;
   std::map<ContigKey, ContigLoad> contigs_;

@@ -142,5 +142,26 @@ TEST(MarginKeeping, FullDisksAreNotEvacuatedIntoOneRack) {
   }
 }
 
+// Regression test for L76.
+TEST(MarginKeeping, DrainWaitsForATargetThatKeepsFourLosses) {
+  SimulatedCluster cluster(38, 1, {}, 1);
+  cluster.ingest_batch({.sample_group_count = 1, .site_group_count = 1});
+  cluster.run_until_idle();
+  StripeTable& table = cluster.get_table();
+  const proto::Stripe stripe = table.find_record(*table.find_next_stripe({}))->parse_stripe();
+  const uint32_t drained_machine = cluster.get_machine(get_chunk(stripe, 0, true).node_id());
+  cluster.set_machine_state(drained_machine, /*is_live=*/true, /*is_drained=*/true);
+  // Only a machine with a parity chunk has space for the secondary.
+  std::vector<PlacementNode> nodes = table.get_nodes();
+  for (PlacementNode& node : nodes) {
+    node.accepts_chunks = node.node_id == get_chunk(stripe, 1, false).node_id();
+  }
+  table.update_nodes(nodes);
+  EXPECT_TRUE(cluster.plan_jobs().empty());
+
+  cluster.add_machines(1);
+  EXPECT_EQ(run_sampled_jobs(cluster).first, 4);
+}
+
 }  // namespace
 }  // namespace fidelis
