@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 if(NOT CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
   set(CMAKE_CXX_COMPILER clang++-19)
 endif()
-project(fidelis VERSION 0.3.0 LANGUAGES CXX)
+project(fidelis VERSION 0.4.0 LANGUAGES CXX)
 
 option(FIDELIS_BUILD_TESTS "Build the tests and the benchmarks" ON)
 set(FIDELIS_SANITIZERS "" CACHE STRING "Value of -fsanitize=; empty for none")

@@ -15,7 +15,7 @@ struct StoredFormat {
 
 inline constexpr StoredFormat kCatalogFormat{"catalog", 1};
 inline constexpr StoredFormat kChunkFileFormat{"chunk file", 1};
-inline constexpr StoredFormat kDataDirectoryFormat{"data directory", 4};
+inline constexpr StoredFormat kDataDirectoryFormat{"data directory", 5};
 inline constexpr StoredFormat kManifestFormat{"manifest", 2};
 
 /// Verify the checksum that covers `format_version` first, so that damage is not taken for a later

@@ -14,7 +14,7 @@ enum class FrameKind : uint8_t { kRequest = 1, kResponse, kError, kCancel, kKeep
 
 struct FrameHeader {
   static constexpr uint16_t kMagic = 0x4446;
-  static constexpr uint8_t kVersion = 4;
+  static constexpr uint8_t kVersion = 5;
 
   uint16_t magic = kMagic;
   uint8_t version = kVersion;

@@ -154,7 +154,7 @@ TEST(DataDirectory, RefusesAnotherOwnerASecondProcessAndANewerFormat) {
     EXPECT_EQ(holder->get_disk_id(), disk_id);
     EXPECT_TRUE(open_directory("a", 1).has_code(ErrorCode::kFailedPrecondition));
   }
-  const std::string lines = "format_version = 5\n";
+  const std::string lines = "format_version = 6\n";
   std::ofstream(directory.get_path() / "identity.toml")
       << lines << "checksum = " << compute_crc32c(view_as_bytes(lines)) << "\n";
   EXPECT_TRUE(open_directory("a", 1).has_code(ErrorCode::kUnsupported));
@@ -168,7 +168,7 @@ TEST(DataDirectory, RaisesVersion2AndKeepsItsDiskId) {
   const std::string lines = "format_version = 2\ncluster_id = \"a\"\nnode_id = 1\ndisk_id = 77\n";
   std::ofstream(path) << lines << "checksum = " << compute_crc32c(view_as_bytes(lines)) << "\n";
   EXPECT_EQ(DataDirectory::open_directory(directory.get_path(), "a", 1)->get_disk_id(), 77U);
-  EXPECT_TRUE(read_file(path)->starts_with("format_version = 4\n"));
+  EXPECT_TRUE(read_file(path)->starts_with("format_version = 5\n"));
 }
 
 TEST(DataDirectory, ReplacesAnIdentityWithAnyFlippedBitOrOfAnotherCluster) {
