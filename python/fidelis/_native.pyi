@@ -136,7 +136,9 @@ Ranges = dict[str, list[tuple[int, int]]]
 
 KeyVersions = dict[str, tuple[int, bool]]
 # As DatasetPlan in src/query/output/arrays/dataset_plan.h.
-DatasetPlan = tuple[bytes, list[str], list[str], KeyVersions, list[float], bool, bytes | None, set[int], list[str]]
+DatasetPlan = tuple[
+    bytes, list[str], list[str], KeyVersions, list[float], bool, bytes | None, set[int], list[str]
+]
 
 class RowIndex:
     # The fields of fidelis.dataset.RowChunk.
