@@ -194,8 +194,9 @@ class CoordinatorCall {
     for (Backoff backoff;;) {
       CoordinatorList list = list_coordinators();
       attempts_->add_named_voters(list);
+      has_cancelled_hedge_ = false;
       run_round(list.addresses);
-      if (!attempts_->final_reply && !attempts_->may_succeed()) {
+      if (!attempts_->final_reply && !attempts_->may_succeed() && !has_cancelled_hedge_) {
         return {"", attempts_->select_error(list)};
       }
       if (std::optional<Error> refusal = find_tls_refusal()) return {"", std::move(*refusal)};
@@ -394,6 +395,7 @@ class CoordinatorCall {
     std::erase_if(attempts_->pending_calls, [&](const auto& entry) {
       const bool is_redundant = entry.second.call_index > queued_call_index;
       if (is_redundant) entry.second.stop_source.request_stop();
+      has_cancelled_hedge_ |= is_redundant;
       return is_redundant;
     });
   }
@@ -439,6 +441,8 @@ class CoordinatorCall {
   Duration inactivity_timeout_ = std::max(request_.inactivity_timeout, recent_latency_);
   size_t call_count_ = 0;
   bool has_unreachable_host_ = false;
+  /// A coordinator has had no chance to answer in this round.
+  bool has_cancelled_hedge_ = false;
   std::list<Probe> probes_;
 };
 

@@ -181,6 +181,29 @@ TEST_F(RetryTest, ThreeServersThatRefuseDoNotFailARequest) {
   EXPECT_TRUE(send_request<ReadRequest>());
 }
 
+// Regression test for H152.
+TEST_F(RetryTest, CancelledHedgeIsRepeatedAfterTheQueuedCallFails) {
+  std::atomic<bool> has_received_hedge = false;
+  add_paused_server();
+  add_server([&](ServerCall& call) -> Status {
+    if (has_received_hedge.exchange(true)) return {};
+    while (!call.is_cancelled()) std::this_thread::sleep_for(1ms);
+    release_latch_.count_down();
+    return Error{ErrorCode::kCancelled, "cancelled"};
+  });
+  auto read = std::async(std::launch::async, [&] { return send_request<ReadRequest>(); });
+  auto socket = listeners_.front().accept();
+  while (!has_received_hedge) std::this_thread::sleep_for(1ms);
+  while (!release_latch_.try_wait()) {
+    send(socket.native_handle(), &kHandshakeKeepaliveByte, 1, MSG_NOSIGNAL);
+    std::this_thread::sleep_for(10ms);
+  }
+  // The queued handshake ends with a fatal TLS alert, which is a permanent error.
+  constexpr std::array<uint8_t, 7> kAlert = {21, 3, 3, 0, 2, 2, 45};
+  send(socket.native_handle(), kAlert.data(), kAlert.size(), MSG_NOSIGNAL);
+  EXPECT_TRUE(read.get());
+}
+
 TEST_F(RetryTest, RefusalIsFinalOnceFourServersOrAllAgree) {
   add_servers(2, Error{ErrorCode::kPermissionDenied, "revoked"});
   EXPECT_TRUE(send_request<WriteRequest>().has_code(ErrorCode::kPermissionDenied));
