@@ -13,3 +13,6 @@ Status: fixed.
 **Regression test.**
 
 - `tests/cluster/test_large_headers.py::test_pages_of_withdrawn_names_need_no_index_each`
+
+The same test's `recover-catalog` then exceeded its 150 s twice at a load average of 300 to 800. Two thirds of its time built ordered sets of those hashes in
+their random order, so `list_withdrawn_hashes()` now sorts them first.

@@ -411,19 +411,24 @@ std::set<uint64_t> MergedHistory::list_withdrawn_hashes(const proto::BatchRecord
   const auto& indexes = record.withdrawn_sample_indexes();
   const auto common_count =
       std::ranges::mismatch(indexes, former.withdrawn_sample_indexes()).in1 - indexes.begin();
+  // Sorted, because inserting a million hashes into a set in their random order takes seconds.
   const auto list_hashes = [&](const proto::BatchRecord& source) {
-    std::set<uint64_t> hashes(source.withdrawn_name_hashes().begin(),
-                              source.withdrawn_name_hashes().end());
-    if (source.withdrawn_sample_indexes().empty()) return hashes;
-    const std::vector<uint64_t>& name_hashes = summarize_manifest(source).name_hashes;
-    for (const uint32_t index :
-         source.withdrawn_sample_indexes() | std::views::drop(common_count)) {
-      if (index < name_hashes.size()) hashes.insert(name_hashes[index]);
+    std::vector<uint64_t> hashes(source.withdrawn_name_hashes().begin(),
+                                 source.withdrawn_name_hashes().end());
+    if (!source.withdrawn_sample_indexes().empty()) {
+      const std::vector<uint64_t>& name_hashes = summarize_manifest(source).name_hashes;
+      for (const uint32_t index :
+           source.withdrawn_sample_indexes() | std::views::drop(common_count)) {
+        if (index < name_hashes.size()) hashes.push_back(name_hashes[index]);
+      }
     }
+    std::ranges::sort(hashes);
+    hashes.erase(std::ranges::unique(hashes).begin(), hashes.end());
     return hashes;
   };
-  std::set<uint64_t> hashes = list_hashes(record);
-  for (const uint64_t hash : list_hashes(former)) hashes.erase(hash);
+  std::set<uint64_t> hashes;
+  std::ranges::set_difference(list_hashes(record), list_hashes(former),
+                              std::inserter(hashes, hashes.end()));
   return hashes;
 }
 
