@@ -6,12 +6,16 @@ from pathlib import Path
 ROOT = Path(__file__).parents[2]
 TEST_SOURCE = "".join(path.read_text() for path in ROOT.glob("tests/**/test_*.py"))
 TESTED_BUG_IDS = set(re.findall(r"Regression test for ([A-Z]\d+)", TEST_SOURCE))
-OPEN_BUG_IDS = set(re.findall(r'xfail\(\s*reason="([A-Z]\d+)"', TEST_SOURCE))
+SCRIPT_TABLES = (ROOT / "tests/reproducers/test_open_bugs.py").read_text()
+OPEN_BUG_IDS = {
+    *re.findall(r'xfail\(\s*reason="([A-Z]\d+)"', TEST_SOURCE),
+    *re.findall(r'"([A-Z]\d+)": "\S+\.py"', SCRIPT_TABLES),
+}
 
 
 def test_readme_lists_the_open_bugs():
     section = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    assert set(re.findall(r"^\| \[(\w+)\]", section, re.MULTILINE)) == OPEN_BUG_IDS
+    assert set(re.findall(r"\[(\w+)\]\(journal/bugs/", section)) == OPEN_BUG_IDS
 
 
 def test_journal_has_each_bug_with_its_status():

@@ -1,0 +1,65 @@
+"""The fault tests repeat no failed step and exempt no bug. These checks read their source."""
+
+import ast
+import re
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+
+
+def read_source(path, function_name=None):
+    text = (ROOT / "tests" / path).read_text()
+    if function_name is None:
+        return text
+    (function,) = (
+        node for node in ast.parse(text).body if getattr(node, "name", "") == function_name
+    )
+    return ast.get_source_segment(text, function)
+
+
+@pytest.mark.xfail(reason="T10", raises=AssertionError, strict=True)
+def test_promise_check_has_the_same_faults_on_seven_machines():
+    """Regression test for T10. The smallest cluster never has a machine down until its repair."""
+    assert "machine_count > 7" not in read_source("promises/faults.py")
+
+
+@pytest.mark.xfail(reason="T11", raises=AssertionError, strict=True)
+def test_fault_tests_repeat_no_failed_step():
+    """Regression test for T11."""
+    repetitions = {
+        "fault/test_part_faults.py": "UNBUILT_CHUNK_ERROR",
+        "cluster/test_sparse_calls.py": "wait_until(is_within_limit",
+        "fault/test_record_quorum.py": "wait_until(lambda: REMEDY in read_error(",
+        "fault/test_cold_starts.py": 'while try_command(cluster, "view").returncode != 0',
+    }
+    assert [path for path, text in repetitions.items() if text in read_source(path)] == []
+
+
+@pytest.mark.xfail(reason="T12", raises=AssertionError, strict=True)
+def test_tests_run_no_remedy_for_the_system():
+    """Regression test for T12. Tests run an operator's command where they required none."""
+    remedies = [
+        ("fault/test_erasure_progress.py", "test_erasure_without_spare_machine", '"restripe"'),
+        (
+            "cluster/test_repeated_acknowledgment.py",
+            "test_unreadable_stripe_does_not_prevent_the_ingest_of_another_batch",
+            "accept-damage",
+        ),
+    ]
+    assert [name for path, name, text in remedies if text in read_source(path, name)] == []
+
+
+@pytest.mark.xfail(reason="T14", raises=AssertionError, strict=True)
+def test_history_scenarios_have_sparse_chunks():
+    """Regression test for T14. A batch of under 128 samples gets no sparse or counts chunk."""
+    default = re.search(r"samples_per_batch: int = (\d+)", read_source("fault/history/model.py"))
+    assert int(default[1]) >= 128
+
+
+@pytest.mark.xfail(reason="T15", raises=AssertionError, strict=True)
+def test_intermittent_failures_have_known_causes():
+    """Regression test for T15. The causes of two failures in CI were never observed."""
+    paths = [path for name in ("H108", "H109") for path in ROOT.glob(f"journal/bugs/{name}-*.md")]
+    assert [path.name for path in paths if "inferred" in path.read_text()] == []

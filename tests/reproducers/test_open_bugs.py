@@ -1,0 +1,105 @@
+"""Runs the script of each open bug that has no test in the module of its subject.
+
+A script exits with 1 if its bug shows, with 0 if the promise holds, and with 2 if it has not
+reached its trigger. With `--control` it leaves the trigger out. A fix replaces the script by a
+regression test.
+"""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness.commands import REPOSITORY_DIRECTORY, SHARED_INPUT_DIRECTORY, run_program
+from harness.errors import PromiseViolationError, TriggerError
+from harness.modes import IS_CONTROL
+
+DIRECTORY = Path(__file__).parent
+DETERMINISTIC_SCRIPTS = {
+    "W150": "known/base_without_reads_counts_as_reference.py",
+    "W151": "known/haploid_hail_block_counts_twice.py",
+    "W152": "known/shifted_indel_carrier_is_reference.py",
+    "W155": "known/unaligned_indel_divides_allele_count.py",
+    "W161": "cells/per_sample_counts_monomorphic_site_twice.py",
+    "S77": "known/header_keeps_withdrawn_name.py",
+    "S80": "access/freeze_reveals_position_of_withdrawn_batch.py",
+    "S82": "access/old_grant_returns_rehidden_info_key.py",
+    "S84": "known/erased_batch_keeps_names_on_disks.py",
+    "H122": "known/withdrawal_fails_masked_freeze_query.py",
+    "H132": "storage/read_only_node_does_not_start.py",
+    "D75": "storage/sparse_build_stores_flipped_bit.py",
+    "W187": "connectors/other_batch_makes_deletion_carrier_reference.py",
+    "W188": "connectors/pgen_contig_exports_bypass_ploidy_check.py",
+    "W189": "connectors/scan_batches_counts_depend_on_other_batch.py",
+    "W190": "connectors/count_filters_record_without_genotypes_unlike_view.py",
+    "W191": "connectors/alternate_counts_lose_local_genotypes.py",
+    "W193": "connectors/reingested_export_gives_stale_unlisted_count.py",
+    "W202": "connectors/pgen_doubles_haploid_autosomal_call.py",
+    "W198": "tables/other_batch_makes_reference_weight_unscorable.py",
+    "W204": "cells/pgen_of_omitted_batch_has_no_warning.py",
+}
+# Whether these reach their triggers depends on timing, so their marks are not strict.
+TIMING_DEPENDENT_SCRIPTS = {
+    "H118": "clients/forked_worker_deadlocks.py",
+    "H119": "known/wrong_parity_beside_slow_disks_fails_scans.py",
+    "H126": "known/read_only_client_depends_on_one_rack.py",
+    "H128": "storage/slow_write_errors_fail_ingest.py",
+    "H129": "known/hung_stat_blocks_ingest.py",
+    "H130": "storage/slow_read_errors_block_wait.py",
+    "H131": "storage/full_disk_blocks_sparse_build.py",
+    "H133": "known/commit_waits_without_enough_machines.py",
+    "H144": "known/withdrawal_series_stalls_distant_scan.py",
+    "M37": "stress/variant_list_bypasses_least_limit.py",
+    "M38": "stress/overlapping_groups_exceed_limit.py",
+    "M39": "stress/long_variant_entries_exceed_limit.py",
+    "M40": "stress/many_format_fields_exceed_least_limit.py",
+    "M41": "stress/calls_of_many_sites_exceed_limit.py",
+    "M42": "known/degraded_view_exceeds_memory_limit.py",
+    "D76": "storage/slow_transfer_blocks_repair.py",
+    "D85": "clients/interrupted_call_keeps_scanning.py",
+    "D87": "known/python_thread_limit_raises_foreign_error.py",
+    "S88": "core/standby_keeps_revoked_connection.py",
+    "H149": "core/renewal_omits_root_of_absent_host.py",
+    "L90": "margins/reboot_beside_full_disks_ends_rack_tolerance.py",
+}
+SCRIPTS = DETERMINISTIC_SCRIPTS | TIMING_DEPENDENT_SCRIPTS
+BUG_IDS_NEEDING_ROOT = ["D87", "H126", "W191"]
+
+
+def make_parameter(bug_id):
+    is_strict = bug_id in DETERMINISTIC_SCRIPTS
+    errors = PromiseViolationError if is_strict else (PromiseViolationError, TriggerError)
+    mark = pytest.mark.xfail(not IS_CONTROL, reason=bug_id, raises=errors, strict=is_strict)
+    return pytest.param(bug_id, marks=mark)
+
+
+@pytest.mark.parametrize("bug_id", [make_parameter(bug_id) for bug_id in SCRIPTS])
+def test_promise_holds(directory, bug_id):
+    path = DIRECTORY / SCRIPTS[bug_id]
+    if bug_id in BUG_IDS_NEEDING_ROOT and os.geteuid() != 0:
+        pytest.skip("the script needs root")
+    if "shared/inputs" in path.read_text() and not SHARED_INPUT_DIRECTORY.exists():
+        pytest.skip("the public test files are absent")
+    module_directories = [DIRECTORY, DIRECTORY.parent, DIRECTORY.parent / "fault"]
+    environment = {"PYTHONPATH": ":".join(map(str, module_directories)), "TMPDIR": str(directory)}
+    # SIGINT lets a script stop its cluster. A pipe would stay open in any server that remains.
+    with (directory / "output.txt").open("w") as output:
+        result = run_program(
+            *("timeout", "--signal=INT", "--kill-after=60", 600, sys.executable, path),
+            *(["--control"] if IS_CONTROL else []),
+            check=False,
+            timeout=None,
+            cwd=REPOSITORY_DIRECTORY,
+            env=os.environ | environment,
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+        )
+    text = (directory / "output.txt").read_text(errors="replace")
+    # An uncaught exception exits with 1 too.
+    if result.returncode == 1 and "\nfault: " in f"\n{text}":
+        raise PromiseViolationError(text[-2000:])
+    if result.returncode != 0:
+        raise TriggerError(f"exit_code={result.returncode}: {text[-4000:]}")
