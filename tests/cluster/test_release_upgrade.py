@@ -43,7 +43,8 @@ def test_blocks_apply_without_assumption(directory, exit_stack):
 
     Its 99 samples are 0/0 in a record whose REF covers another batch's SNV. With `--unlisted
     missing` they are unlisted, so that the singleton has a defined AF of 0.5, and `--max-af 0.01`
-    drops it. The control ingests the batches with the present programs.
+    drops it. The deletion's carrier is omitted, so AF is undefined. The control ingests the batches
+    with the present programs.
     """
     store = start_earlier_store(
         directory,
@@ -55,7 +56,7 @@ def test_blocks_apply_without_assumption(directory, exit_stack):
     for options in ([], ["--unlisted=missing"], ["--unlisted=reference"]):
         row = store.read_rows("count", "-r", "chr1:102", *options)[-1]
         values = row["ALT"], row["AN"], row["AF"]
-        if values != ("C", "200", "0.005"):
+        if values != ("C", "200", "."):
             violations.append(f"count {options} has ALT, AN, AF={values}, expected AN=200")
     rows = store.read_rows("calls", "--unlisted=missing", "--max-af=0.01")
     if not any(row["SAMPLE"] == "V" for row in rows):

@@ -101,7 +101,7 @@ def test_unrecorded_spans_are_found_or_refused(span_directory, start_cluster, tm
         assert view_cells("--batch=svlen", layout, "-rchr1:90000") == ["1000 0/1"]
         assert view_cells("--batch=svlen", layout, "-rchr1:90001") == []
     assert view_cells("--batch=variants,svlen", "--unlisted=reference", "-rchr1:89000-95000") == [
-        "1000 ./. 0/1",
+        "1000 0/0 0/1",
         "89000 0/1 ./.",
         "95000 0/1 0/0",
     ]

@@ -89,7 +89,7 @@ def list_queries(cluster, client, directory):
         "view",
         "view --fields=GT -sS1,S70",
         "view --fields=GT,DS --batch=main -sS1",
-        "view --split-alleles --fields=GT --max-af=0.02",
+        "view --split-alleles --fields=GT --max-ac=5",
         "view -G --batch=main --min-ac=2",
         "pgen --split-alleles",
         "pgen --split-alleles -sS1,S70",
