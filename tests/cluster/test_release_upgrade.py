@@ -58,6 +58,10 @@ def test_blocks_apply_without_assumption(directory, exit_stack):
         values = row["ALT"], row["AN"], row["AF"]
         if values != ("C", "200", "."):
             violations.append(f"count {options} has ALT, AN, AF={values}, expected AN=200")
+        carrier = make_sample_names("G", SAMPLE_COUNT + 1)[-1]
+        row = store.read_rows("count", "-r", "chr1:102", f"-s^{carrier}", *options)[-1]
+        if (row["ALT"], row["AN"], row["AF"]) != ("C", "200", "0.005"):
+            violations.append(f"count {options} without the deletion's carrier has {row=}")
     rows = store.read_rows("calls", "--unlisted=missing", "--max-af=0.01")
     if not any(row["SAMPLE"] == "V" for row in rows):
         violations.append("calls --max-af drops the singleton")
