@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Kind:** other promise. **Promises:** COR1, COR4, OPS2. **Script:** `sparse_build_stores_flipped_bit.py`.
 - **Trigger:** one flipped bit in one read of the target's temporary file while it merges a sparse chunk. The script lowers `build_memory_bytes`; a full-size batch spills by default.

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Kind:** other promise. **Promises:** AVL10 ("at once"), AVL11. **Script:** `slow_transfer_blocks_repair.py`.
 - **Trigger:** one disk reads 300 kB/s without a stall, and a position-major chunk (20 MB) is being built from it. Another machine loses a sample-major chunk of that stripe, whose counterpart is on a healthy disk.

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 `interrupted_call_keeps_scanning.py`: 3 of 3. Promise PY9.
 

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Script, entry:** `python_thread_limit_raises_foreign_error.py`; threads
 - **Trigger and result:** Under a low `ulimit -u`, calls raise a plain `MemoryError` or `RuntimeError`

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 `forked_worker_deadlocks.py`: 4 of 4, after 235 to 482 forks on a busy machine; the control had none in 609. Promises PY7 and PY9, and "connect in each worker process".
 

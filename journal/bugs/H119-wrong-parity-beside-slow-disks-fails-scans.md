@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Promise:** P4, AVL4. One parity chunk is wrong under valid page checksums, and the stripe's other disks are slow. 1 and 4 of 12 `view` commands fail with `tile record checksum mismatch`, **although both layouts are intact**. After `wait` the chunk is still wrong, and the margin is 4. 2 of 2.
 - **Cause:** `ParityRead::start_members` and `check_progress` drop the check. `remove_record_checksum` fails after `SlotRead` has ended, so no other source is tried, and nothing is reported. Only a whole-chunk recovery or a scrub marks the chunk.

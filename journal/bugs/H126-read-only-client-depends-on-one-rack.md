@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Script, entry:** `read_only_client_depends_on_one_rack.py`; C16
 - **Trigger and result:** A user who cannot write beside `client.toml` gets a warning, `check-stop` allows the rack, and `view` fails after 30 s. Documented

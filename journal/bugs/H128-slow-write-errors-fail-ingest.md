@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Kind:** outage. **Promises:** P5, AVL2. **Script:** `slow_write_errors_fail_ingest.py`.
 - **Trigger:** each write to the 8 disks of one machine fails with EIO after 7 or 8 s, as behind a failing controller. The machine is the emptiest, as a new one is.

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Script, entry:** `hung_stat_blocks_ingest.py`; H104
 - **Trigger and result:** `stat` and `statvfs` hang on 1 of 10 machines. An ingest prints nothing and has not ended after 90 s, although `status` lists the machine as down. Beside a paused machine it takes 14 s. With only `statvfs` hung on an empty store, it succeeded

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Kind:** hang. **Promises:** OPS2, OPS4, OPS5, AVL7. **Script:** `slow_read_errors_block_wait.py`.
 - **Trigger:** each read of one disk fails with EIO after 7 s, the usual error recovery limit of a server's disk. That is below the 10 s of a stall. Default settings.

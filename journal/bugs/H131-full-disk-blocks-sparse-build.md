@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Kind:** hang. **Promises:** AVL9, AVL10. **Script:** `full_disk_blocks_sparse_build.py`.
 - **Trigger:** a tile over `build_memory_bytes` (16 MiB; a full-size one has 256 MB) has all its complete chunks on full or read-only disks: one disk with `--position-fields`, else two (`--both-layouts`).

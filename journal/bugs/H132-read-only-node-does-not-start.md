@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Kind:** outage of one node. **Promise:** AVL9. **Script:** `read_only_node_does_not_start.py`.
 - **Trigger:** the disk becomes read-only while a chunk is written, which is when ext4 remounts it. The node is restarted later.

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Script, entry:** `commit_waits_without_enough_machines.py`; F5
 - **Trigger and result:** 14 machines, 1 drained, 3 down: `--commit` is silent for 240.15 s, and then blames a pending repair. A new ingest takes 0.9 s

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Script, entry:** `withdrawal_series_stalls_distant_scan.py`; H39
 - **Trigger and result:** With 500 ms per packet to the coordinator, a query of unaffected samples takes 4 s alone, and outlasts a series of withdrawals of 50 or 80 s

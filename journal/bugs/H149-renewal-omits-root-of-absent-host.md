@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Promise:** SEC6 (files are copied "in any order"), AVL2, OPS4. security.md mentions only a "reachable" host, and not this consequence.
 - **Script:** `renewal_omits_root_of_absent_host.py`, 2 of 2, and 4 of 4 with 3 hosts stopped. The control renews after the hosts have returned, still with their former files.

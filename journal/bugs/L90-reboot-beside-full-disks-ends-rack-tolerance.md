@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - Promise: P6; P1 (no move lowers the rack margin). At fd2766f0, 2 of 2 runs; the control passes. Not run with the release.
 - Script: `reboot_beside_full_disks_ends_rack_tolerance.py`.

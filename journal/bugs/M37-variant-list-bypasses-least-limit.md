@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Trigger:** `view --variants-file` of 150,000 samples. The same rows without the list are refused below 263M. `-R` with positions does the same
 - **Limit; peak; control's peak (MiB):** 64; 148; 174 at 263M

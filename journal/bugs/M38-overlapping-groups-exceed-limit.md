@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Trigger:** `count --groups`: 40,000 samples, each a case or control of 50 traits
 - **Limit; peak; control's peak (MiB):** 128; 404; 41

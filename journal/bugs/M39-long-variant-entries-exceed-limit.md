@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Trigger:** 1,000,000 listed insertions of 200 bases; long IDs too
 - **Limit; peak; control's peak (MiB):** 160; 281; 90

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Trigger:** `view` of 16 FORMAT fields of 40,000 samples
 - **Limit; peak; control's peak (MiB):** 64; 131; 49

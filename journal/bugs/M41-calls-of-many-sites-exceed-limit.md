@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Trigger:** `calls` of 600,000 sites of one sample
 - **Limit; peak; control's peak (MiB):** 64; 116 to 122; 36

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Script, entry:** `degraded_view_exceeds_memory_limit.py`; C19, M14
 - **Trigger and result:** 30,000 samples at 64M with 3 machines down: `view -Ou` took 81 to 91 MiB, and a masked PGEN 67 and 90. The bound is 80

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Promise:** WDR6. `Doe,Jane`, or a name of 129 bytes, is withdrawn, and then her batch. Another batch's line with that name stays hidden until the coordinators restart, and then returns for good. `--case=identifier` shows `##FILTER=<ID=<a,alice>`. 4 of 4.
 - **Cause:** only the hash remains, and `has_matching_name` (header_redaction.cc) assumes at most 128 bytes without `=`, `,` or `"`. A running coordinator keeps its earlier result, so coordinators can also disagree. **Right:** store the name's size with its hash.

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Kind:** privacy. **Promise:** WDR7; "What remains" does not list the site density.
 - **Trigger:** a patient's batch has one record on a contig, or all within 64 bases, in a small store. It is frozen, withdrawn and erased.

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Kind:** privacy, minor. **Promise:** WDR4, WDR5; wire.md ("or unmasked INFO values").
 - **Trigger:** a grant from between `withdraw --keep-info NOTE A` and its erasure, sent with `is_grant_renewed` after `withdraw B`.

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Script, entry:** `erased_batch_keeps_names_on_disks.py`; C18
 - **Result:** With `is_complete`, a withdrawn batch's sample name is in 7 commit records and in etcd's log (WDR7)

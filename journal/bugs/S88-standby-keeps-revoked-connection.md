@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Promise:** SEC4 ("closes the key's connections on every reachable server before it returns").
 - **Script:** `standby_keeps_revoked_connection.py`, 2 of 2. The control connects to a voter.

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Script, entry:** `base_without_reads_counts_as_reference.py`; W92
 - **Trigger and result:** `ALT=.`, `0/0`, DP=0 without END: AN 6 instead of 2. With `--rgq` also under a header of GenotypeGVCFs that has `<NON_REF>`

@@ -4,11 +4,11 @@ Status: open.
 
 - **Found by** a model that tested the part `known`.
 - **Symptom.** Hail's haploid blocks count twice (the rest of W95).
-- **Fix.** Refusing such a file at ingest would also refuse files that are read rightly. Taking the ploidy of a block from LGT is the next attempt.
+- **Fix.** [A patch](../experiments/absent-mask-field-and-haploid-blocks.patch) that takes the ploidy of a block from LGT was written, but never built or run. A refusal at ingest would also refuse the public Hail file.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Script, entry:** `haploid_hail_block_counts_twice.py`; C13, W95
 - **Trigger and result:** GT=`0/0` beside LGT=`0` or `./.`: AN 9 instead of 4, without a warning. The delivery guide does describe it

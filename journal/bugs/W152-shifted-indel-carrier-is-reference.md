@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Script, entry:** `shifted_indel_carrier_is_reference.py`; W104
 - **Trigger and result:** `104 C>TG` against `100 A>AT` with `104 C>G`: a run of 3 bases makes a homozygote `0/0` for the insertion. With `--long` the converse fails too

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Script, entry:** `unaligned_indel_divides_allele_count.py`; W90
 - **Trigger and result:** `103 T>TT` beside `100 A>AT`, with `--unlisted reference` only in the query: two rows of AF 0.25, no warning. Documented

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Promise:** SEL8 (a sample's `0/0` does not depend on who else is selected), MAT11, MAT18. Script: `other_batch_makes_deletion_carrier_reference.py`.
 - **Trigger:** batch 1 has `1000 ACGT>A` with `1/1`, batch 2 has `1002 G>C`, and batch 3 lists that SNP inside `1000 ACGT>A,ACCT`. Batch 3 need not have a selected sample if the query has `--variants` or `--all-sites`.

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Promise:** PY5; python.md says both "stored rows" and "describe the selected samples". Script: `scan_batches_counts_depend_on_other_batch.py`.
 - **Trigger:** a batch whose stored counts are not those of its calls, as after `bcftools view -I -S` of a larger joint call.

@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Promise:** CNT1, SEL12, SEL14. Script: `count_filters_record_without_genotypes_unlike_view.py`. Related to W148, but needs no second batch and no derived cell.
 - **Trigger:** a record with only DS.

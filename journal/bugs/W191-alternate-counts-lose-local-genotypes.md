@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Promise:** CPP3, MAT20 (LGT counts where GT is absent). Script: `alternate_counts_lose_local_genotypes.py` (needs `c++`).
 - **Trigger:** a batch whose header defines both GT and LGT, and a record with only LGT, as when reference blocks have GT and variant records LGT.

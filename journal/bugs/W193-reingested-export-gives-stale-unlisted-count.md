@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Promise:** SEL15, MAT21. Script: `reingested_export_gives_stale_unlisted_count.py`.
 - **Trigger:** a batch is ingested from a split, masked or multi-batch `view`, all of which write N_UNLISTED. Another selected batch lacks the row.

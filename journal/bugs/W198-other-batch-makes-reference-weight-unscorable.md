@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Promise:** SCO4, SCO6
 - **Script:** `other_batch_makes_reference_weight_unscorable.py`

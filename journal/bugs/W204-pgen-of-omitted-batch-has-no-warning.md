@@ -8,7 +8,7 @@ Status: open.
 
 ## The report
 
-Its causes come from reading the code of 59e34c3b.
+Its causes come from reading the code.
 
 - **Promise:** OUT12. **Script:** `pgen_of_omitted_batch_has_no_warning.py`.
 - **Trigger:** `-f PASS` beside a filtered overlapping record. **Cause:** `check_pgen_row` tests only `has_uncallable_batch`.
