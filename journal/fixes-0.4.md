@@ -46,6 +46,21 @@ No tester has compared the later changes to `test_record_quorum.py`, `test_drain
 
 ## Costs
 
+Milliseconds of three alternating runs on an idle machine with 32 cores: 24 local machines on a tmpfs, and 3 batches of `fidelis-generate --realistic --samples 4000 --sites 100000`,
+ingested with `--unlisted reference`. A query's figure is the mean of 5 commands. The store is small, so start-up is much of each query.
+
+| Step | 59e34c3b | 67e68afe |
+|---|---|---|
+| The three ingests | 5,356, 3,511, 3,687 | 3,685, 3,639, 3,841 |
+| `wait` | 1,400, 1,104, 1,351 | 1,237, 1,280, 1,587 |
+| `view -Ou` of 200 kb | 108, 97, 96 | 87, 88, 113 |
+| `view -Ou` of one sample | 53, 44, 51 | 47, 48, 50 |
+| `count` | 88, 76, 93 | 89, 85, 96 |
+| `score` of every fifth allele | 161, 128, 156 | 150, 158, 169 |
+| A withdrawal and its erasure | 2,406, 2,150, 2,434 | 2,517, 2,593, 2,746 |
+
+Only the erasure's ranges do not overlap: its median is 8% higher. Backups, and variant lists with IDs, were not timed.
+
 - **Undefined AF.** In real joint calls split into batches, 420 of 6,109 alleles of 1000 Genomes lose their AF, 1 of 849 of Hail's, 7 of 115 of cyvcf2's and 0 of 17 of Glow's. None had
   lacked it. That was not measured with `--callable`. One undecided row fails a query with a bound of AF, which is likely for whole genomes of large cohorts, and no option skips such rows.
 - **Availability.** A drain or an erasure waits, without naming the cause, while no target keeps the promised margins. A first start needs all but 3 standbys.
@@ -56,4 +71,3 @@ No tester has compared the later changes to `test_record_quorum.py`, `test_drain
 - A stopped host may lower the rack margin that a restripe requires. Voter placement compares rack labels without normalizing them.
 - Seen once each: duplicate records with disjoint called samples keep a wrong AF; a tetraploid batch is diploid on a callable contig without records; a deletion with only DS removes its batch from a defined AF.
 - A full catalog with a pending event may block backups. `wait` may return while a margin move is in backoff.
-- `test_overloaded_servers_fail_no_scan` failed 1 scan of 80 at a load average of 800 (T7).

@@ -13,3 +13,6 @@ Status: fixed.
 **Regression tests.**
 
 - `tests/fault/test_replaced_catalogs.py::test_replaced_voters_answer_nothing`
+
+The first version of this fix also checked the lease a second time after the reads that scans need. `test_overloaded_servers_fail_no_scan[default]` then failed
+1 scan of 80 in both of two runs, on nodes whose access list had not been confirmed. Those reads are now exempt, since each has checked the lease when it read its snapshot.

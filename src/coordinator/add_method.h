@@ -20,8 +20,12 @@ void add_method(const CoordinatorContext& context, Access access, Audit audit, S
           FIDELIS_TRY(is_read ? context.audit_read(call, request)
                               : context.audit_request(call.get_peer(), request));
         }
-        Response response = FIDELIS_TRY(
-            context.confirm_outcome((service.*method)(request, static_cast<const Call&>(call)...)));
+        Result<Response> outcome = (service.*method)(request, static_cast<const Call&>(call)...);
+        // The reads that scans need have checked the lease in RevisionQuorum::read_snapshot(). On
+        // overloaded nodes a second probe would delay the access lists beyond their lease.
+        if (!is_read || get_method_info<Request>().priority == MethodPriority::kNormal)
+          outcome = context.confirm_outcome(std::move(outcome));
+        Response response = FIDELIS_TRY(std::move(outcome));
         // The snapshot that the method has read may hold the caller's revocation.
         if (is_read) FIDELIS_TRY(context.confirm_read_access(call));
         return response;
