@@ -3,6 +3,7 @@
 import contextlib
 import re
 import shutil
+import signal
 import subprocess
 import time
 
@@ -15,7 +16,7 @@ from harness.batch_inputs import generate_batch
 from harness.chunk_files import list_chunks
 from harness.errors import PromiseViolationError, TriggerError
 from harness.modes import IS_CONTROL
-from harness.servers import find_log_lines
+from harness.servers import find_log_lines, signal_servers
 from harness.small_vcf import write_small_vcf
 
 pytestmark = pytest.mark.timeout(900)
@@ -79,6 +80,27 @@ def test_erasure_without_spare_machine(directory, variant):
     )
     if live_holders or int(erasure["pending_stripe_count"]) != 0:
         raise PromiseViolationError(description)
+
+
+def test_status_names_the_remedy_of_an_erasure_that_lacks_machines(start_cluster, directory):
+    """Regression test for S39. The stripes have 8 slots, of which 4 are absent."""
+    cluster = start_cluster(machine_count=11)
+    sample_names = [f"S{index}" for index in range(50)]
+    path = write_small_vcf(directory / "batch.vcf", sample_names)
+    cluster.ingest_batch("batch", path, "--samples-per-tile=10", wait=True)
+    machines = cluster.get_machine_names()
+    for machine in machines[8:]:
+        cluster.run_command("admin", "drain", machine)
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("withdraw", "--yes", *sample_names[::10])
+    cluster.wait_for_exit(signal_servers(cluster, machines[4:8], ["node-*"], signal.SIGKILL))
+    wait_until(lambda: "admin restripe" in cluster.run_command("status").stdout)
+    assert cluster.get_status()["erasure"]["required_machine_count"] == 8
+    cluster.start_cluster()
+    cluster.run_command("admin", "resume-maintenance")
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["erasure"]["has_erased_cells"]
+    assert "admin restripe" not in cluster.run_command("status").stdout
 
 
 MACHINES = [f"machine-{index:02}" for index in range(10)]
