@@ -1,5 +1,6 @@
 """No erasure, move, drain, label or restripe lowers a margin, also while it runs."""
 
+from harness import wait_until
 from harness.batch_inputs import generate_batch
 from harness.file_margins import check_file_margins, compute_file_margins, list_margin_chunks
 
@@ -77,3 +78,29 @@ def test_restripe_lowers_the_rack_margin_only_on_request(start_cluster, director
     assert get_stripe_margins(cluster) == (3, 3)
     cluster.run_command("admin", "restripe", "--yes", "--min-rack-margin=1")
     assert get_stripe_margins(cluster) == (3, 1)
+
+
+def test_stopped_machines_do_not_lower_the_rack_margin_of_a_restripe(start_cluster, directory):
+    """Regression test for L94."""
+    cluster = start_cluster(rack_count=7)
+    path = generate_batch(directory / "a.bcf", 14, 30)
+    cluster.ingest_batch("a", "--position-fields=GT", "--samples-per-tile=2", path, wait=True)
+    cluster.machine_count = 9
+    cluster.start_cluster()
+    cluster.wait_for_chunks()
+    assert get_stripe_margins(cluster) == (3, 3)
+    holders = {chunk.machine for chunk in list_margin_chunks(cluster) if not chunk.is_secondary}
+    # One rack of two machines remains, so the new stripes have a rack margin of at least 2.
+    cluster.kill_machines([min(holders & set(cluster.get_rack_machines("rack-0", "rack-1")))])
+    wait_until(lambda: get_stripe_margins(cluster) == (2, 2))
+
+    def has_restripe_ended():
+        result = cluster.run_command("admin", "restripe", "--yes", check=False)
+        assert result.returncode == 0 or "rack margin from 3 to 2" in result.stderr
+        return result.returncode == 0 or "Start the machines that are down" in result.stderr
+
+    # A coordinator counts the machine as live until its heartbeat is overdue.
+    wait_until(has_restripe_ended)
+    cluster.start_cluster()
+    cluster.wait_for_chunks()
+    assert get_stripe_margins(cluster) == (3, 3)

@@ -17,14 +17,17 @@ struct Margins {
 };
 
 Margins compute_margins(const proto::Stripe& stripe,
-                        const std::map<uint32_t, FailureDomains>& live_nodes) {
+                        const std::map<uint32_t, FailureDomains>& nodes, bool counts_down_nodes) {
   std::vector<SlotMachines> machines(get_slot_count(stripe));
   std::vector<SlotMachines> racks(machines.size());
   for (uint32_t slot_index = 0; slot_index < machines.size(); ++slot_index) {
     const proto::Slot& slot = stripe.slots(static_cast<int>(slot_index));
     for (const bool is_secondary : {false, true}) {
-      const auto node = live_nodes.find(get_chunk(slot, is_secondary).node_id());
-      if (node == live_nodes.end() || (is_secondary && !has_complete_secondary(slot))) continue;
+      const auto node = nodes.find(get_chunk(slot, is_secondary).node_id());
+      if (node == nodes.end() || (!node->second.is_live && !counts_down_nodes) ||
+          (is_secondary && !has_complete_secondary(slot))) {
+        continue;
+      }
       machines[slot_index].push_back(node->second.machine_index);
       racks[slot_index].push_back(node->second.rack_index);
     }
@@ -65,30 +68,37 @@ Result<Batch> apply_restripe(const Batch& batch) {
 }
 
 Result<uint32_t> count_incomplete_stripes(const Batch& batch, const Batch& restriped,
-                                          const std::map<uint32_t, FailureDomains>& live_nodes,
+                                          const std::map<uint32_t, FailureDomains>& nodes,
                                           const StripeCapacity& capacity,
                                           std::optional<uint32_t> min_rack_margin) {
-  Margins required{INT_MAX, capacity.labelled_rack_count == 0 ? -1 : INT_MAX};
-  for (uint32_t index = 0; index < batch.stripes.size(); ++index) {
-    const StoredStripe* stored = find_current_stripe(batch, index);
-    if (stored == nullptr) continue;
-    const Margins margins = compute_margins(stored->parse_stripe(), live_nodes);
-    required = {std::min(required.machine_margin, margins.machine_margin),
-                std::min(required.rack_margin, margins.rack_margin)};
+  const auto compute_batch_margins = [&](bool counts_down_nodes) {
+    Margins least{INT_MAX, capacity.labelled_rack_count == 0 ? -1 : INT_MAX};
+    for (uint32_t index = 0; index < batch.stripes.size(); ++index) {
+      const StoredStripe* stored = find_current_stripe(batch, index);
+      if (stored == nullptr) continue;
+      const Margins margins = compute_margins(stored->parse_stripe(), nodes, counts_down_nodes);
+      least = {std::min(least.machine_margin, margins.machine_margin),
+               std::min(least.rack_margin, margins.rack_margin)};
+    }
+    return least;
+  };
+  Margins required = compute_batch_margins(/*counts_down_nodes=*/false);
+  // The batch would regain this margin when its machines return, and the new stripes would not.
+  const int present_rack_margin = compute_batch_margins(/*counts_down_nodes=*/true).rack_margin;
+  int kept_rack_margin = present_rack_margin;
+  if (min_rack_margin && std::cmp_less(*min_rack_margin, kept_rack_margin)) {
+    kept_rack_margin = static_cast<int>(*min_rack_margin);
   }
-  const int present_rack_margin = required.rack_margin;
-  if (min_rack_margin && std::cmp_less(*min_rack_margin, required.rack_margin)) {
-    required.rack_margin = static_cast<int>(*min_rack_margin);
-  }
+  required.rack_margin = std::min(required.rack_margin, kept_rack_margin);
   uint32_t incomplete_count = 0;
-  int final_rack_margin = required.rack_margin;
+  int final_rack_margin = kept_rack_margin;
   for (const auto& stored : restriped.stripes) {
     if (!stored) continue;
     const proto::Stripe stripe = stored->parse_stripe();
     const bool lacks_secondary = std::ranges::any_of(stripe.slots(), [](const proto::Slot& slot) {
       return slot.has_secondary() && slot.secondary().node_id() == 0;
     });
-    const Margins margins = compute_margins(stripe, live_nodes);
+    const Margins margins = compute_margins(stripe, nodes, /*counts_down_nodes=*/false);
     const int promised_rack_margin =
         capacity.get_promised_rack_margin(has_complete_secondaries(stripe));
     if (lacks_secondary || margins.machine_margin < required.machine_margin ||
@@ -97,11 +107,14 @@ Result<uint32_t> count_incomplete_stripes(const Batch& batch, const Batch& restr
     }
     final_rack_margin = std::min(final_rack_margin, margins.rack_margin);
   }
-  if (incomplete_count != 0 || final_rack_margin == required.rack_margin) return incomplete_count;
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "the new stripes would lower its rack margin from {} to {}, so it keeps its "
-                    "stripes. Add racks, or accept that with --min-rack-margin {}",
-                    present_rack_margin, final_rack_margin, final_rack_margin);
+  if (incomplete_count != 0 || final_rack_margin == kept_rack_margin) return incomplete_count;
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the new stripes would lower its rack margin from {} to {}, so it keeps its "
+      "stripes. {}, or accept that with --min-rack-margin {}",
+      present_rack_margin, final_rack_margin,
+      required.rack_margin < kept_rack_margin ? "Start the machines that are down" : "Add racks",
+      final_rack_margin);
 }
 
 Status check_restriped_content(const Batch& batch, const Batch& restriped,

@@ -15,6 +15,8 @@ namespace fidelis {
 struct FailureDomains {
   uint32_t machine_index = 0;
   uint32_t rack_index = 0;
+  /// Otherwise the node is down, and may return.
+  bool is_live = true;
 };
 
 /// Returns `batch` as the commit of its open restripe would leave it.
@@ -22,11 +24,11 @@ struct FailureDomains {
 Result<Batch> apply_restripe(const Batch& batch);
 
 /// Counts the stripes of `restriped` that lack a secondary, or survive fewer failures than the
-/// weakest current stripe of `batch`. `live_nodes` is by node ID. The rack margin may fall to
-/// `min_rack_margin`. Errors: kFailedPrecondition for a stripe that lacks the rack margin, but has
-/// all that maintenance aims at in a cluster of `capacity`.
+/// weakest current stripe of `batch`. `nodes` is by node ID. The rack margin may fall to
+/// `min_rack_margin`. Errors: kFailedPrecondition for a stripe that has all that maintenance aims
+/// at in a cluster of `capacity`, but less than the batch's rack margin with all of `nodes` live.
 Result<uint32_t> count_incomplete_stripes(const Batch& batch, const Batch& restriped,
-                                          const std::map<uint32_t, FailureDomains>& live_nodes,
+                                          const std::map<uint32_t, FailureDomains>& nodes,
                                           const StripeCapacity& capacity,
                                           std::optional<uint32_t> min_rack_margin = {});
 

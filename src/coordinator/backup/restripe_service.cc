@@ -45,10 +45,11 @@ std::map<uint32_t, FailureDomains> list_failure_domains(std::span<const Placemen
   };
   std::map<uint32_t, FailureDomains> domains;
   for (const PlacementNode& node : nodes) {
-    if (!live_node_ids.contains(node.node_id)) continue;
+    const bool is_live = live_node_ids.contains(node.node_id);
+    if (!is_live && node.is_drained) continue;
     const uint32_t machine_index = get_index(false, node.machine);
-    domains[node.node_id] = {machine_index,
-                             node.rack.empty() ? machine_index : get_index(true, node.rack)};
+    domains[node.node_id] = {
+        machine_index, node.rack.empty() ? machine_index : get_index(true, node.rack), is_live};
   }
   return domains;
 }

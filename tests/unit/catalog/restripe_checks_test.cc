@@ -69,6 +69,21 @@ TEST(RestripeChecks, LowerRackMarginIsRefusedUnlessItIsAccepted) {
   EXPECT_EQ(*count_incomplete(3), 0);
 }
 
+// Regression test for L94.
+TEST(RestripeChecks, MachineThatIsDownCountsInTheRackMarginToKeep) {
+  std::map<uint32_t, FailureDomains> nodes;
+  for (uint32_t node_id = 1; node_id <= 6; ++node_id) nodes[node_id] = {node_id, node_id};
+  nodes[5].is_live = false;
+  nodes[6].rack_index = 2;
+  const Batch batch = make_batch(make_stripe(1, 6));
+  const auto count_incomplete = [&](std::optional<uint32_t> min_rack_margin) {
+    return count_incomplete_stripes(batch, *apply_restripe(batch), nodes,
+                                    {.rack_count = 5, .labelled_rack_count = 5}, min_rack_margin);
+  };
+  EXPECT_TRUE(count_incomplete({}).has_code(ErrorCode::kFailedPrecondition));
+  EXPECT_EQ(*count_incomplete(3), 0);
+}
+
 TEST(RestripeChecks, OtherOrMissingContentIsRefused) {
   const Batch equal = make_batch(make_stripe(1, 6));
   EXPECT_TRUE(check_restriped_content(equal, *apply_restripe(equal)));
