@@ -11,3 +11,4 @@ Status: fixed.
 **Regression tests.**
 
 - `tests/fault/test_rack_losses.py::test_commit_waits_until_its_stripes_survive_a_rack`
+- `tests/fault/test_rack_losses.py::test_batch_that_is_too_wide_survives_a_rack_after_wait`

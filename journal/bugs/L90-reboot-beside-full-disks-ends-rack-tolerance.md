@@ -1,21 +1,19 @@
-# L90: reboot beside full disks ends rack tolerance
+# L90: a reboot beside full disks ends the rack tolerance
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the part `margins`.
-- **Symptom.** If every disk outside one rack is full, a reboot during `wait` can move a fourth primary of a stripe into that rack, and the returned copy is deleted. `wait` warns, and that rack's loss then destroys cells of a batch with `--position-fields`.
-- **Fix.** None has been tried. `JobPlanner::retain_surplus_copies()` keeps a surplus copy only while a move is planned, and a full node is no target. A move should adopt a current copy that raises a margin, also on a node that accepts no chunks.
+- **Symptom.** If every disk outside one rack was full, a reboot during `wait` moved a fourth primary of a stripe into that rack, and the returned copy was deleted. That rack's loss then destroyed cells of a batch with `--position-fields`.
+- **Cause.** A repair takes any machine. Only a move could restore the spread, a full node is no target, and a surplus copy was kept only while a move was planned.
+- **Fix.** `find_adoptions()` records a surplus copy in place of the present one if that keeps both margins and raises one, or reduces the weak secondaries or the rack cost. Until then no copy of that stripe is deleted.
+  A node without space verifies its file and renames it to the new generation. A repair without any other target adopts a copy in the same way.
+- **Same mistake.** The simulator showed it for both layouts too, with the rack margin falling from 2 to 1. There a move for the machine margin of 4 took a secondary off a full disk during the outage.
+  On fewer than 37 machines, such a move no longer raises the rack cost.
+- **Cost.** An adoption reads the chunk once. On fewer than 37 machines with full disks, the machine margin may stay at 3 where it was 4.
+- **Rejected.** Keeping every copy that raises the margin of the files: a second copy of any parity chunk does, so none would be deleted. Adopting without a new generation: a tombstone may already name the copy.
+- **Limits.** While an erasure of the stripe is pending, a copy is adopted only if it raises a promised margin, because the erasure moves chunks off full disks. A copy on a read-only disk is neither adopted nor deleted.
 
-## The report
+**Regression tests.**
 
-Its causes come from reading the code.
-
-- Promise: P6; P1 (no move lowers the rack margin). At fd2766f0, 2 of 2 runs; the control passes. Not run with the release.
-- Script: `reboot_beside_full_disks_ends_rack_tolerance.py`.
-- Trigger: 7 racks, `--position-fields`, the disks outside r1 are full (`reserved_bytes`), and one of those hosts reboots during a `wait`. With all hosts live again, `stripe_rack_margin` is 0 instead of 1, and r1's loss destroys cells. One run with only 4 of 13 disks full did not show it.
-- Cause (from the code): the repair takes any machine (documented), and so a fourth primary goes to r1. The returned copy would restore the spread, but its node accepts no chunks, so no rack move adopts it, and `retain_surplus_copies` keeps it only while the job has a transfer.
-- Mitigation: `wait` exits with 0 but warns; `rack_margin` was already 0 for the full record set.
-
-**Test,** which runs `tests/reproducers/margins/reboot_beside_full_disks_ends_rack_tolerance.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/fault/test_returned_copies.py::test_reboot_beside_full_disks_keeps_the_rack_margin`
+- `MarginKeeping.CopiesThatReturnOnFullDisksRestoreTheMargins`

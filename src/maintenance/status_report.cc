@@ -106,6 +106,28 @@ void describe_chunks(const StripeTable& table, proto::ClusterStatus& status) {
   }
 }
 
+/// A running ingest keeps the width that it chose before the racks were labelled, so its further
+/// stripes may have over 3 primaries in a rack.
+void describe_wide_ingests(const CatalogSnapshot& snapshot, std::span<const PlacementNode> nodes,
+                           proto::ClusterStatus& status) {
+  const auto capacity = StripeCapacity::measure_capacity(nodes);
+  if (!capacity.requires_rack_spread() ||
+      choose_data_slot_count(capacity.machine_count) + kParitySlotCount <=
+          capacity.spread_slot_count) {
+    return;
+  }
+  int64_t node_revision = 0;
+  for (const auto& [node_id, node] : snapshot.get_nodes())
+    node_revision = std::max(node_revision, node.mod_revision);
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (!batch->is_ingesting() || batch->mod_revision > node_revision) continue;
+    const auto parts = PartSet::load_parts(snapshot, attempt_id);
+    if (parts && parts->allocation.writers().empty()) continue;
+    status.set_stripe_rack_margin(std::min(status.stripe_rack_margin(), 0));
+    status.set_rack_violation_count(status.rack_violation_count() + 1);
+  }
+}
+
 proto::StorageStatus describe_storage(const CatalogSnapshot& snapshot, const Totals& totals) {
   proto::StorageStatus storage;
   storage.set_sample_major_bytes(totals[Total::kSampleMajorBytes]);
@@ -174,6 +196,7 @@ void describe_cluster(const CatalogSnapshot& snapshot, std::span<const NodeStatu
   const proto::MaintenanceSettings settings = parse_maintenance_settings(snapshot);
   status.set_revision(snapshot.get_revision());
   status.set_is_paused(settings.is_paused());
+  status.set_blocked_stripe_count(scheduler.count_blocked_stripes());
   status.set_is_rebalancing(scheduler.is_rebalancing());
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     status.set_batch_count(status.batch_count() + (batch->is_committed() ? 1 : 0));
@@ -186,6 +209,7 @@ void describe_cluster(const CatalogSnapshot& snapshot, std::span<const NodeStatu
   describe_machines(snapshot, settings, nodes, scheduler.get_table(), status);
   describe_racks(scheduler.get_table().get_nodes(), status);
   describe_chunks(scheduler.get_table(), status);
+  describe_wide_ingests(snapshot, scheduler.get_table().get_nodes(), status);
   *status.mutable_storage() = describe_storage(snapshot, scheduler.get_table().get_totals());
   *status.mutable_backup() = describe_backup(snapshot);
 

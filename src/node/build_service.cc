@@ -33,6 +33,47 @@ Result<RecoveredChunk> load_chunk(const NodeContext& context,
       {source.node_id()}};
 }
 
+/// Whether `stored`, from a trailer, describes the chunk of `request` as a new file's trailer
+/// would.
+bool has_same_identity(const proto::Stripe& stored, const proto::BuildChunkRequest& request) {
+  const proto::Stripe& stripe = request.stripe();
+  const auto has_same_digest = [&](uint32_t slot_index, bool is_secondary) {
+    return get_chunk(stored, slot_index, is_secondary).digest() ==
+           get_chunk(stripe, slot_index, is_secondary).digest();
+  };
+  if (get_slot_count(stored) != get_slot_count(stripe) || stored.writer_id() != stripe.writer_id())
+    return false;
+  const bool is_parity = request.slot_index() >= get_data_slot_count(stripe);
+  for (uint32_t index = 0; is_parity && index < get_data_slot_count(stripe); ++index) {
+    if (!has_same_digest(index, false)) return false;
+  }
+  return has_same_digest(request.slot_index(), request.is_secondary());
+}
+
+/// If this node is the source of the chunk too, a disk without space keeps that file. Returns
+/// whether it has.
+Result<bool> adopt_stored_copy(const NodeContext& context, const proto::BuildChunkRequest& request,
+                               const ServerCall& call) {
+  const proto::Stripe& stripe = request.stripe();
+  const proto::Chunk& recorded = get_chunk(stripe, request.slot_index(), request.is_secondary());
+  const auto chunk = context.store.find_chunk(
+      make_chunk_key(stripe, request.slot_index(), request.is_secondary()));
+  // A copy needs a temporary file besides the new one.
+  if (recorded.node_id() != context.node_id || !has_digest(recorded) || !chunk ||
+      is_sparse_slot_index(request.slot_index()) ||
+      (context.store.is_writable() && context.store.check_free_space(2 * recorded.size_bytes())) ||
+      !FIDELIS_TRY(context.scrubber.verify_chunk(**chunk, call.get_stop_token()))) {
+    return false;
+  }
+  if (!has_same_identity(FIDELIS_TRY(context.store.read_descriptor(**chunk)).stripe(), request)) {
+    // The maintenance leader then deletes it.
+    context.store.set_chunk_health(**chunk, ChunkHealth::kWrongContent);
+    return false;
+  }
+  FIDELIS_TRY(context.store.raise_generation(*chunk, request.generation()));
+  return true;
+}
+
 Result<proto::BuildChunkResponse> build_chunk(const NodeContext& context,
                                               const proto::BuildChunkRequest& request,
                                               const ServerCall& call) {
@@ -45,6 +86,12 @@ Result<proto::BuildChunkResponse> build_chunk(const NodeContext& context,
                                 .is_demanded = request.is_demanded()};
   FIDELIS_TRY(
       validate_stored_chunk(request.stripe(), request.slot_index(), request.is_secondary()));
+  if (FIDELIS_TRY(adopt_stored_copy(context, request, call))) {
+    proto::BuildChunkResponse response;
+    *response.mutable_content() =
+        get_chunk(request.stripe(), request.slot_index(), request.is_secondary());
+    return response;
+  }
   // The inventory lists this file, so an erasure deletes it before it completes, which ends the
   // build.
   const auto writer = context.store.create_writer(

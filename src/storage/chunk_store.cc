@@ -292,6 +292,19 @@ Status ChunkStore::publish_chunk(ChunkFileWriter& writer, ByteSpan last_pages,
   return {};
 }
 
+Status ChunkStore::raise_generation(const StoredChunkPointer& chunk, uint64_t generation) {
+  const ChunkFileName name{chunk->key, std::max(generation, chunk->generation)};
+  const MutexLock lock(mutation_mutex_);
+  if (chunk->is_removed || chunk->health != ChunkHealth::kIntact ||
+      tombstones_.is_deleted(name.key, name.generation)) {
+    return make_error(ErrorCode::kFailedPrecondition, "chunk was deleted or damaged: {}",
+                      format_chunk_key(name.key));
+  }
+  Status status = install_file(chunk->path, name, chunk);
+  if (status.has_code(ErrorCode::kIoError)) record_deletion_failure();
+  return status;
+}
+
 Status ChunkStore::check_same_content(const StoredChunk& existing,
                                       const proto::ChunkDescriptor& descriptor) {
   const auto stored = read_descriptor(existing);

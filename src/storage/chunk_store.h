@@ -76,6 +76,10 @@ class ChunkStore {
   Status store_chunk(ChunkFileWriter& writer, const proto::Stripe& stripe, uint32_t slot_index,
                      bool is_secondary, uint64_t generation, const ByteSource& payload);
 
+  /// Gives a stored chunk at least `generation`, without using disk space. Durable on success.
+  /// Errors: kFailedPrecondition when it is damaged, replaced or covered by a tombstone.
+  Status raise_generation(const StoredChunkPointer& chunk, uint64_t generation);
+
   /// Marks the chunks that `tombstones` cover. A restart or a replacement removes a mark.
   void mark_chunks(std::span<const ChunkFileName> tombstones, uint64_t deletion_id);
   /// Removes the chunk's mark. Errors: kNotFound; kCorruption when it is known to be damaged.

@@ -9,6 +9,7 @@ import pytest
 
 from harness import Cohort, get_program_path, read_bcftools_records, run_program, wait_until
 from harness.alerts import check_alerts
+from harness.backups import run_paused
 from harness.deployment import fetch_metrics, fetch_page, read_server_config
 
 SMALL_TILES = ("--samples-per-tile=1",)
@@ -130,6 +131,36 @@ def test_commit_waits_until_its_stripes_survive_a_rack(start_cluster, batch_path
     cluster.start_cluster("--racks=7")
     cluster.ingest_batch("a", "--commit")
     cluster.wipe_machines(cluster.get_rack_machines("rack-1"))
+    assert_batch_matches(cluster, "a", batch_paths[0])
+
+
+def test_batch_that_is_too_wide_survives_a_rack_after_wait(start_cluster, batch_paths):
+    """Regression test for H136. The racks hold 9 of a stripe's 10 primaries."""
+    cluster = start_cluster(machine_count=13)
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.ingest_batch("a", batch_paths[0], "--part=1/1", *SMALL_TILES)
+    cluster.label_racks([1, 1, 1, 1, 1, 1, 7])
+    cluster.ingest_batch("a", "--commit")
+    assert cluster.get_status()["stripe_rack_margin"] == enumerate_rack_margin(cluster) == 0
+    cluster.run_command("admin", "resume-maintenance")
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["stripe_rack_margin"] == enumerate_rack_margin(cluster) >= 1
+    cluster.wipe_machines(cluster.get_rack_machines("rack-6"))
+    assert_batch_matches(cluster, "a", batch_paths[0])
+
+
+def test_rack_margin_counts_a_running_ingest_that_is_too_wide(start_cluster, batch_paths, tmp_path):
+    """Regression test for L92."""
+    cluster = start_cluster(machine_count=13, coordinator_options={"ingest_timeout_seconds": 600})
+    arguments = ("ingest", "--batch=a", "--position-fields=GT", *SMALL_TILES, batch_paths[0])
+    with run_paused(cluster, tmp_path, "ingest.reserved", *arguments):
+        cluster.label_racks([1, 1, 1, 1, 1, 1, 7])
+        assert "admin restripe" in cluster.run_command("wait", "--timeout=300").stderr
+        assert cluster.get_status()["rack_margin"] == 0
+    cluster.run_command("admin", "restripe", "--yes")
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["rack_margin"] == 1
+    cluster.wipe_machines(cluster.get_rack_machines("rack-6"))
     assert_batch_matches(cluster, "a", batch_paths[0])
 
 

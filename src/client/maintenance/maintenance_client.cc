@@ -23,6 +23,9 @@ constexpr Duration kPauseTimeout = 1h;
 constexpr Duration kStandbyTimeout = 20s;
 /// Spans a transient failure of a disk.
 constexpr Duration kRefusedDeletionTimeout = 10s;
+/// Spans the time for which a node is unwritable after a failed write.
+constexpr Duration kBlockedMoveWarningDelay = 15s;
+constexpr Duration kBlockedDrainTimeout = 20s;
 constexpr Duration kRefusedDeletionPollInterval = 500ms;
 constexpr std::string_view kRefusedDeletionRemedy =
     "Make the disk writable; or stop its node, drain its machine, and destroy the disk";
@@ -53,10 +56,22 @@ class StatusPoller {
     auto status = FIDELIS_TRY(prefer_confirmed_status(
         session_, request, session_.call_coordinator<proto::ClusterStatus>(request, timeout)));
     FIDELIS_TRY(check_erasure_progress(status));
+    warn_about_blocked_moves(status);
     return status;
   }
 
  private:
+  void warn_about_blocked_moves(const proto::ClusterStatus& status) {
+    if (status.blocked_stripe_count() == 0) {
+      warning_time_.reset();
+      return;
+    }
+    if (!warning_time_) warning_time_ = Clock::now() + kBlockedMoveWarningDelay;
+    if (Clock::now() < *warning_time_) return;
+    log_warning("{}", format_blocked_moves(status));
+    warning_time_ = TimePoint::max();
+  }
+
   Status check_erasure_progress(const proto::ClusterStatus& status) {
     if (status.erasure_blocking_machines().empty()) {
       deletion_deadline_ = TimePoint::max();
@@ -79,6 +94,7 @@ class StatusPoller {
   const uint64_t wait_id_ = generate_random_id();
   uint64_t poll_count_ = 0;
   TimePoint deletion_deadline_ = TimePoint::max();
+  std::optional<TimePoint> warning_time_;
 };
 
 /// Derives progress from the chunks that remain, whose number may also grow.
@@ -162,6 +178,14 @@ void warn_about_rack_violations(const proto::ClusterStatus& status) {
       status.rack_violation_count(), status.stripe_rack_margin());
 }
 
+/// A machine that is down may return as a target.
+bool is_drain_blocked(const proto::ClusterStatus& status) {
+  return status.blocked_stripe_count() != 0 && status.misplaced_chunk_count() != 0 &&
+         std::ranges::all_of(status.machines(), [](const proto::MachineStatus& machine) {
+           return machine.is_live() || machine.is_drained();
+         });
+}
+
 Status set_drained(Session& session, const std::string& machine, bool is_drained) {
   proto::SetMachineDrainedRequest request;
   request.set_machine(machine);
@@ -241,6 +265,7 @@ Status drain_machine(Session& session, const std::string& machine,
   StatusPoller poller(session);
   SettlingProgress settling_progress(progress);
   TimePoint standby_deadline = TimePoint::max();
+  TimePoint target_deadline = TimePoint::max();
   while (true) {
     const proto::ClusterStatus status = FIDELIS_TRY(poller.poll_status(kRequestTimeout));
     const auto found = std::ranges::find(status.machines(), machine, &proto::MachineStatus::name);
@@ -251,7 +276,10 @@ Status drain_machine(Session& session, const std::string& machine,
     standby_deadline = status.lacks_standby()
                            ? std::min(standby_deadline, Clock::now() + kStandbyTimeout)
                            : TimePoint::max();
-    if (status.is_paused() ||
+    target_deadline = is_drain_blocked(status)
+                          ? std::min(target_deadline, Clock::now() + kBlockedDrainTimeout)
+                          : TimePoint::max();
+    if (status.is_paused() || Clock::now() >= target_deadline ||
         (Clock::now() >= standby_deadline && status.misplaced_chunk_count() == 0)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "machine \"{}\" is marked as drained, but {}", machine,

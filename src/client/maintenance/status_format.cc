@@ -202,6 +202,7 @@ std::string format_status_text(const proto::ClusterStatus& status) {
   if (status.erasure().required_machine_count() != 0) {
     append_line("  blocked", format_machine_shortage(status.erasure()));
   }
+  if (status.blocked_stripe_count() != 0) append_line("blocked", format_blocked_moves(status));
   if (!status.erasure().undecided_batch_names().empty()) {
     append_line(
         "  INFO decision",
@@ -247,7 +248,15 @@ std::string format_remaining_work(const proto::ClusterStatus& status) {
   if (status.erasure().required_machine_count() != 0) {
     text += "; " + format_machine_shortage(status.erasure());
   }
+  if (status.blocked_stripe_count() != 0) text += "; " + format_blocked_moves(status);
   return text;
+}
+
+std::string format_blocked_moves(const proto::ClusterStatus& status) {
+  return fmt::format(
+      "a drain or an erasure must move chunks of {} stripes, but no live machine with disk space "
+      "keeps their margins; free space, or start or add machines{}",
+      status.blocked_stripe_count(), status.rack_count() == 0 ? "" : " in the small racks");
 }
 
 std::string format_scrub_status(const proto::ScrubStatus& status) {

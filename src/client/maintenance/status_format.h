@@ -16,6 +16,9 @@ std::string format_status_json(const proto::ClusterStatus& status);
 /// Says in one line why the cluster is not settled.
 std::string format_remaining_work(const proto::ClusterStatus& status);
 
+/// Names the cause of ClusterStatus::blocked_stripe_count, and the remedy.
+std::string format_blocked_moves(const proto::ClusterStatus& status);
+
 std::string format_scrub_status(const proto::ScrubStatus& status);
 
 }  // namespace fidelis

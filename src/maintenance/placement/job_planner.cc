@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <climits>
 
+#include "maintenance/placement/copy_adoption.h"
+
 namespace fidelis {
 namespace {
 
@@ -13,8 +15,6 @@ constexpr double kBusyPenalty = 0.5;
 constexpr double kAdoptionPenalty = -kFallbackPenalty / 2;
 /// How often a drain retries the only machines that keep the margins before it takes another.
 constexpr unsigned kMaxDrainRetryCount = 4;
-/// From this size on, a stripe with both layouts must survive any 4 losses.
-constexpr size_t kMinFourLossMachineCount = 37;
 
 }  // namespace
 
@@ -58,7 +58,10 @@ void JobPlanner::add_transfer(const ChunkNeed& need, const NodePenalty& penalty)
     return;
   }
   const std::vector<ChunkMove> moves = select_moves(need, penalty);
-  if (moves.empty()) return;
+  if (moves.empty()) {
+    lacks_drain_target_ |= need.reason == TransferReason::kDrain && job_.transfers.empty();
+    return;
+  }
   if (limiter_.is_target_busy(moves[0].node_id)) {
     is_limited_ = true;
     return;
@@ -175,8 +178,27 @@ void JobPlanner::add_erased_secondaries() {
   }
 }
 
+void JobPlanner::add_adoptions() {
+  const std::vector<ChunkMove> moves = find_adoptions(load_, job_.stripe, assessment_);
+  has_adoptable_copy_ = !moves.empty();
+  if (moves.empty() || !job_.transfers.empty()) return;
+  constexpr TransferReason kReason = TransferReason::kMargin;
+  if (limiter_.is_cluster_busy(kReason) || limiter_.is_target_busy(moves[0].node_id)) {
+    is_limited_ = true;
+    return;
+  }
+  for (const auto [position, node_id] : moves) {
+    get_mutable_chunk(job_.readable_stripe, position).set_node_id(node_id);
+  }
+  add_moves({moves[0].position, kReason}, moves);
+}
+
 void JobPlanner::retain_surplus_copies() {
-  if (job_.transfers.empty() && !is_limited_) return;
+  const Totals& totals = assessment_.totals;
+  const bool has_due_move =
+      totals[Total::kWeakStripeCount] + totals[Total::kRackViolationCount] != 0 &&
+      (!job_.transfers.empty() || is_limited_);
+  if (!has_due_move && !has_adoptable_copy_) return;
   std::erase_if(job_.tombstones, [&](const proto::Tombstone& tombstone) {
     return names_current_chunk(job_.stripe, tombstone);
   });
@@ -224,11 +246,12 @@ std::optional<uint32_t> JobPlanner::select_target(const ChunkNeed& need, const N
                                                   unsigned max_failure_count,
                                                   const NodeFilter& is_eligible) {
   RackLimit rack_limit{.recorded_stripe = &job_.stripe};
+  const uint32_t recorded_node_id = get_chunk(planned_stripe_, need.position).node_id();
   if (need.reason >= TransferReason::kRack) {
     rack_limit.max_cost = compute_max_rack_cost(
-        need.reason, RackConstraints(load_, planned_stripe_).compute_present_cost(need.position));
+        load_, need.reason, recorded_node_id,
+        RackConstraints(load_, planned_stripe_).compute_present_cost(need.position));
   }
-  const uint32_t recorded_node_id = get_chunk(planned_stripe_, need.position).node_id();
   load_.move_chunk(planned_stripe_, need.position, 0);
   // No cost outweighs the margin, so an exclusion must be a filter.
   const auto choice = select_node(
@@ -280,8 +303,7 @@ std::vector<ChunkMove> JobPlanner::select_moves(const ChunkNeed& need, const Nod
     // The stripe's next job can be a group of moves.
     if (!moves.empty() || !job_.transfers.empty()) return moves;
     const StripeCapacity& capacity = load_.get_capacity();
-    const bool promises_four_losses =
-        load_.get_undrained_machine_count() >= kMinFourLossMachineCount;
+    const bool promises_four_losses = load_.promises_four_losses();
     const bool lacks_promised_margin =
         need.reason == TransferReason::kMargin && promises_four_losses;
     if (!is_drain && !lacks_promised_margin) return {};
@@ -297,7 +319,19 @@ std::vector<ChunkMove> JobPlanner::select_moves(const ChunkNeed& need, const Nod
   }
   std::optional<uint32_t> node_id = select_target(need, penalty, 0, is_eligible);
   if (!node_id) node_id = select_target(need, penalty, kAnyFailureCount, is_eligible);
-  return node_id ? std::vector{ChunkMove{need.position, *node_id}} : std::vector<ChunkMove>();
+  if (node_id) return {{need.position, *node_id}};
+  return select_substitute(need.position);
+}
+
+std::vector<ChunkMove> JobPlanner::select_substitute(ChunkPosition position) const {
+  const auto substitute = assessment_.substitute_node_ids.find(position);
+  if (substitute == assessment_.substitute_node_ids.end() || substitute->second == 0 ||
+      !has_digest(get_chunk(job_.stripe, position)) || !job_.transfers.empty()) {
+    return {};
+  }
+  std::vector<ChunkMove> moves = {{position, substitute->second}};
+  if (!keeps_chunks_separate(load_, job_.stripe, moves)) return {};
+  return moves;
 }
 
 MarginGuard& JobPlanner::get_margin_guard() {

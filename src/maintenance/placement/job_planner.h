@@ -62,12 +62,17 @@ class JobPlanner {
   /// Where a chunk's node cannot store the new version, it adds that chunk's move instead.
   void add_erasure();
 
-  /// For a stripe whose margins a move may raise: while the job has a transfer or is limited, it
-  /// deletes no copy of the current version, since that may provide the margin until then.
+  /// Adds the moves of find_adoptions() if the job has no other transfer.
+  void add_adoptions();
+
+  /// While a move that may raise a margin is due, the job deletes no copy of the current version,
+  /// since that may provide the margin until then. Call it after add_adoptions().
   void retain_surplus_copies();
 
   /// Whether a transfer was left out only because of the limits.
   bool is_limited() const { return is_limited_; }
+  /// Whether no node can take a chunk that a drain or an erasure must move.
+  bool lacks_drain_target() const { return lacks_drain_target_; }
   /// The stripe as `load` now holds it.
   const proto::Stripe& get_planned_stripe() const { return planned_stripe_; }
   const StripeJob& get_job() const { return job_; }
@@ -87,6 +92,8 @@ class JobPlanner {
   std::vector<ChunkMove> select_guarded_moves(const ChunkNeed& need, const NodePenalty& penalty,
                                               unsigned max_failure_count, const MarginGuard& guard);
   std::vector<ChunkMove> select_moves(const ChunkNeed& need, const NodePenalty& penalty);
+  /// Returns the move of an unreadable chunk to its unrecorded copy, which needs no disk space.
+  std::vector<ChunkMove> select_substitute(ChunkPosition position) const;
   void add_moves(const ChunkNeed& need, std::span<const ChunkMove> moves);
   /// Whether an erasure of the chunk's slot writes its new version on the same node, since the
   /// margins count it.
@@ -106,6 +113,8 @@ class JobPlanner {
   /// Created for the first move.
   std::optional<MarginGuard> margin_guard_;
   bool is_limited_ = false;
+  bool has_adoptable_copy_ = false;
+  bool lacks_drain_target_ = false;
 };
 
 }  // namespace fidelis

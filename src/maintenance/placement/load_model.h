@@ -71,7 +71,11 @@ class LoadModel {
   uint32_t get_node_index(uint32_t node_id) const { return node_indexes_.at(node_id); }
   const NodeLoad& get_node(uint32_t node_id) const { return nodes_[get_node_index(node_id)]; }
   size_t get_machine_count() const { return machine_indexes_.size(); }
-  size_t get_undrained_machine_count() const { return undrained_machine_count_; }
+  /// Whether a stripe with both layouts must survive any 4 losses.
+  bool promises_four_losses() const {
+    constexpr size_t kMinFourLossMachineCount = 37;
+    return undrained_machine_count_ >= kMinFourLossMachineCount;
+  }
   /// Includes the racks that machines have left.
   size_t get_rack_count() const { return rack_count_; }
   /// All zeros without labels.

@@ -16,10 +16,17 @@ MarginGuard::MarginGuard(const LoadModel& load, const proto::Stripe& stripe,
         get_chunk(stripe, position).node_id();
   }
   planned_slots_ = recorded_slots_;
-  machine_margin_ =
-      compute_domain_margin(recorded_slots_, planned_slots_, &NodeLoad::machine_index);
-  if (load.get_capacity().labelled_rack_count == 0) return;
-  rack_margin_ = compute_domain_margin(recorded_slots_, planned_slots_, &NodeLoad::rack_index);
+  const StripeMargins margins = compute_margins({});
+  machine_margin_ = margins.machine_margin;
+  rack_margin_ = margins.rack_margin;
+}
+
+StripeMargins MarginGuard::compute_margins(std::span<const ChunkMove> moves) const {
+  std::vector<SlotNodes> slots = recorded_slots_;
+  for (const ChunkMove move : moves) apply_move(move, slots);
+  const bool has_labels = load_.get_capacity().labelled_rack_count != 0;
+  return {compute_domain_margin(slots, slots, &NodeLoad::machine_index),
+          has_labels ? compute_domain_margin(slots, slots, &NodeLoad::rack_index) : -1};
 }
 
 void MarginGuard::add_move(ChunkMove move) { apply_move(move, planned_slots_); }

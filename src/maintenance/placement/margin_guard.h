@@ -13,6 +13,12 @@ struct ChunkMove {
   uint32_t node_id = 0;
 };
 
+struct StripeMargins {
+  int machine_margin = 0;
+  /// -1 without labels.
+  int rack_margin = -1;
+};
+
 /// Decides whether moves keep the machine margin and the rack margin of one stripe.
 class MarginGuard {
  public:
@@ -29,6 +35,8 @@ class MarginGuard {
 
   /// Whether the margins hold with all of `moves` and with any subset of the added ones.
   bool keeps_margins(std::span<const ChunkMove> moves) const;
+  /// Returns the margins with all of `moves` and none of the added ones.
+  StripeMargins compute_margins(std::span<const ChunkMove> moves) const;
 
  private:
   /// By ChunkPosition::is_secondary; 0 for a chunk that adds no margin.

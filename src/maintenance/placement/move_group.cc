@@ -78,7 +78,8 @@ class MoveGroupSearch {
         [&](const NodeLoad& node) {
           return node.node_id == former_node_id ? kExcludedPenalty : penalty_(position, node);
         },
-        {.max_cost = compute_max_rack_cost(reason, former_cost)}, is_eligible);
+        {.max_cost = compute_max_rack_cost(load_, reason, former_node_id, former_cost)},
+        is_eligible);
     load_.move_chunk(stripe_, position, choice ? choice->node_id : former_node_id);
     if (!choice) return false;
     moves_.push_back({position, choice->node_id});
@@ -110,10 +111,14 @@ class MoveGroupSearch {
 
 }  // namespace
 
-RackCost compute_max_rack_cost(TransferReason reason, RackCost present_cost) {
+RackCost compute_max_rack_cost(const LoadModel& load, TransferReason reason, uint32_t node_id,
+                               RackCost present_cost) {
   if (reason < TransferReason::kRack) return RackLimit().max_cost;
   if (reason == TransferReason::kRack) return present_cost - 1;
-  return reason == TransferReason::kMargin ? present_cost | (kExcessPrimaryCost - 1) : present_cost;
+  const bool may_raise_cost =
+      reason == TransferReason::kMargin &&
+      (load.promises_four_losses() || load.get_node(node_id).accepts_chunks);
+  return may_raise_cost ? present_cost | (kExcessPrimaryCost - 1) : present_cost;
 }
 
 std::vector<ChunkMove> find_move_group(LoadModel& load, proto::Stripe& stripe,

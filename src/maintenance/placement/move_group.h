@@ -8,9 +8,11 @@ namespace fidelis {
 /// As NodePenalty, for the chunk at `position`.
 using MovePenalty = std::function<double(ChunkPosition position, const NodeLoad& node)>;
 
-/// Returns RackLimit::max_cost for a chunk of `present_cost`. A rack move must lower it. A margin
-/// move may raise it, but adds no fourth primary to a rack.
-RackCost compute_max_rack_cost(TransferReason reason, RackCost present_cost);
+/// Returns RackLimit::max_cost for a chunk of `present_cost` on `node_id`. A rack move must lower
+/// it. A margin move may raise it, but adds no fourth primary to a rack. For a margin that is not
+/// promised, it raises none by leaving a full disk, to which the chunk could not return.
+RackCost compute_max_rack_cost(const LoadModel& load, TransferReason reason, uint32_t node_id,
+                               RackCost present_cost);
 
 /// For a drain, a rack move or a margin move that no single move can serve without lowering a
 /// margin: returns the move of `need`'s chunk, followed by the moves that make up for it. They keep

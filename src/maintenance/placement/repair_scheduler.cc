@@ -52,6 +52,7 @@ void keep_commit_repairs(StripeAssessment& assessment) {
   std::erase_if(assessment.needs, [](const ChunkNeed& need) { return !need.blocks_commit; });
   assessment.sparse_needs.clear();
   assessment.tombstones.clear();
+  assessment.surplus_copies.clear();
   assessment.totals[Total::kUnerasedStripeCount] = 0;
 }
 
@@ -233,6 +234,8 @@ void RepairScheduler::requeue_deferred_stripes(TimePoint now, bool requeues_all)
     return entry.second.last_end_time + kErasureSeriesTimeout <= now;
   });
   table_.assess_changes();
+  std::erase_if(blocked_move_stripe_ids_,
+                [&](StripeId stripe_id) { return !table_.awaits_drain_or_erasure(stripe_id); });
 }
 
 void RepairScheduler::requeue_limited_sparse_stripes() {
@@ -435,10 +438,14 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
           (planner.is_limited() || !planner.get_job().transfers.empty());
     }
   }
+  planner.add_adoptions();
   if (starts_erasure) planner.add_erasure();
-  if (assessment.totals[Total::kWeakStripeCount] + assessment.totals[Total::kRackViolationCount] !=
-      0)
-    planner.retain_surplus_copies();
+  planner.retain_surplus_copies();
+  if (planner.lacks_drain_target()) {
+    blocked_move_stripe_ids_.insert(stripe_id);
+  } else {
+    blocked_move_stripe_ids_.erase(stripe_id);
+  }
   if (start_job(planner, jobs)) {
     jobs.back().erasure_limit = erasure_limit;
     table_.dequeue_stripe(priority);

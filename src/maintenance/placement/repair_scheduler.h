@@ -87,6 +87,8 @@ class RepairScheduler {
   size_t get_job_count() const { return running_stripe_ids_.size(); }
   /// Counts the machines that accept chunks, but are excluded at the time of the last plan_jobs().
   size_t count_excluded_machines() const;
+  /// Counts the stripes whose drain or erasure finds no target for a chunk.
+  size_t count_blocked_stripes() const { return blocked_move_stripe_ids_.size(); }
   const TransferLimiter& get_limiter() const { return limiter_; }
 
  private:
@@ -150,6 +152,7 @@ class RepairScheduler {
   /// Those of them with a rack violation that a pause or a backoff has deferred, or with a weak
   /// chunk that a backoff has deferred.
   std::set<StripeId> deferred_rack_stripe_ids_;
+  std::set<StripeId> blocked_move_stripe_ids_;
   StripeBackoffs backoffs_;
   /// Stripes that wait only for the limits of sparse jobs. They are outside the table's queue,
   /// where they would hide all work of a lower priority.

@@ -68,6 +68,7 @@ class StripeAssessor {
     if (result_.lacks_primary()) {
       result_.omits_absent_primaries = can_omit_absent_primaries();
       // ChunkDeleter would refuse them.
+      result_.surplus_copies.clear();
       std::erase_if(result_.tombstones, [&](const proto::Tombstone& tombstone) {
         return !result_.omits_absent_primaries || names_current_chunk(stripe_, tombstone);
       });
@@ -233,6 +234,10 @@ class StripeAssessor {
       if (!copy.is_corrupt) substitute->second = copy.node_id;
     } else if (node.accepts_deletions()) {
       add_tombstone(copy);
+      if (!copy.position.is_sparse() && is_current_version(stripe_, copy) && !copy.is_corrupt &&
+          !copy.is_foreign && !node.is_drained) {
+        result_.surplus_copies.push_back(copy);
+      }
     }
   }
 

@@ -126,6 +126,9 @@ struct StripeAssessment {
   /// Due on reachable nodes; some may not be in the record yet. While lacks_primary(), only
   /// those of replaced versions are due, and only with `omits_absent_primaries`.
   std::vector<proto::Tombstone> tombstones;
+  /// Intact copies of chunks that are readable elsewhere, on undrained nodes. `tombstones` has
+  /// them.
+  std::vector<ChunkCopy> surplus_copies;
   /// Those that BatchPolicy::keeps_foreign_copies applies to.
   std::vector<ChunkCopy> foreign_copies;
   /// Nodes whose inventory disagrees with the record but is older. Nothing may be done to the

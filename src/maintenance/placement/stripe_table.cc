@@ -218,6 +218,13 @@ size_t StripeTable::count_unreadable_stripes(const std::set<uint32_t>& stopped_n
   return stripe_count;
 }
 
+bool StripeTable::awaits_drain_or_erasure(StripeId stripe_id) const {
+  const auto found = entries_.find(stripe_id);
+  if (found == entries_.end()) return false;
+  const Totals& totals = found->second.totals;
+  return totals[Total::kDrainingChunkCount] + totals[Total::kUnerasedStripeCount] != 0;
+}
+
 const StripeRecord* StripeTable::find_record(StripeId stripe_id) const {
   const auto found = entries_.find(stripe_id);
   return found == entries_.end() ? nullptr : &found->second.record;

@@ -92,6 +92,8 @@ class StripeTable {
   bool has_weak_chunk(StripeId stripe_id) const {
     return entries_.at(stripe_id).totals[Total::kWeakStripeCount] != 0;
   }
+  /// False for a stripe that has been removed.
+  bool awaits_drain_or_erasure(StripeId stripe_id) const;
   const StripeRecord* find_record(StripeId stripe_id) const;
   /// Returns the least stripe that is at least `stripe_id`.
   std::optional<StripeId> find_next_stripe(StripeId stripe_id) const;

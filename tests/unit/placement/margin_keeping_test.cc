@@ -142,6 +142,32 @@ TEST(MarginKeeping, FullDisksAreNotEvacuatedIntoOneRack) {
   }
 }
 
+// Regression test for L90.
+TEST(MarginKeeping, CopiesThatReturnOnFullDisksRestoreTheMargins) {
+  for (const bool has_partial_secondaries : {false, true}) {
+    for (uint32_t machine = 4; machine < 12; ++machine) {
+      SCOPED_TRACE(fmt::format("is_partial={} machine={}", has_partial_secondaries, machine));
+      SimulatedCluster cluster(13, 1, {}, machine);
+      cluster.label_racks({4, 2, 2, 2, 1, 1, 1});
+      cluster.ingest_batch({.has_partial_secondaries = has_partial_secondaries});
+      cluster.run_until_idle();
+      const Margins margins = get_margins(cluster);
+      const auto set_machine_live = [&](bool is_live) {
+        cluster.set_machine_state(machine, is_live);
+        std::vector<PlacementNode> nodes = cluster.get_table().get_nodes();
+        for (PlacementNode& node : nodes) node.accepts_chunks = node.rack == "0";
+        cluster.get_table().update_nodes(nodes);
+      };
+      set_machine_live(false);
+      cluster.run_until_idle();
+      ASSERT_LT(get_margins(cluster).second, margins.second);
+      set_machine_live(true);
+      run_sampled_jobs(cluster);
+      EXPECT_EQ(get_margins(cluster), margins);
+    }
+  }
+}
+
 // Regression test for L76.
 TEST(MarginKeeping, DrainWaitsForATargetThatKeepsFourLosses) {
   SimulatedCluster cluster(38, 1, {}, 1);
@@ -158,9 +184,11 @@ TEST(MarginKeeping, DrainWaitsForATargetThatKeepsFourLosses) {
   }
   table.update_nodes(nodes);
   EXPECT_TRUE(cluster.plan_jobs().empty());
+  EXPECT_EQ(cluster.scheduler.count_blocked_stripes(), 1);
 
   cluster.add_machines(1);
   EXPECT_EQ(run_sampled_jobs(cluster).first, 4);
+  EXPECT_EQ(cluster.scheduler.count_blocked_stripes(), 0);
 }
 
 }  // namespace
