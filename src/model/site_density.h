@@ -12,4 +12,8 @@ namespace fidelis {
 proto::SiteDensity measure_site_density(std::span<const proto::Manifest* const> manifests,
                                         std::span<const proto::Contig> contigs);
 
+/// Returns `density` with coarse bounds. Those that an earlier version stored can be the positions
+/// of a withdrawn batch's records.
+proto::SiteDensity coarsen_site_density(const proto::SiteDensity& density);
+
 }  // namespace fidelis

@@ -155,7 +155,7 @@ def test_shards_do_not_hide_a_conflict_between_chromosomes(batches):
     records = [
         f"{contig}:{position} A G . . GT {calls}"
         for contig, calls in (("chrX", "1/1 0/0"), ("chrY", "1/1 ./."))
-        for position in range(5_000_000, 5_000_020)
+        for position in range(5_000_000, 7_000_000, 100_000)
     ]
     add_batch(batches, records)
     freeze = batches.directory.name

@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -22,6 +23,7 @@ DIGEST_PREFIX = "##fidelis_snapshot_digest="
 
 
 def write_batch(path, contigs, positions):
+    """A freeze resolves positions below 65,536 only by the lengths of the contigs."""
     generator = random.Random(path.name)
     records = []
     for contig in contigs:
@@ -31,7 +33,9 @@ def write_batch(path, contigs, positions):
             records.append(
                 f"{contig}:{position} {site} GT {' '.join(generator.choices(calls, k=3))}"
             )
-    return write_literal_batch(path, [f"{path.stem}{index}" for index in range(3)], records)
+    write_literal_batch(path, [f"{path.stem}{index}" for index in range(3)], records)
+    path.write_text(re.sub("(##contig=<ID=chr[12])>", r"\1,length=200>", path.read_text()))
+    return path
 
 
 @pytest.fixture(scope="module")

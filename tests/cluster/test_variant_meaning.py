@@ -315,7 +315,9 @@ def test_shards_and_regions_add_up(compute_scores):
     options = ["--freeze=all", "--force-variants"]
     expected = compute_scores(text, *options)
     assert expected == [1, 11, 22, 0, 0, 0]
-    shards = [compute_scores(text, *options, f"--shard={number}/20") for number in range(1, 21)]
+    # A freeze does not resolve so few sites, so the regions put the boundaries among them.
+    shard_options = [*options, "-r", "chr1:1-1700,chr2:1-300"]
+    shards = [compute_scores(text, *shard_options, f"--shard={rank}/20") for rank in range(1, 21)]
     assert add_scores(shards) == expected
     regions = ["chr1:1-1000", "chr1:1001-1001", "chr1:1002-", "chr2"]
     assert (

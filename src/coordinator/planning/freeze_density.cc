@@ -49,8 +49,9 @@ Result<proto::GetSiteDensityResponse> find_site_density(
   proto::GetSiteDensityResponse response;
   response.set_content_digest(compute_content_digest(set).serialize_bytes());
   const proto::FreezeRecord freeze = index.parse_freeze(request.freeze_name());
-  *response.mutable_density() =
-      freeze.has_site_density() ? freeze.site_density() : measure_batches(set);
+  *response.mutable_density() = freeze.has_site_density()
+                                    ? coarsen_site_density(freeze.site_density())
+                                    : measure_batches(set);
   for (const proto::ContigDensity& contig : response.density().contigs()) {
     if (!set.contig_names.contains(contig.contig()))
       response.add_withdrawn_contigs(contig.contig());

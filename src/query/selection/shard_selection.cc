@@ -120,6 +120,8 @@ Result<RegionSet> select_shard(Session& session, std::string_view text, ScanRequ
   request.regions = cut_shard_regions(freeze.density(), *request.regions, shard);
   if (selects_all_contigs) request.regions = remove_withdrawn_contigs(freeze, *request.regions);
   request.shard = std::move(shard);
+  // An earlier version has cut the same freeze at other boundaries.
+  if (freeze.density().has_coarse_bounds()) add_shard_option("bounds", "coarse", request);
   add_shard_selection(request);
   if (is_reordered) add_shard_list("contig_order", request.contig_order, request);
   return other_ranges;

@@ -33,6 +33,24 @@ bool has_position(const RegionSet& regions, int64_t position) {
   return !find_overlapping_ranges(regions.get_ranges("chr1"), {position, position + 1}).empty();
 }
 
+// Regression test for S80. The freezes of earlier versions have exact bounds.
+TEST(Shards, StoredBoundsAreCoarsened) {
+  const auto coarsen_bounds = [](int64_t position) {
+    proto::SiteDensity density;
+    proto::ContigDensity& contig = *density.add_contigs();
+    contig.set_contig("chr1");
+    for (const int64_t bound : {int64_t{3}, int64_t{900}, position, position + 1})
+      contig.add_bounds(bound);
+    for (const float site_count : {20.0F, 0.0F, 1.0F}) contig.add_site_counts(site_count);
+    return coarsen_site_density(density);
+  };
+  const proto::SiteDensity density = coarsen_bounds(200'000);
+  EXPECT_EQ(density.SerializeAsString(), coarsen_bounds(250'000).SerializeAsString());
+  EXPECT_TRUE(
+      std::ranges::equal(density.contigs(0).bounds(), std::array{0, 65536, 196608, 262144}));
+  EXPECT_TRUE(std::ranges::equal(density.contigs(0).site_counts(), std::array{20.0F, 0.0F, 1.0F}));
+}
+
 TEST(Shards, HaveSimilarSiteCountsAtUnevenDensity) {
   std::mt19937 random(1);
   std::vector<int64_t> positions = {-1};
