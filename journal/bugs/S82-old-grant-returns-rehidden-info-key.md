@@ -1,21 +1,15 @@
-# S82: old grant returns rehidden info key
+# S82: An old grant returned an INFO key that was hidden again
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the part `access`.
-- **Symptom.** An old grant returns an INFO key that is hidden again.
-- **Fix.** None has been tried yet.
+- **Symptom.** A grant from between `withdraw --keep-info NOTE A` and its erasure, sent with `is_grant_renewed`, read NOTE after `withdraw B`, or after a
+  later decision had erased the key.
+- **Cause.** The node took masked counts to mean that every key was hidden, and compared only the numbers of withdrawn samples.
+- **Fix.** A grant says whether it leaves an optional key visible, and how many keys were erased. Such a grant reads no site chunk, and no parity over one,
+  once either number has changed.
+- **Cost.** Two new fields in a grant, and one in the access list. A scan whose grant is refused fetches a new one.
 
-## The report
+**Regression tests.**
 
-Its causes come from reading the code.
-
-- **Kind:** privacy, minor. **Promise:** WDR4, WDR5; wire.md ("or unmasked INFO values").
-- **Trigger:** a grant from between `withdraw --keep-info NOTE A` and its erasure, sent with `is_grant_renewed` after `withdraw B`.
-- **Cause:** `may_read_withdrawn_cells` (src/node/grant_verifier.cc) takes `masks_counts` to mean that every sample-dependent key is hidden.
-  By reading, a later `--keep-info` that erases a kept key also passes, since `added_count` is 0.
-- **Right:** refuse a site read if the grant leaves any optional key visible.
-
-**Test,** which runs `tests/reproducers/access/old_grant_returns_rehidden_info_key.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_withdrawal_remains.py::test_renewed_grant_returns_no_key_that_is_hidden_again`

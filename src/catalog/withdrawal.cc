@@ -121,8 +121,9 @@ InfoRedaction make_info_redaction(const proto::Manifest& manifest,
   std::ranges::sort(redaction.hidden_key_indexes);
   std::ranges::sort(redaction.count_key_indexes);
   redaction.has_undecided_keys = !list_undecided_info_keys(manifest, record).empty();
+  redaction.has_optional_keys = !list_stored_optional_keys(manifest, record).empty();
   redaction.has_sample_dependent_info =
-      !redaction.count_key_indexes.empty() || !list_stored_optional_keys(manifest, record).empty();
+      !redaction.count_key_indexes.empty() || redaction.has_optional_keys;
   return redaction;
 }
 
@@ -171,6 +172,15 @@ std::vector<uint64_t> hash_withdrawn_names(const Batch& batch) {
   return hashes;
 }
 
+std::set<uint32_t> list_long_name_sizes(const Batch& batch) {
+  std::set sizes(batch.record.long_name_sizes().begin(), batch.record.long_name_sizes().end());
+  for (const uint32_t index : batch.record.withdrawn_sample_indexes()) {
+    const size_t size = batch.manifest->sample_names(static_cast<int>(index)).size();
+    if (size > kMaxShortNameBytes) sizes.insert(size);
+  }
+  return sizes;
+}
+
 google::protobuf::RepeatedPtrField<proto::BatchWithdrawals> list_batch_withdrawals(
     const CatalogSnapshot& snapshot) {
   constexpr int kMaxListedSampleCount = 1024;
@@ -184,6 +194,7 @@ google::protobuf::RepeatedPtrField<proto::BatchWithdrawals> list_batch_withdrawa
     entry.set_is_batch_withdrawn(!batch->is_committed());
     if (!batch->is_committed()) continue;
     entry.set_withdrawn_sample_count(sample_indexes.size());
+    entry.set_erased_info_key_count(batch->record.erased_info_keys_size());
     const auto& starts = batch->manifest->sample_group_starts();
     for (int rank = std::max(0, sample_indexes.size() - kMaxListedSampleCount);
          rank < sample_indexes.size(); ++rank) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -42,6 +43,9 @@ proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::Ba
 /// Returns a hash of each name that was withdrawn from `batch`. The hashes outlive its manifest.
 std::vector<uint64_t> hash_withdrawn_names(const Batch& batch);
 
+/// Returns the BatchRecord.long_name_sizes that stand for the same names.
+std::set<uint32_t> list_long_name_sizes(const Batch& batch);
+
 /// Returns GetGrantsResponse.withdrawal_digest.
 uint64_t compute_withdrawal_digest(const CatalogSnapshot& snapshot);
 
@@ -68,6 +72,8 @@ struct InfoRedaction {
   std::vector<int32_t> hidden_key_indexes;
   std::vector<int32_t> count_key_indexes;
   bool has_undecided_keys = false;
+  /// Whether an optional key is not erased.
+  bool has_optional_keys = false;
   /// Whether a further withdrawal would hide INFO values.
   bool has_sample_dependent_info = false;
 };

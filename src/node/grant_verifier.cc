@@ -91,11 +91,22 @@ std::span<const uint32_t> find_sample_group_numbers(const proto::Grant& grant,
   return own_number[0] == kParityGroupNumber ? numbers.first(std::popcount(mask)) : own_number;
 }
 
+/// Whether the chunk holds values of an optional INFO key that `grant` leaves visible, and that a
+/// later withdrawal or decision may have hidden. `grant` covers `key`.
+bool may_read_hidden_keys(const proto::BatchWithdrawals& withdrawals, const proto::Grant& grant,
+                          const ChunkKey& key) {
+  return grant.has_visible_optional_keys() &&
+         (withdrawals.withdrawn_sample_count() != grant.withdrawn_sample_count() ||
+          withdrawals.erased_info_key_count() != grant.erased_info_key_count()) &&
+         std::ranges::count(find_sample_group_numbers(grant, key), kSiteGroupNumber) > 0;
+}
+
 /// Whether a read of `sample_indexes`, or of all samples if that is empty, may cover cells that
 /// were withdrawn after `grant` was issued, or INFO values derived from them. `grant` covers `key`.
 bool may_read_withdrawn_cells(const proto::BatchWithdrawals& withdrawals, const proto::Grant& grant,
                               const ChunkKey& key, std::span<const uint32_t> sample_indexes) {
-  if (withdrawals.is_batch_withdrawn()) return true;
+  if (withdrawals.is_batch_withdrawn() || may_read_hidden_keys(withdrawals, grant, key))
+    return true;
   const int64_t added_count =
       int64_t{withdrawals.withdrawn_sample_count()} - grant.withdrawn_sample_count();
   if (added_count == 0) return false;
@@ -240,7 +251,9 @@ Result<ChunkRedaction> GrantVerifier::authorize_task(
   // An old copy of etcd issues revisions again, so a withdrawal can have a lower one than a grant.
   const bool lacks_withdrawal = batch != state->withdrawals.end() &&
                                 (batch->is_batch_withdrawn() ||
-                                 grant.withdrawn_sample_count() < batch->withdrawn_sample_count());
+                                 grant.withdrawn_sample_count() < batch->withdrawn_sample_count() ||
+                                 (grant.has_visible_optional_keys() &&
+                                  grant.erased_info_key_count() < batch->erased_info_key_count()));
   if (grant.revision() >= state->withdrawal_revision && !lacks_withdrawal) return redaction;
   if (access.is_grant_renewed()) {
     if (!redaction) return redaction;

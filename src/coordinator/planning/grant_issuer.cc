@@ -117,6 +117,7 @@ proto::Grant& GrantIssuer::start_grant(const Batch& batch) const {
   grant.set_attempt_id(batch.record.attempt_id());
   grant.set_revision(revision_);
   grant.set_withdrawn_sample_count(batch.record.withdrawn_sample_indexes_size());
+  grant.set_erased_info_key_count(batch.record.erased_info_keys_size());
   return grant;
 }
 
@@ -153,6 +154,8 @@ void GrantIssuer::add_grants(const Batch& batch, const InfoRedaction& redaction,
       add_stripe(batch, redaction, stripe_index, slot_mask, grant);
     }
     grant.set_has_sample_dependent_info(redaction.has_sample_dependent_info);
+    grant.set_has_visible_optional_keys(redaction.has_optional_keys &&
+                                        !redaction.has_undecided_keys);
     if (!grant.redacted_site_slots().empty()) {
       grant.mutable_hidden_key_indexes()->Assign(redaction.hidden_key_indexes.begin(),
                                                  redaction.hidden_key_indexes.end());
