@@ -1,6 +1,6 @@
 # S66: `withdraw` exited with 0 for a sample that the next recovery returned
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the write path.
 - **Symptom.** A name was withdrawn and used again, and a forced recovery omitted the later batch. Its withdrawal answered "Already
@@ -16,13 +16,15 @@ Status: open.
   that has restored a batch since the name's last withdrawal now does.
 - **Lost records.** Without the option, a name still got "Already withdrawn" if the later batch's commit record was lost. A name whose
   withdrawn batch precedes a lost record or manifest is now refused, until the option has been passed once.
-- **Remainder.** Without the option, a name gets "Already withdrawn" and exit code 0 if only a backup has its later batch. A restore of that
-  batch then adds the sample. The cluster does not know the backup's other batches. Refusing every former name after a restore would stop the
-  repetition of withdrawals that each restore requires, and the option would then erase later samples. A fix must record the names of the
-  batches that a restore has not added. Until then, finish the restore first, or pass `--allow-reused-names`.
-- **Test.** `test_withdrawal_without_the_option_covers_a_batch_of_the_backup`, which is expected to fail.
+- **Batches of a backup.** Without the option, a name still got "Already withdrawn" if only a backup had its later batch. Refusing every former
+  name after a restore would stop the repetition of withdrawals that each restore requires. So a restore first announces each batch that it has
+  yet to add, with the withdrawn names that it has reused. Only those are refused, until the batch is restored or the option has been passed once.
+  A batch with an unreadable manifest is announced with all withdrawn names. `--batch` is refused in the same way.
+- **Cost of that.** Two new fields in the batch record, and an event per announced batch. If the backup has a withdrawn name, a restore reads the
+  manifests of all batches that the cluster lacks. A partial restore by version 0.3.0 has announced nothing, until any restore is run again.
 
 **Regression tests.**
 
 - `tests/cluster/test_repeated_recovery.py::test_withdrawal_reaches_a_reused_name_that_is_not_restored_yet`
 - `tests/cluster/test_repeated_recovery.py::test_withdrawal_reaches_a_reused_name_of_an_omitted_batch`
+- `tests/cluster/test_restore_reused_names.py::test_withdrawal_is_refused_for_a_name_of_a_batch_that_is_not_restored`

@@ -1,18 +1,19 @@
-# S77: header keeps withdrawn name
+# S77: A hidden header line returned at a restart, for a long name or one with a comma
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the part `known`.
-- **Symptom.** A hidden header line returns at a restart, for a long name or one with a comma.
-- **Fix.** None has been tried yet.
+- **Symptom.** `Doe,Jane`, or a name of 129 bytes, was withdrawn, and then her batch. Another batch's line with that name stayed hidden until the
+  coordinators restarted, and then returned for good.
+- **Cause.** Only the hash remains, and the search assumed at most 128 bytes without `=`, `,` or `"`.
+- **Fix.** The search hashes every delimited substring of up to 128 bytes, so earlier stores and backups need no change for those. The sizes of longer
+  names are in `BatchRecord.long_name_sizes`, which recoveries, backups and restores carry. For an earlier store, the maintenance leader derives them
+  from the commit's record.
+- **Rejected.** A size per hash: every list of hashes would need a parallel one, and the search needs only the set of sizes.
+- **Cost.** A new field in the batch record. In a store that has withdrawn a batch with withdrawn samples, a header's search hashes more substrings.
+  A backup that only version 0.3.0 has written lacks the long sizes, until the next `create`.
+- **Not changed.** In `##FILTER=<ID=<a,alice>,...>` the name is part of the ID, which a definition keeps.
 
-## The report
+**Regression tests.**
 
-Its causes come from reading the code.
-
-- **Promise:** WDR6. `Doe,Jane`, or a name of 129 bytes, is withdrawn, and then her batch. Another batch's line with that name stays hidden until the coordinators restart, and then returns for good. `--case=identifier` shows `##FILTER=<ID=<a,alice>`. 4 of 4.
-- **Cause:** only the hash remains, and `has_matching_name` (header_redaction.cc) assumes at most 128 bytes without `=`, `,` or `"`. A running coordinator keeps its earlier result, so coordinators can also disagree. **Right:** store the name's size with its hash.
-
-**Test,** which runs `tests/reproducers/known/header_keeps_withdrawn_name.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_withdrawal_remains.py::test_header_lines_stay_hidden_after_the_batch_is_withdrawn`

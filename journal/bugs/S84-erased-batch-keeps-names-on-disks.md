@@ -1,20 +1,24 @@
-# S84: erased batch keeps names on disks
+# S84: A withdrawn batch's manifest stayed in the commit records after its erasure
 
-Status: open.
+Status: open. It is fixed but for etcd's write-ahead log.
 
 - **Found by** a model that tested the part `known`.
-- **Symptom.** It also stays in the commit records when the erasure is complete (the rest of S59).
-- **Fix.** None has been tried yet.
-
-## The report
-
-Its causes come from reading the code.
-
-- **Script, entry:** `erased_batch_keeps_names_on_disks.py`; C18
-- **Result:** With `is_complete`, a withdrawn batch's sample name is in 7 commit records and in etcd's log (WDR7)
-- **Runs:** 2 of 2
-- **Right behavior:** Remove the manifest from the records
+- **Symptom.** With `is_complete`, a withdrawn batch's sample names and header were in 7 commit records, in those of its parts, and in etcd's log.
+- **Cause.** No record was ever rewritten, and a recovery compares the manifests of withdrawn batches.
+- **Fix.** A node's inventory lists the manifests and part descriptions in its records. For a withdrawn batch or an aborted attempt they count as
+  chunks that await deletion, so the same check, delay, retries and status apply, also to a machine that returns and to earlier withdrawals. The node
+  replaces the content by its digests and the names' hashes, which is all that a recovery and `withdraw` compare. The event and its digest stay.
+- **Rejected.** Sending the records' names from the catalog: the records of another history have other names.
+- **Cost.** A new field in the event record, the inventory and the deletion request, and 7 rewritten files per batch and part. A forced recovery that has
+  lost a batch's withdrawal now leaves that batch out, even if chunks of it remain.
+- **Remainder.** etcd's write-ahead log keeps the manifest until its segment is recycled, which takes 64 MB of later writes per segment and a snapshot.
+  etcd has no call that purges it. A record file that was already damaged when its node started cannot be attributed, and stays until it is written again.
 
 **Test,** which runs `tests/reproducers/known/erased_batch_keeps_names_on_disks.py` and is expected to fail:
 
 - `tests/reproducers/test_open_bugs.py::test_promise_holds`
+
+**Regression tests.**
+
+- `tests/cluster/test_withdrawal_remains.py::test_erasure_removes_the_manifest_from_the_records`
+- `RecordStoreTest.ErasedContentSurvivesRestartsAndCopiesWithoutContent`

@@ -7,8 +7,10 @@ Status: fixed.
 - **Cause.** Only `--callable` took an ingest to the check.
 - **Fix.** The coordinator compares each batch with the store: by its lengths when the ingest begins, and also by its header at the commit.
   In a store whose headers already disagree, every file that states an assembly is refused.
+- **Review.** A model found that a restore, and the return of an omitted batch, compared no assembly. Both now do.
 - **Cost.** A header without lengths is refused only after the upload.
 
 Tests:
 
 - `tests/cluster/test_contig_identity.py::test_stated_assembly_holds_for_batches_and_files`
+- `tests/cluster/test_restore_comparisons.py::test_restore_refuses_a_batch_of_another_assembly`

@@ -10,10 +10,12 @@
 #include "backup/catalog_export.h"
 #include "backup/damage_report.h"
 #include "backup/replaced_batches.h"
+#include "backup/restore_announcement.h"
 #include "backup/snapshot_merge.h"
 #include "base/compression.h"
 #include "base/failpoint.h"
 #include "base/random.h"
+#include "catalog/name_hash_pages.h"
 #include "executor/catalog_queries.h"
 #include "model/sample_name_hash.h"
 #include "proto/genes.pb.h"
@@ -22,8 +24,6 @@ namespace fidelis {
 namespace {
 
 constexpr size_t kMaxListedSampleCount = 20;
-/// 4 MiB in a transaction, which has the record and its event.
-constexpr int kPageHashCount = 1 << 18;
 
 std::vector<std::string> select_names(const auto& sample_names, const NameHashes& hashes) {
   std::vector<std::string> names;
@@ -78,11 +78,20 @@ class BackupRestoration {
     }
     report_.unix_seconds = snapshot_.unix_seconds();
     const bool is_whole = options_.batch_names.empty();
-    // These come first, since they hide the header lines that name their samples in every batch.
+    for (const proto::BackupBatch& page :
+         list_restore_announcements(directory_, snapshot_, catalog_)) {
+      FIDELIS_TRY(import_withdrawal(page));
+    }
+    // These precede the batches, since they hide the header lines that name their samples in every
+    // batch.
     for (const proto::BackupBatch& batch : snapshot_.batches()) {
-      if (find_batch(catalog_, batch.batch_id()) != nullptr) continue;
-      FIDELIS_TRY(is_whole && !is_committed(batch) ? import_withdrawal(batch)
-                                                   : import_withdrawn_names(batch));
+      const proto::BackupBatch* stored = find_batch(catalog_, batch.batch_id());
+      if (stored == nullptr) {
+        FIDELIS_TRY(is_whole && !is_committed(batch) ? import_withdrawal(batch)
+                                                     : import_withdrawn_names(batch));
+      } else if (!is_committed(*stored)) {
+        FIDELIS_TRY(import_added_names(batch));
+      }
     }
     for (const proto::BackupBatch* batch : batches)
       FIDELIS_TRY(import_batch(*batch, write_options, plan.size_bytes));
@@ -193,9 +202,20 @@ class BackupRestoration {
     record.set_state(batch.record().state());
     record.set_commit_unix_seconds(batch.record().commit_unix_seconds());
     *record.mutable_withdrawn_name_hashes() = batch.withdrawn_name_hashes();
+    *record.mutable_long_name_sizes() = batch.record().long_name_sizes();
+    *record.mutable_reused_name_hashes() = batch.record().reused_name_hashes();
+    record.set_announces_restore(batch.record().announces_restore());
     FIDELIS_TRY(session_->call_coordinator<proto::Empty>(request));
     hit_failpoint("restore.withdrawal_imported");
     return {};
+  }
+
+  /// For a batch that the cluster has withdrawn itself, before it knew all withdrawn names.
+  Status import_added_names(proto::BackupBatch batch) {
+    const NameHashes added_names = find_added_withdrawals(batch, catalog_);
+    const std::set<uint64_t> hashes(added_names.begin(), added_names.end());
+    batch.mutable_withdrawn_name_hashes()->Assign(hashes.begin(), hashes.end());
+    return import_withdrawn_names(batch);
   }
 
   /// The pages have other IDs, so the batch can still be restored.
@@ -206,6 +226,7 @@ class BackupRestoration {
       page.set_source_batch_id(get_source_batch_id(batch));
       page.mutable_record()->set_batch_name(batch.record().batch_name());
       page.mutable_record()->set_state(proto::BATCH_STATE_ABORTED);
+      *page.mutable_record()->mutable_long_name_sizes() = batch.record().long_name_sizes();
       page.set_batch_id(mix_bits(batch.batch_id()));
       for (const std::string& key : batch.record().erased_info_keys()) {
         page.mutable_record()->add_erased_info_keys(key);

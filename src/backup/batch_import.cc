@@ -182,17 +182,17 @@ Status BatchImport::write_stripes(uint32_t data_slot_count,
 }
 
 Result<bool> BatchImport::compare_references(const proto::BackupSnapshot& catalog) {
-  bool has_foreign_batch = false;
+  foreign_attempt_ids_.clear();
   for (const proto::BackupBatch& stored : catalog.batches()) {
     if (!is_committed(stored)) continue;
     const proto::BackupBatch* known = find_batch(snapshot_, stored.batch_id());
     if (known != nullptr && follows_cluster(*known) && follows_cluster(batch_)) {
       checked_attempt_ids_.push_back(stored.record().attempt_id());
     } else {
-      has_foreign_batch = true;
+      foreign_attempt_ids_.push_back(stored.record().attempt_id());
     }
   }
-  if (!has_foreign_batch) return false;
+  if (foreign_attempt_ids_.empty()) return false;
   if (!references_) {
     references_.emplace(reference_store_);
     for (const BackupChunk& chunk : chunks_) {
@@ -234,8 +234,10 @@ Status BatchImport::commit_batch() {
   for (Backoff backoff(10ms, 100ms);; std::this_thread::sleep_for(backoff.take_delay())) {
     const proto::BackupSnapshot catalog = FIDELIS_TRY(adopt_withdrawals());
     request.set_sequence(catalog.sequence());
-    list_later_batches(catalog, *request.mutable_origin());
     request.set_compares_definitions(FIDELIS_TRY(compare_references(catalog)));
+    request.mutable_foreign_attempt_ids()->Assign(foreign_attempt_ids_.begin(),
+                                                  foreign_attempt_ids_.end());
+    list_later_batches(catalog, *request.mutable_origin());
     *request.mutable_record() = batch_.record();
     request.mutable_record()->clear_manifest();
     if (!has_same_history(snapshot_, catalog)) request.mutable_record()->clear_commit_sequence();

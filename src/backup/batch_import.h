@@ -63,6 +63,8 @@ class BatchImport {
   SpillStore reference_store_;
   std::optional<ReferenceIndex> references_;
   std::vector<uint64_t> checked_attempt_ids_;
+  /// The stored batches that were never in one store with this one, as of compare_references().
+  std::vector<uint64_t> foreign_attempt_ids_;
   std::atomic<bool> has_file_error_ = false;
   bool has_conflict_ = false;
 };

@@ -32,6 +32,14 @@ bool is_prefix(const auto& prefix, const auto& list) {
   return std::ranges::mismatch(prefix, list).in1 == prefix.end();
 }
 
+bool is_subsequence(const auto& subsequence, const auto& list) {
+  auto next = subsequence.begin();
+  for (const auto& element : list) {
+    if (next != subsequence.end() && *next == element) ++next;
+  }
+  return next == subsequence.end();
+}
+
 bool has_lost_withdrawal(const proto::BackupBatch& previous, const proto::BackupBatch& current) {
   const bool is_undone = count_undone_withdrawals(current) > count_undone_withdrawals(previous);
   return (!is_committed(previous) && !is_undone) || lacks_erasure(previous, current);
@@ -46,6 +54,8 @@ void merge_batch(const proto::BackupBatch& previous, proto::BackupBatch& current
         std::max(count_undone_withdrawals(previous), count_undone_withdrawals(current)));
     if (merged.source_batch_id() == 0) merged.set_source_batch_id(current.source_batch_id());
     append_missing(current.withdrawn_name_hashes(), *merged.mutable_withdrawn_name_hashes());
+    append_missing(current.record().long_name_sizes(),
+                   *merged.mutable_record()->mutable_long_name_sizes());
     current = std::move(merged);
   } else if (has_lost_withdrawal(previous, current)) {
     current = previous;
@@ -104,7 +114,8 @@ void merge_annotation(const proto::BackupSnapshot& previous, proto::BackupSnapsh
     *former_imports.Add() = digest;
   }
   // A coordinator of an earlier release lists no imports.
-  if (imports.empty() ? !catalog.annotation_frame().empty() : !is_prefix(imports, former_imports))
+  if (imports.empty() ? !catalog.annotation_frame().empty()
+                      : !is_subsequence(imports, former_imports))
     return;
   catalog.set_annotation_frame(previous.annotation_frame());
   *catalog.mutable_annotation_digests() = std::move(former_imports);
@@ -239,20 +250,39 @@ void prune_batch(const proto::BackupBatch& merged, proto::BackupSnapshot& snapsh
   batch->mutable_record()->clear_withdrawn_sample_indexes();
 }
 
+NameHashes find_added_withdrawals(const proto::BackupBatch& batch,
+                                  const proto::BackupSnapshot& reference) {
+  NameHashes added(batch.withdrawn_name_hashes().begin(), batch.withdrawn_name_hashes().end());
+  for (const proto::BackupBatch& known : reference.batches()) {
+    // A snapshot of an earlier release lacks the source of a recovery's record.
+    if (known.batch_id() != batch.batch_id() &&
+        get_source_batch_id(known) != get_source_batch_id(batch))
+      continue;
+    for (const uint64_t hash : known.withdrawn_name_hashes()) added.erase(hash);
+  }
+  if (added.empty()) return added;
+  // Earlier releases did not list the adopted names. The record of a withdrawn batch has all
+  // others.
+  const proto::BackupBatch* same = find_batch(reference, batch.batch_id());
+  const bool is_same_withdrawal = same != nullptr && !is_committed(*same) && !is_committed(batch) &&
+                                  same->record().attempt_id() == batch.record().attempt_id();
+  const NameHashes adopted = is_same_withdrawal ? added
+                                                : NameHashes(batch.adopted_name_hashes().begin(),
+                                                             batch.adopted_name_hashes().end());
+  if (adopted.empty()) return added;
+  for (const proto::BackupBatch& known : reference.batches()) {
+    for (const uint64_t hash : known.withdrawn_name_hashes()) {
+      if (adopted.contains(hash)) added.erase(hash);
+    }
+  }
+  return added;
+}
+
 NameHashes find_added_withdrawals(const proto::BackupSnapshot& snapshot,
                                   const proto::BackupSnapshot& reference) {
   NameHashes names;
-  for (const proto::BackupBatch& batch : snapshot.batches()) {
-    NameHashes added(batch.withdrawn_name_hashes().begin(), batch.withdrawn_name_hashes().end());
-    for (const proto::BackupBatch& known : reference.batches()) {
-      // A snapshot of an earlier release lacks the source of a recovery's record.
-      if (known.batch_id() != batch.batch_id() &&
-          get_source_batch_id(known) != get_source_batch_id(batch))
-        continue;
-      for (const uint64_t hash : known.withdrawn_name_hashes()) added.erase(hash);
-    }
-    names.merge(added);
-  }
+  for (const proto::BackupBatch& batch : snapshot.batches())
+    names.merge(find_added_withdrawals(batch, reference));
   return names;
 }
 
@@ -284,7 +314,10 @@ size_t withdraw_names(const NameHashes& names, const proto::Manifest& manifest,
     added_hashes.Add(hash);
   }
   append_missing(added_indexes, indexes);
-  append_missing(added_hashes, *batch.mutable_withdrawn_name_hashes());
+  auto& hashes = *batch.mutable_withdrawn_name_hashes();
+  const int former_hash_count = hashes.size();
+  append_missing(added_hashes, hashes);
+  batch.mutable_adopted_name_hashes()->Add(hashes.begin() + former_hash_count, hashes.end());
   return indexes.size() - former_count;
 }
 

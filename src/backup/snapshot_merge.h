@@ -69,6 +69,9 @@ void prune_batch(const proto::BackupBatch& merged, proto::BackupSnapshot& snapsh
 /// have withdrawn from one batch may have been reused by another, so it is not among them.
 NameHashes find_added_withdrawals(const proto::BackupSnapshot& snapshot,
                                   const proto::BackupSnapshot& reference);
+/// The same for one batch. An adopted name counts only if no batch of `reference` has withdrawn it.
+NameHashes find_added_withdrawals(const proto::BackupBatch& batch,
+                                  const proto::BackupSnapshot& reference);
 
 /// Clears batch.unresolved_name_hashes, and returns them.
 NameHashes take_unresolved_names(proto::BackupBatch& batch);

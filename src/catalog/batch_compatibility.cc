@@ -6,6 +6,7 @@
 
 #include "codec/site_chunk.h"
 #include "matrix/reference_conflict.h"
+#include "model/annotation_assembly.h"
 #include "model/contig_name.h"
 #include "model/name_index.h"
 
@@ -172,11 +173,17 @@ Status check_contig_spellings(const proto::Manifest& manifest) {
   return {};
 }
 
-Status compare_stored_batches(const proto::Manifest& manifest, const proto::Manifest& earlier,
-                              const SiteChunkLoader& load_chunk) {
-  FIDELIS_TRY(check_definitions(manifest, {earlier.contigs().begin(), earlier.contigs().end()},
+Status compare_manifests(const proto::Manifest& manifest, const proto::Manifest& earlier) {
+  const std::vector<proto::Contig> contigs(earlier.contigs().begin(), earlier.contigs().end());
+  FIDELIS_TRY(check_definitions(manifest, contigs,
                                 {earlier.format_keys().begin(), earlier.format_keys().end()},
                                 {earlier.info_keys().begin(), earlier.info_keys().end()}));
+  return check_batch_assembly(manifest, contigs, find_header_assemblies(earlier.header_text()));
+}
+
+Status compare_stored_batches(const proto::Manifest& manifest, const proto::Manifest& earlier,
+                              const SiteChunkLoader& load_chunk) {
+  FIDELIS_TRY(compare_manifests(manifest, earlier));
   return ReferenceComparison(manifest, earlier, load_chunk).compare_batches();
 }
 

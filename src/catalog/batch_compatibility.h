@@ -20,10 +20,13 @@ Status check_definitions(const proto::Manifest& manifest, const std::vector<prot
 /// Errors: kFailedPrecondition if the batch has records under two names of one chromosome.
 Status check_contig_spellings(const proto::Manifest& manifest);
 
+/// Applies check_definitions() and check_batch_assembly() to two batches.
+Status compare_manifests(const proto::Manifest& manifest, const proto::Manifest& earlier);
+
 using SiteChunkLoader =
     std::function<Result<Buffer>(uint64_t attempt_id, uint32_t site_group_index)>;
 
-/// Compares the definitions and the REF alleles of two stored batches, with one site chunk of each
+/// Compares the manifests and the REF alleles of two stored batches, with one site chunk of each
 /// in memory. Errors: kFailedPrecondition for a conflict; kCorruption; those of `load_chunk`.
 Status compare_stored_batches(const proto::Manifest& manifest, const proto::Manifest& earlier,
                               const SiteChunkLoader& load_chunk);

@@ -48,6 +48,8 @@ void add_batch_removal(const Batch& batch, proto::BatchState state, const std::s
   record.clear_withdrawn_sample_indexes();
   const std::vector<uint64_t> hashes = hash_withdrawn_names(batch);
   record.mutable_withdrawn_name_hashes()->Assign(hashes.begin(), hashes.end());
+  const std::set<uint32_t> sizes = list_long_name_sizes(batch);
+  record.mutable_long_name_sizes()->Assign(sizes.begin(), sizes.end());
   add_record_change(batch, record, transaction);
   add_attempt_deletions(record.attempt_id(), transaction);
 }

@@ -260,6 +260,7 @@ Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced,
                       replicas.get_nodes().size(), live_nodes.size());
   }
   if (!publication) return publication.get_error();
+  FIDELIS_TRY(migrate_name_sizes(context_, *snapshot, migrated_attempt_ids_));
   FIDELIS_TRY(context_.event_log.add_missing_events());
   audited_fingerprint_ = fingerprint;
   // A drained machine may be switched off next, with the chunks that an older catalog refers to.

@@ -89,6 +89,8 @@ class CatalogGuard {
   uint64_t audited_fingerprint_ FIDELIS_GUARDED_BY(audit_mutex_) = 0;
   TimePoint audit_time_ FIDELIS_GUARDED_BY(audit_mutex_);
   std::set<std::pair<uint32_t, uint64_t>> listed_disks_ FIDELIS_GUARDED_BY(audit_mutex_);
+  /// For migrate_name_sizes().
+  std::set<uint64_t> migrated_attempt_ids_ FIDELIS_GUARDED_BY(audit_mutex_);
   bool has_other_chunk_holders_ FIDELIS_GUARDED_BY(audit_mutex_) = false;
   CatalogPosition observed_position_ FIDELIS_GUARDED_BY(audit_mutex_);
   CatalogPosition watermark_ FIDELIS_GUARDED_BY(audit_mutex_);

@@ -71,8 +71,17 @@ std::string make_alternative_name(const std::string& name, std::string_view orig
                      compute_digest(view_as_bytes(origin)).format_hex());
 }
 
-void add_name_hashes(const std::set<uint64_t>& hashes, BatchRecord& withdrawn) {
+/// Adds the names that were withdrawn from `source`.
+void add_withdrawn_names(const BatchRecord& source, const MergedHistory& merged,
+                         BatchRecord& withdrawn) {
+  const std::set<uint64_t> hashes = merged.list_withdrawn_hashes(source);
   append_missing({hashes.begin(), hashes.end()}, *withdrawn.mutable_withdrawn_name_hashes());
+  auto sizes = source.long_name_sizes();
+  const auto& sizes_by_index = merged.summarize_manifest(source).long_name_sizes;
+  for (const uint32_t index : source.withdrawn_sample_indexes()) {
+    if (sizes_by_index.contains(index)) sizes.Add(sizes_by_index.at(index));
+  }
+  append_missing(sizes, *withdrawn.mutable_long_name_sizes());
 }
 
 int get_count(const WithdrawalCounts& counts, uint64_t hash) {
@@ -131,7 +140,7 @@ class ChangeMerger {
       std::swap(current, incoming);
     }
     if (current.state() == proto::BATCH_STATE_WITHDRAWN) {
-      add_name_hashes(merged_.list_withdrawn_hashes(incoming), current);
+      add_withdrawn_names(incoming, merged_, current);
       write_batch(current);
     } else if (current.state() == proto::BATCH_STATE_COMMITTED) {
       if (incoming.state() == proto::BATCH_STATE_COMMITTED &&
@@ -204,11 +213,12 @@ class ChangeMerger {
   void withdraw_repeated_ingest(const BatchRecord& record) {
     const std::optional<BatchRecord> repeated = find_repeated_ingest(record);
     if (!repeated || repeated->state() != proto::BATCH_STATE_COMMITTED) return;
+    // The manifest may be lost or erased.
+    Batch batch{.record = *repeated};
+    batch.record.clear_withdrawn_sample_indexes();
+    add_withdrawn_names(*repeated, merged_, batch.record);
     Transaction removal;
-    add_batch_removal(
-        {.record = *repeated,
-         .manifest = std::make_shared<proto::Manifest>(merged_.load_manifest(*repeated))},
-        proto::BATCH_STATE_WITHDRAWN, "", removal);
+    add_batch_removal(batch, proto::BATCH_STATE_WITHDRAWN, "", removal);
     for (const Transaction::Put& put : removal.puts) writes_[put.key] = put.value;
   }
 
@@ -230,8 +240,7 @@ class ChangeMerger {
         tombstone.mutable_withdrawn_name_hashes()->MergeFrom(page.withdrawn_name_hashes());
       }
     }
-    const auto reused_indexes =
-        merged_.find_withdrawn_names(tombstone, merged_.load_manifest(record));
+    const auto reused_indexes = merged_.find_withdrawn_names(tombstone, record);
     if (reused_indexes.empty()) return record;
     const auto indexes = std::exchange(*record.mutable_withdrawn_sample_indexes(), {});
     const auto decided_count = record.decided_withdrawal_count();
@@ -255,7 +264,7 @@ class ChangeMerger {
     if (std::optional<BatchRecord> repeated = find_repeated_ingest(record)) {
       const bool is_committed = repeated->state() == proto::BATCH_STATE_COMMITTED;
       is_committed ? merge_withdrawals(exclude_reused_names(record, *repeated), *repeated)
-                   : add_name_hashes(merged_.list_withdrawn_hashes(record), *repeated);
+                   : add_withdrawn_names(record, merged_, *repeated);
       if (is_commit) {
         merged_.warnings.push_back(
             describe_omission(*repeated, is_committed ? "has the same content"
@@ -473,8 +482,7 @@ std::string make_name_tombstone_key(const BatchRecord& omitted) {
 
 std::optional<BatchRecord> make_name_tombstone(const BatchRecord& omitted,
                                                const MergedHistory& merged) {
-  const std::set<uint64_t> hashes = merged.list_withdrawn_hashes(omitted);
-  if (hashes.empty()) return std::nullopt;
+  if (merged.list_withdrawn_hashes(omitted).empty()) return std::nullopt;
   const uint64_t attempt_id = make_name_tombstone_id(omitted.attempt_id());
   const std::string key = make_batch_key(attempt_id);
   auto tombstone = parse_value<BatchRecord>(merged.values, key);
@@ -482,7 +490,7 @@ std::optional<BatchRecord> make_name_tombstone(const BatchRecord& omitted,
   tombstone.set_batch_name(make_alternative_name(omitted.batch_name(), key));
   tombstone.set_state(proto::BATCH_STATE_WITHDRAWN);
   if (tombstone.commit_sequence() == 0) tombstone.set_commit_sequence(merged.events.size() + 1);
-  add_name_hashes(hashes, tombstone);
+  add_withdrawn_names(omitted, merged, tombstone);
   append_missing(omitted.erased_info_keys(), *tombstone.mutable_erased_info_keys());
   return tombstone;
 }

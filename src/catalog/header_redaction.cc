@@ -12,8 +12,6 @@ namespace fidelis {
 namespace {
 
 constexpr std::string_view kRedactedDescription = "\"Hidden after a withdrawal\"";
-/// The size limit of a name of which only the hash remains.
-constexpr size_t kAssumedNameBytes = 128;
 /// Up to this count, a substring search per name is faster than hashing a line's substrings.
 constexpr size_t kMaxSubstringSearchCount = 16;
 
@@ -111,12 +109,8 @@ std::vector<size_t> list_delimiters(const HeaderLine& line) {
   return offsets;
 }
 
-bool is_attribute_separator(char character) {
-  return character == '=' || character == ',' || character == '"';
-}
-
 /// Passes each delimited substring with one of `sizes` to `is_match`, by ascending start, until
-/// that returns true. A name of unknown size is assumed to contain no attribute separator.
+/// that returns true.
 bool has_matching_name(const HeaderLine& line, const NameSizes& sizes, const auto& is_match) {
   const std::string_view text = line.text;
   const std::vector<size_t> offsets = list_delimiters(line);
@@ -128,10 +122,9 @@ bool has_matching_name(const HeaderLine& line, const NameSizes& sizes, const aut
     size_t min_size = 1;
     for (auto right = left + 1; sizes.has_unknown_size && right != offsets.end(); ++right) {
       const size_t size = *right - start;
-      if (size > kAssumedNameBytes) break;
+      if (size > kMaxShortNameBytes) break;
       if (is_match(text.substr(start, size))) return true;
       min_size = size + 1;
-      if (*right < text.size() && is_attribute_separator(text[*right])) break;
     }
     for (const size_t size : sizes.known_sizes) {
       if (start + size > text.size()) break;
@@ -236,6 +229,10 @@ RedactedNames collect_redacted_names(const CatalogSnapshot& snapshot) {
   RedactedNames names;
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     for (const uint64_t hash : batch->record.withdrawn_name_hashes()) names.add_entry(hash, {});
+    for (const uint32_t size : batch->record.long_name_sizes()) {
+      names.long_sizes.insert(size);
+      names.sizes.add_size(size);
+    }
     for (const uint32_t index : batch->record.withdrawn_sample_indexes()) {
       const std::string& name = batch->manifest->sample_names(static_cast<int>(index));
       names.add_entry(hash_sample_name(name), {.name = name});
@@ -262,11 +259,15 @@ RedactedNames collect_redacted_names(const CatalogSnapshot& snapshot) {
 
 RedactedNames find_changed_names(const RedactedNames& previous, const RedactedNames& current) {
   RedactedNames changed;
+  for (const RedactedNames* names : {&previous, &current}) {
+    for (const uint32_t size : names->long_sizes) changed.sizes.add_size(size);
+  }
+  const bool has_other_sizes = previous.long_sizes != current.long_sizes;
   for (const auto& [hash, entry] : current.entries_by_hash) {
     const auto found = previous.entries_by_hash.find(hash);
     if (found == previous.entries_by_hash.end()) {
       changed.add_entry(hash, entry);
-    } else if (found->second.reuse_sequence != entry.reuse_sequence) {
+    } else if (has_other_sizes || found->second.reuse_sequence != entry.reuse_sequence) {
       changed.add_entry(hash, entry.name.empty() ? found->second : entry);
     }
   }

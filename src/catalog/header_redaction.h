@@ -10,11 +10,12 @@ namespace fidelis {
 
 /// The sizes of a set of names, which limit the substrings that a search hashes.
 struct NameSizes {
-  /// `size` is zero if it is unknown.
+  /// `size` is zero if only the name's hash remains.
   void add_size(size_t size);
 
   /// Distinct and ascending.
   std::vector<size_t> known_sizes;
+  /// It stands for every size up to kMaxShortNameBytes.
   bool has_unknown_size = false;
 };
 
@@ -32,6 +33,8 @@ struct RedactedNames {
 
   std::unordered_map<uint64_t, Entry> entries_by_hash;
   NameSizes sizes;
+  /// Those of `sizes` that are a BatchRecord's `long_name_sizes`.
+  std::set<uint32_t> long_sizes;
   /// The attempt ID of a restored batch, and a `reuse_sequence` that followed its ingest although
   /// it precedes its commit.
   std::set<std::pair<uint64_t, uint64_t>> later_reuses;
@@ -39,7 +42,7 @@ struct RedactedNames {
 
 RedactedNames collect_redacted_names(const CatalogSnapshot& snapshot);
 
-/// Returns the names that only one argument has, or whose `reuse_sequence` differs.
+/// Returns the names that only one argument has, or whose `reuse_sequence` or size may differ.
 RedactedNames find_changed_names(const RedactedNames& previous, const RedactedNames& current);
 
 /// Returns the ascending indexes of those lines in the header of the committed `batch`. Only lines

@@ -17,6 +17,7 @@
 #include "catalog/withdrawal.h"
 #include "catalog/withdrawal_counts.h"
 #include "model/manifest_encoding.h"
+#include "model/record_content.h"
 
 namespace fidelis {
 namespace {
@@ -115,6 +116,12 @@ const std::string& find_manifest_digest(const MergedHistory& merged,
              : committed->second;
 }
 
+ManifestSummary parse_summary(const proto::ErasedContent& summary) {
+  return {summary.content_digest(),
+          {summary.name_hashes().begin(), summary.name_hashes().end()},
+          {summary.long_name_sizes().begin(), summary.long_name_sizes().end()}};
+}
+
 EventValues replay_history(const History& history) {
   EventValues values;
   for (const auto& [sequence, stored] : history.events) replay_event(stored->event, values);
@@ -200,6 +207,7 @@ History keep_latest_history(const EventIndex& events, CatalogPosition watermark,
 /// differs from the earlier one only in the name.
 void rebuild_renamed_manifests(const EventIndex& events, MergedHistory& merged) {
   std::map<uint64_t, proto::BatchRecord> stored_records;
+  std::map<uint64_t, const ManifestSummary*> erased_summaries;
   for (const auto& [sequence, stored] : events) {
     for (const proto::BatchRecord& record : list_committed_writes(stored.event)) {
       if (merged.paged_contents.contains(record.manifest().digest())) {
@@ -209,6 +217,12 @@ void rebuild_renamed_manifests(const EventIndex& events, MergedHistory& merged) 
         manifest.set_batch_name(record.batch_name());
         const std::string frame = compress_manifest(manifest);
         merged.paged_contents[compute_digest(view_as_bytes(frame)).serialize_bytes()] = frame;
+      } else if (const auto erased = merged.manifest_summaries.find(record.manifest().digest());
+                 erased != merged.manifest_summaries.end()) {
+        erased_summaries.try_emplace(record.attempt_id(), &erased->second);
+      } else if (erased_summaries.contains(record.attempt_id())) {
+        merged.manifest_summaries[record.manifest().digest()] =
+            *erased_summaries[record.attempt_id()];
       }
     }
   }
@@ -395,14 +409,8 @@ proto::Manifest MergedHistory::load_manifest(const proto::BatchRecord& record) c
 
 const ManifestSummary& MergedHistory::summarize_manifest(const proto::BatchRecord& record) const {
   const auto [entry, is_new] = manifest_summaries.try_emplace(find_manifest_digest(*this, record));
-  ManifestSummary& summary = entry->second;
-  if (!is_new) return summary;
-  const proto::Manifest manifest = load_manifest(record);
-  summary.content_digest = manifest.content_digest();
-  for (const std::string& name : manifest.sample_names()) {
-    summary.name_hashes.push_back(hash_sample_name(name));
-  }
-  return summary;
+  if (is_new) entry->second = parse_summary(fidelis::summarize_manifest(load_manifest(record)));
+  return entry->second;
 }
 
 std::set<uint64_t> MergedHistory::list_withdrawn_hashes(const proto::BatchRecord& record,
@@ -439,11 +447,12 @@ uint64_t MergedHistory::find_last_write(const std::string& key) const {
 }
 
 std::vector<uint32_t> MergedHistory::find_withdrawn_names(const proto::BatchRecord& record,
-                                                          const proto::Manifest& manifest) const {
+                                                          const proto::BatchRecord& batch) const {
   const std::set<uint64_t> hashes = list_withdrawn_hashes(record);
+  const std::vector<uint64_t>& name_hashes = summarize_manifest(batch).name_hashes;
   std::vector<uint32_t> indexes;
-  for (int index = 0; !hashes.empty() && index < manifest.sample_names_size(); ++index) {
-    if (hashes.contains(hash_sample_name(manifest.sample_names(index)))) indexes.push_back(index);
+  for (uint32_t index = 0; !hashes.empty() && index < name_hashes.size(); ++index) {
+    if (hashes.contains(name_hashes[index])) indexes.push_back(index);
   }
   return indexes;
 }
@@ -472,6 +481,9 @@ MergedHistory merge_histories(std::vector<proto::EventRecord> records, CatalogPo
     if (!record.paged_content().empty()) {
       const Digest digest = compute_digest(view_as_bytes(record.paged_content()));
       merged.paged_contents[digest.serialize_bytes()] = std::move(*record.mutable_paged_content());
+    } else if (const proto::ErasedContent& erased = record.erased_content();
+               !erased.name_hashes().empty()) {
+      merged.manifest_summaries[erased.digest()] = parse_summary(erased);
     }
     const proto::CatalogEvent& event = record.event();
     for (const proto::BatchRecord& batch : list_committed_writes(event)) {

@@ -21,11 +21,12 @@ using EventValues = std::map<std::string, std::string>;
 /// How often a history has withdrawn each name, by hash_sample_name().
 using WithdrawalCounts = std::unordered_map<uint64_t, int>;
 
-/// What the merge compares of a manifest.
+/// What the merge compares of a manifest. It outlives the manifest's erasure.
 struct ManifestSummary {
   std::string content_digest;
-  /// By sample index.
+  /// Both by sample index.
   std::vector<uint64_t> name_hashes;
+  std::map<uint32_t, uint32_t> long_name_sizes;
 };
 
 /// Applies the writes of `event` to `values`.
@@ -47,18 +48,18 @@ struct MergedHistory {
   /// Whether a restore has added `record` as withdrawn. Its `commit_sequence` is then that of the
   /// restore, and it has never had its name or its samples in this cluster.
   bool is_imported_withdrawal(const proto::BatchRecord& record) const;
-  /// Also finds that of a withdrawn batch. Returns an empty manifest when no record holds it.
+  /// Returns an empty manifest when no record holds it.
   proto::Manifest load_manifest(const proto::BatchRecord& record) const;
-  /// As load_manifest(), but cached.
+  /// Also finds that of a withdrawn batch, and of an erased manifest. Cached.
   const ManifestSummary& summarize_manifest(const proto::BatchRecord& record) const;
   /// Returns the hashes of the names that were withdrawn from `record`, and not yet from `former`.
   std::set<uint64_t> list_withdrawn_hashes(const proto::BatchRecord& record,
                                            const proto::BatchRecord& former = {}) const;
   /// Returns the sequence of the last event that writes `key`, which is in `values`.
   uint64_t find_last_write(const std::string& key) const;
-  /// Returns the indexes of the samples of `manifest` whose names were withdrawn from `record`.
+  /// Returns the indexes of the samples of `batch` whose names were withdrawn from `record`.
   std::vector<uint32_t> find_withdrawn_names(const proto::BatchRecord& record,
-                                             const proto::Manifest& manifest) const;
+                                             const proto::BatchRecord& batch) const;
   /// Returns why `record` cannot join the committed batch `other`. A batch without a manifest has
   /// no conflict, and cannot be restored.
   Status compare_batches(const proto::BatchRecord& record, const proto::BatchRecord& other) const;

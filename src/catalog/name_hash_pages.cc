@@ -8,9 +8,6 @@
 namespace fidelis {
 namespace {
 
-/// 4 MiB in a transaction, which has the record and its event.
-constexpr int kPageHashCount = 1 << 18;
-
 proto::BatchRecord make_page(const proto::BatchRecord& record, std::span<const uint64_t> hashes) {
   proto::BatchRecord page;
   page.set_batch_name(record.batch_name());
@@ -27,6 +24,8 @@ proto::BatchRecord make_page(const proto::BatchRecord& record, std::span<const u
 
 std::vector<proto::BatchRecord> take_name_hash_pages(Batch& batch) {
   const std::vector<uint64_t> hashes = hash_withdrawn_names(batch);
+  const std::set<uint32_t> sizes = list_long_name_sizes(batch);
+  batch.record.mutable_long_name_sizes()->Assign(sizes.begin(), sizes.end());
   auto& sample_indexes = *batch.record.mutable_withdrawn_sample_indexes();
   std::vector<proto::BatchRecord> pages;
   while (sample_indexes.size() > kPageHashCount) {

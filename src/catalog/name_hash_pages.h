@@ -6,6 +6,9 @@
 
 namespace fidelis {
 
+/// 4 MiB in a transaction, which has the record and its event.
+inline constexpr int kPageHashCount = 1 << 18;
+
 /// The record of a withdrawn batch has a hash per withdrawn name, and must fit in one transaction.
 /// Removes the withdrawn samples that exceed one page from `batch`, and returns their hashes as the
 /// records of aborted attempts, which have no chunks. Their IDs follow from their content.

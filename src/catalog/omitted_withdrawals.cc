@@ -1,5 +1,7 @@
 #include "catalog/omitted_withdrawals.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <map>
 #include <optional>
@@ -11,11 +13,13 @@
 #include "base/random.h"
 #include "catalog/batch_origins.h"
 #include "catalog/batch_transitions.h"
+#include "catalog/change_merge.h"
 #include "catalog/event_history.h"
 #include "catalog/name_hash_pages.h"
 #include "catalog/omitted_batches.h"
 #include "catalog/withdrawal.h"
 #include "model/manifest_encoding.h"
+#include "model/record_content.h"
 
 namespace fidelis {
 namespace {
@@ -26,13 +30,16 @@ using Events = std::span<const proto::CatalogEvent>;
 using ClearedSequences = std::unordered_map<uint64_t, uint64_t>;
 
 /// A withdrawal covers the batches up to its own, and a repeated one all that precede it.
+bool clears_names(const proto::CatalogEvent& event, const proto::BatchRecord& record) {
+  return record.repeats_withdrawal() || publishes_manifest(event, record);
+}
+
 void raise_cleared_sequences(const CatalogSnapshot& snapshot, Events events,
                              ClearedSequences& sequences) {
   for (const proto::CatalogEvent& event : events) {
     for (const proto::BatchRecord& record : list_batch_writes(event)) {
       const Batch* batch = snapshot.find_batch(record.attempt_id());
-      if (batch == nullptr || !(record.repeats_withdrawal() || publishes_manifest(event, record)))
-        continue;
+      if (batch == nullptr || !clears_names(event, record)) continue;
       for (const uint64_t hash : hash_withdrawn_names(*batch)) {
         if (sequences.contains(hash)) sequences[hash] = event.sequence();
       }
@@ -56,18 +63,95 @@ std::map<uint64_t, proto::BatchRecord> list_absent_batches(const CatalogSnapshot
   return records;
 }
 
-/// Returns an empty manifest if no live node holds it.
-Result<proto::Manifest> read_manifest(RecordReplicas& replicas, Events events,
-                                      const proto::BatchRecord& omitted) {
+/// Returns an empty record if no live node holds the manifest or its summary.
+Result<proto::EventRecord> read_commit(RecordReplicas& replicas, Events events,
+                                       const proto::BatchRecord& omitted) {
   for (const proto::CatalogEvent& event : events) {
     for (const proto::BatchRecord& record : list_batch_writes(event)) {
       if (record.attempt_id() != omitted.attempt_id() || !publishes_manifest(event, record))
         continue;
-      const proto::EventRecord commit = FIDELIS_TRY(replicas.read_event(make_record_name(event)));
-      if (!commit.paged_content().empty()) return decompress_manifest(commit.paged_content());
+      proto::EventRecord commit = FIDELIS_TRY(replicas.read_event(make_record_name(event)));
+      if (get_content_rank(commit) != 0) return commit;
     }
   }
-  return proto::Manifest();
+  return proto::EventRecord();
+}
+
+/// An omitted batch returns with the INFO keys that an earlier decision has kept. Undecided ones
+/// return hidden.
+Status check_omitted_decisions(EventLog& event_log, const CatalogSnapshot& snapshot, Events events,
+                               const proto::WithdrawRequest& request,
+                               const ClearedSequences& sequences) {
+  for (proto::BatchRecord& omitted : list_omitted_batches(snapshot)) {
+    const Batch* tombstone = snapshot.find_batch(make_name_tombstone_id(omitted.attempt_id()));
+    if (tombstone == nullptr ||
+        find_batch_by_origin(snapshot,
+                             get_batch_origin(snapshot, {.record = omitted}).batch_id()) ||
+        std::ranges::none_of(hash_withdrawn_names(*tombstone),
+                             [&](uint64_t hash) { return sequences.contains(hash); })) {
+      continue;
+    }
+    RecordReplicas replicas = event_log.list_replicas();
+    const proto::EventRecord commit = FIDELIS_TRY(read_commit(replicas, events, omitted));
+    if (commit.paged_content().empty()) continue;
+    const proto::Manifest manifest = FIDELIS_TRY(decompress_manifest(commit.paged_content()));
+    if (!list_undecided_info_keys(manifest, omitted).empty()) continue;
+    const std::vector kept_keys(request.kept_info_keys().begin(), request.kept_info_keys().end());
+    const std::vector<std::string> erased_keys = decide_info_keys(manifest, kept_keys, omitted);
+    if (erased_keys.empty()) continue;
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "--keep-info would erase the INFO keys [{}] of batch \"{}\", which a recovery "
+        "has left out; repeat it once `admin recover-catalog` or `backup restore` "
+        "returns that batch, or remove its samples from the list",
+        fmt::join(erased_keys, ", "), omitted.batch_name());
+  }
+  return {};
+}
+
+/// Whether `record` announces the restore of a batch that `snapshot` lacks.
+bool is_pending_restore(const CatalogSnapshot& snapshot, const proto::BatchRecord& record) {
+  if (!record.announces_restore()) return false;
+  const uint64_t batch_id = get_batch_origin(snapshot, {.record = record}).source_batch_id();
+  return find_batch_by_origin(snapshot, batch_id) == nullptr;
+}
+
+Status check_reused_names(const proto::WithdrawRequest& request,
+                          const std::unordered_map<uint64_t, std::string>& batch_names_by_hash) {
+  for (const std::string& name : request.sample_names()) {
+    const auto batch_name = batch_names_by_hash.find(hash_sample_name(name));
+    if (batch_name == batch_names_by_hash.end()) continue;
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "sample \"{}\" was withdrawn, and batch \"{}\", which a recovery or a restore "
+        "may return, has the name too; pass --allow-reused-names to withdraw that one",
+        name, batch_name->second);
+  }
+  return {};
+}
+
+/// Only a withdrawal that the backup lacks covers an announced batch: one that follows the
+/// announcement, and is not that of a restored batch.
+Status check_pending_restores(const CatalogSnapshot& snapshot, Events events,
+                              const proto::WithdrawRequest& request,
+                              const ClearedSequences& sequences) {
+  std::unordered_map<uint64_t, std::string> batch_names_by_hash;
+  for (const proto::CatalogEvent& event : events) {
+    for (const proto::BatchRecord& record : list_batch_writes(event)) {
+      if (is_pending_restore(snapshot, record)) {
+        for (const uint64_t hash : record.reused_name_hashes()) {
+          if (sequences.contains(hash)) batch_names_by_hash[hash] = record.batch_name();
+        }
+      }
+      const Batch* batch = snapshot.find_batch(record.attempt_id());
+      if (batch_names_by_hash.empty() || batch == nullptr || !clears_names(event, record) ||
+          snapshot.find_value(make_origin_key(record.attempt_id())) != nullptr) {
+        continue;
+      }
+      for (const uint64_t hash : hash_withdrawn_names(*batch)) batch_names_by_hash.erase(hash);
+    }
+  }
+  return check_reused_names(request, batch_names_by_hash);
 }
 
 /// The record of `lost_sequence` may have the commit of a batch with any name.
@@ -85,24 +169,20 @@ Status check_lost_record(uint64_t lost_sequence, const proto::WithdrawRequest& r
   return {};
 }
 
-Status check_absent_samples(const proto::BatchRecord& absent, const proto::Manifest& manifest,
+Status check_absent_samples(const proto::BatchRecord& absent, std::span<const uint64_t> name_hashes,
+                            const proto::WithdrawRequest& request,
                             const ClearedSequences& sequences) {
   const std::unordered_set withdrawn_indexes(absent.withdrawn_sample_indexes().begin(),
                                              absent.withdrawn_sample_indexes().end());
-  for (int index = 0; index < manifest.sample_names_size(); ++index) {
-    const std::string& name = manifest.sample_names(index);
-    const auto cleared = sequences.find(hash_sample_name(name));
-    if (cleared == sequences.end() || cleared->second >= absent.commit_sequence() ||
-        withdrawn_indexes.contains(index)) {
-      continue;
+  std::unordered_map<uint64_t, std::string> batch_names_by_hash;
+  for (uint32_t index = 0; index < name_hashes.size(); ++index) {
+    const auto cleared = sequences.find(name_hashes[index]);
+    if (cleared != sequences.end() && cleared->second < absent.commit_sequence() &&
+        !withdrawn_indexes.contains(index)) {
+      batch_names_by_hash[cleared->first] = absent.batch_name();
     }
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "sample \"{}\" was withdrawn, and batch \"{}\", which a recovery or a restore "
-        "may return, has the name too; pass --allow-reused-names to withdraw that one",
-        name, absent.batch_name());
   }
-  return {};
+  return batch_names_by_hash.empty() ? Status() : check_reused_names(request, batch_names_by_hash);
 }
 
 /// A recovery applies the page to every earlier batch, so none of `current` may have its names.
@@ -156,6 +236,8 @@ Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
     sequences[hash_sample_name(request.sample_names(static_cast<int>(index)))] = 0;
   }
   const std::vector<proto::CatalogEvent> events = list_events(snapshot);
+  if (request.decides_info_keys())
+    FIDELIS_TRY(check_omitted_decisions(event_log, snapshot, events, request, sequences));
   raise_cleared_sequences(snapshot, events, sequences);
   const uint64_t least_sequence = std::ranges::min(sequences | std::views::values);
   uint64_t absent_sequence = 0;
@@ -164,17 +246,20 @@ Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
     absent_sequence = std::max(absent_sequence, absent.commit_sequence());
     if (request.allows_reused_names() || absent.commit_sequence() <= least_sequence) continue;
     if (!replicas) replicas.emplace(event_log.list_replicas());
-    const proto::Manifest manifest = FIDELIS_TRY(read_manifest(*replicas, events, absent));
-    FIDELIS_TRY(manifest.sample_names().empty()
-                    ? check_lost_record(absent.commit_sequence(), request, sequences)
-                    : check_absent_samples(absent, manifest, sequences));
+    const proto::ErasedContent manifest =
+        FIDELIS_TRY(summarize_commit(FIDELIS_TRY(read_commit(*replicas, events, absent))));
+    const std::span hashes(manifest.name_hashes().data(), manifest.name_hashes_size());
+    FIDELIS_TRY(hashes.empty() ? check_lost_record(absent.commit_sequence(), request, sequences)
+                               : check_absent_samples(absent, hashes, request, sequences));
   }
   for (const proto::CatalogEvent& event : events) {
     if (!request.allows_reused_names() && is_placeholder(event)) {
       FIDELIS_TRY(check_lost_record(event.sequence(), request, sequences));
     }
   }
-  if (!request.allows_reused_names() || request.is_dry_run()) return {};
+  if (!request.allows_reused_names())
+    return check_pending_restores(snapshot, events, request, sequences);
+  if (request.is_dry_run()) return {};
   // Nothing names the samples of a lost commit, or of the batches that a restore has not added.
   for (const proto::CatalogEvent& event : events) {
     const bool is_restore = std::ranges::any_of(list_batch_writes(event), [&](const auto& record) {
@@ -194,6 +279,15 @@ Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
 }
 
 Status check_omitted_batch_name(const CatalogSnapshot& snapshot, const std::string& batch_name) {
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (batch->record.batch_name() != batch_name || !is_pending_restore(snapshot, batch->record))
+      continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "batch \"{}\" was withdrawn, but a backup has another batch of that name, "
+                      "which is not restored yet; repeat this withdrawal once `backup restore` has "
+                      "added it",
+                      batch_name);
+  }
   // Of the latest commit and of the latest withdrawal of a withdrawn batch with that name.
   uint64_t commit_sequence = 0;
   uint64_t withdrawal_sequence = 0;

@@ -6,13 +6,15 @@
 #include "proto/coordinator.pb.h"
 
 // A name that the catalog knows only as withdrawn may have been used again by an absent batch: one
-// that a recovery has left out, or a withdrawn one. A later recovery or a restore can return it.
+// that a recovery has left out, a withdrawn one, or one that a restore has only announced. A later
+// recovery or a restore can return it.
 
 namespace fidelis {
 
 /// Withdraws the names of `request` at `response.former_name_indexes` from the absent batches.
 /// Errors: kFailedPrecondition if one of those has such a name, and `request` does not allow reused
-/// names; those of retry_transaction().
+/// names, or if its decision would erase a kept INFO key of an omitted batch; those of
+/// retry_transaction().
 Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
                                 const CatalogSnapshot& snapshot,
                                 const proto::WithdrawRequest& request,

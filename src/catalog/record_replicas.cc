@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "catalog/event_history.h"
 #include "catalog/node_calls.h"
+#include "model/record_content.h"
 #include "proto/node.pb.h"
 
 namespace fidelis {
@@ -323,7 +324,7 @@ Result<proto::EventRecord> RecordReplicas::read_event(const std::string& name,
   // Any one copy may be the only one with the content.
   const auto has_best_copy = [&] {
     return copies.size() == holders.size() || std::ranges::any_of(copies, [](const auto& copy) {
-             return !copy.second.paged_content().empty() || !publishes_content(copy.second.event());
+             return get_content_rank(copy.second) != 0 || !publishes_content(copy.second.event());
            });
   };
   for (int attempt = 0; attempt < kMaxReadAttemptCount && !has_best_copy(); ++attempt) {
@@ -343,10 +344,12 @@ Result<proto::EventRecord> RecordReplicas::read_event(const std::string& name,
     return make_error(ErrorCode::kUnavailable, "node_id={} has not returned its record {}",
                       nodes_[*std::ranges::find_if(holders, is_unread)].node_id(), name);
   }
-  const auto get_content_size = [](const auto& copy) { return copy.second.paged_content().size(); };
-  auto& best_copy = *std::ranges::max_element(copies, {}, get_content_size);
+  const auto get_rank = [](const auto& copy) {
+    return std::pair(get_content_rank(copy.second), copy.second.paged_content().size());
+  };
+  auto& best_copy = *std::ranges::max_element(copies, {}, get_rank);
   std::erase_if(holders, [&](size_t index) {
-    return is_unread(index) || get_content_size(*copies.find(index)) < get_content_size(best_copy);
+    return is_unread(index) || get_rank(*copies.find(index)) < get_rank(best_copy);
   });
   return std::move(best_copy.second);
 }

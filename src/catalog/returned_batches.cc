@@ -11,15 +11,15 @@
 namespace fidelis {
 namespace {
 
-std::vector<std::string_view> list_remaining_names(const proto::BatchRecord& record,
-                                                   const proto::Manifest& manifest) {
+std::vector<uint64_t> list_remaining_names(const proto::BatchRecord& record,
+                                           const ManifestSummary& manifest) {
   const std::unordered_set withdrawn_indexes(record.withdrawn_sample_indexes().begin(),
                                              record.withdrawn_sample_indexes().end());
-  std::vector<std::string_view> names;
-  for (int index = 0; index < manifest.sample_names_size(); ++index) {
-    if (!withdrawn_indexes.contains(index)) names.push_back(manifest.sample_names(index));
+  std::vector<uint64_t> hashes;
+  for (uint32_t index = 0; index < manifest.name_hashes.size(); ++index) {
+    if (!withdrawn_indexes.contains(index)) hashes.push_back(manifest.name_hashes[index]);
   }
-  return names;
+  return hashes;
 }
 
 /// Returns `record` with the withdrawals of its commit. Only a merge commits a batch with any.
@@ -37,24 +37,21 @@ proto::BatchRecord revert_to_commit(proto::BatchRecord record, const MergedHisto
 class TakenNames {
  public:
   /// A batch never had the samples that are withdrawn in `record`, that of its commit.
-  void add_batch(const proto::BatchRecord& record, const proto::Manifest& manifest) {
+  void add_batch(const proto::BatchRecord& record, const ManifestSummary& manifest) {
     batch_names_.insert(record.batch_name());
-    for (const std::string_view name : list_remaining_names(record, manifest)) {
-      sample_names_.emplace(name);
-    }
+    for (const uint64_t hash : list_remaining_names(record, manifest)) name_hashes_.insert(hash);
   }
 
   /// Ignores the withdrawn samples of `record`, whose names a later batch may reuse.
-  bool overlaps_batch(const proto::BatchRecord& record, const proto::Manifest& manifest) const {
+  bool overlaps_batch(const proto::BatchRecord& record, const ManifestSummary& manifest) const {
     return batch_names_.contains(record.batch_name()) ||
-           std::ranges::any_of(list_remaining_names(record, manifest), [&](std::string_view name) {
-             return sample_names_.contains(std::string(name));
-           });
+           std::ranges::any_of(list_remaining_names(record, manifest),
+                               [&](uint64_t hash) { return name_hashes_.contains(hash); });
   }
 
  private:
   std::unordered_set<std::string> batch_names_;
-  std::unordered_set<std::string> sample_names_;
+  std::unordered_set<uint64_t> name_hashes_;
 };
 
 }  // namespace
@@ -67,7 +64,7 @@ std::vector<proto::BatchRecord> remove_superseded_batches(MergedHistory& merged)
   TakenNames withdrawn_names;
   std::vector<proto::BatchRecord> superseded;
   for (const proto::BatchRecord& record : records) {
-    const proto::Manifest manifest = merged.load_manifest(record);
+    const ManifestSummary& manifest = merged.summarize_manifest(record);
     if (record.state() == proto::BATCH_STATE_WITHDRAWN && !merged.is_imported_withdrawal(record)) {
       withdrawn_names.add_batch(record, manifest);
     }
@@ -84,7 +81,7 @@ std::vector<proto::BatchRecord> remove_superseded_batches(MergedHistory& merged)
       if (const auto tombstone = make_name_tombstone(record, merged)) {
         superseded.insert(superseded.begin(), *tombstone);
       }
-    } else if (!manifest.sample_names().empty() &&
+    } else if (!manifest.name_hashes.empty() &&
                (committed_names.overlaps_batch(record, manifest) ||
                 (was_absent && std::ranges::any_of(later_records, has_conflict)))) {
       superseded.insert(superseded.begin(), record);
@@ -117,7 +114,7 @@ std::vector<proto::BatchRecord> apply_repeated_withdrawals(const MergedHistory& 
     const int former_count = record.withdrawn_sample_indexes_size();
     for (const auto& [sequence, page] : pages) {
       if (sequence < record.commit_sequence()) continue;
-      for (const uint32_t index : merged.find_withdrawn_names(page, merged.load_manifest(record))) {
+      for (const uint32_t index : merged.find_withdrawn_names(page, record)) {
         if (withdrawn_indexes.insert(index).second) record.add_withdrawn_sample_indexes(index);
       }
     }

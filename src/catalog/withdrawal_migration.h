@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "catalog/coordinator_context.h"
 
 namespace fidelis {
@@ -9,5 +11,11 @@ namespace fidelis {
 /// whose manifest no live node holds. Errors: those of EventLog::append_event(); kConflict also
 /// after a change, since `snapshot` is then outdated.
 Status migrate_withdrawn_names(const CoordinatorContext& context, const CatalogSnapshot& snapshot);
+
+/// The same for the `long_name_sizes`, which releases up to 0.3.0 did not keep. No field tells that
+/// a record lacks them, so this reads the commit of each batch that is not in `checked_attempt_ids`
+/// yet, and extends that set.
+Status migrate_name_sizes(const CoordinatorContext& context, const CatalogSnapshot& snapshot,
+                          std::set<uint64_t>& checked_attempt_ids);
 
 }  // namespace fidelis

@@ -1,5 +1,6 @@
 #include "coordinator/data_management_service.h"
 
+#include <ranges>
 #include <unordered_set>
 
 #include "base/failpoint.h"
@@ -128,6 +129,9 @@ std::optional<proto::BatchRecord> add_withdrawn_names(const Batch& withdrawn, Ba
   }
   if (record.withdrawn_name_hashes_size() == withdrawn.record.withdrawn_name_hashes_size())
     return std::nullopt;
+  std::set<uint32_t> sizes = list_long_name_sizes(located);
+  sizes.merge(list_long_name_sizes(withdrawn));
+  record.mutable_long_name_sizes()->Assign(sizes.begin(), sizes.end());
   return record;
 }
 
@@ -148,6 +152,21 @@ Status check_unterminated_name(const CatalogSnapshot& snapshot, const std::strin
 
 using SamplesByAttempt = std::map<uint64_t, std::set<uint32_t>>;
 
+/// Adds each committed batch from which a name of `hashes` was withdrawn. With reused names, only
+/// the latest one, so that repeating such a withdrawal erases no key of an earlier batch.
+void add_former_batches(const CatalogSnapshot& snapshot, const proto::WithdrawRequest& request,
+                        std::unordered_set<uint64_t> hashes, SamplesByAttempt& samples) {
+  const std::vector<const Batch*> batches = snapshot.list_committed_batches();
+  for (const Batch* batch : batches | std::views::reverse) {
+    if (hashes.empty()) return;
+    for (const uint64_t hash : hash_withdrawn_names(*batch)) {
+      if (!hashes.contains(hash)) continue;
+      samples.try_emplace(batch->record.attempt_id());
+      if (request.allows_reused_names()) hashes.erase(hash);
+    }
+  }
+}
+
 /// A batch without sample indexes is affected only by the request's decision on INFO keys.
 Result<SamplesByAttempt> locate_withdrawal(const CatalogSnapshot& snapshot,
                                            const MatrixIndex& index,
@@ -155,6 +174,7 @@ Result<SamplesByAttempt> locate_withdrawal(const CatalogSnapshot& snapshot,
                                            proto::WithdrawResponse& response) {
   FIDELIS_TRY(check_unterminated_name(snapshot, request.unterminated_name()));
   SamplesByAttempt samples;
+  std::unordered_set<uint64_t> former_hashes;
   const WithdrawnNames withdrawn_names(snapshot);
   for (int name_index = 0; name_index < request.sample_names_size(); ++name_index) {
     const std::string& name = request.sample_names(name_index);
@@ -170,12 +190,13 @@ Result<SamplesByAttempt> locate_withdrawal(const CatalogSnapshot& snapshot,
       }
       samples[batch.record.attempt_id()].insert(location->sample_index);
     } else if (former_batch != nullptr) {
-      samples.try_emplace(former_batch->record.attempt_id());
+      former_hashes.insert(hash_sample_name(name));
       response.add_former_name_indexes(name_index);
     } else {
       return index.describe_missing_sample(name);
     }
   }
+  add_former_batches(snapshot, request, std::move(former_hashes), samples);
   if (!request.sample_names().empty()) return samples;
   for (const Batch* batch : snapshot.list_committed_batches()) {
     if (!list_undecided_info_keys(*batch->manifest, batch->record).empty()) {

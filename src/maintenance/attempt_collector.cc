@@ -56,7 +56,8 @@ void AttemptCollector::update_remainders(std::span<const uint32_t> changed_node_
 void AttemptCollector::check_node(uint32_t node_id) {
   Remainder remainder;
   for (const uint64_t attempt_id : removed_attempt_ids_) {
-    const size_t chunk_count = inventories_.find_node(node_id)->count_attempt_chunks(attempt_id);
+    const size_t chunk_count = inventories_.find_node(node_id)->count_attempt_chunks(attempt_id) +
+                               list_content_digests(attempt_id, {node_id}).size();
     if (chunk_count != 0) remainder.attempt_ids.push_back(attempt_id);
     remainder.chunk_count += chunk_count;
   }
@@ -102,6 +103,18 @@ std::vector<proto::Tombstone> AttemptCollector::list_abandoned_chunks(
   return tombstones;
 }
 
+std::set<std::string> AttemptCollector::list_content_digests(
+    uint64_t attempt_id, const std::set<uint32_t>& node_ids) const {
+  std::set<std::string> digests;
+  for (const uint32_t node_id : node_ids) {
+    for (const RecordContent& content : std::ranges::equal_range(
+             poller_.get_record_contents(node_id), attempt_id, {}, &RecordContent::attempt_id)) {
+      digests.insert(content.digest);
+    }
+  }
+  return digests;
+}
+
 void AttemptCollector::start_deletions(const CatalogSnapshot& snapshot, bool skips_erasure_delay) {
   std::map<uint64_t, std::set<uint32_t>> node_ids_by_attempt;
   for (const auto& [node_id, remainder] : remainders_) {
@@ -118,7 +131,8 @@ void AttemptCollector::start_deletions(const CatalogSnapshot& snapshot, bool ski
     if (batch->is_committed() && !table_.is_batch_readable(attempt_id)) continue;
     start_times_[attempt_id] = TimePoint::max();
     pool_.submit_task(std::bind_front(&AttemptCollector::delete_attempt, this, batch, node_ids,
-                                      list_abandoned_chunks(*batch, node_ids)));
+                                      list_abandoned_chunks(*batch, node_ids),
+                                      list_content_digests(attempt_id, node_ids)));
   }
 }
 
@@ -149,7 +163,8 @@ Status AttemptCollector::check_stripes_are_unrecorded(
 
 void AttemptCollector::delete_attempt(const std::shared_ptr<const Batch>& batch,
                                       const std::set<uint32_t>& node_ids,
-                                      const std::vector<proto::Tombstone>& abandoned_chunks) {
+                                      const std::vector<proto::Tombstone>& abandoned_chunks,
+                                      const std::set<std::string>& content_digests) {
   const proto::BatchRecord& record = batch->record;
   Status status;
   if (record.state() == proto::BATCH_STATE_INGESTING) {
@@ -160,7 +175,7 @@ void AttemptCollector::delete_attempt(const std::shared_ptr<const Batch>& batch,
     status = deleter_.delete_abandoned_chunks(*batch, abandoned_chunks,
                                               [&] { return check_record_is_current(*batch); });
   } else {
-    status = deleter_.delete_attempt(record, node_ids);
+    status = deleter_.delete_attempt(record, node_ids, content_digests);
   }
   if (!status && !status.has_code(ErrorCode::kCancelled)) {
     log_warning("cannot delete attempt_id={:016x}: {}", record.attempt_id(),

@@ -11,8 +11,9 @@
 namespace fidelis {
 
 /// Has the chunks of aborted attempts, withdrawn batches and abandoned stripes deleted from each
-/// node that reports one, and those of unrecorded stripes from drained nodes. Use it on the thread
-/// that runs `events`.
+/// node that reports one, and those of unrecorded stripes from drained nodes. Has the manifests and
+/// part descriptions of such attempts and batches erased from the event records. Use it on the
+/// thread that runs `events`.
 class AttemptCollector {
  public:
   AttemptCollector(const CoordinatorContext& context, ChunkDeleter& deleter, EventQueue& events,
@@ -31,7 +32,7 @@ class AttemptCollector {
   /// `snapshot` is that of the last update_attempts().
   void start_deletions(const CatalogSnapshot& snapshot, bool skips_erasure_delay);
 
-  /// Includes unreachable nodes as last seen, unless they are retired.
+  /// Includes record contents, and unreachable nodes as last seen, unless they are retired.
   uint64_t count_remaining_chunks() const;
   bool has_due_deletion() const;
   bool has_remaining_chunks(uint32_t node_id) const { return remainders_.contains(node_id); }
@@ -50,9 +51,13 @@ class AttemptCollector {
                                    const NodeInventory& node);
   std::vector<proto::Tombstone> list_abandoned_chunks(const Batch& batch,
                                                       const std::set<uint32_t>& node_ids) const;
+  /// Returns the digests of the record contents of `attempt_id` that `node_ids` hold.
+  std::set<std::string> list_content_digests(uint64_t attempt_id,
+                                             const std::set<uint32_t>& node_ids) const;
   /// Runs on `pool_`. Of a committed or running attempt it deletes only `abandoned_chunks`.
   void delete_attempt(const std::shared_ptr<const Batch>& batch, const std::set<uint32_t>& node_ids,
-                      const std::vector<proto::Tombstone>& abandoned_chunks);
+                      const std::vector<proto::Tombstone>& abandoned_chunks,
+                      const std::set<std::string>& content_digests);
   Status check_record_is_current(const Batch& batch) const;
   Status check_stripes_are_unrecorded(uint64_t attempt_id,
                                       std::span<const proto::Tombstone> tombstones) const;

@@ -64,7 +64,8 @@ Status ChunkDeleter::confirm_record(const proto::BatchRecord& record) {
 }
 
 Status ChunkDeleter::delete_attempt(const proto::BatchRecord& record,
-                                    const std::set<uint32_t>& node_ids) {
+                                    const std::set<uint32_t>& node_ids,
+                                    const std::set<std::string>& content_digests) {
   FIDELIS_CHECK(record.state() == proto::BATCH_STATE_ABORTED ||
                 record.state() == proto::BATCH_STATE_WITHDRAWN);
   FIDELIS_TRY(confirm_record(record));
@@ -72,6 +73,8 @@ Status ChunkDeleter::delete_attempt(const proto::BatchRecord& record,
   std::map<uint32_t, proto::DeleteChunksRequest> requests;
   for (const uint32_t node_id : node_ids) {
     requests[node_id].add_removed_attempt_ids(record.attempt_id());
+    requests[node_id].mutable_erased_content_digests()->Assign(content_digests.begin(),
+                                                               content_digests.end());
   }
   return send_requests(requests);
 }

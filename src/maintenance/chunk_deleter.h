@@ -35,8 +35,9 @@ class ChunkDeleter {
   Status confirm_record(const proto::BatchRecord& record);
 
   /// Deletes every chunk of an aborted or withdrawn attempt from `node_ids`, after
-  /// confirm_record().
-  Status delete_attempt(const proto::BatchRecord& record, const std::set<uint32_t>& node_ids);
+  /// confirm_record(), and erases the contents with `content_digests` from their event records.
+  Status delete_attempt(const proto::BatchRecord& record, const std::set<uint32_t>& node_ids,
+                        const std::set<std::string>& content_digests = {});
 
   /// Deletes the copies that `tombstones` cover if every primary of `stripe` exists without them.
   /// Concurrent calls with contradictory records, from any processes, leave one complete stripe.

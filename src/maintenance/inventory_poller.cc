@@ -204,8 +204,12 @@ void InventoryPoller::apply_inventory(uint32_t node_id,
     }
     states_[node_id].incarnation_id = response->incarnation_id();
     states_[node_id].inventory_version = response->inventory_version();
-    changed_node_ids_.push_back(node_id);
   }
+  std::vector<RecordContent> contents;
+  for (const proto::RecordContent& content : response->record_contents())
+    contents.push_back({content.attempt_id(), content.digest()});
+  if (chunks || contents != states_[node_id].record_contents) changed_node_ids_.push_back(node_id);
+  states_[node_id].record_contents = std::move(contents);
   table_.update_inventory(node_id, std::move(chunks), revision);
   table_.set_refuses_deletions(node_id, response->refuses_deletions());
   damage_recorder_.update_damage(node_id, response->unmarked_damage());

@@ -8,6 +8,7 @@
 #include "maintenance/damage_recorder.h"
 #include "maintenance/event_queue.h"
 #include "maintenance/placement/stripe_table.h"
+#include "model/record_content.h"
 #include "proto/node.pb.h"
 
 namespace fidelis {
@@ -62,7 +63,12 @@ class InventoryPoller {
   /// `max_duration` although its heartbeats report a working disk. Others may reach it.
   Status check_heartbeating_nodes(std::span<const NodeStatus> nodes, Duration max_duration) const;
 
-  /// Returns the nodes whose chunks have changed since the last call.
+  /// Returns what the node's event records held at its latest answer, in ascending order.
+  std::span<const RecordContent> get_record_contents(uint32_t node_id) {
+    return states_[node_id].record_contents;
+  }
+
+  /// Returns the nodes whose chunks or record contents have changed since the last call.
   std::vector<uint32_t> take_changed_node_ids() { return std::exchange(changed_node_ids_, {}); }
 
  private:
@@ -84,6 +90,7 @@ class InventoryPoller {
     bool is_polling = false;
     /// As in the latest request.
     bool is_drained = false;
+    std::vector<RecordContent> record_contents;
   };
 
   /// Returns the reachable nodes with the rack label of `node_id`.

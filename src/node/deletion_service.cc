@@ -105,7 +105,9 @@ Status apply_deletions(const NodeContext& context, const proto::DeleteChunksRequ
     FIDELIS_TRY(context.store.delete_attempt(attempt_id));
     context.reconstruction.clear_cache();
   }
-  return {};
+  // After the chunks, which frees the space for the new files.
+  return context.records.erase_contents(
+      {request.erased_content_digests().begin(), request.erased_content_digests().end()});
 }
 
 Result<proto::Empty> delete_chunks(const NodeContext& context,

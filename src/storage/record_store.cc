@@ -39,6 +39,16 @@ void change_extension(const std::filesystem::path& path, std::string_view extens
   }
 }
 
+/// Returns an empty record unless `name` is that of an event.
+proto::EventRecord parse_event_record(const std::string& name, ByteSpan content) {
+  proto::EventRecord record;
+  if (!name.starts_with("event.") ||
+      !record.ParseFromArray(content.data(), static_cast<int>(content.size()))) {
+    record.Clear();
+  }
+  return record;
+}
+
 /// Omits the lists that grow with the cluster.
 proto::MachineListRecord extract_record_set(ByteSpan machine_list) {
   proto::MachineListRecord record;
@@ -120,7 +130,11 @@ Status RecordStore::replace_record(const std::string& name, ByteSpan content) {
   // Copies of an event's record differ only in that some lack its manifest or annotation.
   if (name.starts_with("event.")) {
     const Result<Buffer> stored = read_record(name);
-    if (stored && stored->size() > content.size()) return sync_directory(directory_);
+    const auto get_rank = [&](ByteSpan copy) {
+      return std::pair(get_content_rank(parse_event_record(name, copy)), copy.size());
+    };
+    if (stored && get_rank(stored->get_span()) > get_rank(content))
+      return sync_directory(directory_);
   }
   return write_record(name, content);
 }
@@ -159,13 +173,53 @@ std::string RecordStore::get_record_set() const {
 
 Result<Buffer> RecordStore::get_record(const std::string& name) const {
   Result<Buffer> content = read_record(name);
-  const MutexLock lock(mutex_);
-  if (content) {
-    verified_names_.insert(name);
-  } else {
+  MutexLock lock(mutex_);
+  if (!content) {
     verified_names_.erase(name);
+  } else if (!verified_names_.contains(name)) {
+    lock.unlock();
+    const auto identity = identify_record_content(parse_event_record(name, content->get_span()));
+    const MutexLock update_lock(mutex_);
+    // A write may have followed the read. An outdated entry only causes a repeated erasure.
+    if (identity) contents_[name] = *identity;
+    verified_names_.insert(name);
   }
   return content;
+}
+
+std::set<RecordContent> RecordStore::list_contents() const {
+  const MutexLock lock(mutex_);
+  std::set<RecordContent> contents;
+  for (const auto& [name, content] : contents_) contents.insert(content);
+  return contents;
+}
+
+Status RecordStore::erase_contents(const std::set<std::string>& digests) {
+  if (digests.empty()) return {};
+  const MutexLock write_lock(write_mutex_);
+  MutexLock lock(mutex_);
+  const std::map<std::string, RecordContent> contents = contents_;
+  lock.unlock();
+  for (const auto& [name, content] : contents) {
+    if (!digests.contains(content.digest)) continue;
+    const Result<Buffer> stored = read_record(name);
+    if (stored) {
+      proto::EventRecord record = parse_event_record(name, stored->get_span());
+      if (!record.paged_content().empty()) erase_record_content(record);
+      FIDELIS_TRY(write_record(name, view_as_bytes(record.SerializeAsString())));
+    } else if (stored.has_code(ErrorCode::kNotFound) || stored.has_code(ErrorCode::kCorruption)) {
+      // A coordinator writes the record again.
+      std::filesystem::path path = FIDELIS_TRY(get_record_path(name));
+      FIDELIS_TRY(remove_file(path));
+      FIDELIS_TRY(remove_file(path.replace_extension(kDamagedExtension)));
+      FIDELIS_TRY(sync_directory(directory_));
+    } else {
+      return stored.get_error();
+    }
+    const MutexLock update_lock(mutex_);
+    contents_.erase(name);
+  }
+  return {};
 }
 
 Result<std::vector<std::string>> RecordStore::list_records() const {
@@ -261,6 +315,11 @@ Status RecordStore::write_record(const std::string& name, ByteSpan content) {
   Bytes file_content(content.begin(), content.end());
   append_fixed(file_content, compute_record_checksum(cluster_id_, name, content));
   FIDELIS_TRY(fidelis::create_directories(directory_));
+  // Before the write, which can fail after its rename.
+  if (const auto identity = identify_record_content(parse_event_record(name, content))) {
+    const MutexLock lock(mutex_);
+    contents_[name] = *identity;
+  }
   FIDELIS_TRY(write_file_atomically(path, view_as_text(file_content)));
   std::ignore = remove_file(std::filesystem::path(path).replace_extension(kDamagedExtension));
   return {};

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "base/mutex.h"
 #include "base/result.h"
 #include "model/epoch_fence.h"
+#include "model/record_content.h"
 
 namespace fidelis {
 
@@ -29,7 +31,7 @@ class RecordStore {
   Status load_records();
 
   /// Replaces the record atomically; it is durable on success. An event's record is never replaced
-  /// by a shorter one.
+  /// by one of a lower get_content_rank().
   /// Errors: kConflict when the fence is past `epoch_number`, or the stored machine list or
   /// reserved version is later.
   Status put_record(const std::string& name, ByteSpan content, uint32_t epoch_number);
@@ -40,6 +42,11 @@ class RecordStore {
   /// Sets aside each record that cannot be read or whose checksum is wrong, so that a coordinator
   /// writes it again. The file stays, as NAME.damaged, until then.
   Status remove_corrupt_records();
+
+  /// Returns what the event records hold of attempts. Does not wait for the disk.
+  std::set<RecordContent> list_contents() const;
+  /// Durably applies erase_record_content() to each record whose content has one of `digests`.
+  Status erase_contents(const std::set<std::string>& digests);
 
   /// Durably takes the higher fence, and the records of `later_store`, in which the node ran last.
   Status merge_records(const RecordStore& later_store);
@@ -76,6 +83,8 @@ class RecordStore {
   EpochFence fence_ FIDELIS_GUARDED_BY(mutex_);
   std::string record_set_ FIDELIS_GUARDED_BY(mutex_);
   mutable std::set<std::string> verified_names_ FIDELIS_GUARDED_BY(mutex_);
+  /// By record name.
+  mutable std::map<std::string, RecordContent> contents_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

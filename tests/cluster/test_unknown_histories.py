@@ -16,22 +16,6 @@ def list_samples(cluster, *options):
     return cluster.run_command("samples", *options).stdout.split()
 
 
-@pytest.mark.xfail(reason="S66", raises=PromiseViolationError, strict=True)
-def test_withdrawal_without_the_option_covers_a_batch_of_the_backup(cluster, tmp_path):
-    backup = tmp_path / "backup"
-    ingest_samples(cluster, "a", ["A", "S"])
-    cluster.run_command("withdraw", "--yes", "S")
-    ingest_samples(cluster, "b", ["B", "S"], "--allow-reused-names")
-    cluster.run_command("backup", "create", backup)
-    cluster.wipe_machines(cluster.get_machine_names())
-    cluster.start_cluster()
-    cluster.run_command("backup", "restore", backup, "--yes", "--batch=a")
-    withdrawal = cluster.run_command("withdraw", "--yes", "S", check=False)
-    cluster.run_command("backup", "restore", backup, "--yes")
-    if withdrawal.returncode == 0 and "S" in list_samples(cluster):
-        raise PromiseViolationError(f"sample S has returned after: {withdrawal.stderr}")
-
-
 @pytest.mark.xfail(reason="W167", raises=PromiseViolationError, strict=True)
 def test_batch_of_an_earlier_deployment_joins_no_freeze(cluster, tmp_path):
     """The commit of batch "former" has the sequence of the record that the recovery lacks."""

@@ -45,6 +45,8 @@ void add_batches(const CatalogSnapshot& snapshot, proto::BackupSnapshot& respons
     entry.mutable_record()->clear_withdrawn_name_hashes();
     const std::vector<uint64_t> hashes = hash_withdrawn_names(*batch);
     entry.mutable_withdrawn_name_hashes()->Assign(hashes.begin(), hashes.end());
+    const std::set<uint32_t> sizes = list_long_name_sizes(*batch);
+    entry.mutable_record()->mutable_long_name_sizes()->Assign(sizes.begin(), sizes.end());
     for (uint32_t index = 0; index < batch->stripes.size(); ++index) {
       const StoredStripe* stripe = find_current_stripe(*batch, index);
       if (stripe) entry.set_chunk_count(entry.chunk_count() + stripe->data_slots.size());

@@ -124,9 +124,13 @@ Status ImportService::publish_import(const CatalogSnapshot& snapshot, Batch batc
 
   const auto index = FIDELIS_TRY(indexes_.get_index(snapshot));
   // An earlier release may have accepted definitions that this one would refuse.
-  if (request.compares_definitions()) {
-    const BatchSet& stored = *FIDELIS_TRY(index->get_batch_set(""));
-    FIDELIS_TRY(check_definitions(manifest, stored.contigs, stored.format_keys, stored.info_keys));
+  for (const Batch* stored : snapshot.list_committed_batches()) {
+    const auto& foreign_ids = request.foreign_attempt_ids();
+    if (request.compares_definitions() &&
+        (foreign_ids.empty() ||
+         std::ranges::count(foreign_ids, stored->record.attempt_id()) != 0)) {
+      FIDELIS_TRY(compare_manifests(manifest, *stored->manifest));
+    }
   }
   FIDELIS_TRY(
       check_batch_conflicts(describe_remaining_samples(manifest, batch.record), snapshot, *index));
@@ -154,6 +158,9 @@ Result<proto::Empty> ImportService::import_withdrawal(
     record.set_state(source.state());
     record.set_commit_unix_seconds(source.commit_unix_seconds());
     *record.mutable_withdrawn_name_hashes() = source.withdrawn_name_hashes();
+    *record.mutable_long_name_sizes() = source.long_name_sizes();
+    *record.mutable_reused_name_hashes() = source.reused_name_hashes();
+    record.set_announces_restore(source.announces_restore());
     if (!is_page) record.set_commit_sequence(snapshot.get_last_sequence() + 1);
     Transaction creation;
     add_record_change({}, record, creation);

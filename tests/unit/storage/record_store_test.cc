@@ -3,7 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/digest.h"
 #include "model/machine_list_version.h"
+#include "model/manifest_encoding.h"
+#include "model/sample_name_hash.h"
 #include "tests/unit/storage/test_support.h"
 
 namespace fidelis {
@@ -39,6 +42,38 @@ TEST(RecordStore, MergeKeepsTheHigherFenceAndAllRecords) {
     EXPECT_EQ(restarted.get_fence(), (EpochFence{std::max(3U, hidden_epoch_number), false}));
     EXPECT_THAT(*restarted.list_records(), ElementsAre("epoch", "event.1", "event.2"));
   }
+}
+
+// Regression test for S84. An event of a recovery writes both batches.
+TEST_F(RecordStoreTest, ErasedContentSurvivesRestartsAndCopiesWithoutContent) {
+  proto::Manifest manifest;
+  manifest.set_format_version(1);
+  manifest.add_sample_names("Jane_Doe");
+  proto::EventRecord record;
+  record.set_paged_content(compress_manifest(manifest));
+  const std::string digest =
+      compute_digest(view_as_bytes(record.paged_content())).serialize_bytes();
+  for (const uint64_t attempt_id : {1, 2}) {
+    proto::BatchRecord batch;
+    batch.set_attempt_id(attempt_id);
+    batch.mutable_manifest()->set_digest(attempt_id == 2 ? digest : "other");
+    proto::CatalogWrite& write = *record.mutable_event()->add_writes();
+    write.set_key(fmt::format("batches/{:016x}", attempt_id));
+    write.set_value(batch.SerializeAsString());
+  }
+  ASSERT_TRUE(open_store().put_record("event.1", view_as_bytes(record.SerializeAsString()), 0));
+  RecordStore& records = open_store();
+  EXPECT_THAT(records.list_contents(), ElementsAre(RecordContent{2, digest}));
+  ASSERT_TRUE(records.erase_contents({digest}));
+  EXPECT_THAT(records.list_contents(), IsEmpty());
+
+  record.clear_paged_content();
+  ASSERT_TRUE(records.put_record("event.1", view_as_bytes(record.SerializeAsString()), 0));
+  ASSERT_TRUE(record.ParseFromString(
+      std::string(view_as_text(open_store().get_record("event.1")->get_span()))));
+  EXPECT_EQ(record.paged_content(), "");
+  EXPECT_EQ(record.erased_content().digest(), digest);
+  EXPECT_THAT(record.erased_content().name_hashes(), ElementsAre(hash_sample_name("Jane_Doe")));
 }
 
 TEST_F(RecordStoreTest, ReplacesListsAndDetectsDamage) {

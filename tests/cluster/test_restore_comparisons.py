@@ -1,0 +1,53 @@
+"""What a backup or a restore compares with a cluster that has had another history."""
+
+from harness import REPOSITORY_DIRECTORY
+from harness.backups import ingest_small_batch, list_samples, run_failing
+from harness.commands import run_program
+from harness.forced_recoveries import list_event_records, recover_without_files
+from harness.literal_batches import write_literal_batch
+
+ARCHIVE_PATH = REPOSITORY_DIRECTORY / "tests/fixtures/backup-of-two-namings.tar.xz"
+
+
+def test_restore_refuses_a_batch_of_another_assembly(cluster, directory):
+    """Regression test for W121. Only the headers' text tells the assemblies."""
+
+    def ingest_assembly(name):
+        path = write_literal_batch(directory / "a.vcf", [f"of-{name}"], ["100 A G . . GT 0/1"])
+        path.write_text(path.read_text().replace("##contig", f"##reference={name}\n##contig", 1))
+        cluster.ingest_batch(name, path)
+
+    ingest_assembly("GRCh37")
+    cluster.run_command("backup", "create", directory / "backup")
+    cluster.wipe_machines(cluster.get_machine_names())
+    cluster.start_cluster()
+    ingest_assembly("GRCh38")
+    restore = ("backup", "restore", directory / "backup", "--yes")
+    assert "states the assembly GRCh37" in run_failing(cluster, *restore)
+    assert list_samples(cluster) == ["of-GRCh38"]
+
+
+def test_backup_keeps_an_annotation_after_two_lost_imports(cluster, directory):
+    """Regression test for L88. The recovery keeps only the second of three imports."""
+    create = ("backup", "create", directory / "backup")
+    ingest_small_batch(cluster, directory, "a", ["a"])
+    for start in (50, 250, 450):
+        (directory / "genes.bed").write_text(f"chr1\t{start}\t{start + 100}\tALPHA\n")
+        cluster.run_command("genes", "import", directory / "genes.bed")
+    cluster.run_command(*create)
+    *_, first_paths, _, last_paths = list_event_records(cluster).values()
+    recover_without_files(cluster, first_paths + last_paths)
+    assert "lost its latest gene annotation" in run_failing(cluster, *create)
+
+
+def test_restore_after_an_undo_compares_only_with_the_undone_batch(cluster, directory):
+    """Regression test for H155.
+
+    tests/fixtures/write_backup_of_two_namings.py wrote the backup with version 0.3.0, which
+    accepted one batch on contig X and one on contig 23.
+    """
+    run_program("tar", "-xf", ARCHIVE_PATH, "--no-same-owner", "-C", directory)
+    restore = ("backup", "restore", directory / "backup", "--yes")
+    cluster.run_command(*restore, "--batch=withdrawn")
+    cluster.run_command(*restore)
+    assert list_samples(cluster) == ["withdrawn", "letter", "code"]

@@ -1,0 +1,133 @@
+"""What the servers keep and send of a withdrawn batch, its names and its hidden INFO keys."""
+
+import pyarrow as pa
+import pytest
+
+from harness.backups import ingest_small_batch, list_samples, run_failing
+from harness.catalog_faults import lose_and_recover_catalog
+from harness.commands import wait_until
+from harness.raw_reader import CONFLICT, SERVED, SITE_KIND, RawReader
+from harness.rpc import encode_fields, fetch_final_response, open_connection, parse_fields
+from harness.small_vcf import write_small_vcf
+from harness.vcf_text import define_key, write_vcf
+
+CHECKSUM_SIZE_BYTES = 4
+CORE_AND_INFO_COLUMNS = 0b1000001
+MIN_UNIT_BASES = 65536
+
+
+def find_records_with_text(cluster, text):
+    """Returns the machines of the event records that have `text`, also in their zstd frame."""
+    machines = []
+    for path in cluster.directory.glob("machines/*/chunks/*/records/event.*.record"):
+        content = path.read_bytes()
+        for frame in parse_fields(content[:-CHECKSUM_SIZE_BYTES])[2]:
+            content += pa.input_stream(pa.py_buffer(frame), "zstd").read()
+        if text.encode() in content:
+            machines.append(path.parents[3].name)
+    return machines
+
+
+def test_erasure_removes_the_manifest_from_the_records(start_cluster, directory):
+    """Regression test for S84. The records of the plan and of the part have the names too."""
+    cluster = start_cluster(coordinator_options={"maintenance.erasure_delay_seconds": 1})
+    path = write_small_vcf(directory / "a.vcf", ["Jane_Doe", "reused"])
+    path.write_text(path.read_text().replace("#CHROM", "##clinic=Oak_Street\n#CHROM"))
+    ingest_small_batch(cluster, directory, "earlier", ["reused", "kept_sample"])
+    cluster.run_command("withdraw", "--yes", "reused")
+    cluster.ingest_batch("a", "--allow-reused-names", "--part=1/1", path)
+    cluster.ingest_batch("a", "--commit", wait=True)
+    assert len(find_records_with_text(cluster, "Jane_Doe")) == 14
+    assert find_records_with_text(cluster, "Oak_Street")
+    cluster.kill_machines(["machine-06"])
+    cluster.run_command("withdraw", "--yes", "--batch", "a")
+    wait_until(lambda: set(find_records_with_text(cluster, "Jane_Doe")) == {"machine-06"})
+    assert not cluster.get_status()["erasure"]["is_complete"]
+
+    cluster.start_cluster()
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["erasure"]["is_complete"]
+    assert find_records_with_text(cluster, "Jane_Doe") == []
+    assert find_records_with_text(cluster, "Oak_Street") == []
+    lose_and_recover_catalog(cluster)
+    assert list_samples(cluster) == ["kept_sample"]
+    assert 'batch "a", which a recovery' in run_failing(cluster, "withdraw", "--yes", "reused")
+
+
+def test_header_lines_stay_hidden_after_the_batch_is_withdrawn(cluster, start_cluster, directory):
+    """Regression test for S77. Only the names' hashes remain, in a new catalog and in a backup."""
+    names = ["Doe,Jane", "a=b", "N" * 129, "L" * 500 + ",1"]
+    lines = [f"##source=caller {name}.bam" for name in names]
+    other_line = f"##source=caller {'N' * 130}.bam"
+
+    def list_returned_lines(store):
+        header = store.run_command("view", "-h").stdout.splitlines()
+        return [line for line in header if line.startswith("##source=")]
+
+    ingest_small_batch(cluster, directory, "a", [*names, "other"])
+    header_text = "\n".join([*lines, other_line])
+    ingest_small_batch(cluster, directory, "b", ["child"], header_line=header_text)
+    assert list_returned_lines(cluster) == [*lines, other_line]
+    (directory / "names.txt").write_text("".join(f"{name}\n" for name in names))
+    cluster.run_command("withdraw", "--yes", "-S", directory / "names.txt")
+    cluster.run_command("withdraw", "--yes", "--batch", "a")
+    cluster.wait_for_chunks()
+    lose_and_recover_catalog(cluster)
+    assert list_returned_lines(cluster) == [other_line]
+    cluster.run_command("backup", "create", directory / "backup")
+    target = start_cluster()
+    target.run_command("backup", "restore", directory / "backup", "--yes", "--batch=b")
+    assert list_returned_lines(target) == [other_line]
+
+
+@pytest.mark.shares_cluster
+def test_freeze_keeps_no_position_of_a_withdrawn_batch(cluster, directory):
+    """Regression test for S80."""
+    records = ["chr7 117559590 . A G . . . GT 1/1", "chr7 117559600 . A G . . . GT 1/1"]
+    path = write_vcf(directory / "a.vcf", ["patient"], records, [], ["chr7"], 159_345_973)
+    cluster.ingest_batch("patient", path)
+    cluster.run_command("freeze", "create", "release")
+    cluster.run_command("withdraw", "--yes", "--batch", "patient")
+    reader = RawReader(cluster, "density-reader")
+    response = reader.call_server(
+        "coordinator", "machine-00", "GetSiteDensityRequest", {1: b"release"}
+    )
+    packed_bounds = parse_fields(parse_fields(response[1][0])[1][0])[2][0]
+    start = 117_559_590 // MIN_UNIT_BASES * MIN_UNIT_BASES
+    # Without its tag, a field is one varint.
+    expected = [encode_fields({1: bound})[1:] for bound in (start, start + MIN_UNIT_BASES)]
+    assert packed_bounds == b"".join(expected)
+
+
+@pytest.mark.shares_cluster
+@pytest.mark.parametrize("case", ["withdrawal", "decision"])
+def test_renewed_grant_returns_no_key_that_is_hidden_again(cluster, directory, case):
+    """Regression test for S82. The grant is from before the first withdrawal's erasure."""
+    samples = [f"{case}{index}" for index in range(3)]
+    keys = [define_key("INFO", "AC", "A", "Integer"), define_key("INFO", "NOTE", 1, "String")]
+    records = ["chr1 100 . A G . . AC=1;NOTE=KEPT_VALUE GT 0/0 0/1 0/0"]
+    cluster.ingest_batch(case, write_vcf(directory / "a.vcf", samples, records, keys, ["chr1"]))
+    reader = RawReader(cluster, case)
+
+    def read_first_site():
+        """Returns the error code."""
+        sites = {2: CORE_AND_INFO_COLUMNS, 7: encode_fields({2: bytes([0, 1])})}
+        task = {1: chunk_id, 2: digest, 3: encode_fields({8: encode_fields(sites)})}
+        task[5] = encode_fields({2: grant, 3: 1})
+        with open_connection(cluster, "node-0", reader.credentials, machine) as connection:
+            request = encode_fields({1: encode_fields(task)})
+            _, response = fetch_final_response(connection, "RunTasksRequest", request)
+        return sum(parse_fields(parse_fields(response)[1][0])[1])
+
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("withdraw", "--yes", "--keep-info=NOTE", samples[0])
+    (machine, chunk_id), grant = reader.plan_tile(samples[2], SITE_KIND)
+    plan = reader.call_server("coordinator", "machine-00", "PlanScanRequest", {})
+    slots = [parse_fields(parse_fields(slot)[3][0]) for slot in parse_fields(plan[2][0])[6]]
+    (digest,) = [parse_fields(slot[5][0])[2][0] for slot in slots if slot[1] == [SITE_KIND]]
+    assert read_first_site() == SERVED
+    arguments = [samples[1]] if case == "withdrawal" else ["--keep-info=none", samples[0]]
+    cluster.run_command("withdraw", "--yes", *arguments)
+    error_code = read_first_site()
+    cluster.run_command("admin", "resume-maintenance")
+    assert error_code == CONFLICT
