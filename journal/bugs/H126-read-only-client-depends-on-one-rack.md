@@ -1,20 +1,14 @@
-# H126: read only client depends on one rack
+# H126: a client with a read-only configuration depended on one rack
 
-Status: open.
+Status: fixed.
 
-- **Found by** a model that tested the part `known`.
-- **Symptom.** A user who cannot write beside `client.toml` depends on one rack (the rest of H106).
-- **Fix.** None has been tried yet.
+- **Found by** a model that tested the part `known`. It is the rest of [H106](H106-client-coordinators-in-one-rack.md).
+- **Symptom.** A user who could not write beside `client.toml` got a warning. `check-stop` allowed the rack of all her coordinators, and `view` then failed after 30 s.
+- **Cause.** The coordinators of other racks had one place to be saved.
+- **Fix.** They are otherwise saved in `~/.cache/fidelis/`, or without a writable home in `/var/tmp/fidelis-UID/`. The file is named by the digest of the configured
+  addresses. A directory that another user owns or can write is neither read nor written.
+- **Cost.** Two `lstat` calls when a session opens. Only a client whose coordinators are all in one rack writes anything.
 
-## The report
+**Regression tests.**
 
-Its causes come from reading the code.
-
-- **Script, entry:** `read_only_client_depends_on_one_rack.py`; C16
-- **Trigger and result:** A user who cannot write beside `client.toml` gets a warning, `check-stop` allows the rack, and `view` fails after 30 s. Documented
-- **Runs:** 2 of 2
-- **Cause; right behavior:** session.cc has one fallback path. Fall back to the user's cache directory
-
-**Test,** which runs `tests/reproducers/known/read_only_client_depends_on_one_rack.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_read_only_client.py::test_client_survives_the_rack_of_its_coordinators`
