@@ -1,20 +1,16 @@
-# H133: commit waits without enough machines
+# H133: a commit waited without enough machines
 
-Status: open.
+Status: fixed.
 
-- **Found by** a model that tested the part `known`.
-- **Symptom.** `ingest --commit` is silent for 240 s if too few machines remain. This fails `make check-promises` with seed 90417.
-- **Fix.** None has been tried yet.
+- **Found by** a model that tested the part `known`, and by `make check-promises` with seed 90417.
+- **Symptom.** On 14 machines with 1 drained and 3 down, `ingest --commit` was silent for 240 s, and then blamed a pending repair.
+- **Cause.** A missing chunk always gave a retryable error, even if no machine could take it.
+- **Fix.** The coordinator counts the machines that accept chunks or still hold one of the stripe. If they are too few, it refuses a commit of parts with both
+  counts, as soon as the absent nodes have been silent for the node timeout and are down for the maintenance leader too. The parts stay.
+- **Options.** One coordinator's view does not suffice, since it may be the only one that misses heartbeats. A running ingest, restore or restripe still waits for the
+  machines, because a refusal would discard its chunks. Its final error now has the counts.
+- **Cost.** A commit that would have succeeded after a machine's return within 240 s must be run again.
 
-## The report
+**Regression tests.**
 
-Its causes come from reading the code.
-
-- **Script, entry:** `commit_waits_without_enough_machines.py`; F5
-- **Trigger and result:** 14 machines, 1 drained, 3 down: `--commit` is silent for 240.15 s, and then blames a pending repair. A new ingest takes 0.9 s
-- **Runs:** 3 of 3
-- **Cause; right behavior:** `request_repair` is retryable even if no machine can take the chunk. Refuse at once, with the machine count
-
-**Test,** which runs `tests/reproducers/known/commit_waits_without_enough_machines.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_refused_commits.py::test_commit_of_parts_is_refused_without_enough_machines`

@@ -36,7 +36,7 @@ Status publish_batch(const CoordinatorContext& context, const CatalogSnapshot& s
                      const Batch& batch, const proto::Manifest& manifest, Transaction transaction) {
   proto::BatchRecord record = batch.record;
   *record.mutable_manifest() = FIDELIS_TRY(write_manifest(context.catalog, manifest));
-  FIDELIS_TRY(confirm_primaries(context, batch));
+  FIDELIS_TRY(confirm_primaries(context, batch, !manifest.part_writer_ids().empty()));
 
   record.set_state(proto::BATCH_STATE_COMMITTED);
   record.set_commit_sequence(snapshot.get_last_sequence() + 1);

@@ -347,7 +347,9 @@ Result<proto::Empty> IngestService::commit_batch(const proto::CommitBatchRequest
   FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) -> Status {
     const Batch* known = snapshot.find_batch(request.attempt_id());
     // The earlier commit may not have been acknowledged.
-    if (known != nullptr && known->is_committed()) return confirm_primaries(context_, *known);
+    if (known != nullptr && known->is_committed()) {
+      return confirm_primaries(context_, *known, !known->manifest->part_writer_ids().empty());
+    }
     const Batch& batch = *FIDELIS_TRY(get_ingesting_batch(snapshot, request.attempt_id()));
     if (const Batch* unchecked = find_unchecked_batch(snapshot, request)) {
       reference_check =

@@ -107,6 +107,56 @@ Error request_repair(const CoordinatorContext& context, const Batch& batch,
                     cause);
 }
 
+/// Fails if the machines that accept chunks, and those with a primary that is not among
+/// `unconfirmed_chunks`, are too few for a stripe of `batch`.
+Status check_repair_capacity(const CoordinatorContext& context, const Batch& batch,
+                             const NodeChunks& unconfirmed_chunks) {
+  std::set<std::string> writable_machines;
+  std::map<uint32_t, std::string> unwritable_machines;
+  for (const PlacementNode& node :
+       make_placement_nodes(context.registry.list_nodes(), *context.catalog.get_snapshot())) {
+    if (node.accepts_chunks) writable_machines.insert(node.machine);
+    unwritable_machines[node.node_id] = node.machine;
+  }
+  std::erase_if(unwritable_machines,
+                [&](const auto& entry) { return writable_machines.contains(entry.second); });
+  for (const auto& stored : batch.stripes) {
+    if (!stored) continue;
+    const proto::Stripe stripe = stored->parse_stripe();
+    size_t machine_count = writable_machines.size();
+    for (uint32_t slot_index = 0; slot_index < get_slot_count(stripe); ++slot_index) {
+      const uint32_t node_id = get_chunk(stripe, slot_index, false).node_id();
+      machine_count +=
+          unwritable_machines.contains(node_id) &&
+          !unconfirmed_chunks.at(node_id).contains(make_chunk_key(stripe, slot_index, false));
+    }
+    if (machine_count >= get_slot_count(stripe)) continue;
+    return make_error(ErrorCode::kResourceExhausted,
+                      "too few healthy machines for a stripe: required_machine_count={} "
+                      "usable_machine_count={}",
+                      get_slot_count(stripe), machine_count);
+  }
+  return {};
+}
+
+/// Whether each node that is not live has been silent for the node timeout, and is down for the
+/// maintenance leader too. This coordinator may be the only one that misses heartbeats.
+bool confirm_absent_nodes(const CoordinatorContext& context) {
+  std::set<std::string> absent_addresses;
+  for (const NodeStatus& node : context.registry.list_nodes()) {
+    if (node.is_live) continue;
+    if (node.inactivity_duration < context.config.node_timeout) return false;
+    absent_addresses.insert(node.record.address());
+  }
+  const auto status = context.session.call_coordinator<proto::ClusterStatus>(
+      proto::GetStatusRequest(), kRepairRequestTimeout);
+  return status && std::ranges::none_of(status->machines(), [&](const auto& machine) {
+           return std::ranges::any_of(machine.nodes(), [&](const proto::NodeStatus& node) {
+             return node.is_live() && absent_addresses.contains(node.address());
+           });
+         });
+}
+
 /// Placement has spread each stripe, but a repair or new labels may have undone that.
 Status confirm_rack_spread(const CoordinatorContext& context, const Batch& batch) {
   const std::vector<PlacementNode> nodes =
@@ -184,7 +234,8 @@ Status check_replaced_disks(const CoordinatorContext& context) {
   return {};
 }
 
-Status confirm_primaries(const CoordinatorContext& context, const Batch& batch) {
+Status confirm_primaries(const CoordinatorContext& context, const Batch& batch,
+                         bool is_commit_of_parts) {
   FIDELIS_TRY(check_replaced_disks(context));
   NodeChunks unconfirmed_chunks;
   for (const auto& stored : batch.stripes) {
@@ -198,9 +249,17 @@ Status confirm_primaries(const CoordinatorContext& context, const Batch& batch) 
   erase_intact_chunks(context, batch.record.attempt_id(), unconfirmed_chunks);
   for (const auto& [node_id, chunks] : unconfirmed_chunks) {
     if (chunks.empty()) continue;
+    const Status capacity = check_repair_capacity(context, batch, unconfirmed_chunks);
+    if (!capacity && is_commit_of_parts && confirm_absent_nodes(context)) {
+      return capacity.get_error().add_context(
+          fmt::format("batch \"{}\" keeps its parts, but does not count as saved; start or add "
+                      "machines, or cancel a drain, and run the same command again",
+                      batch.record.batch_name()));
+    }
     return request_repair(
         context, batch,
-        fmt::format("node_id={} does not confirm {}", node_id, format_chunk_key(*chunks.begin())));
+        fmt::format("node_id={} does not confirm {}{}", node_id, format_chunk_key(*chunks.begin()),
+                    capacity ? "" : "; " + capacity.get_error().message));
   }
   return confirm_rack_spread(context, batch);
 }

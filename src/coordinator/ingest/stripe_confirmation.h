@@ -13,7 +13,10 @@ Status check_replaced_disks(const CoordinatorContext& context);
 /// stripe's primaries on distinct machines, so success means k+3 distinct live machines. With 7
 /// racks it also means at most 3 of them in each rack, if the racks can hold so wide a stripe.
 /// Errors: kUnavailable, naming the first missing chunk, whose repair then needs no grace period;
-/// those of check_replaced_disks().
-Status confirm_primaries(const CoordinatorContext& context, const Batch& batch);
+/// those of check_replaced_disks(). If too few machines remain for that repair, also for the
+/// maintenance leader, `is_commit_of_parts` gives kResourceExhausted: only that request can be
+/// repeated later without writing the chunks again.
+Status confirm_primaries(const CoordinatorContext& context, const Batch& batch,
+                         bool is_commit_of_parts = false);
 
 }  // namespace fidelis
