@@ -9,8 +9,7 @@
 - **Tests.** The regression test below, and `WideHistoryMergeTest`. The name tombstone was run at this size only in that unit test.
 - **Cost.** A page may repeat hashes that the other history's pages have. Smaller records are written as before.
 - **Options.** Omitting the hashes that already have a page is not enough when one history withdraws the samples, and the other the batch.
-- **Limit.** A page has no commit sequence. As with the pages of a withdrawal, a recovery therefore does not compare its names with
-  the plan of an uncommitted ingest in parts of the kept history.
+- **Consequence.** A page has no commit sequence, which caused [S92](S92-merged-page-misses-parts.md).
 
 **Regression tests.**
 

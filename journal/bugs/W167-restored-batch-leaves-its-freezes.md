@@ -1,6 +1,6 @@
 # W167: a restored batch left its freezes for good
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested backup and restore.
 - **Symptom.** After a forced recovery had omitted a batch, `backup restore --batch` returned it. Its freezes answered without it.
@@ -8,15 +8,23 @@ Status: open.
 - **Fix.** The commit finds the omitted batch by its batch ID, or its lost commit by the backup's sequence, and records the former place and
   the freezes of that time. A whole restore also adds a batch to an existing freeze that the backup lists with it, which repairs earlier
   restores.
-- **Rejected.** Rewriting the freezes in the commit: each may have 256 KiB, and a merge would take the change for another freeze.
-- **Cost.** Two new fields in the batch record.
-- **Remainder.** A cluster that is deployed again on empty disks keeps its ID. If it has no batch in common with a backup of the earlier
-  deployment, and a forced recovery has lost the record with the sequence of that backup's batch, `restore --batch` takes the batch for the
-  lost one. It then joins the freezes that followed that record. The same ID and sequence are all that a cluster which has lost its only batch
-  shares with its own backup, so refusing the match would restore the first symptom. A fix needs the digest of each commit's event in the
-  backup, which the event after the lost one has as `previous_digest`.
-- **Test.** `test_batch_of_an_earlier_deployment_joins_no_freeze`, which is expected to fail.
+- **Second fix.** A cluster that is deployed again keeps its ID, so a batch of the earlier deployment could be taken for the lost commit with the
+  same sequence, and join its freezes. The event after a lost one has that one's digest, which now decides:
+
+  | The backup has | The digest of its commit |
+  |---|---|
+  | `commit_event_digest` | That field |
+  | Only the batch's record, as in earlier releases | Is computed from the record and the catalog's preceding event |
+
+  If the next event is lost too, the backup must share a batch or a disk ID with the cluster.
+- **Rejected.** Rewriting the freezes in the commit: each may have 256 KiB, and a merge would take the change for another freeze. A deployment ID in each event:
+  no stored backup has it, and it does not tell two forks of one deployment apart.
+- **Cost.** Two new fields in the batch record. In a snapshot, 16 bytes per batch and 8 per node.
+- **Limit.** A backup of an earlier release has no disk IDs. If it has no batch in common with the cluster, and its digest cannot be compared, because an adjacent
+  record is lost too or a restore or a merge wrote its commit, the cluster ID and the sequence are all that the two have in common, and they decide.
 
 **Regression tests.**
 
 - `tests/cluster/test_repeated_recovery.py::test_restored_batch_rejoins_its_freezes`
+- `tests/cluster/test_restored_identities.py::test_batch_of_an_earlier_deployment_joins_no_freeze`
+- `tests/cluster/test_restored_identities.py::test_only_batch_rejoins_its_freeze`

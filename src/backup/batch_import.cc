@@ -35,7 +35,10 @@ bool has_same_history(const proto::BackupSnapshot& backup, const proto::BackupSn
     if (stored->record().attempt_id() == batch.record().attempt_id()) return true;
     has_restored_batch |= stored->record().former_commit_sequence() == 0;
   }
-  return !has_restored_batch && backup.cluster_id() == catalog.cluster_id();
+  const bool has_common_disk =
+      std::ranges::find_first_of(backup.disk_ids(), catalog.disk_ids()) != backup.disk_ids().end();
+  return !has_restored_batch && backup.cluster_id() == catalog.cluster_id() &&
+         (has_common_disk || backup.disk_ids().empty());
 }
 
 }  // namespace
@@ -239,8 +242,8 @@ Status BatchImport::commit_batch() {
                                                   foreign_attempt_ids_.end());
     list_later_batches(catalog, *request.mutable_origin());
     *request.mutable_record() = batch_.record();
-    request.mutable_record()->clear_manifest();
-    if (!has_same_history(snapshot_, catalog)) request.mutable_record()->clear_commit_sequence();
+    request.set_commit_event_digest(batch_.commit_event_digest());
+    request.set_has_same_history(has_same_history(snapshot_, catalog));
     hit_failpoint("restore.before_commit");
     Status status = call_until_repaired(*session_, request, kMinCommitTimeout);
     if (!status.has_code(ErrorCode::kConflict)) return status;

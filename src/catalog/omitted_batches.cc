@@ -37,6 +37,59 @@ std::vector<proto::FreezeRecord> list_former_freezes(const CatalogSnapshot& snap
   return freezes;
 }
 
+/// Returns the digests that the commit of `record`, as its ingest wrote it, has after `previous` in
+/// each epoch up to `last_epoch_number`.
+std::set<std::string> compute_commit_digests(proto::BatchRecord record,
+                                             const proto::CatalogEvent& previous,
+                                             uint32_t last_epoch_number) {
+  record.set_state(proto::BATCH_STATE_COMMITTED);
+  record.clear_abort_reason();
+  record.clear_withdrawn_sample_indexes();
+  record.clear_erased_info_keys();
+  record.clear_decided_withdrawal_count();
+  proto::CatalogEvent event = make_next_event(previous, 0);
+  proto::CatalogWrite& write = *event.add_writes();
+  write.set_key(make_batch_key(record.attempt_id()));
+  write.set_value(record.SerializeAsString());
+  // Release 0.1.0 wrote no `previous_digest`.
+  proto::CatalogEvent unchained_event = event;
+  unchained_event.clear_previous_digest();
+  std::set<std::string> digests = {compute_event_digest(unchained_event)};
+  for (uint32_t number = previous.epoch_number(); number <= last_epoch_number; ++number) {
+    event.set_epoch_number(number);
+    digests.insert(compute_event_digest(event));
+  }
+  return digests;
+}
+
+/// Whether a placeholder in `events` stands for the commit of the batch that `request` restores.
+bool is_lost_commit(std::span<const proto::CatalogEvent> events,
+                    const proto::CommitImportRequest& request) {
+  const proto::BatchRecord& source = request.record();
+  const uint64_t index = source.commit_sequence() - 1;
+  if (index >= events.size() || !is_placeholder(events[index])) return false;
+  const proto::CatalogEvent& absent_event = proto::CatalogEvent::default_instance();
+  const proto::CatalogEvent& next = index + 1 < events.size() ? events[index + 1] : absent_event;
+  const std::string& lost_digest = next.previous_digest();
+  if (lost_digest.empty() || lost_digest == compute_event_digest(events[index])) {
+    return request.has_same_history();
+  }
+  if (!request.commit_event_digest().empty()) return request.commit_event_digest() == lost_digest;
+  // The backup of an earlier release has no digest, but the whole event of an ingest's commit.
+  const proto::CatalogEvent& previous = index == 0 ? absent_event : events[index - 1];
+  if (compute_commit_digests(source, previous, next.epoch_number()).contains(lost_digest))
+    return true;
+  const bool may_be_merged =
+      next.epoch_number() != 0 &&
+      std::ranges::none_of(events.first(index), [&](const proto::CatalogEvent& event) {
+        return ends_recovery(event) && event.epoch_number() == next.epoch_number();
+      });
+  const bool is_reproducible = source.attempt_id() == request.origin().batch_id() &&
+                               source.has_manifest() && !may_be_merged &&
+                               (index == 0 || !is_placeholder(previous));
+  return !is_reproducible && request.has_same_history();
+}
+
 }  // namespace
 
 std::vector<proto::BatchRecord> list_omitted_batches(const CatalogSnapshot& snapshot) {
@@ -50,17 +103,16 @@ std::vector<proto::BatchRecord> list_omitted_batches(const CatalogSnapshot& snap
   return records;
 }
 
-void rejoin_freezes(const CatalogSnapshot& snapshot, uint64_t batch_id,
-                    const proto::BatchRecord& source, proto::BatchRecord& record) {
+void rejoin_freezes(const CatalogSnapshot& snapshot, const proto::CommitImportRequest& request,
+                    proto::BatchRecord& record) {
   std::vector<proto::BatchRecord> former_records = list_omitted_batches(snapshot);
   std::erase_if(former_records, [&](const proto::BatchRecord& omitted) {
-    return get_batch_origin(snapshot, {.record = omitted}).batch_id() != batch_id;
+    return get_batch_origin(snapshot, {.record = omitted}).batch_id() !=
+           request.origin().batch_id();
   });
   const std::vector<proto::CatalogEvent> events = list_events(snapshot);
-  if (const uint64_t event_index = source.commit_sequence() - 1;
-      former_records.empty() && event_index < events.size() &&
-      is_placeholder(events[event_index])) {
-    former_records.push_back(source);
+  if (former_records.empty() && is_lost_commit(events, request)) {
+    former_records.push_back(request.record());
   }
   if (former_records.empty()) return;
   record.set_former_commit_sequence(get_order_sequence(former_records.front()));

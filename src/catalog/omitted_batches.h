@@ -6,17 +6,17 @@
 #include "catalog/catalog.h"
 #include "catalog/history_merge.h"
 #include "catalog/voter_check.h"
+#include "proto/backup.pb.h"
 
 namespace fidelis {
 
 /// Returns the batches that the events of `snapshot` commit, and that it lacks, in commit order.
 std::vector<proto::BatchRecord> list_omitted_batches(const CatalogSnapshot& snapshot);
 
-/// Gives `record`, a restored batch, the position and the freezes that `batch_id` had before a
-/// recovery left it out. If its commit's record is lost, `source`, the backup's record, stands for
-/// it. That has no `commit_sequence` if it is of another history.
-void rejoin_freezes(const CatalogSnapshot& snapshot, uint64_t batch_id,
-                    const proto::BatchRecord& source, proto::BatchRecord& record);
+/// Gives `record`, the batch that `request` restores, the position and the freezes that it had
+/// before a recovery left it out. If its commit's event is lost, the backup's record stands for it.
+void rejoin_freezes(const CatalogSnapshot& snapshot, const proto::CommitImportRequest& request,
+                    proto::BatchRecord& record);
 
 /// Returns the committed batches, and the ingests with a finished part.
 std::set<uint64_t> list_attempts_with_content(const CatalogSnapshot& snapshot);

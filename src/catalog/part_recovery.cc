@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <optional>
 #include <set>
 #include <utility>
 
@@ -114,6 +115,35 @@ std::set<uint64_t> list_imported_withdrawals(const MergedHistory& history,
   return records.empty() ? std::set<uint64_t>() : history.list_withdrawn_hashes(records.front());
 }
 
+/// Returns a record with which a merge has withdrawn one of `hashes` for the first time, after
+/// `plan`. A page of names has no commit sequence that would show this.
+std::optional<proto::BatchRecord> find_merged_withdrawal(const MergedHistory& history,
+                                                         const proto::PartPlan& plan,
+                                                         std::set<uint64_t> hashes) {
+  EventValues former_values;
+  EventValues merged_values;
+  uint32_t open_epoch_number = 0;
+  for (const proto::CatalogEvent& event : history.events) {
+    if (ends_recovery(event)) open_epoch_number = event.epoch_number();
+    if (event.sequence() <= plan.sequence()) {
+      replay_event(event, former_values);
+    } else if (event.epoch_number() != open_epoch_number) {
+      replay_event(event, merged_values);
+    }
+  }
+  if (merged_values.empty()) return std::nullopt;
+  for (const proto::BatchRecord& record : list_batch_records(former_values)) {
+    for (const uint64_t hash : history.list_withdrawn_hashes(record)) hashes.erase(hash);
+  }
+  for (const proto::BatchRecord& record : list_batch_records(merged_values)) {
+    if (std::ranges::any_of(history.list_withdrawn_hashes(record),
+                            [&](uint64_t hash) { return hashes.contains(hash); })) {
+      return record;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<proto::PartPlan> list_uncommitted_plans(const MergedHistory& history) {
@@ -190,6 +220,12 @@ Status check_reservation(const MergedHistory& history, const proto::PartPlan& pl
                         "had their name or samples",
                         reservation.batch_name(), record.batch_name());
     }
+  }
+  if (const auto record = find_merged_withdrawal(history, plan, hashes)) {
+    return make_error(ErrorCode::kConflict,
+                      R"(the parts of batch "{}" are left out, because another history has )"
+                      R"(withdrawn one of their samples from batch "{}")",
+                      reservation.batch_name(), record->batch_name());
   }
   return {};
 }

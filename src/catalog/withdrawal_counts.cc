@@ -1,8 +1,11 @@
 #include "catalog/withdrawal_counts.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <utility>
 
+#include "catalog/batch_origins.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/change_merge.h"
 #include "catalog/value_parsing.h"
@@ -15,6 +18,17 @@ bool is_page_of_batch(const proto::BatchRecord& record) {
   return record.state() == proto::BATCH_STATE_ABORTED && !record.repeats_withdrawal();
 }
 
+/// Returns the ID of the batch whose withdrawals `record` has, if `event` imports it. Otherwise
+/// that is its attempt ID.
+uint64_t find_batch_id(const proto::CatalogEvent& event, const proto::BatchRecord& record) {
+  const auto write = std::ranges::find(event.writes(), make_origin_key(record.attempt_id()),
+                                       &proto::CatalogWrite::key);
+  if (write == event.writes().end()) return record.attempt_id();
+  const auto origin = parse_message<proto::BatchOrigin>(write->value());
+  if (origin.source_batch_id() != 0) return origin.source_batch_id();
+  return origin.batch_id() != 0 ? origin.batch_id() : record.attempt_id();
+}
+
 }  // namespace
 
 WithdrawalCounts count_withdrawals(std::span<const proto::CatalogEvent* const> events,
@@ -22,6 +36,8 @@ WithdrawalCounts count_withdrawals(std::span<const proto::CatalogEvent* const> e
   WithdrawalCounts counts;
   EventValues values;
   uint32_t open_epoch_number = 0;
+  // By batch ID. A restore imports a batch's withdrawn names as a page before the batch itself.
+  std::map<uint64_t, std::set<uint64_t>> counted_hashes;
   for (const proto::CatalogEvent* event : events) {
     if (ends_recovery(*event)) open_epoch_number = event->epoch_number();
     for (const proto::CatalogWrite& write : event->writes()) {
@@ -32,8 +48,10 @@ WithdrawalCounts count_withdrawals(std::span<const proto::CatalogEvent* const> e
       // A recovery repeats a withdrawal in any number of batches.
       const bool is_repeated =
           event->epoch_number() != open_epoch_number || is_page_of_batch(record);
+      std::set<uint64_t>& batch_hashes = counted_hashes[find_batch_id(*event, record)];
       for (const uint64_t hash : merged.list_withdrawn_hashes(record, former)) {
-        if (!is_repeated || !counts.contains(hash)) ++counts[hash];
+        if ((!is_repeated || !counts.contains(hash)) && batch_hashes.insert(hash).second)
+          ++counts[hash];
       }
     }
   }

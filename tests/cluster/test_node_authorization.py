@@ -1,6 +1,5 @@
 """Requests that a node must refuse, and requests that need an audit line."""
 
-import ctypes
 import json
 import re
 import select
@@ -14,6 +13,7 @@ from harness.batch_inputs import write_batch
 from harness.chunk_files import get_chunk_machine, list_chunk_files
 from harness.command_results import try_command
 from harness.deployment import read_server_config
+from harness.digests import compute_digest
 from harness.errors import require_condition
 from harness.modes import IS_CONTROL
 from harness.rpc import (
@@ -32,17 +32,6 @@ pytestmark = pytest.mark.timeout(900)
 
 
 TILE_KIND, PARITY_KIND = 1, 3
-
-
-class Hash128(ctypes.Structure):
-    _fields_ = [("low", ctypes.c_uint64), ("high", ctypes.c_uint64)]
-
-
-def compute_digest(content):
-    function = ctypes.CDLL("libxxhash.so.0").XXH3_128bits
-    function.restype, function.argtypes = Hash128, [ctypes.c_char_p, ctypes.c_size_t]
-    value = function(content, len(content))
-    return struct.pack("<QQ", value.low, value.high)
 
 
 def find_tile(cluster):

@@ -41,6 +41,11 @@ void add_batches(const CatalogSnapshot& snapshot, proto::BackupSnapshot& respons
     entry.set_undo_count(origin.undo_count());
     *entry.mutable_later_batch_ids() = origin.later_batch_ids();
     entry.set_source_batch_id(find_source_batch_id(snapshot, *batch));
+    const KeyValue* event = snapshot.find_value(make_event_key(batch->record.commit_sequence()));
+    if (event != nullptr) {
+      entry.set_commit_event_digest(
+          compute_event_digest(snapshot.parse_value<proto::CatalogEvent>(event->key)));
+    }
     *entry.mutable_record() = omit_restripe_fields(batch->record);
     entry.mutable_record()->clear_withdrawn_name_hashes();
     const std::vector<uint64_t> hashes = hash_withdrawn_names(*batch);
@@ -146,7 +151,9 @@ Result<proto::BackupSnapshot> ExportService::export_catalog(
   FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& current) -> Status {
     FIDELIS_TRY(migrate_withdrawn_names(context_, current));
     // A restore that was killed in a commit must see that batch.
-    return context_.event_log.complete_pending_events(current);
+    const Status status = context_.event_log.complete_pending_events(current);
+    // A full catalog refuses the publication. The backup then has what queries see.
+    return status.has_code(ErrorCode::kResourceExhausted) ? Status() : status;
   }));
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
   proto::BackupSnapshot response;
@@ -155,6 +162,8 @@ Result<proto::BackupSnapshot> ExportService::export_catalog(
   response.set_sequence(snapshot->get_last_sequence());
   response.set_unix_seconds(get_unix_seconds());
   response.set_withdrawal_digest(compute_withdrawal_digest(*snapshot));
+  for (const auto& [node_id, node] : snapshot->get_nodes())
+    response.add_disk_ids(node.record.disk_id());
   add_batches(*snapshot, response);
   add_omitted_keys(*snapshot, response);
   add_freezes(*snapshot, request, response);

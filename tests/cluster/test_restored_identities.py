@@ -1,0 +1,120 @@
+"""A restored commit or withdrawal is identified by its content, and not by a sequence or count."""
+
+import re
+
+import pytest
+
+from harness import run_program
+from harness.backups import list_samples
+from harness.catalog_faults import fork_history
+from harness.commands import REPOSITORY_DIRECTORY
+from harness.digests import compute_digest
+from harness.forced_recoveries import (
+    ingest_samples,
+    list_last_event_records,
+    recover_without_files,
+)
+from harness.literal_batches import write_literal_batch
+
+SNAPSHOT_HEADER_BYTES = 24
+
+
+def remove_history_fields(backup):
+    """Leaves the snapshot as release 0.4.0 wrote it at first."""
+
+    def convert_snapshot(direction, content):
+        arguments = (f"--{direction}=fidelis.proto.BackupSnapshot", "proto/backup.proto")
+        options = {"cwd": REPOSITORY_DIRECTORY, "input": content, "text": False}
+        return run_program("protoc", *arguments, **options).stdout
+
+    for path in backup.glob("snapshot.*"):
+        content = path.read_bytes()
+        text = convert_snapshot("decode", content[SNAPSHOT_HEADER_BYTES:])
+        message = convert_snapshot(
+            "encode", re.sub(rb"(?m)^ *(commit_event_digest|disk_ids): .*$", b"", text)
+        )
+        path.write_bytes(content[:8] + compute_digest(message) + message)
+
+
+@pytest.mark.parametrize(("lost_count", "is_old_backup"), [(1, False), (1, True), (2, False)])
+def test_batch_of_an_earlier_deployment_joins_no_freeze(
+    cluster, tmp_path, lost_count, is_old_backup
+):
+    """Regression test for W167. The commit of "former" has the sequence of a lost record."""
+    backup = tmp_path / "backup"
+    ingest_samples(cluster, "former", ["F"])
+    cluster.run_command("backup", "create", backup)
+    if is_old_backup:
+        remove_history_fields(backup)
+    cluster.wipe_machines(cluster.get_machine_names())
+    cluster.start_cluster()
+    paths = []
+    for index in range(lost_count):
+        cluster.run_command("freeze", "create", f"lost{index}")
+        paths += list_last_event_records(cluster)
+    ingest_samples(cluster, "a", ["A"])
+    cluster.run_command("freeze", "create", "release")
+    recover_without_files(cluster, paths)
+    cluster.run_command("backup", "restore", backup, "--yes", "--batch=former")
+    assert list_samples(cluster, "--freeze=release") == ["A"]
+
+
+@pytest.mark.parametrize(("lost_count", "is_old_backup"), [(1, True), (2, False)])
+def test_only_batch_rejoins_its_freeze(cluster, tmp_path, lost_count, is_old_backup):
+    """The cluster has no batch in common with its own backup."""
+    backup = tmp_path / "backup"
+    cluster.run_command("freeze", "create", "before")
+    ingest_samples(cluster, "a", ["A", "S"])
+    paths = list_last_event_records(cluster)
+    cluster.run_command("freeze", "create", "next")
+    if lost_count == 2:
+        paths += list_last_event_records(cluster)
+    cluster.run_command("withdraw", "--yes", "S")
+    cluster.run_command("backup", "create", backup)
+    if is_old_backup:
+        remove_history_fields(backup)
+    cluster.run_command("freeze", "create", "release")
+    recover_without_files(cluster, paths)
+    cluster.run_command("backup", "restore", backup, "--yes", "--batch=a")
+    assert list_samples(cluster, "--freeze=release") == ["A"]
+
+
+def test_merge_counts_a_restored_withdrawal_once(cluster, tmp_path):
+    """Regression test for L93. Both histories know the withdrawal of S, and one reuses the name."""
+    backup = tmp_path / "backup"
+    ingest_samples(cluster, "a", ["A", "S"])
+    ingest_samples(cluster, "b", ["B"])
+    cluster.run_command("withdraw", "--yes", "S")
+    cluster.run_command("backup", "create", backup)
+    cluster.wipe_machines(cluster.get_machine_names())
+    cluster.start_cluster()
+    cluster.run_command("backup", "restore", backup, "--yes", "--batch=b")
+    path = write_literal_batch(tmp_path / "c.vcf", ["C", "S"], ["100 A G . . GT 0/1 1/1"])
+    fork_history(
+        cluster,
+        lambda: cluster.ingest_batch("c", "--allow-reused-names", path),
+        lambda: cluster.run_command("backup", "restore", backup, "--yes", "--batch=a"),
+    )
+    cluster.run_command("admin", "recover-catalog")
+    assert sorted(list_samples(cluster)) == ["A", "B", "C", "S"]
+
+
+def test_merge_compares_parts_with_restored_withdrawals(cluster, tmp_path):
+    """Regression test for S92. One history has parts with S, and one imports its withdrawal."""
+    backup = tmp_path / "backup"
+    ingest_samples(cluster, "a", ["A", "S"])
+    ingest_samples(cluster, "b", ["B"])
+    cluster.run_command("withdraw", "--yes", "S")
+    cluster.run_command("backup", "create", backup)
+    cluster.wipe_machines(cluster.get_machine_names())
+    cluster.start_cluster()
+    path = write_literal_batch(tmp_path / "c.vcf", ["C", "S"], ["100 A G . . GT 0/1 1/1"])
+    fork_history(
+        cluster,
+        lambda: cluster.run_command("backup", "restore", backup, "--yes", "--batch=b"),
+        lambda: cluster.ingest_batch("c", "--part=1/1", path),
+    )
+    result = cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
+    cluster.run_command("ingest", "--batch=c", "--commit", check=False)
+    assert list_samples(cluster) == ["B"]
+    assert 'the parts of batch "c" are left out' in result.stderr
