@@ -1,23 +1,15 @@
-# S88: standby keeps revoked connection
+# S88: a standby kept a revoked user's connection
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the part `core`.
-- **Symptom.** A standby keeps a revoked user's connection open for up to 10 s.
-- **Fix.** None has been tried yet.
+- **Symptom.** A standby answered a revoked key's `GetMembershipRequest` for up to 10 s after `user revoke` had returned.
+- **Cause.** A change of the access list was announced only to voters and nodes. A standby learned of it from its next poll.
+- **Fix.** The announcement also goes to each coordinator that the supervisor hears. A standby has no catalog, so it then fetches the list from a voter, which
+  also covers end dates. `revoke --machine` and a rotation ask the standbys for their keys and roots too.
+- **Options.** The configured list of standbys lacks those that were added later, and keeps retired ones, each of which would delay every announcement.
+- **Cost.** Two more calls per standby in each announcement, as for a node.
 
-## The report
+**Regression tests.**
 
-Its causes come from reading the code.
-
-- **Promise:** SEC4 ("closes the key's connections on every reachable server before it returns").
-- **Script:** `standby_keeps_revoked_connection.py`, 2 of 2. The control connects to a voter.
-- **Trigger:** `user revoke` on a healthy cluster with a standby. At 28 coordinators, 21 are standbys.
-- **Result:** the standby answers that key's `GetMembershipRequest` for 9 s after exit code 0. It has no catalog, so no genotype or name leaks.
-- **Cause:** `AccessService::list_server_addresses` (`src/coordinator/operations/access_service.cc`) lists only voters and nodes. A standby polls every `kRemoteInterval`.
-  By reading, changed end dates and `revoke --machine` reach standbys as late.
-- **Right behavior:** announce to the standbys too, or state the delay.
-
-**Test,** which runs `tests/reproducers/core/standby_keeps_revoked_connection.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_absent_servers.py::test_revocation_closes_the_connections_of_a_standby`

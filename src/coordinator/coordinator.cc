@@ -155,7 +155,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
                                    check_disk,
                                    check_epoch};
 
-  AccessService access(context, operations_config.etcd);
+  AccessService access(context, *supervisor, operations_config.etcd);
   access_pointer = &access;
   const auto operations = FIDELIS_TRY(
       OperationsService::start_service(context, operations_config, *supervisor, access));

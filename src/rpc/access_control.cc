@@ -35,7 +35,8 @@ AccessControl::AccessControl(RpcServer& server, AccessControlOptions options)
       options_(std::move(options)),
       store_(options_.cluster_id, options_.data_directory, options_.tls),
       announced_refresh_([this]() -> Result<std::monostate> {
-        FIDELIS_TRY(refresh_list());
+        FIDELIS_TRY(refresh_list(options_.fetch_announced_list ? options_.fetch_announced_list
+                                                               : options_.fetch_list));
         return std::monostate();
       }),
       task_(1s, [this] { run_background_work(); }) {

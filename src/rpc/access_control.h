@@ -26,6 +26,8 @@ struct AccessControlOptions {
   TlsFiles tls;
   /// Returns a list with every change that was acknowledged before the call. It may block.
   AccessListSource fetch_list;
+  /// Replaces `fetch_list` after an announcement, if it is set.
+  AccessListSource fetch_announced_list;
   /// Asks the voters. A server with a lease calls it only while `fetch_list` fails or their
   /// time is ahead of its own. It may block.
   std::function<AccessReports()> fetch_reports = [] { return AccessReports(); };

@@ -73,6 +73,14 @@ bool is_server_revoked(const ServerTrust& trust, const PeerIdentity& server) {
           !trust.replacement_fingerprints.contains(server.key_fingerprint));
 }
 
+bool is_machine_revoked(const ServerTrust& trust, const std::string& machine) {
+  // The name stays revoked after the machine has received new keys.
+  return trust.revoked_machines.contains(machine) &&
+         std::ranges::none_of(trust.replacement_keys, [&](const auto& key) {
+           return key.first == machine && !trust.revoked_fingerprints.contains(key.second);
+         });
+}
+
 Status check_connection_peer(const PeerIdentity& peer) {
   const std::string_view reason = find_refusal_reason(peer);
   if (reason.empty()) return {};

@@ -38,6 +38,8 @@ void add_server_trust(ServerTrust trust, bool is_renewal = false);
 std::shared_ptr<const ServerTrust> get_server_trust();
 
 bool is_server_revoked(const ServerTrust& trust, const PeerIdentity& server);
+/// Whether `machine` is revoked by name, and has no valid new key.
+bool is_machine_revoked(const ServerTrust& trust, const std::string& machine);
 
 /// Whether a connection with `peer` may start or continue. Errors: kUnavailable, so that a client
 /// tries another server, for an expired certificate and for a server that is not trusted.

@@ -37,8 +37,10 @@ std::string compute_published_digest(const SnapshotPointer& snapshot) {
 
 }  // namespace
 
-AccessService::AccessService(const CoordinatorContext& context, EtcdConfig etcd)
+AccessService::AccessService(const CoordinatorContext& context, const EtcdSupervisor& supervisor,
+                             EtcdConfig etcd)
     : context_(context),
+      supervisor_(supervisor),
       etcd_(std::move(etcd)),
       announcement_([this] {
         run_announcement();
@@ -53,6 +55,13 @@ AccessService::AccessService(const CoordinatorContext& context, EtcdConfig etcd)
                 .data_directory = context.config.data_directory,
                 .tls = context.config.session.tls,
                 .fetch_list = [this](const auto& request) { return read_list(request); },
+                .fetch_announced_list =
+                    [this](const auto& request) {
+                      const bool is_standby =
+                          std::ranges::count(supervisor_.get_coordinator_addresses(),
+                                             context_.config.advertise_address) == 0;
+                      return is_standby ? fetch_remote_list(request) : read_list(request);
+                    },
                 .fetch_reports =
                     [&session = context.session] {
                       return fetch_access_reports(session.get_rpc_client(),
@@ -146,6 +155,9 @@ Status AccessService::replicate_events(TimePoint change_time) {
 
 std::vector<std::string> AccessService::list_server_addresses() const {
   std::vector<std::string> addresses = context_.session.get_coordinator_addresses();
+  for (std::string& address : supervisor_.list_reachable_coordinators()) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(std::move(address));
+  }
   const SnapshotPointer snapshot = context_.catalog.get_snapshot();
   for (const auto& [node_id, node] : snapshot->get_nodes())
     addresses.push_back(node.record.address());
@@ -199,6 +211,11 @@ Result<proto::GetAccessListResponse> AccessService::read_list(
   return cached_response_;
 }
 
+Result<proto::GetAccessListResponse> AccessService::fetch_remote_list(
+    const proto::GetAccessListRequest& request) const {
+  return context_.session.call_coordinator<proto::GetAccessListResponse>(request, kRemoteTimeout);
+}
+
 void AccessService::rotate_due_keys() {
   const SnapshotPointer snapshot = context_.catalog.get_snapshot();
   const int64_t revision = snapshot->get_mod_revision(kGrantKeysKey);
@@ -212,10 +229,8 @@ void AccessService::rotate_due_keys() {
 void AccessService::refresh_list() {
   if (!refresh_.get_result() && Clock::now() >= next_remote_time_) {
     next_remote_time_ = Clock::now() + kRemoteInterval;
-    static_cast<void>(control_.refresh_list([this](const proto::GetAccessListRequest& request) {
-      return context_.session.call_coordinator<proto::GetAccessListResponse>(request,
-                                                                             kRemoteTimeout);
-    }));
+    static_cast<void>(
+        control_.refresh_list(std::bind_front(&AccessService::fetch_remote_list, this)));
   }
   if (const Status status = update_revocation_file(etcd_); !status) {
     log_warning("cannot update etcd's revocation list: {}", status.get_error().message);

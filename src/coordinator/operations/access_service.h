@@ -9,6 +9,7 @@
 #include "base/shared_request.h"
 #include "catalog/coordinator_context.h"
 #include "etcd/etcd_config.h"
+#include "etcd/etcd_supervisor.h"
 #include "rpc/access_control.h"
 
 namespace fidelis {
@@ -17,7 +18,8 @@ namespace fidelis {
 /// other servers. Thread-safe.
 class AccessService {
  public:
-  AccessService(const CoordinatorContext& context, EtcdConfig etcd);
+  AccessService(const CoordinatorContext& context, const EtcdSupervisor& supervisor,
+                EtcdConfig etcd);
 
   std::shared_ptr<const AccessPolicy> get_policy() const { return control_.get_policy(); }
   auto find_voter_unix_seconds() const { return control_.find_voter_unix_seconds(); }
@@ -45,12 +47,16 @@ class AccessService {
   /// EventLog::replicate_events(), which calls every node, shared in the same way.
   Status replicate_events(TimePoint change_time = TimePoint::max());
 
-  /// Of the voters and the registered nodes, whose heartbeats need not reach this coordinator.
+  /// Of the voters, the standbys and the registered nodes, whose heartbeats need not reach this
+  /// coordinator.
   std::vector<std::string> list_server_addresses() const;
 
  private:
   void run_announcement();
   Result<proto::GetAccessListResponse> read_list(const proto::GetAccessListRequest& request);
+  /// Asks the voters.
+  Result<proto::GetAccessListResponse> fetch_remote_list(
+      const proto::GetAccessListRequest& request) const;
   void refresh_list();
   void rotate_due_keys();
   /// Applies the live nodes' revocations, which every voter may have lost with its data directory.
@@ -61,6 +67,7 @@ class AccessService {
   void poll_node_reports();
 
   const CoordinatorContext& context_;
+  const EtcdSupervisor& supervisor_;
   const EtcdConfig etcd_;
   Mutex cache_mutex_;
   proto::GetAccessListResponse cached_response_ FIDELIS_GUARDED_BY(cache_mutex_);

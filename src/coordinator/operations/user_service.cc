@@ -11,6 +11,8 @@
 #include "coordinator/operations/change_queue.h"
 #include "coordinator/operations/revocation_targets.h"
 #include "coordinator/operations/user_records.h"
+#include "maintenance/maintenance_keys.h"
+#include "rpc/server_trust.h"
 
 namespace fidelis {
 namespace {
@@ -75,6 +77,22 @@ bool has_later_root(const proto::UserRecord& user, std::span<const CertificatePo
            return summary.role_name.empty() && std::ranges::none_of(roots, has_same_key) &&
                   is_signed_under(format_certificate(*link), roots);
          });
+}
+
+/// Whether no node of some machine that is neither drained nor revoked is among the reporters.
+bool has_absent_machine(const CatalogSnapshot& snapshot, const AccessReports& reports) {
+  std::set<std::string> reporting_machines;
+  for (const auto& [node_id, node] : snapshot.get_nodes()) {
+    if (reports.reporter_addresses.contains(node.record.address()))
+      reporting_machines.insert(node.record.machine());
+  }
+  const proto::MaintenanceSettings settings = parse_maintenance_settings(snapshot);
+  const auto trust = get_server_trust();
+  return std::ranges::any_of(snapshot.get_nodes(), [&](const auto& entry) {
+    const std::string& machine = entry.second.record.machine();
+    return !reporting_machines.contains(machine) && !is_machine_drained(settings, machine) &&
+           !is_machine_revoked(*trust, machine);
+  });
 }
 
 }  // namespace
@@ -288,13 +306,16 @@ Result<std::vector<CertificatePointer>> UserService::read_roots() const {
 Result<std::monostate> UserService::refresh_unused_roots() {
   const std::vector<std::string> roots = context_.server.list_root_fingerprints();
   std::set<std::string> unused_roots(roots.begin() + 1, roots.end());
+  bool is_machine_absent = false;
   if (!unused_roots.empty()) {
     const AccessReports reports =
         fetch_access_reports(context_.session.get_rpc_client(), access_.list_server_addresses());
     for (const std::string& root : reports.root_fingerprints) unused_roots.erase(root);
+    is_machine_absent = has_absent_machine(*context_.catalog.get_snapshot(), reports);
   }
   const MutexLock lock(mutex_);
   unused_roots_ = std::move(unused_roots);
+  has_absent_machine_ = is_machine_absent;
   return std::monostate();
 }
 
@@ -348,7 +369,9 @@ Result<UserService::Certificate> UserService::make_response(const proto::UserRec
   // During a rotation, the user also needs the roots of the hosts that lack their new files.
   const MutexLock lock(mutex_);
   for (const CertificatePointer& root : std::span(roots).subspan(1)) {
-    if (unused_roots_.contains(summarize_certificate(*root).key_fingerprint)) continue;
+    if (!has_absent_machine_ &&
+        unused_roots_.contains(summarize_certificate(*root).key_fingerprint))
+      continue;
     *response.mutable_root_certificate() += format_certificate(*root);
   }
   return response;

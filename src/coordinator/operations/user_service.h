@@ -60,6 +60,8 @@ class UserService {
   mutable Mutex mutex_;
   /// The fingerprints of the former roots that no server has reported as its current one.
   std::set<std::string> unused_roots_ FIDELIS_GUARDED_BY(mutex_);
+  /// A machine in service has not reported its root, so it may use any of `unused_roots_`.
+  bool has_absent_machine_ FIDELIS_GUARDED_BY(mutex_) = false;
   SharedRequest<std::monostate> root_refresh_{[this] { return refresh_unused_roots(); }};
 };
 
