@@ -16,19 +16,10 @@ standbys, or stop a cluster that they have begun. That one client accepts a revo
 **Rejected.** Not starting while a standby refuses the connection: the configuration may name no standby. Waiting for the standbys
 at a first start has the same gap, and would refuse a new cluster whose later hosts are still off.
 
-**Limit.** While no member can reach any of the 7, their files and their view equal those of a first start, so they form a cluster. docs/operations/deployment.md
-says to delete the configuration with the disks.
+**Second fix.** While no member could reach any of the 7, their files and their view equalled those of a first start, so they still formed a cluster.
+A first start now consumes a token on each initial voter ([W117](W117-erased-rack-forms-second-cluster.md)).
 
-That limit is outside the promised 3 faults:
-
-- A new cluster needs answers from all 7 initial voters, and they exchange the membership. So one notification to one of them stops all.
-- The 7 members have 49 links to the 7 former voters. 3 faulty machines break at most 21, and it takes 7 to break all.
-- No fix can cover it. A host whose configuration predates the present members has the same files and receives the same messages as at its
-  first start, when it must form a cluster.
-
-`test_erased_hosts_acknowledge_no_batch` boots the 7 with 3 members down, and an ingest already waiting: the real
-cluster gets the batch. With `--unreachable`, all 7 members are down, as when the retired hosts boot first after a power cut, and the second
-cluster acknowledges it.
+`test_erased_hosts_acknowledge_no_batch` boots the 7 with 3 members down, and an ingest already waiting: the real cluster gets the batch.
 
 **Tests.** The regression tests below, also with `--added-later`.
 

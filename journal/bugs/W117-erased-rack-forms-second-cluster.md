@@ -1,23 +1,37 @@
 # W117: a rack with empty disks formed a second cluster
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested racks.
 - **Symptom.** The 7 initial voters were one rack, which lost its disks in a power cut and booted first. It listed no batches, and
   acknowledged an ingest.
 - **Cause.** A first start needed only the initial voters, and the first admission only the nodes that were running.
-- **Fix.** An empty etcd cluster starts only while all but 3 configured standbys answer, or all of them if the initial voters have one rack
-  label. While no node has a record, an ordinary recovery needs the same.
-- **Rejected.** Requiring every standby in any layout: one broken host would block a first start, which is then no rack's loss. A flag in
-  regenerated configurations: `cluster configure` cannot know whether the cluster has run.
-- **Cost.** A new cluster needs those standbys too, or `recover-catalog --allow-incomplete`.
-- **Remainder.** Adding hosts installs no files on the earlier ones, so the initial voters' configuration may name no standby. If they are one
-  rack, lose their disks and boot while the other racks are off, they still form a second cluster. As L32 shows, their files and messages then
-  equal those of a first start, so no server can tell the two apart. A fix needs an explicit command for the first start, which changes every
-  deployment procedure. Until then, install the new files on the initial voters too after adding hosts.
-- **Test.** `test_erased_rack_that_predates_the_others_forms_no_second_cluster`, which is expected to fail.
+- **First fix.** An empty etcd cluster starts only while all but 3 configured standbys answer, or all of them if the initial voters have one rack
+  label. While no node has a record, an ordinary recovery needs the same. That left the voters whose configuration predates the other hosts:
+  their files and messages equalled those of a first start.
+- **Second fix.** The files now differ. The first `cluster configure` writes a `first_start_token` for each initial voter, and a coordinator
+  truncates it once its catalog has a node or an event. The initial membership starts an empty etcd cluster only with all 7 tokens. Admitting or
+  recovering an empty catalog beside nodes without records needs one too, since a standby can supply the membership while the nodes with data are off.
+  A cluster of an earlier release has no tokens, and so is protected without a step.
+- **Options,** rejected without being built:
+
+  | Option | Why not |
+  |---|---|
+  | Requiring every standby in any layout | One broken host would block a first start, and the configuration may name none |
+  | A command for the first start, or a token that `fidelis wait` presents | Every deployment would change, or depend on a client with a writable `site/` |
+  | No tokens after a second `cluster configure` | It may precede the first start. A running coordinator instead consumes a token that an installation returns |
+  | Deleting the file | That needs write access to the directory, which the documented installation without the package does not give |
+  | Accepting a read-only token | It would never be consumed |
+
+- **Cost.** The coordinator's unit can write to `/etc/fidelis`. A new cluster needs its standbys, and writable tokens, or else
+  `recover-catalog --allow-incomplete`. Erased hosts become a new cluster only after their files are installed again. One field in the supervisors' report.
+- **Limit.** Installing all 7 voters from `site/` on empty disks is a new deployment. Those files name the present standbys, so the first fix applies.
 
 **Regression tests.**
 
 - `tests/cluster/test_rack_records.py::test_erased_rack_forms_no_second_cluster`
+- `tests/cluster/test_rack_records.py::test_erased_rack_that_predates_the_others_forms_no_second_cluster`
 - `tests/cluster/test_rack_records.py::test_new_cluster_starts_without_its_standbys_only_by_force`
+- `tests/cluster/test_first_start.py::test_erased_hosts_form_a_second_cluster_only_by_force`
+- `tests/cluster/test_first_start.py::test_empty_nodes_admit_no_catalog_beside_a_saved_membership`
+- `tests/cluster/test_first_start.py::test_erased_cluster_is_deployed_again_from_the_same_site`

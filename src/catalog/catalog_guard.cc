@@ -121,6 +121,23 @@ Status check_replica_coverage(const CoordinatorContext& context, const RecordRep
   return check_read_quorum(set, replicas.list_machines());
 }
 
+bool has_served(const CatalogSnapshot& snapshot) {
+  return !snapshot.get_nodes().empty() || snapshot.get_last_sequence() != 0;
+}
+
+Status check_empty_disks(const EtcdSupervisor& supervisor, const RecordReplicas& replicas,
+                         const CatalogSnapshot& snapshot) {
+  if (replicas.has_records() || has_served(snapshot)) return {};
+  const Status token = supervisor.check_first_start_token();
+  if (token) return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "the running nodes have empty disks, and this is no first start ({}); start the "
+      "hosts that have the cluster's data, or to begin with an empty catalog, run "
+      "`fidelis admin recover-catalog --allow-incomplete`",
+      token.get_error().message);
+}
+
 bool needs_set_reset(const RecordReplicas& replicas) {
   std::vector<proto::HeartbeatRequest> nodes = replicas.get_nodes();
   std::erase_if(nodes, [](const auto& node) { return !node.is_writable(); });
@@ -204,6 +221,7 @@ Status CatalogGuard::admit_load() {
     // With kRecoveryKey the catalog refuses requests anyway, and its message is the better one.
     if (snapshot->find_value(kRecoveryKey) == nullptr) {
       FIDELIS_TRY(check_replica_coverage(context_, replicas, snapshot.get()));
+      FIDELIS_TRY(check_empty_disks(supervisor_, replicas, *snapshot));
       FIDELIS_TRY(
           publish_recorded_events(context_.catalog, etcd_, load.load_id, *snapshot, replicas));
     }

@@ -16,6 +16,14 @@ namespace fidelis {
 Status check_replica_coverage(const CoordinatorContext& context, const RecordReplicas& replicas,
                               const CatalogSnapshot* snapshot = nullptr);
 
+/// Whether the catalog of `snapshot` has been admitted or restored before.
+bool has_served(const CatalogSnapshot& snapshot);
+
+/// An empty catalog beside nodes without any record is a new cluster, or a part of one that has
+/// lost its disks. Errors: kUnavailable for those, unless the first-start token is unconsumed.
+Status check_empty_disks(const EtcdSupervisor& supervisor, const RecordReplicas& replicas,
+                         const CatalogSnapshot& snapshot);
+
 /// For a forced recovery. Whether the writable nodes of `replicas` are no write quorum, so that the
 /// maintenance leader cannot replace the record set.
 bool needs_set_reset(const RecordReplicas& replicas);

@@ -60,6 +60,7 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
   // A standby receives no heartbeats, so the client must ask another coordinator.
   if (!has_coverage(replicas.list_machines().size(), 0)) return coverage.get_error();
   if (coverage) coverage = check_first_start(supervisor, replicas);
+  if (coverage) coverage = check_empty_disks(supervisor, replicas, *context.catalog.get_snapshot());
   const RecordSummary records = replicas.read_summary();
   const Result<VerifiedLoad> load = voter_check.verify_load();
   std::optional<CatalogSummary> catalog;

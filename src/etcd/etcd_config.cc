@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "base/text.h"
+#include "etcd/first_start_token.h"
 #include "rpc/config_address.h"
 
 namespace fidelis {
@@ -44,6 +45,7 @@ Result<EtcdConfig> EtcdConfig::parse_config(const ConfigFile& file) {
   config.rack = FIDELIS_TRY(RackLabel::parse_config(file));
   config.coordinator_address = FIDELIS_TRY(get_address(file, "advertise_address"));
   config.data_directory = FIDELIS_TRY(file.get_path("data_directory")).lexically_normal();
+  config.first_start_token_file = file.get_file_path().parent_path() / kFirstStartTokenFileName;
   config.client_address = FIDELIS_TRY(get_address(file, "etcd.client_address"));
   config.peer_address = FIDELIS_TRY(get_address(file, "etcd.peer_address"));
   config.supervisor_address = FIDELIS_TRY(get_address(file, "etcd.supervisor_address"));

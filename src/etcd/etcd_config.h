@@ -24,6 +24,7 @@ struct EtcdConfig {
   std::string coordinator_address;
   /// Holds etcd/, etcd.pid and the last known membership.
   std::filesystem::path data_directory;
+  std::filesystem::path first_start_token_file;
 
   /// Advertised as "host:port", and bound on `listen_host`.
   std::string client_address;

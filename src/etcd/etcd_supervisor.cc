@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "base/running_clock.h"
 #include "etcd/coordinator_probe.h"
+#include "etcd/first_start_token.h"
 #include "etcd/local_member.h"
 #include "etcd/voter_replacer.h"
 
@@ -43,7 +44,17 @@ struct EtcdSupervisor::State {
   /// Returns whether nothing is about to change.
   bool run_round(LocalMember& member, EtcdAdmin& admin) {
     const std::string rack = config.rack.read_label();
+    const Status token =
+        directory->has_initial_membership() ? fidelis::check_first_start_token(config) : Status();
+    if (!token && !directory->get_own_report().lacks_first_start_token() &&
+        std::ranges::count(config.initial_voters, config.supervisor_address) != 0) {
+      log_warning(
+          "this coordinator waits for the existing cluster, and forms no new one: {}. If the "
+          "cluster is new, run `fidelis admin recover-catalog --allow-incomplete`",
+          token.get_error().message);
+    }
     directory->update_own_report([&](Report& report) {
+      report.set_lacks_first_start_token(!token);
       report.mutable_candidate()->set_rack(rack);
       report.set_is_replacement_urgent(Clock::now() < urgency_deadline.load());
       report.set_is_serving(is_serving());
@@ -163,6 +174,14 @@ std::vector<std::string> EtcdSupervisor::list_fallback_addresses(
   return select_fallback_addresses(state_->directory->list_reachable_candidates(), known_addresses);
 }
 
+std::vector<std::string> EtcdSupervisor::list_reachable_coordinators() const {
+  std::vector<std::string> addresses;
+  for (const proto::Candidate& candidate : state_->directory->list_reachable_candidates()) {
+    addresses.push_back(candidate.coordinator_address());
+  }
+  return addresses;
+}
+
 uint64_t EtcdSupervisor::get_cold_start_id() const {
   return state_->directory->get_own_report().cold_start_id();
 }
@@ -175,6 +194,10 @@ bool EtcdSupervisor::probe_for_leader() {
 
 std::vector<std::string> EtcdSupervisor::probe_awaited_standbys() {
   return state_->directory->list_awaited_standbys(state_->probe_all_candidates());
+}
+
+Status EtcdSupervisor::check_first_start_token() const {
+  return fidelis::check_first_start_token(state_->config);
 }
 
 Status EtcdSupervisor::start_epoch(uint32_t epoch_number,

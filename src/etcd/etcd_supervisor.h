@@ -36,6 +36,8 @@ class EtcdSupervisor {
   std::vector<std::string> get_coordinator_addresses() const;
   std::vector<std::string> get_voter_machines() const;
   VoterSet get_voter_set() const;
+  /// The `advertise_address` of each voter and standby that this supervisor hears.
+  std::vector<std::string> list_reachable_coordinators() const;
   /// As select_fallback_addresses(), of the coordinators that this one hears.
   std::vector<std::string> list_fallback_addresses(
       const std::set<std::string>& known_addresses) const;
@@ -46,13 +48,15 @@ class EtcdSupervisor {
   uint64_t get_cold_start_id() const;
 
   /// Whether so many voters are absent or empty that no quorum has formed for several seconds.
-  /// When all of them are empty, and no standby is awaited, an empty cluster forms by itself.
+  /// When all of them are empty, and no standby is awaited, an empty cluster forms by itself. With
+  /// the initial membership, that also needs each voter's first-start token.
   bool needs_reset() const;
   /// Asks every voter and standby, adopts the newest membership among them, and returns whether one
   /// of them follows an etcd leader. Blocks for up to a second.
   bool probe_for_leader();
   /// As probe_for_leader(), but returns PeerDirectory::list_awaited_standbys().
   std::vector<std::string> probe_awaited_standbys();
+  Status check_first_start_token() const;
   /// Selects live machines, calls `claim_epoch`, and then starts an empty etcd cluster on them. The
   /// former data stays on disk. Returns before the cluster is ready.
   /// Errors: kUnavailable with too few live machines; those of `claim_epoch`.

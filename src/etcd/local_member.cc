@@ -248,7 +248,8 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
   // The initial voters may all have become standbys of a cluster that exists.
   if (directory_.awaits_membership() && !has_leader) decision = StartDecision::kTooFewLogs;
   // Or they may be one rack that has lost its disks, while the other racks are still off.
-  if (decision == StartDecision::kBootstrap && epoch_ == 0 && awaits_standbys) {
+  if (decision == StartDecision::kBootstrap && epoch_ == 0 &&
+      (awaits_standbys || std::ranges::any_of(reports, &Report::lacks_first_start_token))) {
     decision = StartDecision::kTooFewLogs;
   }
 

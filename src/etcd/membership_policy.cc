@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/rack_label.h"
 #include "cluster/fault_policy.h"
 #include "etcd/etcd_config.h"
 
@@ -50,7 +51,21 @@ int count_voters(const proto::Membership& membership) {
       std::ranges::count(membership.members(), false, &proto::EtcdMember::is_learner));
 }
 
+/// A machine without a label is a rack of its own.
+bool is_same_rack(const proto::Candidate& first, const proto::Candidate& second) {
+  if (first.rack().empty() || second.rack().empty()) return false;
+  return first.rack() == second.rack() ||
+         normalize_rack_label(first.rack()) == normalize_rack_label(second.rack());
+}
+
 }  // namespace
+
+bool is_one_rack(const std::vector<proto::Candidate>& candidates) {
+  return !candidates.empty() &&
+         std::ranges::all_of(candidates, [&](const proto::Candidate& candidate) {
+           return is_same_rack(candidate, candidates.front());
+         });
+}
 
 int get_min_quorum_count(const proto::Membership& membership) {
   return std::min(kQuorumCount, (count_voters(membership) / 2) + 1);
@@ -188,9 +203,8 @@ bool needs_voter(const std::vector<MemberHealth>& members) {
 
 size_t count_rack_members(const std::vector<MemberHealth>& members,
                           const proto::Candidate& candidate) {
-  if (candidate.rack().empty()) return 0;
   return std::ranges::count_if(members, [&](const MemberHealth& health) {
-    return !health.needs_replacement && health.member.candidate().rack() == candidate.rack();
+    return !health.needs_replacement && is_same_rack(health.member.candidate(), candidate);
   });
 }
 
@@ -226,16 +240,16 @@ std::vector<proto::Candidate> select_voters(std::vector<Report> reports,
 
 std::vector<std::string> select_fallback_addresses(const std::vector<proto::Candidate>& candidates,
                                                    const std::set<std::string>& known_addresses) {
-  std::set<std::string> known_racks;
+  std::vector<proto::Candidate> known_candidates;
   for (const proto::Candidate& candidate : candidates) {
     if (known_addresses.contains(candidate.coordinator_address()))
-      known_racks.insert(candidate.rack());
+      known_candidates.push_back(candidate);
   }
-  if (known_racks.size() != 1 || known_racks.contains("")) return {};
+  if (!is_one_rack(known_candidates)) return {};
   Topology topology;
   std::vector<std::string> addresses;
   for (const proto::Candidate& candidate : candidates) {
-    if (candidate.rack().empty() || known_racks.contains(candidate.rack())) continue;
+    if (candidate.rack().empty() || is_same_rack(candidate, known_candidates.front())) continue;
     topology.set_rack(addresses.emplace_back(candidate.coordinator_address()), candidate.rack());
   }
   return FaultPolicy(topology).select_replicas(addresses, kVoterCount);

@@ -103,6 +103,9 @@ struct VoterAssessment {
 /// Whether a voter is missing, or is to be replaced.
 bool needs_voter(const std::vector<MemberHealth>& members);
 
+/// Whether there are `candidates`, and all of them have a spelling of one rack label.
+bool is_one_rack(const std::vector<proto::Candidate>& candidates);
+
 /// Counts the members in the rack of `candidate` that are not to be replaced; 0 without a label.
 size_t count_rack_members(const std::vector<MemberHealth>& members,
                           const proto::Candidate& candidate);

@@ -113,16 +113,15 @@ bool PeerDirectory::awaits_membership() const {
 std::vector<std::string> PeerDirectory::list_awaited_standbys(
     const std::vector<Report>& reports) const {
   std::vector<std::string> addresses = config_.standbys;
-  std::set<std::string> voter_racks;
+  std::vector<proto::Candidate> voters;
   for (const Report& report : reports) {
     const proto::Candidate& candidate = report.candidate();
     std::erase(addresses, candidate.supervisor_address());
     if (std::ranges::count(config_.initial_voters, candidate.supervisor_address()) != 0) {
-      voter_racks.insert(candidate.rack());
+      voters.push_back(candidate);
     }
   }
-  const bool is_one_rack = voter_racks.size() == 1 && !voter_racks.contains("");
-  if (!is_one_rack && addresses.size() <= kToleratedLossCount) return {};
+  if (!is_one_rack(voters) && addresses.size() <= kToleratedLossCount) return {};
   return addresses;
 }
 

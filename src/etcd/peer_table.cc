@@ -164,13 +164,7 @@ bool PeerTable::is_revoked(const proto::Candidate& candidate) const {
   }
   const bool has_answered =
       peer != peers_.end() && monitor_.get_observations(peer->first).get_failure_count() == 0;
-  const auto trust = get_server_trust();
-  // The name stays revoked after the machine has received new keys.
-  return !has_answered && trust->revoked_machines.contains(candidate.machine()) &&
-         std::ranges::none_of(trust->replacement_keys, [&](const auto& key) {
-           return key.first == candidate.machine() &&
-                  !trust->revoked_fingerprints.contains(key.second);
-         });
+  return !has_answered && is_machine_revoked(*get_server_trust(), candidate.machine());
 }
 
 bool PeerTable::has_revoked_member() const {

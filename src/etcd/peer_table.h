@@ -63,9 +63,10 @@ class PeerTable {
   bool is_revoked(const proto::Candidate& candidate) const;
   bool has_revoked_member() const;
   TimePoint get_time() const { return clock_.get_time(); }
+  /// Whether neither a file nor a peer has replaced the membership of `initial_voters`.
+  bool has_initial_membership() const;
 
  protected:
-  bool has_initial_membership() const;
   Duration get_own_report_age() const;
   void set_can_refuse_revoked_hosts(bool can_refuse) { can_refuse_revoked_hosts_ = can_refuse; }
 

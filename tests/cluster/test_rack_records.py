@@ -4,11 +4,9 @@ import os
 import shutil
 import signal
 
-import pytest
-
 from harness import wait_until
+from harness.catalog_faults import wait_for_refused_recovery
 from harness.chunk_files import get_chunk_machine
-from harness.errors import PromiseViolationError, require_condition
 from harness.forced_recoveries import ingest_samples, list_event_records
 from harness.literal_batches import write_literal_batch
 from harness.servers import kill_all_machines
@@ -28,17 +26,6 @@ def test_each_record_has_copies_in_both_racks(start_cluster):
             assert len(holders - set(machines)) >= 3, f"{sequence=} {holders=}"
 
 
-def wait_for_absent_standbys(cluster):
-    """An ordinary recovery must fail, and name them once the supervisors have given up."""
-
-    def names_standbys():
-        result = cluster.run_command("admin", "recover-catalog", "--timeout=10", check=False)
-        assert result.returncode == 1, result.stderr
-        return "absent_standbys=" in result.stderr
-
-    wait_until(names_standbys, timeout=120)
-
-
 def test_erased_rack_forms_no_second_cluster(start_cluster):
     """Regression test for W117. The 7 initial voters are one rack, which boots first."""
     cluster = start_cluster(machine_count=13)
@@ -48,16 +35,15 @@ def test_erased_rack_forms_no_second_cluster(start_cluster):
     kill_all_machines(cluster)
     cluster.wipe_machines(machines[:7])
     cluster.start_cluster("--no-wait", "--only", ",".join(machines[:7]))
-    wait_for_absent_standbys(cluster)
+    wait_for_refused_recovery(cluster, "absent_standbys=")
     assert not list(cluster.directory.glob("machines/machine-0[0-6]/etcd/**/member"))
 
     cluster.start_cluster()
     assert cluster.run_command("samples").stdout.split() == ["A"]
 
 
-@pytest.mark.xfail(reason="W117", raises=PromiseViolationError, strict=True)
 def test_erased_rack_that_predates_the_others_forms_no_second_cluster(cluster):
-    """The 7 initial voters keep the files that they had before 6 more racks were added."""
+    """Regression test for W117. The 7 initial voters keep their files while 6 racks are added."""
     cluster.label_racks([7])
     machines = cluster.get_machine_names()
     paths = cluster.directory.glob("config/*/*.toml")
@@ -68,15 +54,17 @@ def test_erased_rack_that_predates_the_others_forms_no_second_cluster(cluster):
     for path, text in original_configs.items():
         path.write_text(text)
     ingest_samples(cluster, "a", ["A"])
-    require_condition(len(cluster.get_racks()) == 7, "expected rack_count=7")
+    assert len(cluster.get_racks()) == 7
+    token_paths = list(cluster.directory.glob("config/*/first_start_token"))
+    wait_until(lambda: not any(path.read_bytes() for path in token_paths))
     kill_all_machines(cluster)
     cluster.wipe_machines(machines)
     cluster.start_cluster("--no-wait", "--only", ",".join(machines))
-    try:
-        wait_until(lambda: cluster.run_command("samples", check=False).returncode == 0, timeout=120)
-    except TimeoutError:
-        return
-    raise PromiseViolationError("a second cluster serves while the machines with batch a are off")
+    wait_for_refused_recovery(cluster, "this is no first start")
+    assert not list(cluster.directory.glob("machines/machine-0[0-6]/etcd/**/member"))
+
+    cluster.start_cluster()
+    assert cluster.run_command("samples").stdout.split() == ["A"]
 
 
 def test_new_cluster_starts_without_its_standbys_only_by_force(start_cluster):
@@ -87,7 +75,7 @@ def test_new_cluster_starts_without_its_standbys_only_by_force(start_cluster):
     kill_all_machines(cluster)
     cluster.wipe_machines(machines)
     cluster.start_cluster("--no-wait", "--only", ",".join(machines[:7]))
-    wait_for_absent_standbys(cluster)
+    wait_for_refused_recovery(cluster, "absent_standbys=")
 
     cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
     assert cluster.run_command("samples").stdout == ""

@@ -28,6 +28,17 @@ def lose_and_recover_catalog(cluster, *options):
     return cluster.run_command("admin", "recover-catalog", "--timeout=120", *options).stderr
 
 
+def wait_for_refused_recovery(cluster, cause):
+    """An ordinary recovery must fail, and name `cause` once the supervisors have given up."""
+
+    def names_cause():
+        result = cluster.run_command("admin", "recover-catalog", "--timeout=10", check=False)
+        assert result.returncode == 1, result.stderr
+        return cause in result.stderr
+
+    wait_until(names_cause, timeout=120)
+
+
 def copy_etcd_data(cluster, backup_directory):
     """Copies the etcd directories of the running cluster at one instant, like a volume snapshot."""
     machines = cluster.get_machine_names()

@@ -5,12 +5,14 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <sys/file.h>
 
+#include <ranges>
 #include <regex>
 
 #include "base/random.h"
 #include "cli/deployment/config_generator.h"
 #include "cli/deployment/toml_writer.h"
 #include "etcd/etcd_config.h"
+#include "etcd/first_start_token.h"
 #include "rpc/host_port.h"
 
 namespace fidelis {
@@ -87,6 +89,7 @@ Status DeploymentDirectory::write_files(CredentialChange change) {
   // The record comes last: if this is interrupted, the next run sees the change again.
   FIDELIS_TRY(generate_files(*this, has_changed, change));
   if (!has_changed) return {};
+  if (saved_deployment_.machines().empty()) FIDELIS_TRY(issue_first_start_tokens());
   google::protobuf::util::JsonPrintOptions options;
   options.add_whitespace = true;
   options.preserve_proto_field_names = true;
@@ -94,6 +97,16 @@ Status DeploymentDirectory::write_files(CredentialChange change) {
   FIDELIS_CHECK(google::protobuf::util::MessageToJsonString(deployment_, &content, options).ok());
   FIDELIS_TRY(write_file_atomically(path_ / kDeploymentFileName, content, 0644));
   saved_deployment_ = deployment_;
+  return {};
+}
+
+Status DeploymentDirectory::issue_first_start_tokens() const {
+  for (const proto::MachineLayout& machine :
+       deployment_.machines() | std::views::filter(&proto::MachineLayout::has_coordinator) |
+           std::views::take(kVoterCount)) {
+    FIDELIS_TRY(issue_first_start_token(get_coordinator_config_path(machine.name()).parent_path(),
+                                        deployment_.cluster_id()));
+  }
   return {};
 }
 

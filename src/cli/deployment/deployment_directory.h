@@ -47,6 +47,9 @@ class DeploymentDirectory {
   /// Saves the deployment and writes the missing files. When the deployment has changed, it also
   /// rewrites the configuration files.
   Status write_files(CredentialChange change = CredentialChange::kNone);
+  /// Lets the initial voters form a cluster from empty disks. Call it after write_files(), which
+  /// does it for a new deployment.
+  Status issue_first_start_tokens() const;
 
  private:
   DeploymentDirectory(std::filesystem::path path, File lock_file)

@@ -202,6 +202,17 @@ Status check_is_local(const DeploymentDirectory& directory) {
                     directory.get_path().string());
 }
 
+/// Whether any node of the local cluster in `root` has stored a record.
+bool has_node_records(const std::filesystem::path& root) {
+  std::error_code error;
+  for (const auto& machine : std::filesystem::directory_iterator(root / "machines", error)) {
+    for (const auto& node : std::filesystem::directory_iterator(machine.path() / "chunks", error)) {
+      if (!is_empty(node.path() / "records", error) && !error) return true;
+    }
+  }
+  return false;
+}
+
 Status stop_cluster_processes(const std::filesystem::path& root) {
   // The second pass finds a member that a coordinator started as it was being stopped.
   for (int pass = 0; pass < 2; ++pass) {
@@ -236,6 +247,10 @@ Status start_local_cluster(const std::filesystem::path& path, const LocalCluster
   FIDELIS_TRY(launcher.stop_servers_without_directory());
   const auto all_servers = FIDELIS_TRY(list_servers(directory, {}));
   FIDELIS_TRY(check_port_ownership(directory.get_path(), all_servers));
+  // Unlike a server, this command sees every disk, also those of the machines that stay off.
+  if (!is_new && !has_node_records(directory.get_path())) {
+    FIDELIS_TRY(directory.issue_first_start_tokens());
+  }
   Status status = launcher.start_absent_servers();
   if (status && options.waits_until_ready) {
     status = launcher.wait_until_ready(directory.get_deployment().cluster_id(), all_servers,

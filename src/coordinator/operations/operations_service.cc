@@ -1,10 +1,13 @@
 #include "coordinator/operations/operations_service.h"
 
+#include "base/log.h"
 #include "base/metrics.h"
 #include "base/periodic_task.h"
+#include "catalog/catalog_guard.h"
 #include "coordinator/operations/cluster_metrics.h"
 #include "coordinator/operations/status_page.h"
 #include "coordinator/operations/user_service.h"
+#include "etcd/first_start_token.h"
 #include "maintenance/maintenance_keys.h"
 #include "proto/membership.pb.h"
 #include "rpc/metrics_endpoint.h"
@@ -45,6 +48,11 @@ struct OperationsService::State {
     const proto::MaintenanceSettings settings = parse_maintenance_settings(*snapshot);
     supervisor.set_drained_machines(
         {settings.drained_machines().begin(), settings.drained_machines().end()});
+    // A standby has no catalog. An installation of set-up's files may have returned the token.
+    if (!is_standby && !has_served(*snapshot)) return;
+    if (const Status status = consume_first_start_token(etcd); !status) {
+      log_warning("cannot consume the first-start token: {}", status.get_error().message);
+    }
   }
 
   /// A standby or a coordinator without a quorum still serves the metrics of its process.
@@ -75,6 +83,7 @@ struct OperationsService::State {
   const CoordinatorContext& context;
   EtcdSupervisor& supervisor;
   IssuerConfig issuer;
+  EtcdConfig etcd;
   std::unique_ptr<UserService> users;
   StatusPage status_page;
   std::unique_ptr<HttpServer> http_server;
@@ -93,6 +102,7 @@ Result<std::unique_ptr<OperationsService>> OperationsService::start_service(
     AccessService& access) {
   auto state = std::make_unique<State>(context, supervisor);
   state->issuer = config.issuer;
+  state->etcd = config.etcd;
   state->users =
       std::make_unique<UserService>(context, access, config.issuer, config.etcd.tls.ca_file);
   state->http_server = FIDELIS_TRY(start_metrics_endpoint(

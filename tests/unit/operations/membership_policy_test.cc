@@ -235,6 +235,24 @@ TEST(Replacement, ReplacesAHealthyVoterOnlyToSpreadTheVoters) {
   EXPECT_FALSE(adds_standby(members, "g"));
 }
 
+/// Regression test for H153.
+TEST(Replacement, SpellingsOfALabelAreOneRack) {
+  const std::vector<MemberHealth> members = make_labelled_members("aAbcdef");
+  std::vector<proto::Candidate> standbys(1);
+  standbys[0].set_rack("g");
+  EXPECT_TRUE(plan_membership_change(members, standbys));
+  standbys[0].set_rack("B");
+  EXPECT_FALSE(plan_membership_change(make_labelled_members("aabcdef"), standbys));
+
+  std::vector<proto::Candidate> candidates(4);
+  for (size_t index = 0; const char* rack : {"r1", "R01", "R-1", "r2"}) {
+    candidates[index].set_rack(rack);
+    candidates[index].set_coordinator_address(std::to_string(index));
+    ++index;
+  }
+  EXPECT_EQ(select_fallback_addresses(candidates, {"0", "1"}), std::vector<std::string>{"3"});
+}
+
 TEST(Replacement, RemovesAFollowerOfTheRackWithTheMostVoters) {
   const auto removal = plan_membership_change(make_labelled_members("abcdeafg"), {}).value();
   EXPECT_EQ(removal.kind, Kind::kRemoveMember);

@@ -1,0 +1,75 @@
+"""Only a first start forms a cluster from empty disks."""
+
+import shutil
+import signal
+
+import pytest
+
+from harness import wait_until
+from harness.catalog_faults import wait_for_refused_recovery
+from harness.host_deployment import Deployment
+
+
+def erase_hosts(deployment, hosts):
+    deployment.stop_hosts(hosts, signal_number=signal.SIGKILL)
+    for host in hosts:
+        shutil.rmtree(deployment.get_disk_directory(host))
+        shutil.rmtree(deployment.directory / "state" / host)
+
+
+def wait_for_consumed_tokens(deployment, hosts):
+    paths = [deployment.get_config_directory(host) / "first_start_token" for host in hosts]
+    wait_until(lambda: not any(path.exists() and path.read_bytes() for path in paths))
+
+
+@pytest.fixture
+def deployment(directory, exit_stack):
+    return exit_stack.enter_context(Deployment(directory))
+
+
+def test_erased_hosts_form_a_second_cluster_only_by_force(deployment, directory):
+    """Regression test for W117. The files name no other host, as if those were added later.
+
+    They were installed a second time after the first start, as for a renewal of certificates.
+    """
+    hosts = deployment.make_host_names(1, 7)
+    deployment.deploy_hosts(hosts)
+    deployment.install_files(hosts)
+    wait_for_consumed_tokens(deployment, hosts)
+    erase_hosts(deployment, hosts)
+
+    deployment.start_hosts(hosts)
+    wait_for_refused_recovery(deployment, "this is no first start")
+    assert not list(directory.glob("state/*/etcd/**/member"))
+    deployment.run_command("admin", "recover-catalog", "--allow-incomplete")
+    deployment.wait_for_hosts(7)
+
+
+def test_empty_nodes_admit_no_catalog_beside_a_saved_membership(deployment, directory):
+    """Regression test for W117. A standby names the voters, while the nodes with data are off."""
+    voters, other_hosts = deployment.make_host_names(1, 7), deployment.make_host_names(8, 8)
+    deployment.deploy_hosts(voters + other_hosts)
+    wait_until((directory / "state" / other_hosts[0] / "etcd_membership.pb").exists)
+    wait_for_consumed_tokens(deployment, voters)
+    deployment.stop_hosts(other_hosts, "node")
+    erase_hosts(deployment, voters)
+
+    deployment.start_hosts(voters)
+    log_paths = list(directory.glob("logs/*.coordinator.log"))
+    message = "not verified yet: the running nodes have empty disks"
+    wait_until(lambda: any(message in path.read_text() for path in log_paths))
+    wait_for_refused_recovery(deployment, "this is no first start")
+
+
+def test_erased_cluster_is_deployed_again_from_the_same_site(deployment):
+    hosts = deployment.make_host_names(1, 7)
+    # A further run before the first start must keep the tokens.
+    deployment.configure_hosts(hosts, "--node-option=background_share=0.2")
+    deployment.deploy_hosts(hosts, "--node-option=background_share=")
+    deployment.run_command("freeze", "create", "former")
+    wait_for_consumed_tokens(deployment, hosts)
+    erase_hosts(deployment, hosts)
+    deployment.install_files(hosts)
+    deployment.start_hosts(hosts)
+    deployment.wait_for_hosts(7)
+    assert deployment.run_command("freeze", "list").stdout == ""
