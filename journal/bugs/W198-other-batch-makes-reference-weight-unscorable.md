@@ -1,20 +1,17 @@
-# W198: other batch makes reference weight unscorable
+# W198: another batch makes a weight of REF unscorable
 
-Status: open.
+Status: fixed.
 
-- **Found by** a model that tested the part `tables`.
-- **Symptom.** `score` refuses a weight of REF alone if another batch has two further ALT alleles there in separate records, or has any and the query has a frequency filter. Name the variant as `CHROM:POS:REF:ALT`.
-- **Fix.** It is a regression from the fix of W139, and one of its cases is fixed. The sums are linear per row, so a sample that is missing in only one record, or a row that the filter drops, would give a wrong score; such a weight is therefore refused.
+- **Found by** a model that tested the fix of W139, of which it is a regression.
+- **Symptom.** `score` refused a weight of REF if another batch had two further ALT alleles there in separate records, or had any and the query had a frequency filter.
+- **Cause.** The nodes sum row by row. That is wrong for a sample that is missing in only one of two records, and for a row that the filter drops, so both were refused.
+- **Fix.** For such a batch a `JointTerm` fetches the records' calls, and the client scores the samples that are called in all of them. The filter
+  judges a weight by its own row, before the weights of the rows are added up.
+- **Cost.** The GT of those records crosses the network. Under a frequency filter, a block of sites with such a weight waits for its counts.
+- **Rejected.** Derivations on the nodes tell carriers from non-carriers, but not one copy from two.
 
-## The report
+Tests:
 
-Its causes come from reading the code.
-
-- **Promise:** SCO4, SCO6
-- **Script:** `other_batch_makes_reference_weight_unscorable.py`
-- **Trigger:** (a) Two REF weights with different IDs at one position, whose records are in different batches. (b) Another batch has two split records (A>T, A>C) there. (c) Any sibling with a frequency filter.
-- **Cause:** Sibling rows go through `check_position()` as the entry's own: the key (allele_hash, is_swapped) collides, and `filters_rows` refuses any second row. `score_entry()` refuses two records of one batch.
-
-**Test,** which runs `tests/reproducers/tables/other_batch_makes_reference_weight_unscorable.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_reference_weights.py::test_separate_records_of_another_batch_count_together`
+- `tests/cluster/test_reference_weights.py::test_repeated_record_of_another_batch_counts_once`
+- `tests/cluster/test_reference_weights.py::test_frequency_filter_tests_the_row_of_the_weight`

@@ -32,6 +32,9 @@ class DerivationCounter {
   /// Errors: those of read_genotypes().
   Status add_site(uint64_t site_key, const CellBlock& cells, uint32_t site_index);
 
+  /// `site_key` is that of an Evidence.
+  const EvidenceCells& get_cells(uint64_t site_key) const { return cells_by_key_.at(site_key); }
+
   using CallVisitor = std::function<void(size_t derivation_index, std::span<const DerivedCall>)>;
   /// Evaluates the derivations in order. The first two arguments are as for compute_tallies().
   void visit_calls(uint32_t first_sample_index, uint32_t sample_count,

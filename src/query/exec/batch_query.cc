@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace fidelis {
 namespace {
@@ -62,6 +63,17 @@ void CountTask::add_tallies(std::span<const SiteTally> tallies, BatchCounts& cou
   for (size_t index = 0; index < tallies.size(); ++index) {
     counts.derivations[derivation_indexes[index]].add_tally(tallies[index]);
   }
+}
+
+CountTask make_spanning_task(std::vector<Derivation> derivations) {
+  std::set<uint64_t> keys;
+  for (const Derivation& derivation : derivations) {
+    for (const Evidence& evidence : derivation.evidence) keys.insert(evidence.site_key);
+  }
+  std::vector<CountedSite> sites;
+  sites.reserve(keys.size());
+  for (const uint64_t key : keys) sites.push_back({key});
+  return {.site_groups = list_group_sites(sites), .derivations = std::move(derivations)};
 }
 
 CountTasks divide_query(const BatchQuery& query, const GroupTallyLimit& limit) {

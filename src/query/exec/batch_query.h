@@ -73,6 +73,9 @@ struct CountTasks {
   CountTask spanning_task;
 };
 
+/// Returns a CountTasks::spanning_task that has all `derivations`, which have no length range.
+CountTask make_spanning_task(std::vector<Derivation> derivations);
+
 CountTasks divide_query(const BatchQuery& query, const GroupTallyLimit& limit);
 
 }  // namespace fidelis

@@ -61,6 +61,7 @@ Status NodeSummer::add_terms(std::span<const BatchTerms> terms) {
   }
   for (size_t index = 0; index < terms.size(); ++index) {
     FIDELIS_TRY(add_spanning_terms(index, terms[index], spanning_tasks[index]));
+    FIDELIS_TRY(add_joint_terms(index, terms[index].joint_terms));
     Batch& batch = batches_[index];
     const MutexLock lock(batch.mutex);
     for (const auto& [calls, weight] : terms[index].reference_weights)
@@ -127,6 +128,25 @@ Status NodeSummer::add_spanning_terms(size_t batch_index, const BatchTerms& term
   boundary_bytes_ += FIDELIS_TRY(
       visit_spanning_evidence(executor_, TileTaskStream(thread_pool_, max_pending_bytes_),
                               batch_index, *batch.tiles, batch.fields, task, add_part));
+  return {};
+}
+
+Status NodeSummer::add_joint_terms(size_t batch_index, std::span<const JointTerm> terms) {
+  Batch& batch = batches_[batch_index];
+  if (!batch.fields.has_genotypes()) return {};
+  std::vector<Derivation> derivations(terms.size());
+  std::ranges::transform(terms, derivations.begin(), &JointTerm::make_derivation);
+  const auto add_part = [&](const TileSamples& samples, const DerivationCounter& counter) {
+    counter.visit_calls(samples.first_output_sample, samples.sample_indexes.size(),
+                        [&](size_t index, std::span<const DerivedCall> calls) {
+                          const MutexLock lock(batch.mutex);
+                          terms[index].add_sums(counter, calls, samples.first_output_sample,
+                                                batch.sums);
+                        });
+  };
+  boundary_bytes_ += FIDELIS_TRY(visit_spanning_evidence(
+      executor_, TileTaskStream(thread_pool_, max_pending_bytes_), batch_index, *batch.tiles,
+      batch.fields, make_spanning_task(std::move(derivations)), add_part));
   return {};
 }
 

@@ -9,6 +9,7 @@
 #include "matrix/matrix_plan.h"
 #include "operators/sample_sums_operator.h"
 #include "query/exec/batch_query.h"
+#include "query/exec/joint_term.h"
 #include "query/exec/tile_task_stream.h"
 #include "query/output/count/allele_count.h"
 #include "query/plan/scan_client.h"
@@ -25,6 +26,7 @@ struct BatchTerms {
   std::vector<RowWeight> derived_weights;
   /// The rows whose calls need no evidence.
   std::map<std::shared_ptr<const ReferenceCalls>, RowWeight> reference_weights;
+  std::vector<JointTerm> joint_terms;
 };
 
 /// Accumulates the sums of every selected sample, with one SampleSums task per tile. Thread-safe.
@@ -57,6 +59,8 @@ class NodeSummer {
   Status submit_tasks(size_t batch_index, const BatchTerms& terms, const CountTask& task,
                       TileTaskStream& stream);
   Status add_spanning_terms(size_t batch_index, const BatchTerms& terms, const CountTask& task);
+  /// Fetches the calls of the records, and sums them here.
+  Status add_joint_terms(size_t batch_index, std::span<const JointTerm> terms);
 
   const ScanSnapshot& snapshot_;
   const bool computes_scores_;

@@ -65,10 +65,15 @@ double ScoreScale::convert_sum(int64_t sum) const {
 
 EntryScorer::EntryScorer(std::span<const double> weights, const VariantMatches& matches,
                          bool filters_rows)
-    : weights_(weights), matches_(matches), scale_(weights), states_(weights.size()) {
+    : weights_(weights),
+      matches_(matches),
+      scale_(weights),
+      filters_rows_(filters_rows),
+      states_(weights.size()),
+      has_shifted_row_(weights.size()) {
   for (const auto& [contig, contig_matches] : matches.get_matches()) {
     for (std::span<const VariantMatch> remaining = contig_matches; !remaining.empty();)
-      check_position(take_run(remaining, &VariantMatch::position), filters_rows);
+      check_position(take_run(remaining, &VariantMatch::position));
   }
   for (const uint32_t entry_index : matches.ambiguous_entries)
     refuse_entry(entry_index, EntryState::kAmbiguous);
@@ -79,13 +84,14 @@ void EntryScorer::refuse_entry(uint32_t entry_index, EntryState state) {
   has_refused_entry_ = true;
 }
 
-void EntryScorer::check_position(std::span<const VariantMatch> matches, bool filters_rows) {
+void EntryScorer::check_position(std::span<const VariantMatch> matches) {
   std::map<std::pair<uint64_t, bool>, uint32_t> effect_entries;
   for (const VariantMatch& match : matches) {
-    if (filters_rows && states_[match.entry_index] != EntryState::kUnmatched)
+    if (match.role == MatchRole::kSibling) continue;
+    if (match.role == MatchRole::kShifted) has_shifted_row_[match.entry_index] = true;
+    if (filters_rows_ && states_[match.entry_index] != EntryState::kUnmatched)
       refuse_entry(match.entry_index, EntryState::kAmbiguous);
     states_[match.entry_index] = std::max(states_[match.entry_index], EntryState::kMatched);
-    if (match.role == MatchRole::kSibling) continue;
     const auto [effect, is_new] =
         effect_entries.try_emplace({match.allele_hash, match.is_swapped}, match.entry_index);
     if (is_new) continue;
@@ -94,8 +100,10 @@ void EntryScorer::check_position(std::span<const VariantMatch> matches, bool fil
   }
 }
 
-std::vector<RowWeights> EntryScorer::score_rows(const MatrixPlan& plan, const RowBlock& block,
-                                                std::span<const AlleleRow> rows) {
+Result<std::vector<RowWeights>> EntryScorer::score_rows(const MatrixPlan& plan,
+                                                        const RowBlock& block,
+                                                        std::span<const AlleleRow> rows,
+                                                        const RowFilter& filter_rows) {
   const proto::Contig& contig = plan.contigs[block.contig_index];
   std::vector<EntryRow> entry_rows;
   for (uint32_t index = 0; index < rows.size(); ++index) {
@@ -109,7 +117,11 @@ std::vector<RowWeights> EntryScorer::score_rows(const MatrixPlan& plan, const Ro
     }
   }
   std::ranges::sort(entry_rows);
-  std::vector<RowWeights> row_weights(rows.size());
+  // The filter judges an entry by its own row, so it must not act on the rows of its siblings.
+  const bool is_filtered =
+      filters_rows_ && std::ranges::count(entry_rows, MatchRole::kSibling, &EntryRow::role) > 0;
+  if (is_filtered) FIDELIS_TRY(filter_entries(rows, filter_rows, entry_rows));
+  std::vector<RowWeights> row_weights(rows.size(), {.is_filtered = is_filtered});
   const uint32_t ploidy = get_scored_ploidy(contig, plan);
   std::vector<EntryRow> scored_rows;
   for (std::span<const EntryRow> remaining = entry_rows; !remaining.empty();) {
@@ -119,6 +131,57 @@ std::vector<RowWeights> EntryScorer::score_rows(const MatrixPlan& plan, const Ro
   }
   count_calls(std::move(scored_rows), rows, ploidy, plan.batches.size(), row_weights);
   return row_weights;
+}
+
+Status EntryScorer::filter_entries(std::span<const AlleleRow> rows, const RowFilter& filter_rows,
+                                   std::vector<EntryRow>& entry_rows) {
+  // By row index, the index in `own_rows`.
+  std::map<uint32_t, size_t> own_indexes;
+  for (const EntryRow& row : entry_rows) {
+    if (row.role == MatchRole::kOwn) own_indexes.try_emplace(row.row_index);
+  }
+  std::vector<AlleleRow> own_rows;
+  for (auto& [row_index, own_index] : own_indexes) {
+    own_index = own_rows.size();
+    own_rows.push_back(rows[row_index]);
+  }
+  const std::vector<bool> verdicts = FIDELIS_TRY(filter_rows(std::move(own_rows)));
+  filtered_row_count_ += std::ranges::count(verdicts, false);
+  const auto is_rejected = [&](const EntryRow& row) {
+    return row.role == MatchRole::kOwn && !verdicts[own_indexes.at(row.row_index)];
+  };
+  std::vector<EntryRow> kept_rows;
+  for (std::span<const EntryRow> remaining = entry_rows; !remaining.empty();) {
+    const std::span<const EntryRow> run = take_run(remaining, &EntryRow::entry_index);
+    // Several own rows are those of an allele that a batch lists twice, which is refused later.
+    if (std::ranges::count(run, MatchRole::kOwn, &EntryRow::role) == 1 &&
+        std::ranges::any_of(run, is_rejected)) {
+      states_[run[0].entry_index] = EntryState::kScored;
+    } else {
+      kept_rows.insert(kept_rows.end(), run.begin(), run.end());
+    }
+  }
+  entry_rows = std::move(kept_rows);
+  return {};
+}
+
+bool EntryScorer::may_join_records(std::span<const EntryRow> entry_rows,
+                                   std::span<const AlleleRow> rows) const {
+  if (!entry_rows[0].is_swapped) return false;
+  // By batch index and site index, the number of the entry's own rows in a record.
+  std::map<std::pair<uint32_t, uint32_t>, ptrdiff_t> row_counts;
+  for (const EntryRow& row : entry_rows) {
+    if (row.role != MatchRole::kOwn) continue;
+    for (const AlleleSource& source : rows[row.row_index].sources)
+      ++row_counts[{source.batch_index, source.site_index}];
+  }
+  const auto get_batch_index = [](const auto& record) { return record.first.first; };
+  if (std::ranges::adjacent_find(row_counts, {}, get_batch_index) == row_counts.end()) return true;
+  // Another batch has them in one record. A shifted row would be subtracted on its own.
+  const auto counts = std::views::values(row_counts);
+  return !has_shifted_row_[entry_rows[0].entry_index] &&
+         std::ranges::max(counts) ==
+             std::ranges::count(entry_rows, MatchRole::kOwn, &EntryRow::role);
 }
 
 bool EntryScorer::score_entry(std::span<const EntryRow> entry_rows, std::span<const AlleleRow> rows,
@@ -140,7 +203,8 @@ bool EntryScorer::score_entry(std::span<const EntryRow> entry_rows, std::span<co
   }
   // The copies of REF are those that no ALT allele takes. So in each batch one row gives the
   // reference score, and the others only subtract. That needs the same samples to be called in all
-  // of them, as they are in one record.
+  // of them, as they are in one record. A batch with several records gets a JointWeight instead.
+  std::map<uint32_t, JointWeight> joint_weights;
   std::vector<const AlleleSource*> first_sources(batch_count);
   std::vector<uint32_t> reference_rows(batch_count, first_row.row_index);
   for (const EntryRow& entry_row : entry_rows) {
@@ -151,15 +215,31 @@ bool EntryScorer::score_entry(std::span<const EntryRow> entry_rows, std::span<co
         first = &source;
         reference_rows[source.batch_index] = entry_row.row_index;
       } else if (!first_row.is_swapped || first->site_index != source.site_index) {
-        refuse_entry(first_row.entry_index, EntryState::kAmbiguous);
-        return false;
+        joint_weights.try_emplace(
+            source.batch_index, JointWeight{source.batch_index, first_row.variant_number, weight});
       }
     }
+  }
+  if (!joint_weights.empty() && !may_join_records(entry_rows, rows)) {
+    refuse_entry(first_row.entry_index, EntryState::kAmbiguous);
+    return false;
+  }
+  for (auto& [batch_index, joint] : joint_weights) {
+    std::map<uint64_t, std::vector<AlleleSource>> sources_by_allele;
+    for (const EntryRow& entry_row : entry_rows) {
+      const AlleleRow& row = rows[entry_row.row_index];
+      for (const AlleleSource& source :
+           std::ranges::equal_range(row.sources, batch_index, {}, &AlleleSource::batch_index))
+        sources_by_allele[row.allele.compute_hash()].push_back(source);
+    }
+    std::ranges::move(std::views::values(sources_by_allele), std::back_inserter(joint.alleles));
+    row_weights[reference_rows[batch_index]].joint_weights.push_back(std::move(joint));
   }
   for (const EntryRow& entry_row : entry_rows) {
     RowWeights& weights = row_weights[entry_row.row_index];
     weights.by_batch.resize(batch_count, weights.common);
     for (size_t index = 0; index < batch_count; ++index) {
+      if (joint_weights.contains(index)) continue;
       const bool is_reference_row =
           entry_row.role != MatchRole::kShifted && reference_rows[index] == entry_row.row_index;
       add_weight(is_reference_row ? weight : RowWeight{.alternate_score = -score},
@@ -196,8 +276,14 @@ void EntryScorer::count_calls(std::vector<EntryRow> entry_rows, std::span<const 
       for (const AlleleSource& source : rows[row.row_index].sources)
         counted_rows[source.batch_index] = row.row_index;
     }
-    for (size_t index = 0; is_counted && index < batch_count; ++index)
-      row_weights[counted_rows[index]].by_batch[index].call_weight = ploidy;
+    for (size_t index = 0; is_counted && index < batch_count; ++index) {
+      RowWeights& weights = row_weights[counted_rows[index]];
+      const auto joint = std::ranges::find_if(weights.joint_weights, [&](const JointWeight& other) {
+        return other.batch_index == index && other.variant_number == variant_rows[0].variant_number;
+      });
+      (joint == weights.joint_weights.end() ? weights.by_batch[index] : joint->weight).call_weight =
+          ploidy;
+    }
   }
 }
 

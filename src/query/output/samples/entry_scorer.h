@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "matrix/variant_matches.h"
-#include "query/output/samples/term_builder.h"
+#include "query/output/samples/sample_sum_scan.h"
 
 namespace fidelis {
 
@@ -40,17 +40,21 @@ class EntryScorer {
   };
 
   /// `weights` is by entry. Both arguments must outlive the scorer. With `filters_rows`, each entry
-  /// needs a single row, since a frequency filter could drop one of several.
+  /// needs a single row besides its siblings, since a frequency filter could drop one of several.
   EntryScorer(std::span<const double> weights, const VariantMatches& matches, bool filters_rows);
 
   /// Takes the blocks in order. It may find further ambiguous entries.
-  std::vector<RowWeights> score_rows(const MatrixPlan& plan, const RowBlock& block,
-                                     std::span<const AlleleRow> rows);
+  /// Errors: those of `filter_rows`.
+  Result<std::vector<RowWeights>> score_rows(const MatrixPlan& plan, const RowBlock& block,
+                                             std::span<const AlleleRow> rows,
+                                             const RowFilter& filter_rows);
 
   const ScoreScale& get_scale() const { return scale_; }
   std::span<const EntryState> get_states() const { return states_; }
   /// Whether an entry is repeated or ambiguous.
   bool has_refused_entry() const { return has_refused_entry_; }
+  /// The rows that score_rows() has omitted for the frequency filter.
+  uint64_t get_filtered_row_count() const { return filtered_row_count_; }
 
  private:
   struct EntryRow {
@@ -64,7 +68,14 @@ class EntryScorer {
   };
 
   void refuse_entry(uint32_t entry_index, EntryState state);
-  void check_position(std::span<const VariantMatch> matches, bool filters_rows);
+  void check_position(std::span<const VariantMatch> matches);
+  /// Removes the entries whose own row fails the frequency filter from the sorted `entry_rows`.
+  Status filter_entries(std::span<const AlleleRow> rows, const RowFilter& filter_rows,
+                        std::vector<EntryRow>& entry_rows);
+  /// Whether the rows of one entry are the alleles of one variant, although a batch has them in
+  /// several records.
+  bool may_join_records(std::span<const EntryRow> entry_rows,
+                        std::span<const AlleleRow> rows) const;
   /// `entry_rows` are those of one entry. Returns whether it is scored. Counts no call.
   bool score_entry(std::span<const EntryRow> entry_rows, std::span<const AlleleRow> rows,
                    uint32_t ploidy, size_t batch_count, std::span<RowWeights> row_weights);
@@ -75,7 +86,11 @@ class EntryScorer {
   const std::span<const double> weights_;
   const VariantMatches& matches_;
   const ScoreScale scale_;
+  const bool filters_rows_;
   std::vector<EntryState> states_;
+  /// By entry, whether it has a row of MatchRole::kShifted.
+  std::vector<bool> has_shifted_row_;
+  uint64_t filtered_row_count_ = 0;
   bool has_refused_entry_ = false;
 };
 

@@ -76,7 +76,9 @@ class SumPipeline {
 
   Status add_alleles(BlockAlleles alleles) {
     const std::vector<RowWeights> weights =
-        options_.score_rows ? FIDELIS_TRY(options_.score_rows(plan_, *alleles.block, alleles.rows))
+        options_.score_rows ? FIDELIS_TRY(options_.score_rows(
+                                  plan_, *alleles.block, alleles.rows,
+                                  std::bind_front(&SumPipeline::filter_rows, this, alleles.block)))
                             : weigh_counted_rows(alleles.rows);
     // The rows keep their block.
     const uint64_t row_site_bytes =
@@ -125,33 +127,52 @@ class SumPipeline {
         });
   }
 
-  /// Flags the singletons, and omits the rows that fail the frequency filter. The count also
-  /// refuses a mask that cannot be applied.
-  Status apply_allele_counts(std::span<WeightedRows> parts) {
-    std::vector<BlockAlleles> alleles;
-    std::vector<RowWeight*> weights;
-    for (WeightedRows& part : parts) {
-      alleles.push_back(part.alleles);
-      for (RowWeights& row_weights : part.weights) weights.push_back(&row_weights.common);
-    }
+  /// Visits the counts of the rows in order. The count also refuses a mask that cannot be applied.
+  Status count_rows(std::vector<BlockAlleles> alleles,
+                    const std::function<Status(const AlleleCount&)>& visit_count) {
     std::vector<AlleleGroup> groups = FIDELIS_TRY(
         AlleleGroup::count_alleles(plan_, snapshot_, no_groups_, *counter_,
                                    {.counts_absent_samples = options_.matrix.depends_on_calls(),
                                     .max_query_bytes = max_group_bytes_},
                                    std::move(alleles)));
-    auto next_weight = weights.begin();
     for (AlleleGroup& group : groups) {
       while (group.has_alleles()) {
         group.advance_allele();
-        const AlleleCount count = group.take_total_count();
-        RowWeight& weight = **next_weight++;
-        if (count.tally.heterozygous_count + count.tally.homozygous_count == 1)
-          weight.allele_flags |= kSingletonFlag;
-        if (!FIDELIS_TRY(passes_frequency_filter(plan_, count.get_row_frequency())))
-          weight.call_weight = 0;
+        FIDELIS_TRY(visit_count(group.take_total_count()));
       }
     }
     return {};
+  }
+
+  /// A RowFilter for `block`.
+  Result<std::vector<bool>> filter_rows(const std::shared_ptr<const RowBlock>& block,
+                                        std::vector<AlleleRow> rows) {
+    std::vector<bool> verdicts;
+    FIDELIS_TRY(count_rows({{block, std::move(rows)}}, [&](const AlleleCount& count) -> Status {
+      verdicts.push_back(FIDELIS_TRY(passes_frequency_filter(plan_, count.get_row_frequency())));
+      return {};
+    }));
+    return verdicts;
+  }
+
+  /// Flags the singletons, and omits the rows that fail the frequency filter.
+  Status apply_allele_counts(std::span<WeightedRows> parts) {
+    std::vector<BlockAlleles> alleles;
+    std::vector<RowWeights*> weights;
+    for (WeightedRows& part : parts) {
+      alleles.push_back(part.alleles);
+      for (RowWeights& row_weights : part.weights) weights.push_back(&row_weights);
+    }
+    auto next_weights = weights.begin();
+    return count_rows(std::move(alleles), [&](const AlleleCount& count) -> Status {
+      RowWeights& row_weights = **next_weights++;
+      if (count.tally.heterozygous_count + count.tally.homozygous_count == 1)
+        row_weights.common.allele_flags |= kSingletonFlag;
+      if (!row_weights.is_filtered &&
+          !FIDELIS_TRY(passes_frequency_filter(plan_, count.get_row_frequency())))
+        row_weights.common.call_weight = 0;
+      return {};
+    });
   }
 
   /// Returns the number of rows that it has summed.

@@ -10,10 +10,14 @@
 
 namespace fidelis {
 
+/// Returns whether each of some rows of the current block passes the frequency filter. Blocks.
+using RowFilter = std::function<Result<std::vector<bool>>(std::vector<AlleleRow> rows)>;
+
 /// Returns the weights of each of `rows`, which are those of `block`. It is called for the blocks
 /// in order, on the thread of the query.
 using RowScorer = std::function<Result<std::vector<RowWeights>>(
-    const MatrixPlan& plan, const RowBlock& block, std::span<const AlleleRow> rows)>;
+    const MatrixPlan& plan, const RowBlock& block, std::span<const AlleleRow> rows,
+    const RowFilter& filter_rows)>;
 
 /// The sums of the selected samples.
 class SampleSumTable {

@@ -72,14 +72,17 @@ Result<ScoreTable> score_request(ScanClient& client, ScanRequest request,
   FIDELIS_TRY(check_refused_entries(scorer, *query));
   uint64_t row_count = 0;
   options.score_rows = [&](const MatrixPlan& plan, const RowBlock& block,
-                           std::span<const AlleleRow> rows) -> Result<std::vector<RowWeights>> {
-    std::vector<RowWeights> weights = scorer.score_rows(plan, block, rows);
+                           std::span<const AlleleRow> rows,
+                           const RowFilter& filter_rows) -> Result<std::vector<RowWeights>> {
+    std::vector<RowWeights> weights =
+        FIDELIS_TRY(scorer.score_rows(plan, block, rows, filter_rows));
     FIDELIS_TRY(check_refused_entries(scorer, *query));
     row_count += std::ranges::count_if(weights, &RowWeights::is_summed);
     return weights;
   };
   SampleSumTable sums = FIDELIS_TRY(sum_samples(client, std::move(request), options));
-  log_skipped_entries(scorer, query->list, row_count - sums.stats.allele_count);
+  log_skipped_entries(scorer, query->list,
+                      scorer.get_filtered_row_count() + row_count - sums.stats.allele_count);
   return ScoreTable{
       std::move(sums), scorer.get_scale(), entry_weights.size(),
       static_cast<uint64_t>(std::ranges::count(scorer.get_states(), EntryState::kScored))};

@@ -18,6 +18,7 @@ void TermBuilder::add_row(const AlleleRow& row, const RowWeights& weights) {
                                                 allele_index, weights.get_weight(batch_index)});
     term_bytes_ += 2 * sizeof(ListedTerm);
   }
+  for (const JointWeight& joint : weights.joint_weights) add_joint_term(joint);
   if (row.sources.size() == plan_.batches.size() && !resolver_->resolves_sources()) return;
   resolver_->start_row(row.sources, &row.allele);
   plan_.visit_absent_batches(row.sources, [&](uint32_t batch_index) {
@@ -26,8 +27,27 @@ void TermBuilder::add_row(const AlleleRow& row, const RowWeights& weights) {
       add_derivation(batch_index, weights.get_weight(batch_index));
   });
   for (const AlleleSource& source : row.sources) {
-    if (resolver_->resolve_source(source.batch_index, source.site_index) == Absence::kInsideBlocks)
-      add_derivation(source.batch_index, weights.get_weight(source.batch_index));
+    if (resolver_->resolve_source(source.batch_index, source.site_index) != Absence::kInsideBlocks)
+      continue;
+    RowWeight weight = weights.get_weight(source.batch_index);
+    for (const JointWeight& joint : weights.joint_weights) {
+      if (joint.batch_index == source.batch_index) weight.add_reference_weight(joint.weight);
+    }
+    add_derivation(source.batch_index, weight);
+  }
+}
+
+void TermBuilder::add_joint_term(const JointWeight& joint) {
+  if (plan_.batches[joint.batch_index].sample_count == 0) return;
+  JointTerm& term = terms_[joint.batch_index].joint_terms.emplace_back();
+  term.weight = joint.weight;
+  term_bytes_ += 2 * (sizeof(JointTerm) + sizeof(Derivation));
+  for (const std::vector<AlleleSource>& sources : joint.alleles) {
+    std::vector<JointTerm::Source>& added = term.alleles.emplace_back();
+    for (const auto [batch_index, site_index, allele_index] : sources) {
+      added.push_back({queries_.request_site(batch_index, site_index), allele_index});
+      term_bytes_ += 2 * (sizeof(JointTerm) + sizeof(Evidence));
+    }
   }
 }
 

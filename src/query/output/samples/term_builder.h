@@ -9,6 +9,15 @@
 
 namespace fidelis {
 
+/// A JointTerm, with the records of a block.
+struct JointWeight {
+  uint32_t batch_index = 0;
+  /// As in VariantMatch.
+  uint16_t variant_number = 0;
+  RowWeight weight;
+  std::vector<std::vector<AlleleSource>> alleles;
+};
+
 /// What the calls of one split row add to the sums.
 struct RowWeights {
   bool is_summed() const { return common.call_weight > 0; }
@@ -19,6 +28,10 @@ struct RowWeights {
   RowWeight common;
   /// Unless it is empty, it replaces `common` in the sums.
   std::vector<RowWeight> by_batch;
+  /// Each is of a batch that lists the row.
+  std::vector<JointWeight> joint_weights;
+  /// Whether the frequency filter has already been applied to the weights.
+  bool is_filtered = false;
 };
 
 /// Turns consecutive split rows into the terms of each batch. Not thread-safe.
@@ -43,6 +56,7 @@ class TermBuilder {
     RowWeight weight;
   };
 
+  void add_joint_term(const JointWeight& joint);
   /// Adds the resolver's current derivation.
   void add_derivation(uint32_t batch_index, const RowWeight& weight);
 
