@@ -1,18 +1,13 @@
-# W204: pgen of omitted batch has no warning
+# W204: a PGEN has no warning for an omitted batch
 
-Status: open.
+Status: fixed.
 
-- **Found by** a model that tested the part `cells`.
-- **Symptom.** A PGEN gives no warning where `-f` leaves a batch out for an overlapping record.
-- **Fix.** None has been tried yet.
+- **Found by** a model that tested the derived cells.
+- **Symptom.** A PGEN gave no warning where `-f` left a batch out for an overlapping record, although `count` has no AF there.
+- **Cause.** `check_pgen_row()` tested only for a batch outside its callable regions.
+- **Fix.** It warns for every cause of an undefined AF: also for carriers of an overlapping allele, unknown ploidies and untested alleles.
+- **Cost.** A PGEN with `--no-info` also evaluates the derivations that find omitted carriers.
 
-## The report
+Tests:
 
-Its causes come from reading the code.
-
-- **Promise:** OUT12. **Script:** `pgen_of_omitted_batch_has_no_warning.py`.
-- **Trigger:** `-f PASS` beside a filtered overlapping record. **Cause:** `check_pgen_row` tests only `has_uncallable_batch`.
-
-**Test,** which runs `tests/reproducers/cells/pgen_of_omitted_batch_has_no_warning.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_pgen_ploidy.py::test_row_without_a_frequency_gets_a_warning`

@@ -38,6 +38,13 @@ std::array<uint32_t, 2> count_allele_pair(ByteSpan codes, size_t allele_index) {
   });
 }
 
+bool is_complete_call(std::span<const ListedCode> cell, uint32_t allele_count) {
+  cell = trim_listed_cell(cell);
+  return !cell.empty() && std::ranges::all_of(cell, [&](const ListedCode& value) {
+    return static_cast<uint32_t>(decode_allele(value.code)) < allele_count;
+  });
+}
+
 }  // namespace
 
 void internal::add_many_calls(const TypedValue& codes, std::span<uint32_t> counts) {
@@ -88,12 +95,38 @@ uint32_t count_complete_calls(const TypedValue& codes, uint32_t allele_count) {
 uint32_t count_complete_calls(const PackedRow& row, uint32_t allele_count) {
   const WordTally tally = tally_words(row.words);
   uint32_t sample_count = tally.diploid_count + tally.haploid_count;
-  const auto is_called = [&](const ListedCode& value) {
-    return static_cast<uint32_t>(decode_allele(value.code)) < allele_count;
-  };
+  for (std::span<const ListedCode> codes = row.listed_codes; !codes.empty();)
+    sample_count += is_complete_call(take_listed_cell(codes), allele_count) ? 1 : 0;
+  return sample_count;
+}
+
+uint32_t count_complete_calls(const TypedValue& codes, uint32_t allele_count,
+                              std::span<const uint32_t> sample_indexes) {
+  const size_t cell_size = codes.shape.get_cell_size();
+  uint32_t sample_count = 0;
+  for (const uint32_t index : sample_indexes) {
+    sample_count += count_complete_calls(
+        TypedValue{codes.shape, codes.data.subspan(index * cell_size, cell_size)}, allele_count);
+  }
+  return sample_count;
+}
+
+uint32_t count_complete_calls(const PackedRow& row, uint32_t allele_count,
+                              std::span<const uint32_t> sample_indexes) {
+  if (row.words.empty()) return 0;
+  uint32_t sample_count = 0;
+  size_t word_index = 0;
+  uint32_t first_sample_index = 0;
+  for (const uint32_t index : sample_indexes) {
+    while (index >= first_sample_index + row.word_sample_counts[word_index])
+      first_sample_index += row.word_sample_counts[word_index++];
+    sample_count += (row.words[word_index].get_called() >> (index - first_sample_index)) & 1;
+  }
   for (std::span<const ListedCode> codes = row.listed_codes; !codes.empty();) {
-    const std::span<const ListedCode> cell = trim_listed_cell(take_listed_cell(codes));
-    sample_count += !cell.empty() && std::ranges::all_of(cell, is_called) ? 1 : 0;
+    const std::span<const ListedCode> cell = take_listed_cell(codes);
+    if (is_complete_call(cell, allele_count) &&
+        std::ranges::binary_search(sample_indexes, cell[0].sample_index))
+      ++sample_count;
   }
   return sample_count;
 }

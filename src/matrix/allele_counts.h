@@ -24,6 +24,7 @@ struct SiteTally {
     called_allele_count += other.called_allele_count;
     partial_call_count += other.partial_call_count;
   }
+  uint32_t count_complete_calls() const { return called_sample_count - partial_call_count; }
   bool operator==(const SiteTally&) const = default;
 };
 
@@ -56,6 +57,11 @@ inline std::span<const ListedCode> trim_listed_cell(std::span<const ListedCode> 
 /// Return the number of calls without a missing allele, in a record of `allele_count` alleles.
 uint32_t count_complete_calls(const TypedValue& codes, uint32_t allele_count);
 uint32_t count_complete_calls(const PackedRow& row, uint32_t allele_count);
+/// The same for the ascending `sample_indexes`.
+uint32_t count_complete_calls(const TypedValue& codes, uint32_t allele_count,
+                              std::span<const uint32_t> sample_indexes);
+uint32_t count_complete_calls(const PackedRow& row, uint32_t allele_count,
+                              std::span<const uint32_t> sample_indexes);
 
 /// Returns AF, or nothing when AN is 0.
 inline std::optional<double> compute_allele_frequency(uint32_t copy_count,

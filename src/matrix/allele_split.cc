@@ -69,6 +69,33 @@ bool has_foreign_variant(const MatrixPlan& plan, const RowBlock& block, const Al
   return false;
 }
 
+/// Returns the rows of the records without an allele that are no reference block. The records of
+/// one position share a row, whatever their REF and ALT, unless they are of one batch.
+std::vector<AlleleRow> join_monomorphic_records(const MatrixPlan& plan, const RowBlock& block) {
+  std::vector<AlleleRow> rows;
+  const auto add_record = [&](uint32_t batch_index, uint32_t site_index) {
+    const Record record = plan.get_record(block, batch_index, site_index);
+    if (record.has_specified_allele() || plan.batches[batch_index].is_reference_block(record))
+      return;
+    const int64_t position = record.get_position();
+    const auto find_sources = [&](const AlleleRow& row) {
+      return std::ranges::equal_range(row.sources, batch_index, {}, &AlleleSource::batch_index);
+    };
+    auto row = rows.end();
+    while (row != rows.begin() && (row - 1)->allele.position == position) --row;
+    while (row != rows.end() && !find_sources(*row).empty()) ++row;
+    if (row == rows.end()) {
+      row = rows.insert(
+          row, {{.position = position, .end = position, .kind = AlleleKind::kUnspecified}});
+    }
+    row->allele.end = std::max(row->allele.end, record.get_reference_end());
+    row->sources.insert(find_sources(*row).begin(), {batch_index, site_index});
+  };
+  for (uint32_t row_index = 0; row_index < block.row_count; ++row_index)
+    plan.visit_records(block, row_index, add_record);
+  return rows;
+}
+
 }  // namespace
 
 std::vector<AlleleRow> split_alleles(const MatrixPlan& plan, const RowBlock& block) {
@@ -104,18 +131,8 @@ void add_monomorphic_rows(const MatrixPlan& plan, const RowBlock& block,
                           std::vector<AlleleRow>& rows) {
   std::vector<AlleleRow> added_rows;
   const auto get_position = [](const AlleleRow& row) { return row.allele.position; };
-  for (uint32_t row_index = 0; row_index < block.row_count; ++row_index) {
-    AlleleRow row;
-    plan.visit_records(block, row_index, [&](uint32_t batch_index, uint32_t site_index) {
-      const Record record = plan.get_record(block, batch_index, site_index);
-      if (record.has_specified_allele() || plan.batches[batch_index].is_reference_block(record))
-        return;
-      row.sources.push_back({batch_index, site_index});
-      row.allele = {.position = record.get_position(),
-                    .end = record.get_reference_end(),
-                    .kind = AlleleKind::kUnspecified};
-    });
-    if (row.sources.empty() || !block.owns_position(row.allele.position) ||
+  for (AlleleRow& row : join_monomorphic_records(plan, block)) {
+    if (!block.owns_position(row.allele.position) ||
         !plan.is_requested(block, {row.allele.position, row.allele.end}))
       continue;
     const auto lacks_batch = [&](const AlleleRow& other) {

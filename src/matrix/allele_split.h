@@ -27,9 +27,9 @@ struct AlleleRow {
 /// duplicates pair up between batches in row order. The block needs its context.
 std::vector<AlleleRow> split_alleles(const MatrixPlan& plan, const RowBlock& block);
 
-/// Adds to that result a row for the requested records without an allele that are no reference
-/// block. Its allele is unspecified, and its sources have `allele_index` 0. A position at which
-/// their batch gets derived cells has no such row, since its calls would count twice.
+/// Adds to that result a row for each requested position with records without an allele that are no
+/// reference block. Its allele is unspecified, and its sources have `allele_index` 0. A position at
+/// which their batch gets derived cells has no such row, since its calls would count twice.
 void add_monomorphic_rows(const MatrixPlan& plan, const RowBlock& block,
                           std::vector<AlleleRow>& rows);
 

@@ -49,8 +49,9 @@ ValueRange take_minimum(ValueRange left, ValueRange right) {
 }
 
 ValueRange measure_missing_fraction(const MatrixPlan& plan, const RowFrequency& row) {
-  const double sample_count =
-      std::max({plan.count_contig_samples(row.contig), row.complete_call_count, 1U});
+  const double sample_count = tests_chromosome_y_samples(plan, row.contig)
+                                  ? plan.count_contig_samples(row.contig)
+                                  : std::max(plan.sample_count, 1U);
   const double missing_count = sample_count - row.complete_call_count;
   // No option joins the rows of an allele that a batch lists twice.
   const double other_row_count =
@@ -156,8 +157,15 @@ RepeatedAllele RepeatedAllele::sum_tallies(std::span<const Tally> tallies) {
   return sum;
 }
 
+bool tests_chromosome_y_samples(const MatrixPlan& plan, std::string_view contig) {
+  if (!plan.frequency_filter.max_missing_fraction) return false;
+  const uint32_t sample_count = plan.count_contig_samples(contig);
+  return sample_count > 0 && sample_count < plan.sample_count;
+}
+
 Result<bool> passes_frequency_filter(const MatrixPlan& plan, const RowFrequency& row) {
   if (!plan.frequency_filter.is_active()) return true;
+  if (!row.has_genotypes) return false;
   const FrequencyOption* undecided_option = nullptr;
   ValueRange undecided_range;
   for (const bool needs_frequency : {false, true}) {

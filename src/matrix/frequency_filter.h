@@ -30,13 +30,20 @@ struct RowFrequency {
   uint32_t copy_count = 0;
   uint32_t called_allele_count = 0;
   AbsentSamples absent_samples;
-  /// The samples whose stored, derived or assumed call has no missing allele.
+  /// The samples whose stored, derived or assumed call has no missing allele. Where
+  /// tests_chromosome_y_samples() holds, only those that have chrY.
   uint32_t complete_call_count = 0;
   /// The least AC; needed only with several ALT alleles.
   std::optional<uint32_t> min_alternate_count;
   /// If it is set, the bounds of AC and AF test these counts instead.
   std::optional<RepeatedAllele> repeated_allele;
+  /// False if no record of the row has genotypes, and no call is derived. It then passes no bound.
+  bool has_genotypes = true;
 };
+
+/// Whether the filter bounds the missing fraction, `contig` is chrY, and some selected samples have
+/// it and others do not. The fraction is then that of SamplePloidies::get_chromosome_y_samples().
+bool tests_chromosome_y_samples(const MatrixPlan& plan, std::string_view contig);
 
 /// Whether `row` passes MatrixPlan::frequency_filter. A row with an AN of 0 fails a bound of AF.
 /// Errors: kFailedPrecondition where no bound rejects the row, and one depends on calls that the

@@ -97,6 +97,7 @@ inline constexpr const char* kUndeclaredBatchWarning =
 
 inline constexpr const char* kBiasedPgenWarning =
     "PLINK 2 computes a biased frequency for some rows, because a batch lists their allele twice, "
-    "or lacks them outside its callable regions; `count` gives those rows no AF";
+    "or lacks them and is missing there, as outside its callable regions or beside an overlapping "
+    "record; `count` gives those rows no AF";
 
 }  // namespace fidelis

@@ -23,7 +23,9 @@ SamplePloidies::SamplePloidies(const proto::Manifest& manifest,
         has_chromosome_y[index] = true;
     }
   }
-  chromosome_y_sample_count_ = std::ranges::count(has_chromosome_y, true);
+  for (uint32_t index = 0; index < has_chromosome_y.size(); ++index) {
+    if (has_chromosome_y[index]) chromosome_y_samples_.push_back(index);
+  }
 }
 
 uint8_t SamplePloidies::find_max_ploidy(const proto::Contig& contig, int64_t position) const {

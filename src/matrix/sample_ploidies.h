@@ -4,6 +4,7 @@
 #include <map>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "proto/manifest.pb.h"
 
@@ -19,14 +20,16 @@ class SamplePloidies {
   uint8_t find_max_ploidy(const proto::Contig& contig, int64_t position) const;
   /// The samples with a known ploidy on chrY, or with haploid calls on chrX. All of them for a
   /// batch without recorded ploidies.
-  uint32_t get_chromosome_y_sample_count() const { return chromosome_y_sample_count_; }
+  /// The result has ascending indexes among the selected samples.
+  const std::vector<uint32_t>& get_chromosome_y_samples() const { return chromosome_y_samples_; }
+  uint32_t get_chromosome_y_sample_count() const { return chromosome_y_samples_.size(); }
 
  private:
   const proto::Manifest* manifest_;
   bool has_samples_;
   /// By contig and start of the zone.
   std::map<std::pair<std::string_view, int64_t>, uint8_t> max_ploidies_;
-  uint32_t chromosome_y_sample_count_ = 0;
+  std::vector<uint32_t> chromosome_y_samples_;
 };
 
 }  // namespace fidelis

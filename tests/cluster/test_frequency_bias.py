@@ -146,14 +146,6 @@ def test_stored_row_of_an_allele_that_a_batch_lists_twice_has_no_partial_frequen
         raise PromiseViolationError(f"{info=}")
 
 
-@pytest.mark.xfail(reason="W159", raises=PromiseViolationError, strict=True)
-def test_stray_call_on_chromosome_y_hides_no_missing_call(batches):
-    records = [f"chrY:{position} A G . . GT 1 0 ." for position in (100, 200, 300)]
-    batches.add_batch([*records, "chrY:400 A G . . GT 1 . 0"], REFERENCE)
-    if rows := batches.count_alleles("-rchrY:400", "--max-missing-fraction=0.1"):
-        raise PromiseViolationError(f"{rows=}")
-
-
 def test_two_estimates_of_a_duplication_have_no_frequency(batches):
     """Regression test for W154."""
     for end in (2000, 2500):

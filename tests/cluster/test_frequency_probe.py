@@ -4,6 +4,7 @@ import json
 import math
 import random
 import re
+from collections import Counter
 
 import pytest
 
@@ -21,6 +22,8 @@ BATCH_OPTIONS = {
     "fixed": ["--unlisted=missing"],
     "blocks": [],
 }
+# Each has its own ALT lists.
+INDEPENDENT_BATCHES = ["independent0", "independent1", "independent2"]
 BASES = "".join(random.Random(0).choices("ACGT", k=CONTIG_LENGTH + 400))
 
 
@@ -96,6 +99,10 @@ def store(start_module_cluster, tmp_path_factory):
         records = draw_records(generator, batch == "blocks", sites_by_allele)
         path = write_literal_batch(directory / f"{batch}.vcf", list_samples(batch), records, KEYS)
         cluster.ingest_batch(batch, path, "--samples-per-tile=64", *options)
+    for batch in INDEPENDENT_BATCHES:
+        records = draw_records(generator, False, {})
+        path = write_literal_batch(directory / f"{batch}.vcf", list_samples(batch), records, KEYS)
+        cluster.ingest_batch(batch, path, "--samples-per-tile=64", "--unlisted=reference")
     cluster.wait_for_chunks()
     return cluster
 
@@ -151,6 +158,44 @@ def test_probed_rows_are_those_of_the_whole_scan(run_view, seed):
             assert any(line.startswith(locus) and ";AF=" not in line for line, _ in passing_lines)
         else:
             assert lines == [line for line, _ in passing_lines]
+
+
+def list_undecided_positions(lines):
+    """Returns CHROM and POS of the rows with AC < 20 that share an allele with another row."""
+    rows = [line.split("\t", 5) for line in lines]
+    row_alleles = [
+        [(row[0], *trim_allele(int(row[1]), row[3], alt)) for alt in row[4].split(",")]
+        for row in rows
+    ]
+    row_counts = Counter(allele for alleles in row_alleles for allele in alleles)
+    return [
+        row[:2]
+        for line, row, alleles in zip(lines, rows, row_alleles, strict=True)
+        if read_counts(line)[0] < 20 and any(row_counts[allele] > 1 for allele in alleles)
+    ]
+
+
+@pytest.mark.parametrize("row_form", [[], ["--split-alleles"], ["--merge-alleles"]])
+def test_probe_of_batches_with_different_alternate_lists(run_view, tmp_path, row_form):
+    options = [*row_form, f"--batch={','.join(INDEPENDENT_BATCHES)}"]
+    if row_form != ["--split-alleles"]:
+        positions = list_undecided_positions(run_view(*options)[0])
+        with pytest.raises(RuntimeError, match="its calls in another row"):
+            run_view(*options, "--min-ac=20")
+        loci = {(name, index) for name in ("chr1", "chr2") for index in range(1, CONTIG_LENGTH)}
+        for row in (line.split("\t", 4) for line in run_view("-G", options[-1])[0]):
+            if row[:2] in positions:
+                loci -= {(row[0], int(row[1]) + offset) for offset in range(len(row[3]))}
+        regions_path = tmp_path / "regions.bed"
+        regions_path.write_text(
+            "".join(f"{name}\t{end - 1}\t{end}\n" for name, end in sorted(loci))
+        )
+        options += ["-R", regions_path]
+    all_lines, all_stats = run_view(*options)
+    lines, stats = run_view(*options, "--min-ac=20")
+    assert lines == [line for line in all_lines if read_counts(line)[0] >= 20]
+    assert len(lines) > 20
+    assert stats["cell_count"] < all_stats["cell_count"] / 2
 
 
 def test_rows_after_the_end_of_a_probe_are_read(run_view):

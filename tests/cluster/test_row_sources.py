@@ -100,6 +100,18 @@ def test_per_sample_counts_include_monomorphic_records(batches):
     assert batches.run_query("count", "--per-sample")[0][1][1:3] == ["3", "0"]
 
 
+def test_monomorphic_records_of_one_position_are_one_row(batches):
+    """Regression test for W161."""
+    keys = [*COMMON_KEYS, "FORMAT DP 1 Integer"]
+    for site, cell in (("C .", "0/0:10"), ("C <NON_REF>", "./.:20"), ("CAT .", "0/0:30")):
+        batches.add_batch([f"200 {site} . . GT:DP {cell}"], keys=keys)
+    batches.add_batch(["100 A G . . GT 0/1"], REFERENCE)
+    for regions in ("chr1:200", "chr1:101-", "chr1:202"):
+        rows = batches.run_query("count", "--per-sample", "-r", regions)[0]
+        counts = [f"{row[1]} {row[2]} {row[-1]}" for row in rows]
+        assert counts == ["1 0 10.00", "0 1 20.00", "1 0 30.00", "1 0 ."]
+
+
 def test_withdrawal_keeps_the_local_alleles(batches):
     """Regression test for W118."""
     keys = [*COMMON_KEYS, "FORMAT LAD LR Integer", "FORMAT LAA . Integer"]

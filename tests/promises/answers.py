@@ -1,5 +1,6 @@
 """Computes the answer that the documents promise for a query."""
 
+import itertools
 import math
 from collections import Counter
 from collections.abc import Iterator
@@ -25,8 +26,9 @@ from promises.tables import (
 class RowCells:
     """A row's cells by sample name, in the order of batch and input, and their tallies."""
 
-    def __init__(self, row: MatrixRow, cells: dict[str, Cell], contig_sample_count: int) -> None:
-        self.contig_sample_count = contig_sample_count
+    def __init__(self, row: MatrixRow, cells: dict[str, Cell], contig_samples: list[str]) -> None:
+        """`contig_samples` are the names of those that have the row's contig."""
+        self.contig_samples = contig_samples
         self.row, self.cells = row, cells
         self.identity = f"{row.span.contig} {row.span.start} {row.ref} {','.join(row.alts)}"
         self.call_counts = Counter((origin, fields["GT"]) for origin, fields in cells.values())
@@ -50,9 +52,9 @@ class RowCells:
     def list_possible_values(self, name: str, *, is_minor: bool) -> list[float]:
         """Returns the two ends of the value's range, or nothing for an AF without AN."""
         if name == "max-missing-fraction":
-            complete_count = sum(n for (_, call), n in self.call_counts.items() if "." not in call)
-            total = max(self.contig_sample_count, complete_count, 1)
-            missing_count = total - complete_count
+            tested_samples = self.contig_samples or list(self.cells)
+            total = len(tested_samples)
+            missing_count = sum("." in self.cells[sample][1]["GT"] for sample in tested_samples)
             return [missing_count / total, max(0, missing_count - self.other_row_count) / total]
         copy_count = sum(self.alt_counts)
         if name.endswith("-ac") and not is_minor:
@@ -125,13 +127,15 @@ def list_sample_names(selection: Selection) -> list[str]:
 
 def compute_row_cells(row: MatrixRow, query: Query, selection: Selection) -> RowCells:
     cells = [c for index, part in enumerate(selection) for c in list_cells(row, index, part, query)]
-    contig_sample_count = sum(
+    has_contig = [
         part.batch.get_ploidy(row.span.contig, index) is not None
         for part in selection
         for index in part.sample_indexes
-    )
+    ]
     names = list_sample_names(selection)
-    return RowCells(row, dict(zip(names, cells, strict=True)), contig_sample_count)
+    return RowCells(
+        row, dict(zip(names, cells, strict=True)), list(itertools.compress(names, has_contig))
+    )
 
 
 def list_refusal_texts(query: Query, selection: Selection) -> Iterator[str]:

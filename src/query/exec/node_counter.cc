@@ -81,8 +81,7 @@ void add_derived_tallies(const CountTask& task, const TileSamples& samples,
 }  // namespace
 
 NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
-                         const ScanSnapshot& snapshot, bool lists_carriers,
-                         const CountedGroups& groups)
+                         const ScanSnapshot& snapshot, bool lists_carriers)
     : snapshot_(snapshot),
       lists_carriers_(lists_carriers),
       max_pending_bytes_(
@@ -94,16 +93,22 @@ NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
     // A query that needs them was refused when its scan was opened.
     omit_unavailable_local_fields(request, *batch.manifest, fields);
     batches_.push_back({fields, fields.list_field_ids(), list_tile_samples(batch)});
-    BatchTiles& tiles = batches_.back();
-    if (groups.names.empty() || !tiles.samples) continue;
-    tiles.groups = groups.batches[batches_.size() - 1];
-    for (const TileSamples& tile : *tiles.samples) {
-      tally_limit_.merge_limit(
-          {slice_groups(tiles.groups, tile.first_output_sample, tile.sample_indexes.size()).samples,
-           lists_carriers});
-    }
   }
   if (request.traffic_class == proto::TRAFFIC_CLASS_MAINTENANCE) skip_unreadable_calls();
+}
+
+GroupTallyLimit NodeCounter::find_tally_limit(const CountedGroups& groups) const {
+  GroupTallyLimit limit;
+  for (size_t index = 0; index < batches_.size() && !groups.names.empty(); ++index) {
+    if (!batches_[index].samples) continue;
+    for (const TileSamples& tile : *batches_[index].samples) {
+      limit.merge_limit(
+          {slice_groups(groups.batches[index], tile.first_output_sample, tile.sample_indexes.size())
+               .samples,
+           lists_carriers_});
+    }
+  }
+  return limit;
 }
 
 void NodeCounter::set_call_fields(size_t batch_index, const CallFields& fields) {
@@ -115,12 +120,12 @@ void NodeCounter::skip_unreadable_calls() {
   for (BatchTiles& tiles : batches_) tiles.fields.skips_unreadable_calls = true;
 }
 
-BatchCounts NodeCounter::make_zero_counts(size_t batch_index, const BatchQuery& query) const {
+BatchCounts NodeCounter::make_zero_counts(const BatchQuery& query, size_t group_count) const {
   std::vector<uint16_t> allele_counts(query.sites.size());
   std::ranges::transform(query.sites, allele_counts.begin(), &CountedSite::allele_count);
   BatchCounts counts{GenotypeCounts(allele_counts, lists_carriers_),
                      std::vector<SiteTally>(query.derivations.size())};
-  counts.groups = std::vector(batches_[batch_index].groups.size(), counts);
+  counts.groups = std::vector(group_count, counts);
   return counts;
 }
 
@@ -130,7 +135,7 @@ Result<std::vector<ChunkCounts>> NodeCounter::count_chunks(std::span<const Batch
   std::vector<size_t> batch_indexes;
   for (size_t index = 0; index < queries.size() && !lists_carriers_; ++index) {
     const ScanBatch& batch = snapshot_.batches[index];
-    if (!batches_[index].groups.empty() || !can_read_counts_chunks(batch, batches_[index].fields))
+    if (!counts[index].groups.empty() || !can_read_counts_chunks(batch, batches_[index].fields))
       continue;
     chunks[index].start_reads(executor_, batch, index);
     batch_indexes.push_back(index);
@@ -146,9 +151,16 @@ Result<std::vector<ChunkCounts>> NodeCounter::count_chunks(std::span<const Batch
   return chunks;
 }
 
-Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const BatchQuery> queries) {
+Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const BatchQuery> queries,
+                                                            const CountedGroups& groups) {
+  const size_t group_count = groups.names.size();
+  const GroupTallyLimit tally_limit = find_tally_limit(groups);
+  const SampleSubsets no_groups;
+  const auto get_groups = [&](size_t batch_index) -> const SampleSubsets& {
+    return group_count == 0 ? no_groups : groups.batches[batch_index];
+  };
   std::vector<BatchCounts> counts;
-  for (const BatchQuery& query : queries) counts.push_back(make_zero_counts(counts.size(), query));
+  for (const BatchQuery& query : queries) counts.push_back(make_zero_counts(query, group_count));
   const std::vector<ChunkCounts> chunks = FIDELIS_TRY(count_chunks(queries, counts));
   // By batch, the tiles' part of the counts that chunks have contributed to.
   std::map<size_t, BatchCounts> remainders;
@@ -160,18 +172,19 @@ Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const Batc
   for (size_t batch_index = 0; batch_index < queries.size(); ++batch_index) {
     const BatchQuery& query = chunks[batch_index].get_remainder();
     if (chunks[batch_index].has_counts())
-      remainders.emplace(batch_index, make_zero_counts(batch_index, query));
+      remainders.emplace(batch_index, make_zero_counts(query, group_count));
     const BatchTiles& tiles = batches_[batch_index];
     if (!tiles.samples) return tiles.samples.get_error();
     if (!tiles.fields.has_genotypes()) continue;
-    tasks[batch_index] = divide_query(query, tally_limit_);
+    tasks[batch_index] = divide_query(query, tally_limit);
     for (const CountTask& task : tasks[batch_index].tile_tasks) {
-      FIDELIS_TRY(submit_count_tasks(batch_index, task, get_tile_counts(batch_index), stream));
+      FIDELIS_TRY(submit_count_tasks(batch_index, task, get_groups(batch_index),
+                                     get_tile_counts(batch_index), stream));
     }
   }
   for (size_t batch_index = 0; batch_index < queries.size(); ++batch_index) {
     FIDELIS_TRY(count_spanning_task(batch_index, tasks[batch_index].spanning_task,
-                                    get_tile_counts(batch_index)));
+                                    get_groups(batch_index), get_tile_counts(batch_index)));
   }
   FIDELIS_TRY(stream.merge_results());
   for (const auto& [batch_index, remainder] : remainders)
@@ -193,7 +206,8 @@ CountStats NodeCounter::finish_counting() {
 }
 
 Status NodeCounter::submit_count_tasks(size_t batch_index, const CountTask& task,
-                                       BatchCounts& counts, TileTaskStream& stream) {
+                                       const SampleSubsets& batch_groups, BatchCounts& counts,
+                                       TileTaskStream& stream) {
   const BatchTiles& tiles = batches_[batch_index];
   const GroupSites& group_sites = task.site_groups[0];
   const auto site_count = static_cast<uint32_t>(group_sites.site_indexes.size());
@@ -209,7 +223,7 @@ Status NodeCounter::submit_count_tasks(size_t batch_index, const CountTask& task
     proto::TileTask tile_task = common_task;
     encode_ploidies(reference_calls, samples.first_output_sample, sample_count,
                     *tile_task.mutable_counts());
-    const TileGroups groups = slice_groups(tiles.groups, samples.first_output_sample, sample_count);
+    const TileGroups groups = slice_groups(batch_groups, samples.first_output_sample, sample_count);
     encode_groups(groups.samples, *tile_task.mutable_counts());
     CountedTile tile = make_counted_tile(
         {group_sites.first_output_index, site_count, samples.first_output_sample, sample_count},
@@ -233,12 +247,12 @@ Status NodeCounter::submit_count_tasks(size_t batch_index, const CountTask& task
 }
 
 Status NodeCounter::count_spanning_task(size_t batch_index, const CountTask& task,
-                                        BatchCounts& counts) {
+                                        const SampleSubsets& batch_groups, BatchCounts& counts) {
   const BatchTiles& tiles = batches_[batch_index];
   boundary_bytes_ += FIDELIS_TRY(visit_spanning_evidence(
       executor_, TileTaskStream(thread_pool_, max_pending_bytes_), batch_index, *tiles.samples,
       tiles.fields, task, [&](const TileSamples& samples, DerivationCounter& counter) {
-        add_derived_tallies(task, samples, tiles.groups, counter, counts);
+        add_derived_tallies(task, samples, batch_groups, counter, counts);
       }));
   return {};
 }

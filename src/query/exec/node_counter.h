@@ -20,13 +20,15 @@ class NodeCounter {
   /// `snapshot` is that of `request`, and lists the tile slots.
   /// The first three arguments must outlive the counter.
   NodeCounter(ScanClient& scan_client, const ScanRequest& request, const ScanSnapshot& snapshot,
-              bool lists_carriers, const CountedGroups& groups = {});
+              bool lists_carriers);
 
-  /// Returns the most rows that one count_batches() may have derivations for.
-  uint64_t get_max_row_count() const { return tally_limit_.get_max_row_count(); }
+  /// Returns a limit that holds for every tile. Its get_max_row_count() is the most rows that one
+  /// count_batches() of `groups` may have derivations for.
+  GroupTallyLimit find_tally_limit(const CountedGroups& groups) const;
 
   /// Takes and returns one element per batch. Blocks.
-  Result<std::vector<BatchCounts>> count_batches(std::span<const BatchQuery> queries);
+  Result<std::vector<BatchCounts>> count_batches(std::span<const BatchQuery> queries,
+                                                 const CountedGroups& groups = {});
 
   /// Call it after the last count_batches().
   CountStats finish_counting();
@@ -43,18 +45,19 @@ class NodeCounter {
     CallFields fields;
     std::vector<FieldId> field_ids;
     Result<std::vector<TileSamples>> samples;
-    SampleSubsets groups;
   };
 
-  BatchCounts make_zero_counts(size_t batch_index, const BatchQuery& query) const;
+  BatchCounts make_zero_counts(const BatchQuery& query, size_t group_count) const;
   /// Sets what counts chunks can of `counts`. All three have one element per batch.
   Result<std::vector<ChunkCounts>> count_chunks(std::span<const BatchQuery> queries,
                                                 std::span<BatchCounts> counts);
   /// The stream adds the results to `counts` in sample order, which is the order of the carriers.
-  Status submit_count_tasks(size_t batch_index, const CountTask& task, BatchCounts& counts,
+  Status submit_count_tasks(size_t batch_index, const CountTask& task,
+                            const SampleSubsets& batch_groups, BatchCounts& counts,
                             TileTaskStream& stream);
   /// Fetches the evidence of `task`, which no single tile has, and counts its derivations here.
-  Status count_spanning_task(size_t batch_index, const CountTask& task, BatchCounts& counts);
+  Status count_spanning_task(size_t batch_index, const CountTask& task,
+                             const SampleSubsets& batch_groups, BatchCounts& counts);
 
   const ScanSnapshot& snapshot_;
   const bool lists_carriers_;
@@ -62,8 +65,6 @@ class NodeCounter {
   const uint64_t max_pending_bytes_;
   ThreadPool& thread_pool_;
   std::vector<BatchTiles> batches_;
-  /// Holds for every tile.
-  GroupTallyLimit tally_limit_;
   std::atomic<uint64_t> boundary_bytes_ = 0;
   std::atomic<uint64_t> chunk_site_count_ = 0;
   TaskExecutor executor_;

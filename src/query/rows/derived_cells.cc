@@ -43,7 +43,7 @@ Status DerivedCells::derive_cells(const MatrixRow& row) {
   const MatrixPlan& matrix = *plan_.matrix;
   fields_.clear();
   samples_ = {};
-  removed_reference_count_ = removed_call_count_ = 0;
+  removed_reference_count_ = added_call_count_ = removed_call_count_ = 0;
   const bool is_remapped = matrix.row_form == RowForm::kMerged && !row.alleles.empty();
   if (row.sources.size() == matrix.batches.size() && !is_remapped && !resolver_.resolves_sources())
     return {};
@@ -69,6 +69,45 @@ Status DerivedCells::derive_cells(const MatrixRow& row) {
   return status;
 }
 
+template <typename Calls>
+uint32_t DerivedCells::count_tested_calls(uint32_t batch_index, const Calls& calls,
+                                          uint32_t allele_count) const {
+  if (!tests_chromosome_y_samples_) return count_complete_calls(calls, allele_count);
+  return count_complete_calls(
+      calls, allele_count, plan_.matrix->batches[batch_index].ploidies.get_chromosome_y_samples());
+}
+
+uint32_t DerivedCells::count_derived_calls(uint32_t batch_index, const Derivation& derivation,
+                                           SiteTally tally) const {
+  if (!tests_chromosome_y_samples_) return tally.count_complete_calls();
+  const std::span samples = plan_.matrix->batches[batch_index].ploidies.get_chromosome_y_samples();
+  if (derivation.evidence.empty())
+    return tally_calls(derivation.reference_calls->calls, samples).count_complete_calls();
+  if (packed_runs_ == nullptr) return tally_calls(calls_, samples).count_complete_calls();
+  return count_complete_calls(*packed_runs_->get_runs()[batch_index].calls, 1, samples);
+}
+
+Result<uint32_t> DerivedCells::count_row_complete_calls(const MatrixRow& row,
+                                                        ScratchArena& arena) const {
+  uint32_t call_count = added_call_count_;
+  for (const SiteSource& source : row.sources) {
+    const uint32_t batch_index = source.batch_index;
+    const BatchRules& rules = plan_.matrix->batches[batch_index];
+    if (rules.sample_count == 0) continue;
+    if (packed_runs_ != nullptr) {
+      call_count += count_tested_calls(batch_index, *packed_runs_->get_runs()[batch_index].calls,
+                                       row.allele_count);
+      continue;
+    }
+    const FieldCells genotypes = FIDELIS_TRY(
+        rules.read_genotypes(block_.batches[batch_index].cells, source.site_index, arena));
+    if (!genotypes.has_integers()) continue;
+    call_count += count_tested_calls(batch_index, genotypes.get_cells(rules.sample_count),
+                                     get_sites(block_, source).allele_counts[source.site_index]);
+  }
+  return call_count - removed_call_count_;
+}
+
 Status DerivedCells::add_absent_batch(uint32_t batch_index) {
   const BatchMapping& batch = plan_.batches[batch_index];
   const Absence absence = resolver_.resolve_batch(batch_index);
@@ -90,6 +129,7 @@ Status DerivedCells::add_absent_batch(uint32_t batch_index) {
       FIDELIS_TRY(add_genotypes(batch_index, derivation, plan_.genotype_key_index));
   samples_.add_omitted_alleles(tally, relaxed_tally);
   samples_.add_batch(absence, batch.sample_count, tally);
+  added_call_count_ += count_derived_calls(batch_index, derivation, tally);
   if (absence == Absence::kAssumed &&
       resolver_.lacks_ploidies(batch_index, batch.sample_count,
                                resolver_.get_assumed_calls(batch_index)->tally)) {
@@ -103,7 +143,9 @@ Status DerivedCells::add_absent_batch(uint32_t batch_index) {
 }
 
 Result<SiteTally> DerivedCells::tally_relaxed_calls(uint32_t batch_index) {
-  if (!plan_.counts_alleles && !plan_.matrix->frequency_filter.is_active()) return SiteTally();
+  if (!plan_.counts_alleles && !plan_.options.writes_pgen &&
+      !plan_.matrix->frequency_filter.is_active())
+    return SiteTally();
   const std::optional<Derivation> relaxed = resolver_.find_relaxed_derivation();
   if (!relaxed) return SiteTally();
   if (relaxed->evidence.empty()) return relaxed->reference_calls->tally;
@@ -123,6 +165,7 @@ Status DerivedCells::add_uncalled_samples(const SiteSource& source) {
                                                     is_split ? plan_.genotype_key_index : kNoKey));
   if (is_split) {
     samples_.add_batch(Absence::kInsideBlocks, 0, tally);
+    added_call_count_ += count_derived_calls(source.batch_index, resolver_.get_derivation(), tally);
   } else if (tally.called_sample_count > 0) {
     samples_.add_incomplete_source();
   }
@@ -155,8 +198,9 @@ Status DerivedCells::mask_filtered_carriers(const SiteSource& source) {
     }
   }
   const uint32_t allele_count = get_sites(block_, source).allele_counts[source.site_index];
-  removed_call_count_ += count_complete_calls(stored.get_cells(rules.sample_count), allele_count) -
-                         count_complete_calls(masked.get_cells(rules.sample_count), allele_count);
+  removed_call_count_ +=
+      count_tested_calls(source.batch_index, stored.get_cells(rules.sample_count), allele_count) -
+      count_tested_calls(source.batch_index, masked.get_cells(rules.sample_count), allele_count);
   if (plan_.genotype_key_index != kNoKey)
     fields_.push_back(
         {source.batch_index, plan_.genotype_key_index, masked, true, nullptr, &source});

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "matrix/absent_cells.h"
+#include "matrix/frequency_filter.h"
 #include "matrix/matrix_row.h"
 #include "matrix/scratch_arena.h"
 #include "query/output/view/view_plan.h"
@@ -33,6 +34,8 @@ class DerivedCells {
         block_(block),
         packed_runs_(packed_runs),
         resolver_(*plan.matrix, block),
+        tests_chromosome_y_samples_(tests_chromosome_y_samples(
+            *plan.matrix, plan.matrix->contigs[block.contig_index].name())),
         coverages_(plan.batches.size()) {}
 
   /// `row` is not before the previous one. The results are valid until the next call.
@@ -45,10 +48,18 @@ class DerivedCells {
   const AbsentSamples& get_samples() const { return samples_; }
   /// The number of REF alleles in the sources' calls that get_fields() makes missing.
   uint32_t get_removed_reference_count() const { return removed_reference_count_; }
-  /// The number of those calls that had no missing allele.
-  uint32_t get_removed_call_count() const { return removed_call_count_; }
+  /// Returns RowFrequency::complete_call_count of the latest `row`.
+  /// Errors: those of read_genotypes().
+  Result<uint32_t> count_row_complete_calls(const MatrixRow& row, ScratchArena& arena) const;
 
  private:
+  /// Counts the complete `calls` of the batch's samples that the missing fraction tests.
+  template <typename Calls>
+  uint32_t count_tested_calls(uint32_t batch_index, const Calls& calls,
+                              uint32_t allele_count) const;
+  /// The same for the calls of the latest add_genotypes(), which has returned `tally`.
+  uint32_t count_derived_calls(uint32_t batch_index, const Derivation& derivation,
+                               SiteTally tally) const;
   Status add_absent_batch(uint32_t batch_index);
   /// Evaluates AbsenceResolver::find_relaxed_derivation(), if the row needs its AF.
   Result<SiteTally> tally_relaxed_calls(uint32_t batch_index);
@@ -71,6 +82,7 @@ class DerivedCells {
   const RowBlock& block_;
   PackedRunBuilder* const packed_runs_;
   AbsenceResolver resolver_;
+  const bool tests_chromosome_y_samples_;
   /// One per batch.
   std::vector<LengthCoverage> coverages_;
   /// For the cells of one length record at a time.
@@ -79,6 +91,8 @@ class DerivedCells {
   std::vector<BatchField> fields_;
   AbsentSamples samples_;
   uint32_t removed_reference_count_ = 0;
+  /// The complete calls that get_fields() adds to those of the sources, and removes from them.
+  uint32_t added_call_count_ = 0;
   uint32_t removed_call_count_ = 0;
   std::vector<EvidenceCells> evidence_cells_;
   std::vector<DerivedCall> calls_;

@@ -136,7 +136,12 @@ class RecordBuilder {
   Status check_pgen_row(const MatrixRow& row, const AbsentSamples& absent_samples,
                         bool has_other_copies) const {
     const MatrixPlan& matrix = *plan_.matrix;
-    if (has_other_copies || absent_samples.has_uncallable_batch) matrix.has_biased_pgen_rows = true;
+    // The lack of a declaration has its own warning.
+    const bool is_biased = has_other_copies || absent_samples.omitted_allele_count > 0 ||
+                           absent_samples.has_uncallable_batch ||
+                           absent_samples.has_unknown_ploidy ||
+                           absent_samples.has_incomplete_source;
+    if (is_biased && is_variant_row(row)) matrix.has_biased_pgen_rows = true;
     if (matrix.row_form == RowForm::kSplit ||
         (absent_samples.other_row_count == 0 && !absent_samples.has_split_allele) ||
         !is_variant_row(row))
@@ -147,36 +152,12 @@ class RecordBuilder {
                       matrix.contigs[block_.contig_index].name(), row.position + 1);
   }
 
-  Result<uint32_t> count_complete_source_calls(const MatrixRow& row) {
-    uint32_t sample_count = 0;
-    for (const SiteSource& source : row.sources) {
-      if (!has_samples(source)) continue;
-      if (packed_runs_) {
-        sample_count += count_complete_calls(*packed_runs_->get_runs()[source.batch_index].calls,
-                                             row.allele_count);
-        continue;
-      }
-      const BatchRows& rows = block_.batches[source.batch_index];
-      const FieldCells genotypes =
-          FIDELIS_TRY(plan_.matrix->batches[source.batch_index].read_genotypes(
-              rows.cells, source.site_index, arena_));
-      if (!genotypes.has_integers()) continue;
-      sample_count += count_complete_calls(genotypes.get_cells(rows.cells.sample_count),
-                                           rows.sites->allele_counts[source.site_index]);
-    }
-    return sample_count;
-  }
-
   Result<bool> passes_filter(const MatrixRow& row, const AbsentSamples& absent_samples) {
     if (allele_counts_.empty() || !is_variant_row(row)) return false;
     const uint32_t total = std::reduce(allele_counts_.begin(), allele_counts_.end());
     uint32_t complete_call_count = 0;
-    if (plan_.matrix->frequency_filter.max_missing_fraction) {
-      complete_call_count = FIDELIS_TRY(count_complete_source_calls(row)) +
-                            absent_samples.derived_count + absent_samples.assumed_count -
-                            absent_samples.partial_call_count -
-                            derived_cells_.get_removed_call_count();
-    }
+    if (plan_.matrix->frequency_filter.max_missing_fraction)
+      complete_call_count = FIDELIS_TRY(derived_cells_.count_row_complete_calls(row, arena_));
     return passes_frequency_filter(
         *plan_.matrix, {plan_.matrix->contigs[block_.contig_index].name(), row.position,
                         total - allele_counts_[0], total, absent_samples, complete_call_count,

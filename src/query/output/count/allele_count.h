@@ -47,11 +47,17 @@ struct AlleleCount {
   uint32_t non_carrier_count = 0;
   /// The carriers and non-carriers with a missing allele.
   uint32_t partial_call_count = 0;
+  /// Where tests_chromosome_y_samples() holds, the complete calls of the samples that have chrY.
+  /// It is not set for a group.
+  std::optional<uint32_t> chromosome_y_call_count;
   /// Samples without a called allele, although their batch has data there.
   uint32_t missing_count = 0;
   /// Samples whose batch says nothing of the allele.
   uint32_t unlisted_count = 0;
-  /// The share of the above that comes from batches that do not list the allele.
+  /// The records of the batches with a selected sample, and those of them without GT and LGT.
+  uint32_t record_count = 0;
+  uint32_t ungenotyped_record_count = 0;
+  /// The share of the sample counts that comes from batches that do not list the allele.
   AbsentSamples absent_samples;
   /// Set for all samples, and not for a group, if a batch lists the allele twice.
   std::optional<RepeatedAllele> repeated_allele;
@@ -73,14 +79,19 @@ struct AlleleCount {
     if (!absent_samples.defines_frequency) return std::nullopt;
     return compute_allele_frequency(tally.copy_count, called_allele_count);
   }
+  uint32_t count_complete_calls() const {
+    return tally.count_carriers() + non_carrier_count - partial_call_count;
+  }
   RowFrequency get_row_frequency() const {
     return {.contig = contig,
             .position = allele.position,
             .copy_count = tally.copy_count,
             .called_allele_count = called_allele_count,
             .absent_samples = absent_samples,
-            .complete_call_count = tally.count_carriers() + non_carrier_count - partial_call_count,
-            .repeated_allele = repeated_allele};
+            .complete_call_count = chromosome_y_call_count.value_or(count_complete_calls()),
+            .repeated_allele = repeated_allele,
+            .has_genotypes = record_count == 0 || ungenotyped_record_count < record_count ||
+                             called_allele_count > 0};
   }
 };
 

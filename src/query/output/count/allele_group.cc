@@ -77,11 +77,49 @@ AlleleGroup::AlleleGroup(const ScanSnapshot& snapshot, const CountedGroups& grou
       options_(options),
       builder_(std::make_unique<BatchQueryBuilder>(snapshot)) {}
 
-Result<std::vector<AlleleGroup>> AlleleGroup::count_alleles(const MatrixPlan& plan,
-                                                            const ScanSnapshot& snapshot,
-                                                            const CountedGroups& groups,
-                                                            NodeCounter& counter, Options options,
-                                                            std::vector<BlockAlleles> parts) {
+Result<std::vector<AlleleGroup>> AlleleGroup::count_alleles(
+    const MatrixPlan& plan, const ScanSnapshot& snapshot, const CountedGroups& groups,
+    NodeCounter& counter, const Options& options, std::vector<BlockAlleles> parts) {
+  const std::vector<uint32_t> call_counts = FIDELIS_TRY(
+      count_chromosome_y_calls(plan, snapshot, counter, options.max_query_bytes, parts));
+  std::vector<AlleleGroup> counted_groups =
+      FIDELIS_TRY(count_parts(plan, snapshot, groups, counter, options, std::move(parts)));
+  auto call_count = call_counts.begin();
+  for (AlleleGroup& group : counted_groups) {
+    for (AlleleCount& total : group.totals_) {
+      if (call_count != call_counts.end() && tests_chromosome_y_samples(plan, total.contig))
+        total.chromosome_y_call_count = *call_count++;
+    }
+  }
+  return counted_groups;
+}
+
+Result<std::vector<uint32_t>> AlleleGroup::count_chromosome_y_calls(
+    const MatrixPlan& plan, const ScanSnapshot& snapshot, NodeCounter& counter,
+    uint64_t max_query_bytes, std::span<const BlockAlleles> parts) {
+  std::vector<BlockAlleles> tested_parts;
+  std::ranges::copy_if(parts, std::back_inserter(tested_parts), [&](const BlockAlleles& part) {
+    return tests_chromosome_y_samples(plan, plan.contigs[part.block->contig_index].name());
+  });
+  std::vector<uint32_t> call_counts;
+  if (tested_parts.empty()) return call_counts;
+  CountedGroups samples{.names = {"chrY"}};
+  for (const BatchRules& rules : plan.batches)
+    samples.batches.push_back({rules.ploidies.get_chromosome_y_samples()});
+  const Options options{.max_query_bytes = max_query_bytes,
+                        .max_row_count = counter.find_tally_limit(samples).get_max_row_count()};
+  const std::vector<AlleleGroup> groups =
+      FIDELIS_TRY(count_parts(plan, snapshot, samples, counter, options, std::move(tested_parts)));
+  for (const AlleleGroup& group : groups) {
+    for (size_t row_index = 0; row_index < group.rows_.size(); ++row_index)
+      call_counts.push_back(group.sum_counts(row_index, 0).count_complete_calls());
+  }
+  return call_counts;
+}
+
+Result<std::vector<AlleleGroup>> AlleleGroup::count_parts(
+    const MatrixPlan& plan, const ScanSnapshot& snapshot, const CountedGroups& groups,
+    NodeCounter& counter, const Options& options, std::vector<BlockAlleles> parts) {
   std::vector<AlleleGroup> counted_groups;
   for (auto part = parts.begin(); part != parts.end();) {
     AlleleGroup group(snapshot, groups, options);
@@ -106,7 +144,7 @@ Status AlleleGroup::count_batches(NodeCounter& counter) {
     has_estimates_.push_back(!estimates[index].empty());
     if (has_estimates_[index]) std::swap(queries_[index], estimated_queries[index]);
   }
-  counts_ = FIDELIS_TRY(counter.count_batches(queries_));
+  counts_ = FIDELIS_TRY(counter.count_batches(queries_, *groups_));
   for (size_t index = 0; index < queries_.size(); ++index) {
     if (!has_estimates_[index]) continue;
     queries_[index] = std::move(estimated_queries[index]);
@@ -154,7 +192,7 @@ void AlleleGroup::release_queries() {
   // Without a derivation, every counted site is a source.
   if (std::exchange(derived_terms_, {}).empty()) return;
   std::vector<std::vector<size_t>> site_indexes(counts_.size());
-  for (const auto& [record, site_index] : sources_)
+  for (const auto& [record, site_index, has_genotypes] : sources_)
     site_indexes[record.batch_index].push_back(site_index);
   for (size_t batch_index = 0; batch_index < counts_.size(); ++batch_index) {
     std::vector<size_t>& indexes = site_indexes[batch_index];
@@ -162,7 +200,7 @@ void AlleleGroup::release_queries() {
     indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
     select_counts(indexes, counts_[batch_index]);
   }
-  for (auto& [record, site_index] : sources_) {
+  for (auto& [record, site_index, has_genotypes] : sources_) {
     const std::vector<size_t>& indexes = site_indexes[record.batch_index];
     site_index = std::ranges::lower_bound(indexes, site_index) - indexes.begin();
   }
@@ -185,8 +223,8 @@ BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part
     if (is_full()) break;
     rows_.push_back({plan.contigs[block.contig_index].name(), &row, sources_.size()});
     if (!options_.counts_absent_samples) row.repeated_sources.clear();
-    for (const AlleleSource& source : row.sources) add_source(block, source);
-    for (const AlleleSource& source : row.repeated_sources) add_source(block, source);
+    for (const AlleleSource& source : row.sources) add_source(plan, block, source);
+    for (const AlleleSource& source : row.repeated_sources) add_source(plan, block, source);
     group_absent_samples_.resize(group_absent_samples_.size() + groups_->names.size());
     if (options_.probes_rows) rows_.back().context = find_row_context(block, row);
     if (!options_.counts_absent_samples) continue;
@@ -222,14 +260,17 @@ BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part
   return remainder;
 }
 
-void AlleleGroup::add_source(const RowBlock& block, const AlleleSource& source) {
+void AlleleGroup::add_source(const MatrixPlan& plan, const RowBlock& block,
+                             const AlleleSource& source) {
   const auto [batch_index, site_index, allele_index] = source;
   const SiteBlock& sites = *block.batches[batch_index].sites;
   CarrierRecord record{batch_index, builder_->request_site(batch_index, site_index), allele_index,
                        sites.allele_counts[site_index], sites.reference_lengths[site_index]};
   for (const RecordField& field : sites.get_format(site_index))
     record.cell_size_bytes += field.shape.get_cell_size();
-  sources_.push_back({record});
+  sources_.push_back(
+      {.record = record,
+       .has_genotypes = plan.get_record(block, batch_index, site_index).has_genotypes()});
 }
 
 void AlleleGroup::add_absent_batch(const MatrixPlan& plan, AbsenceResolver& resolver,
@@ -321,7 +362,7 @@ std::span<const SiteTally> AlleleGroup::tally_reference_groups(
 
 void AlleleGroup::sum_totals() {
   std::vector<size_t> latest_site_indexes(queries_.size());
-  for (auto& [record, site_index] : sources_) {
+  for (auto& [record, site_index, has_genotypes] : sources_) {
     size_t& latest_index = latest_site_indexes[record.batch_index];
     latest_index = queries_[record.batch_index].find_site_index(record.site_key, latest_index + 1);
     site_index = latest_index;
@@ -359,7 +400,7 @@ AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> grou
                     .has_inexact_counts = row.has_inexact_counts};
   if (group_index) count.group = groups_->names[*group_index];
   if (options_.locates_calls) count.records.reserve(row.listed->sources.size());
-  for (const auto& [record, site_index] : get_sources(row_index)) {
+  for (const auto& [record, site_index, has_genotypes] : get_sources(row_index)) {
     const GenotypeCounts& counts = get_counts(record.batch_index, group_index);
     const size_t sample_count = group_index
                                     ? groups_->batches[record.batch_index][*group_index].size()
@@ -369,6 +410,10 @@ AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> grou
         record.allele_index == 0
             ? sum_alternate_tallies(counts, site_index)
             : counts.alleles[counts.allele_offsets[site_index] + record.allele_index - 1];
+    if (sample_count > 0) {
+      ++count.record_count;
+      count.ungenotyped_record_count += has_genotypes ? 0 : 1;
+    }
     count.tally.add_tally(tally);
     count.called_allele_count += site.called_allele_count;
     count.non_carrier_count += site.called_sample_count - tally.count_carriers();
@@ -390,7 +435,7 @@ void AlleleGroup::add_repeated_sources(size_t row_index, std::optional<size_t> g
   const size_t source_count = row.listed->sources.size() + row.listed->repeated_sources.size();
   std::vector<RepeatedAllele::Tally> tallies;
   uint32_t copy_count = 0;
-  for (const auto& [record, site_index] :
+  for (const auto& [record, site_index, has_genotypes] :
        std::span(sources_).subspan(row.first_source_index, source_count)) {
     const GenotypeCounts& counts = get_counts(record.batch_index, group_index);
     tallies.push_back(
@@ -405,7 +450,7 @@ void AlleleGroup::add_repeated_sources(size_t row_index, std::optional<size_t> g
 
 void AlleleGroup::name_carriers(size_t row_index, std::optional<size_t> group_index,
                                 AlleleCount& count) const {
-  for (const auto& [record, site_index] : get_sources(row_index)) {
+  for (const auto& [record, site_index, has_genotypes] : get_sources(row_index)) {
     const GenotypeCounts& counts = get_counts(record.batch_index, group_index);
     if (counts.carriers.empty()) return;
     const SampleNames& names = snapshot_->batches[record.batch_index].sample_names;

@@ -37,15 +37,15 @@ class AlleleGroup {
     CarrierEstimator estimate_carriers;
     /// Sets AlleleCount::context.
     bool probes_rows = false;
+    /// Of a group.
+    uint64_t max_row_count = UINT64_MAX;
   };
 
   /// Counts `parts` as one or more groups, one at a time. `snapshot` and `groups` must outlive the
   /// result. Errors: those of NodeCounter::count_batches().
-  static Result<std::vector<AlleleGroup>> count_alleles(const MatrixPlan& plan,
-                                                        const ScanSnapshot& snapshot,
-                                                        const CountedGroups& groups,
-                                                        NodeCounter& counter, Options options,
-                                                        std::vector<BlockAlleles> parts);
+  static Result<std::vector<AlleleGroup>> count_alleles(
+      const MatrixPlan& plan, const ScanSnapshot& snapshot, const CountedGroups& groups,
+      NodeCounter& counter, const Options& options, std::vector<BlockAlleles> parts);
 
   /// A copy would point into the original.
   AlleleGroup(AlleleGroup&&) = default;
@@ -74,6 +74,7 @@ class AlleleGroup {
     CarrierRecord record;
     /// Into the batch's GenotypeCounts; set by sum_totals().
     size_t site_index = 0;
+    bool has_genotypes = false;
   };
   /// A batch whose calls of an allele come from a Derivation.
   struct DerivedTerm {
@@ -87,12 +88,24 @@ class AlleleGroup {
 
   AlleleGroup(const ScanSnapshot& snapshot, const CountedGroups& groups, Options options);
 
+  /// As count_alleles(), without AlleleCount::chromosome_y_call_count.
+  static Result<std::vector<AlleleGroup>> count_parts(const MatrixPlan& plan,
+                                                      const ScanSnapshot& snapshot,
+                                                      const CountedGroups& groups,
+                                                      NodeCounter& counter, const Options& options,
+                                                      std::vector<BlockAlleles> parts);
+  /// Returns AlleleCount::chromosome_y_call_count of the rows of `parts` that have one.
+  static Result<std::vector<uint32_t>> count_chromosome_y_calls(
+      const MatrixPlan& plan, const ScanSnapshot& snapshot, NodeCounter& counter,
+      uint64_t max_query_bytes, std::span<const BlockAlleles> parts);
+
   bool is_full() const {
-    return builder_->get_size_bytes() + tally_bytes_ > options_.max_query_bytes;
+    return builder_->get_size_bytes() + tally_bytes_ > options_.max_query_bytes ||
+           rows_.size() >= options_.max_row_count;
   }
   /// Adds the rows of `part` until the group is full, and moves the others to the result.
   BlockAlleles add_alleles(const MatrixPlan& plan, BlockAlleles& part);
-  void add_source(const RowBlock& block, const AlleleSource& source);
+  void add_source(const MatrixPlan& plan, const RowBlock& block, const AlleleSource& source);
   /// These two add to the last row. The second takes the resolver's current derivation.
   void add_absent_batch(const MatrixPlan& plan, AbsenceResolver& resolver, uint32_t batch_index);
   void add_derived_term(const AbsenceResolver& resolver, uint32_t batch_index, Absence absence);

@@ -109,7 +109,7 @@ class CountPipeline {
         options_(options),
         max_group_bytes_(std::max(kMinGroupBytes, memory_limit_bytes / kGroupLimitDivisor)),
         max_group_row_count_(
-            std::min(counter.get_max_row_count(),
+            std::min(counter.find_tally_limit(sample_groups).get_max_row_count(),
                      choose_group_row_count(snapshot_, sample_groups, options.lists_carriers,
                                             memory_limit_bytes))),
         group_row_count_(std::min(choose_first_row_count(options), max_group_row_count_)),
@@ -187,7 +187,11 @@ class CountPipeline {
   Status take_allele(AlleleGroup& group) {
     group.advance_allele();
     AlleleCount total = group.take_total_count();
-    if (options_.is_non_reference_only && total.tally.copy_count == 0) return {};
+    // A record without genotypes rules out no carrier, but has no call to locate.
+    const bool has_all_genotypes = total.ungenotyped_record_count == 0 || options_.locates_calls;
+    if (options_.is_non_reference_only &&
+        !may_have_carrier(2, std::array{0U, total.tally.copy_count}, has_all_genotypes))
+      return {};
     if (!options_.probes_rows &&
         !FIDELIS_TRY(passes_frequency_filter(plan_, total.get_row_frequency())))
       return {};
@@ -288,7 +292,7 @@ Result<CountStats> CountScan::run_scan(const AlleleConsumer& consume,
                                        const ProgressCallback& progress,
                                        const CarrierEstimator& estimate_carriers) {
   const std::unique_ptr<Scan>& scan = matrix_.scan;
-  NodeCounter counter(*client_, request_, get_snapshot(), options_.lists_carriers, groups_);
+  NodeCounter counter(*client_, request_, get_snapshot(), options_.lists_carriers);
   if (has_exact_counts(options_)) {
     for (size_t index = 0; const BatchRules& rules : get_plan().batches)
       counter.set_call_fields(index++, rules.schema.fields);
