@@ -154,7 +154,7 @@ class Client:
         """Writes VCF, BCF or PGEN, as `fidelis view -o path -O output_type` does.
 
         `half_call` decides what a call such as 0/. becomes in PGEN; by default it is an error.
-        So are calls on chrX or chrY that contradict SEX, without `allow_ploidy_conflicts`.
+        So are calls that plink2 counts with another ploidy, without `allow_ploidy_conflicts`.
         """
         input_files = CountOptions(
             samples_file=options.get("samples_file"),

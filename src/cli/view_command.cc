@@ -192,7 +192,7 @@ void add_output_options(CLI::App& command, ViewArguments& arguments) {
                   "What a call such as 0/. becomes in PGEN; default: error")
       ->type_name("error|haploid|missing|reference");
   command.add_flag("--allow-ploidy-conflicts", output.allows_ploidy_conflicts,
-                   "Write PGEN even if calls on chrX or chrY contradict a sample's SEX");
+                   "Write PGEN even if plink2 counts some calls with another ploidy");
   command.add_option("--stats", arguments.stats_path, "Write times and bytes read to a JSON file");
   add_dry_run_option(command, arguments.is_dry_run);
 }

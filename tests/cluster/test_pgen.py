@@ -10,7 +10,10 @@ from harness.literal_batches import COMMON_KEYS, write_literal_batch
 
 KEYS = [*COMMON_KEYS, "FORMAT DS A Float", "FORMAT DP 1 Integer"]
 # More than 64 carriers, a difflist's group, are still a sixteenth of the first batch.
-SAMPLES = {"a": [f"a{index}" for index in range(2100)], "b": [f"b_{index}" for index in range(45)]}
+SAMPLES = {
+    name: [f"{prefix}{index}" for index in range(sample_count)]
+    for name, prefix, sample_count in [("a", "a", 2100), ("b", "b_", 45), ("c", "c_", 45)]
+}
 INSERTIONS = ["A" + "".join(bases) for bases in itertools.product("ACGT", repeat=4)]
 DOSAGES = [".", "0", "0.1", "0.10003", "0.45", "0.5", "0.9", "1"]
 DIPLOID_DOSAGES = [*DOSAGES, "1.05", "1.3", "1.95", "2"]
@@ -47,6 +50,13 @@ def draw_dosage_records(generator, sample_count):
     yield f"chr2:20 A C . . DS {' '.join(generator.choices(DIPLOID_DOSAGES, k=sample_count))}"
 
 
+def adopt_alternates(records, model_records):
+    """Gives `records` the ALT lists of `model_records`, and omits every fifth of the first 60."""
+    for index, (record, model) in enumerate(zip(records, model_records, strict=True)):
+        if index % 5 != 2 or index >= 60:
+            yield " ".join([*model.split(" ", 3)[:3], record.split(" ", 3)[3]])
+
+
 @pytest.fixture(scope="module")
 def store(start_module_cluster, tmp_path_factory):
     cluster = start_module_cluster()
@@ -61,6 +71,11 @@ def store(start_module_cluster, tmp_path_factory):
             f"chr2:200 A C . . GT:DS {' 1:2' * len(samples)}",
             f"chr2:300 A {','.join(INSERTIONS[:255])} . . GT {' 0/255' * len(samples)}",
         ]
+        # Batch b has other ALT lists than batch a, and so needs merged or split rows beside it.
+        if name == "a":
+            first_records = records
+        elif name == "c":
+            records = list(adopt_alternates(records, first_records))
         path = tmp_path_factory.mktemp("input") / "batch.vcf"
         cluster.ingest_batch(name, write_literal_batch(path, samples, records, KEYS))
     return cluster
@@ -80,7 +95,8 @@ def check_pgen_equals_import(
     store, directory, *selection, source_format="bcf", half_call="missing"
 ):
     has_dosages = "--fields=GT,DS" in selection
-    store.run_command("view", "-o", directory / "x.pgen", "--half-call", half_call, *selection)
+    options = ["--half-call", half_call, "--allow-ploidy-conflicts"]
+    store.run_command("view", "-o", directory / "x.pgen", *options, *selection)
     store.run_command("view", "-o", directory / f"x.{source_format}", *selection)
     run_plink2(directory, "--pfile", directory / "x", "--validate")
     source = [f"--{source_format}", directory / f"x.{source_format}"]
@@ -105,6 +121,9 @@ def check_pgen_equals_import(
     "selection",
     [
         ["--batch=a"],
+        ["--batch=a,c"],
+        ["--batch=a,c", "--unlisted=reference", "--layout=sample"],
+        ["-s", "c_7,a5,c_1"],
         ["--batch=a,b", "--merge-alleles"],
         ["--batch=a,b", "--unlisted=reference", "--layout=sample", "--merge-alleles"],
         ["--batch=a", "-s", "^a3,a700", "--non-reference"],
@@ -168,9 +187,8 @@ def test_rows_fill_several_variant_blocks(store, tmp_path):
     ],
 )
 def test_failed_export_has_no_magic_number(store, tmp_path, options, message):
-    result = store.run_command(
-        "view", "--batch=b", "--half-call=missing", "-o", tmp_path / "x.pgen", *options, check=False
-    )
+    options = ["--batch=b", "--half-call=missing", "--allow-ploidy-conflicts", *options]
+    result = store.run_command("view", "-o", tmp_path / "x.pgen", *options, check=False)
     assert result.returncode == 1 and message in result.stderr
     assert not (tmp_path / "x.pgen").read_bytes().startswith(b"\x6c\x1b")
 

@@ -42,9 +42,9 @@ def run_plink2(batches, *arguments):
     run_program("plink2", "--pfile", prefix, "--out", prefix, "--memory", 700, *arguments)
 
 
-def check_counts_and_list_sexes(batches, *selection, half_call="error"):
+def check_counts_and_list_sexes(batches, *selection, half_call="error", options=()):
     """Only an unknown sex on chrX gets a warning."""
-    stderr = export_pgen(batches, "--half-call", half_call, *selection).stderr
+    stderr = export_pgen(batches, "--half-call", half_call, *options, *selection).stderr
     run_plink2(batches, "--freq", "counts")
     expected = [row.split()[2:4] for row in batches.count_alleles(*selection)]
     assert [row[-2:] for row in read_table(batches, "acount")[1:]] == expected
@@ -67,9 +67,14 @@ def test_counts_on_the_sex_chromosomes_and_in_the_pars(batches, x_length):
 
 
 def test_batch_with_diploid_males_shows_no_sex_on_chromosome_x(batches):
+    """Regression test for W188. A merge would apply SEX=1 of the second export to the first."""
     add_batch(batches, ["chrX:50000000 A G . . GT 1/1 0/1", "chrY:5000000 A G . . GT 1 ."])
     assert check_counts_and_list_sexes(batches, "-rchrX") == ["NA", "NA"]
-    assert check_counts_and_list_sexes(batches, "-rchrY") == ["1", "NA"]
+    for selection in ("-rchrY", "--variants=chrY:5000000:A:G"):
+        result = export_pgen(batches, selection, check=False)
+        assert result.returncode == 1 and "do not merge it with chrX" in result.stderr
+        options = ["--allow-ploidy-conflicts"]
+        assert check_counts_and_list_sexes(batches, selection, options=options) == ["1", "NA"]
 
 
 @pytest.mark.parametrize(
@@ -165,3 +170,30 @@ def test_shards_do_not_hide_a_conflict_between_chromosomes(batches):
     assert result.returncode == 1 and "without --shard" in result.stderr
     export_pgen(batches, "--freeze", freeze, "--shard=4/4", "--allow-ploidy-conflicts")
     assert [row[2] for row in read_table(batches, "psam")[1:]] == ["NA", "NA"]
+
+
+@pytest.mark.parametrize("calls", ["A G . . GT 1 .", "A G,T . . GT 2 ."])
+def test_haploid_call_beside_diploid_ones_on_an_autosome_needs_a_decision(batches, calls):
+    """Regression test for W202."""
+    batches.add_batch([f"100 {calls}"])
+    export_pgen(batches)
+    batches.add_batch(["200 A G . . GT 0/1"], "--unlisted=reference")
+    for form in ("--split-alleles", "--merge-alleles"):
+        result = export_pgen(batches, form, check=False)
+        assert f'chr1:100: sample "{batches.names[0]}-0" has a haploid call' in result.stderr
+        assert result.returncode == 1
+        export_pgen(batches, form, "--allow-ploidy-conflicts")
+
+
+@pytest.mark.parametrize(
+    ("record", "is_biased"),
+    [("LowQual . GT 0/0 0/0", True), ("PASS . GT 0/1 0/0", True), ("PASS . GT 0/0 ./.", False)],
+)
+def test_row_without_a_frequency_gets_a_warning(batches, record, is_biased):
+    """Regression test for W204."""
+    batches.add_batch(["1002 G C PASS . GT 0/1 0/0"], "--unlisted=reference")
+    batches.add_batch([f"1000 ACGT A {record}"], "--unlisted=reference")
+    options = ["-fPASS", "--variants=chr1:1002:G:C"]
+    assert (batches.count_alleles(*options)[0].split()[4] == ".") == is_biased
+    for info in ([], ["--no-info"]):
+        assert ("biased frequency" in export_pgen(batches, *options, *info).stderr) == is_biased

@@ -129,7 +129,7 @@ def test_packed_pgen_equals_that_of_cells(store, tmp_path, seed):
     options += generator.choice([[], [f"-s^{names[0]}-3,{names[0]}-70"]])
     if mask := MASKS[seed % len(MASKS)]:
         options += [*mask, "--absent-mask-field=keep"]
-    query = (store.cluster, tmp_path, "pgen", "view", *options)
+    query = (store.cluster, tmp_path, "pgen", "view", "--allow-ploidy-conflicts", *options)
     # No record has DS, but its selection keeps GT as cells.
     unbounded_query = [argument for argument in query if argument != "--max-af=0.05"]
     expected, _ = run_query(*unbounded_query, "--fields=GT,DS")
@@ -154,7 +154,7 @@ def test_packed_pgen_equals_that_of_cells(store, tmp_path, seed):
 
 def test_mask_of_an_absent_field_is_refused(store, tmp_path):
     export = ["view", "--split-alleles", "--half-call=missing", "-o", tmp_path / "output.pgen"]
-    for command in (["count"], export):
+    for command in (["count"], [*export, "--allow-ploidy-conflicts"]):
         result = store.cluster.run_command(*command, *USUAL_MASK, check=False)
         assert result.returncode == 1 and "--absent-mask-field" in result.stderr
 

@@ -1,6 +1,7 @@
 #include "formats/pgen/hard_calls.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "codec/simd/dispatch.h"
 #include "matrix/genotype_code.h"
@@ -10,6 +11,8 @@ namespace fidelis::pgen {
 void HardCalls::clear_calls(ObservedPloidies* ploidies) {
   ploidies_ = ploidies;
   refused_sample_index_.reset();
+  haploid_sample_index_.reset();
+  has_diploid_call_ = false;
   word_count_ = appended_sample_count_ = 0;
   rare_calls_.clear();
 }
@@ -20,7 +23,7 @@ void HardCalls::append_calls(const PackedRow& row, uint32_t sample_count, uint32
   if (words_.size() < max_word_count) words_.resize(max_word_count);
   size_t word_index = word_count_;
   row.words.empty() ? append_missing_words(sample_count) : append_words(row);
-  if (ploidies_ != nullptr) ploidies_->add_packed_calls(row, appended_sample_count_);
+  record_ploidies(row);
   // A listed cell is missing in the bits, so its word has not been omitted.
   for (std::span<const ListedCode> codes = row.listed_codes; !codes.empty();) {
     const std::span<const ListedCode> cell = take_listed_cell(codes);
@@ -31,6 +34,23 @@ void HardCalls::append_calls(const PackedRow& row, uint32_t sample_count, uint32
     add_listed_cell(cell, allele_count, word_index);
   }
   appended_sample_count_ += sample_count;
+}
+
+void HardCalls::record_ploidies(const PackedRow& row) {
+  if (ploidies_ != nullptr) ploidies_->add_packed_calls(row, appended_sample_count_);
+  uint64_t diploid = 0;
+  uint64_t haploid = 0;
+  for (const GenotypeWord& word : row.words) {
+    diploid |= word.diploid;
+    haploid |= word.get_haploid();
+  }
+  has_diploid_call_ |= diploid != 0;
+  uint32_t first_sample_index = appended_sample_count_;
+  for (size_t index = 0; haploid != 0 && !haploid_sample_index_; ++index) {
+    if (const uint64_t bits = row.words[index].get_haploid(); bits != 0)
+      haploid_sample_index_ = first_sample_index + std::countr_zero(bits);
+    first_sample_index += row.word_sample_counts[index];
+  }
 }
 
 void HardCalls::append_words(const PackedRow& row) {
@@ -104,6 +124,8 @@ void HardCalls::add_listed_cell(std::span<const ListedCode> cell, uint32_t allel
   // PLINK 2 gives ALT=. the index 1.
   if (higher >= std::max(allele_count, 2U)) return;
   if (ploidies_ != nullptr) ploidies_->add_call(sample_index, is_haploid);
+  if (ploidy == 1) haploid_sample_index_ = sample_index;
+  has_diploid_call_ |= ploidy == 2 && !is_half_call;
   CallWord& word = words_[word_index];
   const uint64_t bit = uint64_t{1} << (sample_index - word.first_sample_index);
   word.set_category(bit, static_cast<Category>(std::min(first, 1U) + std::min(last, 1U)));

@@ -60,6 +60,7 @@ class HardCalls {
   /// The same for calls that are all 0/0.
   void append_reference_calls(uint32_t sample_count) {
     if (ploidies_ != nullptr) ploidies_->add_diploid_calls(appended_sample_count_, sample_count);
+    has_diploid_call_ |= sample_count > 0;
     appended_sample_count_ += sample_count;
   }
   /// Restores the omitted words of a row that was appended at once, and has one run of samples.
@@ -71,9 +72,14 @@ class HardCalls {
   std::span<const RareCall> get_rare_calls() const { return rare_calls_; }
   /// With HalfCallMode::kError, the first sample that has a half call.
   std::optional<uint32_t> get_refused_sample_index() const { return refused_sample_index_; }
+  /// If the row has a diploid call, a sample with a haploid one. A half call is neither.
+  std::optional<uint32_t> find_mixed_haploid_sample() const {
+    return has_diploid_call_ ? haploid_sample_index_ : std::nullopt;
+  }
 
  private:
   void append_words(const PackedRow& row);
+  void record_ploidies(const PackedRow& row);
   void append_missing_words(uint32_t sample_count);
   void add_listed_cell(std::span<const ListedCode> cell, uint32_t allele_count, size_t word_index);
 
@@ -81,6 +87,8 @@ class HardCalls {
   const HalfCallMode half_call_mode_;
   ObservedPloidies* ploidies_ = nullptr;
   std::optional<uint32_t> refused_sample_index_;
+  std::optional<uint32_t> haploid_sample_index_;
+  bool has_diploid_call_ = false;
   /// The first `word_count_` are in use.
   std::vector<CallWord> words_;
   size_t word_count_ = 0;

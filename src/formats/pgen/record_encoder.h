@@ -27,6 +27,10 @@ class RecordEncoder {
   /// than PLINK 2 reads, and for a half call with HalfCallMode::kError; those of load_dosages().
   Status append_record(const OutputRecord& record, EncodedRecords& output,
                        ObservedPloidies* ploidies);
+  /// As HardCalls::find_mixed_haploid_sample(), for the latest record.
+  std::optional<uint32_t> find_mixed_haploid_sample() const {
+    return calls_.find_mixed_haploid_sample();
+  }
 
  private:
   Status load_calls(const OutputRecord& record);

@@ -93,6 +93,13 @@ std::string format_psam(std::span<const std::string> sample_names, std::span<con
   return text;
 }
 
+/// The parts of an export must have the same sexes, because `plink2 --pmerge-list` applies the SEX
+/// of one part to the rows of all. So only an export of all sites takes them from its own calls.
+bool infers_sexes_from_calls(const ScanRequest& request, const OutputOptions& options) {
+  if (request.shard) return false;
+  return (!request.regions && !request.variants) || options.allows_ploidy_conflicts;
+}
+
 Status check_ploidy_conflicts(const View& view, const SexChromosomeCalls& calls,
                               std::span<const Sex> sexes) {
   std::vector<std::string_view> names;
@@ -105,9 +112,11 @@ Status check_ploidy_conflicts(const View& view, const SexChromosomeCalls& calls,
       ErrorCode::kUnsupported,
       "PLINK 2 takes the ploidy on chrX and chrY from SEX, which contradicts some calls of "
       "sample_count={}, such as \"{}\", so its allele counts there would differ from those of "
-      "`fidelis count`; export chrY by itself{} if males are diploid on chrX, state SEX in the "
-      "table of -S if it is unknown, exclude such samples, or give --allow-ploidy-conflicts",
-      names.size(), names[0], view.scan->get_request().shard ? " and without --shard" : "");
+      "`fidelis count`; state SEX in the "
+      "table of -S if it is unknown, exclude such samples, or give --allow-ploidy-conflicts; if "
+      "males are diploid on chrX, export chrY by itself{} with that option, and do not merge it "
+      "with chrX",
+      names.size(), names[0], view.scan->get_request().shard ? ", without --shard and" : "");
 }
 
 /// PLINK 2 gives all calls on chrY and chrM one weight, and `count` gives a diploid call two.
@@ -261,8 +270,21 @@ class RepeatedIds {
   Bytes numbered_id_;
 };
 
+/// For the latest record of `encoder`, in a region in which PLINK 2 takes every call for diploid.
+Status check_diploid_record(const OutputHeader& header, const pgen::RecordEncoder& encoder) {
+  const std::optional<uint32_t> sample_index = encoder.find_mixed_haploid_sample();
+  if (!sample_index) return {};
+  return make_error(ErrorCode::kUnsupported,
+                    "sample \"{}\" has a haploid call beside diploid ones, which PLINK 2 counts "
+                    "twice on this contig, "
+                    "so its frequency would differ from that of `fidelis count`; exclude the "
+                    "sample or the region, or give --allow-ploidy-conflicts",
+                    header.sample_names[*sample_index]);
+}
+
 Result<PgenBlock> encode_block(const ViewPlan& plan, const OutputHeader& pvar_header,
-                               const SampleSexes& sexes, const RowBlock& block) {
+                               const SampleSexes& sexes, bool allows_ploidy_conflicts,
+                               const RowBlock& block) {
   PgenBlock result;
   VcfFormatter formatter(pvar_header, result.variant_lines);
   pgen::RecordEncoder encoder(plan.header, plan.options.half_call_mode);
@@ -277,8 +299,11 @@ Result<PgenBlock> encode_block(const ViewPlan& plan, const OutputHeader& pvar_he
       variant.site.contig_index = static_cast<int32_t>(plan.header.contig_names.size()) +
                                   (region == PloidyRegion::kPar2 ? 1 : 0);
     }
-    const Status status = encoder.append_record(
-        record, result.records, find_region_calls(result.calls, region, plan.sample_count));
+    pgen::ObservedPloidies* const calls =
+        find_region_calls(result.calls, region, plan.sample_count);
+    Status status = encoder.append_record(record, result.records, calls);
+    if (status && calls == nullptr && !allows_ploidy_conflicts)
+      status = check_diploid_record(plan.header, encoder);
     if (status) return formatter.append_record(variant);
     return status.get_error().add_context(fmt::format(
         "{}:{}", pvar_header.contig_names[record.site.contig_index], record.site.position + 1));
@@ -350,10 +375,13 @@ Status write_pgen_files(const View& view, const OutputOptions& options,
   ViewPlan plan = choose_genotype_form(view);
   if (plan.id_format) plan.id_format = plan.id_format->add_symbolic_ends();
   const SampleSexes sample_sexes(plan, view.scan->get_snapshot(), pedigrees,
-                                 view.scan->get_request().shard.has_value());
+                                 infers_sexes_from_calls(view.scan->get_request(), options));
   SexChromosomeCalls calls;
   FIDELIS_TRY(view.scan->run_scan<PgenBlock>(
-      [&](RowBlock& block) { return encode_block(plan, pvar_header, sample_sexes, block); },
+      [&](RowBlock& block) {
+        return encode_block(plan, pvar_header, sample_sexes, options.allows_ploidy_conflicts,
+                            block);
+      },
       [&](const PgenBlock& block) -> Status {
         for (const PloidyRegion region :
              {PloidyRegion::kX, PloidyRegion::kY, PloidyRegion::kMitochondrial}) {

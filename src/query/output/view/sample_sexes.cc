@@ -100,8 +100,8 @@ SampleCalls get_sample_calls(const SexChromosomeCalls& calls, size_t sample_inde
 }  // namespace
 
 SampleSexes::SampleSexes(const ViewPlan& plan, const ScanSnapshot& snapshot,
-                         std::span<const StatedPedigree> pedigrees, bool is_shard)
-    : is_shard_(is_shard) {
+                         std::span<const StatedPedigree> pedigrees, bool infers_from_calls)
+    : infers_from_calls_(infers_from_calls) {
   std::optional<PloidyZones> known_zones;
   for (const proto::Contig& contig : snapshot.contigs) {
     const PloidyZones zones(contig.name(), contig.length(), snapshot.contigs);
@@ -135,7 +135,7 @@ PloidyRegion SampleSexes::find_region(uint32_t contig_index, int64_t position) c
 
 std::vector<Sex> SampleSexes::choose_sexes(const SexChromosomeCalls& calls) const {
   std::vector<Sex> sexes = stored_sexes_;
-  if (is_shard_) return sexes;
+  if (!infers_from_calls_) return sexes;
   for (size_t index = 0; index < sexes.size(); ++index) {
     const auto [has_haploid_x, has_diploid_x, has_y] = get_sample_calls(calls, index);
     if (sexes[index] == Sex::kUnknown && (has_haploid_x || has_y) && !has_diploid_x)

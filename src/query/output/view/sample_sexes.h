@@ -32,12 +32,12 @@ class SampleSexes {
  public:
   /// `pedigrees` is empty or by output sample. A stated sex replaces the stored one.
   SampleSexes(const ViewPlan& plan, const ScanSnapshot& snapshot,
-              std::span<const StatedPedigree> pedigrees, bool is_shard);
+              std::span<const StatedPedigree> pedigrees, bool infers_from_calls);
 
   /// `contig_index` is into ScanSnapshot::contigs.
   PloidyRegion find_region(uint32_t contig_index, int64_t position) const;
-  /// Returns the sex of each output sample. `calls` decide where the stored ploidies do not,
-  /// except in a shard: all shards must have the same sexes, and each sees only its own calls.
+  /// Returns the sex of each output sample. With `infers_from_calls`, `calls` decide where the
+  /// stored ploidies do not.
   std::vector<Sex> choose_sexes(const SexChromosomeCalls& calls) const;
 
  private:
@@ -47,7 +47,7 @@ class SampleSexes {
   std::vector<Sex> stored_sexes_;
   /// The part of chrX between the PARs; all of it if the output needs none.
   PositionRange hemizygous_range_{.start = -1};
-  bool is_shard_;
+  bool infers_from_calls_;
 };
 
 /// Whether PLINK 2 counts one of the sample's `calls` with another ploidy, or not at all.
