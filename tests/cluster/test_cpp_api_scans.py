@@ -415,3 +415,20 @@ def test_calls_in_callback_return(directory, cluster):
     cluster.ingest_batch("a", write_vcf(directory / "a.vcf", ["A", "B"], records, (), contigs))
     program_path = compile_program(directory, CALLS_SOURCE_TEXT)
     assert run_program(program_path, env=cluster.environment, timeout=120).stdout == "8 8 8 8 "
+
+
+def test_alternate_counts_refuse_a_record_with_local_genotypes(directory, cluster):
+    """Regression test for W191. Both batches define GT and LGT."""
+    keys = [
+        define_key("INFO", "AC", "A", "Integer"),
+        define_key("FORMAT", "LGT", 1, "String"),
+        define_key("FORMAT", "LAA", ".", "Integer"),
+    ]
+    records = ["chr1 100 . A G . . AC=1 GT:LGT:LAA 0/1:0/1:1"]
+    cluster.ingest_batch("a", write_vcf(directory / "a.vcf", ["a"], records, keys))
+    program_path = compile_program(directory, COUNTS_SOURCE_TEXT)
+    assert run_program(program_path, env=cluster.environment).stdout == "0"
+    records = ["chr1 100 . A G . . . LGT:LAA 0/1:1"]
+    cluster.ingest_batch("b", write_vcf(directory / "b.vcf", ["b"], records, keys))
+    result = run_program(program_path, env=cluster.environment, check=False)
+    assert result.returncode == 1 and 'batch "b" has LGT instead at chr1:100' in result.stderr

@@ -108,8 +108,8 @@ def check_against_dense_arrays(client, blocks=None, **options):
             assert {name for name in rows if name.startswith("call_")} == names
             for index in range(len(rows["variant_position"])):
                 site, expected_site = format_site(rows, index), format_site(dense, dense_index)
-                # Only a query of one whole batch returns the stored counts.
-                for key in () if "batches" in options else ("AC", "AN", "AF"):
+                # read() of one whole batch returns the stored counts.
+                for key in ("AC", "AN", "AF"):
                     site[f"variant_{key}"] = expected_site[f"variant_{key}"] = ""
                 assert site == expected_site
                 for name in names:
@@ -365,3 +365,22 @@ def test_pending_erasure_and_lost_machines(cluster, tmp_path):
         assert len(check_against_dense_arrays(client, regions="chr1")) == 5
         cluster.kill_machines(cluster.get_machine_names()[-3:])
         assert len(check_against_dense_arrays(client, regions="chr2")) == 4
+
+
+@pytest.mark.parametrize("options", [{}, {"fields": [], "info": ["AC", "AN"]}])
+def test_counts_of_a_batch_do_not_depend_on_the_other_batches(store, batches, options):
+    """Regression test for W189. The stored counts are those of a larger joint call."""
+    keys = [*COMMON_KEYS, "INFO AC A Integer", "INFO AN 1 Integer"]
+    for _ in range(3):
+        batches.add_batch(["2000 A C . AC=9;AN=100 GT 0/1 0/0 1/1"], keys=keys)
+    store.run_command("withdraw", "--yes", f"{batches.names[2]}-2")
+
+    def list_counts(names):
+        return [
+            (rows["variant_AC"].item(), rows["variant_AN"].item())
+            for rows in client.scan_batches(batches=names, **options)
+        ]
+
+    with fidelis.connect(store.config_path) as client:
+        separate_counts = [list_counts([name])[0] for name in batches.names]
+        assert separate_counts == list_counts(batches.names) == [(3, 6), (3, 6), (1, 4)]

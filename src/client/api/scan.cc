@@ -60,6 +60,29 @@ std::vector<PhasedBatch> list_phased_batches(const fidelis::ScanSnapshot& snapsh
   return batches;
 }
 
+/// Errors: kFailedPrecondition for a record that has LGT instead of the GT that the scan counts.
+Status check_counted_records(const fidelis::ScanSnapshot& snapshot,
+                             const fidelis::RowBlock& block) {
+  for (size_t index = 0; index < snapshot.batches.size(); ++index) {
+    const fidelis::ScanBatch& batch = snapshot.batches[index];
+    if (!batch.has_alternate_counts || batch.field_ids.empty()) continue;
+    const std::optional<FieldId> local_id = find_field_id(*batch.manifest, "LGT");
+    const fidelis::SiteBlock& sites = *block.batches[index].sites;
+    for (uint32_t site = 0; local_id && site < sites.get_site_count(); ++site) {
+      const RecordFormat& format = sites.get_format(site);
+      if (find_field_shape(format, *local_id).value_count == 0 ||
+          find_field_shape(format, batch.field_ids[0]).value_count > 0)
+        continue;
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "returns_alternate_counts needs a stored GT, and batch \"{}\" has LGT instead at {}:{}",
+          batch.manifest->batch_name(), snapshot.contigs[block.contig_index].name(),
+          sites.positions[site] + 1);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<std::string> ScanBatch::list_key_names() const {
@@ -88,7 +111,8 @@ const ScanStats& Scan::get_stats() const { return state_->scan->get_stats(); }
 Status Scan::run_pipeline(const std::function<Result<ConsumeFunction>(RowBlock&)>& process) {
   const std::vector<PhasedBatch> phased_batches = list_phased_batches(state_->scan->get_snapshot());
   return state_->scan->run_scan<ConsumeFunction>(
-      [&](fidelis::RowBlock& block) {
+      [&](fidelis::RowBlock& block) -> Result<ConsumeFunction> {
+        FIDELIS_TRY(check_counted_records(state_->scan->get_snapshot(), block));
         for (const PhasedBatch& batch : phased_batches) batch.convert_genotypes(block);
         RowBlock converted = convert_block(std::move(block));
         const fidelis::ThreadPool::BlockingScope scope;

@@ -138,6 +138,8 @@ Result<BatchScan> open_batch_scan(ScanClient& client, ScanRequest request, ViewO
   options.returns_arrays = false;
   options.completes_named_counts = !list_named_counts(options).empty();
   options.configure_request(request);
+  // AC, AN and AF describe a batch's selected samples, whether or not it is the only one.
+  request.stored_counts = StoredCounts::kNever;
   const std::vector<std::string> sample_order =
       request.excludes_samples ? std::vector<std::string>() : request.sample_names;
   const uint64_t memory_limit_bytes = request.memory_limit_bytes;

@@ -49,7 +49,8 @@ SiteMode choose_site_mode(const ScanSnapshot& snapshot, const ViewOptions& optio
   if (!options.includes_info) return SiteMode::kUnchanged;
   const bool has_counts =
       std::ranges::any_of(batch.manifest->info_keys(), [&](const proto::KeyDefinition& key) {
-        return is_recomputed_info_key(key.name()) && options.includes_info_key(key.name());
+        return std::ranges::count(kComputedInfoKeyNames, key.name()) > 0 &&
+               options.includes_info_key(key.name());
       });
   return batch.reads_stored_counts || !has_counts ? SiteMode::kUnchanged : SiteMode::kSubset;
 }
@@ -66,6 +67,8 @@ InfoAction choose_info_action(const HeaderLine& line, const ViewPlan& plan) {
   if (!plan.options.includes_info_key(name)) return InfoAction::kDrop;
   if (plan.site_mode == SiteMode::kUnchanged) return InfoAction::kCopy;
   if (is_recomputed_info_key(name)) return get_count_action(name);
+  // The N_UNLISTED of an ingested export describes the samples of that export.
+  if (std::ranges::count(kComputedInfoKeyNames, name) > 0) return InfoAction::kDrop;
   return plan.site_mode == SiteMode::kSubset ? InfoAction::kCopy : InfoAction::kCopyIfAgreed;
 }
 
