@@ -189,7 +189,7 @@ Result<bool> BatchImport::compare_references(const proto::BackupSnapshot& catalo
   for (const proto::BackupBatch& stored : catalog.batches()) {
     if (!is_committed(stored)) continue;
     const proto::BackupBatch* known = find_batch(snapshot_, stored.batch_id());
-    if (known != nullptr && follows_cluster(*known) && follows_cluster(batch_)) {
+    if (known != nullptr && were_in_one_store(*known, batch_)) {
       checked_attempt_ids_.push_back(stored.record().attempt_id());
     } else {
       foreign_attempt_ids_.push_back(stored.record().attempt_id());

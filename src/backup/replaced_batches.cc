@@ -33,6 +33,11 @@ Result<LoadedBatch> load_batch(const BackupDirectory& directory, const proto::Ba
 bool has_conflict(const BackupDirectory& directory, const proto::BackupBatch& omitted_batch,
                   const proto::BackupBatch& later_batch) {
   if (omitted_batch.record().batch_name() == later_batch.record().batch_name()) return true;
+  // A replacement has outlived the batch that it replaces.
+  if (is_omitted(later_batch) &&
+      later_batch.omission_run_number() <= omitted_batch.omission_run_number()) {
+    return false;
+  }
   const Result<LoadedBatch> omitted = load_batch(directory, omitted_batch);
   const Result<LoadedBatch> later = load_batch(directory, later_batch);
   if (!omitted || !later) return false;
@@ -60,7 +65,7 @@ void postpone_replaced_batches(const BackupDirectory& directory,
   for (auto batch = batches.begin(); batch != batches.end(); ++batch) {
     if (is_omitted(**batch) &&
         std::any_of(batch + 1, batches.end(), [&](const proto::BackupBatch* later) {
-          return !is_omitted(*later) && has_conflict(directory, **batch, *later);
+          return has_conflict(directory, **batch, *later);
         })) {
       replaced_batches.push_back(*batch);
     }

@@ -6,8 +6,8 @@
 
 namespace fidelis {
 
-/// Moves each omitted batch that conflicts with a later one of `batches`, which the cluster still
-/// had, to the end. The conflict then leaves out that batch, and not its replacement.
+/// Moves each omitted batch that conflicts with a later one of `batches`, which the cluster had for
+/// longer, to the end. The conflict then leaves out that batch, and not its replacement.
 void postpone_replaced_batches(const BackupDirectory& directory,
                                std::vector<const proto::BackupBatch*>& batches);
 

@@ -90,6 +90,8 @@ void add_absent_batches(const proto::BackupSnapshot& previous, proto::BackupSnap
       }
     } else if (!is_committed(batch) || batch.has_files()) {
       proto::BackupBatch& absent = *batches.Add() = batch;
+      if (is_committed(batch) && !is_omitted(batch))
+        absent.set_omission_run_number(previous.run_number() + 1);
       absent.set_divergence(is_committed(batch) ? proto::DIVERGENCE_OMITTED
                                                 : proto::DIVERGENCE_NONE);
       std::rotate(batches.pointer_begin() + next_index++, batches.pointer_end() - 1,

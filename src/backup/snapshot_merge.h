@@ -25,6 +25,13 @@ inline bool follows_cluster(const proto::BackupBatch& batch) {
   return is_committed(batch) && batch.divergence() == proto::DIVERGENCE_NONE;
 }
 
+/// Whether the latest cluster that had either batch had both.
+inline bool were_in_one_store(const proto::BackupBatch& batch, const proto::BackupBatch& other) {
+  return (follows_cluster(batch) && follows_cluster(other)) ||
+         (is_omitted(batch) && is_omitted(other) && batch.omission_run_number() != 0 &&
+          batch.omission_run_number() == other.omission_run_number());
+}
+
 /// Returns the ID of the batch from which the names of `batch` were withdrawn.
 inline uint64_t get_source_batch_id(const proto::BackupBatch& batch) {
   return batch.source_batch_id() != 0 ? batch.source_batch_id() : batch.batch_id();

@@ -27,6 +27,22 @@ def test_restore_refuses_a_batch_of_another_assembly(cluster, directory):
     assert list_samples(cluster) == ["of-GRCh38"]
 
 
+def test_restore_prefers_the_replacement_after_both_batches_are_lost(cluster, directory):
+    """Regression test for W208."""
+    create = ("backup", "create", directory / "backup")
+    ingest_small_batch(cluster, directory, "first", ["A"])
+    cluster.run_command(*create)
+    for samples in (["A", "B"], []):
+        cluster.wipe_machines(cluster.get_machine_names())
+        cluster.start_cluster()
+        if samples:
+            ingest_small_batch(cluster, directory, "corrected", samples)
+        assert 'has lost batch "first"' in run_failing(cluster, *create)
+    restore = ("backup", "restore", directory / "backup", "--yes")
+    assert 'batch "first" is not restored' in run_failing(cluster, *restore)
+    assert list_samples(cluster) == ["A", "B"]
+
+
 def test_backup_keeps_an_annotation_after_two_lost_imports(cluster, directory):
     """Regression test for L88. The recovery keeps only the second of three imports."""
     create = ("backup", "create", directory / "backup")
