@@ -1,20 +1,17 @@
-# H122: withdrawal fails masked freeze query
+# H122: after a withdrawal, a freeze's masked query of other samples fails
 
-Status: open.
+Status: fixed.
 
-- **Found by** a model that tested the part `known`.
-- **Symptom.** After a withdrawal, a freeze's masked query of other samples fails (from S61's fix).
-- **Fix.** [A patch](../experiments/absent-mask-field-and-haploid-blocks.patch) was written, but never built or run. It will also change the tests of absent mask fields and of sparse chunks.
+- **Found by** a model that retested the fixes of earlier bugs.
+- **Symptom.** The only sample with a GQ in a record is withdrawn, and `count --min-gq` of the others then fails.
+- **Cause.** The record loses the key, so that it does not reveal the withdrawn sample, and a record without the field is an
+  error.
+- **Fix.** In a batch with a withdrawal such a record is masked, as its missing values were, and a warning names the batch.
+- **Cost.** A record that never had the field is masked there too. With `--absent-mask-field keep` the answer still changes,
+  because the record must equal one that never had the key.
+- **Failed first.** Sparse chunks did not serve `--absent-mask-field mask`, so every masked PGEN of such a batch read its tiles. The client now masks those rows itself.
+- **Changed tests.** `test_mask_does_not_reveal_the_field_of_a_withdrawn_sample` and `test_masks_answer_as_in_a_batch_without_the_sample` required the refusal.
 
-## The report
+Tests:
 
-Its causes come from reading the code.
-
-- **Script, entry:** `withdrawal_fails_masked_freeze_query.py`; C7
-- **Trigger and result:** After the withdrawal of the only sample with a GQ, a freeze's `count --min-gq` of other samples fails. With `keep`, AC and AN change from 0 and 0 to 2 and 4. Documented, against guarantees.md
-- **Runs:** 2 of 2
-- **Cause; right behavior:** The record loses the key (call_mask.cc). Treat a removed key as a missing value
-
-**Test,** which runs `tests/reproducers/known/withdrawal_fails_masked_freeze_query.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_withdrawn_mask_fields.py::test_withdrawal_changes_no_masked_answer_of_a_freeze`

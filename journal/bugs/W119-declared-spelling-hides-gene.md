@@ -8,7 +8,10 @@ Status: fixed.
 - **Fix.** A name without records is left out of the store's contigs if another spelling has records, also for stored batches. A later batch
   may declare it, but not use it.
 - **Cost.** The exported header loses that name.
+- **Review.** A model found that a later header with `X` or `Y` beside `23` turned the store's `23` into an autosome, so that genes on X had no rows. Beside records on a code,
+  a letter without records is now left out of the store's contigs, and records on one are refused.
 
 Tests:
 
 - `tests/cluster/test_contig_identity.py::test_declared_spelling_without_records_is_ignored`
+- `tests/cluster/test_contig_identity.py::test_declared_letter_does_not_change_a_code`

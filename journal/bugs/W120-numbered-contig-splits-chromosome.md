@@ -1,16 +1,23 @@
 # W120: contig `23` or a RefSeq name is accepted beside `X`
 
-Status: open. New batches are refused, except for the pseudoautosomal case below.
+Status: fixed.
 
 - **Found** by a model that tested 59e34c3b.
 - **Symptom.** One variant had two rows with the AFs 0.125 and 0.75.
 - **Cause.** Seven functions each knew other spellings.
 - **Fix.** `model/contig_name.h` knows all of them. An ingest is refused for a second name of a chromosome, also within one batch.
-- **Remainder.** A chromosome that an earlier release let split stays two contigs. `--gene` selects both, but its frequencies are right only
-  after one batch is replaced. Pseudoautosomal records on `X` in one batch and on `XY` in another are still accepted: both names occur in
-  one valid batch, so only the positions could tell.
+- **Stored batches and `XY`.** The first fix left a chromosome that an earlier release had let split, and pseudoautosomal records on `X` beside those on `XY`.
+  `find_split_chromosome()` finds both from the manifests' spans, whose ends are real positions. An ingest is refused, and so is a query of both batches on those contigs.
+- **Review.** A model found that `23` was accepted beside `X` if its own header declared `X` without records, which made it an autosome. A length of a known assembly now decides for
+  the code, and without one such a header is refused as ambiguous.
+- **Rejected.** Reading the two contigs as one: every scan, shard and index addresses records by their contig. Taking a number without a length for a code always: that would
+  bring back W127 for a header without lengths.
+- **Cost.** A whole-store query of such batches fails until one is replaced. Where X has no known length, a record within 400 kb of PAR1 or 1.8 Mb of PAR2 counts as pseudoautosomal.
 
 Tests:
 
 - `tests/cluster/test_contig_identity.py::test_no_name_splits_a_chromosome`
 - `tests/cluster/test_contig_identity.py::test_pseudoautosomal_variant_has_one_row`
+- `tests/cluster/test_contig_identity.py::test_code_is_refused_beside_a_declared_letter`
+- `tests/cluster/test_contig_identity.py::test_declared_letter_does_not_change_a_code`
+- `tests/cluster/test_stored_declarations.py::test_stored_bases_without_reads_and_split_chromosomes`

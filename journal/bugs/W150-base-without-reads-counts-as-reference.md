@@ -1,20 +1,20 @@
-# W150: base without reads counts as reference
+# W150: a base without reads counts as reference
 
-Status: open.
+Status: fixed.
 
-- **Found by** a model that tested the part `known`.
-- **Symptom.** A base without reads counts as reference in a gVCF with one record per base (the rest of W92).
-- **Fix.** None has been tried. It needs a flag in the manifest, a probe for stored batches, and a depth mask for records with `ALT=.` alone.
+- **Found by** a model that retested the fixes of earlier bugs. It is the rest of W92.
+- **Symptom.** In an all-sites VCF, `ALT=.` with `0/0` and DP=0 gave AN=6 instead of 2.
+- **Cause.** Only the header decided whether a batch's depths were read, and an all-sites VCF has the header of a joint call.
+- **Fix.** In every batch, no cell is derived from a call with a depth of 0 in a record without an ALT allele. The rule depends on the record alone.
+  The manifest's `record_kinds` only says whether a query must read the depths; without it, the query does.
+- **Failed first.** `view --fields GT` read the depths only if the header defined END, as all literal test batches do. A real joint call showed that `count` then disagreed.
+- **Changed test.** `test_joint_call_in_batches` now expects such cells of Hail's joint call to be missing. A call without reads says nothing about the genotype, so that is no bias.
+- **Rejected.** Masking every record of such a batch: one `ALT=.` record, as `bcftools view -a` leaves them, would change a joint call's AN everywhere. Reading DP
+  for every batch: it is much larger than GT. A probe of the query's regions: a long allele reads records beyond them, so its cells would depend on the regions.
+- **Cost.** A new field in the manifest, the parts and the count request, and a catalog key for each stored batch. After an upgrade, queries across
+  batches read DP until the maintenance leader has read each batch's sites once. That was not timed.
 
-## The report
+Tests:
 
-Its causes come from reading the code.
-
-- **Script, entry:** `base_without_reads_counts_as_reference.py`; W92
-- **Trigger and result:** `ALT=.`, `0/0`, DP=0 without END: AN 6 instead of 2. With `--rgq` also under a header of GenotypeGVCFs that has `<NON_REF>`
-- **Runs:** 3 of 3
-- **Cause; right behavior:** `select_coverage_fields` guesses from the header. Derive nothing from an `ALT=.` call with depth 0
-
-**Test,** which runs `tests/reproducers/known/base_without_reads_counts_as_reference.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_derived_calls.py::test_all_sites_record_without_reads_gives_missing_cells`
+- `tests/cluster/test_stored_declarations.py::test_stored_bases_without_reads_and_split_chromosomes`

@@ -1,20 +1,18 @@
-# W151: haploid hail block counts twice
+# W151: Hail's haploid blocks count twice
 
-Status: open.
+Status: fixed.
 
-- **Found by** a model that tested the part `known`.
-- **Symptom.** Hail's haploid blocks count twice (the rest of W95).
-- **Fix.** [A patch](../experiments/absent-mask-field-and-haploid-blocks.patch) that takes the ploidy of a block from LGT was written, but never built or run. A refusal at ingest would also refuse the public Hail file.
+- **Found by** a model that retested the fixes of earlier bugs.
+- **Symptom.** `vds.export_vcf` writes GT=`0/0` beside LGT=`0` or `./.`. AN is 9 for 4, and 673 cells of a real chrX export differ
+  from its dense matrix.
+- **Cause.** GT outranked LGT in every cell.
+- **Fix.** In a cell that starts a FORMAT/LEN block, a haploid or missing LGT replaces GT=`0/0` wherever calls are read. That also
+  corrects stored batches.
+- **Cost.** A batch that defines GT, LGT and LEN is counted from its tiles, because earlier counts chunks have the uncorrected
+  calls, and a forced layout needs its LGT.
+- **Options.** A refusal at ingest would reject every sparse export with a male, and leave stored batches wrong.
 
-## The report
+Tests:
 
-Its causes come from reading the code.
-
-- **Script, entry:** `haploid_hail_block_counts_twice.py`; C13, W95
-- **Trigger and result:** GT=`0/0` beside LGT=`0` or `./.`: AN 9 instead of 4, without a warning. The delivery guide does describe it
-- **Runs:** 2 of 2
-- **Cause; right behavior:** GT outranks LGT unchecked. Refuse or warn at ingest if their ploidy or missingness differs
-
-**Test,** which runs `tests/reproducers/known/haploid_hail_block_counts_twice.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_frequency_bias.py::test_block_has_the_ploidy_and_the_no_call_of_its_local_genotype`
+- `tests/cluster/test_joint_call_agreement.py::test_sparse_export_beside_the_dense_one`

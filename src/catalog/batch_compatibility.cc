@@ -159,6 +159,13 @@ Status check_definitions(const proto::Manifest& manifest, const std::vector<prot
 }
 
 Status check_contig_spellings(const proto::Manifest& manifest) {
+  if (const std::string_view name = CodeUsage(manifest).ambiguous_code; !name.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "contig \"{}\" may be PLINK's code or an autosome, because the header also "
+                      "declares a sex chromosome without records; rename the contig with `bcftools "
+                      "annotate --rename-chrs`, or declare an autosome's length",
+                      name);
+  }
   const ContigNaming naming(manifest.contigs());
   std::unordered_map<std::string, std::string_view> names_by_normal_form;
   for (const std::string_view name : list_contigs_with_records(manifest)) {

@@ -17,7 +17,8 @@ Status check_definitions(const proto::Manifest& manifest, const std::vector<prot
                          const std::vector<proto::KeyDefinition>& format_keys,
                          const std::vector<proto::KeyDefinition>& info_keys);
 
-/// Errors: kFailedPrecondition if the batch has records under two names of one chromosome.
+/// Errors: kFailedPrecondition if the batch has records under two names of one chromosome, or
+/// under a number that may be either a sex chromosome or an autosome.
 Status check_contig_spellings(const proto::Manifest& manifest);
 
 /// Applies check_definitions() and check_batch_assembly() to two batches.

@@ -25,7 +25,7 @@ inline const std::string kMaintenanceLeaderKey = "maintenance/leader";
 inline const std::string kNodePrefix = "nodes/";
 inline const std::string kPartPrefix = "parts/";
 inline const std::string kPartPlanSuffix = "plan";
-/// Rewritten with each key of make_ploidy_key().
+/// Rewritten with each key of make_ploidy_key() and make_record_kinds_key().
 inline const std::string kPloidyRevisionKey = "ploidy_revision";
 /// While it exists, the catalog is neither read nor written except by recovery. Its value says why.
 inline const std::string kRecoveryKey = "recovery";
@@ -52,6 +52,10 @@ inline std::string make_manifest_prefix(uint64_t attempt_id) {
 /// the batch's manifest.
 inline std::string make_ploidy_key(uint64_t attempt_id) {
   return make_manifest_prefix(attempt_id) + "ploidies";
+}
+/// Holds a Manifest with only `record_kinds`. It is deleted with the batch's manifest.
+inline std::string make_record_kinds_key(uint64_t attempt_id) {
+  return make_manifest_prefix(attempt_id) + "record_kinds";
 }
 inline std::string make_node_key(uint32_t node_id) {
   return fmt::format("{}{:010}", kNodePrefix, node_id);

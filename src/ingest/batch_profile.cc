@@ -87,6 +87,7 @@ Status BatchProfile::add_block(const RecordBlock& block) {
     const Record record{block.sites, site_index, schema_};
     if (!has_reference_blocks_ && record.is_coverage_block(block.locus_key_indexes))
       FIDELIS_TRY(add_reference_block(record));
+    has_monomorphic_records_ = has_monomorphic_records_ || !record.has_specified_allele();
     add_structural_start(record);
     if (has_undecided_phase) add_phases(block.cells, site_index);
     if (declaration_.unlisted_policy() == proto::UNLISTED_POLICY_REFERENCE) {
@@ -170,6 +171,7 @@ Digest add_declaration_to_digest(const Digest& input_digest, const proto::Manife
 void BatchProfile::describe_part(proto::PartDescription& part) const {
   part.set_profile_version(kProfileVersion);
   part.set_has_reference_blocks(has_reference_blocks_);
+  part.mutable_record_kinds()->set_has_monomorphic_records(has_monomorphic_records_);
   part.set_sample_phases(compact_phases(sample_phases_));
   for (const auto& [contig, positions] : structural_starts_) {
     proto::StructuralStarts& starts = *part.add_structural_starts();
@@ -187,6 +189,10 @@ void merge_part_profiles(std::span<const proto::PartDescription> parts, proto::M
   std::map<std::pair<int, int64_t>, std::vector<const proto::PloidyCounts*>> counts_by_zone;
   merge_structural_starts(parts, manifest);
   manifest.set_profile_version(kProfileVersion);
+  if (std::ranges::all_of(parts, &proto::PartDescription::has_record_kinds)) {
+    for (const proto::PartDescription& part : parts)
+      manifest.mutable_record_kinds()->MergeFrom(part.record_kinds());
+  }
   std::string phases = compact_phases({});
   for (const proto::PartDescription& part : parts) merge_phases(part.sample_phases(), phases);
   set_manifest_phases(std::move(phases), manifest);

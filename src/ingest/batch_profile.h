@@ -47,6 +47,7 @@ class BatchProfile {
   proto::Manifest declaration_;
   bool is_part_ = false;
   bool has_reference_blocks_ = false;
+  bool has_monomorphic_records_ = false;
   /// A SamplePhase per sample.
   std::string sample_phases_;
   std::map<std::string, std::set<int64_t>> structural_starts_;

@@ -6,6 +6,7 @@
 #include "model/manifest_encoding.h"
 #include "model/profile_version.h"
 #include "query/plan/profile_correction.h"
+#include "query/plan/record_kind_probe.h"
 
 namespace fidelis {
 namespace {
@@ -36,6 +37,16 @@ class PloidyMigration {
   }
 
   static bool needs_migration(const CatalogSnapshot& snapshot, uint64_t attempt_id) {
+    return needs_record_kinds(snapshot, attempt_id) || needs_ploidies(snapshot, attempt_id);
+  }
+
+  static bool needs_record_kinds(const CatalogSnapshot& snapshot, uint64_t attempt_id) {
+    const Batch* batch = snapshot.find_batch(attempt_id);
+    return batch != nullptr && batch->is_committed() && !batch->manifest->has_record_kinds() &&
+           snapshot.find_value(make_record_kinds_key(attempt_id)) == nullptr;
+  }
+
+  static bool needs_ploidies(const CatalogSnapshot& snapshot, uint64_t attempt_id) {
     const Batch* batch = snapshot.find_batch(attempt_id);
     return batch != nullptr && batch->is_committed() &&
            batch->manifest->profile_version() < kExactProfileVersion &&
@@ -63,7 +74,7 @@ class PloidyMigration {
       if (status) {
         progress_.erase(attempt_id);
       } else if (!status.has_code(ErrorCode::kCancelled)) {
-        log_warning("cannot measure the ploidies of batch_name={} yet: {}", name,
+        log_warning("cannot measure the profile of batch_name={} yet: {}", name,
                     status.get_error().message);
         progress.retry_time = Clock::now() + progress.backoff.take_delay();
       }
@@ -71,8 +82,8 @@ class PloidyMigration {
   }
 
   Status migrate_batch(uint64_t attempt_id, const std::string& name, AutosomalZones& zones) const {
-    if (!needs_migration(*FIDELIS_TRY(context_.catalog.synchronize_snapshot()), attempt_id))
-      return {};
+    const SnapshotPointer first_snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+    if (!needs_migration(*first_snapshot, attempt_id)) return {};
     // With a session of its own, the coordinator's calls do not queue behind chunk data.
     SessionConfig config = context_.config.session;
     config.coordinator_addresses = context_.session.get_coordinator_addresses();
@@ -82,13 +93,37 @@ class PloidyMigration {
                        .site_cache_bytes = 0});
     const ScanRequest request{.memory_limit_bytes = kScanMemoryBytes,
                               .traffic_class = proto::TRAFFIC_CLASS_MAINTENANCE};
+    if (needs_record_kinds(*first_snapshot, attempt_id)) {
+      const ProbedRecordKinds kinds = FIDELIS_TRY(
+          probe_record_kinds(client, request, attempt_id, name, stop_source_.get_token()));
+      FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
+        return needs_record_kinds(snapshot, attempt_id)
+                   ? store_record_kinds(*snapshot.find_batch(attempt_id), kinds)
+                   : Status();
+      }));
+    }
+    if (!needs_ploidies(*first_snapshot, attempt_id)) return {};
     FIDELIS_TRY(measure_autosomal_ploidies(client, request, attempt_id, name,
                                            stop_source_.get_token(), zones));
     return retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
-      return needs_migration(snapshot, attempt_id)
+      return needs_ploidies(snapshot, attempt_id)
                  ? store_ploidies(*snapshot.find_batch(attempt_id), zones)
                  : Status();
     });
+  }
+
+  Status store_record_kinds(const Batch& batch, const ProbedRecordKinds& kinds) const {
+    proto::Manifest addition;
+    addition.mutable_record_kinds()->set_has_monomorphic_records(kinds.has_monomorphic_records);
+    addition.mutable_record_kinds()->set_has_untracked_ploidies(!kinds.high_ploidy_contigs.empty());
+    const uint64_t attempt_id = batch.record.attempt_id();
+    Transaction transaction;
+    transaction.require_revision(make_batch_key(attempt_id), batch.mod_revision)
+        .put_value(make_record_kinds_key(attempt_id), addition.SerializeAsString())
+        .put_value(kPloidyRevisionKey, "");
+    FIDELIS_TRY(context_.catalog.commit_transaction(std::move(transaction)));
+    log_info("measured the record kinds of batch_name={}", batch.record.batch_name());
+    return {};
   }
 
   Status store_ploidies(const Batch& batch, const AutosomalZones& zones) const {

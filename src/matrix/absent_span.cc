@@ -64,7 +64,7 @@ Result<std::vector<EvidenceCells>> AbsenceResolver::read_evidence(uint32_t batch
   for (const Evidence& evidence : derivation_.evidence) {
     FIDELIS_TRY(check_mask_fields(plan_, block_, batch_index, evidence.site_key, arena));
     cells.push_back(FIDELIS_TRY(plan_.batches[batch_index].read_evidence_cells(
-        block_.batches[batch_index].cells, evidence.site_key, arena)));
+        block_.batches[batch_index], evidence.site_key, arena)));
   }
   return cells;
 }

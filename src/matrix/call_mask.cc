@@ -90,8 +90,12 @@ Error MaskRule::make_absence_error(std::string_view cause) const {
 const MaskRule* find_undecided_mask_rule(const BatchRows& rows, uint32_t site_index,
                                          const CallFields& fields) {
   if (fields.mask.absent_field != AbsentMaskField::kError) return nullptr;
+  return find_absent_mask_rule(rows.sites->get_format(site_index), fields);
+}
+
+const MaskRule* find_absent_mask_rule(const RecordFormat& format, const CallFields& fields) {
   const auto is_present = [&](FieldId field_id) {
-    return find_field_shape(rows.sites->get_format(site_index), field_id).get_cell_size() > 0;
+    return find_field_shape(format, field_id).get_cell_size() > 0;
   };
   for (const MaskRule& rule : kMaskRules) {
     if (fields.mask.*rule.minimum && !rule.has_matching_field(fields, is_present)) return &rule;

@@ -50,6 +50,8 @@ inline constexpr std::array kMaskRules = {MaskRule{"--min-gq",
 /// remains.
 const MaskRule* find_undecided_mask_rule(const BatchRows& rows, uint32_t site_index,
                                          const CallFields& fields);
+/// The same for any CallMask::absent_field.
+const MaskRule* find_absent_mask_rule(const RecordFormat& format, const CallFields& fields);
 
 /// Returns one byte in `arena` per sample of site `site_index` of `cells`, which is 1 if its call
 /// fails `fields.mask`, and otherwise 0. Errors: those of mask_genotypes().

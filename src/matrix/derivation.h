@@ -71,6 +71,9 @@ struct Evidence {
   bool is_length_only = false;
   /// Whether FORMAT/LEN is a block only in the calls without an ALT allele.
   bool ignores_carrier_lengths = false;
+  /// Whether the record has no specified ALT allele. Only set in a BatchQuery, whose receivers lack
+  /// the alleles.
+  bool is_monomorphic = false;
 
   auto operator<=>(const Evidence&) const = default;
 };
@@ -130,12 +133,13 @@ struct EvidenceCells {
 
 /// A call with a coverage depth of 0 is masked. Errors: those of read_genotypes().
 inline Result<EvidenceCells> read_evidence_cells(const CellBlock& cells, uint32_t site_index,
-                                                 const CallFields& fields, ScratchArena& arena) {
+                                                 bool is_monomorphic, const CallFields& fields,
+                                                 ScratchArena& arena) {
   const FieldCells genotypes =
       FIDELIS_TRY(read_unmasked_genotypes(cells, site_index, fields, arena));
-  const FieldCells masked =
-      mask_zero_depths(FIDELIS_TRY(mask_genotypes(genotypes, cells, site_index, fields, arena)),
-                       cells, site_index, fields, DepthScope::kAllCalls, arena);
+  FieldCells masked = FIDELIS_TRY(mask_genotypes(genotypes, cells, site_index, fields, arena));
+  if (is_monomorphic || !fields.masks_only_monomorphic_depths)
+    masked = mask_zero_depths(masked, cells, site_index, fields, DepthScope::kAllCalls, arena);
   return EvidenceCells{masked, find_field_cells(cells, site_index, fields.block_length),
                        masked.data != genotypes.data ? genotypes : FieldCells()};
 }

@@ -1,5 +1,7 @@
 #include "matrix/local_alleles.h"
 
+#include <cstring>
+
 #include "matrix/genotype_code.h"
 #include "matrix/value_list.h"
 
@@ -35,6 +37,42 @@ std::optional<ValueList> convert_local_genotype(std::string_view text,
   return codes;
 }
 
+/// Hail writes GT=0/0 in every block, and the block's own call only in LGT.
+FieldCells correct_block_genotypes(const FieldCells& genotypes, const CellBlock& cells,
+                                   uint32_t site_index, const CallFields& fields,
+                                   ScratchArena& arena) {
+  const FieldCells lengths = find_field_cells(cells, site_index, fields.block_length);
+  const FieldCells local_genotypes = find_field_cells(cells, site_index, fields.local_genotype);
+  if (lengths.shape.value_count == 0 || local_genotypes.shape.value_count == 0) return genotypes;
+  const auto is_alternate = [](int32_t code) { return decode_allele(code) > 0; };
+  const size_t width = genotypes.shape.value_count;
+  const size_t value_size = get_value_size(genotypes.shape.type);
+  uint8_t* corrected = nullptr;
+  for (size_t sample = 0; sample < cells.sample_count; ++sample) {
+    if (read_block_length(lengths, sample) <= 0 || width < 2) continue;
+    const TypedValue call = genotypes.get_cell(sample);
+    if (decode_allele(call.get_integer(0)) != 0 || decode_allele(call.get_integer(1)) != 0 ||
+        (width > 2 && call.get_integer(2) != kEndOfVectorInt32))
+      continue;
+    // "." is an absent value, and no call.
+    const std::string text = read_genotype_text(local_genotypes, sample);
+    if (text == "." || text == "0/0" || text == "0|0") continue;
+    const std::optional<std::vector<int32_t>> codes = parse_genotype_text(text);
+    if (!codes || codes->size() > 2 || std::ranges::any_of(*codes, is_alternate)) continue;
+    if (corrected == nullptr) {
+      const ByteSpan stored = genotypes.get_cells(cells.sample_count).data;
+      corrected = arena.allocate_bytes(stored.size());
+      std::ranges::copy(stored, corrected);
+    }
+    const uint32_t end_of_vector = (1U << ((8 * value_size) - 1)) + 1;
+    for (size_t index = 0; index < 2; ++index) {
+      const uint32_t code = index < codes->size() ? (*codes)[index] : end_of_vector;
+      std::memcpy(corrected + (((sample * width) + index) * value_size), &code, value_size);
+    }
+  }
+  return corrected == nullptr ? genotypes : FieldCells{genotypes.shape, corrected};
+}
+
 }  // namespace
 
 std::optional<std::vector<uint32_t>> LocalAlleles::read_indexes(size_t sample_index) const {
@@ -67,6 +105,8 @@ std::optional<std::vector<int32_t>> parse_genotype_text(std::string_view text) {
 Result<FieldCells> read_unmasked_genotypes(const CellBlock& cells, uint32_t site_index,
                                            const CallFields& fields, ScratchArena& arena) {
   const FieldCells genotypes = find_field_cells(cells, site_index, fields.genotype);
+  if (genotypes.has_integers() && fields.corrects_block_genotypes())
+    return correct_block_genotypes(genotypes, cells, site_index, fields, arena);
   if (genotypes.has_integers() || !fields.local_genotype) return genotypes;
   const FieldCells local_genotypes = find_field_cells(cells, site_index, fields.local_genotype);
   if (local_genotypes.shape.type == ValueType::kAbsent) return FieldCells();

@@ -33,8 +33,9 @@ inline std::string_view get_phase_prefix(std::string_view genotype) {
 /// any other syntax.
 std::optional<std::vector<int32_t>> parse_genotype_text(std::string_view text);
 
-/// Returns the GT of a record; without GT, what its LGT says, in `arena`. Without either, the
-/// result has no integers. Errors: kUnsupported for an LGT that is no call of its local alleles.
+/// Returns the GT of a record; without GT, what its LGT says, in `arena`. In a FORMAT/LEN block, a
+/// haploid or missing LGT replaces GT=0/0. Without either, the result has no integers. Errors:
+/// kUnsupported for an LGT that is no call of its local alleles.
 Result<FieldCells> read_unmasked_genotypes(const CellBlock& cells, uint32_t site_index,
                                            const CallFields& fields, ScratchArena& arena);
 

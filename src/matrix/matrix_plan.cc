@@ -75,7 +75,11 @@ void BatchRules::select_coverage_fields(RowForm row_form) {
   // to which GenotypeGVCFs adds RGQ.
   const bool is_joint_call = !has_one_sample && find_field_id(*manifest_, "RGQ").has_value();
   const bool is_gvcf = !is_joint_call && declares_block_allele();
-  if (!has_reference_blocks && !fields.block_length && !is_gvcf) return;
+  if (!has_reference_blocks && !fields.block_length && !is_gvcf) {
+    if (manifest_->has_record_kinds() && !manifest_->record_kinds().has_monomorphic_records())
+      return;
+    fields.masks_only_monomorphic_depths = true;
+  }
   fields.coverage_min_depth = find_field_id(*manifest_, kMinDepthFieldName);
   fields.coverage_depth = find_field_id(*manifest_, "DP");
   // In the other forms the cells stay as ingested.
@@ -111,9 +115,11 @@ Result<FieldCells> BatchRules::read_genotypes(const CellBlock& cells, uint32_t s
   return genotypes;
 }
 
-Result<EvidenceCells> BatchRules::read_evidence_cells(const CellBlock& cells, uint32_t site_index,
+Result<EvidenceCells> BatchRules::read_evidence_cells(const BatchRows& rows, uint32_t site_index,
                                                       ScratchArena& arena) const {
-  auto evidence = fidelis::read_evidence_cells(cells, site_index, schema.fields, arena);
+  const bool is_monomorphic = !has_specified_allele(*rows.sites, site_index);
+  auto evidence =
+      fidelis::read_evidence_cells(rows.cells, site_index, is_monomorphic, schema.fields, arena);
   if (!evidence) return add_batch_name(evidence.get_error());
   return evidence;
 }

@@ -48,15 +48,15 @@ class BatchRules {
   /// As the functions of these names, with the batch's name in their errors.
   Result<FieldCells> read_genotypes(const CellBlock& cells, uint32_t site_index,
                                     ScratchArena& arena) const;
-  Result<EvidenceCells> read_evidence_cells(const CellBlock& cells, uint32_t site_index,
+  Result<EvidenceCells> read_evidence_cells(const BatchRows& rows, uint32_t site_index,
                                             ScratchArena& arena) const;
 
   /// As Record::is_reference_block(), but false for the monomorphic loci of a batch whose profile
   /// shows that it has no block.
   bool is_reference_block(const Record& record) const;
 
-  /// Adds the coverage depth to `schema` if the batch describes its coverage. Call it for a query
-  /// that derives cells, once `has_reference_blocks` is final.
+  /// Adds the coverage depth to `schema` if the batch may describe its coverage. Call it for a
+  /// query that derives cells, once `has_reference_blocks` is final.
   void select_coverage_fields(RowForm row_form);
 
   RecordSchema schema;
@@ -83,6 +83,8 @@ class BatchRules {
   /// Also true where only the header tells: for FORMAT/LEN, for a monomorphic locus, and for a
   /// manifest without a profile.
   bool may_have_reference_blocks = false;
+  /// Set by mask_absent_fields(). It is true once that has given its warning.
+  std::shared_ptr<std::atomic<bool>> has_reported_absent_field;
   /// By contig, structural starts that the manifest may lack, from find_structural_starts().
   std::map<std::string, std::set<int64_t>, std::less<>> scanned_structural_starts;
 

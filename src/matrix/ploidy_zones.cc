@@ -49,6 +49,11 @@ PositionRange PloidyZones::find_zone(int64_t position) const {
   return zone;
 }
 
+bool PloidyZones::may_be_pseudoautosomal(int64_t position) const {
+  const size_t middle = borders_.size() / 2;
+  return !borders_.empty() && (position < borders_[middle - 1] || position >= borders_[middle]);
+}
+
 uint8_t PloidyZones::get_default_ploidy(PositionRange zone) const {
   const bool is_pseudoautosomal =
       kind_ == ContigKind::kX && !has_unknown_borders_ && zone.start != borders_.front();

@@ -33,6 +33,9 @@ class PloidyZones {
   /// the PARs, and otherwise 2.
   uint8_t get_default_ploidy(PositionRange zone) const;
 
+  /// Whether `position` is in a PAR of chrX; with unknown borders, in one of any known assembly.
+  bool may_be_pseudoautosomal(int64_t position) const;
+
   bool is_autosome() const { return kind_ == ContigKind::kAutosome; }
   bool is_chromosome_x() const { return kind_ == ContigKind::kX; }
   /// Whether a sample may lack the contig.

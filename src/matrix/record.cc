@@ -13,15 +13,6 @@ std::string_view read_allele(ByteReader& reader) {
   return view_as_text(read_typed_value(reader).value_or(TypedValue{}).data);
 }
 
-bool has_specified_allele(const SiteBlock& sites, uint32_t site_index) {
-  ByteReader reader(sites.alleles.get_value(site_index));
-  read_allele(reader);
-  for (uint32_t index = 1; index < sites.allele_counts[site_index]; ++index) {
-    if (get_allele_kind(read_allele(reader)) != AlleleKind::kUnspecified) return true;
-  }
-  return false;
-}
-
 /// Whether `is_match` holds for REF and an ALT allele that is a sequence of another length.
 bool has_length_change(const SiteBlock& sites, uint32_t site_index, const auto& is_match) {
   ByteReader reader(sites.alleles.get_value(site_index));
@@ -71,6 +62,15 @@ bool has_block_end(const Record& record) {
 }
 
 }  // namespace
+
+bool has_specified_allele(const SiteBlock& sites, uint32_t site_index) {
+  ByteReader reader(sites.alleles.get_value(site_index));
+  read_allele(reader);
+  for (uint32_t index = 1; index < sites.allele_counts[site_index]; ++index) {
+    if (get_allele_kind(read_allele(reader)) != AlleleKind::kUnspecified) return true;
+  }
+  return false;
+}
 
 int64_t Record::get_variant_end() const {
   if (!has_block_length() || !has_specified_allele()) return get_end();

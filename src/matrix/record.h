@@ -57,6 +57,9 @@ struct Record {
   bool has_same_row_key(const Record& other) const;
 };
 
+/// As Record::has_specified_allele().
+bool has_specified_allele(const SiteBlock& sites, uint32_t site_index);
+
 /// A block has the records that start in this many first bases of an allele, or before it. The
 /// limit bounds what a scan holds in memory for a structural variant. A SpanReader reads the
 /// others.

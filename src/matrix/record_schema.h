@@ -34,10 +34,12 @@ struct CallFields {
   std::array<std::optional<FieldId>, 2> local_allele_lists;
   /// LEN.
   std::optional<FieldId> block_length;
-  /// MIN_DP and DP, where cells are derived from the batch's blocks. The first of them that a call
-  /// has is its coverage depth.
+  /// MIN_DP and DP, where cells are derived from the batch's blocks or monomorphic records. The
+  /// first of them that a call has is its coverage depth.
   std::optional<FieldId> coverage_min_depth;
   std::optional<FieldId> coverage_depth;
+  /// For a batch without blocks, in which only a monomorphic record has a coverage depth.
+  bool masks_only_monomorphic_depths = false;
   /// Makes a stored call missing if it starts a FORMAT/LEN block with a coverage depth of 0.
   bool masks_zero_depth_blocks = false;
   /// GQ, DP and MIN_DP, as far as `mask` needs them.
@@ -53,6 +55,8 @@ struct CallFields {
   bool skips_unreadable_calls = false;
 
   bool has_genotypes() const { return genotype || local_genotype; }
+  /// Whether LGT may correct the GT of a block, as in Hail's sparse export.
+  bool corrects_block_genotypes() const { return genotype && local_genotype && block_length; }
   /// Whether the calls may differ from a stored GT.
   bool computes_genotypes() const {
     return local_genotype || mask.has_minimum() || masks_zero_depth_blocks;

@@ -33,9 +33,8 @@ ReferenceAssumption::ReferenceAssumption(std::shared_ptr<const proto::Manifest> 
       if (span.contig_index() >= has_records.size() || has_records[span.contig_index()]) continue;
       has_records[span.contig_index()] = true;
       const proto::Contig& stored = manifest_->contigs(static_cast<int>(span.contig_index()));
-      Contig contig{PloidyZones(stored.name(), stored.length(), manifest_->contigs())};
-      if (!manifest_->callable_ranges().empty()) contig.callable_bounds.emplace();
-      contigs_.emplace(stored.name(), std::move(contig));
+      contigs_.emplace(stored.name(),
+                       Contig{PloidyZones(stored.name(), stored.length(), manifest_->contigs())});
     }
   }
   if (!manifest_->callable_ranges().empty()) add_callable_ranges();
@@ -52,23 +51,26 @@ void ReferenceAssumption::add_callable_ranges() {
     if (contig.name().size() <= kMaxChromosomeNameSize || contigs_.contains(contig.name()))
       chromosomes.emplace_back(contig);
   }
-  const auto set_bounds = [&](std::string_view name, uint64_t length,
-                              const proto::ContigRanges& ranges) {
-    const Contig empty_contig{.zones = {name, length, chromosomes}, .has_records = false};
-    contigs_.try_emplace(name, empty_contig)
-        .first->second.callable_bounds.emplace(ranges.bounds().data(), ranges.bounds().size());
-  };
   const ContigFinder finder(chromosomes);
-  // The ranges with the batch's own spelling come last, and replace any others.
-  for (const bool has_same_name : {false, true}) {
-    for (const proto::ContigRanges& ranges : manifest_->callable_ranges()) {
-      const std::vector<const proto::Contig*> found = finder.list_contigs(ranges.contig());
-      if (found.empty() && has_same_name) set_bounds(ranges.contig(), 0, ranges);
-      for (const proto::Contig* contig : found) {
-        if ((contig->name() == ranges.contig()) == has_same_name)
-          set_bounds(contig->name(), contig->length(), ranges);
-      }
-    }
+  // Several names, such as PLINK's 23 and 25, may give ranges of one contig.
+  RegionSet::RangesByContig ranges_by_contig;
+  const auto add_ranges = [&](std::string_view name, uint64_t length,
+                              const proto::ContigRanges& ranges) {
+    contigs_.try_emplace(name, Contig{.zones = {name, length, chromosomes}, .has_records = false});
+    std::vector<PositionRange>& added = ranges_by_contig[std::string(name)];
+    for (int index = 0; index + 1 < ranges.bounds_size(); index += 2)
+      added.push_back({ranges.bounds(index), ranges.bounds(index + 1)});
+  };
+  for (const proto::ContigRanges& ranges : manifest_->callable_ranges()) {
+    const std::vector<const proto::Contig*> found = finder.list_contigs(ranges.contig());
+    if (found.empty()) add_ranges(ranges.contig(), 0, ranges);
+    for (const proto::Contig* contig : found) add_ranges(contig->name(), contig->length(), ranges);
+  }
+  const RegionSet regions(std::move(ranges_by_contig));
+  for (auto& [name, contig] : contigs_) {
+    contig.callable_bounds.emplace();
+    for (const PositionRange range : regions.get_ranges(name))
+      contig.callable_bounds->insert(contig.callable_bounds->end(), {range.start, range.end});
   }
 }
 

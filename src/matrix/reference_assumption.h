@@ -30,7 +30,7 @@ class ReferenceAssumption {
   struct Contig {
     PloidyZones zones;
     /// Absent for no limit; as proto::ContigRanges::bounds.
-    std::optional<std::span<const int64_t>> callable_bounds;
+    std::optional<std::vector<int64_t>> callable_bounds;
     /// By the start of the zone.
     std::map<int64_t, const proto::PloidyZone*> recorded_zones;
     bool has_records = true;

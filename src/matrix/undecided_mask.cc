@@ -1,9 +1,31 @@
 #include "matrix/undecided_mask.h"
 
+#include "base/log.h"
 #include "matrix/genotype_code.h"
 #include "matrix/packed_calls.h"
 
 namespace fidelis {
+namespace {
+
+void report_absent_field(const BatchRules& rules, const BatchRows& rows, uint32_t site_index) {
+  if (*rules.has_reported_absent_field || rules.sample_count == 0) return;
+  if (find_absent_mask_rule(rows.sites->get_format(site_index), rules.schema.fields) == nullptr ||
+      rules.has_reported_absent_field->exchange(true))
+    return;
+  log_warning(
+      "batch \"{}\" has a withdrawal, and records without a field that --min-gq or --min-dp tests; "
+      "their calls are missing, as with --absent-mask-field mask",
+      rules.get_name());
+}
+
+}  // namespace
+
+void mask_absent_fields(BatchRules& rules) {
+  CallMask& mask = rules.schema.fields.mask;
+  if (!mask.has_minimum() || mask.absent_field != AbsentMaskField::kError) return;
+  mask.absent_field = AbsentMaskField::kMask;
+  rules.has_reported_absent_field = std::make_shared<std::atomic<bool>>();
+}
 
 Error UndecidedMask::make_record_error(const MatrixPlan& plan) const {
   const bool is_defined = std::ranges::any_of(plan.batches, [&](const BatchRules& batch) {
@@ -17,8 +39,9 @@ Error UndecidedMask::make_record_error(const MatrixPlan& plan) const {
 std::optional<UndecidedMask> find_undecided_mask(const MatrixPlan& plan, const RowBlock& block,
                                                  uint32_t batch_index, uint32_t site_index) {
   const BatchRows& rows = block.batches[batch_index];
-  const MaskRule* const rule =
-      find_undecided_mask_rule(rows, site_index, plan.batches[batch_index].schema.fields);
+  const BatchRules& rules = plan.batches[batch_index];
+  if (rules.has_reported_absent_field) report_absent_field(rules, rows, site_index);
+  const MaskRule* const rule = find_undecided_mask_rule(rows, site_index, rules.schema.fields);
   if (rule == nullptr) return std::nullopt;
   return UndecidedMask{rule, batch_index, block.contig_index, rows.sites->positions[site_index]};
 }

@@ -26,4 +26,8 @@ std::optional<UndecidedMask> find_undecided_mask(const MatrixPlan& plan, const R
 Status check_mask_fields(const MatrixPlan& plan, const RowBlock& block, uint32_t batch_index,
                          uint32_t site_index, ScratchArena& arena);
 
+/// For a batch with a withdrawal, whose records may have lost a field that only had missing values:
+/// replaces AbsentMaskField::kError by kMask, with a warning at the first such record.
+void mask_absent_fields(BatchRules& rules);
+
 }  // namespace fidelis

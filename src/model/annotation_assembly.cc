@@ -81,10 +81,12 @@ Status check_stated_names(const KnownLength& known, const std::set<std::string>&
 std::set<std::string> find_header_assemblies(std::string_view header_text) {
   std::set<std::string> names;
   for (const std::string_view prefix : {"\n##reference=", "\n##contig="}) {
-    const size_t offset = header_text.find(prefix);
-    if (offset == header_text.npos) continue;
-    const std::string_view rest = header_text.substr(offset + prefix.size());
-    names.merge(find_assembly_names(rest.substr(0, rest.find('\n'))));
+    for (size_t offset = header_text.find(prefix); offset != header_text.npos;
+         offset = header_text.find(prefix, offset + 1)) {
+      const std::string_view rest = header_text.substr(offset + prefix.size());
+      names.merge(find_assembly_names(rest.substr(0, rest.find('\n'))));
+      if (prefix == "\n##contig=") break;
+    }
   }
   if (names.size() > 1) names.clear();
   return names;

@@ -26,6 +26,10 @@ uint64_t parse_number(std::string_view text) {
   return std::from_chars(text.begin(), text.end(), number).ptr == text.end() ? number : 0;
 }
 
+bool is_sex_chromosome(std::string_view normal_form) {
+  return normal_form == "x" || normal_form == "y" || normal_form == "z" || normal_form == "w";
+}
+
 std::string decode_name(std::string_view normal_form) {
   if (!ContigNaming::may_be_code(normal_form)) return std::string(normal_form);
   return std::string(kCodedNames[parse_number(normal_form) - kFirstCode]);
@@ -56,7 +60,8 @@ void ContigNaming::add_contig(std::string_view name, uint64_t length) {
   if (name.size() > kMaxChromosomeNameSize) return;
   const std::string form = normalize_contig_name(name);
   const uint64_t number = parse_number(form);
-  has_named_sex_chromosome_ |= form == "x" || form == "y" || form == "z" || form == "w";
+  has_named_sex_chromosome_ |= is_sex_chromosome(form);
+  has_known_length_ |= !find_length_assembly(form, length).empty();
   has_more_autosomes_ |= number > kLastCode;
   if (!may_be_code(form)) return;
   has_more_autosomes_ |=
@@ -68,10 +73,9 @@ void ContigNaming::add_contig(std::string_view name, uint64_t length) {
 
 std::string ContigNaming::normalize_name(std::string_view name) const {
   const std::string form = normalize_contig_name(name);
-  const bool is_code =
-      has_x_length_ ||
-      (!has_more_autosomes_ &&
-       (!has_named_sex_chromosome_ || (has_mitochondrial_length_ && decode_name(form) == "m")));
+  const bool is_code = has_x_length_ || (!has_more_autosomes_ &&
+                                         (!has_named_sex_chromosome_ || has_known_length_ ||
+                                          (has_mitochondrial_length_ && decode_name(form) == "m")));
   return is_code ? decode_name(form) : form;
 }
 
@@ -86,6 +90,24 @@ std::set<std::string_view> list_contigs_with_records(const proto::Manifest& mani
   return names;
 }
 
+CodeUsage::CodeUsage(const proto::Manifest& manifest) {
+  const ContigNaming naming(manifest.contigs());
+  const std::set<std::string_view> used_names = list_contigs_with_records(manifest);
+  for (const proto::Contig& contig : manifest.contigs()) {
+    if (!used_names.contains(contig.name())) continue;
+    const std::string form = normalize_contig_name(contig.name());
+    if (is_sex_chromosome(form)) sex_chromosome = contig.name();
+    if (!ContigNaming::may_be_code(form)) continue;
+    if (naming.normalize_name(contig.name()) != form) {
+      // A mitochondrion is known by its length, and decides nothing about 23 and 24.
+      if (decode_name(form) != "m") code = contig.name();
+    } else if (contig.length() == 0 && !naming.has_more_autosomes()) {
+      ambiguous_code = contig.name();
+    }
+  }
+  if (!sex_chromosome.empty()) ambiguous_code = {};
+}
+
 std::set<std::string> list_unused_spellings(std::span<const proto::Contig> contigs,
                                             std::span<const proto::Manifest* const> manifests) {
   const ContigNaming naming(contigs);
@@ -95,12 +117,26 @@ std::set<std::string> list_unused_spellings(std::span<const proto::Contig> conti
   // chrM and MT can be different sequences.
   std::erase_if(spellings,
                 [](const auto& entry) { return entry.second.size() == 1 || entry.first == "m"; });
-  if (spellings.empty()) return {};
+  const bool has_codes =
+      !naming.has_more_autosomes() &&
+      std::ranges::any_of(contigs,
+                          [&](const proto::Contig& contig) {
+                            return ContigNaming::may_be_code(normalize_contig_name(contig.name()));
+                          }) &&
+      std::ranges::any_of(manifests, [](const proto::Manifest* manifest) {
+        return !CodeUsage(*manifest).code.empty();
+      });
+  if (spellings.empty() && !has_codes) return {};
   std::set<std::string_view> used_names;
   for (const proto::Manifest* manifest : manifests)
     used_names.merge(list_contigs_with_records(*manifest));
   const auto is_used = [&](std::string_view name) { return used_names.contains(name); };
   std::set<std::string> unused_names;
+  for (const proto::Contig& contig : contigs) {
+    if (has_codes && is_sex_chromosome(normalize_contig_name(contig.name())) &&
+        !is_used(contig.name()))
+      unused_names.insert(contig.name());
+  }
   for (const auto& [form, names] : spellings) {
     if (std::ranges::none_of(names, is_used)) continue;
     for (const std::string_view name : names) {

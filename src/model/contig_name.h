@@ -44,6 +44,9 @@ class ContigNaming {
  private:
   bool has_more_autosomes_ = false;
   bool has_named_sex_chromosome_ = false;
+  /// Whether an autosome or X has its length in a known assembly, none of which has over 22
+  /// autosomes.
+  bool has_known_length_ = false;
   /// Whether 23 has the length of a human chrX, and 26 that of a mitochondrion.
   bool has_x_length_ = false;
   bool has_mitochondrial_length_ = false;
@@ -52,8 +55,21 @@ class ContigNaming {
 /// The result refers to `manifest`.
 std::set<std::string_view> list_contigs_with_records(const proto::Manifest& manifest);
 
+/// How a batch uses the names 23 to 26. The names refer to its manifest.
+struct CodeUsage {
+  explicit CodeUsage(const proto::Manifest& manifest);
+
+  /// A contig with records that is PLINK's code, or "".
+  std::string_view code;
+  /// One without a length that is an autosome only by a sex chromosome without records, or "".
+  std::string_view ambiguous_code;
+  /// X, Y, Z or W, if the batch has records there, or "".
+  std::string_view sex_chromosome;
+};
+
 /// Returns those of a store's `contigs` that have no records in `manifests`, while another spelling
-/// has. bcftools declares both if a file's records and header differ.
+/// has. bcftools declares both if a file's records and header differ. Beside records on PLINK's
+/// codes, that includes the letters of all sex chromosomes.
 std::set<std::string> list_unused_spellings(std::span<const proto::Contig> contigs,
                                             std::span<const proto::Manifest* const> manifests);
 

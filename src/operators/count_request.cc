@@ -34,6 +34,7 @@ void encode_evidence(const Evidence& evidence, proto::Evidence& encoded) {
   encoded.mutable_high_allele_indexes()->Assign(high_indexes.begin(), high_indexes.end());
   encoded.set_is_length_only(evidence.is_length_only);
   encoded.set_ignores_carrier_lengths(evidence.ignores_carrier_lengths);
+  encoded.set_is_monomorphic(evidence.is_monomorphic);
 }
 
 Evidence decode_evidence(const proto::Evidence& encoded) {
@@ -44,7 +45,8 @@ Evidence decode_evidence(const proto::Evidence& encoded) {
           {static_cast<uint64_t>(encoded.overlapping_alleles()),
            {encoded.high_allele_indexes().begin(), encoded.high_allele_indexes().end()}},
           encoded.is_length_only(),
-          encoded.ignores_carrier_lengths()};
+          encoded.ignores_carrier_lengths(),
+          encoded.is_monomorphic()};
 }
 
 }  // namespace
@@ -56,6 +58,7 @@ proto::CallFields encode_call_fields(const CallFields& fields) {
   }
   if (fields.mask.min_quality) encoded.set_min_quality(*fields.mask.min_quality);
   if (fields.mask.min_depth) encoded.set_min_depth(*fields.mask.min_depth);
+  encoded.set_masks_only_monomorphic_depths(fields.masks_only_monomorphic_depths);
   encoded.set_masks_zero_depth_blocks(fields.masks_zero_depth_blocks);
   encoded.set_masks_absent_field(fields.mask.absent_field == AbsentMaskField::kMask);
   encoded.set_skips_unreadable_calls(fields.skips_unreadable_calls);
@@ -71,6 +74,7 @@ CallFields decode_call_fields(const proto::CallFields& encoded) {
   }
   if (encoded.has_min_quality()) fields.mask.min_quality = encoded.min_quality();
   if (encoded.has_min_depth()) fields.mask.min_depth = encoded.min_depth();
+  fields.masks_only_monomorphic_depths = encoded.masks_only_monomorphic_depths();
   fields.masks_zero_depth_blocks = encoded.masks_zero_depth_blocks();
   if (encoded.masks_absent_field()) fields.mask.absent_field = AbsentMaskField::kMask;
   fields.skips_unreadable_calls = encoded.skips_unreadable_calls();

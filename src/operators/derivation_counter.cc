@@ -13,8 +13,11 @@ DerivationCounter::DerivationCounter(std::span<const Derivation> derivations,
     : derivations_(derivations), length_records_(length_records), fields_(fields) {
   for (const Evidence& record : length_records) cells_by_key_.try_emplace(record.site_key);
   for (const Derivation& derivation : derivations) {
-    for (const Evidence& evidence : derivation.evidence)
+    for (const Evidence& evidence : derivation.evidence) {
       cells_by_key_.try_emplace(evidence.site_key);
+      if (evidence.is_monomorphic && fields.masks_only_monomorphic_depths)
+        monomorphic_keys_.insert(evidence.site_key);
+    }
   }
 }
 
@@ -44,7 +47,8 @@ Status DerivationCounter::add_tile_evidence(const SelectedTile& tile) {
 Status DerivationCounter::add_site(uint64_t site_key, const CellBlock& cells, uint32_t site_index) {
   const auto found = cells_by_key_.find(site_key);
   if (found == cells_by_key_.end()) return {};
-  found->second = FIDELIS_TRY(read_evidence_cells(cells, site_index, fields_, arena_));
+  found->second = FIDELIS_TRY(read_evidence_cells(
+      cells, site_index, monomorphic_keys_.contains(site_key), fields_, arena_));
   for (FieldCells* field :
        {&found->second.genotypes, &found->second.lengths, &found->second.unmasked_genotypes}) {
     const ByteSpan bytes = field->get_cells(cells.sample_count).data;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <span>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "matrix/derivation.h"
@@ -55,6 +56,7 @@ class DerivationCounter {
   std::span<const Evidence> length_records_;
   CallFields fields_;
   std::unordered_map<uint64_t, EvidenceCells> cells_by_key_;
+  std::unordered_set<uint64_t> monomorphic_keys_;
   ScratchArena arena_;
 };
 

@@ -111,8 +111,7 @@ Result<Bytes> join_records(std::span<const ByteSpan> pages) {
 
 std::optional<uint8_t> find_failure_flags(const CallMask& mask) {
   if (mask.min_quality.value_or(kListedMinQuality) != kListedMinQuality ||
-      mask.min_depth.value_or(kListedMinDepth) != kListedMinDepth ||
-      (mask.has_minimum() && mask.absent_field == AbsentMaskField::kMask)) {
+      mask.min_depth.value_or(kListedMinDepth) != kListedMinDepth) {
     return std::nullopt;
   }
   return (mask.min_quality ? kQualityFailure : 0) | (mask.min_depth ? kDepthFailure : 0);

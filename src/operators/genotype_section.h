@@ -8,6 +8,7 @@
 namespace fidelis {
 
 /// Returns the flags of the listed calls that fail `mask`, or nothing if the lists cannot tell.
+/// No call is listed for a field that its record lacks.
 std::optional<uint8_t> find_failure_flags(const CallMask& mask);
 
 /// Returns null for a batch without GT.

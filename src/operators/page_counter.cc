@@ -47,6 +47,8 @@ PageCounter::PageCounter(const CountsPage& page, const CallFields& fields)
     rules_.push_back(
         {genotype_indexes.try_emplace(calls.alleles, rules_.size()).first->second,
          fails_mask || (fields.masks_zero_depth_blocks && calls.starts_zero_depth_block),
+         fails_mask ||
+             (masks_zero_depths && !fields.masks_only_monomorphic_depths && calls.has_zero_depth),
          fails_mask || (masks_zero_depths && calls.has_zero_depth)});
   }
 }
@@ -77,7 +79,9 @@ void PageCounter::add_site(uint32_t site_index, uint32_t output_index, GenotypeC
 SiteTally PageCounter::tally_derivation(const Derivation& derivation, uint32_t site_index,
                                         uint32_t sample_count) {
   // One cell stands for each element of `site_calls_`, and a last one for the uncalled samples.
-  sum_classes(site_index, &ClassRule::is_masked_as_evidence);
+  sum_classes(site_index, derivation.evidence[0].is_monomorphic
+                              ? &ClassRule::is_masked_as_monomorphic_evidence
+                              : &ClassRule::is_masked_as_evidence);
   const size_t cell_count = site_calls_.size() + 1;
   const auto get_alleles = [&](const GenotypeCalls& calls) {
     return std::span(page_.get_classes()[calls.genotype_index].alleles);

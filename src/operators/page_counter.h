@@ -35,6 +35,7 @@ class PageCounter {
     uint32_t genotype_index = 0;
     bool is_masked = false;
     bool is_masked_as_evidence = false;
+    bool is_masked_as_monomorphic_evidence = false;
   };
   struct GenotypeCalls {
     uint32_t genotype_index = 0;

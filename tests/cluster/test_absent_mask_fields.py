@@ -85,7 +85,7 @@ def test_mask_does_not_reveal_the_field_of_a_withdrawn_sample(batches):
         for region in ("chr1:100", "chr1:200"):
             options = ["--min-gq=20", "-r", region]
             for selection, count in (([], 2), (["-s", f"{batches.names[0]}-1"], 1)):
-                assert region in get_refusal(batches, "count", *options, *selection)
+                assert count_first_allele(batches, *options, *selection) == (0, 0)
                 for decision, expected in (("keep", (count, 2 * count)), ("mask", (0, 0))):
                     decided = [*options, *selection, f"--absent-mask-field={decision}"]
                     assert count_first_allele(batches, *decided) == expected

@@ -144,9 +144,68 @@ def test_autosome_of_another_species_is_no_sex_chromosome(cluster, tmp_path, ing
     cluster.run_command("view", "--batch=a", "-o", tmp_path / "a.pgen")
 
 
-@pytest.mark.xfail(reason="W120", strict=True, raises=AssertionError)
-def test_pseudoautosomal_variant_has_one_row(cluster, ingest_records):
+@pytest.mark.parametrize("length", [None, GRCH38_LENGTHS["X"]])
+def test_pseudoautosomal_variant_has_one_row(cluster, ingest_records, length):
     """Regression test for W120. One batch has it on X, and the next on PLINK's XY."""
-    ingest_records("a", {"X": None}, ["X 630000 0/1"], "--unlisted=reference")
-    ingest_records("b", {"XY": None}, ["XY 630000 1/1"], "--unlisted=reference", check=False)
-    assert len(list_columns(cluster, [0], "count")) == 1
+    ingest_records("outside", {"X": length}, ["X 5000000 0/1"])
+    ingest_records("split", {"X": length, "XY": None}, ["X 5000000 0/1", "XY 630000 0/1"])
+    ingest_records("again", {"XY": None}, ["XY 630000 0/1"])
+    for contig, position in (("X", 630_000), ("X", 155_800_000), ("PAR1", 630_000)):
+        contigs = {contig: length if contig == "X" else None}
+        result = ingest_records("b", contigs, [f"{contig} {position} 1/1"], check=False)
+        assert 'batch "split" would have on contig "XY"' in result.stderr
+    assert list_columns(cluster, [0, 4], "count") == ["X 2", "XY 2"]
+    for name in ("split", "again"):
+        cluster.run_command("withdraw", "--yes", f"--batch={name}")
+    ingest_records("merged", {"X": length}, ["X 630000 0/1"])
+    result = ingest_records("b", {"XY": None}, ["XY 630000 1/1"], check=False)
+    assert 'batch "merged" would have on contig "X"' in result.stderr
+
+
+def test_declared_letter_does_not_change_a_code(cluster, tmp_path, ingest_records):
+    """Regression test for W119. Regression test for W120."""
+    ingest_records("a", {"1": None, "23": None}, ["23 5000000 0/1"])
+    import_genes(cluster, tmp_path, "X\t4999000\t5001000\tGENE\n")
+    for letter in ("X", "Y"):
+        result = ingest_records("b", {letter: None}, ["23 5000000 0/1"], check=False)
+        assert result.returncode == 1
+    assert "mix PLINK's" in ingest_records("b", {"Y": None}, ["Y 1 1"], check=False).stderr
+    ingest_records("b", dict.fromkeys(["1", "X", "Y", "23"]), ["1 100 0/1"])
+    assert list_columns(cluster, [0, 4], "count", "--gene=GENE") == ["23 1"]
+    ingest_records("c", {"X": GRCH38_LENGTHS["X"], "23": None}, ["23 5000000 1/1"])
+    assert list_columns(cluster, [0, 4], "count", "--gene=GENE") == ["23 3"]
+    assert 'is named "23"' in ingest_records("d", {"X": None}, ["X 1 1"], check=False).stderr
+
+
+def test_code_is_refused_beside_a_declared_letter(ingest_records):
+    """Regression test for W120."""
+    ingest_records("a", {"X": None}, ["X 5000000 0/1"])
+    result = ingest_records("b", {"X": None}, ["23 5000000 0/1"], check=False)
+    assert "may be PLINK's code" in result.stderr
+
+
+@pytest.mark.parametrize("first_lines", [[], ["##reference=a.fa"], ["##reference=GRCh38.fa"]])
+def test_each_file_and_part_has_the_stated_assembly(cluster, tmp_path, ingest_records, first_lines):
+    """Regression test for W121."""
+    ingest_records("a", {"1": None}, ["1 100 0/1"], header_lines=["##reference=GRCh38.fa"])
+    paths = [tmp_path / "1.vcf", tmp_path / "2.vcf"]
+    for path, lines in zip(paths, (first_lines, ["##reference=hg19.fa"]), strict=True):
+        record = f"{path.stem} 100 . A G . . . GT 0/1"
+        contig_lines = [format_contig(path.stem, None)]
+        path.write_text(format_vcf(lines, ["b0"], [record], contig_lines=contig_lines))
+    assert "GRCh37" in cluster.run_command("ingest", "--batch=b", *paths, check=False).stderr
+    steps = [[f"--part={path.stem}/2", path] for path in paths] + [["--commit"]]
+    results = [cluster.run_command("ingest", "--batch=b", *step, check=False) for step in steps]
+    cluster.run_command("ingest", "--batch=b", "--abort")
+    assert results[-1].returncode == 1 and any("GRCh37" in result.stderr for result in results)
+
+
+@pytest.mark.parametrize("names", [("25", "23"), ("XY", "X"), ("PAR1", "chrX")])
+def test_callable_ranges_of_all_spellings_are_joined(cluster, tmp_path, ingest_records, names):
+    """Regression test for W124."""
+    ingest_records("a", {"X": None}, ["X 100100 0/1", "X 5000100 0/1"], "--unlisted=reference")
+    text = f"{names[0]}\t100000\t101000\n{names[1]}\t5000000\t5001000\nX\t0\t1\n"
+    (tmp_path / "callable.bed").write_text(text)
+    options = ["--unlisted=reference", "--callable", tmp_path / "callable.bed"]
+    ingest_records("b", {"X": None}, ["X 100500 0/1", "X 5000500 0/1"], *options)
+    assert list_columns(cluster, [5], "count") == ["4"] * 4

@@ -80,6 +80,22 @@ def test_gvcf_with_a_record_per_base_is_missing_without_reads(batches, tmp_path,
     assert get_calls(batches, "11 G") == "0/1" + " 0/0" * sample_count
 
 
+@pytest.mark.parametrize("sample_count", [3, 300])
+@pytest.mark.parametrize("alternate", [".", "<NON_REF>"])
+def test_all_sites_record_without_reads_gives_missing_cells(batches, alternate, sample_count):
+    """Regression test for W150. The larger batch has counts chunks."""
+    batches.add_batch([f"{position} A G . . GT 0/1" for position in (10, 11)])
+    calls = "0/0:0 0/0:." + " 0/0:7" * (sample_count - 2)
+    records = [f"10 A {alternate} . . GT:DP {calls}", f"11 A T . . GT:DP {calls}"]
+    # A header with END alone would make a query read the depths.
+    keys = [key for key in DEPTH_KEYS if not key.startswith("INFO")] + ["FORMAT RGQ 1 Integer"]
+    batches.add_batch(records, REFERENCE, keys=keys)
+    batches.cluster.wait_for_chunks()
+    assert get_calls(batches, "10 G") == "0/1 ./." + " 0/0" * (sample_count - 1)
+    # A variant record counts as in its joint call.
+    assert get_calls(batches, "11 G") == "0/1" + " 0/0" * sample_count
+
+
 def test_length_block_without_reads_is_missing_in_its_own_batch(batches):
     records = [
         "10 A G,<*> . . GT:DP:LEN 0/1:0 0/0:0:50 0/0:3:50 0/0:0",

@@ -221,6 +221,18 @@ def test_high_ploidy_is_exact_or_unknown(batches, ploidy, expected):
     assert get_frequency(batches, "100 G") == get_frequency(batches, "200 G") == expected
 
 
+def test_block_has_the_ploidy_and_the_no_call_of_its_local_genotype(batches):
+    """Regression test for W151."""
+    keys = [*COMMON_KEYS, "FORMAT LGT 1 String", "FORMAT LA . Integer", "FORMAT LEN 1 Integer"]
+    blocks = "0/0:0:0:500 0/0:./.:0:500 0/0:0/0:0:500"
+    records = [f"100 A G . . GT:LGT:LA:LEN {blocks} 1:1:0,1", "200 C T . . GT:LGT:LA . . . 1:1:0,1"]
+    batches.add_batch(records, keys=keys)
+    batches.cluster.wait_for_chunks()
+    assert get_frequency(batches, "100 G") == get_frequency(batches, "200 T") == "1 4 0.25"
+    assert batches.view_cells("--fields=GT", "--split-alleles")[0] == "100 G 0 ./. 0/0 1"
+    assert batches.view_cells()[0] == f"100 G {blocks} 1:1:0,1:."
+
+
 def test_ambiguous_block_contradicts_the_declaration(batches):
     """Regression test for W149."""
     records = ["5000 C . . END=5005;UNIT=CAG GT 0/0", "9000 A G . . GT 0/1"]

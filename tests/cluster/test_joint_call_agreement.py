@@ -103,7 +103,7 @@ def count_pgen_calls(calls, samples, male_sample):
     )
 
 
-def read_store_rows(batches, samples, male_sample, pgen_options):
+def read_store_rows(batches, samples, male_sample):
     """Returns the split rows, after comparing the other queries with them."""
     batches.cluster.wait_for_chunks()
     prefix = batches.directory / "store"
@@ -121,7 +121,7 @@ def read_store_rows(batches, samples, male_sample, pgen_options):
         copy_counts[int(row[1]), *row[2:4]] += row[5].count("1")
     assert copy_counts == {row[:3]: row[3] for row in expected if row[3] > 0}
 
-    batches.cluster.run_command(*view, "--half-call=missing", *pgen_options, "-o", f"{prefix}.pgen")
+    batches.cluster.run_command(*view, "--half-call=missing", "-o", f"{prefix}.pgen")
     options = ["--freq", "counts", "cols=+pos", "--memory", 1024, "--threads", 1]
     run_program("plink2", "--pfile", prefix, *options, "--out", prefix)
     with prefix.with_suffix(".acount").open() as file:
@@ -135,8 +135,8 @@ def read_store_rows(batches, samples, male_sample, pgen_options):
     return rows
 
 
-def list_differences(batches, joint, male_sample=None, pgen_options=()):
-    rows = read_store_rows(batches, joint.samples, male_sample, pgen_options)
+def list_differences(batches, joint, male_sample=None):
+    rows = read_store_rows(batches, joint.samples, male_sample)
     differences = []
     for allele in sorted(rows.keys() | joint.rows.keys()):
         if rows.get(allele) == joint.rows.get(allele):
@@ -175,6 +175,13 @@ def assert_differences(joint, differences, overlapping_count, expected):
     assert len(differences) - len(others) == overlapping_count
 
 
+def list_unread_calls(path):
+    """Returns the POS and the sample of each call with DP=0 in a record with ALT=."""
+    query = ["--allow-undef-tags", "-f", "[%POS %ALT %DP %SAMPLE\n]"]
+    rows = map(str.split, run_program("bcftools", "query", *query, path).stdout.splitlines())
+    return {(int(row[0]), row[3]) for row in rows if row[1:3] == [".", "0"]}
+
+
 # A sample has no call at 10440, the last base of two deletions that its batch lacks.
 DELETIONS_OVER_A_NO_CALL = {(10409, REFERENCE, NO_CALL): 1, (10421, REFERENCE, NO_CALL): 1}
 
@@ -194,15 +201,21 @@ def test_joint_call_in_batches(batches, tmp_path, name, overlapping_count, expec
     joint = JointCall(PUBLIC_DIRECTORY / f"{name}.vcf.gz", tmp_path)
     # The small batches lack common alleles too.
     bounds = [0, 1, 10, len(joint.samples) // 4, len(joint.samples) // 2, len(joint.samples)]
+    unread_calls = set()
     for start, end in itertools.pairwise(bounds):
         subset_path, path = tmp_path / "subset.bcf", tmp_path / "batch.bcf"
         samples = ",".join(joint.samples[start:end])
         run_program("bcftools", "view", "-a", "-s", samples, "-Ob0", "-o", subset_path, joint.path)
         run_program("bcftools", "view", '-iGT="alt"||GT="mis"', "-Ob1", "-o", path, subset_path)
         ingest_file(batches, path, "--unlisted=reference")
+        unread_calls |= list_unread_calls(path)
     differences = list_differences(batches, joint)
     assert [item for item in differences if not item.allele.alternate.isalpha()] == []
-    assert_differences(joint, differences, overlapping_count, expected)
+    # A 0/0 without reads gives no cell in a record that has no ALT allele in its batch.
+    unread = [item for item in differences if (item.allele.position, item.sample) in unread_calls]
+    assert all(item[2:] == (REFERENCE, NO_CALL) for item in unread)
+    others = [item for item in differences if item not in unread]
+    assert_differences(joint, others, overlapping_count, expected)
 
 
 # Hail takes the call at a deletion's POS. A block with DP=0 covers some of the deleted bases.
@@ -242,8 +255,5 @@ def test_sparse_export_beside_the_dense_one(batches, tmp_path):
     prefix = GVCF_DIRECTORY / "joint" / "gatk_reblocked_chrx"
     joint = JointCall(f"{prefix}.hail_dense.vcf.gz", tmp_path)
     ingest_file(batches, f"{prefix}.hail_svcr.vcf.gz")
-    differences = list_differences(batches, joint, pgen_options=["--allow-ploidy-conflicts"])
-    # The sparse export has GT=0/0 in the haploid blocks of the male.
-    others = [item for item in differences if item[1:] != ("NA12891", (0, 1), REFERENCE)]
-    assert len(differences) - len(others) == 673
-    assert_differences(joint, others, 4, {})
+    differences = list_differences(batches, joint, male_sample="NA12891")
+    assert_differences(joint, differences, 4, {})

@@ -128,7 +128,7 @@ def test_packed_pgen_equals_that_of_cells(store, tmp_path, seed):
         options.append("--unlisted=missing")
     options += generator.choice([[], [f"-s^{names[0]}-3,{names[0]}-70"]])
     if mask := MASKS[seed % len(MASKS)]:
-        options += [*mask, "--absent-mask-field=keep"]
+        options += [*mask, "--absent-mask-field", ("keep", "mask")[seed // len(MASKS) % 2]]
     query = (store.cluster, tmp_path, "pgen", "view", "--allow-ploidy-conflicts", *options)
     # No record has DS, but its selection keeps GT as cells.
     unbounded_query = [argument for argument in query if argument != "--max-af=0.05"]

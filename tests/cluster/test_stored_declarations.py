@@ -2,19 +2,33 @@
 
 import contextlib
 
-import pytest
-
-from harness import REPOSITORY_DIRECTORY, Cluster
-from harness.errors import PromiseViolationError
+from harness import REPOSITORY_DIRECTORY, Cluster, wait_until
+from harness.deployment import retry_etcdctl
 from harness.stored_deployment import lock_fixed_ports, restore_deployment
 
 
 @contextlib.contextmanager
-def open_store(fixture_name, directory):
-    path = REPOSITORY_DIRECTORY / "tests/fixtures" / fixture_name / "declarations.tar.xz"
+def open_store(fixture_name, directory, archive_name="declarations"):
+    path = REPOSITORY_DIRECTORY / "tests/fixtures" / fixture_name / f"{archive_name}.tar.xz"
     restore_deployment(path, directory)
     with lock_fixed_ports(), Cluster(directory, machine_count=7) as cluster:
         yield cluster
+
+
+def visit_record_kind_states(cluster, batch_count):
+    """Yields once the maintenance leader has measured the batches, and once without its results."""
+
+    def list_keys():
+        keys = retry_etcdctl(cluster, "get", "--prefix", "--keys-only", "manifests/")
+        return [key for key in keys.split() if key.endswith("/record_kinds")]
+
+    wait_until(lambda: len(list_keys()) == batch_count)
+    yield
+    cluster.run_command("admin", "pause-maintenance")
+    for key in list_keys():
+        retry_etcdctl(cluster, "del", key)
+    retry_etcdctl(cluster, "put", "ploidy_revision", "0")
+    yield
 
 
 def get_frequency(cluster, batch_name, position, *options):
@@ -43,9 +57,23 @@ def test_ambiguous_block_and_erased_local_alleles(tmp_path):
             ]
 
 
-@pytest.mark.xfail(reason="W157", raises=PromiseViolationError, strict=True)
 def test_stored_sample_of_a_high_ploidy_is_not_assumed_to_be_diploid(tmp_path):
+    """Regression test for W157."""
     with open_store("format-4", tmp_path) as cluster:
-        frequency = get_frequency(cluster, "pool", 500)
-    if frequency not in ("1 2 .", "1 302 0.00331126"):
-        raise PromiseViolationError(f"{frequency=}")
+        for _ in visit_record_kind_states(cluster, batch_count=4):
+            assert get_frequency(cluster, "pool", 500) == "1 2 ."
+            assert get_frequency(cluster, "local", 500) == "1 4 0.25"
+
+
+def test_stored_bases_without_reads_and_split_chromosomes(tmp_path):
+    """Regression test for W150. Regression test for W120."""
+    with open_store("format-4", tmp_path, "contigs") as cluster:
+        for _ in visit_record_kind_states(cluster, batch_count=4):
+            assert get_frequency(cluster, "bases", 500) == "1 4 0.25"
+        for options in ([], ["-rX"], ["-r23"], ["--variants=X:5000000:A:G"], ["-rXY"]):
+            for command in ("view", "count", "calls"):
+                result = cluster.run_command(command, *options, check=False)
+                assert result.returncode == 1 and "has two rows" in result.stderr
+        assert len(cluster.view_records("-H", "-rchr1")) == 2
+        for name in ("named", "coded"):
+            assert len(cluster.view_records("-H", f"--batch={name}")) == 2

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 
 from harness import REPOSITORY_DIRECTORY, Cluster, wait_until
-from harness.deployment import run_etcdctl
+from harness.deployment import retry_etcdctl
 from harness.literal_batches import write_literal_batch
 from harness.rpc import encode_fields, fetch_final_response, open_connection, parse_fields
 from harness.stored_deployment import lock_fixed_ports, restore_deployment
@@ -85,16 +85,6 @@ def test_ploidies_that_no_calls_made_diploid(tmp_path):
         assert count_alleles(cluster, "-rchr1:500") == ["500 500 1 8"]
         cluster.run_command("withdraw", "--yes", "long-1")
         assert view_absent_cells() == ["0/0 0 0/0", "0 0/0 0/0"]
-
-
-def retry_etcdctl(cluster, *arguments):
-    """Returns the output of the first run that succeeds. Each has a timeout of 2 s."""
-
-    def run_once():
-        result = run_etcdctl(cluster, "machine-00", *arguments)
-        return result.returncode == 0 and result
-
-    return wait_until(run_once, description=f"etcdctl {arguments=}").stdout
 
 
 def list_ploidy_keys(cluster):

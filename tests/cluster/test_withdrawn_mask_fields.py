@@ -1,13 +1,12 @@
 """Masks treat a FORMAT key that a withdrawal removed as absent (S61).
 
-The expected answers are those of a batch that never had the sample or the key.
+The expected answers are those of a batch that never had the sample or the key. Where that batch is
+refused, the one with the withdrawal masks the calls.
 """
 
 import json
 import random
 import re
-
-import pytest
 
 import fidelis
 from harness import wait_until
@@ -112,7 +111,10 @@ def list_queries(cluster, client, directory):
         for command in ("view --fields=GT -sS1", "count", "calls", "count --per-sample", "pgen")
         for position in POSITIONS[:6]
     ]
-    queries = {command: lambda command=command: run_command(command) for command in commands}
+    queries = {
+        command: lambda suffix="", command=command: run_command(command + suffix)
+        for command in commands
+    }
     return queries | {
         "read": lambda: read_genotypes(client.read, samples=["S1", "S70"]),
         "dataset": lambda: read_genotypes(client.open_dataset, chunk_row_count=900),
@@ -129,6 +131,7 @@ def test_masks_answer_as_in_a_batch_without_the_sample(cluster, tmp_path):
     expected = {name: run_query() for name, run_query in queries.items()}
     refused = [name for name, answer in expected.items() if answer == "refused"]
     assert 0 < len(refused) < 30 and all(re.search(r"-rchr1:\d+-\d", name) for name in refused)
+    expected |= {name: queries[name](" --absent-mask-field=mask") for name in refused}
     cluster.run_command("withdraw", "--yes", "--batch=main")
 
     ingest_records(cluster, tmp_path / "main.vcf", SAMPLES, make_records(0))
@@ -161,6 +164,33 @@ def test_dataset_keeps_the_masks_of_its_snapshot(cluster, tmp_path):
         cluster.run_command("withdraw", "--yes", SAMPLES[0])
         for _ in ("before the erasure", "after it"):
             assert dataset["call_genotype"].values.tolist() == [[[-1, -1]]]
-            with pytest.raises(fidelis.InvalidArgumentError, match="chr1:100 lacks"):
-                client.open_dataset(**options).compute()
+            assert client.open_dataset(**options)["call_genotype"].values.tolist() == [[[-1, -1]]]
             cluster.wait_for_chunks()
+
+
+def test_withdrawal_changes_no_masked_answer_of_a_freeze(cluster, tmp_path):
+    """Regression test for H122."""
+    records = ["100 A G . . GT:GQ 0/1:50 0/1:.", "200 A G . . GT:GQ 0/1:50 0/1:50"]
+    ingest_records(cluster, tmp_path / "main.vcf", SAMPLES[:2], records)
+    cluster.run_command("freeze", "create", "release")
+    commands = (
+        ["count"],
+        ["calls"],
+        ["count", "--per-sample"],
+        ["view", "--fields=GT", "--no-info"],
+    )
+
+    def run_queries(*options):
+        selection = ["-H", "--freeze=release", "-sS1", "--min-gq=20", *options]
+        return [cluster.run_command(*command, *selection) for command in commands]
+
+    expected = [result.stdout for result in run_queries()]
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("withdraw", "--yes", SAMPLES[0])
+    for _ in ("before the erasure", "after it"):
+        results = run_queries()
+        assert [result.stdout for result in results] == expected
+        assert all(result.stderr.count('batch "main" has a withdrawal') == 1 for result in results)
+        assert all(result.stderr == "" for result in run_queries("-rchr1:200"))
+        cluster.run_command("admin", "resume-maintenance")
+        cluster.wait_for_chunks()

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.cluster import Cluster
-from harness.commands import run_program
+from harness.commands import run_program, wait_until
 
 
 def read_server_config(cluster: Cluster, machine: str, server: str) -> dict[str, Any]:
@@ -68,3 +68,13 @@ def run_etcdctl(
         errors="backslashreplace",
         env={"ETCDCTL_API": "3", "PATH": cluster.environment["PATH"]},
     )
+
+
+def retry_etcdctl(cluster: Cluster, *arguments: object) -> str:
+    """Returns the output of the first run that succeeds. Each has a timeout of 2 s."""
+
+    def run_once():
+        result = run_etcdctl(cluster, "machine-00", *arguments)
+        return result.returncode == 0 and result
+
+    return wait_until(run_once, description=f"etcdctl {arguments=}").stdout

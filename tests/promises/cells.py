@@ -1,6 +1,7 @@
 """The reference model of docs/reference/matrix.md: absent cells, masks and remapped values."""
 
 import re
+from dataclasses import replace
 from functools import cache, lru_cache
 
 from promises.batches import Record, Region, split_call
@@ -223,6 +224,8 @@ def list_cells(
     """Returns the cells of the selected samples of one batch."""
     if not selected.sample_indexes:
         return []
+    if selected.state.withdrawn_samples and not query.absent_mask_field:
+        query = replace(query, absent_mask_field="mask")
     if batch_index in row.sources:
         record, row_indexes = row.sources[batch_index]
         has_fixed_sites = selected.state.unlisted == "missing" and not selected.batch.has_blocks

@@ -190,6 +190,7 @@ class ReadCheck:
             for row in list_rows(replace(self.query, force_variants=True), selection)
             for selected in selection
             if selected.state.name == batch_name and selected.sample_indexes
+            if not selected.state.withdrawn_samples
             for record in selected.batch.find_records(row.span) * (row.span.contig == contig)
         )
 

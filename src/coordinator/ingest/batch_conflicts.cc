@@ -5,7 +5,9 @@
 
 #include "catalog/batch_compatibility.h"
 #include "catalog/withdrawal.h"
+#include "matrix/split_chromosome.h"
 #include "model/annotation_assembly.h"
+#include "model/contig_name.h"
 
 namespace fidelis {
 namespace {
@@ -35,6 +37,42 @@ Status check_samples(const proto::Manifest& manifest, const CatalogSnapshot& sna
     }
   }
   return {};
+}
+
+/// Records on a letter such as Y would turn the store's 23 into an autosome, and the reverse.
+Status check_contig_codes(const proto::Manifest& manifest, const BatchSet& stored) {
+  const CodeUsage usage(manifest);
+  const auto has_one_naming = [](const CodeUsage& batch_usage) {
+    return batch_usage.code.empty() != batch_usage.sex_chromosome.empty();
+  };
+  if (!has_one_naming(usage) || ContigNaming(manifest.contigs()).has_more_autosomes() ||
+      ContigNaming(stored.contigs).has_more_autosomes())
+    return {};
+  for (const IndexedBatch* batch : stored.batches) {
+    const CodeUsage other(*batch->manifest);
+    if (!has_one_naming(other) || usage.code.empty() == other.code.empty()) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "contig \"{}{}\" and contig \"{}{}\" of batch \"{}\" mix PLINK's codes and "
+                      "letters; rename the former with `bcftools annotate --rename-chrs`",
+                      usage.code, usage.sex_chromosome, other.code, other.sex_chromosome,
+                      batch->record.batch_name());
+  }
+  return {};
+}
+
+Status check_pseudoautosomal_contigs(const proto::Manifest& manifest, const BatchSet& stored) {
+  std::vector<const proto::Manifest*> manifests;
+  for (const IndexedBatch* batch : stored.batches) manifests.push_back(batch->manifest.get());
+  manifests.push_back(&manifest);
+  const std::optional<SplitChromosome> split = find_split_chromosome(
+      manifests, stored.contigs,
+      [&](const SplitChromosome& found) { return found.second.manifest == &manifest; });
+  if (!split) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{}, so a variant of both would have two rows; use the stored batch's contig, "
+                    "as with `plink2 --merge-par` or `--split-par`. If X has no pseudoautosomal "
+                    "records, declare its length in the header",
+                    split->describe_parts());
 }
 
 }  // namespace
@@ -69,6 +107,8 @@ Status check_batch_conflicts(const proto::Manifest& manifest, const CatalogSnaps
   const BatchSet& stored = *FIDELIS_TRY(index.get_batch_set(""));
   FIDELIS_TRY(check_definitions(manifest, stored.contigs, stored.format_keys, stored.info_keys));
   FIDELIS_TRY(check_contig_spellings(manifest));
+  FIDELIS_TRY(check_contig_codes(manifest, stored));
+  FIDELIS_TRY(check_pseudoautosomal_contigs(manifest, stored));
   FIDELIS_TRY(check_batch_assembly(manifest, stored.contigs, list_assembly_names(stored)));
   return check_samples(manifest, snapshot, index);
 }

@@ -14,6 +14,7 @@ Result<proto::Manifest> make_part(const IndexedBatch& batch, uint32_t part_index
   if (part_index == kDescriptionPartIndex) {
     if (batch.compressed_ploidies)
       part = FIDELIS_TRY(decompress_manifest(*batch.compressed_ploidies));
+    part.MergeFrom(batch.manifest_addition);
     part.MergeFrom(*batch.manifest);
     part = redact_manifest(part, batch.record, batch.naming_line_indexes);
     part.clear_sample_names();

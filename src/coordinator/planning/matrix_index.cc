@@ -179,6 +179,9 @@ Status MatrixIndex::add_batch(const CatalogSnapshot& snapshot, const Batch& batc
   const auto ploidies =
       snapshot.parse_value<proto::PagedValue>(make_ploidy_key(batch.record.attempt_id()));
   append_bytes(identity, view_as_bytes(ploidies.digest()));
+  indexed.manifest_addition =
+      snapshot.parse_value<proto::Manifest>(make_record_kinds_key(batch.record.attempt_id()));
+  append_bytes(identity, view_as_bytes(indexed.manifest_addition.SerializeAsString()));
   indexed.manifest_digest = compute_digest(identity).serialize_bytes();
   if (known != nullptr && known->manifest_digest == indexed.manifest_digest) {
     indexed.compressed_ploidies = known->compressed_ploidies;
@@ -308,7 +311,7 @@ Error MatrixIndex::describe_missing_sample(std::string_view sample_name) const {
 
 Result<std::shared_ptr<const MatrixIndex>> MatrixIndexCache::get_index(
     const CatalogSnapshot& snapshot) {
-  // Only events and measured ploidies change what the index holds. The whole event identifies the
+  // Only events and measured profiles change what the index holds. The whole event identifies the
   // state, because a recovered catalog may reuse a sequence.
   const int64_t ploidy_revision = snapshot.get_mod_revision(kPloidyRevisionKey);
   const KeyValue* entry = snapshot.find_value(make_event_key(snapshot.get_last_sequence()));

@@ -30,6 +30,8 @@ struct IndexedBatch {
   InfoRedaction info_redaction = {};
   /// The paged value of make_ploidy_key(), or null.
   std::shared_ptr<const std::string> compressed_ploidies = {};
+  /// The value of make_record_kinds_key(), or empty.
+  proto::Manifest manifest_addition = {};
 };
 
 /// The contigs of some batches. Batch sets with equal contigs share one list.

@@ -70,8 +70,11 @@ const uint32_t* BatchQueryBuilder::request_derivation(uint32_t batch_index,
     request_length_records(batch_index, resolver.get_length_records(batch_index),
                            *derivation.length_range);
   }
-  for (Evidence& evidence : derivation.evidence)
+  for (Evidence& evidence : derivation.evidence) {
+    evidence.is_monomorphic =
+        !has_specified_allele(*block_->batches[batch_index].sites, evidence.site_key);
     evidence.site_key = request_site(batch_index, evidence.site_key);
+  }
   Batch& batch = batches_[batch_index];
   const auto [entry, is_new] = batch.derivation_indexes.try_emplace(std::move(derivation));
   if (is_new) charge_derivation(batch, entry->first.evidence.size());

@@ -37,8 +37,9 @@ std::optional<CountsPage> decode_usable_page(const SparsePage& page,
 }  // namespace
 
 bool can_read_counts_chunks(const ScanBatch& batch, const CallFields& fields) {
+  // The chunks of earlier versions count the uncorrected GT.
   return !batch.sparse_slots.empty() && fields.has_genotypes() &&
-         batch.selects_remaining_samples() &&
+         !fields.corrects_block_genotypes() && batch.selects_remaining_samples() &&
          is_mask_in_grid(fields.mask, choose_mask_grid(batch.get_stored_sample_count()));
 }
 

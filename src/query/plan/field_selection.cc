@@ -36,11 +36,13 @@ std::vector<FieldId> list_needed_fields(const ScanBatch& batch, const BatchRules
     return !request.field_names || std::ranges::count(*request.field_names, name) > 0;
   };
   std::ranges::copy(batch.field_ids, std::back_inserter(field_ids));
+  const CallFields& fields = rules.schema.fields;
   const bool reads_blocks = derives_cells && rules.may_have_reference_blocks;
+  const bool reads_depths = fields.coverage_min_depth || fields.coverage_depth;
   if ((reads_blocks && (is_requested("GT") || is_requested("GQ") || is_requested("DP"))) ||
-      (rules.schema.fields.computes_genotypes() && is_requested("GT")) ||
-      (rules.schema.fields.mask.has_minimum() && is_requested(kDosageFieldName))) {
-    std::ranges::copy(rules.schema.fields.list_field_ids(), std::back_inserter(field_ids));
+      ((fields.computes_genotypes() || reads_depths) && is_requested("GT")) ||
+      (fields.mask.has_minimum() && is_requested(kDosageFieldName))) {
+    std::ranges::copy(fields.list_field_ids(), std::back_inserter(field_ids));
   }
   if (const auto min_depth = find_field_id(*batch.manifest, kMinDepthFieldName);
       min_depth && reads_blocks && is_requested("DP")) {

@@ -13,7 +13,7 @@ bool omit_unavailable_local_fields(const ScanRequest& request, const proto::Mani
     return field_id && !check_field_layout(request, manifest, {&*field_id, 1});
   };
   const auto local_ids = {fields.local_genotype, fields.local_alleles, fields.local_alternates};
-  if (!fields.genotype || is_unavailable(fields.genotype) ||
+  if (!fields.genotype || fields.corrects_block_genotypes() || is_unavailable(fields.genotype) ||
       std::ranges::none_of(local_ids, is_unavailable)) {
     return false;
   }

@@ -7,6 +7,8 @@
 
 #include "matrix/call_mask.h"
 #include "matrix/frequency_filter.h"
+#include "matrix/split_chromosome.h"
+#include "matrix/undecided_mask.h"
 #include "matrix/variant_matches.h"
 #include "query/exec/located_sites.h"
 #include "query/plan/block_span_check.h"
@@ -77,6 +79,7 @@ Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
   plan->frequency_filter = options.frequency_filter;
   for (const ScanBatch& batch : snapshot.batches) {
     plan->batches.emplace_back(batch.manifest, batch.sample_indexes, options);
+    if (batch.withdrawn_sample_count > 0) mask_absent_fields(plan->batches.back());
     plan->sample_count += batch.sample_indexes.size();
   }
   if (!plan->batches.empty() &&
@@ -111,6 +114,23 @@ Status correct_profiles(ScanClient& client, const ScanPlan& plan, const RegionSe
   return find_structural_starts(client, plan.request, long_spans, plan.snapshot, matrix);
 }
 
+/// An earlier release accepted such batches.
+Status check_split_chromosomes(const ScanPlan& plan) {
+  std::vector<const proto::Manifest*> manifests;
+  for (const ScanBatch& batch : plan.snapshot.batches) manifests.push_back(batch.manifest.get());
+  const std::optional<RegionSet>& regions = plan.request.regions;
+  const std::optional<SplitChromosome> split =
+      find_split_chromosome(manifests, plan.snapshot.contigs, [&](const SplitChromosome& found) {
+        return !regions || !regions->get_ranges(found.first.contig).empty() ||
+               !regions->get_ranges(found.second.contig).empty();
+      });
+  if (!split) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{}, so a variant of both has two rows and wrong counts; select other contigs "
+                    "or only one of these batches, or replace one with its contig renamed",
+                    split->describe_parts());
+}
+
 /// Completes `plan`, which has only its request. Each probe reads only what the earlier ones have
 /// fixed. Only the region context can repeat the snapshot, since it may need more slots.
 Result<std::shared_ptr<MatrixPlan>> plan_matrix_scan(
@@ -137,6 +157,8 @@ Result<std::shared_ptr<MatrixPlan>> plan_matrix_scan(
         std::exchange(plan.request.regions, unite_regions(*plan.request.regions, context.ranges));
   } while (!covers_regions(plan.snapshot, context.ranges));
 
+  if (use == MatrixUse::kSites || use == MatrixUse::kCalls)
+    FIDELIS_TRY(check_split_chromosomes(plan));
   FIDELIS_TRY(omit_unused_fields(client, plan, use, *matrix));
   const bool derives_calls = use == MatrixUse::kCalls && matrix->derives_cells();
   // Only the derived cells of a split row depend on a block.

@@ -6,6 +6,7 @@
 #include "matrix/ploidy_tracker.h"
 #include "model/locus_keys.h"
 #include "model/profile_version.h"
+#include "query/plan/record_kind_probe.h"
 #include "query/plan/region_context.h"
 
 namespace fidelis {
@@ -48,6 +49,27 @@ std::shared_ptr<proto::Manifest> replace_autosomal_zones(const proto::Manifest& 
   *corrected->mutable_ploidy_zones() = measured.zones();
   for (const proto::PloidyZone& zone : manifest.ploidy_zones()) {
     if (!is_autosome(manifest, zone.contig())) *corrected->add_ploidy_zones() = zone;
+  }
+  return corrected;
+}
+
+std::shared_ptr<proto::Manifest> make_ploidies_unknown(const proto::Manifest& manifest,
+                                                       const std::set<std::string>& contigs) {
+  auto corrected = std::make_shared<proto::Manifest>(manifest);
+  corrected->clear_ploidy_zones();
+  for (const proto::PloidyZone& zone : manifest.ploidy_zones()) {
+    if (!contigs.contains(zone.contig())) *corrected->add_ploidy_zones() = zone;
+  }
+  for (const proto::Contig& contig : manifest.contigs()) {
+    if (!contigs.contains(contig.name())) continue;
+    const PloidyZones zones(contig.name(), contig.length(), manifest.contigs());
+    for (PositionRange range = zones.find_zone(0);; range = zones.find_zone(range.end)) {
+      proto::PloidyZone& zone = *corrected->add_ploidy_zones();
+      zone.set_contig(contig.name());
+      zone.set_start(range.start);
+      zone.set_ploidies(std::string(1, kUnknownPloidy));
+      if (range.end == PositionRange().end) break;
+    }
   }
   return corrected;
 }
@@ -291,8 +313,26 @@ proto::MeasuredPloidies collect_measured_ploidies(const AutosomalZones& zones) {
   return measured;
 }
 
-Status correct_batch_profile(ScanClient& client, const ScanRequest& request, const ScanBatch& batch,
-                             BatchRules& rules) {
+namespace {
+
+/// An earlier ingest ignored each record with a ploidy above kMaxDerivedPloidy, for all samples.
+Status discard_untracked_ploidies(ScanClient& client, const ScanRequest& request,
+                                  const ScanBatch& batch, BatchRules& rules) {
+  const proto::Manifest& stored = *batch.manifest;
+  if (!rules.assumption || rules.has_reference_blocks ||
+      (stored.has_record_kinds() && !stored.record_kinds().has_untracked_ploidies()))
+    return {};
+  const std::set<std::string> contigs =
+      FIDELIS_TRY(probe_record_kinds(client, request, stored.attempt_id(), stored.batch_name()))
+          .high_ploidy_contigs;
+  if (contigs.empty()) return {};
+  rules.assumption = std::make_shared<ReferenceAssumption>(
+      make_ploidies_unknown(rules.assumption->get_manifest(), contigs), batch.sample_indexes);
+  return {};
+}
+
+Status correct_blocks_and_ploidies(ScanClient& client, const ScanRequest& request,
+                                   const ScanBatch& batch, BatchRules& rules) {
   const bool has_exact_profile = batch.manifest->profile_version() >= kExactProfileVersion;
   if (has_exact_profile && !(rules.assumption && rules.has_reference_blocks)) return {};
   const ProfileCorrector corrector(client, request, batch);
@@ -329,6 +369,14 @@ Status correct_batch_profile(ScanClient& client, const ScanRequest& request, con
         std::make_shared<ReferenceAssumption>(std::move(manifest), batch.sample_indexes);
   }
   return {};
+}
+
+}  // namespace
+
+Status correct_batch_profile(ScanClient& client, const ScanRequest& request, const ScanBatch& batch,
+                             BatchRules& rules) {
+  FIDELIS_TRY(correct_blocks_and_ploidies(client, request, batch, rules));
+  return discard_untracked_ploidies(client, request, batch, rules);
 }
 
 }  // namespace fidelis

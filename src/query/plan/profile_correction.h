@@ -12,7 +12,8 @@ namespace fidelis {
 
 /// For a batch of an earlier Manifest.profile_version, derives from its records what its manifest
 /// may lack or have wrong: whether it has reference blocks, and the selected samples' ploidies on
-/// the autosomes that `request` reads. Errors: those of ScanClient::open_scan() and
+/// the autosomes that `request` reads. For a batch without Manifest.record_kinds, a contig with a
+/// ploidy above kMaxDerivedPloidy has no known one. Errors: those of ScanClient::open_scan() and
 /// Scan::run_scan().
 Status correct_batch_profile(ScanClient& client, const ScanRequest& request, const ScanBatch& batch,
                              BatchRules& rules);

@@ -211,8 +211,7 @@ Result<EvidenceCells> DerivedCells::read_evidence(uint32_t batch_index, const Ev
                                                   ScratchArena& arena) const {
   const BatchRows& rows = block_.batches[batch_index];
   FIDELIS_TRY(check_mask_fields(*plan_.matrix, block_, batch_index, evidence.site_key, arena));
-  return plan_.matrix->batches[batch_index].read_evidence_cells(rows.cells, evidence.site_key,
-                                                                arena);
+  return plan_.matrix->batches[batch_index].read_evidence_cells(rows, evidence.site_key, arena);
 }
 
 Result<SiteTally> DerivedCells::add_genotypes(uint32_t batch_index, const Derivation& derivation,

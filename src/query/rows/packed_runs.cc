@@ -71,7 +71,7 @@ Status PackedRunBuilder::add_evidence(uint32_t batch_index, uint32_t site_index)
     return {};
   }
   const EvidenceCells cells =
-      FIDELIS_TRY(plan_.batches[batch_index].read_evidence_cells(rows.cells, site_index, arena_));
+      FIDELIS_TRY(plan_.batches[batch_index].read_evidence_cells(rows, site_index, arena_));
   const size_t packer_index = 2 * evidence_.size();
   if (evidence_packers_.size() <= packer_index) evidence_packers_.resize(packer_index + 2);
   evidence_.push_back(

@@ -11,6 +11,8 @@
 #include "formats/vcf/input/c_locale_scope.h"
 #include "formats/vcf/input/parsed_header.h"
 #include "formats/vcf/input/reserved_keys.h"
+#include "model/annotation_assembly.h"
+#include "model/assembly_lengths.h"
 #include "model/contig_name.h"
 
 namespace fidelis {
@@ -55,6 +57,17 @@ HeaderKey describe_key(bcf_hrec_t& record) {
 
 uint64_t get_contig_length(const bcf_hdr_t* header, const std::string& name) {
   return header->id[BCF_DT_CTG][find_index(header, BCF_HL_CTG, name)].val->info[0];
+}
+
+/// Returns the assembly in which a contig has its length, or "".
+std::string identify_assembly(const bcf_hdr_t& header) {
+  for (const bcf_idpair_t& contig : std::span(header.id[BCF_DT_CTG], header.n[BCF_DT_CTG])) {
+    if (contig.key == nullptr) continue;
+    const std::string_view name =
+        find_length_assembly(normalize_contig_name(contig.key), contig.val->info[0]);
+    if (!name.empty()) return std::string(name);
+  }
+  return "";
 }
 
 /// Without the IDX attribute.
@@ -104,7 +117,26 @@ Result<BatchHeader> BatchHeader::copy_header() const {
 Result<DictionaryMap> BatchHeader::merge_lines(const std::string& meta_lines) {
   const ParsedHeader source = FIDELIS_TRY(ParsedHeader::parse_lines(meta_lines));
   FIDELIS_TRY(merge_header(source, /*keeps_numbers=*/false));
+  FIDELIS_TRY(merge_assembly(source, meta_lines));
   return make_map(source);
+}
+
+Status BatchHeader::merge_assembly(const ParsedHeader& source, std::string_view meta_lines) {
+  const std::string length_name = identify_assembly(*source.pointer);
+  const std::set<std::string> stated_names = find_header_assemblies(meta_lines);
+  if (length_name.empty() && stated_names.empty()) return {};
+  const std::string& name = length_name.empty() ? *stated_names.begin() : length_name;
+  if (!assembly_name_.empty() && name != assembly_name_) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the header states the assembly {}, but an earlier file's states {}", name,
+                      assembly_name_);
+  }
+  const bool is_first = std::exchange(assembly_name_, name).empty();
+  // The merged header has only the first file's ##reference.
+  if (!is_first || !length_name.empty() || !find_header_assemblies(format_text()).empty())
+    return {};
+  FIDELIS_TRY(header_->append_line("##reference=" + name, /*max_index=*/0));
+  return synchronize_lists();
 }
 
 Status BatchHeader::add_missing_lines(const std::string& meta_lines) {

@@ -103,6 +103,8 @@ class BatchHeader {
   const std::vector<HeaderKey>& get_info_keys() const { return info_keys_; }
 
  private:
+  /// Follows merge_header(). Errors: kInvalidArgument for another assembly than an earlier file's.
+  Status merge_assembly(const ParsedHeader& source, std::string_view meta_lines);
   Status merge_header(const ParsedHeader& source, bool keeps_numbers);
   Status merge_record(const ParsedHeader& source, bcf_hrec_t& record, bool keeps_number);
   Status merge_contig_length(const std::string& name, uint64_t length);
@@ -113,6 +115,8 @@ class BatchHeader {
 
   std::unique_ptr<ParsedHeader> header_;
   bool has_merged_file_ = false;
+  /// Empty while no file has stated one.
+  std::string assembly_name_;
   std::map<std::pair<NameKind, std::string>, HeaderKey> default_keys_;
   std::vector<std::string> added_names_;
   int listed_record_count_ = 0;

@@ -188,7 +188,34 @@ void BatchSlab::allocate_packed_rows() {
   for (const SlabInput::Job& job : input_->jobs) sample_counts.push_back(job.sample_count);
   packed_rows_ = std::make_shared<PackedRows>(plan_, sites_, sample_counts);
   cells_.storage = packed_rows_->get_storage();
-  if (plan_.mask_fields && plan_.batch->removed_fields) find_removed_rules();
+  if (!plan_.mask_fields) return;
+  if (plan_.mask_fields->mask.absent_field == AbsentMaskField::kMask) {
+    // A removed field masks the calls as its missing values do.
+    find_fieldless_rows();
+  } else if (plan_.batch->removed_fields) {
+    find_removed_rules();
+  }
+}
+
+void BatchSlab::find_fieldless_rows() {
+  for (uint32_t row = 0; const auto& [page, range] : sites_) {
+    for (uint32_t site = range.first; site < range.get_end(); ++site, ++row) {
+      if (find_absent_mask_rule(page->sites->get_format(site), *plan_.mask_fields) != nullptr)
+        fieldless_rows_.push_back(row);
+    }
+  }
+}
+
+void BatchSlab::mask_fieldless_rows(size_t job_index) const {
+  const PackedDestination destination = packed_rows_->get_destination(job_index);
+  const size_t sample_count = input_->jobs[job_index].sample_count;
+  for (const uint32_t row : fieldless_rows_) {
+    uint64_t* failures = destination.mask_failures + (row * destination.row_stride);
+    for (size_t first = 0; first < sample_count; first += GenotypeWord::kSampleCount) {
+      *failures++ =
+          get_sample_mask(std::min<size_t>(GenotypeWord::kSampleCount, sample_count - first));
+    }
+  }
 }
 
 void BatchSlab::find_removed_rules() {
@@ -328,6 +355,7 @@ Status BatchSlab::run_job(size_t job_index) const {
       std::span(input.samples->sample_indexes).subspan(job.first_sample, job.sample_count);
   if (packed_rows_) {
     FIDELIS_TRY(pack_job(job_index, input, packed_rows_->get_destination(job_index)));
+    mask_fieldless_rows(job_index);
     return rows_by_removed_rules_.empty() ? Status() : undo_removed_rules(job_index);
   }
   if (decodes_slots()) return input.decode_sample(site_indexes_, site_cells_);

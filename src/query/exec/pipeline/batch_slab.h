@@ -68,6 +68,8 @@ class BatchSlab {
   Status run_job(size_t job_index) const;
   Status pack_job(size_t job_index, const TileInput& input,
                   const PackedDestination& destination) const;
+  void find_fieldless_rows();
+  void mask_fieldless_rows(size_t job_index) const;
   /// Fills `rows_by_removed_rules_`.
   void find_removed_rules();
   /// Replaces the mask failures of those rows by the failures of their other rules.
@@ -99,6 +101,8 @@ class BatchSlab {
   /// The packed rows from which an erasure has removed all fields of some rules. Bit i of a key
   /// stands for kMaskRules[i].
   std::map<uint32_t, std::vector<uint32_t>> rows_by_removed_rules_;
+  /// With AbsentMaskField::kMask, the packed rows that lack all fields of a rule.
+  std::vector<uint32_t> fieldless_rows_;
   /// Some columns of `cells_`, for the fields that come from different chunks. By first FieldId.
   std::map<FieldId, CellBlock> partial_cells_;
 };

@@ -1,0 +1,58 @@
+#include "query/plan/record_kind_probe.h"
+
+#include "executor/snapshot_token.h"
+#include "matrix/derivation.h"
+#include "matrix/record.h"
+
+namespace fidelis {
+namespace {
+
+bool may_have_high_ploidy(const RecordFormat& format, const CallFields& fields) {
+  const auto get_width = [&](std::optional<FieldId> field_id) {
+    return field_id ? find_field_shape(format, *field_id).value_count : 0;
+  };
+  // LGT is text, with a separator after each allele but the last.
+  return get_width(fields.genotype) > kMaxDerivedPloidy ||
+         get_width(fields.local_genotype) > 2 * kMaxDerivedPloidy;
+}
+
+RegionSet select_whole_contigs(const RegionSet& regions) {
+  RegionSet::RangesByContig ranges;
+  for (const auto& [contig, contig_ranges] : regions.get_contigs()) ranges[contig].emplace_back();
+  return RegionSet(std::move(ranges));
+}
+
+}  // namespace
+
+Result<ProbedRecordKinds> probe_record_kinds(ScanClient& client, const ScanRequest& request,
+                                             uint64_t attempt_id, const std::string& batch_name,
+                                             const std::stop_token& stop_token) {
+  ScanRequest site_request{.batch_names = {batch_name},
+                           .freeze_name = request.freeze_name,
+                           .snapshot_token = make_batch_token(attempt_id, batch_name),
+                           .field_names = std::vector<std::string>(),
+                           .site_columns = kSiteAlleles,
+                           .loads_sample_names = false,
+                           .memory_limit_bytes = request.memory_limit_bytes,
+                           .traffic_class = request.traffic_class};
+  if (request.regions) site_request.regions = select_whole_contigs(*request.regions);
+  const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(std::move(site_request)));
+  scan->set_stop_token(stop_token);
+  const ScanSnapshot& snapshot = scan->get_snapshot();
+  ProbedRecordKinds kinds;
+  // The snapshot lacks the batch if all of its samples are withdrawn.
+  if (snapshot.batches.empty()) return kinds;
+  const CallFields fields = make_record_schema(*snapshot.batches[0].manifest).fields;
+  FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
+    const SiteBlock& sites = *block.batches[0].sites;
+    for (uint32_t index = 0; index < block.row_count; ++index) {
+      kinds.has_monomorphic_records |= !has_specified_allele(sites, index);
+      if (may_have_high_ploidy(sites.get_format(index), fields))
+        kinds.high_ploidy_contigs.insert(snapshot.contigs[block.contig_index].name());
+    }
+    return Status();
+  }));
+  return kinds;
+}
+
+}  // namespace fidelis
