@@ -20,6 +20,7 @@ from scenarios.host_group import HostGroup, add_host_options, check_host_options
 from scenarios.report import Report
 
 from harness import Cluster
+from main_benchmark.breakdown_case import run_breakdown
 from main_benchmark.cost_cases import run_disk_share, run_roofline
 from main_benchmark.devices import TRUE_DISKS, add_speed_option
 from main_benchmark.latency_cases import MACHINE_FAULTS, run_capacity, run_fairness, run_open_loop
@@ -41,6 +42,7 @@ CASES: dict[str, Callable[[Workload], None]] = {
     "rebuild": run_rebuild,
     "transposition": run_transposition,
     "roofline": run_roofline,
+    "breakdown": run_breakdown,
 }
 
 

@@ -2,6 +2,7 @@
 
 from scenarios.report import Figures
 
+from main_benchmark.breakdown_case import format_breakdown
 from main_benchmark.queries import KINDS_BY_POOL
 
 MIN_P99_QUERY_COUNT = 300
@@ -54,8 +55,13 @@ def format_load(figures: Figures) -> str:
     return " ".join(parts)
 
 
+def format_figures(figures: Figures) -> str:
+    if "finish_seconds" in figures:
+        return format_breakdown(figures)
+    return format_load(figures) if "pools" in figures else format_roofline(figures)
+
+
 def format_summary(figures_by_name: dict[str, Figures]) -> str:
     return "\n".join(
-        f"{name} {format_load(figures) if 'pools' in figures else format_roofline(figures)}"
-        for name, figures in figures_by_name.items()
+        f"{name} {format_figures(figures)}" for name, figures in figures_by_name.items()
     )
