@@ -18,7 +18,8 @@ def test_stored_floats_are_exact_in_every_text(batches, tmp_path):
     assert batches.view_cells("-rchr1:1") == [f"1 G 0/1:{VALUES} 0:. 0:."]
     assert batches.run_query("calls", "-rchr1:1")[0][0][-1] == VALUES
     assert batches.view_info("--split-alleles")[0].startswith(f"X={VALUES};")
-    batches.cluster.run_command("view", "--batch", *batches.names, "-o", tmp_path / "output.pgen")
+    export = ["view", "--allow-ploidy-conflicts", "-o", tmp_path / "output.pgen"]
+    batches.cluster.run_command(*export, "--batch", *batches.names)
     assert (tmp_path / "output.pvar").read_text().split()[-1] == info
 
     (name,) = batches.names

@@ -153,8 +153,10 @@ def test_export_equals_view(store, client, tmp_path):
 
 
 def test_export_writes_the_pgen_of_view(store, client, tmp_path):
-    client.export(tmp_path / "actual.pgen", "chr2", half_call="missing", no_version=True)
-    store.run_command("view", "-rchr2", "--half-call=missing", "-o", tmp_path / "expected.pgen")
+    options = {"half_call": "missing", "allow_ploidy_conflicts": True, "no_version": True}
+    client.export(tmp_path / "actual.pgen", "chr2", **options)
+    flags = ["--half-call=missing", "--allow-ploidy-conflicts"]
+    store.run_command("view", "-rchr2", *flags, "-o", tmp_path / "expected.pgen")
     for suffix in ("pgen", "pvar", "psam"):
         expected = (tmp_path / f"expected.{suffix}").read_bytes()
         assert (tmp_path / f"actual.{suffix}").read_bytes() == expected
