@@ -3,18 +3,21 @@
 Status: open.
 
 - **Found by** a model that tested the part `known`.
-- **Symptom.** A carrier of a shifted indel is reference (the rest of W104).
-- **Fix.** None has been tried. It needs records at an unbounded distance after the row.
+- **Symptom.** One batch has `104 C>TG` after a run of T, and another spells that haplotype as `100 A>AT` and `104 C>G`. A homozygote of the first
+  was `0/0` for the insertion. With a run of over 32 bases the converse failed too. It is the rest of W104.
+- **Cause.** An indel's context ended at the next position, and that of a complex allele started 32 bases before it.
+- **Fix.** Both reach 200 bases. A carrier of a later complex allele that starts with the shifted indel is missing and omitted. A record of its own batch
+  whose first base does not fit the repeat ends the search; those of other batches do not, since a cell must not depend on them.
+- **Cost.** With several batches, a block waits for the rows of 200 further bases, but decodes them only up to the last complex or unaligned allele.
+  A region or listed variant with an indel in its last 200 bases reads the records of up to 200 bases after it, and locates its sites a second time.
+- **Options.** Giving every indel all 200 bases in the frequency probe made it read 64 to 92% of the cells of `test_frequency_probe.py`, which
+  requires under half. The probe now keeps only the records that decided.
+- **Remainder.** The script passes, also with `--long`. A shift of over 200 bases is not seen. No rule without a reference genome is right at every
+  distance: two references give one pair of records opposite answers, and the safe one would take AF from each indel that has a fitting complex
+  allele anywhere later on its contig.
 
-## The report
+Tests, of which the last is expected to fail:
 
-Its causes come from reading the code.
-
-- **Script, entry:** `shifted_indel_carrier_is_reference.py`; W104
-- **Trigger and result:** `104 C>TG` against `100 A>AT` with `104 C>G`: a run of 3 bases makes a homozygote `0/0` for the insertion. With `--long` the converse fails too
-- **Runs:** 3 of 3
-- **Cause; right behavior:** The insertion's context ends at the next position; `kPrecedingContextLength`. Examine the following records too
-
-**Test,** which runs `tests/reproducers/known/shifted_indel_carrier_is_reference.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_allele_spellings.py::test_carrier_of_a_complex_allele_is_not_reference_for_its_shifted_indel`
+- `tests/cluster/test_allele_spellings.py::test_only_an_allele_that_fits_the_repeat_may_be_shifted`
+- `tests/cluster/test_allele_spellings.py::test_indel_may_shift_through_a_repeat_of_any_length`

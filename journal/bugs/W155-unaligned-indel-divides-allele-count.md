@@ -3,18 +3,19 @@
 Status: open.
 
 - **Found by** a model that tested the part `known`.
-- **Symptom.** An unaligned indel divides its AC unless the ingest declared `reference` (the rest of W90).
-- **Fix.** None has been tried. It needs records at an unbounded distance after the row.
+- **Symptom.** `103 T>TT` beside `100 A>AT`, with `--unlisted reference` only in the query, gave two rows of AF 0.25 for 0.5. Batches with reference
+  blocks had the same fault. It is the rest of W90.
+- **Cause.** Only an ingest with `--unlisted reference` checked the alignment. A query took each spelling's carriers as reference for the other.
+- **Fix.** In the context of [W152](W152-shifted-indel-carrier-is-reference.md), a carrier of the same indel is missing if the later spelling is not
+  left-aligned, so neither row has an AF. Those carriers may be copies, so a bound of AC or AF decides only if it holds with and without them.
+  It needs nothing from the ingest, and so holds for stored batches.
+- **Cost.** That of W152. The allele keeps two rows.
+- **Options.** A warning at the ingest does nothing for stored batches. Refusing each query over a batch with an unaligned indel needs a scan of
+  all its sites, and refuses the files in which all batches spell such an indel alike.
+- **Remainder.** The script passes. Two spellings that are over 200 bases apart count as different alleles, for the reason that W152 gives.
 
-## The report
+Tests, of which the last is expected to fail:
 
-Its causes come from reading the code.
-
-- **Script, entry:** `unaligned_indel_divides_allele_count.py`; W90
-- **Trigger and result:** `103 T>TT` beside `100 A>AT`, with `--unlisted reference` only in the query: two rows of AF 0.25, no warning. Documented
-- **Runs:** 2 of 2
-- **Cause; right behavior:** The alignment is checked only for a declaration at ingest. Warn in every ingest
-
-**Test,** which runs `tests/reproducers/known/unaligned_indel_divides_allele_count.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_allele_spellings.py::test_indel_in_two_spellings_has_no_frequency`
+- `tests/cluster/test_allele_spellings.py::test_only_an_allele_that_fits_the_repeat_may_be_shifted`
+- `tests/cluster/test_allele_spellings.py::test_indel_may_shift_through_a_repeat_of_any_length`

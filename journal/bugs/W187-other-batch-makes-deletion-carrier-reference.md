@@ -3,19 +3,21 @@
 Status: open.
 
 - **Found by** a model that tested the part `connectors`.
-- **Symptom.** Another batch's spelling makes a homozygous carrier of a deletion `0/0` at a SNP inside it.
-- **Fix.** None has been tried. By reading, the proposed one changes the AN that `test_split_cohort.py` requires.
+- **Symptom.** Batch 1 has `1000 ACGT>A` with `1/1`, batch 2 has `1002 G>C`, and batch 3 lists that SNP inside `1000 ACGT>A,ACCT`. For the
+  samples of the first two, `-r chr1:1002` gave `./.` and AN=4, and `--variants chr1:1002:G:C` gave `0/0` and AN=6.
+- **Cause.** Rule 2 applied at the POS of every record that lists the row, in any batch. Likewise, any batch's record could make the row an
+  allele of a repeat locus.
+- **Fix.** The position of a split row is that of its normalized allele. Unselected batches no longer make it a locus, unless no selected one lists it.
+- **Cost.** Two promises conflicted. A joint call's `CAT>CGT,C` has the deletion's carriers as `0` for the SNP. After a split, a batch with only
+  `CAT>C` cannot be told from one whose caller wrote the SNP separately, where they are missing. They are now missing in both, so that SNP has a lower
+  AN than the joint call, and no AF. The model of `test_split_cohort.py` requires exactly that.
+- **Options.** Ignoring only unselected batches passes the script and keeps that AN, but a cell then depends on who else is selected.
+- **Remainder.** The script passes. If one selected batch lists an indel as an allele of a repeat locus, and another as a plain indel, a carrier of an
+  interrupted allele in a third batch of loci is `0/0`, and missing without the first. Deciding it from the third batch alone was considered and not
+  built: it either makes such a carrier reference for a plain allele that it may contain, or takes AF from every locus with an interrupted allele.
 
-## The report
+Tests, of which the last is expected to fail:
 
-Its causes come from reading the code.
-
-- **Promise:** SEL8 (a sample's `0/0` does not depend on who else is selected), MAT11, MAT18. Script: `other_batch_makes_deletion_carrier_reference.py`.
-- **Trigger:** batch 1 has `1000 ACGT>A` with `1/1`, batch 2 has `1002 G>C`, and batch 3 lists that SNP inside `1000 ACGT>A,ACCT`. Batch 3 need not have a selected sample if the query has `--variants` or `--all-sites`.
-- **Result:** for the same three samples, `-r chr1:1002` gives `./.`, AN=4 and AF=0.25, and `--variants chr1:1002:G:C` gives `0/0`, AN=6 and AF=0.167, in `view` and `count`. So the ingest of an unrelated batch changes a finished cohort's frequency.
-- **Cause:** `AbsenceResolver::add_source` (src/matrix/absent_cells.cc) adds every source record's unnormalized POS to `record_positions_`. `compare_alleles` then sets `shares_position` for the deletion, and `resolve_by_other_records` applies rule 2, which ignores `overlapping_alleles`.
-- **Right:** decide rule 2 for a split row from its normalized allele alone.
-
-**Test,** which runs `tests/reproducers/connectors/other_batch_makes_deletion_carrier_reference.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_allele_spellings.py::test_record_of_another_batch_does_not_change_a_cell`
+- `tests/cluster/test_allele_spellings.py::test_locus_of_an_unselected_batch_does_not_change_a_cell`
+- `tests/cluster/test_allele_spellings.py::test_locus_of_a_selected_batch_does_not_change_a_cell`

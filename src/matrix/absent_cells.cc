@@ -47,7 +47,8 @@ AbsenceResolver::AbsenceResolver(const MatrixPlan& plan, const RowBlock& block)
 void AbsenceResolver::clear_row(const NormalizedAllele* split_allele) {
   alleles_.clear();
   final_calls_.clear();
-  record_positions_.clear();
+  shift_positions_.clear();
+  record_position_.reset();
   is_symbolic_ = false;
   is_block_ = false;
   spelled_locus_.reset();
@@ -61,14 +62,16 @@ void AbsenceResolver::clear_row(const NormalizedAllele* split_allele) {
 
 void AbsenceResolver::add_source(const Record& record, const NormalizedAllele* split_allele) {
   if (!plan_.has_context) return;
-  const bool is_new_position = std::ranges::count(record_positions_, record.get_position()) == 0;
-  if (is_new_position) record_positions_.push_back(record.get_position());
   if (record.is_spelled_locus()) spelled_locus_ = {record.get_position(), record.get_end()};
   // An END that locates a partner breakend does not extend the row.
   const bool is_point = has_partner_end(record);
-  if (split_allele != nullptr && is_point) span_.end = std::min(span_.end, reference_end_);
+  if (split_allele != nullptr) {
+    if (is_point) span_.end = std::min(span_.end, reference_end_);
+    return;
+  }
   // The records of a stored row all have the same alleles.
-  if (split_allele != nullptr || (!is_new_position && plan_.row_form == RowForm::kStored)) return;
+  if (record_position_ && plan_.row_form == RowForm::kStored) return;
+  record_position_ = record.get_position();
   is_block_ = record.is_reference_block();
   reference_end_ = std::max(reference_end_, record.get_reference_end());
   span_ = {record.get_position(), std::max(span_.end, reference_end_)};
@@ -144,6 +147,7 @@ uint32_t AbsenceResolver::count_batch_alleles(uint32_t batch_index) {
 Absence AbsenceResolver::choose_rule(uint32_t batch_index) {
   relaxed_final_calls_.reset();
   find_overlaps(batch_index);
+  add_shifted_overlaps(batch_index);
   derivation_.evidence.clear();
   derivation_.length = 0;
   derivation_.length_range.reset();
@@ -310,10 +314,10 @@ void AbsenceResolver::compare_alleles(const Record& record, Overlap& overlap) {
   const auto is_allele_position = [&](int64_t position) {
     return std::ranges::count(alleles_, position, &NormalizedAllele::position) > 0;
   };
-  overlap.shares_position = std::ranges::count(record_positions_, record.get_position()) > 0 ||
-                            is_allele_position(record.get_position());
   record.normalize_alleles(record_alleles_);
   overlap.is_spelled_locus = is_spelled_row_locus(record);
+  overlap.shares_position = overlap.is_spelled_locus || record_position_ == record.get_position() ||
+                            is_allele_position(record.get_position());
   overlap.is_row_locus = overlap.is_spelled_locus || is_symbolic_row_locus(record);
   for (size_t index = 0; index < record_alleles_.size(); ++index) {
     const NormalizedAllele& allele = record_alleles_[index];
@@ -405,8 +409,11 @@ void AbsenceResolver::add_preceding_parts(uint32_t batch_index, const Normalized
     const int64_t end = sites.get_end(index);
     if (end > span_.start || end <= span_.start - kPrecedingContextLength) continue;
     plan_.get_record(block_, batch_index, index).normalize_alleles(record_alleles_);
-    std::ranges::copy_if(record_alleles_, std::back_inserter(parts),
-                         std::bind_front(may_shift_into_allele, std::cref(whole)));
+    for (const NormalizedAllele& allele : record_alleles_) {
+      if (!may_shift_into_allele(whole, allele)) continue;
+      parts.push_back(allele);
+      shift_positions_.push_back(allele.position);
+    }
   }
 }
 

@@ -19,7 +19,14 @@ class AbsenceResolver {
   template <typename Sources>
   void start_row(const Sources& sources, const NormalizedAllele* split_allele) {
     clear_row(split_allele);
+    const auto has_samples = [&](const auto& source) {
+      return plan_.batches[source.batch_index].sample_count > 0;
+    };
+    // How an unselected batch spells the allele must not change the cells of the others.
+    const bool omits_unselected =
+        split_allele != nullptr && std::ranges::any_of(sources, has_samples);
     for (const auto& source : sources) {
+      if (omits_unselected && !has_samples(source)) continue;
       add_source(plan_.get_record(block_, source.batch_index, source.site_index), split_allele);
     }
   }
@@ -36,6 +43,14 @@ class AbsenceResolver {
   /// After a result of kDerived or kAssumed, returns the derivation in which the carriers of an
   /// overlapping allele are non-carriers of the row's, or nothing if no sample can differ.
   std::optional<Derivation> find_relaxed_derivation() const;
+  /// After such a result, whether an overlapping allele may be another spelling of the row's, so
+  /// that its carriers may add to AC.
+  bool has_respelled_allele() const {
+    return std::ranges::any_of(overlaps_, &Overlap::is_respelled);
+  }
+  /// Extends `context` over the records that have decided whether an indel shifts into the row or
+  /// out of it, for the batches that are resolved so far.
+  void extend_over_shifts(PositionRange& context) const;
   /// Returns the batch's share of AN if all of
   /// its selected samples were called.
   uint32_t count_batch_alleles(uint32_t batch_index);
@@ -93,6 +108,8 @@ class AbsenceResolver {
     bool shares_position = false;
     /// Whether one of its alleles and one of the row's may be two estimates of one event.
     bool may_be_same_event = false;
+    /// Whether may_be_same_indel() holds for one of its alleles and one of the row's.
+    bool is_respelled = false;
     /// False for ALT=. and <*>.
     bool has_alleles = false;
     /// Whether it calls the row's repeat or copy number locus, and whether it does so in bases.
@@ -115,6 +132,10 @@ class AbsenceResolver {
   bool is_spelled_row_locus(const Record& record) const;
   /// `record_alleles_` are those of `record`.
   bool is_symbolic_row_locus(const Record& record) const;
+  /// Adds the alleles that may spell or contain an indel of the row at another position of its
+  /// repeat, as ambiguous ones. These two are in absent_shifts.cc.
+  void add_shifted_overlaps(uint32_t batch_index);
+  void add_shifted_alleles(const Record& record, const NormalizedAllele& indel);
   /// Makes the parts of a compound allele of the row ambiguous and overlapping, if the batch lists
   /// all of them.
   void flag_composing_alleles(uint32_t batch_index);
@@ -167,15 +188,18 @@ class AbsenceResolver {
   /// Whether `block_` is from a SpanReader, so that kMaxContextLength does not apply.
   bool has_whole_span_ = false;
 
-  /// The row: its bases, the end of those in REF, its ALT alleles and the POS of its records.
+  /// The row: its bases, the end of those in REF, its ALT alleles and, unless it is split,
+  /// the POS of its records.
   PositionRange span_;
   int64_t reference_end_ = 0;
   std::vector<NormalizedAllele> alleles_;
-  std::vector<int64_t> record_positions_;
+  std::optional<int64_t> record_position_;
   bool is_symbolic_ = false;
   bool is_block_ = false;
   /// The span of a source for which Record::is_spelled_locus() holds.
   std::optional<PositionRange> spelled_locus_;
+  /// For extend_over_shifts().
+  std::vector<int64_t> shift_positions_;
 
   std::vector<NormalizedAllele> record_alleles_;
   std::vector<Overlap> overlaps_;

@@ -26,10 +26,13 @@ void AbsentSamples::add_batch(Absence absence, uint32_t sample_count, SiteTally 
   has_uncallable_batch |= absence == Absence::kUncallable;
 }
 
-void AbsentSamples::add_omitted_alleles(SiteTally calls, SiteTally relaxed_calls) {
+void AbsentSamples::add_omitted_alleles(SiteTally calls, SiteTally relaxed_calls,
+                                        bool has_respelled_allele) {
   if (relaxed_calls.called_allele_count <= calls.called_allele_count) return;
   defines_frequency = false;
-  omitted_allele_count += relaxed_calls.called_allele_count - calls.called_allele_count;
+  const uint32_t allele_count = relaxed_calls.called_allele_count - calls.called_allele_count;
+  omitted_allele_count += allele_count;
+  if (has_respelled_allele) respelled_allele_count += allele_count;
 }
 
 }  // namespace fidelis

@@ -59,8 +59,10 @@ struct AbsentSamples {
   uint32_t unlisted_count = 0;
   /// Those of `unlisted_count` with Absence::kOtherRow or kOtherAlleles.
   uint32_t other_row_count = 0;
-  /// The alleles that AN leaves out selectively, and that are no called copy in any row.
+  /// The alleles that AN leaves out selectively.
   uint32_t omitted_allele_count = 0;
+  /// Those of them that may be copies of the row's indel in another spelling.
+  uint32_t respelled_allele_count = 0;
   /// False when AC / AN leaves out samples for a reason that depends on their genotypes.
   bool defines_frequency = true;
   /// Whether Absence::kUndeclared, kUnknownPloidy, kUnknownOverlap and kUncallable are among those
@@ -76,8 +78,9 @@ struct AbsentSamples {
 
   /// `calls` is the result of the Derivation, if `absence` has one.
   void add_batch(Absence absence, uint32_t sample_count, SiteTally calls = {});
-  /// Takes the results of a Derivation and of AbsenceResolver::find_relaxed_derivation().
-  void add_omitted_alleles(SiteTally calls, SiteTally relaxed_calls);
+  /// Takes the results of a Derivation, and of find_relaxed_derivation() and has_respelled_allele()
+  /// of AbsenceResolver.
+  void add_omitted_alleles(SiteTally calls, SiteTally relaxed_calls, bool has_respelled_allele);
   void add_incomplete_source() {
     defines_frequency = false;
     has_incomplete_source = true;

@@ -48,7 +48,7 @@ bool AbsenceResolver::visit_span(uint32_t batch_index, std::vector<PositionRange
     part.span_ = span_;
     part.reference_end_ = reference_end_;
     part.alleles_ = alleles_;
-    part.record_positions_ = record_positions_;
+    part.record_position_ = record_position_;
     part.is_symbolic_ = is_symbolic_;
     part.spelled_locus_ = spelled_locus_;
     part.find_overlaps(batch_index);

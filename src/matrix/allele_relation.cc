@@ -75,6 +75,39 @@ bool has_all_changes(const NormalizedAllele& allele, const auto& has_base) {
 
 }  // namespace
 
+std::string Indel::shift_bases(int64_t position) const {
+  // A shift by one base moves the first base to the end.
+  std::string shifted(bases);
+  std::ranges::rotate(shifted, shifted.begin() + ((position - start) % std::ssize(shifted)));
+  return shifted;
+}
+
+std::optional<Indel> find_indel(const NormalizedAllele& allele) {
+  const int64_t change = get_length_change(allele);
+  const std::string_view padding = change > 0 ? allele.reference : allele.alternate;
+  const std::string_view bases = change > 0 ? allele.alternate : allele.reference;
+  if (allele.kind != AlleleKind::kSequence || change == 0 || padding.size() != 1)
+    return std::nullopt;
+  if (bases.starts_with(padding)) return Indel{allele.position + 1, bases.substr(1)};
+  if (bases.ends_with(padding)) return Indel{allele.position, bases.substr(0, bases.size() - 1)};
+  return std::nullopt;
+}
+
+bool may_be_same_indel(const NormalizedAllele& left, const NormalizedAllele& right) {
+  if (get_length_change(left) != get_length_change(right) || left == right ||
+      std::max(left.position, right.position) >=
+          std::min(left.end, right.end) + kPrecedingContextLength) {
+    return false;
+  }
+  const auto shifts_to = [](const NormalizedAllele& earlier, const NormalizedAllele& later) {
+    const std::optional<Indel> source = find_indel(earlier);
+    const std::optional<Indel> target = find_indel(later);
+    return source && target && source->start <= target->start && !later.may_be_left_aligned() &&
+           source->shift_bases(target->start) == target->bases;
+  };
+  return shifts_to(left, right) || shifts_to(right, left);
+}
+
 bool may_be_same_event(const NormalizedAllele& left, const NormalizedAllele& right) {
   if (!left.is_symbolic() && !right.is_symbolic()) {
     // The shorter ones, such as the alleles of a tandem repeat, are exact.
@@ -149,14 +182,9 @@ bool may_shift_into_allele(const NormalizedAllele& whole, const NormalizedAllele
       indel.end > whole.position || indel.end <= whole.position - kPrecedingContextLength) {
     return false;
   }
-  const std::string& padding = change > 0 ? indel.reference : indel.alternate;
-  std::string bases = change > 0 ? indel.alternate : indel.reference;
-  if (padding.size() != 1 || !bases.starts_with(padding)) return false;
-  bases.erase(0, 1);
-  // A shift by one base moves the first base to the end.
-  const int64_t shift = whole.position - indel.position - 1;
-  std::ranges::rotate(bases, bases.begin() + (shift % std::ssize(bases)));
-  return (change > 0 ? whole.alternate : whole.reference).starts_with(bases);
+  const std::optional<Indel> part = find_indel(indel);
+  return part && (change > 0 ? whole.alternate : whole.reference)
+                     .starts_with(part->shift_bases(whole.position));
 }
 
 bool may_compose_allele(const NormalizedAllele& whole, std::span<const NormalizedAllele> alleles) {

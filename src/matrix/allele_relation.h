@@ -1,11 +1,31 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "matrix/allele.h"
 
 /// What a call of one allele says about a different allele that overlaps it.
 namespace fidelis {
+
+/// A pure insertion or deletion, without its padding base.
+struct Indel {
+  /// Returns the base that the reference has at `position`, which is not before `start`, if the
+  /// indel can be shifted beyond it.
+  char get_repeat_base(int64_t position) const { return bases[(position - start) % bases.size()]; }
+  /// Returns `bases` after a shift to `position`, which is not before `start`.
+  std::string shift_bases(int64_t position) const;
+
+  /// The position of the first deleted base, or of the base that follows the inserted ones.
+  int64_t start = 0;
+  std::string_view bases;
+};
+
+/// The result points into `allele`.
+std::optional<Indel> find_indel(const NormalizedAllele& allele);
+/// Whether the alleles differ, and may be one indel at two positions of a repeat. The later one is
+/// then not left-aligned, and starts less than kPrecedingContextLength bases after the other.
+bool may_be_same_indel(const NormalizedAllele& left, const NormalizedAllele& right);
 
 /// Whether the alleles may be two estimates, or two spellings, of one event.
 bool may_be_same_event(const NormalizedAllele& left, const NormalizedAllele& right);

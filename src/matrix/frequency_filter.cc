@@ -68,22 +68,27 @@ std::optional<ValueRange> measure_alleles(const MatrixPlan& plan, const RowFrequ
   double total = row.called_allele_count;
   // The copies that other rows may have.
   double other_count = absent.has_split_allele && plan.row_form != RowForm::kSplit ? UINT32_MAX : 0;
+  double omitted_count = absent.omitted_allele_count;
   if (const std::optional<RepeatedAllele>& repeated = row.repeated_allele) {
     copy_count = repeated->min_copy_count;
     total = repeated->called_allele_count + absent.called_allele_count;
-    other_count = repeated->max_copy_count - copy_count;
+    other_count += repeated->max_copy_count - copy_count;
+    omitted_count += repeated->omitted_allele_count;
   }
-  const double omitted_count = absent.omitted_allele_count;
+  const double respelled_count = absent.respelled_allele_count;
   const double reference_count = total - copy_count;
-  const double alternate_count = is_minor && !row.repeated_allele
-                                     ? row.min_alternate_count.value_or(row.copy_count)
-                                     : copy_count;
-  ValueRange alternate{alternate_count, alternate_count + other_count};
+  ValueRange alternate{copy_count, copy_count + other_count + respelled_count};
+  if (is_minor && row.min_alternate_count) {
+    alternate = {static_cast<double>(*row.min_alternate_count),
+                 *row.min_alternate_count + alternate.max_value - row.copy_count};
+  }
   ValueRange reference{reference_count - other_count, reference_count + omitted_count};
   if (!is_count) {
     if (total == 0) return std::nullopt;
-    alternate = {alternate.min_value / (total + omitted_count), alternate.max_value / total};
-    reference = {reference.min_value / total, reference.max_value / (total + omitted_count)};
+    alternate = {alternate.min_value / (total + omitted_count),
+                 alternate.max_value / (total + respelled_count)};
+    reference = {reference.min_value / (total + respelled_count),
+                 reference.max_value / (total + omitted_count)};
   }
   if (!is_minor) return alternate;
   ValueRange minor = take_minimum(alternate, reference);
@@ -111,6 +116,11 @@ Error make_undecided_error(const MatrixPlan& plan, const RowFrequency& row,
     cause =
         "a batch lists the allele twice; give regions without the allele, or ingest the batch with "
         "one record for it";
+  } else if (row.absent_samples.respelled_allele_count > 0) {
+    cause =
+        "a batch may spell the indel at another position, and one spelling is not left-aligned; "
+        "give regions without the allele, or ingest that batch after `bcftools norm -m- -f "
+        "REFERENCE`";
   } else if (row.absent_samples.has_unknown_overlap) {
     cause =
         "the FORMAT/LEN blocks of a batch are examined only in the first bases of a long allele; "
@@ -128,6 +138,13 @@ Error make_undecided_error(const MatrixPlan& plan, const RowFrequency& row,
                     range.max_value, cause);
 }
 
+uint32_t sum_member(std::span<const RepeatedAllele::Tally> tallies,
+                    uint32_t RepeatedAllele::Tally::* member) {
+  uint32_t sum = 0;
+  for (const RepeatedAllele::Tally& tally : tallies) sum += tally.*member;
+  return sum;
+}
+
 Status check_bound_order(const std::optional<FrequencyBound>& minimum,
                          const std::optional<FrequencyBound>& maximum, std::string_view name) {
   if (!minimum || !maximum || minimum->is_minor != maximum->is_minor ||
@@ -140,20 +157,25 @@ Status check_bound_order(const std::optional<FrequencyBound>& minimum,
 
 }  // namespace
 
-RepeatedAllele RepeatedAllele::sum_tallies(std::span<const Tally> tallies) {
-  std::map<uint32_t, RepeatedAllele> batches;
-  for (const auto [batch_index, copy_count, called_allele_count] : tallies) {
-    RepeatedAllele& batch = batches[batch_index];
-    batch.min_copy_count = std::max(batch.min_copy_count, copy_count);
-    batch.max_copy_count += copy_count;
-    batch.called_allele_count = std::max(batch.called_allele_count, called_allele_count);
-  }
+RepeatedAllele RepeatedAllele::sum_tallies(std::span<const Tally> tallies, size_t source_count) {
+  std::map<uint32_t, std::vector<Tally>> batches;
+  for (const Tally& tally : tallies) batches[tally.batch_index].push_back(tally);
   RepeatedAllele sum;
-  for (const auto& [batch_index, batch] : batches) {
-    sum.min_copy_count += batch.min_copy_count;
-    sum.max_copy_count += std::min(batch.max_copy_count, batch.called_allele_count);
-    sum.called_allele_count += batch.called_allele_count;
+  for (const auto& [batch_index, records] : batches) {
+    const Tally most_called = std::ranges::max(records, {}, &Tally::called_allele_count);
+    // A missing call counts as diploid.
+    const uint32_t omitted_count =
+        std::min(sum_member(records, &Tally::called_allele_count) - most_called.called_allele_count,
+                 2 * most_called.incomplete_call_count);
+    sum.min_copy_count += std::ranges::max(records, {}, &Tally::copy_count).copy_count;
+    sum.max_copy_count += std::min(sum_member(records, &Tally::copy_count),
+                                   most_called.called_allele_count + omitted_count);
+    sum.called_allele_count += most_called.called_allele_count;
+    sum.omitted_allele_count += omitted_count;
   }
+  sum.has_other_calls = sum_member(tallies.subspan(source_count), &Tally::copy_count) > 0 ||
+                        sum.called_allele_count + sum.omitted_allele_count >
+                            sum_member(tallies.first(source_count), &Tally::called_allele_count);
   return sum;
 }
 

@@ -13,13 +13,20 @@ struct RepeatedAllele {
     uint32_t batch_index = 0;
     uint32_t copy_count = 0;
     uint32_t called_allele_count = 0;
+    /// The samples whose call has a missing allele.
+    uint32_t incomplete_call_count = 0;
   };
-  static RepeatedAllele sum_tallies(std::span<const Tally> tallies);
+  /// The first `source_count` of `tallies` are those of the row's own sources.
+  static RepeatedAllele sum_tallies(std::span<const Tally> tallies, size_t source_count);
 
   /// The records of one batch may call the same copies, or different ones.
   uint32_t min_copy_count = 0;
   uint32_t max_copy_count = 0;
+  /// Likewise they may call the same samples, or add up to `omitted_allele_count` to AN.
   uint32_t called_allele_count = 0;
+  uint32_t omitted_allele_count = 0;
+  /// Whether the other rows have a copy, or may have a call that the row lacks.
+  bool has_other_calls = false;
 };
 
 /// What a FrequencyFilter tests, over the selected samples.
@@ -33,7 +40,7 @@ struct RowFrequency {
   /// The samples whose stored, derived or assumed call has no missing allele. Where
   /// tests_chromosome_y_samples() holds, only those that have chrY.
   uint32_t complete_call_count = 0;
-  /// The least AC; needed only with several ALT alleles.
+  /// The least AC; set only with several ALT alleles.
   std::optional<uint32_t> min_alternate_count;
   /// If it is set, the bounds of AC and AF test these counts instead.
   std::optional<RepeatedAllele> repeated_allele;

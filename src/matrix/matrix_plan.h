@@ -113,6 +113,9 @@ struct MatrixPlan {
   std::shared_ptr<const VariantMatches> variants;
   /// Whether the blocks have their context. Without it, every absent cell is unlisted.
   bool has_context = false;
+  /// Whether a stored or merged row is judged with its batches' other records of its alleles. The
+  /// blocks then include their context, also where `has_context` leaves it unused otherwise.
+  bool compares_stored_records = false;
   /// Null unless the query derives calls.
   std::shared_ptr<SpanReader> span_reader;
   /// Set by a probe before the scan's first block: the rows that start elsewhere fail the filter,
@@ -132,6 +135,7 @@ struct MatrixPlan {
   bool has_block_lengths() const;
   /// Whether a cell may come from other records than those of its row.
   bool derives_cells() const { return has_context && (batches.size() > 1 || has_block_lengths()); }
+  bool includes_context() const { return has_context || compares_stored_records; }
 
   /// A user of AbsenceResolver must check it before it returns a row.
   Status get_status() const { return span_reader ? span_reader->get_status() : Status(); }

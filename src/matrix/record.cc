@@ -90,6 +90,12 @@ int64_t Record::get_reference_end() const {
                   get_position() + std::max<int64_t>(1, std::ssize(read_allele(reader))));
 }
 
+char Record::get_first_base() const {
+  ByteReader reader(sites.alleles.get_value(site_index));
+  const std::string_view reference = read_allele(reader);
+  return reference.empty() ? 'N' : convert_to_upper_case(reference.substr(0, 1))[0];
+}
+
 bool Record::has_specified_allele() const {
   return fidelis::has_specified_allele(sites, site_index);
 }
@@ -195,22 +201,38 @@ int64_t get_context_end(const SiteBlock& sites, uint32_t site_index) {
          (has_length_change(sites, site_index, is_longer) ? 1 : 0);
 }
 
+bool has_indel(const SiteBlock& sites, uint32_t site_index) {
+  return has_length_change(sites, site_index, [](auto, auto) { return true; });
+}
+
+int64_t get_shift_context_end(const SiteBlock& sites, uint32_t site_index) {
+  return get_allele_context_end(sites, site_index) +
+         (has_indel(sites, site_index) ? kPrecedingContextLength : 0);
+}
+
 int64_t get_context_start(const SiteBlock& sites, uint32_t site_index) {
   const int64_t position = sites.positions[site_index];
   // A type byte and one base for each of REF and ALT.
   constexpr size_t kSnpSizeBytes = 4;
   if (sites.alleles.get_value(site_index).size() <= kSnpSizeBytes) return position;
-  const auto is_complex = [&](std::string_view reference, std::string_view alternate) {
-    return is_complex_allele(
-        normalize_allele(position, sites.get_end(site_index), reference, alternate));
+  const auto may_shift_left = [&](std::string_view reference, std::string_view alternate) {
+    const NormalizedAllele allele =
+        normalize_allele(position, sites.get_end(site_index), reference, alternate);
+    return is_complex_allele(allele) || !allele.may_be_left_aligned();
   };
   return position -
-         (has_length_change(sites, site_index, is_complex) ? kPrecedingContextLength : 0);
+         (has_length_change(sites, site_index, may_shift_left) ? kPrecedingContextLength : 0);
+}
+
+int64_t find_shift_target_end(const SiteBlock& sites, uint32_t first_index, uint32_t site_count) {
+  for (uint32_t index = first_index + site_count; index-- > first_index;) {
+    if (get_context_start(sites, index) < sites.positions[index]) return sites.positions[index] + 1;
+  }
+  return std::numeric_limits<int64_t>::min();
 }
 
 int64_t get_evidence_end(const SiteBlock& sites, uint32_t site_index) {
-  const bool has_indel = has_length_change(sites, site_index, [](auto, auto) { return true; });
-  return sites.get_end(site_index) + (has_indel ? kPrecedingContextLength : 0);
+  return sites.get_end(site_index) + (has_indel(sites, site_index) ? kPrecedingContextLength : 0);
 }
 
 }  // namespace fidelis

@@ -26,6 +26,8 @@ struct Record {
   /// The end of the bases of REF, which END and SVLEN do not extend.
   int64_t get_reference_end() const;
 
+  /// Returns the first base of REF in upper case, or N without one.
+  char get_first_base() const;
   /// Whether an ALT allele is other than ".", <*>, <NON_REF> and <X>.
   bool has_specified_allele() const;
   /// Whether it has GT or LGT.
@@ -72,8 +74,20 @@ inline int64_t get_context_end(int64_t position, int64_t end) {
 /// Returns a bound of get_context_end() for the record and for each of its normalized alleles.
 int64_t get_context_end(const SiteBlock& sites, uint32_t site_index);
 
-/// The indels that end in this many bases before a complex allele may be left-aligned parts of it.
-inline constexpr int64_t kPrecedingContextLength = 32;
+/// The indels that end in this many bases before a complex allele may be left-aligned parts of it,
+/// and those before an indel that is not left-aligned may be other spellings of it.
+inline constexpr int64_t kPrecedingContextLength = 200;
+
+/// As get_context_end(), but also beyond the records into which an indel of this one may shift.
+/// Only a batch that lacks the indel needs those.
+int64_t get_shift_context_end(const SiteBlock& sites, uint32_t site_index);
+
+/// Returns the position after the last of `site_count` sites from `first_index` on into which an
+/// earlier indel may shift, or the least integer without one.
+int64_t find_shift_target_end(const SiteBlock& sites, uint32_t first_index, uint32_t site_count);
+
+/// Whether an ALT allele is a sequence of another length than REF.
+bool has_indel(const SiteBlock& sites, uint32_t site_index);
 
 /// Only the records that end after the result decide the absent cells of the record's rows.
 int64_t get_context_start(const SiteBlock& sites, uint32_t site_index);

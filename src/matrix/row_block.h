@@ -54,7 +54,8 @@ struct BatchRows {
 ///
 /// With ScanPlan::includes_context, a block also has rows of its neighbors, as **context**: the
 /// earlier ones that end after get_context_start() of any, and the later ones before
-/// get_context_end() of any.
+/// get_context_end() of any. With several batches, those extend to find_shift_target_end() of
+/// the batch's rows before get_shift_context_end().
 struct RowBlock {
   /// Counts the scan's blocks from 0, in row order.
   uint64_t sequence_number = 0;

@@ -203,7 +203,7 @@ def test_carrier_of_an_insertion_and_a_snp_is_not_reference_for_their_complex_al
         ("100 AC ATG", ["100 A AT", "101 C G"], "./."),
         ("101 C TG", ["99 GA G,GAT", "101 C G"], "./."),
         ("101 C TG", ["69 A AT", "101 C G"], "./."),
-        ("101 C TG", ["68 A AT", "101 C G"], "0/0"),
+        ("101 C TG", ["8 A AT", "101 C G"], "./."),
         ("101 C TAG", ["97 C CAT", "101 C G"], "./."),
         ("101 C TAG", ["98 C CAT", "101 C G"], "0/0"),
         ("101 TCA GG", ["97 AT A", "101 TCA TGG"], "./."),
@@ -234,7 +234,7 @@ def test_region_context_needs_no_search_of_its_own(batches, tmp_path):
     for site in ("100 A G", "100 A T", "150 AC A"):
         records = [f"{other} . . GT 0/1" for other in ("5 A G", site, "900 A G")]
         batches.add_batch(records, REFERENCE)
-    for region in ("chr1:100", "chr1:90-200"):
+    for region in ("chr1:100", "chr1:90-400"):
         options = ["-G", "--split-alleles", "-r", region, "--stats", tmp_path / "stats.json"]
         assert batches.view_cells(*options)[:2] == ["100 G", "100 T"]
         stats = json.loads((tmp_path / "stats.json").read_text())

@@ -4,42 +4,8 @@ import re
 
 import pytest
 
-from harness.errors import PromiseViolationError
+from harness.frequency_queries import COMMANDS, REFERENCE, get_frequency, judge_position
 from harness.literal_batches import COMMON_KEYS
-
-REFERENCE = "--unlisted=reference"
-COMMANDS = (["count"], ["calls"], ["view", "--split-alleles"])
-
-
-def get_frequency(batches, allele, *options):
-    """Returns "AC AN AF" of the split row "POS ALT", on which `count` and `view` agree."""
-    position, alternate = allele.split()
-    results = {
-        " ".join(row.split()[2:5])
-        for layout in ("--layout=auto", "--layout=sample")
-        for row in batches.count_alleles(layout, *options)
-        if row.startswith(f"{allele} ")
-    }
-    for row in batches.run_query("view", "--split-alleles", *options)[0]:
-        if (row[1], row[4]) == (position, alternate):
-            info = dict(pair.split("=") for pair in row[7].split(";"))
-            results.add(f"{info['AC']} {info['AN']} {info.get('AF', '.')}")
-    (result,) = results
-    return result
-
-
-def judge_position(batches, position, *options):
-    """Returns whether the position passes the bounds in every command, or their common error."""
-    verdicts = set()
-    for command in COMMANDS:
-        try:
-            rows = batches.run_query(*command, f"-rchr1:{position}", *options)[0]
-        except RuntimeError as error:
-            verdicts.add(str(error).partition("fidelis: ")[2].strip())
-        else:
-            verdicts.add(any(row[1] == str(position) for row in rows))
-    (verdict,) = verdicts
-    return verdict
 
 
 def write_callable_option(directory, text):
@@ -136,14 +102,6 @@ def test_batch_without_chromosome_y_omits_no_allele_there(batches):
     assert get_frequency(batches, "100 G") == "1 2 0.5"
     batches.add_batch(["chrX:5000000 A G . . GT 1 0/0"], REFERENCE)
     assert get_frequency(batches, "100 G") == "1 2 ."
-
-
-@pytest.mark.xfail(reason="W146", raises=PromiseViolationError, strict=True)
-def test_stored_row_of_an_allele_that_a_batch_lists_twice_has_no_partial_frequency(batches):
-    batches.add_batch(["100 A G . . GT 0/1 0/0", "100 A G . . GT 0/0 1/1"], REFERENCE)
-    batches.add_batch(["100 A G . . GT 0/0"], REFERENCE)
-    if "AC=1;AN=6;AF=" in (info := batches.view_info()[0]):
-        raise PromiseViolationError(f"{info=}")
 
 
 def test_two_estimates_of_a_duplication_have_no_frequency(batches):

@@ -1,8 +1,10 @@
 """A random joint-called cohort, and the files that separate calls of its batches would give."""
 
 import random
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
 
 # Per sample, its allele indexes; None is a missing allele.
@@ -79,9 +81,23 @@ class SplitCohort:
         sites = [site for sites in self.sites_by_window for site in sites]
         return {key: value for site in sites for key, value in site.count_alleles() if value[0]}
 
+    def count_omitted_alleles(self) -> Counter[Allele]:
+        """Returns what AN loses of the SNP in CAT>CGT,C: its deletion's carriers are called in the
+        joint file, but missing in a batch that lacks the SNP."""
+        counts: Counter[Allele] = Counter()
+        for site in chain.from_iterable(self.sites_by_window):
+            if site.alleles[:3] != ["CAT", "CGT", "C"]:
+                continue
+            allele = (site.contig, *trim_allele(site.position, "CAT", "CGT"))
+            for start in range(0, self.sample_count, self.samples_per_batch):
+                calls = site.calls[start : start + self.samples_per_batch]
+                if all(1 not in call for call in calls):
+                    counts[allele] += sum(len(call) for call in calls if 2 in call)
+        return +counts
+
     def list_alleles_without_frequency(self) -> set[Allele]:
         """Returns the SNPs that a batch lacks, although it has a carrier of their deletion."""
-        return {
+        return set(self.count_omitted_alleles()) | {
             allele
             for sites in self.sites_by_window
             for site in sites

@@ -11,7 +11,12 @@ import fidelis
 from harness.split_cohort import REFERENCE_UNIT, UNIT_COUNT, WINDOWS, Site, SplitCohort
 
 COHORT = SplitCohort(seed=1)
-EXPECTED_COUNTS = COHORT.count_alleles()
+JOINT_COUNTS = COHORT.count_alleles()
+OMITTED_COUNTS = COHORT.count_omitted_alleles()
+EXPECTED_COUNTS = {
+    allele: (copy_count, total - OMITTED_COUNTS[allele], carriers)
+    for allele, (copy_count, total, carriers) in JOINT_COUNTS.items()
+}
 ALLELES_WITHOUT_FREQUENCY = COHORT.list_alleles_without_frequency()
 # Each kind of delivery is also the prefix of its batch and sample names.
 KINDS = ["carriers", "blocks"]
@@ -103,7 +108,7 @@ def test_other_rows_have_the_joint_frequency_or_none(store, kind, form, min_shar
     for allele, counts, has_frequency in rows:
         carriers[allele] = sorted(carriers[allele] + counts[2])
         if has_frequency:
-            assert counts == EXPECTED_COUNTS[allele], allele
+            assert counts == JOINT_COUNTS[allele], allele
     assert carriers == {allele: counts[2] for allele, counts in EXPECTED_COUNTS.items()}
     assert sum(has_frequency for *_, has_frequency in rows) > min_share * len(EXPECTED_COUNTS)
 

@@ -92,12 +92,16 @@ Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
   plan->has_context = needs_context(*plan, options, use,
                                     converts_genotypes && snapshot.batches.size() == 1 &&
                                         converts_genotypes(*snapshot.batches[0].manifest));
+  // Without a bound, the stored rows of one batch are its records, as in bcftools.
+  plan->compares_stored_records =
+      row_form != RowForm::kSplit && use == MatrixUse::kCalls &&
+      (plan->batches.size() > 1 || options.frequency_filter.is_active());
   return plan;
 }
 
 /// A scan of several batches reads these columns and rows without being asked.
 void request_block_records(const MatrixPlan& matrix, ScanRequest& request) {
-  if (matrix.batches.size() > 1) return;
+  if (matrix.batches.size() != 1) return;
   request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
   request.needs_only_carrier_rows = false;
   if (matrix.batches[0].schema.has_allele_keys()) request.add_info_keys(kAlleleKeyNames);
@@ -147,7 +151,7 @@ Result<std::shared_ptr<MatrixPlan>> plan_matrix_scan(
     plan.located_sites.reset();
     matrix =
         FIDELIS_TRY(make_matrix_plan(plan.snapshot, options, row_form, use, converts_genotypes));
-    if (!matrix->derives_cells()) break;
+    if (!matrix->derives_cells() && !matrix->compares_stored_records) break;
     request_block_records(*matrix, plan.request);
     if (!plan.request.regions) break;
     context = FIDELIS_TRY(find_region_context(client, matrix->row_form, plan));
@@ -171,7 +175,7 @@ Result<std::shared_ptr<MatrixPlan>> plan_matrix_scan(
     for (BatchRules& rules : matrix->batches) rules.select_coverage_fields(matrix->row_form);
   }
   add_needed_fields(*matrix, plan);
-  plan.includes_context = matrix->has_context;
+  plan.includes_context = matrix->includes_context();
   plan.expects_split_rows = row_form == RowForm::kSplit;
   matrix->regions = std::move(requested_regions);
   if (!matrix->regions && row_form == RowForm::kSplit) matrix->regions = plan.request.regions;

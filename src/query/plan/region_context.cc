@@ -15,7 +15,8 @@ RegionSet::RangesByContig list_edges(const RegionSet& regions) {
     for (const auto [start, end] : ranges) {
       if (start > 0)
         edges[contig].push_back({start, start + std::min(end - start, kPrecedingContextLength)});
-      if (end != PositionRange().end) edges[contig].push_back({end - 1, end});
+      if (end != PositionRange().end)
+        edges[contig].push_back({std::max(start, end - kPrecedingContextLength), end});
     }
   }
   return edges;
@@ -52,9 +53,13 @@ class ContextCollector {
         continue;
       if (span.end - span.start > kMaxContextLength) long_spans_[contig].push_back(span);
       PositionRange range{get_context_start(sites, index), get_context_end(sites, index)};
-      // A complex allele that ends before the regions may join this record's row.
-      if (row_form_ == RowForm::kMerged && !contains_range(regions, {span.start, span.start + 1}))
-        range.start = span.start - kPrecedingContextLength;
+      if (schemas_.size() > 1) range.end = get_shift_context_end(sites, index);
+      // An indel or complex allele that ends before the regions may join this record's row.
+      if (row_form_ == RowForm::kMerged && !contains_range(regions, {span.start, span.start + 1})) {
+        range = {
+            span.start - kPrecedingContextLength,
+            std::max(range.end, get_context_end(span.start, span.end) + kPrecedingContextLength)};
+      }
       range.start = std::max(range.start, std::min<int64_t>(span.start, 0));
       if (!contains_range(regions, range)) ranges_[contig].push_back(range);
     }
@@ -83,7 +88,8 @@ class ContextCollector {
 
  private:
   static bool is_inner_span(std::span<const PositionRange> regions, PositionRange span) {
-    return contains_range(regions, {span.start - kPrecedingContextLength, span.end + 1});
+    return contains_range(
+        regions, {span.start - kPrecedingContextLength, span.end + kPrecedingContextLength});
   }
 
   const RegionSet& regions_;

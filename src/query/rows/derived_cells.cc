@@ -127,7 +127,7 @@ Status DerivedCells::add_absent_batch(uint32_t batch_index) {
   const SiteTally relaxed_tally = FIDELIS_TRY(tally_relaxed_calls(batch_index));
   const SiteTally tally =
       FIDELIS_TRY(add_genotypes(batch_index, derivation, plan_.genotype_key_index));
-  samples_.add_omitted_alleles(tally, relaxed_tally);
+  samples_.add_omitted_alleles(tally, relaxed_tally, resolver_.has_respelled_allele());
   samples_.add_batch(absence, batch.sample_count, tally);
   added_call_count_ += count_derived_calls(batch_index, derivation, tally);
   if (absence == Absence::kAssumed &&

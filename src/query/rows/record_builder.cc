@@ -7,6 +7,7 @@
 #include "matrix/allele_split.h"
 #include "matrix/frequency_filter.h"
 #include "matrix/matrix_rows.h"
+#include "matrix/repeated_sources.h"
 #include "matrix/undecided_mask.h"
 #include "query/rows/cell_merger.h"
 #include "query/rows/info_merger.h"
@@ -29,6 +30,7 @@ class RecordBuilder {
                                       : nullptr),
         derived_cells_(plan, block, packed_runs_.get()),
         cell_merger_(plan, block),
+        repeats_(*plan.matrix, block),
         reads_cells_(plan.options.reads_cells()),
         checks_mask_fields_(plan.options.matrix.mask.has_minimum()) {
     for (size_t index = 0; packed_runs_ && index < plan.batches.size(); ++index)
@@ -46,9 +48,8 @@ class RecordBuilder {
     const bool filters_frequency = plan_.matrix->frequency_filter.is_active();
     const bool needs_counts = plan_.counts_alleles || filters_frequency;
     repeated_allele_.reset();
-    const bool has_other_copies = row.repeated_allele != nullptr &&
-                                  (needs_counts || plan_.options.writes_pgen) &&
-                                  FIDELIS_TRY(count_repeated_allele(*row.repeated_allele));
+    if (needs_counts || plan_.options.writes_pgen) FIDELIS_TRY(count_repeated_alleles(row));
+    const bool has_other_calls = repeated_allele_ && repeated_allele_->has_other_calls;
     if (packed_runs_) FIDELIS_TRY(packed_runs_->start_row(row));
     if (needs_counts || plan_.options.is_non_reference_only) {
       const bool has_all_genotypes = FIDELIS_TRY(count_alleles(row));
@@ -60,7 +61,7 @@ class RecordBuilder {
     }
     if (reads_cells_) FIDELIS_TRY(derived_cells_.derive_cells(listed_row));
     AbsentSamples absent_samples = derived_cells_.get_samples();
-    absent_samples.defines_frequency &= !has_other_copies;
+    absent_samples.defines_frequency &= !has_other_calls;
     if (needs_counts && absent_samples.called_allele_count > 0) {
       allele_counts_.resize(row.allele_count);
       allele_counts_[0] += absent_samples.called_allele_count;
@@ -69,7 +70,7 @@ class RecordBuilder {
       allele_counts_[0] -= derived_cells_.get_removed_reference_count();
     if (filters_frequency && !FIDELIS_TRY(passes_filter(listed_row, absent_samples))) return {};
     if (plan_.options.writes_pgen)
-      FIDELIS_TRY(check_pgen_row(listed_row, absent_samples, has_other_copies));
+      FIDELIS_TRY(check_pgen_row(listed_row, absent_samples, has_other_calls));
     site_merger_.merge_site(listed_row, row.sources, record_.site);
     info_merger_.merge_info(listed_row, allele_counts_, absent_samples, record_.site);
     if (packed_runs_) {
@@ -103,26 +104,62 @@ class RecordBuilder {
     return count_row_alleles(*plan_.matrix, block_, row, allele_counts_, arena_);
   }
 
-  /// Sets `repeated_allele_`. Returns whether the allele's other rows have a copy.
-  Result<bool> count_repeated_allele(const AlleleRow& allele) {
-    std::vector<RepeatedAllele::Tally> tallies;
-    bool has_other_copies = false;
-    for (const auto* const sources : {&allele.sources, &allele.repeated_sources}) {
-      for (const auto [batch_index, site_index, allele_index] : *sources) {
-        const uint32_t allele_count = block_.batches[batch_index].sites->allele_counts[site_index];
-        const MatrixRow row{.sources = {{batch_index, site_index,
-                                         make_split_allele_map(allele_count, allele_index)}},
-                            .allele_count = 2};
-        if (!has_samples(row.sources[0])) continue;
-        FIDELIS_TRY(check_mask_fields(*plan_.matrix, block_, batch_index, site_index, arena_));
-        if (packed_runs_) FIDELIS_TRY(packed_runs_->start_row(row));
-        if (!FIDELIS_TRY(count_alleles(row))) continue;
-        tallies.push_back({batch_index, allele_counts_[1], allele_counts_[0] + allele_counts_[1]});
-        has_other_copies |= sources == &allele.repeated_sources && allele_counts_[1] > 0;
-      }
+  /// Sets `repeated_allele_` if a batch lists an allele of `row` in another record too.
+  Status count_repeated_alleles(const MatrixRow& row) {
+    if (row.repeated_allele != nullptr)
+      return sum_repeated_sources(row.repeated_allele->sources,
+                                  row.repeated_allele->repeated_sources);
+    if (!plan_.matrix->compares_stored_records) return {};
+    std::vector<AlleleSource> repeated_sources;
+    for (const SiteSource& source : row.sources) {
+      std::ranges::copy(repeats_.find_sources(source.batch_index, source.site_index),
+                        std::back_inserter(repeated_sources));
     }
-    repeated_allele_ = RepeatedAllele::sum_tallies(tallies);
-    return has_other_copies;
+    if (repeated_sources.empty()) return {};
+    std::vector<AlleleSource> sources;
+    sources.reserve(row.sources.size());
+    for (const SiteSource& source : row.sources)
+      sources.push_back({source.batch_index, source.site_index});
+    return sum_repeated_sources(sources, repeated_sources);
+  }
+
+  Status sum_repeated_sources(std::span<const AlleleSource> sources,
+                              std::span<const AlleleSource> repeated_sources) {
+    std::vector<RepeatedAllele::Tally> tallies;
+    for (const auto part : {sources, repeated_sources}) {
+      for (const AlleleSource& source : part) tallies.push_back(FIDELIS_TRY(tally_source(source)));
+    }
+    repeated_allele_ = RepeatedAllele::sum_tallies(tallies, sources.size());
+    return {};
+  }
+
+  /// An `allele_index` of 0 counts the record's ALT alleles together.
+  Result<RepeatedAllele::Tally> tally_source(const AlleleSource& source) {
+    const auto [batch_index, site_index, allele_index] = source;
+    const MatrixRow row{
+        .sources = {{batch_index, site_index}},
+        .allele_count = block_.batches[batch_index].sites->allele_counts[site_index]};
+    if (!has_samples(row.sources[0])) return RepeatedAllele::Tally{batch_index};
+    FIDELIS_TRY(check_mask_fields(*plan_.matrix, block_, batch_index, site_index, arena_));
+    if (packed_runs_) FIDELIS_TRY(packed_runs_->start_row(row));
+    if (!FIDELIS_TRY(count_alleles(row))) return RepeatedAllele::Tally{batch_index};
+    const uint32_t total = std::reduce(allele_counts_.begin(), allele_counts_.end());
+    return RepeatedAllele::Tally{
+        batch_index, allele_index == 0 ? total - allele_counts_[0] : allele_counts_[allele_index],
+        total, plan_.batches[batch_index].sample_count - FIDELIS_TRY(count_source_calls(source))};
+  }
+
+  /// Returns the complete calls of a source with genotypes, which `packed_runs_` has as its row.
+  Result<uint32_t> count_source_calls(const AlleleSource& source) {
+    const BatchRows& rows = block_.batches[source.batch_index];
+    const uint32_t allele_count = rows.sites->allele_counts[source.site_index];
+    if (packed_runs_)
+      return count_complete_calls(*packed_runs_->get_runs()[source.batch_index].calls,
+                                  allele_count);
+    const FieldCells genotypes =
+        FIDELIS_TRY(plan_.matrix->batches[source.batch_index].read_genotypes(
+            rows.cells, source.site_index, arena_));
+    return count_complete_calls(genotypes.get_cells(rows.cells.sample_count), allele_count);
   }
 
   bool is_variant_row(const MatrixRow& row) const {
@@ -134,10 +171,10 @@ class RecordBuilder {
 
   /// A PGEN has no AF that could be left undefined, and PLINK 2 computes one from the row's calls.
   Status check_pgen_row(const MatrixRow& row, const AbsentSamples& absent_samples,
-                        bool has_other_copies) const {
+                        bool has_other_calls) const {
     const MatrixPlan& matrix = *plan_.matrix;
     // The lack of a declaration has its own warning.
-    const bool is_biased = has_other_copies || absent_samples.omitted_allele_count > 0 ||
+    const bool is_biased = has_other_calls || absent_samples.omitted_allele_count > 0 ||
                            absent_samples.has_uncallable_batch ||
                            absent_samples.has_unknown_ploidy ||
                            absent_samples.has_incomplete_source;
@@ -158,10 +195,13 @@ class RecordBuilder {
     uint32_t complete_call_count = 0;
     if (plan_.matrix->frequency_filter.max_missing_fraction)
       complete_call_count = FIDELIS_TRY(derived_cells_.count_row_complete_calls(row, arena_));
+    std::optional<uint32_t> min_alternate_count;
+    if (row.allele_count > 2)
+      min_alternate_count = std::ranges::min(std::span(allele_counts_).subspan(1));
     return passes_frequency_filter(
-        *plan_.matrix, {plan_.matrix->contigs[block_.contig_index].name(), row.position,
-                        total - allele_counts_[0], total, absent_samples, complete_call_count,
-                        std::ranges::min(std::span(allele_counts_).subspan(1)), repeated_allele_});
+        *plan_.matrix,
+        {plan_.matrix->contigs[block_.contig_index].name(), row.position, total - allele_counts_[0],
+         total, absent_samples, complete_call_count, min_alternate_count, repeated_allele_});
   }
 
   const ViewPlan& plan_;
@@ -172,6 +212,7 @@ class RecordBuilder {
   const std::unique_ptr<PackedRunBuilder> packed_runs_;
   DerivedCells derived_cells_;
   CellMerger cell_merger_;
+  RepeatedSourceIndex repeats_;
   const bool reads_cells_;
   const bool checks_mask_fields_;
   ScratchArena arena_;

@@ -31,15 +31,20 @@ RowSlice make_context_slice(const RowSlice& slice, uint32_t offset, uint32_t sit
 std::optional<BlockSlices> take_block_with_context(std::span<RowQueue* const> queues,
                                                    RowPosition start, RowPosition end) {
   PositionRange context{start.position, start.position};
-  for (RowQueue* queue : queues) queue->extend_context(start, end, context);
-  const RowPosition context_end{start.contig_index, context.end};
+  int64_t shift_end = start.position;
+  for (RowQueue* queue : queues) queue->extend_context(start, end, context, shift_end);
+  const RowPosition context_end{start.contig_index,
+                                queues.size() > 1 ? std::max(context.end, shift_end) : context.end};
   bool has_context = true;
   for (RowQueue* queue : queues) has_context &= queue->demand_rows(context_end);
   if (!has_context) return std::nullopt;
   BlockSlices block{start.contig_index};
   RowPosition next{start.contig_index, std::numeric_limits<int64_t>::max()};
   for (RowQueue* queue : queues) {
-    block.batches.push_back(queue->take_rows_with_context(end, context));
+    const int64_t target_end =
+        queue->find_target_end({start.contig_index, context.end}, context_end);
+    block.batches.push_back(
+        queue->take_rows_with_context(end, {context.start, std::max(context.end, target_end)}));
     next = std::min(next, queue->get_next_position());
   }
   block.own_positions = {start.position, next.position};
@@ -122,7 +127,8 @@ bool RowQueue::demand_rows(RowPosition end) {
   return false;
 }
 
-void RowQueue::extend_context(RowPosition start, RowPosition end, PositionRange& context) {
+void RowQueue::extend_context(RowPosition start, RowPosition end, PositionRange& context,
+                              int64_t& shift_end) {
   std::erase_if(open_rows_, [&](const RowSlice& row) {
     const SelectedSites& page = *row.sites.page;
     return RowPosition{page.contig_index, get_evidence_end(*page.sites, row.sites.range.first)} <=
@@ -141,6 +147,7 @@ void RowQueue::extend_context(RowPosition start, RowPosition end, PositionRange&
     const uint32_t site_count = count_sites_before(slice, end);
     for (uint32_t index = slice.range.first; index < slice.range.first + site_count; ++index) {
       context.end = std::max(context.end, get_context_end(sites, index));
+      shift_end = std::max(shift_end, get_shift_context_end(sites, index));
       const int64_t min_start = sites.positions[index] - kPrecedingContextLength;
       if (min_start < context.start && get_context_start(sites, index) == min_start)
         context.start = min_start;
@@ -153,6 +160,20 @@ void RowQueue::extend_context(RowPosition start, RowPosition end, PositionRange&
   for (const RowSlice& slice : slices_) {
     if (!add_sites(slice.sites)) break;
   }
+}
+
+int64_t RowQueue::find_target_end(RowPosition start, RowPosition end) const {
+  int64_t target_end = start.position;
+  for (const RowSlice& slice : slices_) {
+    const uint32_t first_offset = count_sites_before(slice.sites, start);
+    const uint32_t end_offset = count_sites_before(slice.sites, end);
+    if (end_offset == 0) break;
+    const auto& [page, range] = slice.sites;
+    target_end = std::max(
+        target_end,
+        find_shift_target_end(*page->sites, range.first + first_offset, end_offset - first_offset));
+  }
+  return target_end;
 }
 
 std::vector<RowSlice> RowQueue::take_rows_with_context(RowPosition end, PositionRange context) {

@@ -60,8 +60,11 @@ class RowQueue {
   /// No row that is yet to be taken is before the result.
   RowPosition get_next_position() const { return std::min(get_first_position(), frontier_); }
   /// Extends `context` to get_context_start() and get_context_end() of each row of a block from
-  /// `start` to `end`.
-  void extend_context(RowPosition start, RowPosition end, PositionRange& context);
+  /// `start` to `end`, and `shift_end` to their get_shift_context_end().
+  void extend_context(RowPosition start, RowPosition end, PositionRange& context,
+                      int64_t& shift_end);
+  /// Returns find_shift_target_end() of the rows from `start` to `end`.
+  int64_t find_target_end(RowPosition start, RowPosition end) const;
   /// As take_rows(), between the earlier and copies of the later rows that overlap `context`.
   std::vector<RowSlice> take_rows_with_context(RowPosition end, PositionRange context);
 

@@ -4,6 +4,7 @@
 
 #include "matrix/matrix_rows.h"
 #include "matrix/reference_conflict.h"
+#include "matrix/repeated_sources.h"
 
 namespace fidelis {
 namespace {
@@ -32,7 +33,7 @@ PositionRange find_row_context(const RowBlock& block, const AlleleRow& row) {
   PositionRange context{row.allele.position, std::max(row.allele.end, row.allele.position + 1)};
   for (const AlleleSource& source : row.sources) {
     const SiteBlock& sites = *block.batches[source.batch_index].sites;
-    context.start = std::min(context.start, get_context_start(sites, source.site_index));
+    context.start = std::min(context.start, sites.positions[source.site_index]);
     context.end = std::max(
         {context.end, sites.get_end(source.site_index), get_context_end(sites, source.site_index)});
   }
@@ -175,7 +176,8 @@ Status AlleleGroup::count_rows(const MatrixPlan& plan, NodeCounter& counter) {
     if (term.relaxed_index == nullptr) continue;
     const auto add_omitted_alleles = [&](const BatchCounts& subset, AbsentSamples& samples) {
       samples.add_omitted_alleles(subset.derivations[*term.derivation_index],
-                                  subset.derivations[*term.relaxed_index]);
+                                  subset.derivations[*term.relaxed_index],
+                                  term.has_respelled_allele);
     };
     add_omitted_alleles(counts, rows_[term.row_index].absent_samples);
     for (size_t index = 0; index < counts.groups.size(); ++index)
@@ -218,6 +220,7 @@ BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part
   };
   builder_->start_block(block, charge_site);
   AbsenceResolver resolver(plan, block);
+  RepeatedSourceIndex repeats(plan, block);
   const size_t first_row_index = rows_.size();
   for (AlleleRow& row : part.rows) {
     if (is_full()) break;
@@ -230,16 +233,21 @@ BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part
     if (!options_.counts_absent_samples) continue;
     const bool is_split = plan.row_form == RowForm::kSplit;
     const bool is_merged = plan.row_form == RowForm::kMerged;
+    rows_.back().has_inexact_counts =
+        !is_split && std::ranges::any_of(row.sources, [&](const AlleleSource& source) {
+          return !repeats.find_sources(source.batch_index, source.site_index).empty();
+        });
     if (row.sources.size() == plan.batches.size() && !resolver.resolves_sources() && !is_merged)
       continue;
     resolver.start_row(row.sources, is_split ? &row.allele : nullptr);
-    rows_.back().has_inexact_counts =
+    rows_.back().has_inexact_counts |=
         is_merged && std::ranges::any_of(row.sources, [&](const AlleleSource& source) {
           return resolver.lists_allele_elsewhere(source.batch_index, source.site_index) ||
                  resolver.has_untested_allele(source.batch_index, source.site_index);
         });
     plan.visit_absent_batches(
         row.sources, [&](uint32_t batch_index) { add_absent_batch(plan, resolver, batch_index); });
+    if (options_.probes_rows) resolver.extend_over_shifts(rows_.back().context);
     for (const AlleleSource& source : row.sources) {
       const auto absence = resolver.resolve_source(source.batch_index, source.site_index);
       if (absence == Absence::kInsideBlocks && is_split)
@@ -291,11 +299,13 @@ void AlleleGroup::add_absent_batch(const MatrixPlan& plan, AbsenceResolver& reso
   const std::optional<Derivation> relaxed = resolver.find_relaxed_derivation();
   if (!relaxed) return;
   const ReferenceCalls& relaxed_calls = *relaxed->reference_calls;
-  rows_.back().absent_samples.add_omitted_alleles(calls->tally, relaxed_calls.tally);
+  rows_.back().absent_samples.add_omitted_alleles(calls->tally, relaxed_calls.tally,
+                                                  resolver.has_respelled_allele());
   for (size_t index = 0; AbsentSamples & group : get_group_samples(row_index)) {
     const std::vector<uint32_t>& samples = groups_->batches[batch_index][index++];
     group.add_omitted_alleles(tally_calls(calls->calls, samples),
-                              tally_calls(relaxed_calls.calls, samples));
+                              tally_calls(relaxed_calls.calls, samples),
+                              resolver.has_respelled_allele());
   }
 }
 
@@ -305,6 +315,7 @@ void AlleleGroup::add_derived_term(const AbsenceResolver& resolver, uint32_t bat
       rows_.size() - 1, batch_index, absence, builder_->request_derivation(batch_index, resolver));
   tally_bytes_ += sizeof(DerivedTerm);
   if (absence == Absence::kInsideBlocks) return;
+  term.has_respelled_allele = resolver.has_respelled_allele();
   if (std::optional<Derivation> relaxed = resolver.find_relaxed_derivation())
     term.relaxed_index = builder_->request_derivation(batch_index, resolver, std::move(*relaxed));
 }
@@ -383,6 +394,11 @@ const GenotypeCounts& AlleleGroup::get_counts(uint32_t batch_index,
   return group_index ? total.groups[*group_index].sites : total.sites;
 }
 
+uint32_t AlleleGroup::count_samples(uint32_t batch_index, std::optional<size_t> group_index) const {
+  return group_index ? groups_->batches[batch_index][*group_index].size()
+                     : snapshot_->batches[batch_index].sample_indexes.size();
+}
+
 AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> group_index) const {
   const Row& row = rows_[row_index];
   const AbsentSamples& absent =
@@ -402,15 +418,12 @@ AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> grou
   if (options_.locates_calls) count.records.reserve(row.listed->sources.size());
   for (const auto& [record, site_index, has_genotypes] : get_sources(row_index)) {
     const GenotypeCounts& counts = get_counts(record.batch_index, group_index);
-    const size_t sample_count = group_index
-                                    ? groups_->batches[record.batch_index][*group_index].size()
-                                    : snapshot_->batches[record.batch_index].sample_indexes.size();
     const SiteTally& site = counts.sites[site_index];
     const AlleleTally tally =
         record.allele_index == 0
             ? sum_alternate_tallies(counts, site_index)
             : counts.alleles[counts.allele_offsets[site_index] + record.allele_index - 1];
-    if (sample_count > 0) {
+    if (count_samples(record.batch_index, group_index) > 0) {
       ++count.record_count;
       count.ungenotyped_record_count += has_genotypes ? 0 : 1;
     }
@@ -418,7 +431,8 @@ AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> grou
     count.called_allele_count += site.called_allele_count;
     count.non_carrier_count += site.called_sample_count - tally.count_carriers();
     count.partial_call_count += site.partial_call_count;
-    count.missing_count += sample_count - site.called_sample_count;
+    count.missing_count +=
+        count_samples(record.batch_index, group_index) - site.called_sample_count;
     if (options_.locates_calls && tally.count_carriers() > 0) {
       count.records.emplace_back(record).carrier_count = tally.count_carriers();
       count.records.back().has_estimated_count = has_estimates_[record.batch_index];
@@ -434,18 +448,20 @@ void AlleleGroup::add_repeated_sources(size_t row_index, std::optional<size_t> g
   const Row& row = rows_[row_index];
   const size_t source_count = row.listed->sources.size() + row.listed->repeated_sources.size();
   std::vector<RepeatedAllele::Tally> tallies;
-  uint32_t copy_count = 0;
   for (const auto& [record, site_index, has_genotypes] :
        std::span(sources_).subspan(row.first_source_index, source_count)) {
     const GenotypeCounts& counts = get_counts(record.batch_index, group_index);
+    const SiteTally& site = counts.sites[site_index];
     tallies.push_back(
         {record.batch_index,
          counts.alleles[counts.allele_offsets[site_index] + record.allele_index - 1].copy_count,
-         counts.sites[site_index].called_allele_count});
-    copy_count += tallies.back().copy_count;
+         site.called_allele_count,
+         count_samples(record.batch_index, group_index) - site.called_sample_count +
+             site.partial_call_count});
   }
-  count.absent_samples.defines_frequency &= copy_count == count.tally.copy_count;
-  if (!group_index) count.repeated_allele = RepeatedAllele::sum_tallies(tallies);
+  const RepeatedAllele repeated = RepeatedAllele::sum_tallies(tallies, row.listed->sources.size());
+  count.absent_samples.defines_frequency &= !repeated.has_other_calls;
+  if (!group_index) count.repeated_allele = repeated;
 }
 
 void AlleleGroup::name_carriers(size_t row_index, std::optional<size_t> group_index,

@@ -84,6 +84,7 @@ class AlleleGroup {
     /// Into BatchQuery::derivations. The second is null without a relaxed derivation.
     const uint32_t* derivation_index;
     const uint32_t* relaxed_index = nullptr;
+    bool has_respelled_allele = false;
   };
 
   AlleleGroup(const ScanSnapshot& snapshot, const CountedGroups& groups, Options options);
@@ -124,11 +125,12 @@ class AlleleGroup {
   AlleleCount sum_counts(size_t row_index, std::optional<size_t> group_index) const;
   void name_carriers(size_t row_index, std::optional<size_t> group_index, AlleleCount& count) const;
   const GenotypeCounts& get_counts(uint32_t batch_index, std::optional<size_t> group_index) const;
+  uint32_t count_samples(uint32_t batch_index, std::optional<size_t> group_index) const;
   /// `group_calls` has one element per group, or none if `absence` has no derivation.
   void add_absent_samples(size_t row_index, uint32_t batch_index, Absence absence,
                           uint32_t sample_count, SiteTally calls = {},
                           std::span<const SiteTally> group_calls = {});
-  /// Makes AF undefined if the allele has copies in another row.
+  /// Makes AF undefined if the allele has calls in another row.
   void add_repeated_sources(size_t row_index, std::optional<size_t> group_index,
                             AlleleCount& count) const;
   std::span<AbsentSamples> get_group_samples(size_t row_index);

@@ -261,7 +261,7 @@ Result<CountScan> CountScan::open_row_probe(ScanClient& client, const Scan& scan
                                             const ScanStats& earlier_reads) {
   ScanPlan site_plan{.request = scan.get_request(),
                      .snapshot = scan.get_snapshot(),
-                     .includes_context = plan->has_context,
+                     .includes_context = plan->includes_context(),
                      .expects_split_rows = plan->row_form == RowForm::kSplit,
                      .probe_stats = earlier_reads};
   ScanRequest& request = site_plan.request;
