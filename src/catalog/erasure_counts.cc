@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "catalog/event_history.h"
+#include "catalog/lost_events.h"
 
 namespace fidelis {
 
@@ -15,9 +16,8 @@ bool exceeds_withdrawals(uint32_t erased_sample_count, uint32_t erased_info_key_
 
 bool precedes_lost_event(const proto::BatchRecord& record,
                          std::span<const proto::CatalogEvent> events) {
-  return std::ranges::any_of(events, [&](const proto::CatalogEvent& event) {
-    return event.sequence() > record.commit_sequence() && is_placeholder(event);
-  });
+  const std::vector<uint64_t> sequences = list_lost_sequences(events);
+  return !sequences.empty() && sequences.back() > record.commit_sequence();
 }
 
 bool was_erasure_unverified(const proto::BatchRecord& record,

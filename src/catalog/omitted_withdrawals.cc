@@ -15,6 +15,7 @@
 #include "catalog/batch_transitions.h"
 #include "catalog/change_merge.h"
 #include "catalog/event_history.h"
+#include "catalog/lost_events.h"
 #include "catalog/name_hash_pages.h"
 #include "catalog/omitted_batches.h"
 #include "catalog/withdrawal.h"
@@ -252,10 +253,10 @@ Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
     FIDELIS_TRY(hashes.empty() ? check_lost_record(absent.commit_sequence(), request, sequences)
                                : check_absent_samples(absent, hashes, request, sequences));
   }
-  for (const proto::CatalogEvent& event : events) {
-    if (!request.allows_reused_names() && is_placeholder(event)) {
-      FIDELIS_TRY(check_lost_record(event.sequence(), request, sequences));
-    }
+  for (const uint64_t lost_sequence : list_lost_sequences(events)) {
+    if (!request.allows_reused_names())
+      FIDELIS_TRY(check_lost_record(lost_sequence, request, sequences));
+    absent_sequence = std::max(absent_sequence, lost_sequence + 1);
   }
   if (!request.allows_reused_names())
     return check_pending_restores(snapshot, events, request, sequences);
@@ -265,7 +266,7 @@ Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
     const bool is_restore = std::ranges::any_of(list_batch_writes(event), [&](const auto& record) {
       return has_write(event, make_origin_key(record.attempt_id()));
     });
-    if (is_restore || is_placeholder(event)) {
+    if (is_restore) {
       absent_sequence = std::max(absent_sequence, event.sequence() + 1);
     }
   }
@@ -291,9 +292,10 @@ Status check_omitted_batch_name(const CatalogSnapshot& snapshot, const std::stri
   // Of the latest commit and of the latest withdrawal of a withdrawn batch with that name.
   uint64_t commit_sequence = 0;
   uint64_t withdrawal_sequence = 0;
-  uint64_t lost_sequence = 0;
-  for (const proto::CatalogEvent& event : list_events(snapshot)) {
-    if (is_placeholder(event)) lost_sequence = event.sequence();
+  const std::vector<proto::CatalogEvent> events = list_events(snapshot);
+  const std::vector<uint64_t> lost_sequences = list_lost_sequences(events);
+  const uint64_t lost_sequence = lost_sequences.empty() ? 0 : lost_sequences.back();
+  for (const proto::CatalogEvent& event : events) {
     for (const proto::BatchRecord& record : list_batch_writes(event)) {
       if (record.batch_name() != batch_name || snapshot.find_batch(record.attempt_id()) == nullptr)
         continue;
