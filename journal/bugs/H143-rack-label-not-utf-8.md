@@ -6,6 +6,7 @@ Status: fixed.
 - **Symptom.** `cluster configure` accepted an inventory in Windows-1252 with the rack `Genève`. No node could then parse its configuration file.
 - **Cause.** Nothing checked the encoding of the cells.
 - **Fix.** The inventory refuses a cell that is not UTF-8, a directory too, and names its line. Comments may have any encoding.
+- **Review.** A model found that the check ended at a comment in one cell, although later columns were read. It now applies to the values that are used.
 
 **Regression tests.**
 

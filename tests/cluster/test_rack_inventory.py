@@ -99,7 +99,9 @@ def test_label_is_compared_with_those_of_omitted_hosts(tmp_path):
     assert len({config["rack"] for config in read_configs(tmp_path, "node-0.toml")}) == 10
 
 
-@pytest.mark.parametrize("cells", ["Gen\u00e8ve,/a", "Rack 1,/donn\u00e9es"])
+@pytest.mark.parametrize(
+    "cells", ["Gen\u00e8ve,/a", "Rack 1,/donn\u00e9es", "Rack 1 # new,/donn\u00e9es"]
+)
 def test_cell_that_is_not_utf_8_is_refused(tmp_path, cells):
     """Regression test for H143."""
     text = f"{HEADER}{format_hosts(7, 1)}new,new.invalid,{cells}\n"

@@ -100,16 +100,12 @@ bool is_missing_rack(std::string_view rack) {
 }
 
 /// The servers cannot parse a configuration file in another encoding.
-Status check_encoding(const TableCells& cells) {
+Status check_encoding(const std::string& value) {
   namespace utf = boost::locale::utf;
-  for (const std::string& cell : cells) {
-    const auto end = cell.begin() + static_cast<ptrdiff_t>(std::min(cell.find('#'), cell.size()));
-    for (auto next = cell.begin(); next != end;) {
-      if (utf::is_valid_codepoint(utf::utf_traits<char>::decode(next, end))) continue;
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{:?} is not UTF-8; save the file as UTF-8 text", cell);
-    }
-    if (end != cell.end()) break;
+  for (auto next = value.begin(); next != value.end();) {
+    if (utf::is_valid_codepoint(utf::utf_traits<char>::decode(next, value.end()))) continue;
+    return make_error(ErrorCode::kInvalidArgument, "{:?} is not UTF-8; save the file as UTF-8 text",
+                      value);
   }
   return {};
 }
@@ -156,7 +152,6 @@ class InventoryParser final : public TableParser {
   }
 
   Status parse_row(const TableRow& row) override {
-    FIDELIS_TRY(check_encoding(row.cells));
     std::vector<std::string> words;
     if (row.header.is_present()) {
       words.emplace_back(FIDELIS_TRY(row.find_cell(kNameColumn, 0)));
@@ -174,6 +169,7 @@ class InventoryParser final : public TableParser {
                           index + 1, cell);
       }
     }
+    for (const std::string& word : words) FIDELIS_TRY(check_encoding(word));
     FIDELIS_TRY(check_column_names(row.header));
     return assign_rack(row, *FIDELIS_TRY(merge_host(words, options_, deployment_)));
   }
@@ -210,6 +206,7 @@ class InventoryParser final : public TableParser {
     }
     const std::string_view cell = FIDELIS_TRY(row.find_cell(kRackColumn, 0));
     const std::string rack(trim_whitespace(cell.substr(0, cell.find("# "))));
+    FIDELIS_TRY(check_encoding(rack));
     if (is_missing_rack(rack)) {
       return make_error(ErrorCode::kInvalidArgument, "name={} has no rack", machine.name());
     }
