@@ -1,20 +1,18 @@
-# H144: withdrawal series stalls distant scan
+# H144: a series of withdrawals stalled a distant client's scan
 
-Status: open.
+Status: fixed.
 
-- **Found by** a model that tested the part `known`.
-- **Symptom.** A series of withdrawals stalls a distant client's scan (the rest of H39; timing).
-- **Fix.** None has been tried yet.
+- **Found by** a model that tested the part `known`. It is the rest of [H39](H39-withdrawal-series-fails-unrelated-scans.md).
+- **Symptom.** With 500 ms per packet to the coordinator, a query of unaffected samples took 4 s alone, and outlasted a series of withdrawals of 50 or 80 s.
+- **Cause.** A client fetched the stripe's new record and checked its snapshot. The node then refused its grant, so it renewed that and checked again. After those
+  3.5 round trips the next erasure had replaced the version.
+- **Fix.** The record's reply has checked the snapshot, which is all that the first refusal is for. So for 5 s after a new version, reads count their grant as renewed.
+  A node still refuses one that covers a sample which was withdrawn since. The script's query took 24 s during the series, in one run.
+- **Options.** Serving the next version in the refusal would make a node's answer replace a coordinator's record, with its digest and index size. A longer interval would
+  delay the erasures.
+- **Cost.** A scan may notice a withdrawal from cells that it has already read up to 5 s later.
+- **Limit.** Following a rewrite takes 1.5 round trips, which must fit into the erasure interval of 5 s. That allows about 3 s each, against 1.4 s before.
 
-## The report
+**Regression tests.**
 
-Its causes come from reading the code.
-
-- **Script, entry:** `withdrawal_series_stalls_distant_scan.py`; H39
-- **Trigger and result:** With 500 ms per packet to the coordinator, a query of unaffected samples takes 4 s alone, and outlasts a series of withdrawals of 50 or 80 s
-- **Runs:** 3 of 4; the fourth took 84 s
-- **Cause; right behavior:** Each erasure replaces the chunk before the client has followed the last. Serve the next version in the refusal
-
-**Test,** which runs `tests/reproducers/known/withdrawal_series_stalls_distant_scan.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_withdrawal_load.py::test_distant_scan_follows_a_series_of_erasures`

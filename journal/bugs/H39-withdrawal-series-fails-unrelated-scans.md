@@ -37,8 +37,7 @@ withdrawals a second and 2 of 10 machines down, a read 50 ms from the coordinato
 200 ms each way, and requires that the read ends before a series of 30 s, which was 60 s until a review. The read outlasted the series in 2 of 2 runs before the
 fix, and took 11 s in 3 of 3 after it.
 
-**Limit.** Following a rewrite takes 4 coordinator calls. A client that needs over 5 s for those still waits for the series to end, as
-one did behind a proxy that delayed each packet by 500 ms. A longer interval would delay the erasures instead.
+Following a rewrite still took 4 coordinator calls, which was [H144](H144-withdrawal-series-stalls-distant-scan.md).
 
 **Regression tests.**
 

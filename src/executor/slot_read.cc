@@ -8,6 +8,9 @@
 namespace fidelis {
 namespace {
 
+/// The least time for which maintenance keeps a version of a stripe in a series of erasures.
+constexpr Duration kRewriteFollowDuration = 5s;
+
 uint8_t get_source_bit(Source source) { return 1U << static_cast<unsigned>(source); }
 
 std::string get_source_name(const proto::Slot& slot, Source source) {
@@ -294,6 +297,9 @@ void SlotRead::apply_record(Result<std::shared_ptr<const LocatedStripe>> record)
   const proto::Slot& slot = stripe.slots(static_cast<int>(slot_index));
   if (get_placements(stripe.stripe_index(), slot) != get_placements(state_)) {
     if (slot.primary().digest() != state_.slot.primary().digest()) state_.recovered_chunk = {};
+    // During a renewal, the next erasure could replace this version too.
+    if (slot.primary().version() != state_.slot.primary().version())
+      state_.grant_renewal_end_time = context_.resources.get_time() + kRewriteFollowDuration;
     state_.stripe_index = stripe.stripe_index();
     state_.slot_index = slot_index;
     state_.slot = slot;

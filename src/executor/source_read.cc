@@ -39,6 +39,7 @@ SourceRead::SourceRead(FetchContext& context, SlotState& state, const RankedSour
       recovered_chunk_(state.recovered_chunk),
       data_{source.source, Digest::parse_bytes(chunk_.digest())} {
   load_grant();
+  location_.access.is_grant_renewed = context.resources.get_time() < state.grant_renewal_end_time;
   if (is_direct(source.source)) return;
   location_.access.reconstruction = source.source == Source::kParity
                                         ? proto::RECONSTRUCTION_PARITY
@@ -115,12 +116,11 @@ void SourceRead::fail_read(const Error& error) {
   parity_read_.reset();
   ++restart_count_;
   reservation_.reset();
-  if (error.code == ErrorCode::kConflict && grant_.signed_grant &&
-      !location_.access.is_grant_renewed) {
+  if (error.code == ErrorCode::kConflict && grant_.signed_grant && !has_requested_grant_) {
     const auto refused_grant = grant_.signed_grant;
     load_grant();
     if (grant_.signed_grant != refused_grant) return apply_renewal({});
-    location_.access.is_grant_renewed = true;
+    location_.access.is_grant_renewed = has_requested_grant_ = true;
     return context_.grants.renew_grants(*state_.batch,
                                         bind_weakly(*this, &SourceRead::apply_renewal));
   }

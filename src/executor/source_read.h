@@ -36,6 +36,9 @@ struct SlotState {
   Buffer recovered_chunk;
   /// Bit i is set once Source i has failed permanently at the current locations.
   uint8_t failed_source_mask = 0;
+  /// Until then, reads count their grant as renewed. A record has just shown a new version of the
+  /// slot, and its reply has checked the scan's snapshot, as a renewal would.
+  TimePoint grant_renewal_end_time;
 };
 
 /// Returns the state that `shared` refers to, which it first creates if that has expired.
@@ -148,6 +151,7 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   std::deque<uint32_t> decoder_node_ids_;
   size_t failed_decoder_count_ = 0;
   SlotGrant grant_;
+  bool has_requested_grant_ = false;
   /// Counts the restarts, so that the reads from before one are ignored.
   uint32_t restart_count_ = 0;
   /// Set while a declined task waits to be sent again.

@@ -9,7 +9,7 @@ import subprocess
 import threading
 import time
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import partitions
@@ -235,3 +235,23 @@ def test_unrelated_remote_scans_succeed(directory, cluster):
         f"failed_commands={failed} is_correct={is_correct} during change_count={change_count} "
         f"with interval_ms={interval_ms:.0f}"
     )
+
+
+def test_distant_scan_follows_a_series_of_erasures(directory, start_cluster):
+    """Regression test for H144. Each erasure replaces the chunk that the client has just located.
+
+    A call to the coordinator takes 1.6 s, and a version of the stripe lasts for 5 s.
+    """
+    cluster = start_cluster(coordinator_options={"maintenance.erasure_delay_seconds": 0})
+    names = [f"S{index}" for index in range(400)]
+    cluster.ingest_batch("a", write_small_vcf(directory / "a.vcf", names), wait=True)
+    arguments = ("view", "--no-info", "--threads=1", "-s", names.pop())
+    expected = cluster.run_command(*arguments).stdout
+    address = tomllib.loads(cluster.config_path.read_text())["coordinators"][0]
+    with run_latency_proxy(address, 0.8) as proxy_address, ThreadPoolExecutor(1) as pool:
+        config_option = f"--config={write_client_config(cluster, [proxy_address])}"
+        scan = pool.submit(cluster.run_command, *arguments, config_option)
+        while names and not wait([scan], timeout=0.3).done:
+            cluster.run_command("withdraw", "--yes", names.pop())
+    assert names, "the scan has outlasted the withdrawals"
+    assert scan.result().stdout == expected
