@@ -93,7 +93,7 @@ class ChunkReader:
         try:
             named_arrays, has_undeclared_cells = _native.read_row_chunk(
                 connection,
-                make_query(None, self.samples, group.fields, options),
+                make_query(connection, None, self.samples, group.fields, options),
                 regions,
                 extents,
                 self.plan,

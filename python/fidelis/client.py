@@ -113,7 +113,9 @@ class Client:
 
         No cell is padded or widened: each FORMAT key is a RaggedArray over the decoded buffers.
         """
-        query = make_query(regions, samples, fields, cast(QueryOptions, options))
+        query = make_query(
+            self._get_connection(), regions, samples, fields, cast(QueryOptions, options)
+        )
         return BlockIterator(iterate_batch_rows(_native.BatchCursor(self._get_connection(), query)))
 
     def open_dataset(
@@ -162,9 +164,11 @@ class Client:
             variants_file=options.get("variants_file"),
         )
         _native.check_export_path(
-            get_path_text(path), output_type, make_selection(None, None, input_files)
+            get_path_text(path),
+            output_type,
+            make_selection(self._get_connection(), None, None, input_files),
         )
-        query = make_query(regions, samples, fields, options)
+        query = make_query(self._get_connection(), regions, samples, fields, options)
         arguments = {"regions": regions, "samples": samples, "fields": fields, **options}
         command = "" if no_version else _format_export_call(arguments)
         version = importlib.metadata.version("fidelis")
@@ -184,7 +188,7 @@ class Client:
         **options: Unpack[QueryOptions],
     ) -> dict[str, int]:
         """Returns the keys of `fidelis view --dry-run` for an export to a file with `suffix`."""
-        query = make_query(regions, samples, fields, options)
+        query = make_query(self._get_connection(), regions, samples, fields, options)
         query.configure_export(f"output{suffix}", "", None, "", "")
         text = _native.estimate_query(self._get_connection(), query, f"output{suffix}")
         return cast(dict[str, int], json.loads(text))
@@ -248,7 +252,7 @@ class Client:
         table = Arrays(
             *_native.count_samples(
                 self._get_connection(),
-                make_selection(regions, samples, options),
+                make_selection(self._get_connection(), regions, samples, options),
                 make_matrix_options(options),
                 make_execution_options(options),
             )
@@ -269,7 +273,7 @@ class Client:
         `weight_count` and `scored_weight_count`.
         """
         check_option_names(options, ScoreOptions.__optional_keys__)
-        selection = make_selection(regions, samples, options)
+        selection = make_selection(self._get_connection(), regions, samples, options)
         if isinstance(weights, str | os.PathLike):
             selection.variants_file = get_path_text(weights)
         elif is_data_frame(weights):
@@ -304,7 +308,7 @@ class Client:
         check_option_names(options, CountOptions.__optional_keys__)
         stream = _native.stream_calls(
             self._get_connection(),
-            make_selection(regions, samples, options),
+            make_selection(self._get_connection(), regions, samples, options),
             convert_names(fields),
             make_matrix_options(options),
             make_execution_options(options),
@@ -314,10 +318,12 @@ class Client:
     def list_samples(self, *, batch: str | None = None, freeze: str | None = None) -> list[str]:
         """Returns the samples in the order of a read without `samples`."""
         options = SelectionOptions(batches=None if batch is None else [batch], freeze=freeze)
-        return _native.list_samples(self._get_connection(), make_selection(None, None, options))
+        return _native.list_samples(
+            self._get_connection(), make_selection(self._get_connection(), None, None, options)
+        )
 
     def list_batches(self, *, freeze: str | None = None) -> list[Batch]:
-        selection = make_selection(None, None, {"freeze": freeze})
+        selection = make_selection(self._get_connection(), None, None, {"freeze": freeze})
         return [Batch(*row) for row in _native.list_batches(self._get_connection(), selection)]
 
     def ingest(
@@ -437,7 +443,7 @@ class Client:
         )
         return (
             connection,
-            make_selection(regions, samples, options),
+            make_selection(connection, regions, samples, options),
             _native.CountOptions(carriers, non_reference, make_matrix_options(options), table),
             make_execution_options(options),
         )
@@ -449,7 +455,7 @@ class Client:
         fields: Names | None,
         options: QueryOptions,
     ) -> _native.Cursor:
-        query = make_query(regions, samples, fields, options)
+        query = make_query(self._get_connection(), regions, samples, fields, options)
         return _native.open_cursor(self._get_connection(), query)
 
 

@@ -61,7 +61,7 @@ def open_dataset(
     fields = convert_names(fields)
     if options.get("variants") is not None or options.get("variants_file") is not None:
         options["split_alleles"] = not options.get("merge_alleles")
-    query = make_query(regions, samples, fields, options)
+    query = make_query(connection, regions, samples, fields, options)
     index = _native.index_rows(connection, query, chunk_row_count or 0)
     for message in index.warnings:
         warnings.warn(message, stacklevel=3)

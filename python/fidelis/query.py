@@ -10,9 +10,11 @@ from fidelis.tables import (
     DataFrame,
     Table,
     convert_integer,
+    find_uncertain_column_name,
     format_frame,
     is_data_frame,
     list_group_rows,
+    make_column_name_error,
 )
 from fidelis.tables import Names as Names
 from fidelis.tables import convert_names as convert_names
@@ -102,8 +104,20 @@ def check_option_names(options: Iterable[str], known_names: Iterable[str]) -> No
         raise TypeError(f"unexpected keyword argument {unknown_names[0]!r}")
 
 
+def convert_samples(connection: _native.Connection, samples: Names | None) -> list[str] | None:
+    """Refuses a series or a frame that is named like a stored sample, which it would omit."""
+    names = convert_names(samples)
+    column_name = find_uncertain_column_name(samples)
+    if column_name is not None and _native.has_sample(connection, column_name):
+        raise make_column_name_error(column_name)
+    return names
+
+
 def make_selection(
-    regions: Names | None, samples: Names | None, options: SelectionOptions
+    connection: _native.Connection,
+    regions: Names | None,
+    samples: Names | None,
+    options: SelectionOptions,
 ) -> _native.Selection:
     excluded_samples = options.get("exclude_samples")
     if excluded_samples is not None and samples is not None:
@@ -117,7 +131,9 @@ def make_selection(
     selection.regions_file = convert_path(options.get("regions_file"))
     selection.regions_format = options.get("regions_format")
     selection.gene_names = convert_names(options.get("genes"))
-    selection.sample_names = convert_names(excluded_samples if samples is None else samples)
+    selection.sample_names = convert_samples(
+        connection, excluded_samples if samples is None else samples
+    )
     selection.samples_file = convert_path(options.get("samples_file"))
     selection.excludes_samples = excluded_samples is not None
     selection.ignores_unknown_samples = options.get("force_samples", False)
@@ -183,7 +199,7 @@ def make_group_table(
     sample_names: list[str] = []
     group_names: list[str] = []
     for group, samples in groups.items():
-        if isinstance(samples, str) or not (names := convert_names(samples)):
+        if isinstance(samples, str) or not (names := convert_samples(connection, samples)):
             raise InvalidArgumentError(f"groups[{group!r}] is not a list of at least one sample")
         sample_names += names
         group_names += [str(group)] * len(names)
@@ -199,6 +215,7 @@ def choose_row_form(options: QueryOptions) -> _native.RowForm:
 
 
 def make_query(
+    connection: _native.Connection,
     regions: Names | None,
     samples: Names | None,
     fields: Names | None,
@@ -218,7 +235,7 @@ def make_query(
     if not isinstance(info, bool):
         view_options.info_key_names = convert_names(info)
     return _native.Query(
-        selection=make_selection(regions, samples, options),
+        selection=make_selection(connection, regions, samples, options),
         options=view_options,
         execution=make_execution_options(options),
     )

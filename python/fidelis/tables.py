@@ -55,23 +55,36 @@ def normalize_column_name(name: object) -> str:
     return re.sub(r"[\W_]", "", str(name)).lower()
 
 
-def check_column_name(name: object, known_names: Iterable[str] | None = None) -> None:
-    """Refuses a name that may be the first value of a list that was read as if it had a header.
+def find_uncertain_column_name(names: Names | None) -> str | None:
+    """Returns the name of a series, or of a frame's first column, if it may be a list's first line.
 
-    That is any name with a digit, and with `known_names` any other name.
+    pandas takes that line for the name unless it is told that the list has no header.
     """
-    text = normalize_column_name(name)
-    # pandas, Polars and R generate these.
-    if name is None or (text == "0" and not isinstance(name, str)) or text in ("column1", "v1"):
+    name = None
+    if is_data_frame(names):
+        name = next(iter(list_column_names(names)), None)
+    elif hasattr(names, "dtype"):
+        name = getattr(names, "name", None)
+    # pandas and Polars generate these.
+    if name is None or name == "column_1" or (isinstance(name, numbers.Integral) and name == 0):
+        return None
+    return None if normalize_column_name(name) in SAMPLE_COLUMN else str(name)
+
+
+def make_column_name_error(name: str) -> InvalidArgumentError:
+    return InvalidArgumentError(
+        f"the column name {name!r} may be the first name of a list without a header; read such"
+        " a list with header=None, or pass a list of the column's values"
+    )
+
+
+def check_column_name(names: Names) -> None:
+    """Refuses a column name with a digit, except R's V1 and those of tables of relatives."""
+    name = find_uncertain_column_name(names)
+    if name is None or re.fullmatch(r"v1|i?id[12]", normalize_column_name(name)):
         return
-    # As in KING's and PLINK's tables of relatives.
-    if re.fullmatch(r"i?id[12]", text):
-        return
-    if re.search(r"\d", text) or (known_names is not None and text not in known_names):
-        raise InvalidArgumentError(
-            f"the column name {name!r} may be the first name of a list without a header; read such"
-            " a list with header=None, or pass a list of the column's values"
-        )
+    if re.search(r"\d", name):
+        raise make_column_name_error(name)
 
 
 def find_column(table: Table, names: Iterable[str]) -> list[Any] | None:
@@ -91,11 +104,9 @@ def convert_names(names: Names | None) -> list[str] | None:
             raise InvalidArgumentError(
                 f"the data frame has the columns {columns}; pass one of them"
             )
-        check_column_name(columns[0])
+        check_column_name(names)
         return list(map(convert_name, names[columns[0]]))
-    if hasattr(names, "dtype"):
-        # That of a series.
-        check_column_name(getattr(names, "name", None))
+    check_column_name(names)
     # Bytes would iterate as integers.
     if isinstance(names, Iterable) and not isinstance(names, bytes | bytearray):
         return list(map(convert_name, names))
@@ -104,8 +115,8 @@ def convert_names(names: Names | None) -> list[str] | None:
 
 def convert_withdrawn_names(samples: Names | None) -> list[str] | None:
     names = convert_names(samples)
-    if is_data_frame(samples):
-        check_column_name(list_column_names(samples)[0], SAMPLE_COLUMN)
+    if (name := find_uncertain_column_name(samples)) is not None:
+        raise make_column_name_error(name)
     return names
 
 

@@ -69,6 +69,11 @@ nb::list fetch_samples(const Connection& connection, const Selection& selection)
       [=] { return list_samples(*connection.session, request.batch_names, request.freeze_name); }));
 }
 
+bool has_sample(const Connection& connection, const std::string& name) {
+  return call_blocking([=] { return find_unknown_samples(*connection.session, {&name, 1}); })
+      .empty();
+}
+
 nb::list fetch_batches(const Connection& connection, const Selection& selection) {
   const std::string freeze_name = resolve_batches(connection, selection).freeze_name;
   nb::list list;
@@ -133,6 +138,7 @@ void bind_management(nb::module_& module) {
   module.def("commit_ingest", commit_ingest);
   module.def("abort_ingest", abort_ingest);
   module.def("list_samples", fetch_samples);
+  module.def("has_sample", has_sample);
   module.def("list_batches", fetch_batches);
   module.def("create_freeze", request_freeze);
   module.def("list_freezes", fetch_freezes);

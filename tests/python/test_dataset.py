@@ -108,9 +108,9 @@ def test_selection_reads_only_its_chunks_and_fields(client, monkeypatch):
     reads = []
     make_query, read_row_chunk = fidelis.chunk_reader.make_query, _native.read_row_chunk
 
-    def record_query(regions, samples, fields, options):
+    def record_query(connection, regions, samples, fields, options):
         reads.append((fields, options["info"]))
-        return make_query(regions, samples, fields, options)
+        return make_query(connection, regions, samples, fields, options)
 
     def record_regions(connection, query, regions, *arguments):
         reads.append(regions)

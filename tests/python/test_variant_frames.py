@@ -1,6 +1,7 @@
 """A data frame of variants, weights or samples has the rules of a file."""
 
 import io
+import itertools
 
 import pandas
 import pytest
@@ -61,6 +62,39 @@ def test_first_name_is_not_lost_as_a_header(client):
     for options in ({"header": None}, {"names": ["Sample ID"]}):
         frame = pandas.read_csv(io.StringIO("S1\n"), **options)
         assert client.withdraw(frame, confirm=False).sample_count == 1
+
+
+@pytest.mark.shares_cluster
+@pytest.mark.parametrize("first_name", ["ID1", "iid_2", "V1", "alice"])
+def test_first_name_that_resembles_a_header_is_not_lost(cluster, tmp_path, first_name):
+    """Regression test for L89."""
+    names = [first_name, "second"]
+    path = tmp_path / "a.vcf"
+    write_vcf(path, [*names, "third"], ["chr1 100 . A G . . . GT 0/1 0/0 1/1"])
+    cluster.ingest_batch("a", "--allow-reused-names", path)
+    frame = pandas.read_csv(io.StringIO("\n".join(names)))
+    with fidelis.connect(cluster.config_path, thread_count=1) as client:
+        calls = [
+            lambda samples: client.withdraw(samples, confirm=True),
+            lambda samples: client.read(samples=samples),
+            lambda samples: client.count(exclude_samples=samples),
+            lambda samples: client.count(groups={"cases": samples}),
+            lambda samples: client.open_dataset(samples=samples),
+        ]
+        for call, samples in itertools.product(calls, [frame, frame.iloc[:, 0]]):
+            with pytest.raises(fidelis.InvalidArgumentError, match="header=None"):
+                call(samples)
+        assert client.list_samples() == [*names, "third"]
+
+        for header in ("ID2", "participant"):
+            samples = pandas.Series(names, name=header)
+            assert client.read(exclude_samples=samples)["sample_id"].tolist() == ["third"]
+            with pytest.raises(fidelis.InvalidArgumentError, match="header=None"):
+                client.withdraw(samples, confirm=False)
+        for header in (None, 0, "IID"):
+            assert (
+                client.withdraw(pandas.Series(names, name=header), confirm=False).sample_count == 2
+            )
 
 
 def test_index_and_unused_columns_change_nothing(client):
