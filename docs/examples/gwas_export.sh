@@ -30,18 +30,37 @@ done
 
 # plink2 refuses a shard without variants, and a list of one shard.
 mapfile -t shards < <(grep -lv '^#' "${variant_files[@]}" | sed 's/\.pvar$//')
-printf '%s\n' "${shards[@]}" > "$4.shards"
-plink=(plink2 --allow-extra-chr --memory 1024 --out "$4")
+plink=(plink2 --allow-extra-chr --memory 1024)
 if ((${#shards[@]} == 0)); then
   echo "no allele passes the filters" >&2
   exit 1
-elif ((${#shards[@]} == 1)); then
-  "${plink[@]}" --pfile "${shards[0]}" "${plink_filter[@]}" --make-pgen
-elif ((${#plink_filter[@]} == 0)); then
-  "${plink[@]}" --pmerge-list "$4.shards" --indiv-sort none
+fi
+merged=$4
+if ((${#plink_filter[@]} > 0)); then merged=$4-merge; fi
+if ((${#shards[@]} == 1)); then
+  cp "${shards[0]}.pgen" "$merged.pgen"
 else
-  "${plink[@]}" --pmerge-list "$4.shards" --indiv-sort none "${plink_filter[@]}" --make-pgen
-  rm "$4"-merge.{pgen,pvar,psam}
+  # plink2 concatenates shards only if their contigs are in an order of its own, which depends on
+  # the shard boundaries. So it gets the rows numbered on one contig.
+  row_count=0
+  for shard in "${shards[@]}"; do
+    awk -F '\t' -v OFS='\t' -v row="$row_count" \
+      'BEGIN { print "#CHROM", "POS", "ID", "REF", "ALT" } !/^#/ { print 1, ++row, $3, $4, $5 }' \
+      "$shard.pvar" > "$shard.rows"
+    row_count=$((row_count + $(grep -cv '^#' "$shard.rows")))
+    echo "$shard.pgen $shard.rows $shard.psam"
+  done > "$4.shards"
+  "${plink[@]}" --pmerge-list "$4.shards" --indiv-sort none --out "$merged"
+  rm "${shards[@]/%/.rows}"
+fi
+{
+  sed -n '/^[^#]/q; /^##fidelis_shard=/!p' "${shards[0]}.pvar"
+  grep -hv '^#' "${variant_files[@]}"
+} > "$merged.pvar"
+cp "$4.1.psam" "$merged.psam"
+if ((${#plink_filter[@]} > 0)); then
+  "${plink[@]}" --pfile "$merged" "${plink_filter[@]}" --make-pgen --out "$4"
+  rm "$merged".{pgen,pvar,psam}
 fi
 # plink2 omits a column FID of zeros, which regenie needs.
 cp "$4.1.psam" "$4.psam"

@@ -39,7 +39,7 @@ class RecipeStore:
             "MPLCONFIGDIR": str(directory),
         }
 
-    def add_batch(self, name, records, unlisted="reference"):
+    def add_batch(self, name, records, unlisted="reference", contig_length=None):
         """Each record is (CHROM, POS, REF, ALT, INFO, FORMAT, cells)."""
         samples = [f"{name}{index}" for index in range(len(records[0][-1]))]
         lines = [
@@ -48,7 +48,7 @@ class RecipeStore:
         ]
         contigs = list(dict.fromkeys(record[0] for record in records))
         path = self.directory / f"{name}.vcf"
-        write_vcf(path, samples, lines, HEADER_LINES, contigs, None)
+        write_vcf(path, samples, lines, HEADER_LINES, contigs, contig_length)
         self.cluster.ingest_batch(name, "--allow-reused-names", f"--unlisted={unlisted}", path)
         self.samples += samples
         (self.directory / "samples.txt").write_text("\n".join([*self.samples, ""]))
@@ -208,6 +208,44 @@ def test_gwas_export_merges_any_contig_order_and_a_single_shard(recipes):
     for shard_count in (1, 2, 5):
         recipes.run_example("gwas_export.sh", freeze, "samples.txt", shard_count, "gwas")
         assert [row[2] for row in recipes.read_rows("gwas.pvar")] == expected
+
+
+@pytest.mark.parametrize(
+    "contigs",
+    [
+        ["chr1", "chr14_GL000009v2_random", "chrUn_KI270302v1", "chrUn_GL000195v1", "chr1_alt"],
+        ["chr1", "PAR1", "chrX", "PAR2", "chrY", "chrM"],
+    ],
+    ids=["unplaced", "pseudoautosomal"],
+)
+def test_gwas_export_merges_shards_at_any_contig_boundary(recipes, contigs):
+    """Regression test for D78."""
+    generator = random.Random(1)
+    starts = {"PAR1": 100_000, "PAR2": 156_000_000}
+    records = [
+        make_snp(
+            "chrX" if contig in starts else contig,
+            starts.get(contig, 5_000_000) + offset,
+            generator.sample(
+                ["0", "1", "1"] if contig in ("chrX", "chrY", "chrM") else ["0/0", "0|1", "1/1"], 3
+            ),
+        )
+        for contig in contigs
+        for offset in range(20)
+    ]
+    recipes.add_batch("a", records, contig_length=156_040_895)
+    freeze = recipes.create_freeze()
+
+    def read_records(prefix):
+        recipes.run_program(*PLINK2, "--pfile", prefix, "--export", "vcf", "--out", prefix)
+        return recipes.read_rows(f"{prefix}.vcf")
+
+    recipes.run_program("fidelis", "view", "--set-id=%CHROM:%POS:%REF:%ALT", "-o", "whole.pgen")
+    expected = read_records("whole")
+    assert len(expected) == len(records)
+    for shard_count in (2, 3, len(contigs)):
+        recipes.run_example("gwas_export.sh", freeze, "samples.txt", shard_count, "gwas")
+        assert read_records("gwas") == expected
 
 
 def test_catalog_score_imputes_the_mean_as_plink2(recipes):
