@@ -203,7 +203,10 @@ Status capture_token(Transport& transport, const ScanRequest& request,
   proto::CheckSnapshotRequest dependencies;
   uint64_t withdrawal_digest = 0;
   for (size_t index = 0; const proto::BatchPlan& plan : response.batches()) {
-    *dependencies.add_batches() = list_dependencies(request, snapshot.batches[index++], plan);
+    const ScanBatch& batch = snapshot.batches[index++];
+    // The scan reads nothing of it. `includes_all_sites` plans every batch.
+    if (batch.sample_indexes.empty() && batch.slots.empty()) continue;
+    *dependencies.add_batches() = list_dependencies(request, batch, plan);
     withdrawal_digest = std::max(withdrawal_digest, plan.withdrawal_digest());
   }
   const auto token = std::make_shared<SnapshotToken>(std::move(dependencies));
