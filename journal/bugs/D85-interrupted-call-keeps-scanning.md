@@ -1,23 +1,14 @@
-# D85: interrupted call keeps scanning
+# D85: Ctrl-C does not cancel `estimate()` or the search for variants
 
-Status: open.
+Status: fixed.
 
-- **Found by** a model that tested the part `clients`.
-- **Symptom.** Ctrl-C does not cancel `estimate()` or the search for variants.
-- **Fix.** None has been tried yet.
+- **Found by** a model that tested the clients.
+- **Symptom.** `KeyboardInterrupt` was raised, but over 90% of the scan's bytes arrived afterwards.
+- **Cause.** A call's stop token reached its coordinator calls and its final scan, but no scan that ran while the query was planned.
+- **Fix.** Every scan, and the search of the site pages, also stops with the token of its thread's `CoordinatorCallScope`.
+- **Rejected.** A token parameter in each planning function, which the next probe could omit again.
+- **Cost.** None.
 
-## The report
+**Regression test.**
 
-Its causes come from reading the code.
-
-`interrupted_call_keeps_scanning.py`: 3 of 3. Promise PY9.
-
-- **Trigger.** Ctrl-C during `estimate()`, or while `read(variants=...)` searches the sites.
-- **Result.** KeyboardInterrupt is raised, but the scan of all selected sites runs to its end in the background: 90 to 94% of its 100 MB arrive afterwards, and 0% for `export()`.
-- **Cause.** `estimate_query` and `open_cursor` (`python/native/queries.cc`) use `call_blocking`, which stops only coordinator calls. The scans of `estimate_view` and
-  `resolve_variants` get no stop token. `count(variants=...)` ran on too. By the code: every other call with `variants`, `score`, and the probe `has_matching_record`.
-- **Right behavior.** Every scan that a call opens takes that call's stop token.
-
-**Test,** which runs `tests/reproducers/clients/interrupted_call_keeps_scanning.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/python/test_call_threads.py::test_interrupt_ends_the_scans_of_a_call`

@@ -453,6 +453,8 @@ CoordinatorCallScope::CoordinatorCallScope(std::stop_token stop_token)
 
 CoordinatorCallScope::~CoordinatorCallScope() { scope_stop_token = std::move(outer_stop_token_); }
 
+std::stop_token CoordinatorCallScope::get_stop_token() { return scope_stop_token; }
+
 std::string format_voter_redirect(const std::vector<std::string>& voter_addresses) {
   return fmt::format("{}{}", kRedirectPrefix, fmt::join(voter_addresses, ","));
 }

@@ -37,13 +37,16 @@ struct CoordinatorList {
 /// Returns the end of a refusal that makes the client try `voter_addresses` too.
 std::string format_voter_redirect(const std::vector<std::string>& voter_addresses);
 
-/// Applies `stop_token` to the constructing thread's coordinator calls. After a stop, each fails
-/// with kCancelled and sends no further request. The innermost scope counts.
+/// Applies `stop_token` to the constructing thread's coordinator calls and scans. After a stop,
+/// each fails with kCancelled and sends no further request. The innermost scope counts.
 class CoordinatorCallScope {
  public:
   explicit CoordinatorCallScope(std::stop_token stop_token);
   CoordinatorCallScope(const CoordinatorCallScope&) = delete;
   ~CoordinatorCallScope();
+
+  /// Returns that of the calling thread's innermost scope, if it has one.
+  static std::stop_token get_stop_token();
 
  private:
   std::stop_token outer_stop_token_;

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "base/allocation_failure.h"
+#include "executor/coordinator_call.h"
 #include "matrix/record_schema.h"
 #include "operators/site_search.h"
 
@@ -59,7 +60,7 @@ class BatchSearch {
 
 Status run_searches(ScanResources& resources, const std::shared_ptr<EventLoop>& loop,
                     const ScanPlan& plan, std::span<const BatchPlan> batch_plans, ScanStats& stats,
-                    const GroupVisitor& visit_group) {
+                    const GroupVisitor& visit_group, const std::stop_token& stop_token) {
   const ScanLimits limits =
       choose_scan_limits(batch_plans, plan.request.memory_limit_bytes, plan.snapshot.nodes.size(),
                          resources.options.thread_pool->get_max_thread_count());
@@ -68,13 +69,14 @@ Status run_searches(ScanResources& resources, const std::shared_ptr<EventLoop>& 
   std::deque<BatchSearch> searches;
   for (size_t index = 0; index < batch_plans.size(); ++index)
     searches.emplace_back(fetch, plan.request, batch_plans[index], limits.batches[index]);
-  while (true) {
+  while (!stop_token.stop_requested()) {
     bool is_finished = true;
     for (size_t index = 0; index < searches.size(); ++index)
       is_finished &= searches[index].advance_search(index, visit_group);
     if (is_finished || !fetch.get_status()) return fetch.get_status();
     fetch.run_events(/*waits_for_event=*/true);
   }
+  return Error{ErrorCode::kCancelled, "the search of the sites was cancelled"};
 }
 
 }  // namespace
@@ -121,10 +123,13 @@ Status visit_located_groups(ScanResources& resources, const ScanPlan& plan,
   loop->register_waiting_thread(thread_pool);
   const auto promise = std::make_shared<std::promise<void>>();
   const std::future<void> future = promise->get_future();
+  const std::stop_token stop_token = CoordinatorCallScope::get_stop_token();
+  const std::stop_callback cancellation(stop_token, [&] { loop->wake_thread(); });
   Status status;
   resources.control_pool.submit_task([&, promise] {
-    status = catch_allocation_failure(
-        [&] { return run_searches(resources, loop, plan, batch_plans, stats, visit_group); });
+    status = catch_allocation_failure([&] {
+      return run_searches(resources, loop, plan, batch_plans, stats, visit_group, stop_token);
+    });
     loop->close_queue();
     promise->set_value();
   });

@@ -1,8 +1,16 @@
 #include "query/exec/scan.h"
 
+#include "executor/coordinator_call.h"
 #include "query/exec/scan_execution.h"
 
 namespace fidelis {
+namespace {
+
+void cancel_scan(ScanExecution& execution) {
+  execution.stop_scan({ErrorCode::kCancelled, "the scan was cancelled"});
+}
+
+}  // namespace
 
 Scan::Scan(std::unique_ptr<ScanExecution> execution) : execution_(std::move(execution)) {}
 
@@ -37,12 +45,12 @@ void Scan::omit_cell_columns() { execution_->omit_cell_columns(); }
 void Scan::set_region_probe(RegionProbe probe) { execution_->set_region_probe(std::move(probe)); }
 
 void Scan::set_stop_token(const std::stop_token& stop_token) {
-  cancellation_.emplace(stop_token, [this] {
-    execution_->stop_scan({ErrorCode::kCancelled, "the scan was cancelled"});
-  });
+  cancellation_.emplace(stop_token, [this] { cancel_scan(*execution_); });
 }
 
 Status Scan::run_pipeline(const ProcessFunction& process, const ProgressCallback& progress) {
+  const std::stop_callback cancellation(CoordinatorCallScope::get_stop_token(),
+                                        [this] { cancel_scan(*execution_); });
   return execution_->run_pipeline(process, progress);
 }
 
