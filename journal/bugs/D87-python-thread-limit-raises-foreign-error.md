@@ -1,20 +1,13 @@
-# D87: python thread limit raises foreign error
+# D87: under a thread limit, Python raises foreign errors
 
-Status: open.
+Status: fixed.
 
-- **Found by** a model that tested the part `known`.
-- **Symptom.** Under a thread limit, Python raises foreign errors.
-- **Fix.** None has been tried yet.
+- **Found by** a model that tested the known issues.
+- **Symptom.** Under a low `ulimit -u`, calls raised a plain `MemoryError` or `RuntimeError`.
+- **Cause.** The start of a call's thread, and of an iterator's, was outside `catch_allocation_failure()`.
+- **Fix.** Both, and `connect()`, raise `OutOfMemoryError`. An interrupt that cannot start a thread stops the call from the caller's own.
+- **Cost.** None.
 
-## The report
+**Regression test.**
 
-Its causes come from reading the code.
-
-- **Script, entry:** `python_thread_limit_raises_foreign_error.py`; threads
-- **Trigger and result:** Under a low `ulimit -u`, calls raise a plain `MemoryError` or `RuntimeError`
-- **Runs:** 2 of 2
-- **Cause; right behavior:** `submit_task` in `call_cancellable`, and the thread of `BasicBlockStream`. Raise `OutOfMemoryError`
-
-**Test,** which runs `tests/reproducers/known/python_thread_limit_raises_foreign_error.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/python/test_call_threads.py::test_call_without_a_thread_raises_out_of_memory_error`

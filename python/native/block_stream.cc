@@ -15,8 +15,7 @@ Status check_query_process(pid_t process_id) {
 
 template <typename Block>
 BasicBlockStream<Block>::BasicBlockStream(Producer run_scan) : run_scan_(std::move(run_scan)) {
-  check_address_space(kThreadStackBytes);
-  thread_ = std::jthread([this](const std::stop_token& stop_token) {
+  const auto produce_blocks = [this](const std::stop_token& stop_token) {
     Status status = catch_allocation_failure([&] {
       return run_scan_([&](Block block) { return add_block(std::move(block), stop_token); },
                        stop_token);
@@ -24,7 +23,13 @@ BasicBlockStream<Block>::BasicBlockStream(Producer run_scan) : run_scan_(std::mo
     const MutexLock lock(mutex_);
     status_ = std::move(status);
     condition_.notify_all();
+  };
+  const Status status = catch_allocation_failure([&] {
+    check_address_space(kThreadStackBytes);
+    thread_ = std::jthread(produce_blocks);
+    return Status();
   });
+  if (!status) raise_error(explain_allocation_error(status.get_error()));
 }
 
 template <typename Block>

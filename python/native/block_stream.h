@@ -24,6 +24,7 @@ class BasicBlockStream {
   /// Owns what it uses.
   using Producer = std::function<Status(const Consumer&, const std::stop_token&)>;
 
+  /// Needs the GIL. Raises OutOfMemoryError if the thread cannot start.
   explicit BasicBlockStream(Producer run_scan);
   /// Releases the GIL, if this thread holds it, until the scan has ended.
   ~BasicBlockStream();

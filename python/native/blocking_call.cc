@@ -16,16 +16,28 @@ void raise_error(const Error& error) {
   throw nb::python_error();
 }
 
+namespace {
+
+/// Starting a thread per call would add a tenth to a lookup.
 ThreadPool& get_call_pool() {
   constexpr unsigned kMaxCallCount = 1024;
   // Never destroyed: an interrupted call may still run at exit, and a forked child has no threads.
   static ThreadPool* pool = nullptr;
   static pid_t process_id = 0;
   if (process_id != getpid()) {
-    process_id = getpid();
     pool = new ThreadPool(kMaxCallCount);
+    process_id = getpid();
   }
   return *pool;
+}
+
+}  // namespace
+
+Status submit_call(std::function<void()> task) {
+  return catch_allocation_failure([&] {
+    get_call_pool().submit_task(std::move(task));
+    return Status();
+  });
 }
 
 GilRelease::~GilRelease() {

@@ -40,8 +40,8 @@ T take_value(Result<T> result) {
   return result.take_value();
 }
 
-/// Returns the threads that make the calls. Starting one per call would add a tenth to a lookup.
-ThreadPool& get_call_pool();
+/// Runs `task` on one of the threads that make the calls. Errors: kOutOfMemory if none can start.
+Status submit_call(std::function<void()> task);
 
 /// Lets an interrupted ingest free its names before the exit.
 inline constexpr Duration kStopTimeout = 2s;
@@ -63,14 +63,16 @@ auto call_cancellable(Function function, std::optional<Duration> stop_timeout = 
         return catch_allocation_failure([&] { return owned(token); });
       });
   auto future = task->get_future();
-  get_call_pool().submit_task([task] { (*task)(); });
+  if (const Status status = submit_call([task] { (*task)(); }); !status)
+    raise_error(explain_allocation_error(status.get_error()));
   try {
     wait_interruptibly(
         [&](Duration timeout) { return future.wait_for(timeout) == std::future_status::ready; });
   } catch (const nanobind::python_error&) {
     // A stop callback may block.
-    get_call_pool().submit_task([stop_source] { stop_source.request_stop(); });
+    const Status status = submit_call([stop_source] { stop_source.request_stop(); });
     const GilRelease release;
+    if (!status) stop_source.request_stop();
     while (!stop_source.stop_requested()) std::this_thread::yield();
     if (stop_timeout) {
       future.wait_for(*stop_timeout);
@@ -82,7 +84,8 @@ auto call_cancellable(Function function, std::optional<Duration> stop_timeout = 
   return take_value(future.get());
 }
 
-/// As call_cancellable(), for a function of which an interrupt stops only the coordinator calls.
+/// As call_cancellable(), for a function of which an interrupt stops only the coordinator calls and
+/// scans.
 template <typename Function>
 auto call_blocking(Function function) {
   return call_cancellable(
