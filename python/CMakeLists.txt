@@ -12,6 +12,9 @@ find_package(nanobind CONFIG REQUIRED)
 file(GLOB source_files CONFIGURE_DEPENDS native/*.cc)
 nanobind_add_module(fidelis_python NOMINSIZE NB_SUPPRESS_WARNINGS ${source_files})
 target_link_libraries(fidelis_python PRIVATE fidelis_client)
+# For native/static_initialization.cc.
+target_link_options(fidelis_python PRIVATE
+  LINKER:--wrap=__cxa_guard_acquire,--wrap=__cxa_guard_release,--wrap=__cxa_guard_abort)
 set_target_properties(fidelis_python PROPERTIES OUTPUT_NAME _native)
 install(TARGETS fidelis_python LIBRARY DESTINATION fidelis COMPONENT python)
 install(SCRIPT ${PROJECT_SOURCE_DIR}/deploy/install_licenses.cmake COMPONENT python)

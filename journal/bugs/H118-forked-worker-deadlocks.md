@@ -1,23 +1,18 @@
-# H118: forked worker deadlocks
+# H118: a worker that is forked during a call deadlocks
 
-Status: open.
+Status: fixed.
 
-- **Found by** a model that tested the part `clients`.
-- **Symptom.** A worker that is forked during a call deadlocks (timing).
-- **Fix.** None has been tried yet.
+- **Found by** a model that tested the clients.
+- **Symptom.** With `multiprocessing`'s `fork` method, about one in 300 workers never returned from its first query while another thread of the parent was in a call.
+- **Cause.** The child inherited a process-wide lock that a thread of the parent held: one of OpenSSL's, or that of the block pool. The log, the
+  metrics, the registries of `rpc/` and the initialization of a function's static variable have such locks too.
+- **Fix.** Each of these is taken under a `ForkGuard` (`src/base/fork_guard.h`), and the Python module makes `fork()` wait until no thread has one.
+  The linker wraps the module's static initializations in a guard. A thread releases its OpenSSL state under one.
+- **Rejected.** An error in every child that is forked during a call would also fail the other 299 workers. Resetting the locks in the child would
+  leave their data half changed, and cannot reach OpenSSL's.
+- **Cost.** In Python, a read lock for each turn of a connection and each large allocation, which was not measured. `fork()` waits for a
+  log message that is blocked on stderr. The guards do nothing in the servers, the command line and the C++ API.
 
-## The report
+**Regression test.** It holds the log's lock, since only that can be held on demand.
 
-Its causes come from reading the code.
-
-`forked_worker_deadlocks.py`: 4 of 4, after 235 to 482 forks on a busy machine; the control had none in 609. Promises PY7 and PY9, and "connect in each worker process".
-
-- **Trigger.** `multiprocessing` with `fork`, the default up to Python 3.13, while another thread of the parent is in `read()` or `connect()`. Reads alone suffice (1 of 401 forks).
-- **Result.** The worker connects by itself, as documented, and never returns. There is no error and no timeout.
-- **Cause.** The child inherits a held lock. The backtraces show OpenSSL's `CRYPTO_THREAD_write_lock`, and a process-wide mutex on an I/O thread. By the code that is
-  `BlockPool::mutex_` in `src/base/large_allocator.cc`, which is held across `mmap`. Only `ClientLink` has a `pthread_atfork` handler.
-- **Right behavior.** Make `fork()` wait until no library thread holds such a lock, or raise `FidelisError` in a child that was forked during a call.
-
-**Test,** which runs `tests/reproducers/clients/forked_worker_deadlocks.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/python/test_call_threads.py::test_child_that_is_forked_during_a_call_inherits_no_lock`

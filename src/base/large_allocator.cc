@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "base/allocation_failure.h"
-#include "base/mutex.h"
+#include "base/fork_guard.h"
 
 // Sanitized builds, the Python package and builds with mimalloc 3 do not link it.
 #pragma weak mi_option_set
@@ -78,7 +78,7 @@ class BlockPool {
   Block acquire_block(size_t size_bytes) {
     // Declared first, so that it is unmapped after the unlock.
     std::vector<Block> surplus;
-    const MutexLock lock(mutex_);
+    const ProcessLock lock(mutex_);
     const auto found = std::find_if(free_.rbegin(), free_.rend(), [&](const Block& block) {
       return block.size_bytes >= size_bytes && block.size_bytes <= size_bytes / 2 * 3;
     });
@@ -99,7 +99,7 @@ class BlockPool {
   void release_block(Block block) {
     // Declared first, so that it is unmapped after the unlock.
     std::vector<Block> surplus;
-    const MutexLock lock(mutex_);
+    const ProcessLock lock(mutex_);
     free_bytes_ += block.size_bytes;
     used_bytes_ -= block.size_bytes;
     free_.push_back(std::move(block));
@@ -109,22 +109,22 @@ class BlockPool {
   void release_surplus() {
     // Declared first, so that it is unmapped after the unlock.
     std::vector<Block> surplus;
-    const MutexLock lock(mutex_);
+    const ProcessLock lock(mutex_);
     surplus = take_surplus();
   }
 
   void keep_peak() {
-    const MutexLock lock(mutex_);
+    const ProcessLock lock(mutex_);
     keeps_peak_ = true;
   }
 
   void add_retention_limit(size_t size_bytes) {
-    const MutexLock lock(mutex_);
+    const ProcessLock lock(mutex_);
     retention_limits_.insert(size_bytes);
   }
 
   void remove_retention_limit(size_t size_bytes) {
-    const MutexLock lock(mutex_);
+    const ProcessLock lock(mutex_);
     retention_limits_.erase(retention_limits_.find(size_bytes));
   }
 

@@ -4,6 +4,8 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "base/fork_guard.h"
+
 namespace fidelis {
 
 void write_log(LogLevel level, std::string_view message) {
@@ -16,6 +18,7 @@ void write_log(LogLevel level, std::string_view message) {
   }();
   constexpr spdlog::level::level_enum kLevels[] = {spdlog::level::info, spdlog::level::warn,
                                                    spdlog::level::err};
+  const ForkGuard guard;
   (*logger)->log(kLevels[static_cast<int>(level)], spdlog::string_view_t(message));
 }
 

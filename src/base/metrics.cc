@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "base/mutex.h"
+#include "base/fork_guard.h"
 
 namespace fidelis {
 namespace {
@@ -46,7 +46,7 @@ template <typename Series>
 Series& get_series(std::map<std::string, Series> Family::* member, std::string_view type,
                    std::string_view name, std::string_view help, const MetricLabels& labels) {
   Registry& registry = get_registry();
-  const MutexLock lock(registry.mutex);
+  const ProcessLock lock(registry.mutex);
   Family& family = registry.families[std::string(name)];
   family.help = help;
   family.type = type;
@@ -97,7 +97,7 @@ Histogram& get_histogram(std::string_view name, std::string_view help, const Met
 
 std::string format_metrics() {
   Registry& registry = get_registry();
-  const MutexLock lock(registry.mutex);
+  const ProcessLock lock(registry.mutex);
   std::string text;
   for (const auto& [name, family] : registry.families) {
     text += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, family.help, family.type);

@@ -8,6 +8,7 @@
 #include "base/allocation_failure.h"
 #include "base/byte_io.h"
 #include "rpc/handshake_queue.h"
+#include "rpc/openssl_scope.h"
 #include "rpc/server_trust.h"
 #include "rpc/wire_version.h"
 #include "rpc/write_queue.h"
@@ -77,6 +78,7 @@ void Channel::start_channel(Side side, std::shared_ptr<Listener> listener) {
   setsockopt(descriptor, SOL_SOCKET, SO_KEEPALIVE, &enabled, sizeof(enabled));
   setsockopt(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, &kKeepaliveIdleSeconds, sizeof(int));
 
+  const OpenSslScope openssl_scope;
   BIO* output = BIO_new(get_append_method());
   BIO_set_data(output, &ciphertext_);
   BIO_set_init(output, 1);
@@ -112,6 +114,7 @@ void Channel::schedule_transfer() {
 
 void Channel::transfer_bytes(bool has_write_turn) {
   if (!listener_) return;
+  const OpenSslScope openssl_scope;
   Status read_status = is_established_ ? listener_->check_peer(peer_) : advance_handshake();
   if (read_status && is_established_ && !is_waiting_to_read_) {
     read_status = catch_allocation_failure([this] { return read_frames(); });

@@ -6,7 +6,7 @@
 #include <list>
 
 #include "base/files.h"
-#include "base/mutex.h"
+#include "base/fork_guard.h"
 
 namespace fidelis {
 namespace {
@@ -34,7 +34,7 @@ rlimit get_descriptor_limit() {
 
 void close_idle_connections() {
   ConnectionList& list = get_connection_list();
-  const MutexLock lock(list.mutex);
+  const ProcessLock lock(list.mutex);
   auto& functions = list.close_functions;
   size_t closed_count = 0;
   for (size_t index = 0; index < functions.size() && closed_count < kClosedConnectionCount;
@@ -48,13 +48,14 @@ void close_idle_connections() {
 
 std::shared_ptr<void> register_connection(std::function<bool()> close_if_idle) {
   ConnectionList& list = get_connection_list();
+  const ForkGuard guard;
   MutexLock lock(list.mutex);
   const auto position =
       list.close_functions.insert(list.close_functions.end(), std::move(close_if_idle));
   // If the pointer fails to allocate, it calls the deleter.
   lock.unlock();
   return {&*position, [&list, position](void*) {
-            const MutexLock removal_lock(list.mutex);
+            const ProcessLock removal_lock(list.mutex);
             list.close_functions.erase(position);
           }};
 }

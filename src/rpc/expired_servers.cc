@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "base/mutex.h"
+#include "base/fork_guard.h"
 #include "base/time.h"
 
 namespace fidelis {
@@ -24,12 +24,12 @@ Reports& get_reports() {
 }  // namespace
 
 void report_expired_server(const std::string& machine) {
-  const MutexLock lock(get_reports().mutex);
+  const ProcessLock lock(get_reports().mutex);
   get_reports().times[machine] = Clock::now();
 }
 
 bool has_expired_certificate(const std::string& machine) {
-  const MutexLock lock(get_reports().mutex);
+  const ProcessLock lock(get_reports().mutex);
   const auto report = get_reports().times.find(machine);
   return report != get_reports().times.end() && Clock::now() < report->second + kReportLifetime;
 }

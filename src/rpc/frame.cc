@@ -8,7 +8,7 @@
 #include <typeindex>
 
 #include "base/byte_io.h"
-#include "base/mutex.h"
+#include "base/fork_guard.h"
 
 namespace fidelis {
 namespace {
@@ -98,7 +98,7 @@ const std::string& get_method_name(const google::protobuf::MessageLite& request)
   };
   // Never destroyed, because I/O threads may send while the process exits.
   static auto* const cache = new NameCache;
-  const MutexLock lock(cache->mutex);
+  const ProcessLock lock(cache->mutex);
   std::string& name = cache->names[typeid(request)];
   if (name.empty()) name = demangle_type_name(request);
   return name;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ctime>
 
-#include "base/mutex.h"
+#include "base/fork_guard.h"
 
 namespace fidelis {
 namespace {
@@ -36,7 +36,7 @@ std::string_view find_refusal_reason(const PeerIdentity& peer) {
 
 void add_server_trust(ServerTrust trust, bool is_renewal) {
   SharedTrust& shared = get_shared_trust();
-  const MutexLock lock(shared.mutex);
+  const ProcessLock lock(shared.mutex);
   for (const auto member :
        {&ServerTrust::revoked_fingerprints, &ServerTrust::revoked_serial_numbers,
         &ServerTrust::revoked_hosts, &ServerTrust::listed_fingerprints,
@@ -57,7 +57,7 @@ void add_server_trust(ServerTrust trust, bool is_renewal) {
 }
 
 std::shared_ptr<const ServerTrust> get_server_trust() {
-  const MutexLock lock(get_shared_trust().mutex);
+  const ProcessLock lock(get_shared_trust().mutex);
   return get_shared_trust().trust;
 }
 

@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "rpc/certificate.h"
 #include "rpc/expired_servers.h"
+#include "rpc/openssl_scope.h"
 #include "rpc/wire_version.h"
 
 namespace fidelis {
@@ -85,6 +86,13 @@ Signer find_signer(const STACK_OF(X509) * chain, const SSL_CTX& context) {
   return X509_cmp(root, current_root) == 0 ? Signer::kCurrentRoot : Signer::kFormerRoot;
 }
 
+/// Any thread may release the last reference, also while it ends.
+template <typename Object, void (*kFree)(Object*)>
+void free_object(Object* object) {
+  const ForkGuard guard;
+  kFree(object);
+}
+
 struct ContextRegistry {
   Mutex mutex;
   std::vector<std::weak_ptr<TlsContext>> contexts FIDELIS_GUARDED_BY(mutex);
@@ -104,6 +112,7 @@ Metric& get_reload_failure_counter() {
 }
 
 Result<std::shared_ptr<TlsContext>> TlsContext::create_context(TlsFiles files) {
+  const OpenSslScope openssl_scope;
   initialize_openssl();
   get_reload_failure_counter();
   std::shared_ptr<TlsContext> context(new TlsContext(std::move(files)));
@@ -112,7 +121,7 @@ Result<std::shared_ptr<TlsContext>> TlsContext::create_context(TlsFiles files) {
     FIDELIS_TRY(context->reload_if_changed());
   }
   ContextRegistry& registry = get_context_registry();
-  const MutexLock lock(registry.mutex);
+  const ProcessLock lock(registry.mutex);
   std::erase_if(registry.contexts, [](const auto& other) { return other.expired(); });
   registry.contexts.push_back(context);
   return context;
@@ -122,7 +131,7 @@ int64_t TlsContext::reload_all_contexts() {
   std::vector<std::weak_ptr<TlsContext>> contexts;
   {
     ContextRegistry& registry = get_context_registry();
-    const MutexLock lock(registry.mutex);
+    const ProcessLock lock(registry.mutex);
     contexts = registry.contexts;
   }
   int64_t expiry_unix_seconds = INT64_MAX;
@@ -138,6 +147,7 @@ int64_t TlsContext::reload_all_contexts() {
 }
 
 SslPointer TlsContext::create_connection() {
+  const OpenSslScope openssl_scope;
   const MutexLock lock(mutex_);
   const Status status = reload_if_changed();
   const std::string error = status ? "" : status.get_error().message;
@@ -145,12 +155,13 @@ SslPointer TlsContext::create_connection() {
   if (std::exchange(logged_error_, error) != error && !status) {
     log_error("certificate reload failed, so the previous one stays in use: {}", error);
   }
-  SslPointer connection(SSL_new(context_.get()), SSL_free);
+  SslPointer connection(SSL_new(context_.get()), free_object<SSL, SSL_free>);
   FIDELIS_CHECK(connection != nullptr);
   return connection;
 }
 
 std::vector<std::string> TlsContext::list_root_fingerprints() {
+  const OpenSslScope openssl_scope;
   const MutexLock lock(mutex_);
   // create_connection() reports a failure.
   static_cast<void>(reload_if_changed());
@@ -164,7 +175,7 @@ Status TlsContext::reload_if_changed() {
                            std::filesystem::last_write_time(files_.key_file, ignored)};
   if (context_ && times == file_times_) return {};
 
-  ContextPointer context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  ContextPointer context(SSL_CTX_new(TLS_method()), free_object<SSL_CTX, SSL_CTX_free>);
   if (!context) return make_openssl_error("create a TLS context");
   configure_protocol(context.get());
   const auto roots = FIDELIS_TRY(load_roots(context.get(), files_.ca_file));
