@@ -48,6 +48,18 @@ def test_index_of_bcf_accepts_position_zero(cluster, tmp_path):
     assert run_program("bcftools", "query", "-rchr1:50-200", "-f%POS", path).stdout.strip() == "100"
 
 
+def test_export_leaves_no_index_of_the_former_file(cluster, tmp_path):
+    """Regression test for W212. With that index, bcftools found no record on chr2."""
+    records = ["100 A C . . GT 0/1", "chr2:100 A C . . GT 0/1"]
+    cluster.ingest_batch("batch", write_literal_batch(tmp_path / "input.vcf", ["only"], records))
+    for name, index_type in (("output.bcf", "csi"), ("output.vcf.gz", "tbi")):
+        path = tmp_path / name
+        cluster.run_command("view", f"--write-index={index_type}", "-rchr1", "-o", path)
+        cluster.run_command("view", "-o", path)
+        result = run_program("bcftools", "view", "-H", "-rchr2", path, check=False)
+        assert result.returncode != 0 and not list(tmp_path.glob(f"{name}.*")), result.stdout
+
+
 def test_index_path_with_a_colon_is_a_file(cluster, tmp_path):
     """Regression test for H145. htslib read these paths as URLs."""
     cluster.ingest_batch("batch", write_small_vcf(tmp_path / "input.vcf", ["only"]))

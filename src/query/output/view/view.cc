@@ -198,9 +198,25 @@ Result<bool> needs_genotypes_for_counts(ScanClient& client, ScanRequest request,
                              });
 }
 
+/// Readers would apply the index of a former file to the new one.
+Status remove_indexes(const std::filesystem::path& output_path) {
+  for (const IndexFormat format : {IndexFormat::kCsi, IndexFormat::kTbi}) {
+    const std::filesystem::path path = get_index_path(output_path, format);
+    std::error_code error;
+    if (std::filesystem::exists(std::filesystem::symlink_status(path, error)) &&
+        !std::filesystem::remove(path, error) && error) {
+      return make_error(ErrorCode::kIoError, "cannot remove {}: {}", path.string(),
+                        error.message());
+    }
+  }
+  return {};
+}
+
 /// An index of the file's former content would give wrong records.
 Status prepare_index(const OutputOptions& options) {
-  if (!options.index_format) return {};
+  if (!options.index_format)
+    return options.format.compression_level && options.path != "-" ? remove_indexes(options.path)
+                                                                   : Status();
   std::error_code error;
   if (options.format.is_pgen || !options.format.compression_level || !options.includes_header ||
       options.path == "-" || std::filesystem::is_other(options.path, error)) {
@@ -210,15 +226,7 @@ Status prepare_index(const OutputOptions& options) {
   }
   if (options.format.is_bcf && options.index_format == IndexFormat::kTbi)
     return make_error(ErrorCode::kInvalidArgument, "BCF has no TBI index; use --write-index=csi");
-  for (const IndexFormat format : {IndexFormat::kCsi, IndexFormat::kTbi}) {
-    const std::filesystem::path path = get_index_path(options.path, format);
-    std::filesystem::remove(path, error);
-    if (error) {
-      return make_error(ErrorCode::kIoError, "cannot remove {}: {}", path.string(),
-                        error.message());
-    }
-  }
-  return {};
+  return remove_indexes(options.path);
 }
 
 }  // namespace
