@@ -11,7 +11,7 @@ trap 'rm -r "$directory"' EXIT
 
 fidelis score --weights "$@" --force-variants -H -o "$directory/scores.tsv" --stats "$directory/stats.json"
 python3 - "$directory" "$@" <<'PYTHON'
-import collections, csv, gzip, json, pathlib, statistics, subprocess, sys
+import argparse, collections, csv, gzip, json, pathlib, statistics, subprocess, sys
 
 directory, weights_path, options = pathlib.Path(sys.argv[1]), pathlib.Path(sys.argv[2]), sys.argv[3:]
 stats = json.loads((directory / "stats.json").read_text())
@@ -23,74 +23,160 @@ def check_variant_count(count):
 
 
 def run_query(*arguments):
-    text = subprocess.check_output(["fidelis", *arguments, "-H", *options], text=True)
+    text = subprocess.check_output(["fidelis", *arguments, "-H"], text=True)
     return [line.split("\t") for line in text.splitlines()]
 
 
-def make_key(contig, position, first_allele, second_allele):
-    """Trims the alleles, as the rows of `count` are."""
+def normalize_contig(name):
+    name = name.upper().removeprefix("CHR")
+    return {"23": "X", "XY": "X", "25": "X", "24": "Y", "M": "MT", "26": "MT"}.get(name, name)
+
+
+def trim_allele(contig, position, first_allele, second_allele):
+    """Returns the first four columns of the allele's row in `count`."""
     first, second, position = first_allele.upper(), second_allele.upper(), int(position)
-    while min(len(first), len(second)) > 1 and first[-1] == second[-1]:
+    while min(len(first), len(second)) > 1 and second.isalpha() and first[-1] == second[-1]:
         first, second = first[:-1], second[:-1]
-    while min(len(first), len(second)) > 1 and first[0] == second[0]:
+    while min(len(first), len(second)) > 1 and second.isalpha() and first[0] == second[0]:
         first, second, position = first[1:], second[1:], position + 1
-    contig = contig.upper().removeprefix("CHR")
-    contig = {"23": "X", "XY": "X", "25": "X", "24": "Y", "M": "MT", "26": "MT"}.get(contig, contig)
     return contig, position, first, second
 
 
-def impute_scores(alleles):
-    """Subtracts each weight's mean from both of its alleles, so that a missing call adds the mean."""
-    rows_by_key = collections.defaultdict(list)
-    for row in alleles:
-        contig, position, reference, alternate = make_key(*row[:4])
-        for effect, other in ((reference, alternate), (alternate, reference)):
-            for stated_other in (other, ""):
-                rows_by_key[contig, position, effect, stated_other].append((row, effect == alternate))
+def write_table(name, header, rows):
+    (directory / name).write_text("".join("\t".join(map(str, row)) + "\n" for row in [header, *rows]))
+    return directory / name
+
+
+def read_entries(contigs):
+    """Yields the contig, position, ID, effect allele, other alleles and weight."""
     open_file = gzip.open if weights_path.suffix == ".gz" else open
-    weights = collections.defaultdict(list)
     with open_file(weights_path, "rt", encoding="utf-8-sig") as file:
         entries = csv.DictReader((line for line in file if line[0] != "#"), delimiter="\t", restval="")
         is_harmonized = "hm_pos" in entries.fieldnames
         contig, position = ("hm_chr", "hm_pos") if is_harmonized else ("chr_name", "chr_position")
         if not {contig, position, "effect_allele", "effect_weight"} <= set(entries.fieldnames):
             sys.exit("missing calls need a tab-separated file of the PGS Catalog with positions")
-        for entry in filter(lambda entry: entry[position].isdigit(), entries):
-            site = entry[contig], entry[position], entry["effect_allele"], entry.get("other_allele", "")
-            if len(matches := rows_by_key[make_key(*site)]) == 1:
-                [(row, is_alternate)] = matches
-                weights[tuple(row[:6])].append((is_alternate, float(entry["effect_weight"])))
-    lines, mean_sum, allele_count, variant_count = [], 0, 0, 0
-    for (*allele, copy_count, called_count), entries in weights.items():
-        if len(dict(entries)) < len(entries) or called_count == "0":
+        for entry in entries:
+            if entry[position].isdigit() and (name := contigs.get(normalize_contig(entry[contig]))):
+                others = entry.get("other_allele") or entry.get("hm_inferOtherAllele", "")
+                others = [other for other in others.upper().replace("/", ",").split(",") if other.isalpha()]
+                variant_id = entry.get("hm_rsID", entry.get("rsID", ""))
+                effect, weight = entry["effect_allele"].upper(), float(entry["effect_weight"])
+                yield name, int(entry[position]), variant_id, effect, others, weight
+
+
+Record = collections.namedtuple("Record", "position ids reference alternates alleles")
+
+
+def read_records(*arguments):
+    """Returns the records of all batches, by each position at which they or an allele start."""
+    parser = argparse.ArgumentParser()
+    parser.add_argument("--freeze")
+    parser.add_argument("--config")
+    store = [f"--{key}={value}" for key, value in vars(parser.parse_known_args(options)[0]).items() if value]
+    records = collections.defaultdict(list)
+    for contig, position, ids, reference, alternates, *_ in run_query("view", "-G", "--no-info", *arguments, *store):
+        alternates = [text for text in alternates.upper().split(",") if text not in (".", "<*>", "<NON_REF>")]
+        alleles = tuple(trim_allele(contig, position, reference, text) for text in alternates)
+        record = Record(int(position), ids.split(";"), reference.upper(), alternates, alleles)
+        for start in {record.position, *(allele[1] for allele in alleles)}:
+            records[contig, start].append(record)
+    return records
+
+
+def match_entry(records, contig, position, variant_id, effect, others):
+    """Returns the entry's alleles, and whether it counts their ALT, "all but ALT" or REF.
+
+    These are the rules of docs/reference/score.md. An ambiguous entry gets no allele.
+    """
+    pairs = [trim_allele(contig, position, *pair) for other in others for pair in ((other, effect), (effect, other))]
+    matches, excluded_alleles = [], set()
+    for record in records[contig, pairs[0][1] if pairs else position]:
+        has_id = variant_id != "." and variant_id in record.ids
+        has_other_id = not has_id and variant_id[:2] == "rs" and any(name[:2] == "rs" for name in record.ids)
+        for alternate, allele in zip(record.alternates, record.alleles):
+            is_snp = len(allele[2] + allele[3]) == 2 and alternate.isalpha()
+            if has_other_id and not is_snp:
+                excluded_alleles.add(allele)
+            spellings = [(record.reference, alternate)] * (record.position == position)
+            spellings += [allele[2:]] * (allele[1] == position and is_snp)
+            if allele in pairs[::2] or (not pairs and any(pair[1] == effect for pair in spellings)):
+                matches.append((has_id, "ALT", allele))
+            if allele in pairs[1::2] and has_id:
+                matches += [(has_id, "REF", other) for other in record.alleles]
+            elif allele in pairs[1::2] or (not pairs and any(pair[0] == effect for pair in spellings)):
+                matches.append((has_id, "all but ALT" if len(others) == 1 else "REF", allele))
+    matches = [match for match in matches if match[0] or match[2] not in excluded_alleles]
+    matches = [match for match in matches if match[0] == max(matches)[0]]
+    kinds, alleles = {match[1] for match in matches}, sorted({match[2] for match in matches})
+    return (alleles, *kinds) if kinds == {"REF"} or len(kinds) == len(alleles) == 1 else ([], "")
+
+
+def add_siblings(alleles, records):
+    """Adds the alleles that replace the same REF. `records` are the merged ones at its position."""
+    def is_rival(allele):
+        return allele[1] == alleles[0][1] and (len(allele[2]) == len(allele[3])) == is_substitution
+
+    is_substitution = len(alleles[0][2]) == len(alleles[0][3])
+    joined = [record for record in records if set(record.alleles) & set(alleles)]
+    rivals = [record for record in records if record not in joined and any(map(is_rival, record.alleles))]
+    # Otherwise the merged records do not tell which alleles a batch lists separately.
+    if len(joined) != 1 or any(other.position != joined[0].position or other.alleles[1:] for other in rivals):
+        return []
+    return alleles + [allele for allele in joined[0].alleles if allele not in alleles]
+
+
+def impute_scores(contigs):
+    """Subtracts each weight's mean from both of its alleles, so that a missing call adds the mean."""
+    entries = list(read_entries(contigs))
+    spans = {(entry[0], entry[1], entry[1] + len(entry[3]) - 1) for entry in entries}
+    regions = ["--regions-format=table", "-R", write_table("regions.tsv", ["#CHROM", "START", "END"], sorted(spans))]
+    records, merged_records = read_records(*regions), read_records(*regions, "--merge-alleles")
+    weights = []
+    for *entry, weight in entries:
+        alleles, kind = match_entry(records, *entry)
+        if kind == "REF":
+            alleles = add_siblings(alleles, merged_records[alleles[0][:2]])
+        if alleles:
+            weights.append((alleles, kind != "ALT", weight))
+    columns = ["chrom", "pos", "ref", "alt"]
+    path = write_table("alleles.tsv", columns, {allele for alleles, *_ in weights for allele in alleles})
+    counts = collections.defaultdict(list)
+    for row in run_query("count", "--variants-file", path, "--force-variants", *options):
+        counts[trim_allele(*row[:4])].append(int(row[4]) / int(row[5]) if row[5] != "0" else None)
+    frequencies = {allele: values[0] for allele, values in counts.items() if len(values) == 1}
+    effect_counts = collections.Counter((alleles[0], is_reference) for alleles, is_reference, _ in weights)
+    alternate_weights, ploidies, mean_sum, variant_count = collections.Counter(), {}, 0, 0
+    for alleles, is_reference, weight in weights:
+        if effect_counts[alleles[0], is_reference] > 1 or None in map(frequencies.get, alleles):
             continue
-        reference_weight, alternate_weight = (dict(entries).get(key, 0) for key in (False, True))
-        frequency = int(copy_count) / int(called_count)
-        mean = reference_weight * (1 - frequency) + alternate_weight * frequency
-        for effect, weight in zip(allele[2:], (reference_weight, alternate_weight)):
-            lines.append("\t".join([*allele, effect, f"{weight - mean:.15g}\n"]))
-        ploidy = 1 if make_key(*allele)[0] in ("Y", "MT") else 2
-        mean_sum += ploidy * mean
-        allele_count += ploidy * len(entries)
-        variant_count += len(entries)
+        ploidy = ploidies[alleles[0]] = 1 if normalize_contig(alleles[0][0]) in ("Y", "MT") else 2
+        frequency = sum(map(frequencies.get, alleles))
+        mean_sum += ploidy * weight * (1 - frequency if is_reference else frequency)
+        alternate_weights.update(dict.fromkeys(alleles, -weight if is_reference else weight))
+        variant_count += 1
     check_variant_count(variant_count)
     if (omitted_count := stats["scored_weight_count"] - variant_count) > 0:
         print(f"{omitted_count} more weights have no frequency, and are not scored", file=sys.stderr)
-    path = directory / "centered.tsv"
-    path.write_text("".join(["chrom\tpos\tref\talt\teffect_allele\teffect_weight\n", *lines]))
-    rows = run_query("score", "--weights", path, "--force-variants")
-    return {name: (float(total) + mean_sum) / allele_count for name, _, total in rows}
+    rows = [
+        (*allele, allele[2 + copies], f"{weight * (copies - frequencies[allele]):.15g}")
+        for allele, weight in alternate_weights.items()
+        for copies in (0, 1)
+    ]
+    path = write_table("centered.tsv", [*columns, "effect_allele", "effect_weight"], rows)
+    rows = run_query("score", "--weights", path, "--force-variants", *options)
+    return {name: (float(total) + mean_sum) / sum(ploidies.values()) for name, _, total in rows}
 
 
 check_variant_count(stats["scored_weight_count"])
 rows = [line.split("\t") for line in (directory / "scores.tsv").read_text().splitlines()]
 counts = {name: int(count) for name, count, _ in rows}
-alleles = run_query("count", "--variants-file", weights_path, "--force-variants")
+alleles = run_query("count", "--variants-file", weights_path, "--force-variants", *options)
 # N_MISSING and N_UNLISTED. The counts show half calls.
 if len(set(counts.values())) == 1 and all(row[11:13] == ["0", "0"] for row in alleles):
     averages = {name: float(total) / int(count) for name, count, total in rows}
 else:
-    averages = impute_scores(alleles)
+    averages = impute_scores({normalize_contig(row[0]): row[0] for row in alleles})
 min_count = 0.75 * max(counts.values())
 averages = {name: average for name, average in averages.items() if counts[name] >= min_count}
 if len(averages) < len(counts):

@@ -285,6 +285,39 @@ def test_catalog_score_imputes_the_mean_as_plink2(recipes):
     assert averages == pytest.approx(expected, abs=1e-6)
 
 
+def test_catalog_score_matches_weights_as_score_does(recipes):
+    """Regression test for W205. Only the last sample lacks a call, at a SNP of weight 0."""
+    batches = {
+        "a": [
+            "100 rs1 CAA C,CA 0/0 0/2 2/2 0/1",
+            "200 rs2 A G,T 0/0 0/1 2/2 1/2",
+            "300 rs3 A G 0/1 0/0 1/1 0/0",
+            "400 rs4 A G 0/1 0/0 1/1 0/0",
+            "400 rs40 A T 0/0 1/1 0/0 0/1",
+            "500 rs5 A G,T 0/0 0/1 2/2 1/2",
+            "600 rs6 AT A 0/1 0/0 1/1 0/0",
+            "700 rs7 A G 0/0 0/1 1/1 0/0",
+        ],
+        "b": ["300 . A T 1/1 0/1", "600 . ATT A 0/1 0/0", "700 rs7 A G 0/1 ./."],
+    }
+    for name, records in batches.items():
+        rows = [record.split() for record in records]
+        lines = [" ".join(["chr1", *row[:4], ". . . GT", *row[4:]]) for row in rows]
+        samples = [f"{name}{index}" for index in range(len(rows[0]) - 4)]
+        path = write_vcf(recipes.directory / f"{name}.vcf", samples, lines)
+        recipes.cluster.ingest_batch(name, "--allow-reused-names", "--unlisted=reference", path)
+    lines = ["rsID,chr_name,chr_position,effect_allele,other_allele,effect_weight"]
+    lines += ["rs1,1,100,CA,,1", "rs2,1,200,A,G,3", "rs3,1,300,A,G,9", "rs4,1,400,A,,27"]
+    lines += ["rs50,1,500,A,G,81", "rs6,1,600,AT,A,243", "rs7,1,700,G,A,0", ""]
+    path = recipes.directory / "weights.txt"
+    path.write_text("\n".join(lines).replace(",", "\t"))
+    scores = parse_sample_table(recipes.run_program("fidelis", "score", "--weights", path).stdout)
+    result = recipes.run_example("catalog_score.sh", path)
+    averages = {name: row["SCORE_AVG"] for name, row in parse_sample_table(result.stdout).items()}
+    expected = {name: row["SCORE_SUM"] / 14 for name, row in scores.items()}
+    assert averages == pytest.approx(expected, rel=1e-5) and result.stderr == ""
+
+
 def test_check_batch_finds_an_outlier_among_equal_samples(recipes):
     """Regression test for W186."""
     for name in ("old", "new"):
