@@ -10,8 +10,10 @@ Status: fixed.
 - **Cost.** A weight of REF is refused as ambiguous if some batch lists such a moved allele apart from the others.
 - **Rejected.** Falling back to the trimmed alleles would score entries that plink2 skips. It remains only for a SNP that is given by
   position.
+- **Second report.** A model that tested the fix found that a call of `<NON_REF>` counted as REF, because that allele has no split row. Its copies are now subtracted in the record itself.
 
 Tests:
 
 - `tests/cluster/test_variant_meaning.py::test_effect_allele_is_spelled_as_in_its_record`
 - `tests/cluster/test_variant_meaning.py::test_effect_allele_at_a_position_is_spelled_as_in_its_record`
+- `tests/cluster/test_reference_weights.py::test_unspecified_allele_is_not_the_reference`

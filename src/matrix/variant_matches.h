@@ -65,6 +65,8 @@ class VariantMatches {
 
   /// The reads that found the matches. These members are not serialized.
   ScanStats search_stats;
+  /// By entry, whether a weight counts the REF of a record, and not every allele but one ALT.
+  std::vector<bool> counts_reference;
   /// The weights that match several variants. They have no match.
   std::vector<uint32_t> ambiguous_entries;
   /// The list's entries, and the peak memory of the list, the matches and their regions.

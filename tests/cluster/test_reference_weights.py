@@ -12,6 +12,20 @@ RECORDS = {
         "300 rs3 A G 0/0:50 0/0:50",
         "400 rs4 A G,T 0/1:50 0/2:50",
         "500 rs5 A G 0/1:50 0/0:50",
+        "700 rs7 AT A 0/1:50 0/0:50",
+        "800 rs8 A G 0/1:50 0/0:50",
+        "899 rs9 CAT CGT 0/1:50 0/0:50",
+        "1000 rs10 A G,<NON_REF> 0/2:50 1/2:50",
+        "1100 . A G 0/1:50 ./.:50",
+        "1100 . AT A 0/1:50 0/1:50",
+        "1200 . A G 0/1:50 0/0:50",
+        "1300 rs13 ACG ACT,TCG 0/0:50 0/1:50",
+        "1400 rs14 TTAA CTAA 0/1:50 0/0:50",
+        "1500 rs15 A G,T 0/1:50 2/2:50",
+        "1599 rs16 CA CG,C 0/1:50 0/2:50",
+        "1700 rs17 G T 0/1:50 0/0:50",
+        "1700 rs18 G GA 0/1:50 0/0:50",
+        "1700 rs19 G GC 0/1:50 0/0:50",
     ],
     "b": [
         "100 . A T 0/1:50 0/1:50 1/1:50 0/1:5 1:50",
@@ -24,6 +38,12 @@ RECORDS = {
         "500 . A T 0/1:50 1/1:50 0/0:50 0/0:50 0/0:50",
         "600 twice A G 0/1:50 0/0:50 0/0:50 0/0:50 0/0:50",
         "600 twice A T 0/0:50 0/1:50 0/0:50 0/0:50 0/0:50",
+        "700 . ATT A 1/1:50 0/1:50 0/0:50 0/0:50 0/0:50",
+        "799 . CA CT,C 1/1:50 0/1:50 0/2:50 1/2:50 0/0:50",
+        "900 . A T 1/1:50 0/1:50 0/0:50 0/0:50 0/0:50",
+        "1200 . A T 1/1:50 0/1:50 0/0:50 0/0:50 0/0:50",
+        "1400 rs14 TTAA TTTA 1/1:50 0/0:50 0/0:50 0/0:50 0/0:50",
+        "1600 . A T 1/1:50 0/0:50 0/0:50 0/0:50 0/0:50",
     ],
 }
 
@@ -38,6 +58,7 @@ def store(start_module_cluster, tmp_path_factory):
         path = tmp_path_factory.mktemp("input") / "batch.vcf"
         write_vcf(path, samples, lines, [define_key("FORMAT", "GQ", 1, "Integer")])
         cluster.ingest_batch(name, "--unlisted=reference", "--samples-per-tile=2", path)
+    cluster.run_command("freeze", "create", "all")
     return cluster
 
 
@@ -84,3 +105,74 @@ def test_frequency_filter_tests_the_row_of_the_weight(compute_scores):
     scores = compute_scores("rs3 A 1\nrs30 T 10\n", "--min-ac=1")[0]
     assert scores == compute_scores("rs30 T 10\n")[0] == "0/2 0/2 20/2 20/2 20/2 0/2 0/2"
     assert compute_scores("rs1 A 1\n", "--max-ac=1") == compute_scores("rs1 A 1\n")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("rs7 AT 1", "1/2 2/2 0/2 1/2 2/2 2/2 2/2"),
+        ("rs8 A 1", "1/2 2/2 0/2 1/2 1/2 0/2 2/2"),
+        ("rs9 CAT 1", "1/2 2/2 0/2 1/2 2/2 2/2 2/2"),
+    ],
+)
+def test_other_spelling_of_another_batch_is_not_the_reference(compute_scores, text, expected):
+    """Regression test for W139."""
+    assert compute_scores(text + "\n") == (expected, "")
+
+
+def test_other_allele_of_a_later_base_is_ambiguous(compute_scores):
+    """Regression test for W139. The joint call may or may not have it in the weight's record."""
+    assert "match several variants" in compute_scores("rs16 CA 1\n")[1]
+
+
+def test_unspecified_allele_is_not_the_reference(compute_scores):
+    """Regression test for W107."""
+    assert compute_scores("rs10 A 1\n", "--batch=a")[0] == "1/2 0/2"
+
+
+def test_records_without_ids_are_the_variants_of_the_joint_call(compute_scores):
+    """Regression test for W206."""
+    header = "chr pos A1 beta\n"
+    assert compute_scores(header + "1 1100 G 1\n1 1100 AT 10\n", "--batch=a")[0] == "11/4 10/2"
+    assert compute_scores(header + "1 1200 G 1\n1 1200 T 10\n", "-sa0,b0")[0] == "1/2 20/2"
+
+
+def test_variant_counts_with_the_weights_that_are_scored(compute_scores):
+    """Regression test for W206. A filtered or repeated weight does not take the count along."""
+    assert compute_scores("rs15 G 1\nrs15 T 10\n", "--batch=a", "--min-ac=2")[0] == "0/2 20/2"
+    text = "rs13 TCG 1\nrs13 TCG 1\nrs13 ACT 10\n"
+    assert compute_scores(text, "--batch=a", "--force-variants")[0] == "0/2 10/2"
+    text = "chr pos A1 beta\n1 1700 G 1\n1 1700 T 10\n1 1700 GA 100\n"
+    assert compute_scores(text, "--batch=a", "--force-variants")[0] == "110/4 0/4"
+
+
+@pytest.mark.parametrize(
+    ("text", "expected", "boundaries"),
+    [
+        ("rsid chr pos A1 A2 beta\nrs13 1 1300 ACG ACT 1\n", [2, 2], range(1299, 1303)),
+        ("rs14 TTAA 1\nrs14 TTTA 10\n", [0, 2], range(1399, 1403)),
+    ],
+)
+def test_regions_and_shards_add_up_inside_a_record(compute_scores, text, expected, boundaries):
+    """Regression test for W207."""
+
+    def add_results(*selections):
+        options = ["-sa0", "--force-variants", "--freeze=all"]
+        parts = [compute_scores(text, *options, part)[0].split("/") for part in selections]
+        return [sum(map(int, column)) for column in zip(*parts, strict=True)]
+
+    assert add_results("-rchr1") == expected
+    assert add_results(*(f"--shard={number}/3" for number in (1, 2, 3))) == expected
+    for boundary in boundaries:
+        assert add_results(f"-rchr1:1-{boundary}", f"-rchr1:{boundary + 1}-") == expected
+
+
+def test_shard_digest_covers_the_effect_allele(store, tmp_path):
+    """Regression test for W173."""
+    digests = set()
+    for effect in "AG":
+        path = tmp_path / "weights.txt"
+        path.write_text(f"chrom pos ref alt effect_allele beta\nchr1 100 A G {effect} 1\n")
+        result = store.run_command("score", "--freeze=all", "--shard=1/1", "--weights", path)
+        digests.update(line for line in result.stdout.splitlines() if "snapshot_digest" in line)
+    assert len(digests) == 2

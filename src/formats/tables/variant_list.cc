@@ -202,6 +202,9 @@ Digest VariantList::compute_digest() const {
     append_fixed(bytes, pattern.key);
     append_fixed(bytes, pattern.contig_index);
     append_fixed(bytes, pattern.text_offset);
+    append_fixed(bytes, pattern.entry_index);
+    static_assert(std::has_unique_object_representations_v<PatternFlags>);
+    append_bytes(bytes, {reinterpret_cast<const uint8_t*>(&pattern.flags), sizeof(PatternFlags)});
     builder.add_bytes(bytes);
   }
   return builder.get_digest();

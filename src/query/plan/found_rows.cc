@@ -1,6 +1,7 @@
 #include "query/plan/found_rows.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/log.h"
 
@@ -50,14 +51,76 @@ bool is_one_variant(const VariantQuery& query, const Rows& rows) {
          });
 }
 
+/// Equal for the rows of one variant on a contig.
+std::pair<int64_t, uint32_t> get_variant(const FoundRow& row) {
+  return {row.position - row.record_offset, row.record_key};
+}
+
+/// Joins the keys of the records that one entry matches, which are one variant.
+class RecordKeys {
+ public:
+  /// Returns the key that stands for all those joined with `key`.
+  uint32_t find_key(uint32_t key) const {
+    for (auto parent = parents_.find(key); parent != parents_.end(); parent = parents_.find(key))
+      key = parent->second;
+    return key;
+  }
+  /// Returns one of their keys, or 0 if no row has one.
+  uint32_t join_keys(const Rows& rows) {
+    uint32_t joined_key = 0;
+    const bool may_be_refused = std::ranges::any_of(rows, &FoundRow::has_separate_records);
+    for (const FoundRow& row : rows) {
+      if (may_be_refused && row.get_row() != rows[0].get_row()) continue;
+      const uint32_t key = find_key(row.record_key);
+      if (key != 0 && joined_key != 0 && key != joined_key)
+        parents_[std::min(key, joined_key)] = std::max(key, joined_key);
+      joined_key = std::max(key, joined_key);
+    }
+    return joined_key;
+  }
+
+ private:
+  std::map<uint32_t, uint32_t> parents_;
+};
+
+/// Removes the unselected weights whose variant has no selected one.
+void remove_unrelated_weights(Rows& rows) {
+  if (std::ranges::all_of(rows, &FoundRow::is_selected)) return;
+  std::vector<uint32_t> selected_keys;
+  for (const FoundRow& row : rows) {
+    if (row.is_selected) selected_keys.push_back(row.record_key);
+  }
+  std::ranges::sort(selected_keys);
+  std::erase_if(rows, [&](const FoundRow& row) {
+    return !row.is_selected && !std::ranges::binary_search(selected_keys, row.record_key);
+  });
+}
+
+/// Returns the entries that have the row and the effect allele of another, and are not scored.
+/// Reorders `rows`, which are those of one contig.
+std::set<uint32_t> find_repeated_entries(std::span<FoundRow> rows) {
+  const auto get_effect = [](const FoundRow& row) {
+    return std::tuple(row.role == MatchRole::kSibling, row.get_row(), row.is_swapped);
+  };
+  std::ranges::sort(rows, {}, get_effect);
+  std::set<uint32_t> entries;
+  for (size_t index = 1; index < rows.size() && rows[index].role != MatchRole::kSibling; ++index) {
+    if (get_effect(rows[index - 1]) == get_effect(rows[index]))
+      entries.insert({rows[index - 1].entry_index, rows[index].entry_index});
+  }
+  return entries;
+}
+
 /// Gives the rows of one variant the same number at its first position, and kCountedVariantNumber
 /// at the others, or if its first row is not selected. `rows` are those of one contig.
 void add_matches(std::span<FoundRow> rows, std::vector<VariantMatch>& matches) {
-  const auto get_variant = [](const FoundRow& row) {
-    return std::pair(row.position - row.record_offset, row.record_key);
-  };
+  const std::set<uint32_t> repeated_entries = std::ranges::any_of(rows, &FoundRow::record_key)
+                                                  ? find_repeated_entries(rows)
+                                                  : std::set<uint32_t>();
+  // A variant counts with a weight that is scored.
   std::ranges::sort(rows, {}, [&](const FoundRow& row) {
-    return std::tuple(get_variant(row), row.position, row.is_padded, row.allele_hash,
+    return std::tuple(get_variant(row), repeated_entries.contains(row.entry_index),
+                      row.has_separate_records, row.position, row.is_padded, row.allele_hash,
                       row.entry_index);
   });
   matches.reserve(rows.size());
@@ -77,8 +140,9 @@ void add_matches(std::span<FoundRow> rows, std::vector<VariantMatch>& matches) {
   }
 }
 
-/// Removes the rows outside the regions or the shard. Those of a weight stay together. Returns
-/// whether the weight overlaps the regions, but belongs to another.
+/// Removes the rows outside the regions or the shard. Those of a weight stay together, and only
+/// lose FoundRow::is_selected. Returns whether the weight overlaps the regions, but belongs to
+/// another.
 bool remove_unselected_rows(const VariantQuery& query, std::span<const std::string> contigs,
                             bool is_one_weight, Rows& rows) {
   const auto is_selected = [&](const FoundRow& row, bool partitions_regions) {
@@ -98,7 +162,12 @@ bool remove_unselected_rows(const VariantQuery& query, std::span<const std::stri
     return std::tuple(row.position, query.partitions_regions && row.is_padded, ~row.length);
   });
   if (is_selected(first, query.partitions_regions)) return false;
-  rows.clear();
+  for (FoundRow& row : rows) row.is_selected = false;
+  // No other query has the variants outside the genes, so they count with their selected weights.
+  if (!query.partitions_regions &&
+      !query.overlaps_regions(contigs[first.contig_index],
+                              {first.position, first.position + first.length}))
+    rows.clear();
   return is_selected(first, false);
 }
 
@@ -115,6 +184,7 @@ void select_found_rows(const VariantQuery& query, FoundRows& found) {
   std::ranges::sort(found.rows);
   auto output = found.rows.begin();
   std::vector<uint32_t> boundary_entries;
+  RecordKeys record_keys;
   Rows rows;
   for (auto start = found.rows.begin(); start != found.rows.end();) {
     const uint32_t entry_index = start->entry_index;
@@ -122,29 +192,27 @@ void select_found_rows(const VariantQuery& query, FoundRows& found) {
       rows.push_back(*start);
     const bool has_one_reading = choose_reading(rows);
     if (rows.empty()) continue;
-    uint32_t record_key = 0;
-    for (const FoundRow& row : rows) record_key = std::max(record_key, row.record_key);
+    const Rows matched_rows = query.has_weights ? rows : Rows();
     rows.erase(std::ranges::unique(rows, has_equal_effect).begin(), rows.end());
     const bool is_ambiguous = !has_one_reading || !is_one_variant(query, rows);
-    FoundRow first_row = *std::ranges::min_element(
-        rows, {}, [](const FoundRow& row) { return std::pair(row.position, row.is_padded); });
+    const uint32_t record_key = is_ambiguous ? 0 : record_keys.join_keys(matched_rows);
     if (remove_unselected_rows(query, found.contigs, query.has_weights && !is_ambiguous, rows))
       boundary_entries.push_back(entry_index);
     found.outcomes[entry_index] =
         is_ambiguous && !rows.empty() ? EntryOutcome::kAmbiguous : EntryOutcome::kFound;
     if (is_ambiguous) continue;
-    if (rows.empty() && query.has_weights && record_key != 0) {
-      first_row.record_key = record_key;
-      first_row.is_selected = false;
-      found.unselected_rows.push_back(first_row);
-    }
+    const bool has_separate_records = std::ranges::any_of(rows, &FoundRow::has_separate_records);
     for (FoundRow& row : rows) {
-      row.record_key = query.has_weights ? record_key : 0;
+      row.has_separate_records = has_separate_records;
+      if (!row.is_selected && record_key == 0) continue;
+      row.record_key = record_key;
       if (query.has_weights && row.position != rows[0].position) row.role = MatchRole::kShifted;
       *output++ = row;
     }
   }
   found.rows.erase(output, found.rows.end());
+  for (FoundRow& row : found.rows) row.record_key = record_keys.find_key(row.record_key);
+  remove_unrelated_weights(found.rows);
   if (boundary_entries.empty()) return;
   log_warning(
       "{} weights overlap the regions, but the first base that their variant changes is outside, "
@@ -153,10 +221,6 @@ void select_found_rows(const VariantQuery& query, FoundRows& found) {
 }
 
 VariantMatches make_variant_matches(FoundRows found) {
-  std::erase_if(found.rows, [&](const FoundRow& row) {
-    return found.outcomes[row.entry_index] == EntryOutcome::kAmbiguous;
-  });
-  std::ranges::copy(std::exchange(found.unselected_rows, {}), std::back_inserter(found.rows));
   std::ranges::sort(found.rows, {}, &FoundRow::contig_index);
   VariantMatches::MatchesByContig matches;
   for (uint32_t index = 0; index < found.contigs.size(); ++index) {
@@ -164,8 +228,12 @@ VariantMatches make_variant_matches(FoundRows found) {
     if (std::ranges::any_of(rows, &FoundRow::is_selected))
       add_matches(rows, matches[found.contigs[index]]);
   }
-  found.rows = Rows();
-  return VariantMatches(std::move(matches));
+  std::vector<bool> counts_reference(found.outcomes.size());
+  for (const FoundRow& row : std::exchange(found.rows, {}))
+    counts_reference[row.entry_index] = row.is_swapped && row.counts_reference;
+  VariantMatches result(std::move(matches));
+  result.counts_reference = std::move(counts_reference);
+  return result;
 }
 
 }  // namespace fidelis

@@ -23,13 +23,15 @@ struct FoundRow {
   bool counts_reference = false;
   /// Whether the first base of the row is only padding.
   bool is_padded = false;
-  /// False for one of FoundRows::unselected_rows.
+  /// False for a weight of another region or shard, where a selected weight's variant may count.
   bool is_selected = true;
+  /// Whether the entry counts REF, and a batch has several records at the position of its record.
+  /// The scorer may then refuse it.
+  bool has_separate_records = false;
   /// Equal for the alleles of one record, or 0 if the entry names a split row.
   uint32_t record_key = 0;
-  /// The bases of the row, and of the record's REF.
+  /// The bases of the row.
   uint32_t length = 0;
-  uint32_t reference_length = 0;
   /// How far the row starts after the record.
   uint32_t record_offset = 0;
 
@@ -43,8 +45,6 @@ struct FoundRows {
 
   std::vector<std::string> contigs;
   std::vector<FoundRow> rows;
-  /// The rows of weights in other regions or shards, where their variant may count instead.
-  std::vector<FoundRow> unselected_rows;
   /// By entry.
   std::vector<EntryOutcome> outcomes;
 
@@ -52,12 +52,11 @@ struct FoundRows {
   std::map<std::string, uint32_t> contig_indexes_;
 };
 
-/// Keeps the distinct rows of each entry's best reading that are in the regions and the shard,
-/// ascending by entry, and sets the outcomes. An ambiguous entry keeps no row, and is kAmbiguous
-/// only if one of its rows would be selected.
+/// Keeps the distinct rows of each entry's best reading that are in the regions and the shard, or
+/// share a variant with those, ascending by entry, and sets the outcomes. An ambiguous entry keeps
+/// no row, and is kAmbiguous only if one of its rows would be selected.
 void select_found_rows(const VariantQuery& query, FoundRows& found);
 
-/// Omits the rows of the entries that are kAmbiguous.
 VariantMatches make_variant_matches(FoundRows found);
 
 }  // namespace fidelis

@@ -1,6 +1,7 @@
 #include "query/plan/sibling_alleles.h"
 
 #include <algorithm>
+#include <set>
 
 namespace fidelis {
 namespace {
@@ -30,45 +31,50 @@ bool is_own_row(std::span<const FoundRow> entry_rows, const StoredRow& stored) {
   });
 }
 
-bool is_indel(const NormalizedAllele& allele) {
-  return allele.reference.size() != allele.alternate.size();
-}
-
-/// As for `bcftools merge -m both`, a SNP and an indel in separate records are separate variants.
+/// Whether `stored` has an allele at `position` of the type of one of the `entry_rows` there. As
+/// for `bcftools merge -m both`, a SNP and an indel in separate records are separate variants.
 bool has_own_type(std::span<const FoundRow> entry_rows, std::span<const StoredRow> stored_rows,
-                  const NormalizedAllele& allele) {
-  for (const StoredRow& stored : stored_rows) {
-    for (size_t index = 0; index < stored.alleles.size(); ++index) {
-      if (stored.alleles[index].kind == allele.kind &&
-          is_indel(stored.alleles[index]) == is_indel(allele) &&
-          std::ranges::count(entry_rows, stored.hashes[index], &FoundRow::allele_hash) != 0)
+                  int64_t position, const StoredRow& stored) {
+  for (const StoredRow& other : stored_rows) {
+    for (size_t index = 0; index < other.alleles.size(); ++index) {
+      const NormalizedAllele& own = other.alleles[index];
+      const auto has_type = [&](const NormalizedAllele& allele) {
+        return allele.position == position && allele.kind == own.kind &&
+               is_indel(allele) == is_indel(own);
+      };
+      if (own.position == position && std::ranges::any_of(stored.alleles, has_type) &&
+          std::ranges::count(entry_rows, other.hashes[index], &FoundRow::allele_hash) != 0)
         return true;
     }
   }
   return false;
 }
 
-/// `stored_rows` are those at the position of `entry_rows[0]`.
+/// Whether a batch lists `stored` beside the entry's record.
+bool is_separate_row(std::span<const FoundRow> entry_rows, const RowBlock& block,
+                     std::span<const StoredRow> stored_rows, const StoredRow& stored) {
+  return !is_own_row(entry_rows, stored) &&
+         std::ranges::any_of(stored_rows, [&](const StoredRow& other) {
+           return is_own_row(entry_rows, other) && shares_batch(block, stored, other);
+         });
+}
+
+/// `stored_rows` are those with an allele at the position of `entry_rows[0]`.
 void find_siblings(std::span<const FoundRow> entry_rows, const RowBlock& block,
                    std::span<const StoredRow> stored_rows, SiblingSearch::Findings& findings) {
   const FoundRow& first = entry_rows[0];
   for (const StoredRow& stored : stored_rows) {
-    if (std::ranges::none_of(stored.alleles,
-                             std::bind_front(has_own_type, entry_rows, stored_rows)))
+    if (!is_own_row(entry_rows, stored) &&
+        !has_own_type(entry_rows, stored_rows, first.position, stored))
       continue;
+    const bool is_separate = is_separate_row(entry_rows, block, stored_rows, stored);
     for (size_t index = 0; index < stored.alleles.size(); ++index) {
       const NormalizedAllele& allele = stored.alleles[index];
       if (allele.is_symbolic() || allele.kind == AlleleKind::kUnspecified ||
           allele.position != first.position ||
-          allele.end > first.position + first.reference_length ||
           std::ranges::count(entry_rows, stored.hashes[index], &FoundRow::allele_hash) != 0) {
         continue;
       }
-      const bool is_separate =
-          !is_own_row(entry_rows, stored) &&
-          std::ranges::any_of(stored_rows, [&](const StoredRow& other) {
-            return is_own_row(entry_rows, other) && shares_batch(block, stored, other);
-          });
       FoundRow& row =
           (is_separate ? findings.separate_rows : findings.siblings).emplace_back(first);
       row.allele_hash = stored.hashes[index];
@@ -79,7 +85,24 @@ void find_siblings(std::span<const FoundRow> entry_rows, const RowBlock& block,
   }
 }
 
+/// Whether a record without an own row has the allele of `shifted`, or a sibling of it. Its copies
+/// could not be subtracted from those of REF. `stored_rows` have an allele at that position.
+bool has_detached_allele(std::span<const FoundRow> entry_rows, const FoundRow& shifted,
+                         const RowBlock& block, std::span<const StoredRow> stored_rows) {
+  return std::ranges::any_of(stored_rows, [&](const StoredRow& stored) {
+    if (is_own_row(entry_rows, stored)) return false;
+    return std::ranges::count(stored.hashes, shifted.allele_hash) != 0 ||
+           (has_own_type(entry_rows, stored_rows, shifted.position, stored) &&
+            !is_separate_row(entry_rows, block, stored_rows, stored));
+  });
+}
+
 }  // namespace
+
+bool is_indel(const NormalizedAllele& allele) {
+  return allele.kind != AlleleKind::kUnspecified &&
+         allele.reference.size() != allele.alternate.size();
+}
 
 SiblingSearch::SiblingSearch(FoundRows& found) : found_(found) {
   for (const FoundRow& row : found.rows) {
@@ -112,10 +135,14 @@ SiblingSearch::Findings SiblingSearch::search_block(const std::string& contig,
       const BatchRows& rows = block.batches[index];
       if (rows.site_indexes[row_index] == kNoSite) continue;
       const Record record{*rows.sites, rows.site_indexes[row_index], schemas[index]};
-      StoredRow& stored = rows_by_position[record.get_position()].emplace_back(row_index);
+      StoredRow stored{row_index};
       record.normalize_alleles(stored.alleles);
-      for (const NormalizedAllele& allele : stored.alleles)
+      std::set<int64_t> positions;
+      for (const NormalizedAllele& allele : stored.alleles) {
         stored.hashes.push_back(allele.compute_hash());
+        if (block.owns_position(allele.position)) positions.insert(allele.position);
+      }
+      for (const int64_t position : positions) rows_by_position[position].push_back(stored);
       break;
     }
   }
@@ -123,17 +150,10 @@ SiblingSearch::Findings SiblingSearch::search_block(const std::string& contig,
   for (const auto& [position, stored_rows] : rows_by_position) {
     for (const FoundRow* row : find_rows(position)) {
       const std::span<const FoundRow> entry_rows = get_entry_rows(row);
-      if (row == entry_rows.data() && row->record_offset == 0)
-        find_siblings(entry_rows, block, stored_rows, findings);
-    }
-    for (const StoredRow& stored : stored_rows) {
-      for (size_t index = 0; index < stored.alleles.size(); ++index) {
-        for (const FoundRow* row : find_rows(stored.alleles[index].position)) {
-          if (row->role == MatchRole::kShifted && row->allele_hash == stored.hashes[index] &&
-              !is_own_row(get_entry_rows(row), stored))
-            findings.ambiguous_entries.push_back(row->entry_index);
-        }
-      }
+      if (row == entry_rows.data()) find_siblings(entry_rows, block, stored_rows, findings);
+      if (row->role == MatchRole::kShifted &&
+          has_detached_allele(entry_rows, *row, block, stored_rows))
+        findings.ambiguous_entries.push_back(row->entry_index);
     }
   }
   return findings;
@@ -152,8 +172,15 @@ void SiblingSearch::finish_search() {
   siblings.erase(std::ranges::unique(siblings).begin(), siblings.end());
   std::ranges::sort(findings_.separate_rows);
   std::ranges::set_difference(siblings, findings_.separate_rows, std::back_inserter(found_.rows));
-  for (const uint32_t entry_index : findings_.ambiguous_entries)
-    found_.outcomes[entry_index] = EntryOutcome::kAmbiguous;
+  std::ranges::sort(findings_.ambiguous_entries);
+  const auto is_ambiguous = [&](const FoundRow& row) {
+    return std::ranges::binary_search(findings_.ambiguous_entries, row.entry_index);
+  };
+  for (const FoundRow& row : found_.rows) {
+    if (row.is_selected && is_ambiguous(row))
+      found_.outcomes[row.entry_index] = EntryOutcome::kAmbiguous;
+  }
+  std::erase_if(found_.rows, is_ambiguous);
 }
 
 }  // namespace fidelis

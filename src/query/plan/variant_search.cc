@@ -32,9 +32,10 @@ enum class SearchKind : uint8_t { kIds, kPositions };
 
 class BlockMatcher {
  public:
-  BlockMatcher(const VariantQuery& query, const std::string& contig, SearchKind kind,
-               bool reads_ids)
+  BlockMatcher(const VariantQuery& query, const RowBlock& block, const std::string& contig,
+               SearchKind kind, bool reads_ids)
       : list_(query.list),
+        block_(block),
         has_weights_(query.has_weights),
         contig_index_(list_.find_contig_index(contig)),
         kind_(kind),
@@ -83,11 +84,31 @@ class BlockMatcher {
   }
 
  private:
-  FoundRow make_row(const PatternMatch& match) const {
+  /// Whether a batch has several records at the position of `record_`.
+  bool has_separate_records() {
+    const int64_t position = record_.span.start;
+    if (std::exchange(examined_position_, position) != position) {
+      has_separate_records_ = std::ranges::any_of(block_.batches, [&](const BatchRows& rows) {
+        return std::ranges::equal_range(rows.sites->positions, position).size() > 1;
+      });
+    }
+    return has_separate_records_;
+  }
+
+  /// Records without an ID are one variant if `bcftools merge` would join them: the SNPs or the
+  /// indels of a position, unless a batch lists several records there.
+  uint32_t compute_record_key() {
+    if (!record_.ids.empty()) return hash_record_id(record_.ids[0]) | 1;
+    const std::string alleles =
+        has_separate_records() ? fmt::format("{}", fmt::join(record_.texts, ","))
+                               : fmt::format("{}", std::ranges::any_of(record_.alleles, is_indel));
+    return hash_record_id(fmt::format("{} {}", record_.span.start, alleles)) | 1;
+  }
+
+  FoundRow make_row(const PatternMatch& match) {
     const NormalizedAllele& allele = record_.alleles[match.allele_index];
     const int64_t length = std::clamp<int64_t>(allele.end - allele.position, 1, UINT32_MAX);
     const bool names_record = match.names_record || match.flags.counts_reference;
-    const uint32_t record_key = record_.ids.empty() ? 1 : hash_record_id(record_.ids[0]) | 1;
     return {.entry_index = match.entry_index,
             .position = allele.position,
             .allele_hash = allele.compute_hash(),
@@ -97,18 +118,22 @@ class BlockMatcher {
             .counts_reference = match.flags.counts_reference,
             .is_padded =
                 length > 1 && (allele.is_symbolic() || allele.reference[0] == allele.alternate[0]),
-            .record_key = names_record ? record_key : 0,
+            .has_separate_records =
+                has_weights_ && match.flags.counts_reference && has_separate_records(),
+            .record_key = names_record && has_weights_ ? compute_record_key() : 0,
             .length = static_cast<uint32_t>(length),
-            .reference_length = static_cast<uint32_t>(record_.texts[0].size()),
             .record_offset = static_cast<uint32_t>(allele.position - record_.span.start)};
   }
 
   const VariantList& list_;
+  const RowBlock& block_;
   const bool has_weights_;
   const std::optional<uint32_t> contig_index_;
   const SearchKind kind_;
   const bool reads_ids_;
   RecordAlleles record_;
+  std::optional<int64_t> examined_position_;
+  bool has_separate_records_ = false;
   std::vector<PatternMatch> matches_;
   std::vector<FoundRow> rows_;
 };
@@ -144,6 +169,13 @@ std::span<const StoredPattern> get_position_patterns(const VariantList& list) {
   return list.get_patterns().first(list.get_patterns().size() - list.get_id_patterns().size());
 }
 
+/// Whether the regions and the shard each have a part of `contig`.
+bool has_selected_position(const VariantQuery& query, std::string_view contig) {
+  const auto other_ranges = query.other_shard_ranges.get_ranges(contig);
+  return query.overlaps_regions(contig, {}) && (other_ranges.empty() || other_ranges[0].start > 0 ||
+                                                other_ranges[0].end != PositionRange().end);
+}
+
 /// Returns the positions of every entry that may have a selected row, also by the `id_rows`.
 RegionSet list_searched_positions(const VariantQuery& query, const FoundRows& id_rows) {
   const VariantList& list = query.list;
@@ -156,7 +188,11 @@ RegionSet list_searched_positions(const VariantQuery& query, const FoundRows& id
   }
   for (const StoredPattern& pattern : get_position_patterns(list)) {
     const std::string& contig = list.get_store_contig(pattern.contig_index);
-    if (contig.empty() || !query.may_overlap_regions(pattern)) continue;
+    if (contig.empty()) continue;
+    // A weight may count with any allele of its record, and so in an earlier or a later region.
+    if (query.has_weights && has_selected_position(query, contig))
+      is_searched[pattern.entry_index] = true;
+    if (!query.may_overlap_regions(pattern)) continue;
     // Trimming may move the row of a pattern with one allele to any later position.
     const auto other_ranges = find_overlapping_ranges(query.other_shard_ranges.get_ranges(contig),
                                                       {pattern.key, pattern.key + 1});
@@ -286,7 +322,7 @@ class VariantSearch {
     const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan(std::move(search)));
     const auto& contigs = scan->get_snapshot().contigs;
     const auto match_block = [&](RowBlock& block) -> Result<BlockMatches> {
-      BlockMatcher matcher(query_, contigs[block.contig_index].name(), kind, reads_ids);
+      BlockMatcher matcher(query_, block, contigs[block.contig_index].name(), kind, reads_ids);
       for (uint32_t row_index = 0; row_index < block.row_count; ++row_index) {
         for (size_t index = 0; index < block.batches.size(); ++index) {
           const BatchRows& rows = block.batches[index];
@@ -313,7 +349,8 @@ class VariantSearch {
     RegionSet positions = search.list_positions();
     if (positions.get_contigs().empty()) return {};
     const std::unique_ptr<Scan> scan = FIDELIS_TRY(
-        open_scan(make_search_request(request_, std::move(positions), /*reads_ids=*/false)));
+        open_scan(make_search_request(request_, std::move(positions), /*reads_ids=*/false),
+                  /*includes_context=*/true));
     const auto& contigs = scan->get_snapshot().contigs;
     FIDELIS_TRY(scan->run_scan<SiblingSearch::Findings>(
         [&](RowBlock& block) -> Result<SiblingSearch::Findings> {
@@ -328,8 +365,9 @@ class VariantSearch {
     return {};
   }
 
-  Result<std::unique_ptr<Scan>> open_scan(ScanRequest search) {
-    ScanPlan plan{.request = std::move(search), .probe_stats = stats_};
+  Result<std::unique_ptr<Scan>> open_scan(ScanRequest search, bool includes_context = false) {
+    ScanPlan plan{
+        .request = std::move(search), .includes_context = includes_context, .probe_stats = stats_};
     plan.snapshot = FIDELIS_TRY(client_.fetch_snapshot(plan.request));
     std::unique_ptr<Scan> scan = FIDELIS_TRY(client_.open_planned_scan(std::move(plan)));
     schemas_.clear();

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "matrix/ploidy_zones.h"
 
@@ -89,7 +90,9 @@ void EntryScorer::check_position(std::span<const VariantMatch> matches) {
   for (const VariantMatch& match : matches) {
     if (match.role == MatchRole::kSibling) continue;
     if (match.role == MatchRole::kShifted) has_shifted_row_[match.entry_index] = true;
-    if (filters_rows_ && states_[match.entry_index] != EntryState::kUnmatched)
+    // The filter could drop the row at another position in which the variant counts.
+    if (filters_rows_ && (states_[match.entry_index] != EntryState::kUnmatched ||
+                          match.variant_number == kCountedVariantNumber))
       refuse_entry(match.entry_index, EntryState::kAmbiguous);
     states_[match.entry_index] = std::max(states_[match.entry_index], EntryState::kMatched);
     const auto [effect, is_new] =
@@ -117,20 +120,31 @@ Result<std::vector<RowWeights>> EntryScorer::score_rows(const MatrixPlan& plan,
     }
   }
   std::ranges::sort(entry_rows);
-  // The filter judges an entry by its own row, so it must not act on the rows of its siblings.
-  const bool is_filtered =
-      filters_rows_ && std::ranges::count(entry_rows, MatchRole::kSibling, &EntryRow::role) > 0;
+  const bool is_filtered = filters_rows_ && has_dependent_rows(entry_rows, rows);
   if (is_filtered) FIDELIS_TRY(filter_entries(rows, filter_rows, entry_rows));
   std::vector<RowWeights> row_weights(rows.size(), {.is_filtered = is_filtered});
   const uint32_t ploidy = get_scored_ploidy(contig, plan);
   std::vector<EntryRow> scored_rows;
   for (std::span<const EntryRow> remaining = entry_rows; !remaining.empty();) {
     const std::span<const EntryRow> run = take_run(remaining, &EntryRow::entry_index);
-    if (score_entry(run, rows, ploidy, plan.batches.size(), row_weights))
-      scored_rows.insert(scored_rows.end(), run.begin(), run.end());
+    if (!score_entry(run, rows, ploidy, plan.batches.size(), row_weights)) continue;
+    if (matches_.counts_reference[run[0].entry_index])
+      subtract_unmatched_alleles(plan, block, run, rows, ploidy, row_weights);
+    scored_rows.insert(scored_rows.end(), run.begin(), run.end());
   }
   count_calls(std::move(scored_rows), rows, ploidy, plan.batches.size(), row_weights);
   return row_weights;
+}
+
+bool EntryScorer::has_dependent_rows(std::span<const EntryRow> entry_rows,
+                                     std::span<const AlleleRow> rows) {
+  std::map<std::pair<int64_t, uint16_t>, uint32_t> variant_rows;
+  return std::ranges::any_of(entry_rows, [&](const EntryRow& row) {
+    const std::pair variant(rows[row.row_index].allele.position, row.variant_number);
+    return row.role == MatchRole::kSibling ||
+           (row.variant_number != 0 &&
+            variant_rows.try_emplace(variant, row.row_index).first->second != row.row_index);
+  });
 }
 
 Status EntryScorer::filter_entries(std::span<const AlleleRow> rows, const RowFilter& filter_rows,
@@ -215,8 +229,9 @@ bool EntryScorer::score_entry(std::span<const EntryRow> entry_rows, std::span<co
         first = &source;
         reference_rows[source.batch_index] = entry_row.row_index;
       } else if (!first_row.is_swapped || first->site_index != source.site_index) {
-        joint_weights.try_emplace(
-            source.batch_index, JointWeight{source.batch_index, first_row.variant_number, weight});
+        joint_weights.try_emplace(source.batch_index,
+                                  JointWeight{source.batch_index, first_row.entry_index,
+                                              first_row.variant_number, weight});
       }
     }
   }
@@ -247,6 +262,53 @@ bool EntryScorer::score_entry(std::span<const EntryRow> entry_rows, std::span<co
     }
   }
   return true;
+}
+
+void EntryScorer::subtract_unmatched_alleles(const MatrixPlan& plan, const RowBlock& block,
+                                             std::span<const EntryRow> entry_rows,
+                                             std::span<const AlleleRow> rows, uint32_t ploidy,
+                                             std::span<RowWeights> row_weights) const {
+  const auto own_row = std::ranges::find(entry_rows, MatchRole::kOwn, &EntryRow::role);
+  if (own_row == entry_rows.end()) return;
+  const NormalizedAllele& own = rows[own_row->row_index].allele;
+  const auto is_unmatched = [&](const NormalizedAllele& allele) {
+    if (allele.kind == AlleleKind::kUnspecified) return true;
+    // SiblingSearch has decided the others at that position.
+    return (allele.position != own.position || allele.is_symbolic()) && allele.position < own.end &&
+           own.position < allele.end &&
+           std::ranges::count(
+               matches_.find_matches(plan.contigs[block.contig_index].name(), allele),
+               own_row->entry_index, &VariantMatch::entry_index) == 0;
+  };
+  const RowWeight weight{.alternate_score =
+                             -scale_.convert_weight(weights_[own_row->entry_index]) * ploidy};
+  std::set<std::pair<uint32_t, uint32_t>> records;
+  // By batch index, the weights of its first row, which have its JointWeight if it has one.
+  std::map<uint32_t, RowWeights*> first_weights;
+  std::vector<NormalizedAllele> alleles;
+  for (const EntryRow& entry_row : entry_rows) {
+    if (entry_row.role == MatchRole::kShifted) continue;
+    for (const auto [batch_index, site_index, allele_index] : rows[entry_row.row_index].sources) {
+      RowWeights& weights =
+          *first_weights.try_emplace(batch_index, &row_weights[entry_row.row_index]).first->second;
+      if (block.batches[batch_index].sites->allele_counts[site_index] <= 2 ||
+          !records.emplace(batch_index, site_index).second)
+        continue;
+      const auto joint = std::ranges::find_if(weights.joint_weights, [&](const JointWeight& other) {
+        return other.batch_index == batch_index && other.entry_index == entry_row.entry_index;
+      });
+      plan.get_record(block, batch_index, site_index).normalize_alleles(alleles);
+      for (uint32_t index = 0; index < alleles.size(); ++index) {
+        if (!is_unmatched(alleles[index])) continue;
+        const AlleleSource source{batch_index, site_index, index + 1};
+        if (joint == weights.joint_weights.end()) {
+          weights.allele_weights.emplace_back(source, weight);
+        } else {
+          joint->alleles.push_back({source});
+        }
+      }
+    }
+  }
 }
 
 void EntryScorer::count_calls(std::vector<EntryRow> entry_rows, std::span<const AlleleRow> rows,

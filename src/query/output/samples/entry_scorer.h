@@ -79,6 +79,15 @@ class EntryScorer {
   /// `entry_rows` are those of one entry. Returns whether it is scored. Counts no call.
   bool score_entry(std::span<const EntryRow> entry_rows, std::span<const AlleleRow> rows,
                    uint32_t ploidy, size_t batch_count, std::span<RowWeights> row_weights);
+  /// For a scored weight of REF, subtracts the alleles of its records that replace REF but are not
+  /// among its rows: <NON_REF>, and those that overlap them from another position or are symbolic.
+  void subtract_unmatched_alleles(const MatrixPlan& plan, const RowBlock& block,
+                                  std::span<const EntryRow> entry_rows,
+                                  std::span<const AlleleRow> rows, uint32_t ploidy,
+                                  std::span<RowWeights> row_weights) const;
+  /// Whether the weights of a row depend on the verdict of the frequency filter on another.
+  static bool has_dependent_rows(std::span<const EntryRow> entry_rows,
+                                 std::span<const AlleleRow> rows);
   /// Lets each variant among the scored `entry_rows` count once in each batch.
   static void count_calls(std::vector<EntryRow> entry_rows, std::span<const AlleleRow> rows,
                           uint32_t ploidy, size_t batch_count, std::span<RowWeights> row_weights);

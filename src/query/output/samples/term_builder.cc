@@ -13,11 +13,9 @@ void TermBuilder::start_block(const RowBlock& block) {
 }
 
 void TermBuilder::add_row(const AlleleRow& row, const RowWeights& weights) {
-  for (const auto [batch_index, site_index, allele_index] : row.sources) {
-    terms_[batch_index].listed_terms.push_back({queries_.request_site(batch_index, site_index),
-                                                allele_index, weights.get_weight(batch_index)});
-    term_bytes_ += 2 * sizeof(ListedTerm);
-  }
+  for (const AlleleSource& source : row.sources)
+    add_listed_term(source, weights.get_weight(source.batch_index));
+  for (const auto& [source, weight] : weights.allele_weights) add_listed_term(source, weight);
   for (const JointWeight& joint : weights.joint_weights) add_joint_term(joint);
   if (row.sources.size() == plan_.batches.size() && !resolver_->resolves_sources()) return;
   resolver_->start_row(row.sources, &row.allele);
@@ -35,6 +33,13 @@ void TermBuilder::add_row(const AlleleRow& row, const RowWeights& weights) {
     }
     add_derivation(source.batch_index, weight);
   }
+}
+
+void TermBuilder::add_listed_term(const AlleleSource& source, const RowWeight& weight) {
+  const auto [batch_index, site_index, allele_index] = source;
+  terms_[batch_index].listed_terms.push_back(
+      {queries_.request_site(batch_index, site_index), allele_index, weight});
+  term_bytes_ += 2 * sizeof(ListedTerm);
 }
 
 void TermBuilder::add_joint_term(const JointWeight& joint) {

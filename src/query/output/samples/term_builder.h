@@ -12,7 +12,8 @@ namespace fidelis {
 /// A JointTerm, with the records of a block.
 struct JointWeight {
   uint32_t batch_index = 0;
-  /// As in VariantMatch.
+  /// These two are as in VariantMatch.
+  uint32_t entry_index = 0;
   uint16_t variant_number = 0;
   RowWeight weight;
   std::vector<std::vector<AlleleSource>> alleles;
@@ -30,6 +31,8 @@ struct RowWeights {
   std::vector<RowWeight> by_batch;
   /// Each is of a batch that lists the row.
   std::vector<JointWeight> joint_weights;
+  /// The weights of other alleles of the row's records.
+  std::vector<std::pair<AlleleSource, RowWeight>> allele_weights;
   /// Whether the frequency filter has already been applied to the weights.
   bool is_filtered = false;
 };
@@ -56,6 +59,7 @@ class TermBuilder {
     RowWeight weight;
   };
 
+  void add_listed_term(const AlleleSource& source, const RowWeight& weight);
   void add_joint_term(const JointWeight& joint);
   /// Adds the resolver's current derivation.
   void add_derivation(uint32_t batch_index, const RowWeight& weight);

@@ -1,0 +1,13 @@
+# W207: two adjacent regions both drop a weight of REF
+
+Status: fixed.
+
+- **Found by** a model that tested the fixes of W139 and W142, of which it is a regression.
+- **Symptom.** For `100 rs1 ACG ACT,TCG` and a weight of `ACG` against `ACT`, the regions up to 100 and from 101 both gave 0, and the whole 2.
+- **Cause.** The first region did not search the entry, whose trimmed position is 102, and the second assigned it to the first. A region also left ALLELE_CT to a weight that the other found ambiguous.
+- **Fix.** `score` searches all weights on the contigs that its regions and its shard touch, and decides the ambiguity of the unselected weights of a selected variant too.
+- **Cost.** A region or a shard reads the listed sites of its whole contigs.
+
+Tests:
+
+- `tests/cluster/test_reference_weights.py::test_regions_and_shards_add_up_inside_a_record`
