@@ -78,6 +78,7 @@ limit, D another promise, and T a faulty test. A "part" names one tester's assig
 - [Rebuilding what scans lack, and the designs for degraded lookups](demanded-builds.md)
 - [Merging the queued reads of a rotating disk](merged-reads.md)
 - [The capacity of rotating disks](hdd-capacity.md)
+- [Where the time goes](time-breakdown.md)
 - [Fairness between users](fairness.md)
 - [Tail latency with failed machines (T1)](tail-latency.md)
 - [One cost model, and the CPU of a saturated cluster](cost-model.md)
