@@ -94,8 +94,17 @@ Absence AbsenceResolver::resolve_batch(uint32_t batch_index) {
   const Absence absence = choose_rule(batch_index);
   if (absence == Absence::kDerived && has_high_ploidy_evidence(batch_index))
     return Absence::kUnknownPloidy;
-  return has_derivation(absence) && has_ungenotyped_evidence(batch_index) ? Absence::kNotCalled
-                                                                          : absence;
+  return has_derivation(absence) && has_ungenotyped_evidence(batch_index)
+             ? report_uncalled_overlap(batch_index)
+             : absence;
+}
+
+Absence AbsenceResolver::report_uncalled_overlap(uint32_t batch_index) const {
+  const BatchRules& rules = plan_.batches[batch_index];
+  // A batch without genotypes would not count if it had a carrier either.
+  return rules.assumption && !rules.has_reference_blocks && rules.schema.fields.has_genotypes()
+             ? Absence::kUncalledOverlap
+             : Absence::kNotCalled;
 }
 
 bool AbsenceResolver::has_high_ploidy_evidence(uint32_t batch_index) const {
@@ -109,7 +118,9 @@ bool AbsenceResolver::has_high_ploidy_evidence(uint32_t batch_index) const {
 
 bool AbsenceResolver::has_ungenotyped_evidence(uint32_t batch_index) const {
   return std::ranges::any_of(derivation_.evidence, [&](const Evidence& evidence) {
-    if (evidence.overlapping_alleles.is_empty()) return false;
+    const bool gives_calls = derivation_.rule != DerivationRule::kReferenceBlocks &&
+                             !derivation_.length_range && evidence.end > 0;
+    if (evidence.overlapping_alleles.is_empty() && !gives_calls) return false;
     const Record record = plan_.get_record(block_, batch_index, evidence.site_key);
     return !record.has_genotypes() && !record.is_reference_block();
   });
@@ -502,17 +513,29 @@ std::optional<Absence> AbsenceResolver::resolve_by_other_records(uint32_t batch_
                                     .end = gives_calls ? 1 : 0,
                                     .overlapping_alleles = overlap.ambiguous_alleles});
   }
-  if (!has_calls) {
-    const BatchRules& rules = plan_.batches[batch_index];
-    return rules.assumption && !rules.has_reference_blocks ? Absence::kUncalledOverlap
-                                                           : Absence::kNotCalled;
-  }
+  if (!has_calls) return report_uncalled_overlap(batch_index);
   if (plan_.row_form == RowForm::kStored) return Absence::kOtherAlleles;
+  const auto covers_row = [&](const Overlap& overlap) {
+    return excludes_row(overlap) && overlap.passes_filters &&
+           (overlap.is_row_locus || span_.start + overlap.evidence.end >= reference_end_);
+  };
+  if (plan_.batches[batch_index].has_reference_blocks &&
+      !plan_.batches[batch_index].has_ambiguous_blocks &&
+      std::ranges::none_of(overlaps_, covers_row))
+    return resolve_by_records_and_blocks(batch_index);
   derivation_.rule = DerivationRule::kOtherRecords;
   derivation_.reference_calls.reset();
   if (add_length_blocks(batch_index) && has_unknown_coverage(batch_index))
     return Absence::kUnknownOverlap;
   return Absence::kDerived;
+}
+
+Absence AbsenceResolver::resolve_by_records_and_blocks(uint32_t batch_index) {
+  for (Overlap& overlap : overlaps_) {
+    if (!overlap.is_block) overlap.evidence.overlapping_alleles = overlap.ambiguous_alleles;
+  }
+  derivation_.evidence.clear();
+  return resolve_by_blocks(batch_index);
 }
 
 bool AbsenceResolver::has_continuous_records() const {

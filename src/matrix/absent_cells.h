@@ -156,11 +156,16 @@ class AbsenceResolver {
   Absence choose_rule(uint32_t batch_index);
   /// Whether a record of the evidence has a call that a DerivedCall cannot describe.
   bool has_high_ploidy_evidence(uint32_t batch_index) const;
-  /// Whether a record of the evidence has an overlapping allele, but no genotypes.
+  /// Whether a record of the evidence has no genotypes, although its calls or its overlapping
+  /// allele would decide.
   bool has_ungenotyped_evidence(uint32_t batch_index) const;
+  /// Returns the result for a batch whose overlapping records give no calls.
+  Absence report_uncalled_overlap(uint32_t batch_index) const;
   /// Sets BatchCursor::reference to the calls at the row.
   void find_reference_calls(uint32_t batch_index);
   std::optional<Absence> resolve_by_other_records(uint32_t batch_index);
+  /// Rule 2 for a batch with blocks, whose records at the position leave bases of the row to them.
+  Absence resolve_by_records_and_blocks(uint32_t batch_index);
   Absence resolve_by_blocks(uint32_t batch_index);
   Absence resolve_unlisted(uint32_t batch_index);
   /// Sets the derivation to DerivationRule::kAssumedReference, with `overlaps_` as its evidence.

@@ -129,7 +129,7 @@ Absence AbsenceResolver::resolve_unlisted_span(uint32_t batch_index) {
              sites.positions[overlap.evidence.site_key] >= examined_end;
     });
     absence = part.assume_reference(assumed);
-    if (part.has_ungenotyped_evidence(batch_index)) absence = Absence::kNotCalled;
+    if (part.has_ungenotyped_evidence(batch_index)) absence = report_uncalled_overlap(batch_index);
     if (absence != Absence::kAssumed) return {};
     ScratchArena arena;
     const std::vector<EvidenceCells> cells = FIDELIS_TRY(part.read_evidence(batch_index, arena));

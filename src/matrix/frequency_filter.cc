@@ -109,7 +109,8 @@ Error make_undecided_error(const MatrixPlan& plan, const RowFrequency& row,
   }
   std::string_view cause =
       "a batch that lacks the row has samples with an overlapping allele, or a filtered "
-      "overlapping record, which AN leaves out; bound AC with --min-ac or --max-ac instead, or "
+      "overlapping record or one without GT, which AN leaves out; bound AC with --min-ac or "
+      "--max-ac instead, or "
       "give "
       "regions without the allele";
   if (row.repeated_allele) {

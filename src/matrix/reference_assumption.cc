@@ -43,6 +43,29 @@ ReferenceAssumption::ReferenceAssumption(std::shared_ptr<const proto::Manifest> 
     if (contig != contigs_.end() && !is_obsolete_zone(zone, contig->second.zones))
       contig->second.recorded_zones.emplace(zone.start(), &zone);
   }
+  if (!manifest_->callable_ranges().empty()) infer_autosomal_ploidies();
+}
+
+void ReferenceAssumption::infer_autosomal_ploidies() {
+  // The manifest has no zone for an autosome on which every sample is diploid.
+  std::vector<const proto::PloidyZone*> zones;
+  size_t autosome_count = 0;
+  for (const auto& [name, contig] : contigs_) {
+    if (!contig.has_records || !contig.zones.is_autosome()) continue;
+    ++autosome_count;
+    if (!contig.recorded_zones.empty()) zones.push_back(contig.recorded_zones.begin()->second);
+  }
+  if (2 * zones.size() < autosome_count || zones.empty()) return;
+  std::vector<uint8_t> ploidies;
+  for (const uint32_t sample_index : sample_indexes_) {
+    std::map<uint8_t, size_t> contig_counts = {{2, autosome_count - zones.size()}};
+    for (const proto::PloidyZone* zone : zones)
+      ++contig_counts[get_zone_ploidy(*zone, sample_index)];
+    const auto [ploidy, contig_count] =
+        *std::ranges::max_element(contig_counts, {}, &std::pair<const uint8_t, size_t>::second);
+    ploidies.push_back(2 * contig_count > autosome_count ? ploidy : kUnknownPloidy);
+  }
+  unrecorded_calls_ = std::make_shared<ReferenceCalls>(ploidies, manifest_->is_fully_phased());
 }
 
 void ReferenceAssumption::add_callable_ranges() {
@@ -83,6 +106,7 @@ ReferenceAssumption::CallRange ReferenceAssumption::find_calls(const Contig& con
                                                                int64_t position) const {
   const PositionRange range = contig.zones.find_zone(position);
   const auto recorded = contig.recorded_zones.find(range.start);
+  if (!contig.has_records && contig.zones.is_autosome()) return {range, unrecorded_calls_};
   if (recorded == contig.recorded_zones.end()) {
     if (contig.zones.get_default_ploidy(range) != kUnknownPloidy) return {range, diploid_calls_};
     return {range, nullptr};

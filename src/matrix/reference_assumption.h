@@ -57,6 +57,8 @@ class ReferenceAssumption {
  private:
   /// Maps the contigs of `--callable` to those of the batch.
   void add_callable_ranges();
+  /// Sets `unrecorded_calls_`.
+  void infer_autosomal_ploidies();
   CallRange select_calls(const proto::PloidyZone& zone, PositionRange range,
                          int64_t position) const;
 
@@ -64,6 +66,8 @@ class ReferenceAssumption {
   const std::vector<uint32_t> sample_indexes_;
   const std::shared_ptr<const ReferenceCalls> diploid_calls_;
   std::map<std::string_view, Contig> contigs_;
+  /// For a callable autosome without records: each sample has its ploidy on most of the others.
+  std::shared_ptr<const ReferenceCalls> unrecorded_calls_ = diploid_calls_;
 
   /// The workers of a scan are at nearby positions, so they share the latest result.
   mutable Mutex mutex_;

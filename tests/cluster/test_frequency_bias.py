@@ -150,7 +150,7 @@ def test_record_without_genotypes_shows_no_reference_call(batches):
     assert batches.run_query("count", "--per-sample")[0][0][-1] == "20.00"
     batches.add_batch(["1000 A <DEL> . END=1100 DS 2"], REFERENCE, keys=[*keys, COMMON_KEYS[2]])
     batches.add_batch(["1050 A G . . GT 0/1"], REFERENCE)
-    assert get_frequency(batches, "1050 G") == "1 2 0.5"
+    assert get_frequency(batches, "1050 G") == "1 2 ."
 
 
 def test_call_of_an_unspecified_allele_is_not_reference(batches):

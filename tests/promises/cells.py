@@ -110,8 +110,9 @@ def derive_from_blocks(
     query: Query,
     *,
     is_indel_row: bool = False,
+    is_rule_2: bool = False,
 ) -> Cell:
-    """Rules 3 and 4."""
+    """Rules 3 and 4. Under rule 2, a carrier of an overlapping allele is a non-carrier too."""
     covered_end = span.start - 1
     called_records = [
         record
@@ -125,7 +126,9 @@ def derive_from_blocks(
         return MISSING
     sources = [record.get_fields(sample_index) for record in called_records]
     ploidy = len(split_call(sources[0]["GT"]))
-    if carries_overlapping_allele(records, span, sample_index, is_indel_row=is_indel_row):
+    if not is_rule_2 and carries_overlapping_allele(
+        records, span, sample_index, is_indel_row=is_indel_row
+    ):
         return make_omitted_cell("missing", ploidy)
     fields = {"GT": "/".join("0" * ploidy)}
     for name in ("GQ", "DP"):
@@ -203,6 +206,10 @@ def list_absent_cells(row: MatrixRow, selected: SelectedBatch, query: Query) -> 
             return [make_omitted_cell("missing", ploidy) for ploidy in ploidies]
         if query.form == "stored":
             return [("other-row" if sources else "other-alleles", NO_CALL)] * len(indexes)
+        if selected.batch.has_blocks and all(r.end < row.span.end for r in passing_variants):
+            return [
+                derive_from_blocks(records, row.span, i, query, is_rule_2=True) for i in indexes
+            ]
         return [
             derive_non_carrier(passing_variants, index, query, has_blocks=selected.batch.has_blocks)
             for index in indexes

@@ -1,0 +1,50 @@
+"""A cell is reference, and AF defined, only as far as the batch's records show."""
+
+import pytest
+
+from harness.frequency_queries import REFERENCE, get_frequency, judge_position
+from harness.literal_batches import COMMON_KEYS
+
+
+@pytest.mark.parametrize(
+    ("block", "expected"),
+    [
+        ("701 C <*> . END=800 GT:DP 0/0:0 0/0:9", "./. 0/0"),
+        ("701 C <*> . END=800 GT:DP ./.:9 0/0:9", "./. 0/0"),
+        ("701 C <*> . END=702 GT:DP 0/0:9 0/0:9", "./. ./."),
+        ("701 C <*> . END=703 GT:DP 0/0:9 0/0:9", "0/0 0/0"),
+    ],
+)
+def test_call_at_the_first_base_does_not_decide_a_deletion_between_blocks(batches, block, expected):
+    """Regression test for W209."""
+    batches.add_batch(["700 ACGT A . . GT 0/1", "700 A T . . GT 0/1"], REFERENCE)
+    records = ["700 A G,AT,<*> . . GT:DP 0/1:30 0/2:30", block]
+    batches.add_batch(records, keys=[*COMMON_KEYS, "FORMAT DP 1 Integer"])
+    rows = batches.view_cells("--split-alleles", "--fields=GT")
+    assert rows[:2] == [f"700 A 0/1 {expected}", "700 T 0/1 0/0 0/0"]
+    allele_count = 2 + expected.count("0")
+    assert get_frequency(batches, "700 A") == f"1 {allele_count} {1 / allele_count:g}"
+
+
+def test_callable_contig_without_records_has_the_ploidy_of_the_others(batches, tmp_path):
+    """Regression test for W210."""
+    (tmp_path / "callable.bed").write_text("".join(f"chr{n}\t0\t1000\n" for n in range(1, 5)))
+    options = [REFERENCE, f"--callable={tmp_path / 'callable.bed'}"]
+    batches.add_batch(["chr2:100 A G . . GT 0/0/0/1"], REFERENCE)
+    records = [f"chr{number}:100 A G . . GT 0/0/0/1 0/1 1" for number in (1, 3)]
+    batches.add_batch([*records, "chr4:100 A G . . GT 0/0/0/1 0/0/1 1"], *options)
+    assert batches.view_cells("-rchr2") == ["100 G 0/0/0/1 0/0/0/0 0/0 0"]
+    assert get_frequency(batches, "100 G", "-rchr2") == "1 11 0.0909091"
+    batches.add_batch(["100 A G . . GT 0/1", "chr3:100 A G . . GT 0/0/0/1"], *options)
+    assert get_frequency(batches, "100 G", "-rchr2") == "1 11 ."
+
+
+@pytest.mark.parametrize("site", ["100 ACG A", "101 C A", "100 A <DEL>"])
+def test_overlapping_record_without_genotypes_leaves_no_frequency(batches, site):
+    """Regression test for W211."""
+    info = "END=200" if "<" in site else "."
+    records = [f"{site} . {info} DS 1 0", "500 A G . . GT 0/1 0/0"]
+    batches.add_batch(records, REFERENCE, keys=[*COMMON_KEYS, "FORMAT DS A Float"])
+    batches.add_batch(["101 C T . . GT 0/1"], REFERENCE)
+    assert get_frequency(batches, "101 T") == "1 2 ."
+    assert "between 0.166667 and 0.5" in judge_position(batches, 101, "--max-af=0.2")
