@@ -6,8 +6,8 @@ import pytest
 from harness.backups import ingest_small_batch, list_samples, run_failing
 from harness.catalog_faults import lose_and_recover_catalog
 from harness.commands import wait_until
-from harness.raw_reader import CONFLICT, SERVED, SITE_KIND, RawReader
-from harness.rpc import encode_fields, fetch_final_response, open_connection, parse_fields
+from harness.raw_reader import CONFLICT, SERVED, RawReader
+from harness.rpc import encode_fields, parse_fields
 from harness.small_vcf import write_small_vcf
 from harness.vcf_text import define_key, write_vcf
 
@@ -108,26 +108,14 @@ def test_renewed_grant_returns_no_key_that_is_hidden_again(cluster, directory, c
     records = ["chr1 100 . A G . . AC=1;NOTE=KEPT_VALUE GT 0/0 0/1 0/0"]
     cluster.ingest_batch(case, write_vcf(directory / "a.vcf", samples, records, keys, ["chr1"]))
     reader = RawReader(cluster, case)
-
-    def read_first_site():
-        """Returns the error code."""
-        sites = {2: CORE_AND_INFO_COLUMNS, 7: encode_fields({2: bytes([0, 1])})}
-        task = {1: chunk_id, 2: digest, 3: encode_fields({8: encode_fields(sites)})}
-        task[5] = encode_fields({2: grant, 3: 1})
-        with open_connection(cluster, "node-0", reader.credentials, machine) as connection:
-            request = encode_fields({1: encode_fields(task)})
-            _, response = fetch_final_response(connection, "RunTasksRequest", request)
-        return sum(parse_fields(parse_fields(response)[1][0])[1])
-
+    operator = {2: CORE_AND_INFO_COLUMNS, 7: encode_fields({2: bytes([0, 1])})}
     cluster.run_command("admin", "pause-maintenance")
     cluster.run_command("withdraw", "--yes", "--keep-info=NOTE", samples[0])
-    (machine, chunk_id), grant = reader.plan_tile(samples[2], SITE_KIND)
-    plan = reader.call_server("coordinator", "machine-00", "PlanScanRequest", {})
-    slots = [parse_fields(parse_fields(slot)[3][0]) for slot in parse_fields(plan[2][0])[6]]
-    (digest,) = [parse_fields(slot[5][0])[2][0] for slot in slots if slot[1] == [SITE_KIND]]
-    assert read_first_site() == SERVED
+    task = reader.plan_site_task(case)
+    error_code, result = reader.run_site_task(task, operator)
+    assert error_code == SERVED and b"KEPT_VALUE" in result
     arguments = [samples[1]] if case == "withdrawal" else ["--keep-info=none", samples[0]]
     cluster.run_command("withdraw", "--yes", *arguments)
-    error_code = read_first_site()
+    outcome = reader.run_site_task(task, operator)
     cluster.run_command("admin", "resume-maintenance")
-    assert error_code == CONFLICT
+    assert outcome == (CONFLICT, b"")

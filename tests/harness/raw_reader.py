@@ -1,6 +1,12 @@
 """Reads from the nodes as a modified client could."""
 
-from harness.rpc import encode_fields, fetch_final_response, open_connection, parse_fields
+from harness.rpc import (
+    encode_fields,
+    fetch_final_response,
+    fetch_response_frame,
+    open_connection,
+    parse_fields,
+)
 from harness.users import add_user
 
 SERVED, NOT_FOUND, CONFLICT, PERMISSION_DENIED = 0, 2, 5, 6
@@ -33,6 +39,29 @@ class RawReader:
         indexes = {2: sum(located[1]), 3: sum(located[2]), 5: sum(primary[4])}
         chunk_id = b"\x09" + batch[1][0] + encode_fields(indexes)
         return (machines[primary[5][0]], chunk_id), b"".join(batch[30])
+
+    def plan_site_task(self, batch_name):
+        """Returns the machine and a ChunkTask, without its task, of the batch's only site chunk.
+
+        It has `is_grant_renewed`.
+        """
+        samples = self.cluster.run_command("samples", "--batch", batch_name).stdout.split()
+        (machine, chunk_id), grant = self.plan_tile(samples[0], SITE_KIND)
+        request = {2: samples[0].encode()}
+        plan = self.call_server("coordinator", "machine-00", "PlanScanRequest", request)
+        slots = [parse_fields(parse_fields(slot)[3][0]) for slot in parse_fields(plan[2][0])[6]]
+        (digest,) = [parse_fields(slot[5][0])[2][0] for slot in slots if slot[1] == [SITE_KIND]]
+        return machine, {1: chunk_id, 2: digest, 5: encode_fields({2: grant, 3: 1})}
+
+    def run_site_task(self, planned_task, operator_fields):
+        """Returns the error code and the result of a SitesOperator."""
+        machine, fields = planned_task
+        task = encode_fields(fields | {3: encode_fields({8: encode_fields(operator_fields)})})
+        with open_connection(self.cluster, "node-0", self.credentials, machine) as connection:
+            request = encode_fields({1: task})
+            code, response, result = fetch_response_frame(connection, "RunTasksRequest", request)
+        assert code == 0, response
+        return sum(parse_fields(parse_fields(response)[1][0])[1]), result
 
     def read_page(self, tile, grant):
         """Returns the error code of the read."""

@@ -99,6 +99,13 @@ def fetch_response(
     connection: ssl.SSLSocket, method: str, message: bytes = b"", request_id: int = 0
 ) -> tuple[int | None, bytes]:
     """Returns the result of call_method(), and the response's message."""
+    return fetch_response_frame(connection, method, message, request_id)[:2]
+
+
+def fetch_response_frame(
+    connection: ssl.SSLSocket, method: str, message: bytes = b"", request_id: int = 0
+) -> tuple[int | None, bytes, bytes]:
+    """As fetch_response(), and also returns the attachment."""
     with contextlib.suppress(ssl.SSLError, ConnectionError):
         send_request(connection, method, message, request_id)
         while True:
@@ -107,8 +114,8 @@ def fetch_response(
             )
             body = receive_bytes(connection, message_size + attachment_size)
             if kind not in (KEEPALIVE_KIND, DELAY_KIND):
-                return int(error_code), body[:message_size]
-    return None, b""
+                return int(error_code), body[:message_size], body[message_size:]
+    return None, b"", b""
 
 
 def fetch_final_response(
