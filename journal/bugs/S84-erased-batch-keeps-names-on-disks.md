@@ -8,6 +8,8 @@ Status: open. It is fixed but for etcd's write-ahead log.
 - **Fix.** A node's inventory lists the manifests and part descriptions in its records. For a withdrawn batch or an aborted attempt they count as
   chunks that await deletion, so the same check, delay, retries and status apply, also to a machine that returns and to earlier withdrawals. The node
   replaces the content by its digests and the names' hashes, which is all that a recovery and `withdraw` compare. The event and its digest stay.
+- **Review.** A model found [L95](L95-erasure-deletes-description-of-new-parts.md), [H158](H158-full-disk-blocks-erasure-of-record.md), and that the first commit of an
+  omitted and restored batch kept its manifest. The withdrawal of the restored batch now erases that too.
 - **Rejected.** Sending the records' names from the catalog: the records of another history have other names.
 - **Cost.** A new field in the event record, the inventory and the deletion request, and 7 rewritten files per batch and part. A forced recovery that has
   lost a batch's withdrawal now leaves that batch out, even if chunks of it remain.
@@ -21,4 +23,5 @@ Status: open. It is fixed but for etcd's write-ahead log.
 **Regression tests.**
 
 - `tests/cluster/test_withdrawal_remains.py::test_erasure_removes_the_manifest_from_the_records`
+- `tests/cluster/test_withdrawal_remains.py::test_erasure_removes_the_manifest_of_an_omitted_attempt`
 - `RecordStoreTest.ErasedContentSurvivesRestartsAndCopiesWithoutContent`

@@ -5,6 +5,7 @@
 
 #include "base/failpoint.h"
 #include "base/text.h"
+#include "catalog/batch_origins.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/name_hash_pages.h"
@@ -13,6 +14,7 @@
 #include "catalog/request_log.h"
 #include "catalog/withdrawal.h"
 #include "coordinator/add_method.h"
+#include "coordinator/backup/name_sources.h"
 #include "coordinator/ingest/batch_conflicts.h"
 #include "coordinator/planning/freeze_density.h"
 #include "model/name_index.h"
@@ -152,19 +154,58 @@ Status check_unterminated_name(const CatalogSnapshot& snapshot, const std::strin
 
 using SamplesByAttempt = std::map<uint64_t, std::set<uint32_t>>;
 
+/// Returns the hashes of the names that were withdrawn from, or reused by, a batch that is
+/// withdrawn, omitted or not restored yet.
+std::unordered_set<uint64_t> list_names_of_absent_batches(const CatalogSnapshot& snapshot) {
+  std::unordered_set<uint64_t> committed_ids;
+  for (const Batch* batch : snapshot.list_committed_batches())
+    committed_ids.insert(get_batch_origin(snapshot, *batch).batch_id());
+  std::unordered_set<uint64_t> hashes;
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (batch->is_committed() || committed_ids.contains(find_source_batch_id(snapshot, *batch)))
+      continue;
+    const proto::BatchRecord& record = batch->record;
+    hashes.insert(record.withdrawn_name_hashes().begin(), record.withdrawn_name_hashes().end());
+    hashes.insert(record.reused_name_hashes().begin(), record.reused_name_hashes().end());
+  }
+  return hashes;
+}
+
 /// Adds each committed batch from which a name of `hashes` was withdrawn. With reused names, only
 /// the latest one, so that repeating such a withdrawal erases no key of an earlier batch.
-void add_former_batches(const CatalogSnapshot& snapshot, const proto::WithdrawRequest& request,
-                        std::unordered_set<uint64_t> hashes, SamplesByAttempt& samples) {
+/// Errors: kFailedPrecondition if the decision would change that one, but may mean an absent batch.
+Status add_former_batches(const CatalogSnapshot& snapshot, const proto::WithdrawRequest& request,
+                          std::unordered_set<uint64_t> hashes, SamplesByAttempt& samples) {
+  if (hashes.empty()) return {};
+  std::unordered_set<uint64_t> ambiguous_hashes;
+  if (request.allows_reused_names() && request.decides_info_keys())
+    ambiguous_hashes = list_names_of_absent_batches(snapshot);
+  const std::vector kept_keys(request.kept_info_keys().begin(), request.kept_info_keys().end());
   const std::vector<const Batch*> batches = snapshot.list_committed_batches();
   for (const Batch* batch : batches | std::views::reverse) {
-    if (hashes.empty()) return;
+    bool has_ambiguous_name = false;
     for (const uint64_t hash : hash_withdrawn_names(*batch)) {
       if (!hashes.contains(hash)) continue;
-      samples.try_emplace(batch->record.attempt_id());
       if (request.allows_reused_names()) hashes.erase(hash);
+      if (ambiguous_hashes.contains(hash)) {
+        has_ambiguous_name = true;
+      } else {
+        samples.try_emplace(batch->record.attempt_id());
+      }
     }
+    if (!has_ambiguous_name || samples.contains(batch->record.attempt_id())) continue;
+    proto::BatchRecord record = batch->record;
+    if (list_undecided_info_keys(*batch->manifest, record).empty() &&
+        decide_info_keys(*batch->manifest, kept_keys, record).empty()) {
+      continue;
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "--keep-info would change the INFO keys of batch \"{}\", but a listed name "
+                      "also belongs to a batch that is withdrawn or absent; omit --keep-info, or "
+                      "omit --allow-reused-names to apply it to this batch",
+                      record.batch_name());
   }
+  return {};
 }
 
 /// A batch without sample indexes is affected only by the request's decision on INFO keys.
@@ -196,7 +237,7 @@ Result<SamplesByAttempt> locate_withdrawal(const CatalogSnapshot& snapshot,
       return index.describe_missing_sample(name);
     }
   }
-  add_former_batches(snapshot, request, std::move(former_hashes), samples);
+  FIDELIS_TRY(add_former_batches(snapshot, request, std::move(former_hashes), samples));
   if (!request.sample_names().empty()) return samples;
   for (const Batch* batch : snapshot.list_committed_batches()) {
     if (!list_undecided_info_keys(*batch->manifest, batch->record).empty()) {

@@ -5,6 +5,8 @@
 
 #include "base/log.h"
 #include "catalog/attempt_evidence.h"
+#include "catalog/batch_origins.h"
+#include "catalog/omitted_batches.h"
 #include "catalog/part_set.h"
 
 namespace fidelis {
@@ -12,6 +14,25 @@ namespace {
 
 /// Leaves time for the next inventory.
 constexpr Duration kRetryInterval = 1s;
+
+std::map<uint64_t, std::vector<uint64_t>> list_omitted_attempts(const CatalogSnapshot& snapshot) {
+  // Of the withdrawn batches that a restore had added, by batch ID.
+  std::map<uint64_t, uint64_t> withdrawn_ids;
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (batch->record.state() != proto::BATCH_STATE_WITHDRAWN) continue;
+    const uint64_t batch_id = get_batch_origin(snapshot, *batch).batch_id();
+    if (batch_id != attempt_id) withdrawn_ids[batch_id] = attempt_id;
+  }
+  std::map<uint64_t, std::vector<uint64_t>> omitted_ids;
+  if (withdrawn_ids.empty()) return omitted_ids;
+  for (const proto::BatchRecord& record : list_omitted_batches(snapshot)) {
+    const auto withdrawn =
+        withdrawn_ids.find(get_batch_origin(snapshot, {.record = record}).batch_id());
+    if (withdrawn != withdrawn_ids.end())
+      omitted_ids[withdrawn->second].push_back(record.attempt_id());
+  }
+  return omitted_ids;
+}
 
 }  // namespace
 
@@ -32,7 +53,10 @@ void AttemptCollector::update_attempts(const CatalogSnapshot& snapshot, Duration
                              (batch->record.issued_stripe_count() != 0 &&
                               previous->second->mod_revision != batch->mod_revision);
   }
-  has_changed_attempts_ |= removed_attempt_ids_ != previous_ids;
+  if (removed_attempt_ids_ != previous_ids) {
+    has_changed_attempts_ = true;
+    omitted_attempt_ids_ = list_omitted_attempts(snapshot);
+  }
   has_changed_ingests_ |= ingesting_batches_ != previous_batches;
 }
 
@@ -57,7 +81,7 @@ void AttemptCollector::check_node(uint32_t node_id) {
   Remainder remainder;
   for (const uint64_t attempt_id : removed_attempt_ids_) {
     const size_t chunk_count = inventories_.find_node(node_id)->count_attempt_chunks(attempt_id) +
-                               list_content_digests(attempt_id, {node_id}).size();
+                               list_record_contents(attempt_id, {node_id}).size();
     if (chunk_count != 0) remainder.attempt_ids.push_back(attempt_id);
     remainder.chunk_count += chunk_count;
   }
@@ -103,16 +127,21 @@ std::vector<proto::Tombstone> AttemptCollector::list_abandoned_chunks(
   return tombstones;
 }
 
-std::set<std::string> AttemptCollector::list_content_digests(
+std::set<RecordContent> AttemptCollector::list_record_contents(
     uint64_t attempt_id, const std::set<uint32_t>& node_ids) const {
-  std::set<std::string> digests;
-  for (const uint32_t node_id : node_ids) {
-    for (const RecordContent& content : std::ranges::equal_range(
-             poller_.get_record_contents(node_id), attempt_id, {}, &RecordContent::attempt_id)) {
-      digests.insert(content.digest);
+  std::set<RecordContent> contents;
+  const auto add_contents = [&](uint64_t owner_id) {
+    for (const uint32_t node_id : node_ids) {
+      const auto found = std::ranges::equal_range(poller_.get_record_contents(node_id), owner_id,
+                                                  {}, &RecordContent::attempt_id);
+      contents.insert(found.begin(), found.end());
     }
-  }
-  return digests;
+  };
+  add_contents(attempt_id);
+  if (const auto omitted = omitted_attempt_ids_.find(attempt_id);
+      omitted != omitted_attempt_ids_.end())
+    std::ranges::for_each(omitted->second, add_contents);
+  return contents;
 }
 
 void AttemptCollector::start_deletions(const CatalogSnapshot& snapshot, bool skips_erasure_delay) {
@@ -132,7 +161,7 @@ void AttemptCollector::start_deletions(const CatalogSnapshot& snapshot, bool ski
     start_times_[attempt_id] = TimePoint::max();
     pool_.submit_task(std::bind_front(&AttemptCollector::delete_attempt, this, batch, node_ids,
                                       list_abandoned_chunks(*batch, node_ids),
-                                      list_content_digests(attempt_id, node_ids)));
+                                      list_record_contents(attempt_id, node_ids)));
   }
 }
 
@@ -164,7 +193,7 @@ Status AttemptCollector::check_stripes_are_unrecorded(
 void AttemptCollector::delete_attempt(const std::shared_ptr<const Batch>& batch,
                                       const std::set<uint32_t>& node_ids,
                                       const std::vector<proto::Tombstone>& abandoned_chunks,
-                                      const std::set<std::string>& content_digests) {
+                                      const std::set<RecordContent>& contents) {
   const proto::BatchRecord& record = batch->record;
   Status status;
   if (record.state() == proto::BATCH_STATE_INGESTING) {
@@ -175,7 +204,7 @@ void AttemptCollector::delete_attempt(const std::shared_ptr<const Batch>& batch,
     status = deleter_.delete_abandoned_chunks(*batch, abandoned_chunks,
                                               [&] { return check_record_is_current(*batch); });
   } else {
-    status = deleter_.delete_attempt(record, node_ids, content_digests);
+    status = deleter_.delete_attempt(record, node_ids, contents);
   }
   if (!status && !status.has_code(ErrorCode::kCancelled)) {
     log_warning("cannot delete attempt_id={:016x}: {}", record.attempt_id(),

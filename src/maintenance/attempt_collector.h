@@ -51,13 +51,13 @@ class AttemptCollector {
                                    const NodeInventory& node);
   std::vector<proto::Tombstone> list_abandoned_chunks(const Batch& batch,
                                                       const std::set<uint32_t>& node_ids) const;
-  /// Returns the digests of the record contents of `attempt_id` that `node_ids` hold.
-  std::set<std::string> list_content_digests(uint64_t attempt_id,
-                                             const std::set<uint32_t>& node_ids) const;
+  /// Returns what `node_ids` hold of `attempt_id` and of its omitted attempts.
+  std::set<RecordContent> list_record_contents(uint64_t attempt_id,
+                                               const std::set<uint32_t>& node_ids) const;
   /// Runs on `pool_`. Of a committed or running attempt it deletes only `abandoned_chunks`.
   void delete_attempt(const std::shared_ptr<const Batch>& batch, const std::set<uint32_t>& node_ids,
                       const std::vector<proto::Tombstone>& abandoned_chunks,
-                      const std::set<std::string>& content_digests);
+                      const std::set<RecordContent>& contents);
   Status check_record_is_current(const Batch& batch) const;
   Status check_stripes_are_unrecorded(uint64_t attempt_id,
                                       std::span<const proto::Tombstone> tombstones) const;
@@ -69,6 +69,8 @@ class AttemptCollector {
   const InventoryIndex& inventories_;
   InventoryPoller& poller_;
   std::vector<uint64_t> removed_attempt_ids_;
+  /// By withdrawn attempt: the earlier attempts of its batch, which a recovery has left out.
+  std::map<uint64_t, std::vector<uint64_t>> omitted_attempt_ids_;
   /// Both by attempt ID.
   CatalogSnapshot::BatchMap committed_batches_;
   CatalogSnapshot::BatchMap ingesting_batches_;

@@ -65,7 +65,7 @@ Status ChunkDeleter::confirm_record(const proto::BatchRecord& record) {
 
 Status ChunkDeleter::delete_attempt(const proto::BatchRecord& record,
                                     const std::set<uint32_t>& node_ids,
-                                    const std::set<std::string>& content_digests) {
+                                    const std::set<RecordContent>& contents) {
   FIDELIS_CHECK(record.state() == proto::BATCH_STATE_ABORTED ||
                 record.state() == proto::BATCH_STATE_WITHDRAWN);
   FIDELIS_TRY(confirm_record(record));
@@ -73,8 +73,11 @@ Status ChunkDeleter::delete_attempt(const proto::BatchRecord& record,
   std::map<uint32_t, proto::DeleteChunksRequest> requests;
   for (const uint32_t node_id : node_ids) {
     requests[node_id].add_removed_attempt_ids(record.attempt_id());
-    requests[node_id].mutable_erased_content_digests()->Assign(content_digests.begin(),
-                                                               content_digests.end());
+    for (const auto& [attempt_id, digest] : contents) {
+      proto::RecordContent& content = *requests[node_id].add_erased_contents();
+      content.set_attempt_id(attempt_id);
+      content.set_digest(digest);
+    }
   }
   return send_requests(requests);
 }

@@ -11,6 +11,7 @@
 #include "base/mutex.h"
 #include "catalog/catalog_snapshot.h"
 #include "maintenance/call_group.h"
+#include "model/record_content.h"
 #include "proto/catalog.pb.h"
 #include "proto/stripe.pb.h"
 
@@ -35,9 +36,9 @@ class ChunkDeleter {
   Status confirm_record(const proto::BatchRecord& record);
 
   /// Deletes every chunk of an aborted or withdrawn attempt from `node_ids`, after
-  /// confirm_record(), and erases the contents with `content_digests` from their event records.
+  /// confirm_record(), and erases `contents` from their event records.
   Status delete_attempt(const proto::BatchRecord& record, const std::set<uint32_t>& node_ids,
-                        const std::set<std::string>& content_digests = {});
+                        const std::set<RecordContent>& contents = {});
 
   /// Deletes the copies that `tombstones` cover if every primary of `stripe` exists without them.
   /// Concurrent calls with contradictory records, from any processes, leave one complete stripe.

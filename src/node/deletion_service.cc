@@ -106,8 +106,10 @@ Status apply_deletions(const NodeContext& context, const proto::DeleteChunksRequ
     context.reconstruction.clear_cache();
   }
   // After the chunks, which frees the space for the new files.
-  return context.records.erase_contents(
-      {request.erased_content_digests().begin(), request.erased_content_digests().end()});
+  std::set<RecordContent> contents;
+  for (const proto::RecordContent& content : request.erased_contents())
+    contents.insert({content.attempt_id(), content.digest()});
+  return context.records.erase_contents(contents);
 }
 
 Result<proto::Empty> delete_chunks(const NodeContext& context,

@@ -194,32 +194,39 @@ std::set<RecordContent> RecordStore::list_contents() const {
   return contents;
 }
 
-Status RecordStore::erase_contents(const std::set<std::string>& digests) {
-  if (digests.empty()) return {};
+Status RecordStore::erase_contents(const std::set<RecordContent>& erased_contents) {
+  if (erased_contents.empty()) return {};
   const MutexLock write_lock(write_mutex_);
   MutexLock lock(mutex_);
   const std::map<std::string, RecordContent> contents = contents_;
   lock.unlock();
   for (const auto& [name, content] : contents) {
-    if (!digests.contains(content.digest)) continue;
-    const Result<Buffer> stored = read_record(name);
-    if (stored) {
-      proto::EventRecord record = parse_event_record(name, stored->get_span());
-      if (!record.paged_content().empty()) erase_record_content(record);
-      FIDELIS_TRY(write_record(name, view_as_bytes(record.SerializeAsString())));
-    } else if (stored.has_code(ErrorCode::kNotFound) || stored.has_code(ErrorCode::kCorruption)) {
-      // A coordinator writes the record again.
-      std::filesystem::path path = FIDELIS_TRY(get_record_path(name));
-      FIDELIS_TRY(remove_file(path));
-      FIDELIS_TRY(remove_file(path.replace_extension(kDamagedExtension)));
-      FIDELIS_TRY(sync_directory(directory_));
-    } else {
-      return stored.get_error();
-    }
+    if (!erased_contents.contains(content)) continue;
+    FIDELIS_TRY(erase_content(name));
     const MutexLock update_lock(mutex_);
     contents_.erase(name);
   }
   return {};
+}
+
+Status RecordStore::erase_content(const std::string& name) {
+  const Result<Buffer> stored = read_record(name);
+  std::string erased;
+  if (stored) {
+    proto::EventRecord record = parse_event_record(name, stored->get_span());
+    if (!record.paged_content().empty()) erase_record_content(record);
+    erased = record.SerializeAsString();
+    Status status = write_record(name, view_as_bytes(erased));
+    if (!status.has_code(ErrorCode::kResourceExhausted)) return status;
+  } else if (!stored.has_code(ErrorCode::kNotFound) && !stored.has_code(ErrorCode::kCorruption)) {
+    return stored.get_error();
+  }
+  std::filesystem::path path = FIDELIS_TRY(get_record_path(name));
+  FIDELIS_TRY(remove_file(path));
+  FIDELIS_TRY(remove_file(path.replace_extension(kDamagedExtension)));
+  // The deletion may have freed enough space.
+  if (stored && write_record(name, view_as_bytes(erased))) return {};
+  return sync_directory(directory_);
 }
 
 Result<std::vector<std::string>> RecordStore::list_records() const {

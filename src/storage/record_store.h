@@ -45,8 +45,9 @@ class RecordStore {
 
   /// Returns what the event records hold of attempts. Does not wait for the disk.
   std::set<RecordContent> list_contents() const;
-  /// Durably applies erase_record_content() to each record whose content has one of `digests`.
-  Status erase_contents(const std::set<std::string>& digests);
+  /// Durably applies erase_record_content() to each record with one of `erased_contents`. A record
+  /// is deleted instead if it is damaged or the disk stays full, and a coordinator writes it again.
+  Status erase_contents(const std::set<RecordContent>& erased_contents);
 
   /// Durably takes the higher fence, and the records of `later_store`, in which the node ran last.
   Status merge_records(const RecordStore& later_store);
@@ -63,6 +64,7 @@ class RecordStore {
   Result<std::filesystem::path> get_record_path(const std::string& name) const;
   Result<std::vector<std::string>> list_files(std::string_view extension) const;
   Result<Buffer> read_record(const std::string& name) const;
+  Status erase_content(const std::string& name) FIDELIS_REQUIRES(write_mutex_);
   Status migrate_records();
   Status replace_record(const std::string& name, ByteSpan content) FIDELIS_REQUIRES(write_mutex_);
   Status replace_machine_list(ByteSpan content) FIDELIS_REQUIRES(write_mutex_);

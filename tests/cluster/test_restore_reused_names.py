@@ -109,3 +109,16 @@ def test_decision_on_an_omitted_batch_is_refused(cluster, directory):
     recover_with_files(cluster, contents)
     cluster.run_command(*decision)
     assert "MQ=" not in cluster.run_command("view", "-H", "--batch=a").stdout
+
+
+def test_repeated_decision_erases_no_key_of_an_earlier_batch(cluster, directory):
+    """Regression test for L96."""
+    withdrawal = ("withdraw", "--yes", "--allow-reused-names", "--keep-info=none", "S")
+    ingest_samples(cluster, directory, "a", samples=["A", "S"])
+    cluster.run_command("withdraw", "--yes", "--keep-info=MQ", "S")
+    ingest_samples(cluster, directory, "b", "--allow-reused-names", samples=["B", "S"])
+    for _ in range(2):
+        cluster.run_command(*withdrawal)
+    cluster.run_command("withdraw", "--yes", "--batch", "b")
+    assert 'INFO keys of batch "a"' in run_failing(cluster, *withdrawal)
+    assert "MQ=" in cluster.run_command("view", "-H").stdout

@@ -5,7 +5,9 @@ import pytest
 
 from harness.backups import ingest_small_batch, list_samples, run_failing
 from harness.catalog_faults import lose_and_recover_catalog
+from harness.chunk_files import list_chunk_files
 from harness.commands import wait_until
+from harness.forced_recoveries import recover_without_files
 from harness.raw_reader import CONFLICT, SERVED, RawReader
 from harness.rpc import encode_fields, parse_fields
 from harness.small_vcf import write_small_vcf
@@ -52,6 +54,33 @@ def test_erasure_removes_the_manifest_from_the_records(start_cluster, directory)
     lose_and_recover_catalog(cluster)
     assert list_samples(cluster) == ["kept_sample"]
     assert 'batch "a", which a recovery' in run_failing(cluster, "withdraw", "--yes", "reused")
+
+
+def test_erasure_removes_the_manifest_of_an_omitted_attempt(cluster, directory):
+    """Regression test for S84. The restored batch has another attempt ID."""
+    ingest_small_batch(cluster, directory, "a", ["Jane_Doe"])
+    cluster.run_command("backup", "create", directory / "backup")
+    cluster.wait_for_chunks()
+    recover_without_files(cluster, list_chunk_files(cluster))
+    cluster.run_command("backup", "restore", directory / "backup", "--yes")
+    cluster.run_command("withdraw", "--yes", "--batch", "a")
+    cluster.wait_for_chunks()
+    assert find_records_with_text(cluster, "Jane_Doe") == []
+
+
+def test_erasure_keeps_the_description_of_a_repeated_part(cluster, directory):
+    """Regression test for L95. Both attempts' descriptions have one digest."""
+    path = write_small_vcf(directory / "a.vcf", ["A"])
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.ingest_batch("a", "--part=1/1", path)
+    cluster.ingest_batch("a", "--commit")
+    cluster.run_command("withdraw", "--yes", "--batch", "a")
+    cluster.ingest_batch("a", "--part=1/1", path)
+    cluster.run_command("admin", "resume-maintenance")
+    cluster.wait_for_chunks()
+    lose_and_recover_catalog(cluster)
+    cluster.ingest_batch("a", "--commit")
+    assert list_samples(cluster) == ["A"]
 
 
 def test_header_lines_stay_hidden_after_the_batch_is_withdrawn(cluster, start_cluster, directory):

@@ -1,0 +1,14 @@
+# L96: A repeated withdrawal of a reused name erased the kept INFO keys of an earlier batch
+
+Status: fixed.
+
+- **Found by** a model that reviewed the fix of [S90](S90-decision-misses-returned-batch.md), which caused it. No release has it.
+- **Symptom.** Once the later batch was withdrawn, or while it was not restored yet, `withdraw --allow-reused-names --keep-info none S` erased CSQ of the earlier one.
+- **Cause.** The decision applied to the latest committed batch with the name.
+- **Fix.** If an absent batch has the name too, a decision with that option is refused unless it changes nothing.
+- **Rejected.** Comparing the commit sequences: a restore imports withdrawn batches first.
+- **Cost.** Such a repetition exits with 1.
+
+**Regression tests.**
+
+- `tests/cluster/test_restore_reused_names.py::test_repeated_decision_erases_no_key_of_an_earlier_batch`
