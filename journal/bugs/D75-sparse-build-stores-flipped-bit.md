@@ -1,24 +1,15 @@
-# D75: sparse build stores flipped bit
+# D75: a sparse build stores a flipped bit
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the part `storage`.
-- **Symptom.** A flipped bit in a temporary file is stored in a sparse chunk under valid checksums.
-- **Fix.** None has been tried yet.
+- **Symptom.** One flipped bit in a read of the target's temporary file was stored in a sparse chunk under valid page checksums and a valid digest. Queries read the tiles instead, and no scrub found it.
+- **Cause.** The merge read its pages back unchecked, and only then computed the digest.
+- **Fix.** The merge's temporary files are checksummed, and so is that of a node's recovered chunk, which it sealed with new page checksums.
+  For chunks that are already stored, a scrub verifies the inner checksums, a query reports a page that fails them, and a copy of a counts chunk verifies its source.
+- **Cost.** A scrub reads sparse and counts chunks twice, and a query checksums their pages twice.
 
-## The report
+**Regression tests.**
 
-Its causes come from reading the code.
-
-- **Kind:** other promise. **Promises:** COR1, COR4, OPS2. **Script:** `sparse_build_stores_flipped_bit.py`.
-- **Trigger:** one flipped bit in one read of the target's temporary file while it merges a sparse chunk. The script lowers `build_memory_bytes`; a full-size batch spills by default.
-- **What happens:** the stored chunk differs from a correct build in that byte, with valid page checksums and digest. After queries, `admin scrub` reports 0 corrupt chunks and `wait` exits with 0.
-  Answers stay right, since the sparse page's own CRC fails and the query reads the tiles, but no query reports it.
-- **Count:** 2 of 2; control 0.
-- **Cause:** `SparseBuild` in `src/node/sparse_build_service.cc` uses `spill_store_.get_storage()` without `make_checksummed_storage`, unlike `send_part`. `SparseSectionWriter::drain_pages` reads the pages back unchecked and only then computes the digest.
-- **Same mistake:** a counts chunk's replica copies the damage. `RecoveredChunkCache::load_ranges` in `src/node/reconstruction_service.cc` seals unchecked bytes of a temporary file with new page checksums (not run).
-- **Right:** checksum the temporary files, or verify the merged chunk; and report a sparse page whose CRC fails.
-
-**Test,** which runs `tests/reproducers/storage/sparse_build_stores_flipped_bit.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/fault/test_degraded_disks.py::test_sparse_build_stores_no_wrong_bit_of_a_temporary_file`
+- `ChunkScrubberTest.WrongSparsePageUnderAValidDigestIsFound`

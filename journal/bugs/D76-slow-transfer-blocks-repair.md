@@ -1,23 +1,16 @@
-# D76: slow transfer blocks repair
+# D76: a slow transfer blocks the repairs of its stripe
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the part `storage`.
-- **Symptom.** A transfer from a slow disk delays every repair of its stripe.
-- **Fix.** None has been tried yet.
+- **Symptom.** A chunk was being built from a disk that read 300 kB/s. The repair of another chunk of that stripe began only after it, 73 s later.
+- **Cause.** A stripe has one job at a time, only sparse jobs were preempted, a job published its chunks together, and a build always read the counterpart.
+- **Fix.** `JobPreemptor` cancels a job of over 10 s that reads from a slow disk, or that delays a repair or an erasure which has become due since its start. The next job has all that work, and decodes parity in place of the slow disks.
+  A job records its finished chunks every 2 s. In one run each on a loaded machine, the repair took 16 s instead of 64 s; the slow disk also stalled in both.
+- **Cost.** A cancelled transfer is repeated. A repair still waits up to 10 s for its stripe's job, and for the whole of a running erasure, which is not cancelled.
+- **Rejected.** Avoiding slow disks from the first attempt: a decode reads k chunks, which does not pay for a short transfer.
 
-## The report
+**Regression tests.**
 
-Its causes come from reading the code.
-
-- **Kind:** other promise. **Promises:** AVL10 ("at once"), AVL11. **Script:** `slow_transfer_blocks_repair.py`.
-- **Trigger:** one disk reads 300 kB/s without a stall, and a position-major chunk (20 MB) is being built from it. Another machine loses a sample-major chunk of that stripe, whose counterpart is on a healthy disk.
-- **What happens:** the repair starts only when the slow transfer has ended: after 73 s, against 2 to 4 s in the control. A full-size tile at that rate takes 14 minutes, and the only limit is `kTransferTimeout`, 1 h.
-- **Count:** 2 of 2. An earlier form of the script, without the reads that let the node measure its disk, took 20 s; control 0.
-- **Cause:** `RepairScheduler::plan_stripe` drops a stripe that has a running job, whatever its margin; only sparse jobs are preempted. `JobPlanner::find_source` and `ChunkRecovery::choose_sources` ignore slow disks, although parity could replace them.
-- **Same mistake:** the running job may be a first transposition, a drain or rebalancing, and the delayed work a repair at margin 1 or 0, a commit's repair or an erasure. `JobExecution::run_steps` also publishes a job's finished chunks only with its slowest one.
-- **Right:** preempt or join a running job for a due repair, and avoid slow sources.
-
-**Test,** which runs `tests/reproducers/storage/slow_transfer_blocks_repair.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `RepairScheduler.LongJobYieldsOnceToALaterRepairAndToASlowSource`
+- `ChunkRecoveryTest.ParityReplacesACounterpartOnANodeThatIsAvoided`

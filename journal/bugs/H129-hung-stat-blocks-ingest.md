@@ -1,20 +1,13 @@
-# H129: hung stat blocks ingest
+# H129: a hung `stat` blocks an ingest
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the part `known`.
-- **Symptom.** One machine whose `stat` hangs blocks an ingest.
-- **Fix.** None has been tried yet.
+- **Symptom.** `stat` and `statvfs` hung on 1 of 10 machines. An ingest had not ended after 90 s, although `status` listed the machine as down.
+- **Cause.** The disk watchdog did not time those calls, so the node kept a write open.
+- **Fix.** A node times each `stat`, `fstat` and `statvfs` of its data directory as a kind of its own, and also the deletion of an unfinished file. The script's ingest then took 12 s.
+- **Rejected.** Counting them as lookups: the completed `open` calls would delay the stall to 40 s.
 
-## The report
+**Regression tests.**
 
-Its causes come from reading the code.
-
-- **Script, entry:** `hung_stat_blocks_ingest.py`; H104
-- **Trigger and result:** `stat` and `statvfs` hang on 1 of 10 machines. An ingest prints nothing and has not ended after 90 s, although `status` lists the machine as down. Beside a paused machine it takes 14 s. With only `statvfs` hung on an empty store, it succeeded
-- **Runs:** 3 of 3
-- **Cause; right behavior:** The disk watchdog does not time these calls (`get_available_bytes`, `check_path`), so a write stays open; inferred. Time them too
-
-**Test,** which runs `tests/reproducers/known/hung_stat_blocks_ingest.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/fault/test_degraded_disks.py::test_ingest_continues_beside_a_machine_whose_stat_hangs`

@@ -1,26 +1,15 @@
-# H130: slow read errors block wait
+# H130: slow read errors block `wait`
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the part `storage`.
-- **Symptom.** One disk whose reads fail slowly blocks `wait`, `drain`, `check-stop` and `list-damage`.
-- **Fix.** None has been tried yet.
+- **Symptom.** Each read of one disk failed after 7 s. Its chunks were rebuilt, but `wait`, `drain`, `check-stop`, `list-damage` and `scrub` did not return.
+- **Cause.** An inventory request probed one chunk after another until a read succeeded. Each poll so reached its timeout, and each refresh waited for it.
+- **Fix.** After two failures in a row that have taken 2 s, the probe continues in the background, and the node refuses inventories and scrubs at once until it ends.
+  A refresh no longer waits for a node that counts as down and whose last poll has reached its timeout.
+- **Cost.** Two slow bad sectors in the first pages of consecutive chunks make the node count as down until the next chunk has been read.
+- **Rejected.** Ending the probe after a time: the unread chunks of a dead disk would count in the margin.
 
-## The report
+**Regression tests.**
 
-Its causes come from reading the code.
-
-- **Kind:** hang. **Promises:** OPS2, OPS4, OPS5, AVL7. **Script:** `slow_read_errors_block_wait.py`.
-- **Trigger:** each read of one disk fails with EIO after 7 s, the usual error recovery limit of a server's disk. That is below the 10 s of a stall. Default settings.
-- **What happens:** the node counts as down and its chunks are rebuilt, but `wait` exits with 1 at its timeout, with every count at 0. `check-stop` and `list-damage` fail after 60 s with
-  `a node has yet to answer or to count as down`. In one further run, `admin drain` of that machine and `admin scrub` had not returned after 110 s, and `backup create` waited 60 s and skipped its check for lost chunks.
-  Scans and ingests work. By the code it lasts 7 s for each chunk of the disk (6 hours for 3,000), or until the node is stopped.
-- **Count:** 3 of 3; control (EIO at once) 0.
-- **Cause:** `get_inventory` calls `ChunkScrubber::probe_chunks` (`src/storage/chunk_scrubber.cc`), which reads one chunk after another until one succeeds, without a time limit. So each poll ends only by its 20 s timeout, with keepalives.
-  `InventoryPoller::poll_nodes` skips an unreachable node only if it lacks heartbeats or is silent, so no refresh ends within the 2 s of `Reconciler::wait_for_refresh`, and `get_status` never sets `is_settled`.
-- **Same mistake:** all callers of `list_lost_slots`, such as `restore --damaged-only`. `Disk::run_transfer` does not time failed transfers, so this disk does not count as slow either.
-- **Right:** bound the probe, and let no refresh wait for a node that counts as down.
-
-**Test,** which runs `tests/reproducers/storage/slow_read_errors_block_wait.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/fault/test_degraded_disks.py::test_wait_returns_beside_a_disk_whose_reads_fail_slowly`

@@ -1,24 +1,14 @@
-# H132: read only node does not start
+# H132: a node does not start on a read-only disk
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the part `storage`.
-- **Symptom.** A node does not start on a disk that became read-only during a write.
-- **Fix.** None has been tried yet.
+- **Symptom.** A disk became read-only during a write. Its node then exited at each start with `cannot unlink ....partial`.
+- **Cause.** The start returned the errors of its cleanup: of an unfinished file, an orphaned marker or a former generation, and of the `fsync` of the directory and of the tombstone log.
+- **Fix.** The node starts, serves its chunks, and reports that its disk refuses deletions. Its inventory lists the unfinished file, and a former generation is deleted once the disk is writable.
+  A failed `fsync` of the directory still ends the start if the disk accepts changes.
+- **Cost.** None.
 
-## The report
+**Regression tests.**
 
-Its causes come from reading the code.
-
-- **Kind:** outage of one node. **Promise:** AVL9. **Script:** `read_only_node_does_not_start.py`.
-- **Trigger:** the disk becomes read-only while a chunk is written, which is when ext4 remounts it. The node is restarted later.
-- **What happens:** it exits with `cannot unlink ....partial: Read-only file system`, at every start, so none of its intact chunks is served, and the documented drain cannot read them.
-- **Count:** 3 of 3; control (read-only without a running write) 0.
-- **Cause:** `ChunkStore::load_inventory` in `src/storage/chunk_store.cc` returns the error of `remove_file` for an unfinished file.
-- **Same mistake:** an orphaned health marker there; the former generation in `load_chunk_file`, which also fails each `scan_directory` of a running node; `sync_directory` in `open_store` and
-  `sync_to_disk` in `TombstoneLog::load_log`, since an aborted ext4 fails `fsync` (not run).
-- **Right:** start, serve, and list the file as an unfinished upload that cannot be deleted.
-
-**Test,** which runs `tests/reproducers/storage/read_only_node_does_not_start.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/fault/test_degraded_disks.py::test_node_starts_on_a_read_only_disk_with_leftover_files`

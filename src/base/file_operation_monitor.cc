@@ -15,8 +15,8 @@ namespace {
 /// An fsync also waits for the dirty pages of other files.
 constexpr int kSyncTimeoutFactor = 3;
 constexpr int kMaxTimeoutFactor = 4;
-constexpr std::array kKindNames = {"lookup", "directory_change", "read", "write",
-                                   "fsync",  "append",           "probe"};
+constexpr std::array kKindNames = {"lookup", "stat",  "directory_change", "read",
+                                   "write",  "fsync", "append",           "probe"};
 
 /// Null in a client, which may fork while one of its threads would hold the monitor's mutex.
 std::atomic<FileOperationMonitor*> process_monitor = nullptr;

@@ -16,6 +16,8 @@ namespace fidelis {
 /// kernel's caches answer lookups without the disk.
 enum class FileOperationKind : uint8_t {
   kLookup,
+  /// `stat` and its relatives.
+  kStatus,
   kDirectoryChange,
   kRead,
   kWrite,

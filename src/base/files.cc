@@ -97,6 +97,7 @@ Status File::close_file() {
 }
 
 Result<uint64_t> File::get_size() const {
+  const FileOperationScope operation(FileOperationKind::kStatus, path_);
   struct stat attributes{};
   if (fstat(descriptor_, &attributes) != 0) return make_errno_error("stat", path_);
   return static_cast<uint64_t>(attributes.st_size);

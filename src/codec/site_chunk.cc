@@ -263,6 +263,16 @@ uint64_t SiteChunkReader::measure_page(uint32_t page_index,
   return size_bytes;
 }
 
+Status SiteChunkReader::verify_range(ByteRange range, const ChunkFragments& fragments) const {
+  for (size_t index = std::ranges::lower_bound(offsets_, range.offset) - offsets_.begin();
+       index + 1 < offsets_.size() && offsets_[index + 1] <= range.get_end(); ++index) {
+    const ByteRange column{offsets_[index], offsets_[index + 1] - offsets_[index]};
+    const uint8_t* const bytes = column.size == 0 ? nullptr : fragments.find_range(column);
+    if (bytes != nullptr) FIDELIS_TRY(verify_part({bytes, column.size}, column.offset));
+  }
+  return {};
+}
+
 Result<StoredPage> SiteChunkReader::open_page(uint32_t page_index, const SiteProjection& projection,
                                               const ChunkFragments& fragments) const {
   FIDELIS_CHECK(page_index < pages_.size());

@@ -53,6 +53,9 @@ class SiteChunkReader {
   /// With its checksum. Empty for a key column that the page does not use.
   ByteRange get_column_range(uint32_t page_index, size_t column_index) const;
 
+  /// Checks the checksums of the columns that lie within `range` and one of `fragments`.
+  /// Errors: kCorruption.
+  Status verify_range(ByteRange range, const ChunkFragments& fragments) const;
   /// Verifies the columns of `projection`, which must lie in `fragments` and are not copied.
   Result<StoredPage> open_page(uint32_t page_index, const SiteProjection& projection,
                                const ChunkFragments& fragments) const;

@@ -50,6 +50,10 @@ class TileReader {
   /// Errors: kInvalidArgument for an index out of range.
   virtual Result<std::vector<ByteRange>> plan_ranges(const TileSelection& selection) const = 0;
 
+  /// Checks the checksums of the records that lie within `range` and one of `fragments`. Only a
+  /// sample-major chunk has them. Errors: kCorruption.
+  virtual Status verify_range(ByteRange range, const ChunkFragments& fragments) const = 0;
+
   /// Writes the cell of site_indexes[i] and sample_indexes[j] to site `first_output_site + i` and
   /// sample `first_output_sample + j` of `output`, and touches no other byte, so tiles may decode
   /// into one block concurrently. `output` has allocated rows, with one column per element of

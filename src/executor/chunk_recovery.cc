@@ -24,11 +24,10 @@ class ChunkRecovery {
       : rpc_client_(rpc_client), nodes_(nodes), stripe_(stripe), options_(options) {}
 
   Result<RecoveredChunk> recover_chunk(uint32_t slot_index, bool is_secondary) {
-    std::optional<EncodedChunk> chunk = load_from_slot(slot_index, is_secondary);
-    if (!chunk) {
-      chunk = decode_primary(slot_index);
-      if (chunk && is_secondary) chunk = convert_to_counterpart(slot_index, *chunk, true);
-    }
+    std::optional<EncodedChunk> chunk;
+    if (prefers_parity(slot_index)) chunk = decode_chunk(slot_index, is_secondary);
+    if (!chunk) chunk = load_from_slot(slot_index, is_secondary);
+    if (!chunk) chunk = decode_chunk(slot_index, is_secondary);
     const MutexLock lock(mutex_);
     if (!chunk) return describe_failure(make_chunk_key(stripe_, slot_index, is_secondary));
     return RecoveredChunk{chunk->bytes,
@@ -109,10 +108,31 @@ class ChunkRecovery {
     return convert_to_counterpart(slot_index, *counterpart, is_secondary);
   }
 
-  bool is_on_live_node(uint32_t slot_index) const {
-    const auto node = std::ranges::find(nodes_, get_slot(slot_index).primary().node_id(),
-                                        &proto::NodeEndpoint::node_id);
+  bool is_on_live_node(uint32_t slot_index, bool is_secondary = false) const {
+    const auto node =
+        std::ranges::find(nodes_, get_chunk(stripe_, slot_index, is_secondary).node_id(),
+                          &proto::NodeEndpoint::node_id);
     return node != nodes_.end() && node->is_live();
+  }
+
+  /// Whether no chunk of the slot is on a live node, but the sources of a decode are. The
+  /// maintenance leader lists a slow node as not live.
+  bool prefers_parity(uint32_t slot_index) const {
+    const auto is_available = [&](uint32_t slot) {
+      return is_readable(slot, false) && is_on_live_node(slot);
+    };
+    if (is_available(slot_index) ||
+        (has_usable_counterpart(slot_index, false) && is_on_live_node(slot_index, true))) {
+      return false;
+    }
+    const bool has_stored_chunk = is_readable(slot_index, false) || is_readable(slot_index, true);
+    return has_stored_chunk && std::ranges::count_if(choose_sources(slot_index, 0), is_available) ==
+                                   get_data_slot_count(stripe_);
+  }
+
+  std::optional<EncodedChunk> decode_chunk(uint32_t slot_index, bool is_secondary) {
+    const std::optional<EncodedChunk> primary = decode_primary(slot_index);
+    return primary && is_secondary ? convert_to_counterpart(slot_index, *primary, true) : primary;
   }
 
   /// Returns up to k usable slots, the cheapest first. Bit i of `excluded_parity_mask` excludes

@@ -98,6 +98,12 @@ void RangeFetcher::update_nodes(const NodeEndpoints& endpoints) {
   disk_speeds_ = DiskSpeeds(loads);
 }
 
+void RangeFetcher::report_corruption(const ChunkLocation& location) {
+  const auto found = nodes_.find(location.node_id);
+  if (found == nodes_.end()) return;
+  transport_.report_corruption(found->second.endpoint.address(), location.chunk, location.access);
+}
+
 std::string RangeFetcher::get_machine(uint32_t node_id) const {
   const auto found = nodes_.find(node_id);
   return found != nodes_.end() ? found->second.endpoint.machine() : "";

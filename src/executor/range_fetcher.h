@@ -48,6 +48,9 @@ class RangeFetcher {
   /// Whether `node_id` is known and no failure of it is suspected.
   bool is_node_healthy(uint32_t node_id);
 
+  /// Asks the node of `location` to verify the chunk, or its stripe if that node decodes it.
+  void report_corruption(const ChunkLocation& location);
+
   /// Returns "" for an unknown node.
   std::string get_machine(uint32_t node_id) const;
 

@@ -116,6 +116,8 @@ void SourceRead::fail_read(const Error& error) {
   parity_read_.reset();
   ++restart_count_;
   reservation_.reset();
+  // The fetcher has reported the error of a decoder node.
+  if (!is_served_by_node()) report_wrong_parity(error);
   if (error.code == ErrorCode::kConflict && grant_.signed_grant && !has_requested_grant_) {
     const auto refused_grant = grant_.signed_grant;
     load_grant();
@@ -234,7 +236,10 @@ void SourceRead::open_index(Result<ChunkFragments> fragments) {
   if (!fragments) return fail_read(fragments.get_error());
   auto index = OpenedIndex::open_index(location_.kind == ChunkKind::kSite, *fragments,
                                        chunk_.index_size_bytes());
-  if (!index) return callback_(index.get_error());
+  if (!index) {
+    report_wrong_parity(index.get_error());
+    return callback_(index.get_error());
+  }
   data_.index = index.take_value();
   context_.resources.indexes.insert_value(data_.digest, data_.index, data_.index.get_memory_size());
   fetch_planned_ranges();
@@ -266,13 +271,36 @@ void SourceRead::fetch_planned_ranges() {
   if (runs_task_on_pages()) {
     reservation_ = context_.task_input_budget.reserve_bytes(sum_range_sizes(*ranges));
   }
+  if (data_.source == Source::kParity) decoded_ranges_ = *ranges;
   fetch_ranges(ranges.take_value(), &SourceRead::finish_read,
                {order_.output_fraction, latest_read.lock(), order_.amplification, plan_.trim});
   if (range_read_) latest_read = range_read_;
 }
 
+Status SourceRead::verify_decoded_ranges(const ChunkFragments& fragments) const {
+  for (const ByteRange range : decoded_ranges_) {
+    FIDELIS_TRY(data_.index.site ? data_.index.site->verify_range(range, fragments)
+                                 : data_.index.tile->verify_range(range, fragments));
+  }
+  return {};
+}
+
+void SourceRead::report_wrong_parity(const Error& error) {
+  if (data_.source != Source::kParity || error.code != ErrorCode::kCorruption) return;
+  for (const uint32_t node_id : rank_decoder_nodes(record_->stripe, location_.chunk.slot_index)) {
+    if (!context_.fetcher.is_node_healthy(node_id)) continue;
+    ChunkLocation location = location_;
+    location.node_id = node_id;
+    return context_.fetcher.report_corruption(location);
+  }
+}
+
 void SourceRead::finish_read(Result<ChunkFragments> fragments) {
   if (!fragments) return fail_read(fragments.get_error());
+  if (const Status status = verify_decoded_ranges(*fragments); !status) {
+    report_wrong_parity(status.get_error());
+    return callback_(status.get_error());
+  }
   if (runs_task_on_pages()) {
     range_read_.reset();
     return context_.loop->offload_task(

@@ -130,6 +130,10 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   void open_index(Result<ChunkFragments> fragments);
   void fetch_planned_ranges();
   Result<std::vector<ByteRange>> plan_ranges() const;
+  /// Decoded bytes have no page checksums, and their later reader cannot take another source.
+  Status verify_decoded_ranges(const ChunkFragments& fragments) const;
+  /// Has the stripe scrubbed if `error` may be due to wrong parity.
+  void report_wrong_parity(const Error& error);
   void finish_read(Result<ChunkFragments> fragments);
   void finish_task(Result<TaskResult> result);
   bool runs_task_on_pages() const {
@@ -159,6 +163,8 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   size_t decline_count_ = 0;
   Backoff backoff_;
   Buffer recovered_chunk_;
+  /// The planned ranges of Source::kParity.
+  std::vector<ByteRange> decoded_ranges_;
   SlotData data_;
   /// Of FetchContext::task_input_budget.
   ByteBudget::Reservation reservation_;

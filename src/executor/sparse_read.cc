@@ -46,12 +46,12 @@ std::shared_ptr<SparseRead> SparseRead::read_index(FetchContext& context, const 
   const ByteRange range{0, content.index_size_bytes};
   LruCache<Digest, Buffer>& cache = context.resources.sparse_indexes;
   if (const std::optional<Buffer> index = cache.find_value(content.digest)) {
-    return read_ranges(context, batch, chunk, {},
+    return read_ranges(context, batch, chunk, nullptr, {},
                        [index = *index, callback = std::move(callback)](
                            const Result<ChunkFragments>&) { callback(index); });
   }
   return read_ranges(
-      context, batch, chunk, {range},
+      context, batch, chunk, nullptr, {range},
       [&cache, content, range, callback = std::move(callback)](Result<ChunkFragments> fragments) {
         if (!fragments) return callback(fragments.get_error());
         const Buffer index = Buffer::copy_from({fragments->find_range(range), range.size});
@@ -62,6 +62,7 @@ std::shared_ptr<SparseRead> SparseRead::read_index(FetchContext& context, const 
 
 std::shared_ptr<SparseRead> SparseRead::read_ranges(FetchContext& context, const ScanBatch& batch,
                                                     const proto::LocatedSparseSlot& chunk,
+                                                    std::shared_ptr<const SparseIndex> index,
                                                     std::vector<ByteRange> ranges,
                                                     FragmentsCallback callback,
                                                     double output_fraction) {
@@ -69,6 +70,7 @@ std::shared_ptr<SparseRead> SparseRead::read_ranges(FetchContext& context, const
   const uint64_t size_bytes = chunk.slot().primary().size_bytes();
   auto read = std::make_shared<SparseRead>(context, batch, chunk, std::move(ranges),
                                            std::move(callback), output_fraction);
+  read->index_ = std::move(index);
   if (end == 0) {
     read->post_result(ChunkFragments());
   } else if (end > size_bytes) {
@@ -137,9 +139,20 @@ void SparseRead::send_read() {
                                             {.output_fraction = output_fraction_});
 }
 
+Status SparseRead::verify_pages(const ChunkFragments& fragments) const {
+  if (!index_) return {};
+  for (const ByteRange range : ranges_) FIDELIS_TRY(verify_sparse_range(*index_, range, fragments));
+  return {};
+}
+
 void SparseRead::finish_attempt(Result<ChunkFragments> fragments) {
   range_read_.reset();
-  if (fragments) return finish_read(std::move(fragments));
+  if (fragments) {
+    const Status status = verify_pages(*fragments);
+    if (status) return finish_read(std::move(fragments));
+    context_.fetcher.report_corruption(location_);
+    return read_next_copy(status.get_error());
+  }
   if (!fragments.has_code(ErrorCode::kConflict)) return read_next_copy(fragments.get_error());
   if (!location_.access.grant || location_.access.is_grant_renewed) {
     return read_next_copy({ErrorCode::kUnavailable, fragments.get_error().message});

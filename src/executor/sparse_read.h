@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "codec/sparse/sparse_index.h"
 #include "executor/fetch_context.h"
 
 namespace fidelis {
@@ -32,10 +33,11 @@ class SparseRead : public TimedRead, public std::enable_shared_from_this<SparseR
   static std::shared_ptr<SparseRead> read_index(FetchContext& context, const ScanBatch& batch,
                                                 const proto::LocatedSparseSlot& chunk,
                                                 std::function<void(Result<Buffer>)> callback);
-  /// Gives each of the sorted, disjoint `ranges` inside one fragment. `output_fraction` is as in
-  /// ReadOrder.
+  /// Gives each of the sorted, disjoint `ranges` inside one fragment. With `index`, a copy whose
+  /// pages fail their checksums is reported. `output_fraction` is as in ReadOrder.
   static std::shared_ptr<SparseRead> read_ranges(FetchContext& context, const ScanBatch& batch,
                                                  const proto::LocatedSparseSlot& chunk,
+                                                 std::shared_ptr<const SparseIndex> index,
                                                  std::vector<ByteRange> ranges,
                                                  FragmentsCallback callback,
                                                  double output_fraction = 0);
@@ -50,6 +52,7 @@ class SparseRead : public TimedRead, public std::enable_shared_from_this<SparseR
   void read_next_copy(const Error& last_error);
   void send_read();
   void finish_attempt(Result<ChunkFragments> fragments);
+  Status verify_pages(const ChunkFragments& fragments) const;
   void apply_renewal(const Status& status);
   std::shared_ptr<const std::string> find_grant() const;
   /// Of the next copy, or else of the tiles.
@@ -61,6 +64,7 @@ class SparseRead : public TimedRead, public std::enable_shared_from_this<SparseR
   const ScanBatch& batch_;
   const proto::SparseSlot& slot_;
   const std::vector<ByteRange> ranges_;
+  std::shared_ptr<const SparseIndex> index_;
   const double output_fraction_;
   /// Empty once it has run.
   FragmentsCallback callback_;

@@ -161,7 +161,7 @@ class TaskExecutor::State {
     const auto index = FIDELIS_TRY(SparseIndex::open_index(index_bytes));
     std::vector<ByteRange> ranges = FIDELIS_TRY(pending->plan_ranges(*index));
     reads[&*pending] = SparseRead::read_ranges(
-        fetch, *pending->batch, *pending->chunk, std::move(ranges),
+        fetch, *pending->batch, *pending->chunk, index, std::move(ranges),
         [this, &fetch, &reads, pending, index](Result<ChunkFragments> fragments) {
           // A reply may have shown that a withdrawal affects the snapshot.
           if (!fetch.get_status()) return;

@@ -17,6 +17,8 @@ constexpr unsigned kExtraStripeThreadCount = 4;
 /// How long a placement may look for other nodes before the failed ones are tried again.
 constexpr Duration kExclusionTimeout = 2s;
 constexpr Duration kMachineExclusionDuration = 60s;
+/// A write that fails after this time excludes its machine, whose other disks may fail as slowly.
+constexpr Duration kSlowFailureDuration = 500ms;
 
 }  // namespace
 
@@ -114,14 +116,15 @@ std::vector<uint32_t> StripeWriter::list_excluded_nodes(const PreparedStripe& st
   return node_ids;
 }
 
-void StripeWriter::exclude_node(PreparedStripe& stripe, uint32_t node_id, const Error& error) {
+void StripeWriter::exclude_node(PreparedStripe& stripe, uint32_t node_id, const Error& error,
+                                Duration write_duration) {
   const NodeEndpoints& nodes = stripe.placement.nodes();
   const proto::NodeEndpoint& failed =
       *std::ranges::find(nodes, node_id, &proto::NodeEndpoint::node_id);
   stripe.failed_node_ids.push_back(node_id);
   stripe.failed_machines.insert(failed.machine());
-  // Other errors, such as a full disk, concern one node and take no time.
-  if (!error.is_retryable()) return;
+  // Other errors, such as a full disk, concern one node, and trying the next one takes no time.
+  if (!error.is_retryable() && write_duration < kSlowFailureDuration) return;
   const MutexLock lock(exclusion_mutex_);
   std::set<std::string_view> failed_rack_machines;
   for (const proto::NodeEndpoint& node : nodes) {
@@ -170,8 +173,10 @@ Status StripeWriter::write_stripe(PreparedStripe& stripe) {
     const std::optional<Error> write_error = FIDELIS_TRY(write_missing_chunks(stripe));
     if (!write_error) return {};
     const uint32_t stripe_index = stripe.placement.stripe().stripe_index();
-    // The time that it takes to detect each of the tolerated faults does not count.
-    if (failed_machine_count < std::min<size_t>(stripe.failed_machines.size(), kParitySlotCount)) {
+    // The time that it takes to detect each of the tolerated faults does not count. The failure of
+    // a rack shows at its fourth machine.
+    if (failed_machine_count <
+        std::min<size_t>(stripe.failed_machines.size(), kParitySlotCount + 1)) {
       deadline = Clock::now() + attempt_.get_retry_timeout();
     }
     if (Clock::now() > deadline) {
@@ -186,11 +191,14 @@ Result<std::optional<Error>> StripeWriter::write_missing_chunks(PreparedStripe& 
   proto::Stripe& record = *stripe.placement.mutable_stripe();
   const ByteBudget::Reservation window_slot = write_window_.wait_for_bytes(1);
   std::vector<Status> outcomes(get_slot_count(record));
+  std::vector<Duration> durations(outcomes.size());
   std::atomic<uint32_t> next_slot_index = 0;
   FIDELIS_TRY(transfer_pool_.run_parallel(concurrent_chunk_count_, [&](size_t) -> Status {
     for (uint32_t index = next_slot_index++; index < outcomes.size(); index = next_slot_index++) {
       if (stripe.durable_node_ids[index] == get_chunk(record, index, false).node_id()) continue;
+      const TimePoint start_time = Clock::now();
       outcomes[index] = FIDELIS_TRY(write_slot(stripe, index));
+      durations[index] = Clock::now() - start_time;
       FIDELIS_TRY(attempt_.check_active());
     }
     return {};
@@ -200,7 +208,7 @@ Result<std::optional<Error>> StripeWriter::write_missing_chunks(PreparedStripe& 
     const uint32_t node_id = get_chunk(record, slot_index, false).node_id();
     stripe.durable_node_ids[slot_index] = outcomes[slot_index] ? node_id : 0;
     if (outcomes[slot_index]) continue;
-    exclude_node(stripe, node_id, outcomes[slot_index].get_error());
+    exclude_node(stripe, node_id, outcomes[slot_index].get_error(), durations[slot_index]);
     get_mutable_chunk(record, slot_index, false).set_node_id(0);
     write_error = outcomes[slot_index].get_error().add_context(fmt::format("node_id={}", node_id));
   }

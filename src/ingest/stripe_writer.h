@@ -52,7 +52,8 @@ class StripeWriter {
   Status submit_stripe(PendingStripe chunks);
   Result<proto::Stripe> store_stripe(const PendingStripe& chunks);
   std::vector<uint32_t> list_excluded_nodes(const PreparedStripe& stripe);
-  void exclude_node(PreparedStripe& stripe, uint32_t node_id, const Error& error);
+  void exclude_node(PreparedStripe& stripe, uint32_t node_id, const Error& error,
+                    Duration write_duration);
   Status place_stripe(PreparedStripe& stripe);
   Status write_stripe(PreparedStripe& stripe);
   /// In these two, the outer error ends the ingest; the inner one is that of a node.

@@ -50,7 +50,8 @@ void InventoryPoller::poll_nodes(std::span<const NodeStatus> nodes, int64_t revi
                                  Clock::now() - node.inactivity_duration <
                                      *inventory->unreachable_since + kMaxHeartbeatDelay;
     // Each poll of a node that only sends heartbeats would outlast the wait for a refresh.
-    if (inventory->unreachable_since && (!node.is_live || is_poll_unanswered)) {
+    if (inventory->unreachable_since &&
+        (!node.is_live || is_poll_unanswered || (state.is_polling && state.has_timed_out))) {
       state.completed_refresh = requested_refresh_;
     } else if (!state.is_polling && is_poll_due(node, state)) {
       start_poll(node, state, revision, erasure_revision);
@@ -171,6 +172,7 @@ void InventoryPoller::start_poll(const NodeStatus& node, NodeState& state, int64
               response.has_code(ErrorCode::kBusy) ? std::optional(Clock::now()) : std::nullopt;
           polled.has_disk_error = !response && !response.has_code(ErrorCode::kUnavailable) &&
                                   !response.has_code(ErrorCode::kTimeout);
+          polled.has_timed_out = response.has_code(ErrorCode::kTimeout);
           polled.completed_refresh = std::max(polled.completed_refresh, refresh);
           apply_inventory(node_id, response, revision);
         });

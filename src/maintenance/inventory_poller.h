@@ -85,6 +85,8 @@ class InventoryPoller {
     std::optional<TimePoint> disk_stall_time;
     /// The latest poll has failed with an error of the node's disk.
     bool has_disk_error = false;
+    /// The latest poll has reached its timeout.
+    bool has_timed_out = false;
     bool is_poll_requested = false;
     bool has_short_timeout = false;
     bool is_polling = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <list>
 
 #include "base/failpoint.h"
 #include "base/log.h"
@@ -17,6 +18,7 @@ namespace {
 /// A dead or paused node fails a call much sooner; this only ends a transfer that is stuck.
 constexpr Duration kTransferTimeout = 1h;
 constexpr Duration kDiscardTimeout = 2s;
+constexpr Duration kPublicationInterval = 2s;
 
 class JobExecution {
  public:
@@ -33,9 +35,13 @@ class JobExecution {
         write_budget_(write_budget),
         job_(job),
         stripe_(make_started_record(job)),
-        revision_(job.revision) {}
+        revision_(job.revision),
+        builds_(rpc_client_) {}
 
   JobReport run_job() {
+    const auto cancel_builds = [this] { builds_.cancel_calls(); };
+    const std::stop_callback on_term_end(calls_.get_stop_token(), cancel_builds);
+    const std::stop_callback on_preemption(job_.stop_source.get_token(), cancel_builds);
     const Status status = run_steps();
     if (!status) {
       log_failure("cannot update the stripe record", status.get_error());
@@ -56,7 +62,7 @@ class JobExecution {
       if (job_.transfers[0].reason == TransferReason::kErasure) {
         erase_stripe();
       } else if (job_.dependent_transfers.empty()) {
-        build_chunks();
+        FIDELIS_TRY(build_chunks());
       } else {
         move_chunk_group();
       }
@@ -103,18 +109,29 @@ class JobExecution {
     request.set_slot_index(transfer.position.slot_index);
     request.set_is_secondary(transfer.position.is_secondary);
     request.set_is_demanded(transfer.is_demanded);
-    return submit_node_call<proto::BuildChunkResponse>(transfer.target_node_id, request);
+    for (proto::NodeEndpoint& node : *request.mutable_nodes())
+      node.set_is_live(!job_.avoided_node_ids.contains(node.node_id()));
+    return builds_.submit_call<proto::BuildChunkResponse>(
+        find_registered_address(*snapshot_, transfer.target_node_id), request, kTransferTimeout);
   }
 
-  void build_chunks() {
+  /// A transfer that has finished is recorded without waiting long for the others.
+  Status build_chunks() {
     const proto::Stripe source_stripe = make_readable_stripe();
-    const std::vector<Transfer> transfers = exclude_overwriting_transfers(job_.transfers);
-    std::vector<std::future<Result<proto::BuildChunkResponse>>> responses;
-    responses.reserve(transfers.size());
-    for (const Transfer& transfer : transfers) {
-      responses.push_back(submit_build(source_stripe, transfer));
+    std::list<std::pair<Transfer, std::future<Result<proto::BuildChunkResponse>>>> pending_builds;
+    for (const Transfer& transfer : exclude_overwriting_transfers(job_.transfers))
+      pending_builds.emplace_back(transfer, submit_build(source_stripe, transfer));
+    while (true) {
+      const size_t published_count = report_.published_transfers.size();
+      const TimePoint deadline = Clock::now() + kPublicationInterval;
+      pending_builds.remove_if([&](auto& build) {
+        if (build.second.wait_until(deadline) != std::future_status::ready) return false;
+        finish_transfer(build.first, build.second.get());
+        return true;
+      });
+      if (pending_builds.empty()) return {};
+      if (report_.published_transfers.size() > published_count) FIDELIS_TRY(commit_record());
     }
-    publish_transfers(transfers, responses);
   }
 
   /// Builds one chunk at a time. Returns nothing after the first failure.
@@ -124,7 +141,7 @@ class JobExecution {
     for (const Transfer& transfer : transfers) {
       auto response = submit_build(source_stripe, transfer).get();
       if (!response) {
-        add_failed_transfer(transfer, response.get_error());
+        finish_transfer(transfer, std::move(response));
         return std::nullopt;
       }
       built_transfers.push_back({transfer, response.take_value()});
@@ -149,15 +166,11 @@ class JobExecution {
   void build_sparse_chunks() {
     const Batch* batch = snapshot_->find_batch(stripe_.attempt_id());
     if (batch == nullptr || !batch->is_committed()) return;
-    CallGroup calls(rpc_client_);
-    const auto cancel_calls = [&] { calls.cancel_calls(); };
-    const std::stop_callback on_term_end(calls_.get_stop_token(), cancel_calls);
-    const std::stop_callback on_preemption(job_.stop_source.get_token(), cancel_calls);
     std::vector<std::future<Result<proto::BuildChunkResponse>>> responses;
     for (const Transfer& transfer : job_.transfers) {
       const auto submit_request = [&](auto request) {
         request.set_node_id(transfer.target_node_id);
-        responses.push_back(calls.submit_call<proto::BuildChunkResponse>(
+        responses.push_back(builds_.submit_call<proto::BuildChunkResponse>(
             find_registered_address(*snapshot_, transfer.target_node_id), request,
             kTransferTimeout));
       };
@@ -180,20 +193,13 @@ class JobExecution {
       request.set_generation(stripe_.generation());
       submit_request(std::move(request));
     }
-    publish_transfers(job_.transfers, responses);
+    for (size_t index = 0; index < responses.size(); ++index)
+      finish_transfer(job_.transfers[index], responses[index].get());
   }
 
-  void publish_transfers(std::span<const Transfer> transfers,
-                         std::span<std::future<Result<proto::BuildChunkResponse>>> responses) {
-    for (size_t index = 0; index < responses.size(); ++index) {
-      const Transfer& transfer = transfers[index];
-      auto response = responses[index].get();
-      if (!response) {
-        if (!job_.stop_source.stop_requested()) add_failed_transfer(transfer, response.get_error());
-        continue;
-      }
-      publish_built_transfer({transfer, response.take_value()});
-    }
+  void finish_transfer(const Transfer& transfer, Result<proto::BuildChunkResponse> response) {
+    if (response) return publish_built_transfer({transfer, response.take_value()});
+    if (!job_.stop_source.stop_requested()) add_failed_transfer(transfer, response.get_error());
   }
 
   /// Returns `candidates`, and fails those whose target has another part writer's copy.
@@ -392,6 +398,7 @@ class JobExecution {
   proto::Stripe stripe_;
   int64_t revision_;
   JobReport report_;
+  CallGroup builds_;
 };
 
 }  // namespace

@@ -15,6 +15,9 @@ constexpr Duration kRetryTimeout = 120s;
 constexpr Duration kRetryInterval = 250ms;
 /// A step reads at most 4 nodes at a time, so a pass keeps at most 80 disks busy.
 constexpr unsigned kMaxConcurrentStepCount = 20;
+/// Limits the reads that reports of one stripe cause.
+constexpr Duration kMinVerificationInterval = 10min;
+constexpr Duration kMisdecodeRetryInterval = 10s;
 /// The clock is stored this many times per period.
 constexpr int kClockStepCount = 16;
 
@@ -45,7 +48,8 @@ Scrubber::Scrubber(const CoordinatorContext& context, LeaderTerm term, Reconcile
       reconciler_(reconciler),
       interval_(interval),
       calls_(context.session.get_rpc_client()),
-      task_(kCheckInterval, [this] { run_due_pass(); }) {}
+      task_(kCheckInterval, [this] { run_due_pass(); }),
+      misdecode_task_(kCheckInterval, [this] { verify_misdecoded_stripes(); }) {}
 
 proto::ScrubClusterResponse Scrubber::scrub_cluster(uint64_t request_id) {
   const MutexLock lock(mutex_);
@@ -221,22 +225,61 @@ Status Scrubber::try_scrub_node(const proto::NodeRecord& node) {
 }
 
 void Scrubber::verify_stripe(StripeId stripe_id) {
-  if (retry_step({ErrorCode::kBusy}, [&] { return try_verify_stripe(stripe_id); })) return;
+  std::optional<size_t> corrupt_count;
+  const Status status = retry_step({ErrorCode::kBusy}, [&]() -> Status {
+    corrupt_count = FIDELIS_TRY(try_verify_stripe(stripe_id));
+    return {};
+  });
   const MutexLock lock(mutex_);
-  status_.set_skipped_stripe_count(status_.skipped_stripe_count() + 1);
+  if (!status) status_.set_skipped_stripe_count(status_.skipped_stripe_count() + 1);
+  if (!corrupt_count) return;
+  status_.set_stripe_count(status_.stripe_count() + 1);
+  status_.set_corrupt_chunk_count(status_.corrupt_chunk_count() + *corrupt_count);
 }
 
-Status Scrubber::try_verify_stripe(StripeId stripe_id) {
+void Scrubber::verify_misdecoded_stripes() {
+  std::erase_if(next_verification_times_,
+                [now = Clock::now()](const auto& entry) { return entry.second <= now; });
+  std::set<uint32_t> live_node_ids;
+  for (const proto::HeartbeatRequest& node : context_.registry.list_live_nodes()) {
+    live_node_ids.insert(node.node_id());
+    for (const proto::ChunkId& chunk_id : node.misdecoded_chunk_ids()) {
+      const StripeId stripe_id{chunk_id.attempt_id(), chunk_id.stripe_index()};
+      if (!next_verification_times_.contains(stripe_id)) misdecoded_stripe_ids_.insert(stripe_id);
+    }
+  }
+  const SnapshotPointer snapshot = context_.catalog.get_snapshot();
+  if (parse_maintenance_settings(*snapshot).is_paused()) return;
+  const auto is_live = [&](const proto::Slot& slot) {
+    return live_node_ids.contains(slot.primary().node_id());
+  };
+  std::erase_if(misdecoded_stripe_ids_, [&](StripeId stripe_id) {
+    const Batch* batch = snapshot->find_batch(stripe_id.attempt_id);
+    const StoredStripe* stored = batch ? batch->find_stripe(stripe_id.stripe_index) : nullptr;
+    if (stored == nullptr) return true;
+    // A verification needs every primary, so it follows their return or repair.
+    if (const proto::Stripe stripe = stored->parse_stripe();
+        !std::ranges::all_of(stripe.slots(), is_live)) {
+      return false;
+    }
+    const bool is_verified = try_verify_stripe(stripe_id).is_ok();
+    next_verification_times_[stripe_id] =
+        Clock::now() + (is_verified ? kMinVerificationInterval : kMisdecodeRetryInterval);
+    return true;
+  });
+}
+
+Result<std::optional<size_t>> Scrubber::try_verify_stripe(StripeId stripe_id) {
   const SnapshotPointer snapshot = context_.catalog.get_snapshot();
   const Batch* batch = snapshot->find_batch(stripe_id.attempt_id);
   const StoredStripe* stored =
       batch != nullptr ? batch->find_stripe(stripe_id.stripe_index) : nullptr;
-  if (stored == nullptr) return {};
+  if (stored == nullptr) return std::optional<size_t>();
   proto::VerifyStripeRequest request;
   *request.mutable_stripe() = stored->parse_stripe();
   request.set_traffic_class(proto::TRAFFIC_CLASS_MAINTENANCE);
   const proto::Stripe& stripe = request.stripe();
-  if (!validate_stripe(stripe)) return {};
+  if (!validate_stripe(stripe)) return std::optional<size_t>();
   add_stripe_endpoints(*snapshot, stripe, *request.mutable_nodes());
   const proto::NodeRecord* verifier =
       snapshot->find_node(stripe.slots().rbegin()->primary().node_id());
@@ -246,11 +289,7 @@ Status Scrubber::try_verify_stripe(StripeId stripe_id) {
                                                     request, kVerifyTimeout)
           .get();
   if (!response) return response.get_error();
-  const size_t corrupt_count = record_mismatches(stripe, stored->mod_revision, *response);
-  const MutexLock lock(mutex_);
-  status_.set_stripe_count(status_.stripe_count() + 1);
-  status_.set_corrupt_chunk_count(status_.corrupt_chunk_count() + corrupt_count);
-  return {};
+  return std::optional(record_mismatches(stripe, stored->mod_revision, *response));
 }
 
 size_t Scrubber::record_mismatches(proto::Stripe stripe, int64_t revision,

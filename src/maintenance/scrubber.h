@@ -11,7 +11,8 @@ namespace fidelis {
 
 /// Runs scrub passes, periodically and on request. A pass has every node verify its files, then
 /// checks each stripe's parity against its data; the reconciler repairs what it finds. A node that
-/// a pass has skipped verifies its files when it returns.
+/// a pass has skipped verifies its files when it returns. A stripe whose decode a reader has found
+/// wrong is checked outside the passes.
 /// Thread-safe. The destructor cancels the running pass.
 class Scrubber {
  public:
@@ -37,7 +38,9 @@ class Scrubber {
   void scrub_node(const proto::NodeRecord& node);
   void verify_stripe(StripeId stripe_id);
   Status try_scrub_node(const proto::NodeRecord& node);
-  Status try_verify_stripe(StripeId stripe_id);
+  /// Returns the result of record_mismatches(), or nothing for a stripe without a valid record.
+  Result<std::optional<size_t>> try_verify_stripe(StripeId stripe_id);
+  void verify_misdecoded_stripes();
   /// Returns how many were not known to be corrupt.
   size_t record_mismatches(proto::Stripe stripe, int64_t revision,
                            const proto::VerifyStripeResponse& response);
@@ -63,8 +66,14 @@ class Scrubber {
   size_t step_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
   size_t completed_step_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
 
+  /// Only `misdecode_task_` uses these. The first have not been checked yet, and the second are not
+  /// checked again before that time.
+  std::set<StripeId> misdecoded_stripe_ids_;
+  std::map<StripeId, TimePoint> next_verification_times_;
+
   CallGroup calls_;
   PeriodicTask task_;
+  PeriodicTask misdecode_task_;
 };
 
 }  // namespace fidelis

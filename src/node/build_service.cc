@@ -2,6 +2,7 @@
 
 #include "base/failpoint.h"
 #include "base/mutex.h"
+#include "codec/sparse/sparse_index.h"
 #include "codec/spill_store.h"
 #include "executor/chunk_recovery.h"
 #include "model/sparse_slot.h"
@@ -25,12 +26,17 @@ Result<RecoveredChunk> load_chunk(const NodeContext& context,
   const bool is_lost = get_chunk(*slot, request.is_secondary()).node_id() == 0;
   const bool reads_secondary = request.is_secondary() != is_lost;
   const proto::Chunk& source = get_chunk(*slot, reads_secondary);
-  return RecoveredChunk{
+  const ByteSource payload =
       FIDELIS_TRY(read_chunk(context.rpc_client, request.nodes(), request.stripe(),
-                             request.slot_index(), reads_secondary, options)),
-      get_content(source),
-      source.size_bytes(),
-      {source.node_id()}};
+                             request.slot_index(), reads_secondary, options));
+  // Otherwise the two copies of a wrong chunk could repair each other without end.
+  if (const Status status = verify_sparse_chunk(payload); status.has_code(ErrorCode::kCorruption)) {
+    report_corruption(context.rpc_client,
+                      FIDELIS_TRY(find_node_address(request.nodes(), source.node_id())),
+                      make_chunk_key(request.stripe(), request.slot_index(), reads_secondary), {});
+    return status.get_error();
+  }
+  return RecoveredChunk{payload, get_content(source), source.size_bytes(), {source.node_id()}};
 }
 
 /// Whether `stored`, from a trailer, describes the chunk of `request` as a new file's trailer

@@ -8,6 +8,7 @@
 #include "node/field_usage.h"
 #include "operators/info_recount.h"
 #include "query/exec/node_counter.h"
+#include "storage/directory_listing.h"
 
 namespace fidelis {
 namespace {
@@ -43,8 +44,7 @@ class StripeErasure {
     for (const auto& [slot_index, payload] : new_primaries_) {
       const uint32_t node_id = get_chunk(stripe_, slot_index, false).node_id();
       if (node_id == 0) continue;
-      if (std::error_code ignored;
-          options_.stop_token.stop_requested() || !exists(marker_file->get_path(), ignored)) {
+      if (options_.stop_token.stop_requested() || !read_file_status(marker_file->get_path())) {
         return make_error(ErrorCode::kCancelled, "the erasure was cancelled or superseded");
       }
       const std::string address = FIDELIS_TRY(find_node_address(request_.nodes(), node_id));

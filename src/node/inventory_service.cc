@@ -52,7 +52,7 @@ Result<proto::GetInventoryResponse> get_inventory(const NodeContext& context,
                                                   const proto::GetInventoryRequest& request,
                                                   const ServerCall&) {
   // The inventory is in RAM, but its chunks count only while the disk answers.
-  context.disk_probe.wait_for_response();
+  if (context.scrubber.check_reads()) context.disk_probe.wait_for_response();
   FIDELIS_TRY(check_node_identity(context, request.node_id()));
   context.reconstruction.apply_erasure(request.erasure_revision());
   if (request.has_is_drained()) context.store.set_drained(request.is_drained());
@@ -122,9 +122,11 @@ Result<proto::ScrubNodeResponse> scrub_node(const NodeContext& context,
                                             const proto::ScrubNodeRequest& request,
                                             const ServerCall& call) {
   FIDELIS_TRY(check_node_identity(context, request.node_id()));
+  FIDELIS_TRY(context.scrubber.check_reads());
   FIDELIS_TRY(context.records.remove_corrupt_records());
   proto::ScrubNodeResponse response;
   for (const StoredChunkPointer& chunk : context.store.list_chunks()) {
+    FIDELIS_TRY(context.scrubber.check_reads());
     const bool is_intact =
         FIDELIS_TRY(context.scrubber.verify_chunk(*chunk, call.get_stop_token()));
     response.set_chunk_count(response.chunk_count() + 1);

@@ -1,6 +1,7 @@
 #include "node/read_service.h"
 
 #include "base/log.h"
+#include "model/sparse_slot.h"
 #include "model/trimmed_run.h"
 #include "node/connection_quota.h"
 #include "node/reconstruction_service.h"
@@ -223,18 +224,23 @@ void verify_suspect_chunk(const NodeContext& context, const ChunkKey& key) {
 }
 
 Status handle_corruption_report(const NodeContext& context, const PeerIdentity& peer,
-                                const proto::ReportCorruptionRequest& request) {
+                                const proto::ReportCorruptionRequest& request,
+                                MisdecodeLog& misdecodes) {
   FIDELIS_TRY(context.grants.authorize_report(peer, request));
   const ChunkKey key = make_chunk_key(request.chunk_id());
   log_info("user={} serial_number={} requests the verification of {}", peer.name,
            peer.serial_number, format_chunk_key(key));
   verify_suspect_chunk(context, key);
+  // A node serves a primary that it does not store by decoding it.
+  if (!key.is_secondary && !is_sparse_slot_index(key.slot_index) && !context.store.find_chunk(key))
+    misdecodes.record_chunk(key, Clock::now());
   return {};
 }
 
 }  // namespace
 
-void add_read_methods(const NodeContext& context, DegradedReadLog& degraded_reads) {
+void add_read_methods(const NodeContext& context, DegradedReadLog& degraded_reads,
+                      MisdecodeLog& misdecodes) {
   const auto quota = std::make_shared<ConnectionQuota>(kMaxPendingBytesPerConnection);
   context.server.add_async_method<proto::ReadChunksRequest>(
       Access::kAnyRole, [context, quota, &degraded_reads](const auto& request, const auto& call) {
@@ -244,8 +250,9 @@ void add_read_methods(const NodeContext& context, DegradedReadLog& degraded_read
         record_degraded_reads(context.store, request, degraded_reads);
       });
   context.server.add_async_method<proto::ReportCorruptionRequest>(
-      Access::kAnyRole, [context](const auto& request, const auto& call) {
-        const Status status = handle_corruption_report(context, call->get_peer(), request);
+      Access::kAnyRole, [context, &misdecodes](const auto& request, const auto& call) {
+        const Status status =
+            handle_corruption_report(context, call->get_peer(), request, misdecodes);
         status ? call->send_response(proto::Empty()) : call->send_error(status.get_error());
       });
 }

@@ -1,13 +1,15 @@
 #pragma once
 
 #include "node/degraded_read_log.h"
+#include "node/misdecode_log.h"
 #include "node/node_context.h"
 #include "proto/chunk_access.pb.h"
 
 namespace fidelis {
 
 /// Registers ReadChunksRequest and ReportCorruptionRequest, for every role. A user needs a grant.
-void add_read_methods(const NodeContext& context, DegradedReadLog& degraded_reads);
+void add_read_methods(const NodeContext& context, DegradedReadLog& degraded_reads,
+                      MisdecodeLog& misdecodes);
 
 /// Returns the total time between the arrival and the answer of scan-class reads.
 double get_scan_request_seconds();

@@ -2,6 +2,7 @@
 
 #include "base/allocation_failure.h"
 #include "base/metrics.h"
+#include "codec/checksummed_storage.h"
 #include "codec/spill_store.h"
 #include "executor/decoder_choice.h"
 #include "model/disk_speed.h"
@@ -65,7 +66,13 @@ class RecoveredChunkCache {
     const ByteSource& payload = (*chunk_)->payload;
     ChunkFragments fragments;
     for (const ByteRange& range : clip_ranges(ranges, payload.get_size())) {
-      fragments.add_fragment(range.offset, FIDELIS_TRY(payload.load_range(range)));
+      Result<Buffer> bytes = payload.load_range(range);
+      if (!bytes) {
+        // The temporary file has failed, so the next read recovers the chunk again.
+        chunk_.reset();
+        return Error{ErrorCode::kUnavailable, bytes.get_error().message};
+      }
+      fragments.add_fragment(range.offset, bytes.take_value());
     }
     return fragments;
   }
@@ -303,9 +310,10 @@ class ReconstructionService::Decoder {
           ParityRead::start_read(context_, record, key.slot_index, std::move(ranges), callback);
       return;
     }
-    auto recover = make_recovery_task(
-        context_, *record, key.slot_index,
-        {.stop_token = stop_source_.get_token(), .storage = cache->spill_store.get_storage()});
+    auto recover =
+        make_recovery_task(context_, *record, key.slot_index,
+                           {.stop_token = stop_source_.get_token(),
+                            .storage = make_checksummed_storage(cache->spill_store.get_storage())});
     context_.loop->offload_task(
         recovery_pool_,
         [cache, key, ranges = std::move(ranges), recover = std::move(recover)] {

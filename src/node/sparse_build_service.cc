@@ -20,6 +20,7 @@ constexpr unsigned kPartConcurrency = 4;
 constexpr size_t kMaxMergedPartCount = 20;
 /// A dead or paused node fails a call much sooner.
 constexpr Duration kPartTimeout = 1h;
+constexpr uint64_t kCopyBytes = 1 << 20;
 
 /// Absent if the tiles have no sparse form.
 using OptionalChunk = std::optional<EncodedChunk>;
@@ -51,13 +52,14 @@ Result<ByteSource> read_source_chunk(const NodeContext& context,
   return read_chunk(context.rpc_client, site_group.nodes(), key, chunk, options);
 }
 
-Status send_part(const NodeContext& context, const proto::EncodeSparsePartRequest& request,
-                 ServerCall& call) {
-  SpillStore spill_store(context.store.get_directory(), context.build_memory_bytes);
-  // Unlike a transposition, a part is not compared with the tile's cell digest.
+/// Unlike a transposition, a part is not compared with the tile's cell digest, so `storage` must
+/// verify what it returns.
+Result<OptionalChunk> encode_part(const NodeContext& context,
+                                  const proto::EncodeSparsePartRequest& request,
+                                  const ByteStorage& storage, const std::stop_token& stop_token) {
   const TransferOptions options{.traffic_class = proto::TRAFFIC_CLASS_MAINTENANCE,
-                                .stop_token = call.get_stop_token(),
-                                .storage = make_checksummed_storage(spill_store.get_storage())};
+                                .stop_token = stop_token,
+                                .storage = storage};
   const proto::SparseSiteGroup& group = request.site_group();
   auto site_chunk = read_source_chunk(context, group, group.site_slot(), false, options);
   if (!site_chunk) site_chunk = read_source_chunk(context, group, group.site_slot(), true, options);
@@ -70,9 +72,17 @@ Status send_part(const NodeContext& context, const proto::EncodeSparsePartReques
                               .manifest = group.manifest(),
                               .site_group_index = tile.site_group_index(),
                               .sample_group_index = tile.sample_group_index()};
-  const OptionalChunk part = FIDELIS_TRY(omit_empty_chunk(run_at_background_priority([&] {
+  return omit_empty_chunk(run_at_background_priority([&] {
     return encode_sparse_part(input, get_sections(request.has_only_counts()), options.storage);
-  })));
+  }));
+}
+
+Status send_part(const NodeContext& context, const proto::EncodeSparsePartRequest& request,
+                 ServerCall& call) {
+  SpillStore spill_store(context.store.get_directory(), context.build_memory_bytes);
+  const OptionalChunk part =
+      FIDELIS_TRY(encode_part(context, request, make_checksummed_storage(spill_store.get_storage()),
+                              call.get_stop_token()));
   proto::EncodeSparsePartResponse response;
   Attachment attachment;
   if (part) {
@@ -142,8 +152,7 @@ class SparseBuild {
         inputs.push_back(part->bytes);
       }
       merged = FIDELIS_TRY(omit_empty_chunk(run_at_background_priority([&] {
-        return merge_sparse_chunks(inputs, get_sections(slot_.has_only_counts()),
-                                   spill_store_.get_storage());
+        return merge_sparse_chunks(inputs, get_sections(slot_.has_only_counts()), storage_);
       })));
       if (!merged) break;
     }
@@ -152,22 +161,57 @@ class SparseBuild {
 
   /// Prefers the position-major chunk, whose order is that of the part.
   Result<OptionalChunk> fetch_part(const proto::SourceSlot& tile) {
-    if (has_complete_secondary(tile.slot()) && tile.slot().secondary().node_id() != 0) {
-      auto part = fetch_part(tile, /*is_secondary=*/true);
-      if (part || tile.slot().primary().node_id() == 0) return part;
+    std::vector<proto::EncodeSparsePartRequest> requests;
+    for (const bool is_secondary : {true, false}) {
+      if (get_chunk(tile.slot(), is_secondary).node_id() == 0 ||
+          (is_secondary && !has_complete_secondary(tile.slot()))) {
+        continue;
+      }
+      proto::EncodeSparsePartRequest& request = requests.emplace_back();
+      *request.mutable_site_group() = request_.site_group();
+      *request.mutable_tile() = tile;
+      request.set_is_secondary(is_secondary);
+      request.set_has_only_counts(slot_.has_only_counts());
     }
-    return fetch_part(tile, /*is_secondary=*/false);
+    Result<OptionalChunk> part = Error{ErrorCode::kUnavailable, "a tile has no location"};
+    for (const auto& request : requests) {
+      if (!part) part = fetch_remote_part(request);
+    }
+    // A node that has no space for a temporary file still serves its chunks.
+    for (const auto& request : requests) {
+      if (!part) part = encode_local_part(request);
+    }
+    return part;
   }
 
-  Result<OptionalChunk> fetch_part(const proto::SourceSlot& tile, bool is_secondary) {
-    const uint32_t node_id = get_chunk(tile.slot(), is_secondary).node_id();
+  Result<OptionalChunk> encode_local_part(const proto::EncodeSparsePartRequest& request) {
+    // One tile at a time, in files that are closed before the next.
+    const MutexLock encoder_lock(encoder_mutex_);
+    SpillStore spill_store(context_.store.get_directory(), context_.build_memory_bytes);
+    OptionalChunk part = FIDELIS_TRY(
+        encode_part(context_, request, make_checksummed_storage(spill_store.get_storage()),
+                    call_.get_stop_token()));
+    if (!part) return part;
+    const auto copy_part = [&](const ByteSink& write) -> Status {
+      const uint64_t size_bytes = part->bytes.get_size();
+      for (uint64_t offset = 0; offset < size_bytes; offset += kCopyBytes) {
+        const ByteRange range{offset, std::min(kCopyBytes, size_bytes - offset)};
+        FIDELIS_TRY(write(FIDELIS_TRY(part->bytes.load_range(range)).get_span()));
+      }
+      return {};
+    };
+    part->bytes = FIDELIS_TRY(storage_(part->bytes.get_size(), copy_part));
+    const proto::Chunk& source = get_chunk(request.tile().slot(), request.is_secondary());
+    const MutexLock lock(mutex_);
+    bytes_read_ += source.size_bytes();
+    source_node_ids_.insert(source.node_id());
+    return part;
+  }
+
+  Result<OptionalChunk> fetch_remote_part(proto::EncodeSparsePartRequest request) {
+    const uint32_t node_id = get_chunk(request.tile().slot(), request.is_secondary()).node_id();
     const std::string address =
         FIDELIS_TRY(find_node_address(request_.site_group().nodes(), node_id));
-    proto::EncodeSparsePartRequest request;
-    *request.mutable_site_group() = request_.site_group();
-    *request.mutable_tile() = tile;
-    request.set_is_secondary(is_secondary);
-    request.set_has_only_counts(slot_.has_only_counts());
     const auto call_node = [&]() -> Result<Reply<proto::EncodeSparsePartResponse>> {
       const CallOptions options{.timeout = kPartTimeout, .stop_token = call_.get_stop_token()};
       auto reply = context_.rpc_client
@@ -194,8 +238,7 @@ class SparseBuild {
       return make_error(ErrorCode::kCorruption, "digest mismatch of a sparse part from node_id={}",
                         node_id);
     };
-    EncodedChunk part{FIDELIS_TRY(spill_store_.get_storage()(content.size_bytes, write_part)),
-                      content};
+    EncodedChunk part{FIDELIS_TRY(storage_(content.size_bytes, write_part)), content};
     const MutexLock lock(mutex_);
     bytes_read_ += content.size_bytes;
     source_node_ids_.insert(node_id);
@@ -207,6 +250,9 @@ class SparseBuild {
   const proto::SparseSlot& slot_;
   const ServerCall& call_;
   SpillStore spill_store_;
+  /// The digest of a merged chunk is computed from what this returns.
+  const ByteStorage storage_ = make_checksummed_storage(spill_store_.get_storage());
+  Mutex encoder_mutex_;
   Mutex mutex_;
   uint64_t bytes_read_ FIDELIS_GUARDED_BY(mutex_) = 0;
   std::set<uint32_t> source_node_ids_ FIDELIS_GUARDED_BY(mutex_);

@@ -45,6 +45,7 @@ void publish_gauges(const proto::HeartbeatRequest& heartbeat, const ChunkStoreSu
   };
   set_gauge("fidelis_node_disk_available_bytes", "Free space beyond the reserve.",
             heartbeat.available_bytes());
+  const FileOperationScope operation(FileOperationKind::kStatus, data_directory);
   std::error_code error;
   const std::filesystem::space_info disk = std::filesystem::space(data_directory, error);
   if (!error)
@@ -145,7 +146,7 @@ Status StorageNode::start_components() {
                             incarnation_id_,  config_.build_memory_bytes,
                             config_.rack};
   write_service_ = std::make_unique<WriteService>(context);
-  add_read_methods(context, degraded_reads_);
+  add_read_methods(context, degraded_reads_, misdecodes_);
   add_build_methods(context);
   add_sparse_build_methods(context, sparse_part_pool_);
   task_service_ = std::make_unique<TaskService>(context, degraded_reads_);
@@ -203,6 +204,7 @@ Result<proto::HeartbeatRequest> StorageNode::make_heartbeat() {
   heartbeat.set_certificate_expiry_unix_seconds(read_certificate_expiry());
   heartbeat.set_is_writable(store_->is_writable());
   *heartbeat.mutable_degraded_chunks() = degraded_reads_.make_report(Clock::now());
+  *heartbeat.mutable_misdecoded_chunk_ids() = misdecodes_.make_report(Clock::now());
   *heartbeat.mutable_load() = measure_load(*load_meter_, *store_);
   publish_gauges(heartbeat, summary, config_.data_directory);
   return heartbeat;

@@ -2,6 +2,7 @@
 
 #include "node/degraded_read_log.h"
 #include "node/heartbeat_sender.h"
+#include "node/misdecode_log.h"
 #include "node/node_config.h"
 #include "node/reconstruction_service.h"
 #include "node/relay_service.h"
@@ -38,6 +39,7 @@ class StorageNode {
   const uint64_t incarnation_id_;
   RecordStore records_;
   DegradedReadLog degraded_reads_{[this] { heartbeat_sender_->trigger_heartbeat(); }};
+  MisdecodeLog misdecodes_;
   GrantVerifier grants_{[this] { access_->request_refresh(); },
                         [this] { return access_->check_server_lease(); }};
   IndexCache indexes_{config_.store.reader.cache_size_bytes / 4};

@@ -12,6 +12,7 @@
 #include "base/text.h"
 #include "model/format_version.h"
 #include "model/sparse_slot.h"
+#include "storage/directory_listing.h"
 
 namespace fidelis {
 namespace {
@@ -128,7 +129,7 @@ Result<std::unique_ptr<ChunkFileWriter>> ChunkFileWriter::create_writer(
       new ChunkFileWriter(disk, std::move(path), std::move(file), key, std::move(flow)));
 }
 
-ChunkFileWriter::~ChunkFileWriter() { unlink(path_.c_str()); }
+ChunkFileWriter::~ChunkFileWriter() { static_cast<void>(remove_file(path_)); }
 
 Status ChunkFileWriter::append_pages(ByteSpan pages) {
   if ((page_count_ + pages.size() / kPageBytes) * kPagePayloadBytes > kMaxChunkBytes) {

@@ -8,6 +8,9 @@
 
 #include "base/file_operation_monitor.h"
 #include "base/log.h"
+#include "codec/sparse/sparse_index.h"
+#include "model/sparse_slot.h"
+#include "storage/directory_listing.h"
 
 namespace fidelis {
 namespace {
@@ -16,6 +19,7 @@ namespace {
 constexpr uint32_t kMaxVerificationCheckCount = 64;
 constexpr Duration kSlowProbeDuration = 500ms;
 constexpr Duration kMaxProbeInterval = 20s;
+constexpr Duration kMaxFailingProbeDuration = 2s;
 
 /// Bypasses the scheduler, whose queue may be longer than the timeout of an inventory request.
 Status read_first_page(const StoredChunk& chunk) {
@@ -27,13 +31,41 @@ Status read_first_page(const StoredChunk& chunk) {
   return make_errno_error("read", chunk.path);
 }
 
+/// An earlier release could store a sparse page that a temporary file had changed, under a valid
+/// digest. Returns false for such a chunk.
+Result<bool> check_sparse_pages(Disk& disk, const File& file, const ChunkKey& key,
+                                uint64_t size_bytes) {
+  Status read_status;
+  const auto read_payload = [&](ByteRange range) -> Result<Buffer> {
+    const PageRange pages = get_page_range(range);
+    const ByteRange page_payload = pages.get_payload_range();
+    Buffer payload = Buffer::allocate(page_payload.size);
+    FIDELIS_TRY(extract_payload(key, pages.first_page,
+                                FIDELIS_TRY(disk.read_pages(file, pages, {})).get_span(),
+                                payload.get_span()));
+    return payload.get_slice(range.offset - page_payload.offset, range.size);
+  };
+  const Status status = verify_sparse_chunk({size_bytes, [&](ByteRange range) {
+                                               Result<Buffer> bytes = read_payload(range);
+                                               if (!bytes) read_status = bytes.get_error();
+                                               return bytes;
+                                             }});
+  FIDELIS_TRY(read_status);
+  return !status.has_code(ErrorCode::kCorruption);
+}
+
 /// Returns whether the payload has the digest that the trailer records.
 Result<bool> compare_file_digest(Disk& disk, const StoredChunk& chunk,
                                  const std::stop_token& stop_token) {
   const File file = FIDELIS_TRY(open_direct_file(chunk.path, O_RDONLY));
   const auto descriptor = FIDELIS_TRY(read_chunk_descriptor(disk, file, chunk.key));
-  return FIDELIS_TRY(compute_chunk_file_digest(disk, file, descriptor, stop_token)) ==
-         Digest::parse_bytes(get_described_chunk(descriptor).digest());
+  const proto::Chunk& record = get_described_chunk(descriptor);
+  if (FIDELIS_TRY(compute_chunk_file_digest(disk, file, descriptor, stop_token)) !=
+      Digest::parse_bytes(record.digest())) {
+    return false;
+  }
+  if (!is_sparse_slot_index(chunk.key.slot_index)) return true;
+  return check_sparse_pages(disk, file, chunk.key, record.size_bytes());
 }
 
 }  // namespace
@@ -113,15 +145,21 @@ void ChunkScrubber::enqueue_verification(const StoredChunkPointer& chunk) {
   });
 }
 
+Status ChunkScrubber::check_reads() const {
+  if (!has_slow_failures_) return {};
+  return make_error(ErrorCode::kIoError, "the reads of data_directory={} fail slowly",
+                    store_.get_directory().string());
+}
+
 Status ChunkScrubber::refresh_inventory() {
+  FIDELIS_TRY(check_reads());
   for (const StoredChunkPointer& chunk : FIDELIS_TRY(store_.scan_directory())) {
-    if (access(chunk->path.c_str(), F_OK) == 0) continue;
-    FIDELIS_TRY(
-        record_failure(*chunk, make_errno_error("access", chunk->path), ChunkHealth::kDamaged));
+    if (const auto file_status = read_file_status(chunk->path); !file_status)
+      FIDELIS_TRY(record_failure(*chunk, file_status.get_error(), ChunkHealth::kDamaged));
   }
   const TimePoint start_time = Clock::now();
   if (start_time < next_probe_time_.load()) return {};
-  FIDELIS_TRY(probe_chunks());
+  FIDELIS_TRY(probe_chunks(/*is_background=*/false));
   // A slow disk must not delay every inventory, since a fresh status waits only briefly for them.
   if (const Duration duration = Clock::now() - start_time; duration > kSlowProbeDuration) {
     next_probe_time_ = Clock::now() + std::min(2 * duration, kMaxProbeInterval);
@@ -129,12 +167,27 @@ Status ChunkScrubber::refresh_inventory() {
   return {};
 }
 
-Status ChunkScrubber::probe_chunks() {
+Status ChunkScrubber::probe_chunks(bool is_background) {
+  const TimePoint start_time = Clock::now();
+  size_t failure_count = 0;
   for (const StoredChunkPointer& chunk : store_.list_chunks()) {
+    if (stop_source_.stop_requested()) break;
     if (chunk->health != ChunkHealth::kIntact) continue;
     const Status status = read_first_page(*chunk);
     if (status) break;
     FIDELIS_TRY(record_failure(*chunk, status.get_error(), ChunkHealth::kDamaged));
+    // One bad sector says nothing about the other chunks, and neither does a deleted file.
+    if (is_background || !status.has_code(ErrorCode::kIoError) || ++failure_count < 2 ||
+        Clock::now() - start_time < kMaxFailingProbeDuration) {
+      continue;
+    }
+    if (!has_slow_failures_.exchange(true)) {
+      probe_pool_.submit_task([this] {
+        static_cast<void>(probe_chunks(/*is_background=*/true));
+        has_slow_failures_ = false;
+      });
+    }
+    return check_reads();
   }
   return {};
 }
@@ -159,8 +212,7 @@ Status ChunkScrubber::check_files() {
 }
 
 Status ChunkScrubber::check_file(StoredChunk& chunk) {
-  struct stat file_status{};
-  if (stat(chunk.path.c_str(), &file_status) != 0) return make_errno_error("stat", chunk.path);
+  const struct stat file_status = FIDELIS_TRY(read_file_status(chunk.path));
   if (file_status.st_ino == chunk.checked_inode &&
       static_cast<uint64_t>(file_status.st_size) == chunk.file_size_bytes) {
     return {};

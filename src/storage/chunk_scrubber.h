@@ -36,11 +36,15 @@ class ChunkScrubber {
   /// Notices deleted and added files now, and a disk that fails its reads. Costs one listing of the
   /// directory and one page. After an error the inventory is no evidence of what the disk holds.
   Status refresh_inventory();
+  /// Errors: kIoError from the second slow failure of a series of probes, until a read succeeds or
+  /// every chunk counts as damaged. It does not wait for the disk.
+  Status check_reads() const;
 
  private:
   void enqueue_verification(const StoredChunkPointer& chunk);
-  /// Reads one page of each chunk until a read succeeds.
-  Status probe_chunks();
+  /// Reads one page of each chunk until a read succeeds. Unless `is_background`, it leaves a series
+  /// of slow failures to `probe_pool_`, and returns the error of check_reads().
+  Status probe_chunks(bool is_background);
   Status check_files();
   Status check_file(StoredChunk& chunk);
   /// Returns whether `chunk` counts as intact: it does when it was deleted meanwhile.
@@ -50,9 +54,11 @@ class ChunkScrubber {
   const std::function<void()> on_damage_;
   std::stop_source stop_source_;
   std::atomic<TimePoint> next_probe_time_{};
+  std::atomic<bool> has_slow_failures_ = false;
   Mutex mutex_;
   std::set<uint64_t> scheduled_file_ids_ FIDELIS_GUARDED_BY(mutex_);
   ThreadPool verification_pool_{1};
+  ThreadPool probe_pool_{1};
   PeriodicTask file_check_task_;
 };
 

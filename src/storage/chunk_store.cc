@@ -37,9 +37,8 @@ constexpr std::array kHealthMarkers = {HealthMarker{ChunkHealth::kWrongContent, 
                                        HealthMarker{ChunkHealth::kDamaged, ".damaged"}};
 
 ChunkHealth read_health_marker(const std::filesystem::path& chunk_path) {
-  std::error_code ignored;
   for (const HealthMarker& marker : kHealthMarkers) {
-    if (exists(marker.make_path(chunk_path), ignored)) return marker.health;
+    if (read_file_status(marker.make_path(chunk_path))) return marker.health;
   }
   return ChunkHealth::kIntact;
 }
@@ -79,7 +78,11 @@ Result<std::unique_ptr<ChunkStore>> ChunkStore::open_store(const std::filesystem
   const MutexLock lock(store->mutation_mutex_);
   FIDELIS_TRY(store->load_inventory());
   // The previous process may have ended between a rename and the directory's fsync.
-  FIDELIS_TRY(sync_directory(directory));
+  if (const Status status = sync_directory(directory); !status) {
+    // No writer was told that such a chunk is durable, and a read-only disk must serve the others.
+    if (!store->probe_deletion().has_code(ErrorCode::kIoError)) return status.get_error();
+    store->record_deletion_failure();
+  }
   return store;
 }
 
@@ -90,7 +93,7 @@ Status ChunkStore::load_inventory() {
                                                        &HealthMarker::extension) != 0 &&
                                     !std::ranges::binary_search(paths, directory_ / path.stem());
     if (is_orphaned_marker || path.extension() == ChunkFileWriter::kExtension) {
-      FIDELIS_TRY(remove_file(path));
+      remove_unused_file(path);
     }
     if (const auto name = parse_chunk_file_name(path.filename()))
       FIDELIS_TRY(load_chunk_file(*name));
@@ -103,9 +106,20 @@ Status ChunkStore::load_chunk_file(const ChunkFileName& name) {
   // A replacement that was interrupted leaves two generations.
   const auto other = find_chunk(name.key);
   if (other && (*other)->generation == name.generation) return {};
-  if (other && (*other)->generation > name.generation) return remove_file(path);
+  if (other && (*other)->generation > name.generation) {
+    remove_unused_file(path);
+    return {};
+  }
   FIDELIS_TRY(add_to_inventory(name, read_health_marker(path), /*is_verified=*/false));
-  return other ? remove_file((*other)->path) : Status();
+  if (other) remove_unused_file((*other)->path);
+  return {};
+}
+
+void ChunkStore::remove_unused_file(const std::filesystem::path& path) {
+  const Status status = remove_file(path);
+  if (status || refuses_deletions_) return;
+  log_warning("{}", status.get_error().message);
+  record_deletion_failure();
 }
 
 Status ChunkStore::check_directory() {
@@ -158,7 +172,10 @@ Result<std::vector<StoredChunkPointer>> ChunkStore::scan_directory() {
     const auto name = parse_chunk_file_name(path.filename());
     if (!name) continue;
     const MutexLock lock(mutation_mutex_);
-    if (const auto chunk = find_chunk(name->key); chunk && (*chunk)->path == path) continue;
+    const auto chunk = find_chunk(name->key);
+    if (chunk && (*chunk)->path == path) continue;
+    // A disk that refuses to delete a former generation may refuse the fsync too.
+    if (chunk && (*chunk)->generation > name->generation && refuses_deletions_) continue;
     FIDELIS_TRY(sync_directory(directory_));
     // The file may have been deleted since the listing.
     if (const Status status = load_chunk_file(*name); !status.has_code(ErrorCode::kNotFound)) {
@@ -198,6 +215,7 @@ ChunkStoreSummary ChunkStore::get_summary() const {
 }
 
 uint64_t ChunkStore::get_available_bytes() const {
+  const FileOperationScope operation(FileOperationKind::kStatus, directory_);
   struct statvfs file_system{};
   if (statvfs(directory_.c_str(), &file_system) != 0) return 0;
   const uint64_t free_bytes = uint64_t{file_system.f_bavail} * file_system.f_frsize;
@@ -341,8 +359,10 @@ Status ChunkStore::add_to_inventory(const ChunkFileName& name, ChunkHealth healt
   chunk->file_id = ++last_file_id_;
   struct stat file_status{};
   chunk->health = chunk->durable_health = health;
-  if (stat(chunk->path.c_str(), &file_status) != 0) {
-    if (is_verified || errno == ENOENT) return make_errno_error("stat", chunk->path);
+  if (const auto result = read_file_status(chunk->path)) {
+    file_status = *result;
+  } else {
+    if (is_verified || result.has_code(ErrorCode::kNotFound)) return result.get_error();
     // One unreadable inode must not keep the node from serving its other chunks.
     chunk->health = ChunkHealth::kDamaged;
   }
@@ -524,8 +544,7 @@ void ChunkStore::set_chunk_health(StoredChunk& chunk, ChunkHealth health) {
 
 bool ChunkStore::forget_missing_chunk(StoredChunk& chunk) {
   const MutexLock lock(mutation_mutex_);
-  std::error_code ignored;
-  if (chunk.is_removed || std::filesystem::exists(chunk.path, ignored)) return false;
+  if (chunk.is_removed || read_file_status(chunk.path)) return false;
   set_inventory_entry(chunk.key, nullptr);
   return true;
 }

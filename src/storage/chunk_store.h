@@ -41,8 +41,8 @@ enum class Overwrite : bool {
 /// get_summary() never wait for the disk.
 class ChunkStore {
  public:
-  /// Loads the inventory from the file names, and removes partial files. `owner` is that of the
-  /// tombstone log.
+  /// Loads the inventory from the file names, and removes partial files if it can. `owner` is that
+  /// of the tombstone log.
   static Result<std::unique_ptr<ChunkStore>> open_store(const std::filesystem::path& directory,
                                                         const ChunkStoreOptions& options,
                                                         std::string_view owner = {});
@@ -132,6 +132,8 @@ class ChunkStore {
   Status probe_write() const;
   Status load_inventory() FIDELIS_REQUIRES(mutation_mutex_);
   Status load_chunk_file(const ChunkFileName& name) FIDELIS_REQUIRES(mutation_mutex_);
+  /// A file that a read-only disk keeps is found again by scan_directory().
+  void remove_unused_file(const std::filesystem::path& path);
   Status write_health_marker(StoredChunk& chunk, ChunkHealth health)
       FIDELIS_REQUIRES(mutation_mutex_);
   Status remove_partial_files(const std::function<bool(const ChunkKey&)>& is_deleted)

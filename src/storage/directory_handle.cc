@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "base/file_operation_monitor.h"
+
 namespace fidelis {
 
 DirectoryHandle::DirectoryHandle(std::filesystem::path path, File file)
@@ -26,6 +28,7 @@ bool DirectoryHandle::is_hidden() const {
 }
 
 bool DirectoryHandle::is_deleted() const {
+  const FileOperationScope operation(FileOperationKind::kStatus, path_);
   struct stat opened{};
   return fstat(file_.get_descriptor(), &opened) == 0 && opened.st_nlink == 0;
 }
@@ -39,6 +42,7 @@ std::filesystem::path DirectoryHandle::get_descriptor_path() const {
 }
 
 bool DirectoryHandle::is_reachable_at(const std::filesystem::path& path) const {
+  const FileOperationScope operation(FileOperationKind::kStatus, path);
   struct stat opened{};
   struct stat current{};
   return fstat(file_.get_descriptor(), &opened) == 0 && stat(path.c_str(), &current) == 0 &&

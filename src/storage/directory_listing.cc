@@ -31,4 +31,11 @@ Status remove_file(const std::filesystem::path& path) {
   return {};
 }
 
+Result<struct stat> read_file_status(const std::filesystem::path& path) {
+  const FileOperationScope operation(FileOperationKind::kStatus, path);
+  struct stat file_status{};
+  if (stat(path.c_str(), &file_status) != 0) return make_errno_error("stat", path);
+  return file_status;
+}
+
 }  // namespace fidelis

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <vector>
 
@@ -12,5 +14,8 @@ Result<std::vector<std::filesystem::path>> list_directory(const std::filesystem:
 
 /// Succeeds when the file is absent. Not durable until the directory is synced.
 Status remove_file(const std::filesystem::path& path);
+
+/// As stat(2), and timed like the other file operations. Errors: kNotFound; kIoError.
+Result<struct stat> read_file_status(const std::filesystem::path& path);
 
 }  // namespace fidelis

@@ -54,7 +54,12 @@ Result<TombstoneLog> TombstoneLog::load_log(std::filesystem::path path, std::str
     return log;
   }
   // The previous process may have ended between its write and its fsync.
-  FIDELIS_TRY(FIDELIS_TRY(File::open_path(log.path_, O_RDONLY)).sync_to_disk());
+  if (const Status status = FIDELIS_TRY(File::open_path(log.path_, O_RDONLY)).sync_to_disk();
+      !status) {
+    // As on a file system that an error has made read-only. The next deletion rewrites the file.
+    log_warning("cannot sync the tombstone log: {}", status.get_error().message);
+    return log;
+  }
   log.durable_size_bytes_ = size_bytes;
   log.unsynced_keys_.clear();
   return log;

@@ -59,15 +59,20 @@ def swap_files(first: Path, second: Path) -> None:
 
 
 def forge_first_page(path: Path) -> None:
-    """Changes the first payload byte and gives the page a valid checksum."""
+    forge_page(path, 0)
+
+
+def forge_page(path: Path, page_index: int) -> None:
+    """Changes the page's first payload byte and gives it a valid checksum."""
     attempt, stripe, slot, role, version, _ = path.stem.split("-")
     identity = (int(attempt, 16), int(stripe), int(slot), role == "secondary", int(version))
-    prefix = struct.pack("<QIIIIQ", *identity, 0)
+    prefix = struct.pack("<QIIIIQ", *identity, page_index)
     with path.open("r+b") as file:
+        file.seek(page_index * PAGE_BYTES)
         payload = bytearray(file.read(PAGE_PAYLOAD_BYTES))
         assert struct.pack("<I", compute_crc32c(prefix + payload)) == file.read(4)
         payload[0] ^= 1
-        file.seek(0)
+        file.seek(page_index * PAGE_BYTES)
         file.write(payload + struct.pack("<I", compute_crc32c(prefix + payload)))
 
 

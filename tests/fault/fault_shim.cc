@@ -6,6 +6,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -48,6 +49,12 @@ struct Control {
   Fault failed_read;
   /// Writes, renames and removals fail with EROFS.
   Fault read_only_disk;
+  /// A read or write that fails does so after this time.
+  Fault failure_delay_milliseconds;
+  /// `stat` and `statvfs` of the machine's chunk directories block.
+  Fault hung_stat;
+  /// The next read of a temporary file that has from 1 MiB to this size returns one wrong bit.
+  Fault corrupt_spill_read_bytes;
 };
 
 struct Machine {
@@ -109,6 +116,27 @@ int fail_with(int error_number) {
   return -1;
 }
 
+int fail_after_delay(int error_number) {
+  usleep(static_cast<useconds_t>(trigger_fault(&Control::failure_delay_milliseconds) * 1000));
+  return fail_with(error_number);
+}
+
+void block_hung_stat(const char* path) {
+  if (machine != nullptr && machine->control->hung_stat.value != 0 &&
+      std::string(path).starts_with(machine->data_prefix + "chunks")) {
+    block_during_fault(&Control::hung_stat);
+  }
+}
+
+bool trigger_spill_corruption(int descriptor, ssize_t size_bytes) {
+  if (machine == nullptr || size_bytes < 1 << 20) return false;
+  Fault& fault = machine->control->corrupt_spill_read_bytes;
+  if (size_bytes > fault.value || !get_descriptor_path(descriptor).ends_with(" (deleted)"))
+    return false;
+  ++fault.hit_count;
+  return fault.value.exchange(0) != 0;
+}
+
 bool trigger_read_failure(int descriptor) {
   return machine != nullptr && machine->control->failed_read.value != 0 &&
          is_machine_path(get_descriptor_path(descriptor)) &&
@@ -153,19 +181,21 @@ ssize_t read(int descriptor, void* bytes, size_t size_bytes) {
 }
 
 ssize_t pread(int descriptor, void* bytes, size_t size_bytes, off_t offset) {
-  if (trigger_read_failure(descriptor)) return fail_with(EIO);
+  if (trigger_read_failure(descriptor)) return fail_after_delay(EIO);
   delay_disk_request();
   if (machine != nullptr && machine->control->hung_read.value != 0 &&
       is_machine_path(get_descriptor_path(descriptor))) {
     block_during_fault(&Control::hung_read);
   }
-  return CALL_NEXT(pread, descriptor, bytes, size_bytes, offset);
+  const ssize_t result = CALL_NEXT(pread, descriptor, bytes, size_bytes, offset);
+  if (trigger_spill_corruption(descriptor, result)) static_cast<char*>(bytes)[result / 2] ^= 1;
+  return result;
 }
 
 ssize_t pwrite(int descriptor, const void* bytes, size_t size_bytes, off_t offset) {
   if (const std::string path = get_descriptor_path(descriptor); is_machine_path(path)) {
     if (trigger_fault(&Control::full_disk) != 0) return fail_with(ENOSPC);
-    if (trigger_fault(&Control::read_only_disk) != 0) return fail_with(EROFS);
+    if (trigger_fault(&Control::read_only_disk) != 0) return fail_after_delay(EROFS);
     delay_disk_request();
     block_during_fault(&Control::hung_write);
     append_journal("write", path, std::to_string(offset));
@@ -205,6 +235,16 @@ int unlink(const char* path) noexcept {
   const int result = CALL_NEXT(unlink, path);
   if (result == 0) append_journal("unlink", path, backup_path);
   return result;
+}
+
+int stat(const char* path, struct stat* result) noexcept {
+  block_hung_stat(path);
+  return fstatat(AT_FDCWD, path, result, 0);
+}
+
+int statvfs(const char* path, struct statvfs* result) noexcept {
+  block_hung_stat(path);
+  return CALL_NEXT(statvfs, path, result);
 }
 
 int clock_gettime(clockid_t clock, timespec* time) noexcept {

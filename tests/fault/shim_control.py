@@ -24,6 +24,9 @@ class Control(ctypes.Structure):
         ("hung_fsync", Fault),
         ("failed_read", Fault),
         ("read_only_disk", Fault),
+        ("failure_delay_milliseconds", Fault),
+        ("hung_stat", Fault),
+        ("corrupt_spill_read_bytes", Fault),
     ]
 
 

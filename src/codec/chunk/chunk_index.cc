@@ -1,5 +1,7 @@
 #include "codec/chunk/chunk_index.h"
 
+#include <numeric>
+
 #include "base/digest.h"
 #include "codec/tile_encoder.h"
 
@@ -237,6 +239,30 @@ Result<ChunkIndex::Record> ChunkIndex::open_record(size_t extent, uint32_t block
       std::min(record_block_count, header_.get_block_count() - (block - index));
   const uint32_t block_stream_count = header_.get_block_stream_count(extent);
   return Record{record, payload, index * block_stream_count, block_count * block_stream_count};
+}
+
+Status ChunkIndex::verify_range(ByteRange range, const ChunkFragments& fragments) const {
+  const uint64_t record_count = get_first_record(header_.get_extent_count());
+  if (!header_.is_sample_major() || record_count == 0) return {};
+  uint64_t record = 0;
+  for (uint64_t end = record_count; record < end;) {
+    const uint64_t middle = std::midpoint(record, end);
+    if (locate_records(middle, 1).offset < range.offset) {
+      record = middle + 1;
+    } else {
+      end = middle;
+    }
+  }
+  if (record == record_count) return {};
+  ByteReader sizes({});
+  for (uint64_t offset = seek_record(record, sizes); record < record_count; ++record) {
+    const ByteRange stored{offset, sizes.read_varint() & kOffsetMask};
+    offset = stored.get_end();
+    if (offset > range.get_end()) break;
+    const uint8_t* const address = stored.size == 0 ? nullptr : fragments.find_range(stored);
+    if (address != nullptr) FIDELIS_TRY(remove_record_checksum(record, {address, stored.size}));
+  }
+  return {};
 }
 
 Result<BitReader> ChunkIndex::Record::open_stream(uint32_t stream_index) const {

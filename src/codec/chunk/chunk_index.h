@@ -53,6 +53,8 @@ class ChunkIndex {
                                 const ChunkFragments& fragments) const;
   /// The first half of open_stream(), for reading several streams with one checksum pass.
   Result<Record> open_record(size_t extent, uint32_t block, const ChunkFragments& fragments) const;
+  /// As TileReader::verify_range().
+  Status verify_range(ByteRange range, const ChunkFragments& fragments) const;
 
  private:
   void number_records();

@@ -19,6 +19,9 @@ class ChunkReader final : public TileReader {
   size_t get_memory_size() const override;
 
   Result<std::vector<ByteRange>> plan_ranges(const TileSelection& selection) const override;
+  Status verify_range(ByteRange range, const ChunkFragments& fragments) const override {
+    return index_.verify_range(range, fragments);
+  }
   Status decode_cells(const TileSelection& selection, const ChunkFragments& fragments,
                       const CellBlock& output, uint32_t first_output_site,
                       uint32_t first_output_sample) const override;

@@ -183,6 +183,41 @@ Result<ByteSpan> open_sparse_page(const SparsePage& page, const ChunkFragments& 
                     page.range.offset, page.range.size);
 }
 
+Status verify_sparse_range(const SparseIndex& index, ByteRange range,
+                           const ChunkFragments& fragments) {
+  const auto get_offset = [](const SparsePage& page) { return page.range.offset; };
+  for (const SparseSection& section : index.get_sections()) {
+    for (const SparseExtent& extent : section.extents) {
+      for (auto page = std::ranges::lower_bound(extent.pages, range.offset, {}, get_offset);
+           page != extent.pages.end() && page->range.get_end() <= range.get_end(); ++page) {
+        FIDELIS_TRY(open_sparse_page(*page, fragments));
+      }
+    }
+  }
+  return {};
+}
+
+Status verify_sparse_chunk(const ByteSource& chunk) {
+  constexpr uint64_t kMinReadBytes = 4 << 20;
+  const auto index = FIDELIS_TRY(SparseIndex::load_index(chunk));
+  ChunkFragments fragments;
+  for (const SparseSection& section : index->get_sections()) {
+    for (const SparseExtent& extent : section.extents) {
+      for (const SparsePage& page : extent.pages) {
+        if (fragments.find_range(page.range) == nullptr) {
+          const uint64_t offset = page.range.offset;
+          const uint64_t end =
+              std::max(page.range.get_end(), std::min(offset + kMinReadBytes, chunk.get_size()));
+          fragments = {};
+          fragments.add_fragment(offset, FIDELIS_TRY(chunk.load_range({offset, end - offset})));
+        }
+        FIDELIS_TRY(open_sparse_page(page, fragments));
+      }
+    }
+  }
+  return {};
+}
+
 Result<SparseSource> SparseSource::open_chunk(ByteSource chunk) {
   std::shared_ptr<const SparseIndex> index = FIDELIS_TRY(SparseIndex::load_index(chunk));
   return SparseSource{std::move(chunk), std::move(index)};

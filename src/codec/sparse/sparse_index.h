@@ -92,6 +92,13 @@ std::vector<ByteRange> plan_sparse_ranges(std::span<const SparsePage> pages);
 /// Errors: kCorruption, also if no fragment contains the page.
 Result<ByteSpan> open_sparse_page(const SparsePage& page, const ChunkFragments& fragments);
 
+/// Verifies the pages that lie within `range`, which one of `fragments` contains.
+/// Errors: kCorruption.
+Status verify_sparse_range(const SparseIndex& index, ByteRange range,
+                           const ChunkFragments& fragments);
+/// Verifies the index and all pages. Errors: kCorruption; kUnsupported; those of `chunk`.
+Status verify_sparse_chunk(const ByteSource& chunk);
+
 /// A whole chunk, whose pages are loaded on demand. Thread-safe.
 struct SparseSource {
   /// Errors: those of SparseIndex::load_index().

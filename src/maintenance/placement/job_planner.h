@@ -32,7 +32,9 @@ struct StripeJob {
   /// With StripeAssessment::omits_absent_primaries: the slots that an erasure or a deletion omits.
   std::set<uint32_t> omitted_slot_indexes;
   ErasureLimit erasure_limit;
-  /// Cancels the transfers of a sparse job.
+  /// Its builds decode parity rather than read these nodes.
+  std::set<uint32_t> avoided_node_ids;
+  /// Cancels the transfers. An erasure has none.
   std::stop_source stop_source = std::stop_source(std::nostopstate);
 
   /// Whether all its transfers are of sparse slots. Otherwise none is.

@@ -99,6 +99,16 @@ std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolic
     plan_demands(moves, kAnyMargin, now, jobs);
   }
   if (!policy.is_paused && !has_incomplete_stripe()) plan_rebalancing(jobs);
+
+  for (StripeJob& job : jobs) {
+    if (job.transfers.empty() || job.is_sparse() ||
+        job.transfers[0].reason == TransferReason::kErasure) {
+      continue;
+    }
+    preemptor_.start_job(job, find_due_work(get_stripe_id(job.stripe), now), slow_disks_, now);
+  }
+  preemptor_.preempt_jobs([&](StripeId stripe_id) { return find_due_work(stripe_id, now); },
+                          slow_disks_, now);
   return jobs;
 }
 
@@ -164,6 +174,7 @@ void RepairScheduler::finish_job(const StripeJob& job, const JobOutcome& outcome
     }
   }
   running_stripe_ids_.erase(stripe_id);
+  preemptor_.finish_job(stripe_id);
   table_.release_load(stripe_id);
   table_.requeue_stripe(stripe_id);
   for (const proto::Tombstone& tombstone : outcome.foreign_copies) {
@@ -479,12 +490,30 @@ TimePoint RepairScheduler::find_repair_time(const proto::Stripe& stripe,
                                             const StripeAssessment& assessment) const {
   if (assessment.needs_erasure()) return TimePoint::min();
   TimePoint time = TimePoint::max();
-  for (const ChunkNeed& need : assessment.needs) {
-    if (need.reason != TransferReason::kRepair && !need.blocks_commit) continue;
-    if (!need.unreachable_since || policy_.skips_grace_period) return TimePoint::min();
-    time = std::min(time, compute_grace_end_time(stripe, assessment, need));
-  }
+  for (const ChunkNeed& need : assessment.needs)
+    time = std::min(time, compute_repair_time(stripe, assessment, need));
   return time;
+}
+
+TimePoint RepairScheduler::compute_repair_time(const proto::Stripe& stripe,
+                                               const StripeAssessment& assessment,
+                                               const ChunkNeed& need) const {
+  if (need.reason != TransferReason::kRepair && !need.blocks_commit) return TimePoint::max();
+  if (!need.unreachable_since || policy_.skips_grace_period) return TimePoint::min();
+  return compute_grace_end_time(stripe, assessment, need);
+}
+
+JobPreemptor::DueWork RepairScheduler::find_due_work(StripeId stripe_id, TimePoint now) const {
+  const StripeRecord* const record = table_.find_record(stripe_id);
+  if (record == nullptr) return {};
+  const proto::Stripe stripe = record->parse_stripe();
+  StripeAssessment assessment = table_.assess_record(stripe, record->revision);
+  if (policy_.is_paused) keep_commit_repairs(assessment);
+  JobPreemptor::DueWork work{.has_erasure = assessment.needs_erasure()};
+  for (const ChunkNeed& need : assessment.needs) {
+    if (compute_repair_time(stripe, assessment, need) <= now) work.repairs.insert(need.position);
+  }
+  return work;
 }
 
 void RepairScheduler::preempt_sparse_job(StripeId stripe_id, TimePoint now) {

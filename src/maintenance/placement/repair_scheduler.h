@@ -1,5 +1,6 @@
 #pragma once
 
+#include "maintenance/placement/job_preemptor.h"
 #include "maintenance/placement/rack_outages.h"
 #include "maintenance/placement/rebalancer.h"
 #include "maintenance/placement/slow_disks.h"
@@ -120,6 +121,10 @@ class RepairScheduler {
   TimePoint find_omission_time(const StripeJob& job) const;
   /// Returns when the stripe's first repair or erasure is due, or else TimePoint::max().
   TimePoint find_repair_time(const proto::Stripe& stripe, const StripeAssessment& assessment) const;
+  /// The same for one need.
+  TimePoint compute_repair_time(const proto::Stripe& stripe, const StripeAssessment& assessment,
+                                const ChunkNeed& need) const;
+  JobPreemptor::DueWork find_due_work(StripeId stripe_id, TimePoint now) const;
   /// Cancels the stripe's running job if it is preemptible, and a repair or an erasure is due.
   void preempt_sparse_job(StripeId stripe_id, TimePoint now);
   /// Returns whether it has started a job. Otherwise it may lower `retry_time`, or set
@@ -163,6 +168,7 @@ class RepairScheduler {
   SparseScheduler sparse_scheduler_{table_, limiter_, exclusions_, slow_disks_};
   /// The running sparse jobs that yield to their stripe's next repair or erasure.
   std::map<StripeId, std::stop_source> preemptible_jobs_;
+  JobPreemptor preemptor_;
   uint64_t topology_version_ = 0;
   SchedulingPolicy policy_;
 };

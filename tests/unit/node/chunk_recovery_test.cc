@@ -34,6 +34,17 @@ class ChunkRecoveryTest : public NodeFixture {
   TestStripe stripe_ = make_test_stripe({50'000, 20'000, 49'000});
 };
 
+// Regression test for D76.
+TEST_F(ChunkRecoveryTest, ParityReplacesACounterpartOnANodeThatIsAvoided) {
+  place_primaries(stripe_);
+  ASSERT_TRUE(place_chunk(stripe_, 1, true, 7));
+  lose_primaries({1});
+  for (proto::NodeEndpoint& node : endpoints_) node.set_is_live(node.node_id() != 7);
+  EXPECT_THAT(recover_primary(1)->source_node_ids, ElementsAre(1, 3, 4));
+  lose_primaries({0, 2, 3});
+  EXPECT_THAT(recover_primary(1)->source_node_ids, ElementsAre(7));
+}
+
 TEST_F(ChunkRecoveryTest, CounterpartIsTheOnlySource) {
   place_primaries(stripe_);
   ASSERT_TRUE(place_chunk(stripe_, 1, true, 7));

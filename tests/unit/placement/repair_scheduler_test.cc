@@ -281,6 +281,45 @@ TEST(RepairScheduler, SecondariesLeaveASlowDiskAndItIsRefilledOnceItRecovers) {
   expect_complete_placement(cluster);
 }
 
+// Regression test for D76.
+TEST(RepairScheduler, LongJobYieldsOnceToALaterRepairAndToASlowSource) {
+  for (const bool has_slow_source : {false, true}) {
+    SimulatedCluster cluster(40, 1, {}, 1);
+    cluster.ingest_batch({.sample_group_count = 17, .site_group_count = 1});
+    cluster.run_until_idle();
+    const proto::Stripe stripe = get_first_stripe(cluster);
+    const auto lose_chunk = [&](ChunkPosition position) {
+      cluster.get_mutable_chunks(get_chunk(stripe, position).node_id())
+          .erase(make_chunk_key(stripe, position));
+    };
+    std::set<uint32_t> slow_node_ids;
+    const auto plan_jobs = [&](Duration delay) {
+      cluster.scheduler.update_slow_disks(slow_node_ids, cluster.now += delay);
+      cluster.poll_nodes();
+      return cluster.scheduler.plan_jobs(cluster.now, {});
+    };
+    lose_chunk({0, true});
+    const StripeJob first = plan_jobs(0s).at(0);
+    plan_jobs(60s);
+    EXPECT_FALSE(first.stop_source.stop_requested());
+    if (has_slow_source) {
+      slow_node_ids = {first.transfers.at(0).source_node_id};
+    } else {
+      lose_chunk({1, false});
+    }
+    plan_jobs(1s);
+    plan_jobs(SlowDisks::kDemandDelay);
+    ASSERT_TRUE(first.stop_source.stop_requested());
+
+    cluster.scheduler.finish_job(first, {}, cluster.now);
+    const StripeJob second = plan_jobs(0s).at(0);
+    EXPECT_EQ(second.transfers.size(), has_slow_source ? 1 : 2);
+    EXPECT_EQ(second.avoided_node_ids, slow_node_ids);
+    plan_jobs(60s);
+    EXPECT_FALSE(second.stop_source.stop_requested());
+  }
+}
+
 // H111. A new leader has no record of the moves that have emptied a slow disk.
 TEST(RepairScheduler, EmptyDiskIsNotFilledWhileItIsSlow) {
   SimulatedCluster cluster(40, 1, {}, 1);

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "codec/sparse/sparse_writer.h"
+#include "model/sparse_slot.h"
 #include "tests/unit/storage/store_fixture.h"
 
 namespace fidelis {
@@ -23,6 +25,27 @@ TEST_F(ChunkScrubberTest, FlippedBitInAnyPartOfTheFileIsFound) {
     EXPECT_FALSE(verify_chunk(*chunk)) << "offset=" << offset;
     EXPECT_EQ(chunk->health, ChunkHealth::kDamaged);
     EXPECT_EQ(store_->get_summary().corrupt_chunk_count, 1);
+  }
+}
+
+// Regression test for D75.
+TEST_F(ChunkScrubberTest, WrongSparsePageUnderAValidDigestIsFound) {
+  std::vector<SparseSectionWriter> sections;
+  sections.emplace_back(SparseSectionKind::kCounts, 1, 1, store_in_memory);
+  for (uint32_t site_index = 0; site_index < 3; ++site_index)
+    ASSERT_TRUE(sections[0].add_page(0, site_index, 1, make_random_bytes(3 << 20, site_index)));
+  const auto encoded = build_sparse_chunk({.site_count = 3, .tile_sample_counts = {1}},
+                                          std::move(sections), store_in_memory);
+  Bytes payload = copy_bytes(*encoded->bytes.load_all());
+  for (const bool is_wrong : {false, true}) {
+    payload[payload.size() - 100] ^= is_wrong ? 1 : 0;
+    proto::Stripe stripe;
+    proto::SparseSlot& slot = *stripe.add_sparse_slots();
+    slot.set_slot_index(kFirstSparseSlotIndex);
+    describe_payload(payload, *slot.mutable_primary());
+    ASSERT_TRUE(store_->store_chunk(stripe, kFirstSparseSlotIndex, false, 1,
+                                    ByteSource(Buffer::copy_from(payload))));
+    EXPECT_EQ(verify_chunk(*store_->list_chunks().at(0)), !is_wrong);
   }
 }
 

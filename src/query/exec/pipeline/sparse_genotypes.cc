@@ -85,17 +85,17 @@ std::shared_ptr<const SparseGenotypeRead> SparseGenotypeSource::start_read(RankR
   read->ranks = ranks;
   read->size_bytes = sum_range_sizes(ranges);
   for (const SparsePage& page : pages) read->site_count += page.site_count;
-  read->read =
-      SparseRead::read_ranges(context_.fetch, *context_.plan.batch, chunk_, std::move(ranges),
-                              [this, pages, &ended = *read](Result<ChunkFragments> fragments) {
-                                ended.read.reset();
-                                if (fragments) {
-                                  ended.fragments = fragments.take_value();
-                                  if (!pages.empty() && split_pages(pages, ended)) return;
-                                }
-                                ended.tiles.clear();
-                                extent_ = nullptr;
-                              });
+  read->read = SparseRead::read_ranges(
+      context_.fetch, *context_.plan.batch, chunk_, index_, std::move(ranges),
+      [this, pages, &ended = *read](Result<ChunkFragments> fragments) {
+        ended.read.reset();
+        if (fragments) {
+          ended.fragments = fragments.take_value();
+          if (!pages.empty() && split_pages(pages, ended)) return;
+        }
+        ended.tiles.clear();
+        extent_ = nullptr;
+      });
   return read;
 }
 
