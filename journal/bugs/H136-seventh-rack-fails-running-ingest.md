@@ -6,6 +6,7 @@ Status: fixed.
 - **Symptom.** An ingest with stripes of 20 failed at its commit, because six racks and one host hold only 19 at 3 for each rack. New labels did the same to finished parts.
 - **Cause.** The commit refused a stripe that was too wide for the racks, although an ingest cannot change its width.
 - **Fix.** Such a stripe is committed, like one that was committed before the labels. A stripe that the racks can hold still waits for its spread.
+- **Exception.** A `--position-fields` batch is still refused: [L92](L92-running-ingest-ends-rack-tolerance.md).
 - **Cost.** That batch survives a rack only once its second layout is built. If that does not give it the promised rack margin, `wait` names `admin restripe`.
 
 **Regression tests.**

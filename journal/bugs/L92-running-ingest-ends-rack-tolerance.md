@@ -6,10 +6,11 @@ Status: fixed.
 - **Symptom.** 13 hosts got the labels of 7 unequal racks while an ingest ran. `wait` returned without a warning and `status` showed a rack margin of 3, which the manual names as the proof of the protection.
   The ingest was then acknowledged with 4 primaries in one rack, and that rack's loss destroyed it.
 - **Cause.** A running ingest keeps its width, and the margins counted only the stripes that it had already recorded.
-- **Fix.** If the racks hold less than a stripe for all machines, each running ingest that began before the latest change of a node counts as a rack violation with a rack margin of 0. So `wait` names `admin restripe`, and the protection is not claimed.
-- **Cost.** The catalog lacks an ingest's width. So on such unequal racks, a new or readdressed node also gives a rack margin of 0 until the running ingests end.
-- **Rejected.** Refusing the commit is H136. Making it wait for the second layout can outlast its timeout, and does not help a `--position-fields` batch.
-  That batch is still acknowledged without the tolerance of a rack, as one from before the labels is.
+- **Fix.** The commit of a `--position-fields` batch that is too wide for the racks is refused with the remedy, whether labels, a new rack or a cancelled drain caused that.
+  Besides, if the racks hold less than a stripe for all machines, each running ingest that began before the latest change of a node counts as a rack violation with a rack margin of 0. So `wait` names `admin restripe`, and the protection is not claimed.
+- **Cost.** Such an ingest must be repeated. The catalog lacks an ingest's width. So on such unequal racks, a new or readdressed node also gives a rack margin of 0 until the running ingests end.
+- **Rejected.** The status alone, which was the first fix: the batch was still acknowledged, and never gained the tolerance of a rack. Refusing every such commit is H136.
+  Waiting for the second layout can outlast the commit's timeout. So a batch with both layouts is acknowledged before it survives a rack, and `status` shows that.
 
 **Regression tests.**
 

@@ -153,11 +153,12 @@ def test_rack_margin_counts_a_running_ingest_that_is_too_wide(start_cluster, bat
     """Regression test for L92."""
     cluster = start_cluster(machine_count=13, coordinator_options={"ingest_timeout_seconds": 600})
     arguments = ("ingest", "--batch=a", "--position-fields=GT", *SMALL_TILES, batch_paths[0])
-    with run_paused(cluster, tmp_path, "ingest.reserved", *arguments):
+    refusal = "would not survive the loss of a rack"
+    with run_paused(cluster, tmp_path, "ingest.reserved", *arguments, error_text=refusal):
         cluster.label_racks([1, 1, 1, 1, 1, 1, 7])
         assert "admin restripe" in cluster.run_command("wait", "--timeout=300").stderr
         assert cluster.get_status()["rack_margin"] == 0
-    cluster.run_command("admin", "restripe", "--yes")
+    cluster.run_command(*arguments)
     cluster.wait_for_chunks()
     assert cluster.get_status()["rack_margin"] == 1
     cluster.wipe_machines(cluster.get_rack_machines("rack-6"))

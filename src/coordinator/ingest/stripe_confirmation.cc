@@ -6,6 +6,7 @@
 #include "catalog/node_calls.h"
 #include "maintenance/cluster_placer.h"
 #include "maintenance/maintenance_keys.h"
+#include "maintenance/placement/chunk_position.h"
 #include "model/stripe_record.h"
 #include "proto/damage.pb.h"
 #include "proto/maintenance.pb.h"
@@ -168,8 +169,17 @@ Status confirm_rack_spread(const CoordinatorContext& context, const Batch& batch
   for (const auto& stored : batch.stripes) {
     if (!stored) continue;
     const proto::Stripe stripe = stored->parse_stripe();
-    // That ingest began before the labels, and finishes as one that was committed before them.
-    if (get_slot_count(stripe) > capacity.spread_slot_count) continue;
+    // That ingest began before the labels. Only its second layout can give it a rack margin.
+    if (get_slot_count(stripe) > capacity.spread_slot_count) {
+      if (batch.is_committed() || has_complete_secondaries(stripe)) continue;
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "batch \"{}\" has --position-fields and would not survive the loss of a rack: its "
+          "stripes "
+          "have slot_count={}, but the racks now hold {}. Add machines to the small racks; or "
+          "ingest it again, after --abort if it has parts, which writes narrower stripes",
+          batch.record.batch_name(), get_slot_count(stripe), capacity.spread_slot_count);
+    }
     std::map<std::string_view, uint32_t> primary_counts;
     for (const proto::Slot& slot : stripe.slots()) {
       const std::string_view rack = racks[slot.primary().node_id()];
