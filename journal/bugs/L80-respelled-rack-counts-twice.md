@@ -8,6 +8,8 @@ Status: fixed.
 - **Fix.** `normalize_rack_label` builds on the normal form of group labels, and also drops leading zeros. `cluster configure` refuses two spellings, also against the hosts that the file omits, and a missing value.
   `Topology` takes two spellings for one rack, so placement and the records also treat earlier and hand-edited labels as one, and `wait` spreads their stripes.
 - **Review.** A model found that the first fix accepted `A - 1` beside `A-1`. All separators now count only between digits.
+- **Second review.** Another model found that `spread_record` still compared raw labels, so that all copies of a record could stay in one of 2 racks. It now asks the `Topology`.
+  The endorsements of a claim, the exclusions of an ingest and of a scan, and `check-stop --rack` compare normal forms too.
 - **Cost.** Two real racks such as `A-1` and `A1` count as one until one is renamed. `1.1`, `1.10` and `11` stay different.
 
 **Regression tests.**
@@ -15,3 +17,4 @@ Status: fixed.
 - `tests/cluster/test_rack_inventory.py::test_label_is_compared_with_those_of_omitted_hosts`
 - `tests/cluster/test_rack_inventory.py::test_ambiguous_rack_is_refused`
 - `tests/fault/test_step_margins.py::test_growth_and_unequal_racks_keep_the_margin_of_four`
+- `tests/cluster/test_rack_records.py::test_each_record_has_copies_in_both_racks`

@@ -460,7 +460,7 @@ Status RecordReplicas::spread_record(const proto::PutRecordRequest& request, uin
       const size_t required_count = has_copy_count ? kToleratedLossCount : kRecordCopyCount;
       std::vector candidates = group.nodes;
       std::erase_if(candidates, [&](const auto* node) {
-        return has_copy_count && node->rack() == crowded_rack;
+        return has_copy_count && policy_.get_topology().get_rack(node->machine()) == crowded_rack;
       });
       MachineSet machines;
       for (const proto::HeartbeatRequest* node : candidates) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/rack_label.h"
 #include "executor/tuning.h"
 #include "rpc/retry_policy.h"
 
@@ -39,7 +40,8 @@ class FailedMachines {
  public:
   /// `endpoint` must outlive this object.
   void add_node(const proto::NodeEndpoint& endpoint) {
-    if (machines_.insert(endpoint.machine()).second) ++machine_counts_[endpoint.rack()];
+    if (machines_.insert(endpoint.machine()).second)
+      ++machine_counts_[normalize_rack_label(endpoint.rack())];
   }
   size_t get_machine_count() const { return machines_.size(); }
   /// Whether they are at most 3 besides one rack. More point to an overloaded observer or network.
@@ -54,7 +56,7 @@ class FailedMachines {
  private:
   std::set<std::string_view> machines_;
   /// By rack.
-  std::map<std::string_view, size_t> machine_counts_;
+  std::map<std::string, size_t> machine_counts_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "base/rack_label.h"
 #include "executor/chunk_transfer.h"
 
 namespace fidelis {
@@ -126,9 +127,12 @@ void StripeWriter::exclude_node(PreparedStripe& stripe, uint32_t node_id, const 
   // Other errors, such as a full disk, concern one node, and trying the next one takes no time.
   if (!error.is_retryable() && write_duration < kSlowFailureDuration) return;
   const MutexLock lock(exclusion_mutex_);
+  const auto is_in_failed_rack = [rack = normalize_rack_label(failed.rack())](const auto& node) {
+    return normalize_rack_label(node.rack()) == rack;
+  };
   std::set<std::string_view> failed_rack_machines;
   for (const proto::NodeEndpoint& node : nodes) {
-    if (node.rack() == failed.rack() && stripe.failed_machines.contains(node.machine())) {
+    if (is_in_failed_rack(node) && stripe.failed_machines.contains(node.machine())) {
       failed_rack_machines.insert(node.machine());
     }
   }
@@ -136,7 +140,7 @@ void StripeWriter::exclude_node(PreparedStripe& stripe, uint32_t node_id, const 
   const bool excludes_rack =
       !failed.rack().empty() && failed_rack_machines.size() > kParitySlotCount;
   for (const proto::NodeEndpoint& node : nodes) {
-    if (excludes_rack ? node.rack() != failed.rack() : node.machine() != failed.machine()) continue;
+    if (excludes_rack ? !is_in_failed_rack(node) : node.machine() != failed.machine()) continue;
     exclusion_end_times_[node.node_id()] = Clock::now() + kMachineExclusionDuration;
   }
 }

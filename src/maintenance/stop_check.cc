@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/rack_label.h"
 #include "base/text.h"
 #include "cluster/fault_policy.h"
 #include "maintenance/rack_status.h"
@@ -28,6 +29,9 @@ Status check_lease_members(const MachineSet& machines, const proto::ClusterStatu
 
 Result<MachineSet> resolve_stopped_machines(const proto::CheckStopRequest& request,
                                             const proto::ClusterStatus& status) {
+  const auto has_spelling = [](const auto& labels, std::string_view label) {
+    return std::ranges::count(labels, normalize_rack_label(label), normalize_rack_label) != 0;
+  };
   std::vector<std::string> names;
   std::vector<std::string> racks;
   MachineSet machines;
@@ -35,10 +39,10 @@ Result<MachineSet> resolve_stopped_machines(const proto::CheckStopRequest& reque
     names.push_back(machine.name());
     if (machine.rack().empty()) continue;
     racks.push_back(machine.rack());
-    if (std::ranges::count(request.racks(), machine.rack()) != 0) machines.insert(machine.name());
+    if (has_spelling(request.racks(), machine.rack())) machines.insert(machine.name());
   }
   for (const std::string& rack : request.racks()) {
-    if (std::ranges::count(racks, rack) != 0) continue;
+    if (has_spelling(racks, rack)) continue;
     return make_error(ErrorCode::kNotFound, "unknown rack \"{}\"{}", rack,
                       racks.empty() ? "; no machine has a label" : suggest_near_match(rack, racks));
   }

@@ -84,7 +84,10 @@ Status check_endorsements(const NodeContext& context, const proto::ClaimEpochReq
       if (!name) continue;
       machines.insert(*name);
       // The caller can sign any label.
-      if (signature.rack() != rack && *name != caller.name) lacks_other_rack = false;
+      if (normalize_rack_label(signature.rack()) != normalize_rack_label(rack) &&
+          *name != caller.name) {
+        lacks_other_rack = false;
+      }
       if (machines.size() >= kMinEndorserCount && !lacks_other_rack) return {};
     }
   }

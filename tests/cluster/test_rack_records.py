@@ -4,6 +4,8 @@ import os
 import shutil
 import signal
 
+import pytest
+
 from harness import wait_until
 from harness.catalog_faults import wait_for_refused_recovery
 from harness.chunk_files import get_chunk_machine
@@ -12,9 +14,17 @@ from harness.literal_batches import write_literal_batch
 from harness.servers import kill_all_machines
 
 
-def test_each_record_has_copies_in_both_racks(start_cluster):
-    """Regression test for L66."""
+@pytest.mark.parametrize("has_two_spellings", [False, True])
+def test_each_record_has_copies_in_both_racks(start_cluster, has_two_spellings):
+    """Regression test for L66 and L80."""
     cluster = start_cluster(machine_count=18, rack_count=2)
+    if has_two_spellings:
+        cluster.stop_cluster()
+        for machines in cluster.get_racks().values():
+            for machine in machines[::2]:
+                for path in (cluster.directory / "config" / machine).glob("*.toml"):
+                    path.write_text(path.read_text().replace('"rack-', '"RACK-'))
+        cluster.start_cluster()
     cluster.wait_for_chunks()
     for index in range(8):
         cluster.run_command("freeze", "create", f"freeze-{index}")
@@ -24,6 +34,8 @@ def test_each_record_has_copies_in_both_racks(start_cluster):
         holders = {path.parents[3].name for path in paths}
         for machines in cluster.get_racks().values():
             assert len(holders - set(machines)) >= 3, f"{sequence=} {holders=}"
+    result = cluster.run_command("admin", "check-stop", "--rack=Rack-1", check=False)
+    assert "unknown rack" not in result.stderr
 
 
 def test_erased_rack_forms_no_second_cluster(start_cluster):
