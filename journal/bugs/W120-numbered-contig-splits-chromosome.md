@@ -10,6 +10,8 @@ Status: fixed.
   `find_split_chromosome()` finds both from the manifests' spans, whose ends are real positions. An ingest is refused, and so is a query of both batches on those contigs.
 - **Review.** A model found that `23` was accepted beside `X` if its own header declared `X` without records, which made it an autosome. A length of a known assembly now decides for
   the code, and without one such a header is refused as ambiguous.
+- **Second review.** A batch with records on `XY` was taken to have no pseudoautosomal ones on `X`. That now holds only where the borders are unknown. It also found H157.
+  A number beside records on a letter in its own batch stays an autosome by the documented rule, if no length decides.
 - **Rejected.** Reading the two contigs as one: every scan, shard and index addresses records by their contig. Taking a number without a length for a code always: that would
   bring back W127 for a header without lengths.
 - **Cost.** A whole-store query of such batches fails until one is replaced. Where X has no known length, a record within 400 kb of PAR1 or 1.8 Mb of PAR2 counts as pseudoautosomal.
@@ -21,3 +23,4 @@ Tests:
 - `tests/cluster/test_contig_identity.py::test_code_is_refused_beside_a_declared_letter`
 - `tests/cluster/test_contig_identity.py::test_declared_letter_does_not_change_a_code`
 - `tests/cluster/test_stored_declarations.py::test_stored_bases_without_reads_and_split_chromosomes`
+- `tests/cluster/test_contig_identity.py::test_pseudoautosomal_record_on_x_counts_beside_its_own_xy`

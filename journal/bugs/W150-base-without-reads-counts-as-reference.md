@@ -1,6 +1,6 @@
 # W150: a base without reads counts as reference
 
-Status: fixed.
+Status: open. Split rows, `count`, `calls` and `score` are fixed.
 
 - **Found by** a model that retested the fixes of earlier bugs. It is the rest of W92.
 - **Symptom.** In an all-sites VCF, `ALT=.` with `0/0` and DP=0 gave AN=6 instead of 2.
@@ -8,11 +8,14 @@ Status: fixed.
 - **Fix.** In every batch, no cell is derived from a call with a depth of 0 in a record without an ALT allele. The rule depends on the record alone.
   The manifest's `record_kinds` only says whether a query must read the depths; without it, the query does.
 - **Failed first.** `view --fields GT` read the depths only if the header defined END, as all literal test batches do. A real joint call showed that `count` then disagreed.
-- **Changed test.** `test_joint_call_in_batches` now expects such cells of Hail's joint call to be missing. A call without reads says nothing about the genotype, so that is no bias.
+- **Changed test.** `test_joint_call_in_batches` now expects 27 such cells of Hail's joint call to be missing. A call without reads says nothing about the genotype, so that is no bias.
 - **Rejected.** Masking every record of such a batch: one `ALT=.` record, as `bcftools view -a` leaves them, would change a joint call's AN everywhere. Reading DP
   for every batch: it is much larger than GT. A probe of the query's regions: a long allele reads records beyond them, so its cells would depend on the regions.
 - **Cost.** A new field in the manifest, the parts and the count request, and a catalog key for each stored batch. After an upgrade, queries across
   batches read DP until the maintenance leader has read each batch's sites once. That was not timed.
+- **Remainder,** found by a model that tested the fix. `--merge-alleles` joins the `ALT=.` record to another batch's variant, as bcftools does, so its call is stored and not derived. It counts in a defined AF:
+  0.125, where `count` has 0.167. No fix has been tried. Leaving AF undefined in every such row would be simple, but needless for nearly all of them.
+  `test_merged_row_counts_no_base_without_reads` is expected to fail.
 
 Tests:
 

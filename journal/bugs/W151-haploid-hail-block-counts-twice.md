@@ -10,9 +10,11 @@ Status: fixed.
   corrects stored batches.
 - **Cost.** A batch that defines GT, LGT and LEN is counted from its tiles, because earlier counts chunks have the uncorrected
   calls, and a forced layout needs its LGT.
+- **Review.** A model found that a stored batch keeps the ploidies of its uncorrected GT, so `--max-missing-fraction` dropped the rows of chrY. That query is now refused.
 - **Options.** A refusal at ingest would reject every sparse export with a male, and leave stored batches wrong.
 
 Tests:
 
 - `tests/cluster/test_frequency_bias.py::test_block_has_the_ploidy_and_the_no_call_of_its_local_genotype`
 - `tests/cluster/test_joint_call_agreement.py::test_sparse_export_beside_the_dense_one`
+- `tests/cluster/test_stored_declarations.py::test_stored_bases_without_reads_and_split_chromosomes`

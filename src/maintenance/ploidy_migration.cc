@@ -115,7 +115,9 @@ class PloidyMigration {
   Status store_record_kinds(const Batch& batch, const ProbedRecordKinds& kinds) const {
     proto::Manifest addition;
     addition.mutable_record_kinds()->set_has_monomorphic_records(kinds.has_monomorphic_records);
-    addition.mutable_record_kinds()->set_has_untracked_ploidies(!kinds.high_ploidy_contigs.empty());
+    addition.mutable_record_kinds()->set_has_untracked_ploidies(
+        !kinds.high_ploidy_contigs.empty() ||
+        make_record_schema(*batch.manifest).fields.corrects_block_genotypes());
     const uint64_t attempt_id = batch.record.attempt_id();
     Transaction transaction;
     transaction.require_revision(make_batch_key(attempt_id), batch.mod_revision)

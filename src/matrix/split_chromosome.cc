@@ -22,6 +22,7 @@ struct ContigRecords {
   std::string normal_form;
   /// For X, whether its first or its last record may be in a pseudoautosomal region.
   bool may_be_pseudoautosomal = false;
+  bool has_unknown_borders = false;
 };
 
 /// Returns the normal form of each name that may share its bases with another one. It takes the
@@ -70,16 +71,36 @@ std::string SplitChromosome::describe_parts() const {
       second.manifest->batch_name(), second.contig, first.manifest->batch_name(), first.contig);
 }
 
+bool has_autosome_beside_letter(std::span<const proto::Manifest* const> manifests) {
+  return std::ranges::any_of(manifests, [](const proto::Manifest* manifest) {
+    const ContigNaming naming(manifest->contigs());
+    const std::set<std::string_view> used_names = list_contigs_with_records(*manifest);
+    const auto is_autosome = [&](const proto::Contig& contig) {
+      return contig.length() != 0 && used_names.contains(contig.name()) &&
+             ContigNaming::may_be_code(naming.normalize_name(contig.name()));
+    };
+    return std::ranges::any_of(manifest->contigs(), is_autosome) &&
+           !CodeUsage(*manifest).sex_chromosome.empty();
+  });
+}
+
 std::optional<SplitChromosome> find_split_chromosome(
     std::span<const proto::Manifest* const> manifests, std::span<const proto::Contig> contigs,
     const std::function<bool(const SplitChromosome&)>& is_selected) {
   if (manifests.size() < 2) return std::nullopt;
   const std::map<std::string_view, std::string> forms = list_shared_names(manifests, contigs);
   if (forms.empty()) return std::nullopt;
+  // Another batch's header may have the length of X.
+  std::map<std::string_view, uint64_t> lengths;
+  for (const proto::Contig& contig : contigs) {
+    if (forms.contains(contig.name())) lengths[contig.name()] = contig.length();
+  }
+  const bool has_more_autosomes = has_autosome_beside_letter(manifests);
   std::map<std::string, std::vector<ContigRecords>> records_by_chromosome;
   for (const proto::Manifest* manifest : manifests) {
     const CodeUsage usage(*manifest);
-    const bool has_codes = !usage.code.empty() || !usage.ambiguous_code.empty();
+    const bool has_codes =
+        !has_more_autosomes && (!usage.code.empty() || !usage.ambiguous_code.empty());
     std::map<std::string_view, ContigRecords> batch_records;
     for (const proto::SiteGroup& group : manifest->site_groups()) {
       for (const proto::SiteSpan& span : group.spans()) {
@@ -92,19 +113,23 @@ std::optional<SplitChromosome> find_split_chromosome(
             batch_records
                 .try_emplace(contig.name(), ContigRecords{{manifest, contig.name()}, form->second})
                 .first->second;
-        const PloidyZones zones(form->second, contig.length());
+        const auto stored = lengths.find(contig.name());
+        const PloidyZones zones(
+            form->second, std::max(contig.length(), stored == lengths.end() ? 0 : stored->second));
+        records.has_unknown_borders = zones.has_unknown_borders();
         records.may_be_pseudoautosomal |= is_pseudoautosomal(form->second) ||
                                           zones.may_be_pseudoautosomal(span.first_position()) ||
                                           zones.may_be_pseudoautosomal(span.last_position());
       }
     }
-    // A batch with pseudoautosomal contigs has none of their bases on X.
+    // Where the borders are unknown, a batch with pseudoautosomal contigs has none of their bases
+    // on X.
     const bool separates_regions = std::ranges::any_of(batch_records, [](const auto& entry) {
       return is_pseudoautosomal(entry.second.normal_form);
     });
     for (auto& [name, records] : batch_records) {
       const std::string& form = records.normal_form;
-      if (separates_regions && form == "x") records.may_be_pseudoautosomal = false;
+      if (separates_regions && records.has_unknown_borders) records.may_be_pseudoautosomal = false;
       std::vector<ContigRecords>& others =
           records_by_chromosome[is_pseudoautosomal(form) ? "x" : form];
       for (const ContigRecords& other : others) {

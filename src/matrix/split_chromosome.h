@@ -25,6 +25,10 @@ struct SplitChromosome {
   Part second;
 };
 
+/// Whether a batch has records both on a sex chromosome's letter and on an autosome from 23 on with
+/// a length. The same number is then no code in the store's other batches.
+bool has_autosome_beside_letter(std::span<const proto::Manifest* const> manifests);
+
 /// Returns the first split that `is_selected` accepts. The names are two spellings of a chromosome,
 /// or those of a pseudoautosomal region: X, XY, PAR1 or PAR2. `contigs` are those of all
 /// `manifests`, or of all but the last.

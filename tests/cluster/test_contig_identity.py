@@ -209,3 +209,20 @@ def test_callable_ranges_of_all_spellings_are_joined(cluster, tmp_path, ingest_r
     options = ["--unlisted=reference", "--callable", tmp_path / "callable.bed"]
     ingest_records("b", {"X": None}, ["X 100500 0/1", "X 5000500 0/1"], *options)
     assert list_columns(cluster, [5], "count") == ["4"] * 4
+
+
+def test_pseudoautosomal_record_on_x_counts_beside_its_own_xy(ingest_records):
+    """Regression test for W120."""
+    contigs = {"X": GRCH38_LENGTHS["X"], "XY": None}
+    ingest_records("a", contigs, ["X 60425 0/1", "XY 70000 0/1"])
+    result = ingest_records("b", contigs, ["X 5000000 0/1", "XY 60425 0/1"], check=False)
+    assert "would have two rows" in result.stderr
+
+
+def test_batch_of_only_autosomes_splits_no_chromosome(cluster, ingest_records):
+    """Regression test for H157. The lengths are those of a water buffalo."""
+    autosomes = {"23": 51_730_624, "24": 42_448_106}
+    records = [f"{name} 100 0/1" for name in (*autosomes, "X")]
+    ingest_records("a", autosomes | {"X": 143_533_695}, records)
+    ingest_records("b", autosomes, records[:2])
+    assert list_columns(cluster, [0, 4], "count") == ["23 2", "24 2", "X 1"]

@@ -96,6 +96,15 @@ def test_all_sites_record_without_reads_gives_missing_cells(batches, alternate, 
     assert get_calls(batches, "11 G") == "0/1" + " 0/0" * sample_count
 
 
+@pytest.mark.xfail(reason="W150", strict=True, raises=AssertionError)
+def test_merged_row_counts_no_base_without_reads(batches):
+    batches.add_batch(["10 A G . . GT:DP 0/1:9 0/0:9"], keys=DEPTH_KEYS)
+    batches.add_batch(["10 A . . . GT:DP 0/0:0 0/0:9"], keys=DEPTH_KEYS)
+    selection = ["-H", "--merge-alleles", "--batch", ",".join(batches.names)]
+    (line,) = batches.cluster.view_records(*selection)
+    assert "AF=0.125" not in line
+
+
 def test_length_block_without_reads_is_missing_in_its_own_batch(batches):
     records = [
         "10 A G,<*> . . GT:DP:LEN 0/1:0 0/0:0:50 0/0:3:50 0/0:0",

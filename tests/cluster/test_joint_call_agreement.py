@@ -182,6 +182,7 @@ def list_unread_calls(path):
     return {(int(row[0]), row[3]) for row in rows if row[1:3] == [".", "0"]}
 
 
+UNREAD_CELL_COUNTS = {"hail_joint_100s_chr22": 27}
 # A sample has no call at 10440, the last base of two deletions that its batch lacks.
 DELETIONS_OVER_A_NO_CALL = {(10409, REFERENCE, NO_CALL): 1, (10421, REFERENCE, NO_CALL): 1}
 
@@ -214,6 +215,7 @@ def test_joint_call_in_batches(batches, tmp_path, name, overlapping_count, expec
     # A 0/0 without reads gives no cell in a record that has no ALT allele in its batch.
     unread = [item for item in differences if (item.allele.position, item.sample) in unread_calls]
     assert all(item[2:] == (REFERENCE, NO_CALL) for item in unread)
+    assert len(unread) == UNREAD_CELL_COUNTS.get(name, 0)
     others = [item for item in differences if item not in unread]
     assert_differences(joint, others, overlapping_count, expected)
 

@@ -66,10 +66,14 @@ def test_stored_sample_of_a_high_ploidy_is_not_assumed_to_be_diploid(tmp_path):
 
 
 def test_stored_bases_without_reads_and_split_chromosomes(tmp_path):
-    """Regression test for W150. Regression test for W120."""
+    """Regression test for W150. Regression test for W120. Regression test for W151."""
     with open_store("format-4", tmp_path, "contigs") as cluster:
-        for _ in visit_record_kind_states(cluster, batch_count=4):
+        for _ in visit_record_kind_states(cluster, batch_count=5):
             assert get_frequency(cluster, "bases", 500) == "1 4 0.25"
+            query = ["count", "-H", "--batch=hail", "-rY"]
+            assert cluster.run_command(*query).stdout.split()[4:7] == ["1", "1", "1"]
+            result = cluster.run_command(*query, "--max-missing-fraction=0.1", check=False)
+            assert "ingest that batch again" in result.stderr
         for options in ([], ["-rX"], ["-r23"], ["--variants=X:5000000:A:G"], ["-rXY"]):
             for command in ("view", "count", "calls"):
                 result = cluster.run_command(command, *options, check=False)

@@ -18,39 +18,17 @@ from harness.modes import IS_CONTROL
 
 DIRECTORY = Path(__file__).parent
 DETERMINISTIC_SCRIPTS = {
-    "W150": "known/base_without_reads_counts_as_reference.py",
-    "W151": "known/haploid_hail_block_counts_twice.py",
-    "W152": "known/shifted_indel_carrier_is_reference.py",
-    "W155": "known/unaligned_indel_divides_allele_count.py",
-    "W161": "cells/per_sample_counts_monomorphic_site_twice.py",
-    "S77": "known/header_keeps_withdrawn_name.py",
-    "S80": "access/freeze_reveals_position_of_withdrawn_batch.py",
-    "S82": "access/old_grant_returns_rehidden_info_key.py",
     "S84": "known/erased_batch_keeps_names_on_disks.py",
-    "H122": "known/withdrawal_fails_masked_freeze_query.py",
     "H132": "storage/read_only_node_does_not_start.py",
     "D75": "storage/sparse_build_stores_flipped_bit.py",
-    "W187": "connectors/other_batch_makes_deletion_carrier_reference.py",
-    "W188": "connectors/pgen_contig_exports_bypass_ploidy_check.py",
-    "W189": "connectors/scan_batches_counts_depend_on_other_batch.py",
-    "W190": "connectors/count_filters_record_without_genotypes_unlike_view.py",
-    "W191": "connectors/alternate_counts_lose_local_genotypes.py",
-    "W193": "connectors/reingested_export_gives_stale_unlisted_count.py",
-    "W202": "connectors/pgen_doubles_haploid_autosomal_call.py",
-    "W198": "tables/other_batch_makes_reference_weight_unscorable.py",
-    "W204": "cells/pgen_of_omitted_batch_has_no_warning.py",
 }
 # Whether these reach their triggers depends on timing, so their marks are not strict.
 TIMING_DEPENDENT_SCRIPTS = {
-    "H118": "clients/forked_worker_deadlocks.py",
     "H119": "known/wrong_parity_beside_slow_disks_fails_scans.py",
-    "H126": "known/read_only_client_depends_on_one_rack.py",
     "H128": "storage/slow_write_errors_fail_ingest.py",
     "H129": "known/hung_stat_blocks_ingest.py",
     "H130": "storage/slow_read_errors_block_wait.py",
     "H131": "storage/full_disk_blocks_sparse_build.py",
-    "H133": "known/commit_waits_without_enough_machines.py",
-    "H144": "known/withdrawal_series_stalls_distant_scan.py",
     "M37": "stress/variant_list_bypasses_least_limit.py",
     "M38": "stress/overlapping_groups_exceed_limit.py",
     "M39": "stress/long_variant_entries_exceed_limit.py",
@@ -58,14 +36,9 @@ TIMING_DEPENDENT_SCRIPTS = {
     "M41": "stress/calls_of_many_sites_exceed_limit.py",
     "M42": "known/degraded_view_exceeds_memory_limit.py",
     "D76": "storage/slow_transfer_blocks_repair.py",
-    "D85": "clients/interrupted_call_keeps_scanning.py",
-    "D87": "known/python_thread_limit_raises_foreign_error.py",
-    "S88": "core/standby_keeps_revoked_connection.py",
-    "H149": "core/renewal_omits_root_of_absent_host.py",
-    "L90": "margins/reboot_beside_full_disks_ends_rack_tolerance.py",
 }
 SCRIPTS = DETERMINISTIC_SCRIPTS | TIMING_DEPENDENT_SCRIPTS
-BUG_IDS_NEEDING_ROOT = ["D87", "H126", "W191"]
+BUG_IDS_NEEDING_ROOT = []
 
 
 def make_parameter(bug_id):

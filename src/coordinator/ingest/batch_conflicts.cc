@@ -39,6 +39,16 @@ Status check_samples(const proto::Manifest& manifest, const CatalogSnapshot& sna
   return {};
 }
 
+/// The last one is `manifest`.
+std::vector<const proto::Manifest*> list_manifests(const proto::Manifest& manifest,
+                                                   const BatchSet& stored) {
+  std::vector<const proto::Manifest*> manifests;
+  manifests.reserve(stored.batches.size() + 1);
+  for (const IndexedBatch* batch : stored.batches) manifests.push_back(batch->manifest.get());
+  manifests.push_back(&manifest);
+  return manifests;
+}
+
 /// Records on a letter such as Y would turn the store's 23 into an autosome, and the reverse.
 Status check_contig_codes(const proto::Manifest& manifest, const BatchSet& stored) {
   const CodeUsage usage(manifest);
@@ -46,7 +56,8 @@ Status check_contig_codes(const proto::Manifest& manifest, const BatchSet& store
     return batch_usage.code.empty() != batch_usage.sex_chromosome.empty();
   };
   if (!has_one_naming(usage) || ContigNaming(manifest.contigs()).has_more_autosomes() ||
-      ContigNaming(stored.contigs).has_more_autosomes())
+      ContigNaming(stored.contigs).has_more_autosomes() ||
+      has_autosome_beside_letter(list_manifests(manifest, stored)))
     return {};
   for (const IndexedBatch* batch : stored.batches) {
     const CodeUsage other(*batch->manifest);
@@ -61,9 +72,7 @@ Status check_contig_codes(const proto::Manifest& manifest, const BatchSet& store
 }
 
 Status check_pseudoautosomal_contigs(const proto::Manifest& manifest, const BatchSet& stored) {
-  std::vector<const proto::Manifest*> manifests;
-  for (const IndexedBatch* batch : stored.batches) manifests.push_back(batch->manifest.get());
-  manifests.push_back(&manifest);
+  const std::vector<const proto::Manifest*> manifests = list_manifests(manifest, stored);
   const std::optional<SplitChromosome> split = find_split_chromosome(
       manifests, stored.contigs,
       [&](const SplitChromosome& found) { return found.second.manifest == &manifest; });

@@ -135,6 +135,30 @@ Status check_split_chromosomes(const ScanPlan& plan) {
                     split->describe_parts());
 }
 
+/// An earlier ingest took the ploidies of Hail's blocks from their GT, so that females have chrY.
+Status check_chromosome_y_samples(const ScanPlan& plan, const MatrixPlan& matrix) {
+  if (!matrix.frequency_filter.max_missing_fraction) return {};
+  for (const ScanBatch& batch : plan.snapshot.batches) {
+    const proto::Manifest& manifest = *batch.manifest;
+    if (batch.sample_indexes.empty() ||
+        (manifest.has_record_kinds() && !manifest.record_kinds().has_untracked_ploidies()) ||
+        !make_record_schema(manifest).fields.corrects_block_genotypes())
+      continue;
+    for (const std::string_view contig : list_contigs_with_records(manifest)) {
+      if (!PloidyZones(contig, 0, manifest.contigs()).is_chromosome_y() ||
+          (plan.request.regions && plan.request.regions->get_ranges(contig).empty()))
+        continue;
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "--max-missing-fraction needs the samples that have contig \"{}\", which an "
+          "earlier version has not recorded for the blocks of batch \"{}\"; select "
+          "other contigs, or ingest that batch again",
+          contig, manifest.batch_name());
+    }
+  }
+  return {};
+}
+
 /// Completes `plan`, which has only its request. Each probe reads only what the earlier ones have
 /// fixed. Only the region context can repeat the snapshot, since it may need more slots.
 Result<std::shared_ptr<MatrixPlan>> plan_matrix_scan(
@@ -161,8 +185,10 @@ Result<std::shared_ptr<MatrixPlan>> plan_matrix_scan(
         std::exchange(plan.request.regions, unite_regions(*plan.request.regions, context.ranges));
   } while (!covers_regions(plan.snapshot, context.ranges));
 
-  if (use == MatrixUse::kSites || use == MatrixUse::kCalls)
+  if (use == MatrixUse::kSites || use == MatrixUse::kCalls) {
     FIDELIS_TRY(check_split_chromosomes(plan));
+    FIDELIS_TRY(check_chromosome_y_samples(plan, *matrix));
+  }
   FIDELIS_TRY(omit_unused_fields(client, plan, use, *matrix));
   const bool derives_calls = use == MatrixUse::kCalls && matrix->derives_cells();
   // Only the derived cells of a split row depend on a block.
