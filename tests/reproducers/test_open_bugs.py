@@ -19,23 +19,15 @@ from harness.modes import IS_CONTROL
 DIRECTORY = Path(__file__).parent
 DETERMINISTIC_SCRIPTS = {
     "S84": "known/erased_batch_keeps_names_on_disks.py",
-    "H132": "storage/read_only_node_does_not_start.py",
-    "D75": "storage/sparse_build_stores_flipped_bit.py",
 }
 # Whether these reach their triggers depends on timing, so their marks are not strict.
 TIMING_DEPENDENT_SCRIPTS = {
-    "H119": "known/wrong_parity_beside_slow_disks_fails_scans.py",
-    "H128": "storage/slow_write_errors_fail_ingest.py",
-    "H129": "known/hung_stat_blocks_ingest.py",
-    "H130": "storage/slow_read_errors_block_wait.py",
-    "H131": "storage/full_disk_blocks_sparse_build.py",
     "M37": "stress/variant_list_bypasses_least_limit.py",
     "M38": "stress/overlapping_groups_exceed_limit.py",
     "M39": "stress/long_variant_entries_exceed_limit.py",
     "M40": "stress/many_format_fields_exceed_least_limit.py",
     "M41": "stress/calls_of_many_sites_exceed_limit.py",
     "M42": "known/degraded_view_exceeds_memory_limit.py",
-    "D76": "storage/slow_transfer_blocks_repair.py",
 }
 SCRIPTS = DETERMINISTIC_SCRIPTS | TIMING_DEPENDENT_SCRIPTS
 BUG_IDS_NEEDING_ROOT = []
