@@ -13,9 +13,11 @@ Status: fixed.
 - **Second report.** A model that tested the fix found that `ATT>A` beside `AT>A`, and a SNP in a record that starts earlier, still counted as REF. The search now
   groups the alleles by their normalized position, whatever their length. Such a record's other alleles that overlap the weight's are subtracted too. A rival allele at a later base of
   a multiallelic record makes the weight ambiguous. Separate records of another batch are [W198](W198-other-batch-makes-reference-weight-unscorable.md).
+- **Third report.** With `-f`, the carriers of a failing record counted as REF if their batch had a passing one there too. That batch is now missing.
 
 Tests:
 
 - `tests/cluster/test_variant_meaning.py::test_reference_weight_omits_the_alleles_of_other_batches`
 - `tests/cluster/test_reference_weights.py::test_other_spelling_of_another_batch_is_not_the_reference`
 - `tests/cluster/test_reference_weights.py::test_other_allele_of_a_later_base_is_ambiguous`
+- `tests/cluster/test_reference_weights.py::test_batch_with_a_failing_record_has_no_call`

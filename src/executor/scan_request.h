@@ -34,6 +34,8 @@ enum class StoredCounts : uint8_t {
   kForRemainingSamples,
   /// The same, for a batch without a withdrawn sample.
   kForAllSamples,
+  /// For each batch without genotypes, if it selects all of its samples and none is withdrawn.
+  kWithoutGenotypes,
   kNever,
 };
 

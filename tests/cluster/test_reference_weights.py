@@ -4,6 +4,9 @@ import pytest
 
 from harness.vcf_text import define_key, write_vcf
 
+HEADER_LINES = [define_key("FORMAT", "GQ", 1, "Integer"), '##FILTER=<ID=LowQual,Description="">']
+# By ID.
+FILTERS = {"failed": "LowQual"}
 # POS, ID, REF, ALT and the calls. Batch b has the alleles of the joint call in separate records.
 RECORDS = {
     "a": [
@@ -26,6 +29,8 @@ RECORDS = {
         "1700 rs17 G T 0/1:50 0/0:50",
         "1700 rs18 G GA 0/1:50 0/0:50",
         "1700 rs19 G GC 0/1:50 0/0:50",
+        "2100 rs21 A G 0/1:50 0/0:50",
+        "2200 rs22 A G 0/1:50 0/0:50",
     ],
     "b": [
         "100 . A T 0/1:50 0/1:50 1/1:50 0/1:5 1:50",
@@ -44,6 +49,10 @@ RECORDS = {
         "1200 . A T 1/1:50 0/1:50 0/0:50 0/0:50 0/0:50",
         "1400 rs14 TTAA TTTA 1/1:50 0/0:50 0/0:50 0/0:50 0/0:50",
         "1600 . A T 1/1:50 0/0:50 0/0:50 0/0:50 0/0:50",
+        "2100 failed A T 1/1:50 0/0:50 0/0:50 0/0:50 0/0:50",
+        "2100 . A C 0/0:50 0/1:50 0/0:50 0/0:50 0/0:50",
+        "2200 failed A T 1/1:50 0/0:50 0/0:50 0/0:50 0/0:50",
+        "2200 . A AT 0/0:50 0/1:50 0/0:50 0/0:50 0/0:50",
     ],
 }
 
@@ -53,10 +62,13 @@ def store(start_module_cluster, tmp_path_factory):
     cluster = start_module_cluster()
     for name, records in RECORDS.items():
         rows = [record.split() for record in records]
-        lines = [" ".join(["chr1", *row[:4], ". . . GT:GQ", *row[4:]]) for row in rows]
+        lines = [
+            " ".join(["chr1", *row[:4], ".", FILTERS.get(row[1], "."), ". GT:GQ", *row[4:]])
+            for row in rows
+        ]
         samples = [f"{name}{index}" for index in range(len(rows[0]) - 4)]
         path = tmp_path_factory.mktemp("input") / "batch.vcf"
-        write_vcf(path, samples, lines, [define_key("FORMAT", "GQ", 1, "Integer")])
+        write_vcf(path, samples, lines, HEADER_LINES)
         cluster.ingest_batch(name, "--unlisted=reference", "--samples-per-tile=2", path)
     cluster.run_command("freeze", "create", "all")
     return cluster
@@ -150,6 +162,7 @@ def test_variant_counts_with_the_weights_that_are_scored(compute_scores):
     ("text", "expected", "boundaries"),
     [
         ("rsid chr pos A1 A2 beta\nrs13 1 1300 ACG ACT 1\n", [2, 2], range(1299, 1303)),
+        ("rs13 ACT 1\nrs13 TCG 10\n", [0, 2], range(1299, 1303)),
         ("rs14 TTAA 1\nrs14 TTTA 10\n", [0, 2], range(1399, 1403)),
     ],
 )
@@ -176,3 +189,10 @@ def test_shard_digest_covers_the_effect_allele(store, tmp_path):
         result = store.run_command("score", "--freeze=all", "--shard=1/1", "--weights", path)
         digests.update(line for line in result.stdout.splitlines() if "snapshot_digest" in line)
     assert len(digests) == 2
+
+
+def test_batch_with_a_failing_record_has_no_call(compute_scores):
+    """Regression test for W139. Batch b has a passing record beside the failing one."""
+    for text in ("rs21 A 1\n", "rs22 A 1\n"):
+        assert compute_scores(text, "-f.", "-sa0,b0,b1")[0] == "1/2 0/0 0/0"
+    assert compute_scores("rs21 A 1\n", "-sa0,b0,b1")[0] == "1/2 0/2 1/2"

@@ -384,3 +384,17 @@ def test_counts_of_a_batch_do_not_depend_on_the_other_batches(store, batches, op
     with fidelis.connect(store.config_path) as client:
         separate_counts = [list_counts([name])[0] for name in batches.names]
         assert separate_counts == list_counts(batches.names) == [(3, 6), (3, 6), (1, 4)]
+
+
+def test_batch_without_genotypes_keeps_its_stored_frequency(store, batches):
+    """Regression test for W189."""
+    keys = ["INFO AF A Float", "FORMAT DS A Float"]
+    for _ in range(2):
+        batches.add_batch(["2000 A C . AF=0.25 DS 1 0"], keys=keys)
+    with fidelis.connect(store.config_path) as client:
+        for names in (batches.names[:1], batches.names):
+            for options in ({}, {"fields": "DS", "info": ["AF"]}):
+                blocks = client.scan_batches(batches=names, **options)
+                assert [rows["variant_AF"].item() for rows in blocks] == [0.25] * len(names)
+        with pytest.raises(fidelis.InvalidArgumentError, match="AF is computed from GT"):
+            list(client.scan_batches(samples=f"{batches.names[0]}-0", info=["AF"]))

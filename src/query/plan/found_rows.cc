@@ -83,17 +83,25 @@ class RecordKeys {
   std::map<uint32_t, uint32_t> parents_;
 };
 
-/// Removes the unselected weights whose variant has no selected one.
-void remove_unrelated_weights(Rows& rows) {
+/// Gives all weights of a variant the FoundRow::is_selected of the one that changes its first base,
+/// and removes the unselected ones. Adds the entries that this deselects to `boundary_entries`.
+void select_whole_variants(Rows& rows, std::vector<uint32_t>& boundary_entries) {
   if (std::ranges::all_of(rows, &FoundRow::is_selected)) return;
-  std::vector<uint32_t> selected_keys;
-  for (const FoundRow& row : rows) {
-    if (row.is_selected) selected_keys.push_back(row.record_key);
-  }
-  std::ranges::sort(selected_keys);
-  std::erase_if(rows, [&](const FoundRow& row) {
-    return !row.is_selected && !std::ranges::binary_search(selected_keys, row.record_key);
+  const auto get_key = [](const FoundRow& row) {
+    return std::pair(row.contig_index, get_variant(row));
+  };
+  std::ranges::sort(rows, {}, [&](const FoundRow& row) {
+    return std::tuple(get_key(row), row.position, row.is_padded);
   });
+  const FoundRow* first = nullptr;
+  for (FoundRow& row : rows) {
+    if (row.record_key == 0) continue;
+    if (first == nullptr || get_key(*first) != get_key(row)) first = &row;
+    if (row.is_selected && !first->is_selected) boundary_entries.push_back(row.entry_index);
+    row.is_selected = first->is_selected;
+  }
+  std::erase_if(rows, std::not_fn(&FoundRow::is_selected));
+  std::ranges::sort(rows);
 }
 
 /// Returns the entries that have the row and the effect allele of another, and are not scored.
@@ -112,7 +120,7 @@ std::set<uint32_t> find_repeated_entries(std::span<FoundRow> rows) {
 }
 
 /// Gives the rows of one variant the same number at its first position, and kCountedVariantNumber
-/// at the others, or if its first row is not selected. `rows` are those of one contig.
+/// at the others. `rows` are those of one contig.
 void add_matches(std::span<FoundRow> rows, std::vector<VariantMatch>& matches) {
   const std::set<uint32_t> repeated_entries = std::ranges::any_of(rows, &FoundRow::record_key)
                                                   ? find_repeated_entries(rows)
@@ -131,8 +139,7 @@ void add_matches(std::span<FoundRow> rows, std::vector<VariantMatch>& matches) {
       first = &row;
       number = number % (kCountedVariantNumber - 1) + 1;
     }
-    if (!row.is_selected) continue;
-    const bool is_counted = first->is_selected && row.position == first->position;
+    const bool is_counted = row.position == first->position;
     const uint16_t variant_number =
         row.record_key == 0 ? 0 : (is_counted ? number : kCountedVariantNumber);
     matches.push_back(
@@ -212,7 +219,12 @@ void select_found_rows(const VariantQuery& query, FoundRows& found) {
   }
   found.rows.erase(output, found.rows.end());
   for (FoundRow& row : found.rows) row.record_key = record_keys.find_key(row.record_key);
-  remove_unrelated_weights(found.rows);
+  select_whole_variants(found.rows, boundary_entries);
+  std::erase_if(boundary_entries, [&](uint32_t entry_index) {
+    return std::ranges::binary_search(found.rows, entry_index, {}, &FoundRow::entry_index);
+  });
+  std::ranges::sort(boundary_entries);
+  boundary_entries.erase(std::ranges::unique(boundary_entries).begin(), boundary_entries.end());
   if (boundary_entries.empty()) return;
   log_warning(
       "{} weights overlap the regions, but the first base that their variant changes is outside, "
@@ -225,8 +237,7 @@ VariantMatches make_variant_matches(FoundRows found) {
   VariantMatches::MatchesByContig matches;
   for (uint32_t index = 0; index < found.contigs.size(); ++index) {
     const auto rows = std::ranges::equal_range(found.rows, index, {}, &FoundRow::contig_index);
-    if (std::ranges::any_of(rows, &FoundRow::is_selected))
-      add_matches(rows, matches[found.contigs[index]]);
+    if (!rows.empty()) add_matches(rows, matches[found.contigs[index]]);
   }
   std::vector<bool> counts_reference(found.outcomes.size());
   for (const FoundRow& row : std::exchange(found.rows, {}))

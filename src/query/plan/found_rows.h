@@ -23,7 +23,7 @@ struct FoundRow {
   bool counts_reference = false;
   /// Whether the first base of the row is only padding.
   bool is_padded = false;
-  /// False for a weight of another region or shard, where a selected weight's variant may count.
+  /// False only during select_found_rows(), for a weight of another region or shard.
   bool is_selected = true;
   /// Whether the entry counts REF, and a batch has several records at the position of its record.
   /// The scorer may then refuse it.
@@ -52,9 +52,9 @@ struct FoundRows {
   std::map<std::string, uint32_t> contig_indexes_;
 };
 
-/// Keeps the distinct rows of each entry's best reading that are in the regions and the shard, or
-/// share a variant with those, ascending by entry, and sets the outcomes. An ambiguous entry keeps
-/// no row, and is kAmbiguous only if one of its rows would be selected.
+/// Keeps the distinct rows of each entry's best reading that are in the regions and the shard,
+/// ascending by entry, and sets the outcomes. An ambiguous entry keeps no row, and is kAmbiguous
+/// only if one of its rows would be selected.
 void select_found_rows(const VariantQuery& query, FoundRows& found);
 
 VariantMatches make_variant_matches(FoundRows found);

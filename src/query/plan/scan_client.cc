@@ -91,7 +91,9 @@ void choose_count_source(const ScanRequest& request, size_t batch_count, ScanBat
   const StoredCounts use = request.stored_counts;
   const bool is_whole_batch = (use == kForRemainingSamples && batch.selects_remaining_samples()) ||
                               (use == kForAllSamples && batch.selects_all_samples());
-  batch.reads_stored_counts = use == kAlways || (batch_count == 1 && is_whole_batch);
+  batch.reads_stored_counts = use == kAlways || (batch_count == 1 && is_whole_batch) ||
+                              (use == kWithoutGenotypes && batch.selects_all_samples() &&
+                               !make_record_schema(*batch.manifest).fields.has_genotypes());
   // An earlier version's erasure stored an AF without the samples inside their FORMAT/LEN blocks.
   const bool may_have_biased_frequency =
       batch.withdrawn_sample_count > 0 && batch.manifest->profile_version() == 0 &&

@@ -176,10 +176,8 @@ void SiblingSearch::finish_search() {
   const auto is_ambiguous = [&](const FoundRow& row) {
     return std::ranges::binary_search(findings_.ambiguous_entries, row.entry_index);
   };
-  for (const FoundRow& row : found_.rows) {
-    if (row.is_selected && is_ambiguous(row))
-      found_.outcomes[row.entry_index] = EntryOutcome::kAmbiguous;
-  }
+  for (const uint32_t entry_index : findings_.ambiguous_entries)
+    found_.outcomes[entry_index] = EntryOutcome::kAmbiguous;
   std::erase_if(found_.rows, is_ambiguous);
 }
 

@@ -42,7 +42,8 @@ std::vector<std::string> list_named_counts(const ViewOptions& options) {
 }
 
 /// Refuses what only the rows of SiteMode::kMerged provide.
-Status check_batch(const proto::Manifest& manifest, const ViewOptions& options) {
+Status check_batch(const ScanBatch& batch, const ViewOptions& options) {
+  const proto::Manifest& manifest = *batch.manifest;
   if (options.field_names && options.reads_genotypes() && find_field_id(manifest, "LGT")) {
     return make_error(ErrorCode::kInvalidArgument,
                       "batch \"{}\" has LGT, which scan_batches() does not convert for the field "
@@ -50,6 +51,12 @@ Status check_batch(const proto::Manifest& manifest, const ViewOptions& options) 
                       manifest.batch_name());
   }
   for (const std::string& name : list_named_counts(options)) {
+    if (!batch.reads_stored_counts && !make_record_schema(manifest).fields.has_genotypes()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "INFO key {} is computed from GT, which batch \"{}\" does not define; do "
+                        "not name the key, or select all samples of the batch",
+                        name, manifest.batch_name());
+    }
     if (std::ranges::count(manifest.info_keys(), name, &proto::KeyDefinition::name) > 0) continue;
     return make_error(ErrorCode::kInvalidArgument,
                       "batch \"{}\" does not define INFO key {}, and scan_batches() adds no key; "
@@ -139,7 +146,7 @@ Result<BatchScan> open_batch_scan(ScanClient& client, ScanRequest request, ViewO
   options.completes_named_counts = !list_named_counts(options).empty();
   options.configure_request(request);
   // AC, AN and AF describe a batch's selected samples, whether or not it is the only one.
-  request.stored_counts = StoredCounts::kNever;
+  request.stored_counts = StoredCounts::kWithoutGenotypes;
   const std::vector<std::string> sample_order =
       request.excludes_samples ? std::vector<std::string>() : request.sample_names;
   const uint64_t memory_limit_bytes = request.memory_limit_bytes;
@@ -159,7 +166,7 @@ Result<BatchScan> open_batch_scan(ScanClient& client, ScanRequest request, ViewO
   FIDELIS_TRY(check_view_memory(view, options));
   ScanSnapshot batch_snapshot{.format_keys = snapshot.format_keys};
   for (const ScanBatch& batch : snapshot.batches) {
-    FIDELIS_TRY(check_batch(*batch.manifest, options));
+    FIDELIS_TRY(check_batch(batch, options));
     batch_snapshot.batches = {batch};
     result.schemas.push_back(
         std::make_unique<BatchSchema>(make_batch_plan(batch_snapshot, view.plan, sample_order)));

@@ -120,6 +120,7 @@ Result<std::vector<RowWeights>> EntryScorer::score_rows(const MatrixPlan& plan,
     }
   }
   std::ranges::sort(entry_rows);
+  find_failed_batches(plan, block);
   const bool is_filtered = filters_rows_ && has_dependent_rows(entry_rows, rows);
   if (is_filtered) FIDELIS_TRY(filter_entries(rows, filter_rows, entry_rows));
   std::vector<RowWeights> row_weights(rows.size(), {.is_filtered = is_filtered});
@@ -134,6 +135,30 @@ Result<std::vector<RowWeights>> EntryScorer::score_rows(const MatrixPlan& plan,
   }
   count_calls(std::move(scored_rows), rows, ploidy, plan.batches.size(), row_weights);
   return row_weights;
+}
+
+void EntryScorer::find_failed_batches(const MatrixPlan& plan, const RowBlock& block) {
+  failed_batches_.clear();
+  std::vector<NormalizedAllele> alleles;
+  for (uint32_t batch_index = 0; batch_index < plan.batches.size(); ++batch_index) {
+    const SiteBlock& sites = *block.batches[batch_index].sites;
+    for (uint32_t site_index = 0; site_index < sites.get_site_count(); ++site_index) {
+      if (plan.batches[batch_index].passes_filters(sites, site_index)) continue;
+      plan.get_record(block, batch_index, site_index).normalize_alleles(alleles);
+      for (const NormalizedAllele& allele : alleles) {
+        for (const VariantMatch& match :
+             matches_.find_matches(plan.contigs[block.contig_index].name(), allele)) {
+          if (matches_.counts_reference[match.entry_index])
+            failed_batches_.emplace(match.entry_index, batch_index);
+        }
+      }
+    }
+  }
+}
+
+bool EntryScorer::has_failed_batch(const EntryRow& row) const {
+  const auto found = failed_batches_.lower_bound({row.entry_index, 0});
+  return found != failed_batches_.end() && found->first == row.entry_index;
 }
 
 bool EntryScorer::has_dependent_rows(std::span<const EntryRow> entry_rows,
@@ -211,7 +236,7 @@ bool EntryScorer::score_entry(std::span<const EntryRow> entry_rows, std::span<co
   const RowWeight weight{.reference_score = first_row.is_swapped ? 2 * score : 0,
                          .alternate_score = first_row.is_swapped ? -score : score};
   state = EntryState::kScored;
-  if (entry_rows.size() == 1 && first_row.role == MatchRole::kOwn) {
+  if (entry_rows.size() == 1 && first_row.role == MatchRole::kOwn && !has_failed_batch(first_row)) {
     add_common_weight(weight, row_weights[first_row.row_index]);
     return true;
   }
@@ -240,6 +265,7 @@ bool EntryScorer::score_entry(std::span<const EntryRow> entry_rows, std::span<co
     return false;
   }
   for (auto& [batch_index, joint] : joint_weights) {
+    if (failed_batches_.contains({first_row.entry_index, batch_index})) continue;
     std::map<uint64_t, std::vector<AlleleSource>> sources_by_allele;
     for (const EntryRow& entry_row : entry_rows) {
       const AlleleRow& row = rows[entry_row.row_index];
@@ -254,7 +280,8 @@ bool EntryScorer::score_entry(std::span<const EntryRow> entry_rows, std::span<co
     RowWeights& weights = row_weights[entry_row.row_index];
     weights.by_batch.resize(batch_count, weights.common);
     for (size_t index = 0; index < batch_count; ++index) {
-      if (joint_weights.contains(index)) continue;
+      if (joint_weights.contains(index) || failed_batches_.contains({first_row.entry_index, index}))
+        continue;
       const bool is_reference_row =
           entry_row.role != MatchRole::kShifted && reference_rows[index] == entry_row.row_index;
       add_weight(is_reference_row ? weight : RowWeight{.alternate_score = -score},
@@ -292,6 +319,7 @@ void EntryScorer::subtract_unmatched_alleles(const MatrixPlan& plan, const RowBl
       RowWeights& weights =
           *first_weights.try_emplace(batch_index, &row_weights[entry_row.row_index]).first->second;
       if (block.batches[batch_index].sites->allele_counts[site_index] <= 2 ||
+          failed_batches_.contains({entry_row.entry_index, batch_index}) ||
           !records.emplace(batch_index, site_index).second)
         continue;
       const auto joint = std::ranges::find_if(weights.joint_weights, [&](const JointWeight& other) {
@@ -313,7 +341,7 @@ void EntryScorer::subtract_unmatched_alleles(const MatrixPlan& plan, const RowBl
 
 void EntryScorer::count_calls(std::vector<EntryRow> entry_rows, std::span<const AlleleRow> rows,
                               uint32_t ploidy, size_t batch_count,
-                              std::span<RowWeights> row_weights) {
+                              std::span<RowWeights> row_weights) const {
   const auto get_variant = [&](const EntryRow& row) {
     return std::tuple(rows[row.row_index].allele.position, row.variant_number,
                       row.variant_number == 0 ? row.row_index : 0);
@@ -325,7 +353,8 @@ void EntryScorer::count_calls(std::vector<EntryRow> entry_rows, std::span<const 
     const std::span<const EntryRow> variant_rows = take_run(remaining, get_variant);
     const uint32_t first_index = variant_rows.front().row_index;
     const bool is_counted = variant_rows.front().variant_number != kCountedVariantNumber;
-    if (is_counted && first_index == variant_rows.back().row_index) {
+    if (is_counted && first_index == variant_rows.back().row_index &&
+        !has_failed_batch(variant_rows[0])) {
       add_common_weight({.call_weight = ploidy}, row_weights[first_index]);
       continue;
     }
@@ -339,6 +368,10 @@ void EntryScorer::count_calls(std::vector<EntryRow> entry_rows, std::span<const 
         counted_rows[source.batch_index] = row.row_index;
     }
     for (size_t index = 0; is_counted && index < batch_count; ++index) {
+      const auto lacks_calls = [&](const EntryRow& row) {
+        return failed_batches_.contains({row.entry_index, index});
+      };
+      if (std::ranges::all_of(variant_rows, lacks_calls)) continue;
       RowWeights& weights = row_weights[counted_rows[index]];
       const auto joint = std::ranges::find_if(weights.joint_weights, [&](const JointWeight& other) {
         return other.batch_index == index && other.variant_number == variant_rows[0].variant_number;

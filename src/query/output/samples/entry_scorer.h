@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -69,6 +70,9 @@ class EntryScorer {
 
   void refuse_entry(uint32_t entry_index, EntryState state);
   void check_position(std::span<const VariantMatch> matches);
+  /// Sets `failed_batches_`.
+  void find_failed_batches(const MatrixPlan& plan, const RowBlock& block);
+  bool has_failed_batch(const EntryRow& row) const;
   /// Removes the entries whose own row fails the frequency filter from the sorted `entry_rows`.
   Status filter_entries(std::span<const AlleleRow> rows, const RowFilter& filter_rows,
                         std::vector<EntryRow>& entry_rows);
@@ -89,8 +93,8 @@ class EntryScorer {
   static bool has_dependent_rows(std::span<const EntryRow> entry_rows,
                                  std::span<const AlleleRow> rows);
   /// Lets each variant among the scored `entry_rows` count once in each batch.
-  static void count_calls(std::vector<EntryRow> entry_rows, std::span<const AlleleRow> rows,
-                          uint32_t ploidy, size_t batch_count, std::span<RowWeights> row_weights);
+  void count_calls(std::vector<EntryRow> entry_rows, std::span<const AlleleRow> rows,
+                   uint32_t ploidy, size_t batch_count, std::span<RowWeights> row_weights) const;
 
   const std::span<const double> weights_;
   const VariantMatches& matches_;
@@ -99,6 +103,9 @@ class EntryScorer {
   std::vector<EntryState> states_;
   /// By entry, whether it has a row of MatchRole::kShifted.
   std::vector<bool> has_shifted_row_;
+  /// Of the current block: an entry that counts REF, and a batch in which a record with one of its
+  /// rows fails the filters. The batch has no call of that entry.
+  std::set<std::pair<uint32_t, uint32_t>> failed_batches_;
   uint64_t filtered_row_count_ = 0;
   bool has_refused_entry_ = false;
 };
