@@ -19,6 +19,11 @@ Status: open. It is fixed but for the three cases under "What remains".
   | A batch or a part that an earlier version stored | The exact end, in the catalog's stored manifest and the commit records | Whoever reads the servers' disks |
   | Until the erasure | Each record's stored span, which is its greatest LEN | A modified client |
 
+- **Attempt** on the third case, [built and run](../experiments/masked-spans.patch). Until the erasure, a site chunk's grant allowed only tasks, which returned one
+  constant in place of every span, and the client computed the spans from the remaining samples, as it does already. Two batches that differed only in the withdrawn
+  LEN then gave equal task results, and 65 existing tests of withdrawals passed. But `RowQueue` keeps each row as context until its end, and runs before the spans
+  are shortened. So every block carried all earlier rows of its contig. With `--memory-limit=128KiB`, `view` of 2,000 blocks took 1.56 s of CPU time instead of
+  0.26 s, and one of 20,000 was stopped after more than 100 s. A fix must shorten the spans before the rows are queued.
 - **Options** that were examined in the code and not built:
 
   | Option | Why not |
@@ -26,11 +31,11 @@ Status: open. It is fixed but for the three cases under "What remains".
   | Round up to the start of a later site chunk | The next chunk starts a few bases after the last record, so the bound would show whether an ordinary block crosses that start. A part's writer does not know the other parts' chunks |
   | Round up to a multiple of a constant | It shows the same for a chunk that ends just before a multiple |
   | An unlimited bound, always or for long blocks | Regions would be planned and granted such chunks from their whole contig, for good. For long blocks alone, it still shows that there was one |
-  | Let the erasure rewrite the manifest | That ends the first two cases, but the commit records, the recovery and running queries all need a manifest that can be replaced. [A restripe](../restripe.md) keeps the manifest. The erasure would also have to return each span's new end, and overwrite the commit's record on every node |
+  | Let the erasure rewrite the manifest | That ends the first two cases, but the commit records, the recovery and running queries all need a manifest that can be replaced. [A restripe](../restripe.md) keeps the manifest. The erasure would also have to return each span's new end, and overwrite the commit's record on every node. Nodes can now erase a record's content ([S84](S84-erased-batch-keeps-names-on-disks.md)). But the origin IDs of earlier parts are keyed by the manifest's digest, and a running scan renews its grants by its plan's ends |
   | Let nodes shorten the spans until the erasure | The other samples' tiles are on other nodes |
 
 - **Workaround.** Run `wait` after a withdrawal. For a long block, export the remaining samples, withdraw the batch and ingest
-  them again. Readers then get no former manifest; the nodes' commit records keep it.
+  them again. The erasure of the batch removes its manifest from the commit records.
 - **Tests.** `test_manifest_loses_withdrawn_length` and `test_commit_records_lose_withdrawn_length`, also with `--parts`,
   fail without the fix. `PlanningTest.ExactStoredBlockEndIsRoundedInPlansAndManifestParts` covers an earlier manifest. The second
   script with `--long-block` or `--earlier-store`, and `test_nodes_hide_withdrawn_length_before_erasure`, are expected to fail.

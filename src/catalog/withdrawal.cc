@@ -111,9 +111,13 @@ InfoRedaction make_info_redaction(const proto::Manifest& manifest,
   if (record.withdrawn_sample_indexes().empty()) return redaction;
   const std::vector<std::string> hidden_keys = list_hidden_info_keys(manifest, record);
   const NameSet hidden_names = make_name_set(hidden_keys);
+  const std::vector<std::string> optional_keys = list_stored_optional_keys(manifest, record);
+  const NameSet optional_names = make_name_set(optional_keys);
   for (const HeaderLine& line : parse_header_lines(manifest.header_text())) {
     if (defines_info_key(line, hidden_names)) {
       redaction.hidden_key_indexes.push_back(line.dictionary_index);
+    } else if (defines_info_key(line, optional_names)) {
+      redaction.visible_key_indexes.push_back(line.dictionary_index);
     } else if (line.get_kind() == "INFO" && is_recomputed_info_key(line.find_attribute("ID"))) {
       redaction.count_key_indexes.push_back(line.dictionary_index);
     }
@@ -121,7 +125,7 @@ InfoRedaction make_info_redaction(const proto::Manifest& manifest,
   std::ranges::sort(redaction.hidden_key_indexes);
   std::ranges::sort(redaction.count_key_indexes);
   redaction.has_undecided_keys = !list_undecided_info_keys(manifest, record).empty();
-  redaction.has_optional_keys = !list_stored_optional_keys(manifest, record).empty();
+  redaction.has_optional_keys = !optional_keys.empty();
   redaction.has_sample_dependent_info =
       !redaction.count_key_indexes.empty() || redaction.has_optional_keys;
   return redaction;

@@ -71,6 +71,8 @@ struct InfoRedaction {
   /// Ascending dictionary indexes, of list_hidden_info_keys() and of AC, AN and AF.
   std::vector<int32_t> hidden_key_indexes;
   std::vector<int32_t> count_key_indexes;
+  /// Of the optional keys that are not hidden.
+  std::vector<int32_t> visible_key_indexes;
   bool has_undecided_keys = false;
   /// Whether an optional key is not erased.
   bool has_optional_keys = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <iterator>
 #include <utility>
 
 #include "model/position_major_version.h"
@@ -105,8 +106,12 @@ bool may_read_hidden_keys(const proto::BatchWithdrawals& withdrawals, const prot
 /// were withdrawn after `grant` was issued, or INFO values derived from them. `grant` covers `key`.
 bool may_read_withdrawn_cells(const proto::BatchWithdrawals& withdrawals, const proto::Grant& grant,
                               const ChunkKey& key, std::span<const uint32_t> sample_indexes) {
-  if (withdrawals.is_batch_withdrawn() || may_read_hidden_keys(withdrawals, grant, key))
+  if (withdrawals.is_batch_withdrawn()) return true;
+  // Only tasks read a redacted slot, and each is checked for the keys that it returns.
+  if (may_read_hidden_keys(withdrawals, grant, key) &&
+      find_redacted_site_slot(grant, key) == nullptr) {
     return true;
+  }
   const int64_t added_count =
       int64_t{withdrawals.withdrawn_sample_count()} - grant.withdrawn_sample_count();
   if (added_count == 0) return false;
@@ -257,8 +262,12 @@ Result<ChunkRedaction> GrantVerifier::authorize_task(
   if (grant.revision() >= state->withdrawal_revision && !lacks_withdrawal) return redaction;
   if (access.is_grant_renewed()) {
     if (!redaction) return redaction;
-    if (batch == state->withdrawals.end() ||
-        !may_read_withdrawn_cells(*batch, grant, key, sample_indexes)) {
+    if (batch == state->withdrawals.end()) return redaction;
+    if (!may_read_withdrawn_cells(*batch, grant, key, sample_indexes)) {
+      if (may_read_hidden_keys(*batch, grant, key)) {
+        std::ranges::copy(grant.visible_key_indexes(),
+                          std::back_inserter(redaction->hidden_key_indexes));
+      }
       return redaction;
     }
   }

@@ -14,7 +14,7 @@ from harness.small_vcf import write_small_vcf
 from harness.vcf_text import define_key, write_vcf
 
 CHECKSUM_SIZE_BYTES = 4
-CORE_AND_INFO_COLUMNS = 0b1000001
+CORE_COLUMNS, CORE_AND_INFO_COLUMNS = 0b1, 0b1000001
 MIN_UNIT_BASES = 65536
 
 
@@ -131,7 +131,7 @@ def test_freeze_keeps_no_position_of_a_withdrawn_batch(cluster, directory):
 @pytest.mark.shares_cluster
 @pytest.mark.parametrize("case", ["withdrawal", "decision"])
 def test_renewed_grant_returns_no_key_that_is_hidden_again(cluster, directory, case):
-    """Regression test for S82. The grant is from before the first withdrawal's erasure."""
+    """Regression test for S82 and H159. The grant is from before the first withdrawal's erasure."""
     samples = [f"{case}{index}" for index in range(3)]
     keys = [define_key("INFO", "AC", "A", "Integer"), define_key("INFO", "NOTE", 1, "String")]
     records = ["chr1 100 . A G . . AC=1;NOTE=KEPT_VALUE GT 0/0 0/1 0/0"]
@@ -146,5 +146,6 @@ def test_renewed_grant_returns_no_key_that_is_hidden_again(cluster, directory, c
     arguments = [samples[1]] if case == "withdrawal" else ["--keep-info=none", samples[0]]
     cluster.run_command("withdraw", "--yes", *arguments)
     outcome = reader.run_site_task(task, operator)
+    core_error_code, _ = reader.run_site_task(task, operator | {2: CORE_COLUMNS})
     cluster.run_command("admin", "resume-maintenance")
-    assert outcome == (CONFLICT, b"")
+    assert (outcome, core_error_code) == ((CONFLICT, b""), SERVED)

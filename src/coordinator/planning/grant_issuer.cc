@@ -159,6 +159,8 @@ void GrantIssuer::add_grants(const Batch& batch, const InfoRedaction& redaction,
     if (!grant.redacted_site_slots().empty()) {
       grant.mutable_hidden_key_indexes()->Assign(redaction.hidden_key_indexes.begin(),
                                                  redaction.hidden_key_indexes.end());
+      grant.mutable_visible_key_indexes()->Assign(redaction.visible_key_indexes.begin(),
+                                                  redaction.visible_key_indexes.end());
       grant.mutable_count_key_indexes()->Assign(redaction.count_key_indexes.begin(),
                                                 redaction.count_key_indexes.end());
     }
