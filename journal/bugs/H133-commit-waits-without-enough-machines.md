@@ -9,6 +9,9 @@ Status: fixed.
   counts, as soon as the absent nodes have been silent for the node timeout and are down for the maintenance leader too. The parts stay.
 - **Options.** One coordinator's view does not suffice, since it may be the only one that misses heartbeats. A running ingest, restore or restripe still waits for the
   machines, because a refusal would discard its chunks. Its final error now has the counts.
+- **The promise check** also counted a correct refusal of `check-stop`: an ingest from before a drain keeps its width, so the drain is one of its 3 faults. It now
+  accepts exactly that refusal, and then requires the approval of 2 of the 3 victims, and fails only those. With seed 90417 on 14 machines, one run before this change had
+  that refusal. One run after it had no violation, but its timing did not reach the refusal.
 - **Cost.** A commit that would have succeeded after a machine's return within 240 s must be run again.
 
 **Regression tests.**

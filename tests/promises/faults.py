@@ -221,9 +221,24 @@ class FaultInjector:
         change = Change("check-stop", error_pattern="would")
         return self.client.run_write(change, "admin", "check-stop", *machines).exit_code == 0
 
-    def run_round(self) -> None:
+    def choose_approved_victims(self) -> list[str]:
+        """An ingest from before the drain keeps its width, so the drain is one of its 3 faults."""
         victims = self.choose_victims()
+        if self.drained_machine and not self.cluster.rack_count:
+            slot_count = self.cluster.machine_count - 3
+            refusal = (
+                f"ingests would fail: [^;]*required_machine_count={slot_count} "
+                f"writable_machine_count={slot_count - 1} machine_count=\\d+$"
+            )
+            change = Change("check-stop", error_pattern=refusal)
+            if self.client.run_write(change, "admin", "check-stop", *victims).exit_code == 0:
+                return victims
+            victims.pop()
         self.client.run_write(Change("check-stop"), "admin", "check-stop", *victims)
+        return victims
+
+    def run_round(self) -> None:
+        victims = self.choose_approved_victims()
         for machine in victims:
             if not (self.image_directory / machine).exists():
                 self.save_image(machine)
