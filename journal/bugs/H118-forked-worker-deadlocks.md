@@ -8,6 +8,8 @@ Status: fixed.
   metrics, the registries of `rpc/` and the initialization of a function's static variable have such locks too.
 - **Fix.** Each of these is taken under a `ForkGuard` (`src/base/fork_guard.h`), and the Python module makes `fork()` wait until no thread has one.
   The linker wraps the module's static initializations in a guard. A thread releases its OpenSSL state under one.
+- **A second cause.** With the locks guarded, about 1 in 3,000 children still aborted with "double free" in `pthread_create()`, as they did before.
+  Presumably glibc had been freeing the thread-local storage of a cached stack for another new thread. Threads now start under a guard too.
 - **Rejected.** An error in every child that is forked during a call would also fail the other 299 workers. Resetting the locks in the child would
   leave their data half changed, and cannot reach OpenSSL's.
 - **Cost.** In Python, a read lock for each turn of a connection and each large allocation, which was not measured. `fork()` waits for a

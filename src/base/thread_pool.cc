@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "base/allocation_failure.h"
+#include "base/fork_guard.h"
 #include "base/process_limits.h"
 #include "base/shared_jobs.h"
 
@@ -27,6 +28,7 @@ Status start_threads(size_t count, const auto& function, std::list<std::thread>&
   return catch_allocation_failure([&] {
     for (size_t index = 0; index < count; ++index) {
       check_address_space(kThreadStackBytes);
+      const ForkGuard guard;
       threads.emplace_back(function);
     }
     return Status();

@@ -4,6 +4,8 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <thread>
 
+#include "base/fork_guard.h"
+
 namespace fidelis {
 namespace {
 
@@ -46,6 +48,7 @@ Result<HostResolver::Lookup> HostResolver::start_lookup(const std::string& host)
   auto result = task.get_future();
   try {
     // getaddrinfo() cannot be cancelled, and must not delay the exit of a command.
+    const ForkGuard guard;
     std::thread(std::move(task)).detach();
   } catch (const std::system_error& error) {
     return make_error(ErrorCode::kResourceExhausted, "cannot start a thread to resolve host={}: {}",

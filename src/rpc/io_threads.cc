@@ -7,6 +7,7 @@
 #include <exception>
 #include <span>
 
+#include "base/fork_guard.h"
 #include "base/time.h"
 
 namespace fidelis {
@@ -45,6 +46,7 @@ std::shared_ptr<boost::asio::io_context> IoThreads::get_next_context() {
     // Without descriptors the running loops serve, or else the first use of this one throws.
     if (!context && loops_.empty()) context = std::make_shared<boost::asio::io_context>(1);
     if (context) {
+      const ForkGuard guard;
       loops_.push_back({context, boost::asio::make_work_guard(*context),
                         std::thread(&IoThreads::run_loop, this, context)});
     }
