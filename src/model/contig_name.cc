@@ -63,6 +63,8 @@ void ContigNaming::add_contig(std::string_view name, uint64_t length) {
   has_named_sex_chromosome_ |= is_sex_chromosome(form);
   has_known_length_ |= !find_length_assembly(form, length).empty();
   has_more_autosomes_ |= number > kLastCode;
+  if (number >= 1 && number < kFirstCode)
+    autosome_lengths_[number - 1] = std::max(autosome_lengths_[number - 1], length);
   if (!may_be_code(form)) return;
   has_more_autosomes_ |=
       length > kMaxCodedLengths[number - kFirstCode] && length < kMaxAutosomeLength;
@@ -71,12 +73,49 @@ void ContigNaming::add_contig(std::string_view name, uint64_t length) {
       number == kLastCode && length != 0 && length <= kMaxCodedLengths[kLastCode - kFirstCode];
 }
 
+bool ContigNaming::has_other_species_lengths() const {
+  // PLINK's lengths end at a contig's last variant. That is unlikely to lie between these two
+  // bounds on every human autosome.
+  constexpr uint64_t kMinLength = 5'000'000;
+  constexpr uint64_t kMinLongestHumanLength = 100'000'000;
+  // Above those of chr21 and chr22 in all human assemblies.
+  constexpr uint64_t kMaxShortestHumanLength = 55'000'000;
+  const auto [shortest, longest] = std::ranges::minmax(autosome_lengths_);
+  // Equal lengths are placeholders.
+  if (has_known_length_ || has_x_length_ || shortest < kMinLength || shortest == longest)
+    return false;
+  return longest < kMinLongestHumanLength ||
+         std::ranges::max(std::span(autosome_lengths_).last(2)) > kMaxShortestHumanLength;
+}
+
+bool ContigNaming::has_more_autosomes() const {
+  return has_more_autosomes_ || has_other_species_lengths();
+}
+
 std::string ContigNaming::normalize_name(std::string_view name) const {
-  const std::string form = normalize_contig_name(name);
-  const bool is_code = has_x_length_ || (!has_more_autosomes_ &&
+  std::string form = normalize_contig_name(name);
+  if (!may_be_code(form)) return form;
+  const bool is_code = has_x_length_ || (!has_more_autosomes() &&
                                          (!has_named_sex_chromosome_ || has_known_length_ ||
                                           (has_mitochondrial_length_ && decode_name(form) == "m")));
   return is_code ? decode_name(form) : form;
+}
+
+std::shared_ptr<const proto::Manifest> add_store_autosomes(
+    std::shared_ptr<const proto::Manifest> manifest, std::span<const proto::Contig> store_contigs) {
+  if (ContigNaming(manifest->contigs()).has_more_autosomes()) return manifest;
+  const auto may_be_code = [](std::string_view name) {
+    return ContigNaming::may_be_code(normalize_contig_name(name));
+  };
+  if (std::ranges::none_of(manifest->contigs(), may_be_code, &proto::Contig::name)) return manifest;
+  auto extended = std::make_shared<proto::Manifest>(*manifest);
+  auto& contigs = *extended->mutable_contigs();
+  for (const proto::Contig& contig : store_contigs) {
+    if (parse_number(normalize_contig_name(contig.name())) == 0) continue;
+    const auto own = std::ranges::find(contigs, contig.name(), &proto::Contig::name);
+    (own == contigs.end() ? *contigs.Add() : *own) = contig;
+  }
+  return extended;
 }
 
 std::set<std::string_view> list_contigs_with_records(const proto::Manifest& manifest) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <ranges>
 #include <set>
 #include <span>
@@ -36,13 +38,18 @@ class ContigNaming {
   /// As normalize_contig_name(), with the codes, for one of the added contigs.
   std::string normalize_name(std::string_view name) const;
   /// Whether the contigs show that their species has over 22 autosomes.
-  bool has_more_autosomes() const { return has_more_autosomes_; }
+  bool has_more_autosomes() const;
 
   /// Whether the meaning of a result of normalize_contig_name() depends on the other contigs.
   static bool may_be_code(std::string_view normal_form);
 
  private:
+  /// Whether the numbers 1 to 22 all have lengths, and those cannot be of human chromosomes.
+  bool has_other_species_lengths() const;
+
   bool has_more_autosomes_ = false;
+  /// Of the contigs 1 to 22.
+  std::array<uint64_t, 22> autosome_lengths_{};
   bool has_named_sex_chromosome_ = false;
   /// Whether an autosome or X has its length in a known assembly, none of which has over 22
   /// autosomes.
@@ -51,6 +58,11 @@ class ContigNaming {
   bool has_x_length_ = false;
   bool has_mitochondrial_length_ = false;
 };
+
+/// For a batch of a species with over 22 autosomes, whose own contigs do not show that: returns a
+/// copy of `manifest` with the numbered ones of `store_contigs`. Otherwise returns `manifest`.
+std::shared_ptr<const proto::Manifest> add_store_autosomes(
+    std::shared_ptr<const proto::Manifest> manifest, std::span<const proto::Contig> store_contigs);
 
 /// The result refers to `manifest`.
 std::set<std::string_view> list_contigs_with_records(const proto::Manifest& manifest);

@@ -144,6 +144,36 @@ def test_autosome_of_another_species_is_no_sex_chromosome(cluster, tmp_path, ing
     cluster.run_command("view", "--batch=a", "-o", tmp_path / "a.pgen")
 
 
+@pytest.mark.parametrize(
+    ("first_length", "step", "is_autosome"),
+    [(38_000_000, 600_000, True), (202_000_000, 6_500_000, True), (240_000_000, 9_500_000, False)],
+    ids=["medaka", "buffalo", "human_from_plink"],
+)
+def test_lengths_show_a_species_with_24_autosomes(
+    cluster, tmp_path, ingest_records, first_length, step, is_autosome
+):
+    """Regression test for W127."""
+    contigs = {str(index + 1): first_length - step * index for index in range(24)}
+    ingest_records("a", contigs, ["24 100 1/1"])
+    (tmp_path / "weights.txt").write_text("24:100:A:G G 1\n")
+    actual = list_columns(cluster, [1, 2], "score", "--weights", tmp_path / "weights.txt")
+    assert actual == ["2 2" if is_autosome else "1 1"]
+
+
+@pytest.mark.parametrize("order", ["ab", "ba"])
+def test_other_batch_shows_that_24_is_an_autosome(cluster, ingest_records, order):
+    """Regression test for W127. Batch b declares only contig 24."""
+    batches = {
+        "a": (dict.fromkeys(map(str, range(1, 30))), ["24 100 1/1"]),
+        "b": ({"24": None}, ["24 200 0/1 ./. ./."]),
+    }
+    for name in order:
+        ingest_records(name, *batches[name], "--unlisted=reference")
+    assert list_columns(cluster, [4, 5], "count", "-r24:100") == ["2 8"]
+    [row] = list_columns(cluster, range(9, 13), "view", "-r24:100", "-sa0,b0,b1,b2")
+    assert row == "1/1 0/0 0/0 0/0"
+
+
 @pytest.mark.parametrize("length", [None, GRCH38_LENGTHS["X"]])
 def test_pseudoautosomal_variant_has_one_row(cluster, ingest_records, length):
     """Regression test for W120. One batch has it on X, and the next on PLINK's XY."""

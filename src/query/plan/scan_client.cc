@@ -9,6 +9,7 @@
 #include "executor/snapshot_token.h"
 #include "matrix/record_schema.h"
 #include "matrix/shape_narrowing.h"
+#include "model/contig_name.h"
 #include "model/info_keys.h"
 #include "model/sample_runs.h"
 #include "query/exec/scan_execution.h"
@@ -271,6 +272,10 @@ Result<ScanSnapshot> fetch_plan(ScanResources& resources, const ScanRequest& req
       .nodes = std::move(*response.mutable_nodes())};
   FIDELIS_TRY(check_field_names(request, snapshot.format_keys));
   snapshot.batches = FIDELIS_TRY(load_batches(resources, request, *response.mutable_batches()));
+  if (ContigNaming(snapshot.contigs).has_more_autosomes()) {
+    for (ScanBatch& batch : snapshot.batches)
+      batch.manifest = add_store_autosomes(batch.manifest, snapshot.contigs);
+  }
   const auto plan_request = std::make_shared<const proto::PlanScanRequest>(std::move(message));
   for (int index = 0; ScanBatch & batch : snapshot.batches) {
     batch.grants = FIDELIS_TRY(BatchGrants::parse_grants(

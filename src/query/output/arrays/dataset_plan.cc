@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "executor/batch_description.h"
 #include "executor/catalog_queries.h"
 #include "executor/snapshot_token.h"
 #include "matrix/known_ploidies.h"
@@ -148,7 +149,8 @@ DatasetPlan make_dataset_plan(const View& view) {
                    .variants = view.plan.matrix->variants};
   for (size_t index = 0; index < batches.size(); ++index) {
     const ScanBatch& batch = batches[index];
-    const proto::Manifest& manifest = *batch.manifest;
+    // The coordinator compares the ploidies with those of the stored contigs.
+    const proto::Manifest& manifest = batch.description->get_manifest();
     proto::BatchDependencies& dependencies =
         add_batch_dependency(manifest.attempt_id(), manifest.batch_name(), plan.dependencies);
     *dependencies.mutable_sample_runs() = encode_sample_runs(batch.sample_indexes);
