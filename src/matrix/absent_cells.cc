@@ -504,10 +504,23 @@ std::optional<Absence> AbsenceResolver::resolve_by_other_records(uint32_t batch_
     return std::nullopt;
   }
   flag_composing_alleles(batch_index);
+  const auto covers_row = [&](const Overlap& overlap) {
+    return excludes_row(overlap) && overlap.passes_filters &&
+           (overlap.is_row_locus || span_.start + overlap.evidence.end >= reference_end_);
+  };
+  const bool has_further_bases = std::ranges::none_of(overlaps_, covers_row);
+  // An all-sites VCF has such a record for each of those bases.
+  const auto is_further_base = [&](const Overlap& overlap) {
+    const Evidence& evidence = overlap.evidence;
+    return has_further_bases && !overlap.has_alleles && !overlap.is_block &&
+           !evidence.uses_length && evidence.start > 0 &&
+           span_.start + evidence.start < reference_end_;
+  };
   bool has_calls = false;
   for (const Overlap& overlap : overlaps_) {
-    const bool gives_calls = excludes_row(overlap) && overlap.passes_filters;
-    has_calls |= gives_calls;
+    has_calls |= excludes_row(overlap) && overlap.passes_filters;
+    const bool gives_calls =
+        (excludes_row(overlap) || is_further_base(overlap)) && overlap.passes_filters;
     if (!gives_calls && overlap.ambiguous_alleles.is_empty()) continue;
     derivation_.evidence.push_back({.site_key = overlap.evidence.site_key,
                                     .end = gives_calls ? 1 : 0,
@@ -515,13 +528,8 @@ std::optional<Absence> AbsenceResolver::resolve_by_other_records(uint32_t batch_
   }
   if (!has_calls) return report_uncalled_overlap(batch_index);
   if (plan_.row_form == RowForm::kStored) return Absence::kOtherAlleles;
-  const auto covers_row = [&](const Overlap& overlap) {
-    return excludes_row(overlap) && overlap.passes_filters &&
-           (overlap.is_row_locus || span_.start + overlap.evidence.end >= reference_end_);
-  };
   if (plan_.batches[batch_index].has_reference_blocks &&
-      !plan_.batches[batch_index].has_ambiguous_blocks &&
-      std::ranges::none_of(overlaps_, covers_row))
+      !plan_.batches[batch_index].has_ambiguous_blocks && has_further_bases)
     return resolve_by_records_and_blocks(batch_index);
   derivation_.rule = DerivationRule::kOtherRecords;
   derivation_.reference_calls.reset();

@@ -26,6 +26,27 @@ def test_call_at_the_first_base_does_not_decide_a_deletion_between_blocks(batche
     assert get_frequency(batches, "700 A") == f"1 {allele_count} {1 / allele_count:g}"
 
 
+@pytest.mark.parametrize("alternate", [".", "<*>"])
+def test_call_at_the_first_base_does_not_decide_a_deletion_among_all_sites(batches, alternate):
+    """Regression test for W209."""
+    batches.add_batch(["700 ACG A . . GT 0/1"], REFERENCE)
+    records = [
+        f"{site} {alternate} . . GT:DP {cells} 0/0:9"
+        for site, cells in (
+            ("700 A", "0/0:9 0/0:9"),
+            ("701 C", "0/0:0 0/0:9"),
+            ("702 G", "0/0:9 ./.:9"),
+        )
+    ]
+    records.append(f"703 T {alternate} . . GT:DP 0/0:9 0/0:9 ./.:0")
+    batches.add_batch(records, keys=[*COMMON_KEYS, "FORMAT DP 1 Integer"])
+    for options in ([], ["-rchr1:700"]):
+        assert batches.view_cells("--split-alleles", "--fields=GT", *options) == [
+            "700 A 0/1 ./. ./. 0/0"
+        ]
+        assert get_frequency(batches, "700 A", *options) == "1 4 0.25"
+
+
 def test_callable_contig_without_records_has_the_ploidy_of_the_others(batches, tmp_path):
     """Regression test for W210."""
     (tmp_path / "callable.bed").write_text("".join(f"chr{n}\t0\t1000\n" for n in range(1, 5)))
