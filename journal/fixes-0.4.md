@@ -21,20 +21,39 @@ The record was not checked against every promise: no corruption was injected, an
 | Derived cells and snapshots | D96, W159, W161, W201, W203 | W111, W146, W204 |
 | Margins | L80 | L67, L75; and the new L90 |
 
-**No tester has tried** the fixes that followed these finds, nor those of L66, L77 to L79, W117, W119 to W127, W162 to W165, W169 to W186, W188, W194, S64, S70 to S72,
-S78, S79, S83, S85, H114, H120, H121, H123 to H125, H127, H134 to H136, H141 to H143, H146, H148, H150, H152, D73, D78, D79, D88, D89, D91 and D93.
+## Testers of 8087d17c
+
+They also got the fixes that nobody had tried. Each only read about half of those, and ran 13 others only with their first script.
+
+| Part | New bugs | Remainders | What held |
+|---|---|---|---|
+| The core | L92, D97 | L80, W119 to W121, W124, W127 | 2,394 recorded reads under 47 faults, with corruption and racks. 2,940 answers beside ingests, withdrawals and annotations. 42 repeated recoveries. One final check of two racks was invalid |
+| Clients | W205 to W207 | L89, W107, W121, W139, W173, D78 | 48 random stores in all interfaces but C++; 8 real data sets; 3,780 results beside withdrawals, ingests and 3 killed machines |
+| Operators' tools | L91, W208, S89, S90, H155, D98 | L88, W121, H143 | 15 of 16 model-checked runs; the other lost its quorum on overloaded cores. 16 forced recoveries, 91 relay queries, and backups on 7 racks |
+
+etcd 3.5, the packages and backups of gigabytes are still untried.
+
+## Testers of the later fixes
+
+| Fixes | Regressions | Remainders | Only read |
+|---|---|---|---|
+| Catalog, backup, withdrawal and placement | L95, L96, H158, H159 | S84 | W167, L92 to L94, S88, S92, W208, H126, H133, H149, H153 to H156 |
+| Ingest, contigs and outputs | H157, W189 | W120, W139, W150, W151 | W119, W124, W157, W187, W191 |
+| Cells, scores and Python | W213 | W155, W205, W207, H118 | |
+
+**No tester has tried** the fixes that followed these finds, nor those of W127, W209 to W212, H119, H128 to H132, H144, D75, D76 and D98, and the remainders of L80 and H143.
 
 ## Changed tests
 
-A tester compared most changed tests with their predecessors. These cover less than before:
+Testers compared most changed tests with their predecessors. `test_record_quorum.py` and `test_rack_records.py` are stricter. These cover less than before:
 
-- `test_pgen.py` and `test_frequency_probe.py` have no stored rows of several batches with different ALT lists, which are now refused.
 - `test_stored_formats.py` accepts a row with or without AF where the row leaves samples out.
 - `test_withdrawn_mask_fields.py` bounds AC in place of AF in one query, whose AF is now undecided.
-- `test_rack_losses.py` does not check the rack tolerance of H136's wider batch.
-- `tests/promises` has lost two exemptions, but shares the formula of W159 with the product, and so cannot find it.
-
-No tester has compared the later changes to `test_record_quorum.py`, `test_drain.py` and the test of S66.
+- `test_split_cohort.py` expects a lower AN and no AF at a SNP inside a multiallelic deletion that a batch has without the SNP (W187), so the promise is narrower there.
+- `test_joint_call_agreement.py` expects 27 cells without reads to be missing (W150). The tester had found that exemption uncounted.
+- `test_pgen.py` and `test_sparse_genotypes.py` always allow ploidy conflicts (W202), so they cannot see a false refusal.
+- `test_batch_scan.py` no longer expects the stored counts of one batch (W189), and `test_derived_calls.py` has moved two cases for W152.
+- Three tests of shards have other contig lengths or positions, so that a boundary still falls among their records (S80).
 
 ## Decisions
 
@@ -43,31 +62,38 @@ No tester has compared the later changes to `test_record_quorum.py`, `test_drain
 - **W110 applies to stored batches.** One whose `--callable` file named a contig that it never delivered becomes reference there. The alternative keeps W110 for every stored batch.
 - **`-r` and `-R` refuse another spelling of a contig,** with a suggestion. Mapping it would add a lookup to every region query.
 - **`score -r` gives a deletion across a boundary to one region,** so that regions add up.
+- **An allele that one batch lists twice keeps two rows** (W146). Neither has a partial AF, but their calls are not joined.
+- **A first start consumes a token** (W117), so a directory of 0.3.0 that has never run needs one forced recovery.
 
 ## Costs
 
 Milliseconds of three alternating runs on an idle machine with 32 cores: 24 local machines on a tmpfs, and 3 batches of `fidelis-generate --realistic --samples 4000 --sites 100000`,
 ingested with `--unlisted reference`. A query's figure is the mean of 5 commands. The store is small, so start-up is much of each query.
 
-| Step | 59e34c3b | 67e68afe |
-|---|---|---|
-| The three ingests | 5,356, 3,511, 3,687 | 3,685, 3,639, 3,841 |
-| `wait` | 1,400, 1,104, 1,351 | 1,237, 1,280, 1,587 |
-| `view -Ou` of 200 kb | 108, 97, 96 | 87, 88, 113 |
-| `view -Ou` of one sample | 53, 44, 51 | 47, 48, 50 |
-| `count` | 88, 76, 93 | 89, 85, 96 |
-| `score` of every fifth allele | 161, 128, 156 | 150, 158, 169 |
-| A withdrawal and its erasure | 2,406, 2,150, 2,434 | 2,517, 2,593, 2,746 |
+| Step | 59e34c3b | 67e68afe | 59e34c3b, again | bc3f095b |
+|---|---|---|---|---|
+| The three ingests | 5,356, 3,511, 3,687 | 3,685, 3,639, 3,841 | 3,959, 3,893, 3,670 | 3,979, 3,666, 3,812 |
+| `wait` | 1,400, 1,104, 1,351 | 1,237, 1,280, 1,587 | 1,307, 1,258, 1,321 | 1,558, 1,156, 1,427 |
+| `view -Ou` of 200 kb | 108, 97, 96 | 87, 88, 113 | 104, 119, 102 | 110, 111, 110 |
+| `view -Ou` of one sample | 53, 44, 51 | 47, 48, 50 | 57, 64, 54 | 54, 50, 59 |
+| `count` | 88, 76, 93 | 89, 85, 96 | 100, 98, 86 | 96, 105, 93 |
+| `score` of every fifth allele | 161, 128, 156 | 150, 158, 169 | 162, 175, 153 | 160, 181, 168 |
+| A withdrawal and its erasure | 2,406, 2,150, 2,434 | 2,517, 2,593, 2,746 | 2,561, 2,570, 2,511 | 2,875, 2,837, 2,640 |
 
-Only the erasure's ranges do not overlap: its median is 8% higher. Backups, and variant lists with IDs, were not timed.
+Only the erasure's ranges do not overlap: its median is 8% higher at 67e68afe, and 11% at bc3f095b. Not timed: backups, variant lists with IDs, `score` with regions, degraded reads, and
+queries of an upgraded store before its record kinds are measured.
 
 - **Undefined AF.** In real joint calls split into batches, 420 of 6,109 alleles of 1000 Genomes lose their AF, 1 of 849 of Hail's, 7 of 115 of cyvcf2's and 0 of 17 of Glow's. None had
-  lacked it. That was not measured with `--callable`. One undecided row fails a query with a bound of AF, which is likely for whole genomes of large cohorts, and no option skips such rows.
-- **Availability.** A drain or an erasure waits, without naming the cause, while no target keeps the promised margins. A first start needs all but 3 standbys.
+  lacked it. [Another split](leads-cells.md) gives 303, 1, 10 and 1, and has figures with `--callable`. One undecided row fails a query with a bound of AF, which is likely for whole genomes of large cohorts, and no option skips such rows.
+- **Availability.** An erasure waits, and a drain fails, while no target keeps the promised margins. A first start needs all but 3 standbys.
 
-## Untried leads
+## Leads
 
-- A restore of an omitted batch forgets a later `--keep-info`. The pages of S73 may count twice when forked histories merge.
-- A stopped host may lower the rack margin that a restripe requires. Voter placement compares rack labels without normalizing them.
-- Seen once each: duplicate records with disjoint called samples keep a wrong AF; a tetraploid batch is diploid on a callable contig without records; a deletion with only DS removes its batch from a defined AF.
-- A full catalog with a pending event may block backups. `wait` may return while a margin move is in backoff.
+The tried ones are recorded by area: [placement](leads-margins.md), [the catalog](leads-recovery.md), [backups](leads-backup.md), [cells](leads-cells.md) and [outputs](leads-recipes.md).
+Some rows there show a needless refusal that has no ID yet. The testers left these untried:
+
+- After full disks were freed, `wait` returned with a `record_margin` of 2 or 3 instead of 4. S78 may leave a lower margin after machines return.
+- L92 through a seventh rack or `drain --cancel`. H154 may fail a drain that still progresses.
+- Erased manifests in a merge of histories. A partial restore of a partial restore may drop S66's announcements.
+- A race with the first `genes import`. `--variants X:…` may miss records on `XY`, and does not know a PGEN's extended IDs.
+- W157's probe beside a lost site chunk. W198 with LEN blocks. Symbolic deletions in `burden_test.py`. Dask's `distributed` workers.
