@@ -66,7 +66,11 @@ def find_uncertain_column_name(names: Names | None) -> str | None:
     elif hasattr(names, "dtype"):
         name = getattr(names, "name", None)
     # pandas and Polars generate these.
-    if name is None or name == "column_1" or (isinstance(name, numbers.Integral) and name == 0):
+    if (
+        name is None
+        or name in ("", "column_1")
+        or (isinstance(name, numbers.Integral) and name == 0)
+    ):
         return None
     return None if normalize_column_name(name) in SAMPLE_COLUMN else str(name)
 

@@ -67,7 +67,7 @@ def test_first_name_is_not_lost_as_a_header(client):
 @pytest.mark.shares_cluster
 @pytest.mark.parametrize("first_name", ["ID1", "iid_2", "V1", "alice"])
 def test_first_name_that_resembles_a_header_is_not_lost(cluster, tmp_path, first_name):
-    """Regression test for L89."""
+    """Regression test for L89 and D99."""
     names = [first_name, "second"]
     path = tmp_path / "a.vcf"
     write_vcf(path, [*names, "third"], ["chr1 100 . A G . . . GT 0/1 0/0 1/1"])
@@ -91,7 +91,7 @@ def test_first_name_that_resembles_a_header_is_not_lost(cluster, tmp_path, first
             assert client.read(exclude_samples=samples)["sample_id"].tolist() == ["third"]
             with pytest.raises(fidelis.InvalidArgumentError, match="header=None"):
                 client.withdraw(samples, confirm=False)
-        for header in (None, 0, "IID"):
+        for header in (None, 0, "", "IID"):
             assert (
                 client.withdraw(pandas.Series(names, name=header), confirm=False).sample_count == 2
             )
