@@ -13,6 +13,7 @@ from fidelis.batch_scan import BatchRows, iterate_batch_rows
 from fidelis.block_iterator import BlockIterator
 from fidelis.chunk_reader import ClusterAddress
 from fidelis.errors import FidelisError, InvalidArgumentError
+from fidelis.import_lock import IMPORT_LOCK
 from fidelis.query import (
     BatchScanOptions,
     CountOptions,
@@ -132,7 +133,8 @@ class Client:
         The call scans the selected sites to find the shapes, and pins the current batches. Once a
         withdrawal changes a chunk, reading it raises ConflictError.
         """
-        from fidelis import dataset
+        with IMPORT_LOCK:
+            from fidelis import dataset
 
         cluster = ClusterAddress(self._config_path, self._thread_count)
         return dataset.open_dataset(
@@ -229,7 +231,8 @@ class Client:
         **options: Unpack[CountOptions],
     ) -> "pyarrow.RecordBatchReader":
         """As count(), as Arrow record batches and in bounded memory."""
-        from fidelis import arrow
+        with IMPORT_LOCK:
+            from fidelis import arrow
 
         stream = _native.stream_counts(
             *self._make_count_arguments(
@@ -303,7 +306,8 @@ class Client:
 
         The call pins the catalog snapshot. Dropping the reader cancels the query.
         """
-        from fidelis import arrow
+        with IMPORT_LOCK:
+            from fidelis import arrow
 
         check_option_names(options, CountOptions.__optional_keys__)
         stream = _native.stream_calls(

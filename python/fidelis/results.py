@@ -5,9 +5,11 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
+from numpy.ma import masked_array
 from numpy.typing import NDArray
 
 from fidelis.deferred_arrays import DeferredArrayDict
+from fidelis.import_lock import IMPORT_LOCK
 
 if TYPE_CHECKING:
     import xarray
@@ -40,10 +42,11 @@ class Arrays(DeferredArrayDict):
 
     def to_xarray(self) -> "xarray.Dataset":
         """Returns a dataset for xarray and sgkit that shares these arrays."""
-        import xarray
+        with IMPORT_LOCK:
+            import xarray
 
-        from fidelis.carrier_dataset import CarrierDataset
-        from fidelis.zarr_chunks import RechunkableVariable, set_zarr_chunks
+            from fidelis.carrier_dataset import CarrierDataset
+            from fidelis.zarr_chunks import RechunkableVariable, set_zarr_chunks
 
         dataset_type = CarrierDataset if "CARRIERS" in self else xarray.Dataset
         dataset = dataset_type(
@@ -91,7 +94,7 @@ def escape_path_separators(dataset: "xarray.Dataset") -> "xarray.Dataset":
 
 def mask_undefined_values(values: NDArray[Any]) -> NDArray[Any]:
     """Polars reads a masked value as null, but sorts a plain NaN above every number."""
-    return np.ma.masked_array(values, np.isnan(values), fill_value=np.nan)
+    return masked_array(values, np.isnan(values), fill_value=np.nan)
 
 
 def make_count_table(

@@ -32,6 +32,23 @@ if (process_id := os.fork()) == 0:
 thread.join()
 print(os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]))
 """
+IMPORT_PROGRAM = """
+import os, signal, sys, threading, fidelis
+
+def run_query():
+    fidelis.connect(thread_count=1).{method}()
+
+thread = threading.Thread(target=run_query)
+thread.start()
+while thread.is_alive() and "{module}" not in sys.modules:
+    pass
+if (process_id := os.fork()) == 0:
+    signal.alarm(60)
+    __import__("{module}")
+    os._exit(0)
+thread.join()
+print(os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]))
+"""
 INTERRUPT_PROGRAM = """
 import os, signal, fidelis
 from harness import wait_until
@@ -85,6 +102,12 @@ def store(start_module_cluster, tmp_path_factory):
 def test_child_that_is_forked_during_a_call_inherits_no_lock(store):
     """Regression test for H118."""
     assert run_python(store, FORK_PROGRAM) == "0\n"
+
+
+@pytest.mark.parametrize(("method", "module"), [("count", "numpy.ma"), ("calls", "pyarrow")])
+def test_child_that_is_forked_during_a_first_call_can_import(store, method, module):
+    """Regression test for H118."""
+    assert run_python(store, IMPORT_PROGRAM.format(method=method, module=module)) == "0\n"
 
 
 @pytest.mark.parametrize(
