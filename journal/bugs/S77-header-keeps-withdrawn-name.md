@@ -1,6 +1,6 @@
 # S77: A hidden header line returned at a restart, for a long name or one with a comma
 
-Status: fixed.
+Status: open. The lines that returned stay hidden.
 
 - **Found by** a model that tested the part `known`.
 - **Symptom.** `Doe,Jane`, or a name of 129 bytes, was withdrawn, and then her batch. Another batch's line with that name stayed hidden until the
@@ -12,7 +12,8 @@ Status: fixed.
 - **Rejected.** A size per hash: every list of hashes would need a parallel one, and the search needs only the set of sizes.
 - **Cost.** A new field in the batch record. In a store that has withdrawn a batch with withdrawn samples, a header's search hashes more substrings.
   A backup that only version 0.3.0 has written lacks the long sizes, until the next `create`.
-- **Not changed.** In `##FILTER=<ID=<a,alice>,...>` the name is part of the ID, which a definition keeps.
+- **Remainder.** In `##FILTER=<ID=<a,alice>,...>` htslib reads the name as part of the ID, which a definition keeps, because the records refer to it. No fix has been tried.
+  `test_identifier_of_a_definition_names_no_withdrawn_sample` is expected to fail.
 
 **Regression tests.**
 

@@ -256,3 +256,10 @@ def test_batch_of_only_autosomes_splits_no_chromosome(cluster, ingest_records):
     ingest_records("a", autosomes | {"X": 143_533_695}, records)
     ingest_records("b", autosomes, records[:2])
     assert list_columns(cluster, [0, 4], "count") == ["23 2", "24 2", "X 1"]
+
+
+@pytest.mark.xfail(reason="W127", strict=True, raises=AssertionError)
+def test_autosome_24_without_lengths_counts_twice(cluster, tmp_path, ingest_records):
+    ingest_records("a", dict.fromkeys(map(str, range(1, 25))), ["24 100 1/1"])
+    (tmp_path / "weights.txt").write_text("24:100:A:G G 1\n")
+    assert list_columns(cluster, [1, 2], "score", "--weights", tmp_path / "weights.txt") == ["2 2"]

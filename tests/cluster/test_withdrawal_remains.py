@@ -149,3 +149,13 @@ def test_renewed_grant_returns_no_key_that_is_hidden_again(cluster, directory, c
     core_error_code, _ = reader.run_site_task(task, operator | {2: CORE_COLUMNS})
     cluster.run_command("admin", "resume-maintenance")
     assert (outcome, core_error_code) == ((CONFLICT, b""), SERVED)
+
+
+@pytest.mark.shares_cluster
+@pytest.mark.xfail(reason="S77", strict=True, raises=AssertionError)
+def test_identifier_of_a_definition_names_no_withdrawn_sample(cluster, directory):
+    ingest_small_batch(cluster, directory, "a", ["alice", "other"])
+    line = '##FILTER=<ID=<a,alice>,Description="Failed">'
+    ingest_small_batch(cluster, directory, "b", ["child"], header_line=line)
+    cluster.run_command("withdraw", "--yes", "alice")
+    assert "alice" not in cluster.run_command("view", "-h").stdout
