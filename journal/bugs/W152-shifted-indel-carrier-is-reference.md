@@ -14,7 +14,8 @@ Status: open.
   requires under half. The probe now keeps only the records that decided.
 - **Remainder.** The script passes, also with `--long`. A shift of over 200 bases is not seen. No rule without a reference genome is right at every
   distance: two references give one pair of records opposite answers, and the safe one would take AF from each indel that has a fitting complex
-  allele anywhere later on its contig.
+  allele anywhere later on its contig. A reviewing model also found that a carrier of `100 AGAT>A` and `107 A>G` is `0/0` for the equal plain deletion
+  `104 GATA>G`. No fix of that has been tried, and it has no test.
 
 Tests, of which the last is expected to fail:
 

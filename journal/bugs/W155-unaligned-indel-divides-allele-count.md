@@ -9,13 +9,18 @@ Status: open.
 - **Fix.** In the context of [W152](W152-shifted-indel-carrier-is-reference.md), a carrier of the same indel is missing if the later spelling is not
   left-aligned, so neither row has an AF. Those carriers may be copies, so a bound of AC or AF decides only if it holds with and without them.
   It needs nothing from the ingest, and so holds for stored batches.
+- **Second model.** It found that a batch among the row's sources was not examined: one that lists both spellings, or whose other indel a merged row
+  joins. Such a row now has no AF. That is decided from the sites, so the range of a bound includes all alleles of that batch.
 - **Cost.** That of W152. The allele keeps two rows.
 - **Options.** A warning at the ingest does nothing for stored batches. Refusing each query over a batch with an unaligned indel needs a scan of
   all its sites, and refuses the files in which all batches spell such an indel alike.
 - **Remainder.** The script passes. Two spellings that are over 200 bases apart count as different alleles, for the reason that W152 gives.
+  So do two spellings in one batch, where the query derives no cell: for that batch alone, and in the stored rows of undeclared batches.
 
 Tests, of which the last is expected to fail:
 
 - `tests/cluster/test_allele_spellings.py::test_indel_in_two_spellings_has_no_frequency`
+- `tests/cluster/test_allele_spellings.py::test_batch_that_lists_both_spellings_gives_no_frequency`
+- `tests/cluster/test_allele_spellings.py::test_merged_row_has_no_frequency_if_a_joined_batch_respells_its_indel`
 - `tests/cluster/test_allele_spellings.py::test_only_an_allele_that_fits_the_repeat_may_be_shifted`
 - `tests/cluster/test_allele_spellings.py::test_indel_may_shift_through_a_repeat_of_any_length`

@@ -70,6 +70,16 @@ class AbsenceResolver {
            !cursors_[batch_index].contig->zones.is_chromosome_y();
   }
 
+  /// False when lists_respelled_allele() holds for none of a row's `sources`. It needs no row.
+  template <typename Sources>
+  bool may_respell_row(const Sources& sources) const {
+    return cursors_.size() > 1 && std::ranges::any_of(sources, [&](const auto& source) {
+             return has_indel(*block_.batches[source.batch_index].sites, source.site_index);
+           });
+  }
+  /// Whether a batch among the row's sources has a record that passes the filters, and may spell an
+  /// indel of the row at another position. Requires may_respell_row().
+  bool lists_respelled_allele(uint32_t batch_index);
   /// Whether a record of the batch other than its source `site_index` lists one of the row's
   /// alleles, so that the row lacks some of that allele's carriers.
   bool lists_allele_elsewhere(uint32_t batch_index, uint32_t site_index);

@@ -63,6 +63,8 @@ struct AbsentSamples {
   uint32_t omitted_allele_count = 0;
   /// Those of them that may be copies of the row's indel in another spelling.
   uint32_t respelled_allele_count = 0;
+  /// All alleles of the batches that list the row, and its indel in another spelling too.
+  uint32_t respelled_source_allele_count = 0;
   /// False when AC / AN leaves out samples for a reason that depends on their genotypes.
   bool defines_frequency = true;
   /// Whether Absence::kUndeclared, kUnknownPloidy, kUnknownOverlap and kUncallable are among those
@@ -81,6 +83,10 @@ struct AbsentSamples {
   /// Takes the results of a Derivation, and of find_relaxed_derivation() and has_respelled_allele()
   /// of AbsenceResolver.
   void add_omitted_alleles(SiteTally calls, SiteTally relaxed_calls, bool has_respelled_allele);
+  void add_respelled_source(uint32_t allele_count) {
+    defines_frequency = false;
+    respelled_source_allele_count += allele_count;
+  }
   void add_incomplete_source() {
     defines_frequency = false;
     has_incomplete_source = true;

@@ -58,6 +58,17 @@ void AbsenceResolver::add_shifted_alleles(const Record& record, const Normalized
                    std::move(overlap));
 }
 
+bool AbsenceResolver::lists_respelled_allele(uint32_t batch_index) {
+  const BatchRules& rules = plan_.batches[batch_index];
+  if (rules.sample_count == 0) return false;
+  find_overlaps(batch_index, false);
+  add_shifted_overlaps(batch_index);
+  return std::ranges::any_of(overlaps_, [&](const Overlap& overlap) {
+    return overlap.is_respelled &&
+           rules.passes_filters(*block_.batches[batch_index].sites, overlap.evidence.site_key);
+  });
+}
+
 void AbsenceResolver::extend_over_shifts(PositionRange& context) const {
   for (const int64_t position : shift_positions_)
     context = {std::min(context.start, position), std::max(context.end, position + 1)};

@@ -68,6 +68,7 @@ std::optional<ValueRange> measure_alleles(const MatrixPlan& plan, const RowFrequ
   double total = row.called_allele_count;
   // The copies that other rows may have.
   double other_count = absent.has_split_allele && plan.row_form != RowForm::kSplit ? UINT32_MAX : 0;
+  other_count += absent.respelled_source_allele_count;
   double omitted_count = absent.omitted_allele_count;
   if (const std::optional<RepeatedAllele>& repeated = row.repeated_allele) {
     copy_count = repeated->min_copy_count;
@@ -82,11 +83,12 @@ std::optional<ValueRange> measure_alleles(const MatrixPlan& plan, const RowFrequ
     alternate = {static_cast<double>(*row.min_alternate_count),
                  *row.min_alternate_count + alternate.max_value - row.copy_count};
   }
-  ValueRange reference{reference_count - other_count, reference_count + omitted_count};
+  ValueRange reference{std::max(0.0, reference_count - other_count),
+                       reference_count + omitted_count};
   if (!is_count) {
     if (total == 0) return std::nullopt;
     alternate = {alternate.min_value / (total + omitted_count),
-                 alternate.max_value / (total + respelled_count)};
+                 std::min(1.0, alternate.max_value / (total + respelled_count))};
     reference = {reference.min_value / (total + respelled_count),
                  reference.max_value / (total + omitted_count)};
   }
@@ -117,7 +119,8 @@ Error make_undecided_error(const MatrixPlan& plan, const RowFrequency& row,
     cause =
         "a batch lists the allele twice; give regions without the allele, or ingest the batch with "
         "one record for it";
-  } else if (row.absent_samples.respelled_allele_count > 0) {
+  } else if (row.absent_samples.respelled_allele_count > 0 ||
+             row.absent_samples.respelled_source_allele_count > 0) {
     cause =
         "a batch may spell the indel at another position, and one spelling is not left-aligned; "
         "give regions without the allele, or ingest that batch after `bcftools norm -m- -f "

@@ -121,6 +121,25 @@ def test_indel_in_two_spellings_has_no_frequency(batches, has_blocks):
         assert "not left-aligned" in judge_position(batches, 100, *options, bound)
 
 
+def test_batch_that_lists_both_spellings_gives_no_frequency(batches):
+    """Regression test for W155."""
+    batches.add_batch(["100 A AT . . GT 1/1 0/0", "103 T TT LowQual . GT 0/0 1/1"])
+    batches.add_batch(["100 A AT . . GT 0/0 0/0"])
+    for options in ([], ["-rchr1:100"]):
+        assert get_frequency(batches, "100 AT", REFERENCE, *options) == "2 8 ."
+    assert get_frequency(batches, "103 TT", REFERENCE) == "2 8 ."
+    assert get_frequency(batches, "100 AT", REFERENCE, "-f.") == "2 8 0.25"
+    assert "not left-aligned" in judge_position(batches, 100, REFERENCE, "--max-af=0.3")
+    assert judge_position(batches, 100, REFERENCE, "--max-af=0.75") is True
+
+
+def test_merged_row_has_no_frequency_if_a_joined_batch_respells_its_indel(batches):
+    """Regression test for W155."""
+    batches.add_batch(["100 A AT . . GT 0/1 0/0"])
+    batches.add_batch(["100 AT A . . GT 0/0 0/1", "103 T TT . . GT 1/1 0/0"])
+    assert list_frequencies(batches, "100", "--merge-alleles", REFERENCE) == [None]
+
+
 SHOWS_BUG = {"raises": PromiseViolationError, "strict": True}
 
 

@@ -45,12 +45,16 @@ Status DerivedCells::derive_cells(const MatrixRow& row) {
   samples_ = {};
   removed_reference_count_ = added_call_count_ = removed_call_count_ = 0;
   const bool is_remapped = matrix.row_form == RowForm::kMerged && !row.alleles.empty();
-  if (row.sources.size() == matrix.batches.size() && !is_remapped && !resolver_.resolves_sources())
+  const bool may_respell_row = resolver_.may_respell_row(row.sources);
+  if (row.sources.size() == matrix.batches.size() && !is_remapped && !may_respell_row &&
+      !resolver_.resolves_sources())
     return {};
   arena_.release_bytes();
   resolver_.start_row(row.sources, row.split_allele);
   for (const SiteSource& source : row.sources) {
     if (matrix.batches[source.batch_index].sample_count == 0) continue;
+    if (may_respell_row && resolver_.lists_respelled_allele(source.batch_index))
+      samples_.add_respelled_source(resolver_.count_batch_alleles(source.batch_index));
     if (is_remapped && !source.allele_map.empty() &&
         resolver_.lists_allele_elsewhere(source.batch_index, source.site_index)) {
       samples_.add_incomplete_source();

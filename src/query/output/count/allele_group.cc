@@ -237,7 +237,9 @@ BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part
         !is_split && std::ranges::any_of(row.sources, [&](const AlleleSource& source) {
           return !repeats.find_sources(source.batch_index, source.site_index).empty();
         });
-    if (row.sources.size() == plan.batches.size() && !resolver.resolves_sources() && !is_merged)
+    const bool may_respell_row = resolver.may_respell_row(row.sources);
+    if (row.sources.size() == plan.batches.size() && !resolver.resolves_sources() && !is_merged &&
+        !may_respell_row)
       continue;
     resolver.start_row(row.sources, is_split ? &row.allele : nullptr);
     rows_.back().has_inexact_counts |=
@@ -247,14 +249,16 @@ BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part
         });
     plan.visit_absent_batches(
         row.sources, [&](uint32_t batch_index) { add_absent_batch(plan, resolver, batch_index); });
-    if (options_.probes_rows) resolver.extend_over_shifts(rows_.back().context);
     for (const AlleleSource& source : row.sources) {
+      if (may_respell_row && resolver.lists_respelled_allele(source.batch_index))
+        report_respelled_source(resolver, source.batch_index);
       const auto absence = resolver.resolve_source(source.batch_index, source.site_index);
       if (absence == Absence::kInsideBlocks && is_split)
         add_derived_term(resolver, source.batch_index, Absence::kInsideBlocks);
       rows_.back().has_inexact_counts |= absence == Absence::kInsideBlocks && !is_split;
       if (absence == Absence::kUnknownOverlap) report_unknown_overlap(resolver, source.batch_index);
     }
+    if (options_.probes_rows) resolver.extend_over_shifts(rows_.back().context);
   }
   const std::span added_rows = std::span(rows_).subspan(first_row_index);
   const std::span other_rows = std::span(part.rows).subspan(added_rows.size());
@@ -345,6 +349,13 @@ void AlleleGroup::report_unknown_overlap(AbsenceResolver& resolver, uint32_t bat
   for (size_t index = 0; index < groups.size(); ++index) {
     if (!groups_->batches[batch_index][index].empty())
       groups[index].add_batch(Absence::kUnknownOverlap, 0);
+  }
+}
+
+void AlleleGroup::report_respelled_source(AbsenceResolver& resolver, uint32_t batch_index) {
+  rows_.back().absent_samples.add_respelled_source(resolver.count_batch_alleles(batch_index));
+  for (size_t index = 0; AbsentSamples & group : get_group_samples(rows_.size() - 1)) {
+    if (!groups_->batches[batch_index][index++].empty()) group.add_respelled_source(0);
   }
 }
 

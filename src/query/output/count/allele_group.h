@@ -115,9 +115,10 @@ class AlleleGroup {
   Status count_batches(NodeCounter& counter);
   /// Keeps only what the delivery of the rows needs: the counts of their sources.
   void release_queries();
-  /// These two make AF undefined in the last row, and in its groups with an affected sample.
+  /// These three make AF undefined in the last row, and in its groups with an affected sample.
   void report_unknown_ploidies(const AbsenceResolver& resolver, uint32_t batch_index);
   void report_unknown_overlap(AbsenceResolver& resolver, uint32_t batch_index);
+  void report_respelled_source(AbsenceResolver& resolver, uint32_t batch_index);
   /// Fills `totals_` on the counting thread, so that the one that delivers has little to do.
   void sum_totals();
   std::span<const Source> get_sources(size_t row_index) const;
