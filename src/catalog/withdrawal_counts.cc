@@ -2,12 +2,13 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
+#include <unordered_set>
 #include <utility>
 
 #include "catalog/batch_origins.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/change_merge.h"
+#include "catalog/event_history.h"
 #include "catalog/value_parsing.h"
 
 namespace fidelis {
@@ -36,8 +37,16 @@ WithdrawalCounts count_withdrawals(std::span<const proto::CatalogEvent* const> e
   WithdrawalCounts counts;
   EventValues values;
   uint32_t open_epoch_number = 0;
-  // By batch ID. A restore imports a batch's withdrawn names as a page before the batch itself.
-  std::map<uint64_t, std::set<uint64_t>> counted_hashes;
+  // By the ID of each imported batch. A restore imports its withdrawn names as a page first.
+  std::map<uint64_t, std::unordered_set<uint64_t>> counted_hashes;
+  for (const proto::CatalogEvent* event : events) {
+    // An import writes the record and its origin.
+    if (event->writes_size() < 2) continue;
+    for (const proto::BatchRecord& record : list_batch_writes(*event)) {
+      const uint64_t batch_id = find_batch_id(*event, record);
+      if (batch_id != record.attempt_id()) counted_hashes.try_emplace(batch_id);
+    }
+  }
   for (const proto::CatalogEvent* event : events) {
     if (ends_recovery(*event)) open_epoch_number = event->epoch_number();
     for (const proto::CatalogWrite& write : event->writes()) {
@@ -48,10 +57,10 @@ WithdrawalCounts count_withdrawals(std::span<const proto::CatalogEvent* const> e
       // A recovery repeats a withdrawal in any number of batches.
       const bool is_repeated =
           event->epoch_number() != open_epoch_number || is_page_of_batch(record);
-      std::set<uint64_t>& batch_hashes = counted_hashes[find_batch_id(*event, record)];
+      const auto counted = counted_hashes.find(find_batch_id(*event, record));
       for (const uint64_t hash : merged.list_withdrawn_hashes(record, former)) {
-        if ((!is_repeated || !counts.contains(hash)) && batch_hashes.insert(hash).second)
-          ++counts[hash];
+        if (is_repeated && counts.contains(hash)) continue;
+        if (counted == counted_hashes.end() || counted->second.insert(hash).second) ++counts[hash];
       }
     }
   }
