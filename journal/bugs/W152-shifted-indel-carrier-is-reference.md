@@ -15,10 +15,11 @@ Status: open.
 - **Remainder.** The script passes, also with `--long`. A shift of over 200 bases is not seen. No rule without a reference genome is right at every
   distance: two references give one pair of records opposite answers, and the safe one would take AF from each indel that has a fitting complex
   allele anywhere later on its contig. A reviewing model also found that a carrier of `100 AGAT>A` and `107 A>G` is `0/0` for the equal plain deletion
-  `104 GATA>G`. No fix of that has been tried, and it has no test.
+  `104 GATA>G`. No fix of that has been tried.
 
-Tests, of which the last is expected to fail:
+Tests, of which the last two are expected to fail:
 
 - `tests/cluster/test_allele_spellings.py::test_carrier_of_a_complex_allele_is_not_reference_for_its_shifted_indel`
 - `tests/cluster/test_allele_spellings.py::test_only_an_allele_that_fits_the_repeat_may_be_shifted`
 - `tests/cluster/test_allele_spellings.py::test_indel_may_shift_through_a_repeat_of_any_length`
+- `tests/cluster/test_allele_spellings.py::test_deletion_and_snp_are_not_reference_for_an_equal_deletion`

@@ -157,6 +157,14 @@ def test_indel_may_shift_through_a_repeat_of_any_length(batches, site):
         raise PromiseViolationError(f"{row=}")
 
 
+@pytest.mark.xfail(reason="W152", **SHOWS_BUG)
+def test_deletion_and_snp_are_not_reference_for_an_equal_deletion(batches):
+    batches.add_batch(["104 GATA G . . GT 1/1"], REFERENCE)
+    batches.add_batch(["100 AGAT A . . GT 1/1", "107 A G . . GT 1/1"], REFERENCE)
+    if "104 G 1/1 0/0" in (rows := batches.view_cells("--split-alleles")):
+        raise PromiseViolationError(f"{rows=}")
+
+
 def list_frequencies(batches, position, *options):
     rows = batches.run_query("view", *options)[0]
     pairs = (dict(pair.split("=") for pair in row[7].split(";")) for row in rows)

@@ -128,15 +128,15 @@ TEST(RowQueue, OnlyAComplexAlleleHasThePrecedingIndelsAsContext) {
   RowQueue first(kModel);
   RowQueue second(kModel);
   const auto cut_with_context = [&] { return cut_positions({&first, &second}, 1, true); };
-  push_sites(first, {{20, "C,CT"}, {42, "C,TG"}, {43, "C,TG"}});
+  push_sites(first, {{20, "C,CT"}, {210, "C,TG"}, {211, "C,TG"}});
   push_sites(second, {{10, "A,AT"}, {15}});
   first.raise_frontier(kEndPosition);
   second.raise_frontier(kEndPosition);
-  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{}, Positions{10}));
+  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{20, 210}, Positions{10}));
   EXPECT_THAT(cut_with_context(), ElementsAre(Positions{}, Positions{15}));
-  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{20}, Positions{}));
-  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{20, 42, 43}, Positions{10}));
-  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{20, 42, 43}, Positions{}));
+  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{20, 210, 211}, Positions{}));
+  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{20, 210, 211}, Positions{10}));
+  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{20, 210, 211}, Positions{}));
 }
 
 TEST(RowQueue, BlockHasOneContig) {
