@@ -112,18 +112,33 @@ def match_entry(records, contig, position, variant_id, effect, others):
     return (alleles, *kinds) if kinds == {"REF"} or len(kinds) == len(alleles) == 1 else ([], "")
 
 
-def add_siblings(alleles, records):
-    """Adds the alleles that replace the same REF. `records` are the merged ones at its position."""
-    def is_rival(allele):
-        return allele[1] == alleles[0][1] and (len(allele[2]) == len(allele[3])) == is_substitution
+def add_siblings(alleles, records, merged_records):
+    """Adds the alleles that replace the same REF. Returns none if the records do not tell them."""
+    _, position, reference, _ = alleles[0]
 
-    is_substitution = len(alleles[0][2]) == len(alleles[0][3])
-    joined = [record for record in records if set(record.alleles) & set(alleles)]
-    rivals = [record for record in records if record not in joined and any(map(is_rival, record.alleles))]
-    # Otherwise the merged records do not tell which alleles a batch lists separately.
-    if len(joined) != 1 or any(other.position != joined[0].position or other.alleles[1:] for other in rivals):
+    def list_types(candidates):
+        return {len(allele[2]) == len(allele[3]) for allele in candidates if allele[1] == position}
+
+    joined = [record for record in merged_records if set(record.alleles) & set(alleles)]
+    if len(joined) != 1:
         return []
-    return alleles + [allele for allele in joined[0].alleles if allele not in alleles]
+    siblings = set()
+    for record in records:
+        if not list_types(record.alleles) & list_types(alleles):
+            continue
+        others = {
+            allele
+            for allele in set(record.alleles) - set(alleles)
+            if allele[1] < position + len(reference) and position < allele[1] + len(allele[2])
+        }
+        if others <= set(joined[0].alleles) and all(allele[1] == position for allele in others):
+            siblings |= others
+        # Otherwise a batch lists it beside the weight's record, and it is another variant.
+        elif len(list_types(alleles)) > 1 or record.position != joined[0].position or not any(
+            merged.alleles == record.alleles[:1] == record.alleles for merged in merged_records
+        ):
+            return []
+    return alleles + sorted(siblings)
 
 
 def impute_scores(contigs):
@@ -136,7 +151,7 @@ def impute_scores(contigs):
     for *entry, weight in entries:
         alleles, kind = match_entry(records, *entry)
         if kind == "REF":
-            alleles = add_siblings(alleles, merged_records[alleles[0][:2]])
+            alleles = add_siblings(alleles, records[alleles[0][:2]], merged_records[alleles[0][:2]])
         if alleles:
             weights.append((alleles, kind != "ALT", weight))
     columns = ["chrom", "pos", "ref", "alt"]

@@ -7,6 +7,7 @@ Status: fixed.
 - **Cause.** The script matched the file a second time, against the trimmed split rows.
 - **Fix.** It matches the stored records by their own spelling and ID, and takes the other alleles that replace a REF from the merged records. Where those do not tell
   which alleles a batch lists separately, it reports and omits the weight.
+- **Second report.** It subtracted every allele of the merged record, also those that keep the weighted base. It now takes only the stored records with an allele of the weight's type there.
 - **Cost.** Three more queries of sites and counts.
 - **Limit.** With missing calls, a call of `<NON_REF>` counts as REF in the script, as in a split row, and an allele that a batch did not test gets its mean.
 - **Rejected.** Mean imputation in `fidelis score` would need no second matching, but is a new feature.

@@ -298,7 +298,12 @@ def test_catalog_score_matches_weights_as_score_does(recipes):
             "600 rs6 AT A 0/1 0/0 1/1 0/0",
             "700 rs7 A G 0/0 0/1 1/1 0/0",
         ],
-        "b": ["300 . A T 1/1 0/1", "600 . ATT A 0/1 0/0", "700 rs7 A G 0/1 ./."],
+        "b": [
+            "200 . AG AC,A 2/2 1/1",
+            "300 . A T 1/1 0/1",
+            "600 . ATT A 0/1 0/0",
+            "700 rs7 A G 0/1 ./.",
+        ],
     }
     for name, records in batches.items():
         rows = [record.split() for record in records]
