@@ -6,6 +6,7 @@ Status: fixed.
 - **Symptom.** For `100 rs1 ACG ACT,TCG` and a weight of `ACG` against `ACT`, the regions up to 100 and from 101 both gave 0, and the whole 2.
 - **Cause.** The first region did not search the entry, whose trimmed position is 102, and the second assigned it to the first. A region also left ALLELE_CT to a weight that the other found ambiguous.
 - **Fix.** `score` searches all weights on the contigs that its regions and its shard touch, and gives all weights of a record to the region of the first base that any of them changes.
+- **Second report.** Two weights with one row and effect allele were scored if they fell in different regions. Each region now refuses its own, as ambiguous.
 - **Cost.** A region or a shard reads the listed sites of its whole contigs.
 - **Rejected.** Scoring each weight in its own region, and counting the record in the first, was built first. A fuzzer showed that ALLELE_CT then does not add up where a derived call is missing in only one of the rows.
 

@@ -163,6 +163,11 @@ def test_variant_counts_with_the_weights_that_are_scored(compute_scores):
     [
         ("rsid chr pos A1 A2 beta\nrs13 1 1300 ACG ACT 1\n", [2, 2], range(1299, 1303)),
         ("rs13 ACT 1\nrs13 TCG 10\n", [0, 2], range(1299, 1303)),
+        (
+            "rsid chr pos A1 A2 beta\nrs13 1 1300 ACG TCG 1\n. 1 1302 G T 10\nrs1 1 100 G A 100\n",
+            [100, 2],
+            [1300],
+        ),
         ("rs14 TTAA 1\nrs14 TTTA 10\n", [0, 2], range(1399, 1403)),
     ],
 )
@@ -196,3 +201,8 @@ def test_batch_with_a_failing_record_has_no_call(compute_scores):
     for text in ("rs21 A 1\n", "rs22 A 1\n"):
         assert compute_scores(text, "-f.", "-sa0,b0,b1")[0] == "1/2 0/0 0/0"
     assert compute_scores("rs21 A 1\n", "-sa0,b0,b1")[0] == "1/2 0/2 1/2"
+
+
+def test_sibling_with_a_weight_of_its_own_counts_in_every_batch(compute_scores):
+    """Regression test for W213."""
+    assert compute_scores("rs2 A 1\nrs20 T 10\n", "-sa1,b0,b1")[0] == "2/4 20/4 2/4"

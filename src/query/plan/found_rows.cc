@@ -83,8 +83,8 @@ class RecordKeys {
   std::map<uint32_t, uint32_t> parents_;
 };
 
-/// Gives all weights of a variant the FoundRow::is_selected of the one that changes its first base,
-/// and removes the unselected ones. Adds the entries that this deselects to `boundary_entries`.
+/// Gives all weights of a variant the FoundRow::is_selected of the one that changes its first base.
+/// Adds the entries that this deselects to `boundary_entries`.
 void select_whole_variants(Rows& rows, std::vector<uint32_t>& boundary_entries) {
   if (std::ranges::all_of(rows, &FoundRow::is_selected)) return;
   const auto get_key = [](const FoundRow& row) {
@@ -100,7 +100,27 @@ void select_whole_variants(Rows& rows, std::vector<uint32_t>& boundary_entries) 
     if (row.is_selected && !first->is_selected) boundary_entries.push_back(row.entry_index);
     row.is_selected = first->is_selected;
   }
-  std::erase_if(rows, std::not_fn(&FoundRow::is_selected));
+}
+
+/// Removes the unselected weights, and refuses those that have the row and the effect allele of
+/// one, as a query of both would. Leaves the rows sorted.
+void remove_unselected_weights(FoundRows& found) {
+  Rows& rows = found.rows;
+  if (std::ranges::all_of(rows, &FoundRow::is_selected)) return;
+  std::ranges::sort(rows, {}, [](const FoundRow& row) {
+    return std::tuple(row.get_row(), row.is_swapped, row.is_selected);
+  });
+  const FoundRow* unselected = nullptr;
+  for (const FoundRow& row : rows) {
+    if (!row.is_selected) {
+      unselected = &row;
+    } else if (unselected != nullptr && has_equal_effect(*unselected, row)) {
+      found.outcomes[row.entry_index] = EntryOutcome::kAmbiguous;
+    }
+  }
+  std::erase_if(rows, [&](const FoundRow& row) {
+    return !row.is_selected || found.outcomes[row.entry_index] == EntryOutcome::kAmbiguous;
+  });
   std::ranges::sort(rows);
 }
 
@@ -211,7 +231,6 @@ void select_found_rows(const VariantQuery& query, FoundRows& found) {
     const bool has_separate_records = std::ranges::any_of(rows, &FoundRow::has_separate_records);
     for (FoundRow& row : rows) {
       row.has_separate_records = has_separate_records;
-      if (!row.is_selected && record_key == 0) continue;
       row.record_key = record_key;
       if (query.has_weights && row.position != rows[0].position) row.role = MatchRole::kShifted;
       *output++ = row;
@@ -220,6 +239,7 @@ void select_found_rows(const VariantQuery& query, FoundRows& found) {
   found.rows.erase(output, found.rows.end());
   for (FoundRow& row : found.rows) row.record_key = record_keys.find_key(row.record_key);
   select_whole_variants(found.rows, boundary_entries);
+  remove_unselected_weights(found);
   std::erase_if(boundary_entries, [&](uint32_t entry_index) {
     return std::ranges::binary_search(found.rows, entry_index, {}, &FoundRow::entry_index);
   });

@@ -349,6 +349,8 @@ void EntryScorer::count_calls(std::vector<EntryRow> entry_rows, std::span<const 
   std::ranges::sort(entry_rows, {}, [&](const EntryRow& row) {
     return std::pair(get_variant(row), row.row_index);
   });
+  // The row of a sibling may also count a variant of its own.
+  std::vector<RowWeight*> sibling_weights;
   for (std::span<const EntryRow> remaining = entry_rows; !remaining.empty();) {
     const std::span<const EntryRow> variant_rows = take_run(remaining, get_variant);
     const uint32_t first_index = variant_rows.front().row_index;
@@ -376,10 +378,19 @@ void EntryScorer::count_calls(std::vector<EntryRow> entry_rows, std::span<const 
       const auto joint = std::ranges::find_if(weights.joint_weights, [&](const JointWeight& other) {
         return other.batch_index == index && other.variant_number == variant_rows[0].variant_number;
       });
-      (joint == weights.joint_weights.end() ? weights.by_batch[index] : joint->weight).call_weight =
-          ploidy;
+      const auto is_own_row = [&](const EntryRow& row) {
+        return row.row_index == counted_rows[index] && row.role != MatchRole::kSibling;
+      };
+      if (joint != weights.joint_weights.end()) {
+        joint->weight.call_weight = ploidy;
+      } else if (std::ranges::any_of(variant_rows, is_own_row)) {
+        weights.by_batch[index].call_weight = ploidy;
+      } else {
+        sibling_weights.push_back(&weights.by_batch[index]);
+      }
     }
   }
+  for (RowWeight* weight : sibling_weights) weight->call_weight += ploidy;
 }
 
 }  // namespace fidelis
