@@ -200,7 +200,8 @@ distribution = statistics.NormalDist.from_samples(averages.values())
 print("#SAMPLE\tSCORE_AVG\tZ")
 for name in counts:
     if name in averages:
-        print(f"{name}\t{averages[name]:.6g}\t{distribution.zscore(averages[name]):.3f}")
+        z_score = f"{distribution.zscore(averages[name]):.3f}" if distribution.stdev else "NA"
+        print(f"{name}\t{averages[name]:.6g}\t{z_score}")
     else:
         print(f"{name}\tNA\tNA")
 PYTHON
