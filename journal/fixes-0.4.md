@@ -39,9 +39,13 @@ etcd 3.5, the packages and backups of gigabytes are still untried.
 |---|---|---|---|
 | Catalog, backup, withdrawal and placement | L95, L96, H158, H159 | S84 | W167, L92 to L94, S88, S92, W208, H126, H133, H149, H153 to H156 |
 | Ingest, contigs and outputs | H157, W189 | W120, W139, W150, W151 | W119, W124, W157, W187, W191 |
-| Cells, scores and Python | W213 | W155, W205, W207, H118 | |
+| Cells, scores and Python | W213 | W155, W205, W207, H118 | D87 |
 
 **No tester has tried** the fixes that followed these finds, nor those of W127, W209 to W212, H119, H128 to H132, H144, D75, D76 and D98, and the remainders of L80 and H143.
+
+**Fixed within limits that have no test:** W167 (an older backup without a common batch), D98 (two recoveries under 0.1.0), H118 (other libraries' lazy imports), H144 (a round trip of over about 3 s),
+W205 (`<NON_REF>` and untested alleles in the example script), W207 (by reading, an ambiguous weight that another region repeats, under `--force-variants`), and
+L92 (a too-wide batch with both layouts survives a rack only after `wait`). The checks of W120 for `XY` and mixed codes do not run in a restore, so only the queries then refuse.
 
 ## Changed tests
 
@@ -54,6 +58,8 @@ Testers compared most changed tests with their predecessors. `test_record_quorum
 - `test_pgen.py` and `test_sparse_genotypes.py` always allow ploidy conflicts (W202), so they cannot see a false refusal.
 - `test_batch_scan.py` no longer expects the stored counts of one batch (W189), and `test_derived_calls.py` has moved two cases for W152.
 - Three tests of shards have other contig lengths or positions, so that a boundary still falls among their records (S80).
+
+No tester has compared the change to `choose_approved_victims` in `tests/promises/faults.py`, which fails 2 machines for 3 after one exact refusal of `check-stop` beside a drain.
 
 ## Decisions
 
