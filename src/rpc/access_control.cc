@@ -13,8 +13,10 @@ constexpr Duration kReportInterval = 10s;
 constexpr Duration kMaxListAge = 2s;
 /// The wall clock's gain on Clock that counts as a suspend.
 constexpr Duration kMinSuspendDuration = 1s;
-/// A starved process has not run for this long, and for a quarter of the time.
-constexpr Duration kMinStarvationDuration = 10s;
+/// A starved process has not run for this long, and for this part of the time. RunningClock misses
+/// short stalls, so it shows only a fifth of the time for a process with 0.6% of a core.
+constexpr Duration kMinStarvationDuration = 3s;
+constexpr int kStarvationDivisor = 20;
 /// Exceeds the timeout of a handshake, which keeps the roots that it began with.
 constexpr Duration kRemovedRootRetention = 60s;
 
@@ -200,7 +202,8 @@ Status AccessControl::authorize_peer(const PeerIdentity& peer) {
 
 bool AccessControl::is_starved(const Confirmation& confirmation) const {
   return get_stall_duration() - confirmation.stall_duration >
-         std::max(kMinStarvationDuration, (Clock::now() - confirmation.renewal_time) / 4);
+         std::max(kMinStarvationDuration,
+                  (Clock::now() - confirmation.renewal_time) / kStarvationDivisor);
 }
 
 Status AccessControl::refresh_list(const AccessListSource& fetch_list) {

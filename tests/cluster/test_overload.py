@@ -121,6 +121,7 @@ def test_client_of_the_documented_protocol_retries_while_votes_are_late(cluster,
 
 
 def test_starved_node_without_an_access_lease_is_busy(cluster):
+    """Regression test for H160."""
     credentials = add_user(cluster, "reader", "reader") / "user"
     cluster.stop_cluster()
 
@@ -134,7 +135,7 @@ def test_starved_node_without_an_access_lease_is_busy(cluster):
             wait_until(call_node)
             assert call_node() == UNAVAILABLE
             node.send_signal(signal.SIGSTOP)
-            time.sleep(12)
+            time.sleep(5)
             node.send_signal(signal.SIGCONT)
             assert call_node() == BUSY
         finally:
