@@ -8,7 +8,7 @@ Status: fixed.
 - **Fix.** The limits are 3 s and a twentieth of the time.
 - **A wrong guess.** A late heartbeat might reset the measurement without renewing the lease. The log showed no such case.
 - **Cost.** A node that was paused and is also cut off from the coordinators answers `kBusy` for 20 times its pause, instead of 4 times. It serves nothing meanwhile.
-- **Runs.** Without the fix, scans failed in 1 of 8 runs of that test, and with it in 0 of 10, which is too few to tell. Two runs showed [a stall](lead-node-holds-reads-after-overload.md). The changed test pauses its node for 5 s instead of 12, which is stricter; no tester has compared it.
+- **Runs.** Without the fix, scans failed in 1 of 8 runs of that test, and with it in 0 of 10, which is too few to tell. Two runs showed [a stall](H161-decoders-wait-for-each-other.md). The changed test pauses its node for 5 s instead of 12, which is stricter; no tester has compared it.
 
 Tests:
 

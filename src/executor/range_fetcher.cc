@@ -160,9 +160,14 @@ std::shared_ptr<RangeRead> RangeFetcher::start_read(const ChunkLocation& locatio
   if (read->is_complete()) return finish_later(std::vector<Fragment>());
   if (found == nodes_.end()) return finish_later(make_unknown_node_error(location.node_id));
   Node& node = found->second;
+  const bool is_delegated = location.access.reconstruction == proto::RECONSTRUCTION_LOCAL_PARITY;
   for (RequestPart& part : parts) {
     part.amplification = order.amplification;
-    if (node.page_request.page_count + part.page_count > max_page_count) close_page_request(node);
+    if (node.page_request.page_count + part.page_count > max_page_count ||
+        node.open_reads.is_delegated != is_delegated) {
+      close_page_request(node);
+    }
+    node.open_reads.is_delegated = is_delegated;
     add_part(node, node.open_reads, read, part.page_count * kPageBytes, order);
     node.page_request.page_count += part.page_count;
     node.page_request.parts.push_back(std::move(part));
@@ -263,8 +268,9 @@ void RangeFetcher::flush_requests() {
       call.node->backlog_bytes -= call.input_bytes;
       unsent_bytes_ -= call.size_bytes;
     }
-    link_share_.update_state(pending_bytes_ - std::min(stalled_bytes_, pending_bytes_),
-                             unsent_bytes_);
+    link_share_.update_state(
+        pending_bytes_ - std::min(stalled_bytes_ + delegated_bytes_, pending_bytes_),
+        unsent_bytes_);
     if (unsent_calls_.empty()) return;
     const Duration longest_wait =
         calls_.empty() ? Duration::zero() : resources_.get_time() - calls_.front().start_time;
@@ -316,8 +322,9 @@ RangeFetcher::Call& RangeFetcher::queue_call(Node& node, OpenRequest& request,
                                              std::function<void(CallIterator)> send_request) {
   OpenRequest closed = std::exchange(request, {});
   return unsent_calls_
-      .emplace(closed.output_fraction, Call{&node, std::move(closed.reads), closed.size_bytes,
-                                            closed.input_bytes, std::move(send_request)})
+      .emplace(closed.output_fraction,
+               Call{&node, std::move(closed.reads), closed.size_bytes, closed.input_bytes,
+                    std::move(send_request), closed.is_delegated})
       ->second;
 }
 
@@ -329,6 +336,7 @@ void RangeFetcher::send_call(Call unsent_call) {
   }
   call->node->pending_bytes += call->size_bytes;
   pending_bytes_ += call->size_bytes;
+  if (call->is_delegated) delegated_bytes_ += call->size_bytes;
   unsent_bytes_ -= call->size_bytes;
   std::exchange(call->send_request, {})(call);
 }
@@ -341,6 +349,7 @@ RangeFetcher::Call RangeFetcher::finish_call(CallIterator call_iterator, Duratio
   node.backlog_bytes -= call.input_bytes;
   node.pending_bytes -= call.size_bytes;
   pending_bytes_ -= call.size_bytes;
+  if (call.is_delegated) delegated_bytes_ -= call.size_bytes;
   if (call.reads.empty()) return call;
   NodeReadStats& node_stats = stats_.nodes[node.endpoint.node_id()];
   node_stats.machine = node.endpoint.machine();

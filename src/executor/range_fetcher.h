@@ -107,6 +107,9 @@ class RangeFetcher {
     uint64_t input_bytes = 0;
     /// The least of its parts'.
     double output_fraction = 0;
+    /// Its parts are pages that a decoder has delegated. They wait for the delegate's reads of
+    /// sources, so no read of a source may wait for them: in one request, or for the link.
+    bool is_delegated = false;
   };
   struct Node {
     proto::NodeEndpoint endpoint;
@@ -134,6 +137,7 @@ class RangeFetcher {
     uint64_t size_bytes = 0;
     uint64_t input_bytes = 0;
     std::function<void(CallIterator)> send_request;
+    bool is_delegated = false;
     /// Larger reads from the node are then likely to follow.
     bool reads_tile_pages = false;
     /// These are set when the call is sent.
@@ -190,6 +194,8 @@ class RangeFetcher {
   uint64_t pending_bytes_ = 0;
   /// The part of `pending_bytes_` that suspect and slow nodes owed at the last check.
   uint64_t stalled_bytes_ = 0;
+  /// The part of `pending_bytes_` that delegates owe.
+  uint64_t delegated_bytes_ = 0;
   LinkShare link_share_;
 };
 

@@ -129,6 +129,19 @@ TEST_F(DelegationTest, DecodersThatDelegateToEachOtherDoNotDeadlock) {
   EXPECT_EQ(count_pages("delegate") - delegated_count, 2 * page_count);
 }
 
+/// Regression test for H161. Late responses, as in an overload, lower the link's limit to less than
+/// the delegated pages.
+TEST_F(DelegationTest, DelegatedPagesLeaveRoomForSourcesOnCongestedLink) {
+  LinkShare share(ClientLink::get_process_link(), [] {});
+  share.record_response(0, {}, {}, Clock::now());
+  share.record_response(2 * tuning::kMaxLinkLimitBytes, 2 * tuning::kTargetQueueDelay, {},
+                        Clock::now());
+  std::vector<ReadReply> replies;
+  for (const uint32_t node_id : rank_decoder_nodes(stripe_.record, 0))
+    replies.push_back(submit_whole_read(node_id));
+  for (const auto& reply : replies) check_whole_read(reply);
+}
+
 TEST_F(DelegationTest, PagesOfFailedDelegatesAreDecodedLocally) {
   const std::deque<uint32_t> node_ids = rank_decoder_nodes(stripe_.record, 0);
   nodes_[node_ids[1] - 1].reset();
