@@ -14,7 +14,7 @@ function(add_directory_executable name directory)
 endfunction()
 
 # Under a sanitizer these take minutes, so their test cases are divided among several processes.
-set(sharded_libraries catalog catalog_simulation placement tile_codec)
+set(sharded_libraries catalog catalog_simulation liveness placement tile_codec)
 set(shard_indexes 0 1 2 3)
 list(LENGTH shard_indexes shard_count)
 
