@@ -13,7 +13,6 @@ namespace {
 
 constexpr Duration kWriteInterval = 500ms;
 constexpr Duration kCallTimeout = 10s;
-constexpr const char* kRecordName = "nodes";
 
 }  // namespace
 
@@ -36,7 +35,7 @@ void NodeListWriter::write_missing_copies() {
     return !node.is_writable() || written_incarnation_ids_.contains(node.incarnation_id());
   });
   proto::PutRecordRequest request;
-  request.set_name(kRecordName);
+  request.set_name(kNodeListName);
   request.set_epoch_number(get_epoch_number(registry_.get_epoch()));
   const Buffer content = Buffer::copy_from(view_as_bytes(serialized_list_));
   const auto replies = call_nodes<proto::Empty>(rpc_client_, nodes, request,
@@ -53,7 +52,7 @@ std::map<uint32_t, proto::NodeRecord> recover_node_list(
     nodes.emplace(node.node_id(), make_node_record(node));
   }
   proto::GetRecordRequest request;
-  request.set_name(kRecordName);
+  request.set_name(kNodeListName);
   for (const auto& reply :
        call_nodes<proto::Empty>(rpc_client, live_nodes, request, {.timeout = kCallTimeout})) {
     proto::NodeListRecord list;

@@ -14,6 +14,8 @@
 /// are down, whose disks may still hold withdrawn samples.
 namespace fidelis {
 
+inline constexpr const char* kNodeListName = "nodes";
+
 /// Writes the list to each live node when the list has changed or the node has restarted. The
 /// maintenance leader runs one.
 class NodeListWriter {

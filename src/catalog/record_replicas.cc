@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "catalog/event_history.h"
 #include "catalog/node_calls.h"
+#include "catalog/node_list.h"
 #include "model/record_content.h"
 #include "proto/node.pb.h"
 
@@ -242,6 +243,11 @@ std::vector<Result<Reply<proto::Empty>>> RecordReplicas::broadcast_record(
   return call_nodes<proto::Empty>(
       rpc_client_, nodes_, make_put_request(name, record.epoch_number()),
       {.timeout = kRecordTimeout, .attachment = {serialize_record(record)}});
+}
+
+bool RecordReplicas::has_records() const {
+  return !listing_.event_record_names.empty() || !list_holders(kMachineListName).empty() ||
+         !list_holders(kNodeListName).empty();
 }
 
 Status RecordReplicas::write_machine_list(const proto::MachineListRecord& record) const {

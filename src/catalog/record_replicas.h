@@ -51,9 +51,7 @@ class RecordReplicas {
   MachineList select_members(const RecordSet& set, const CatalogSnapshot& snapshot) const;
 
   /// Whether a node has an event or a machine list.
-  bool has_records() const {
-    return !listing_.event_record_names.empty() || !list_holders(kMachineListName).empty();
-  }
+  bool has_records() const;
   /// Lacks the watermark.
   const RecordSummary& get_listing() const { return listing_; }
   /// Reads the watermarks too.

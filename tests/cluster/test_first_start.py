@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from harness import wait_until
-from harness.catalog_faults import wait_for_refused_recovery
+from harness.catalog_faults import restart_without_etcd_data, wait_for_refused_recovery
 from harness.host_deployment import Deployment
 
 
@@ -73,3 +73,17 @@ def test_erased_cluster_is_deployed_again_from_the_same_site(deployment):
     deployment.start_hosts(hosts)
     deployment.wait_for_hosts(7)
     assert deployment.run_command("freeze", "list").stdout == ""
+
+
+def test_catalog_is_recovered_before_the_first_machine_list(cluster):
+    """Regression test for H162. For about a second, a new cluster's only record lists the nodes."""
+    token_paths = list(cluster.directory.glob("config/*/first_start_token"))
+    wait_until(lambda: not any(path.read_bytes() for path in token_paths))
+    wait_until(lambda: len(list(cluster.directory.glob("machines/**/nodes.record"))) == 7)
+    cluster.stop_cluster()
+    for path in cluster.directory.glob("machines/*/chunks/*/records/*"):
+        if path.name != "nodes.record":
+            path.unlink()
+    restart_without_etcd_data(cluster)
+    cluster.run_command("admin", "recover-catalog", "--timeout=60")
+    cluster.run_command("freeze", "create", "first")
