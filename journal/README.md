@@ -9,7 +9,7 @@ the code at the time of its decision, and [the manual](../docs/README.md) the pr
 The letter gives the kind: L is lost data, W a wrong answer, S privacy or security, H a crash, hang or outage, M a memory
 limit, D another promise, and T a faulty test. A "part" names one tester's assignment.
 `bugs/lead-*.md` records what became of a suspected bug. [Slow servers](slow-servers.md) and [Stripe origins](stripe-origins.md) have the designs behind several fixes.
-[The fixes of 0.4.0](fixes-0.4.md) lists their reviews, decisions and costs.
+[The fixes of 0.4.0](fixes-0.4.md) lists their reviews, decisions and costs, and [Disagreements](document-disagreements.md) what two documents of 0.3.0 said differently.
 
 ## Storage formats
 
