@@ -13,6 +13,8 @@ Status: fixed.
   truncates it once its catalog has a node or an event. The initial membership starts an empty etcd cluster only with all 7 tokens. Admitting or
   recovering an empty catalog beside nodes without records needs one too, since a standby can supply the membership while the nodes with data are off.
   A cluster of an earlier release has no tokens, and so is protected without a step.
+- **Third fix.** A model found that one voter's token sufficed beside a standby's saved membership, and an installation of that host's files returns it. An admission or a recovery beside
+  empty nodes now needs a token on a quorum of the voters, and on each that answers.
 - **Options,** rejected without being built:
 
   | Option | Why not |

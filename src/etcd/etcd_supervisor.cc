@@ -44,9 +44,9 @@ struct EtcdSupervisor::State {
   /// Returns whether nothing is about to change.
   bool run_round(LocalMember& member, EtcdAdmin& admin) {
     const std::string rack = config.rack.read_label();
-    const Status token =
-        directory->has_initial_membership() ? fidelis::check_first_start_token(config) : Status();
-    if (!token && !directory->get_own_report().lacks_first_start_token() &&
+    const Status token = fidelis::check_first_start_token(config);
+    if (!token && directory->has_initial_membership() &&
+        !directory->get_own_report().lacks_first_start_token() &&
         std::ranges::count(config.initial_voters, config.supervisor_address) != 0) {
       log_warning(
           "this coordinator waits for the existing cluster, and forms no new one: {}. If the "
@@ -197,7 +197,21 @@ std::vector<std::string> EtcdSupervisor::probe_awaited_standbys() {
 }
 
 Status EtcdSupervisor::check_first_start_token() const {
-  return fidelis::check_first_start_token(state_->config);
+  FIDELIS_TRY(fidelis::check_first_start_token(state_->config));
+  // An installation of one host's files returns its token.
+  const proto::Membership membership = state_->directory->get_membership();
+  int token_count = 0;
+  for (const Report& report : state_->probe_all_candidates()) {
+    if (find_member(membership, report.candidate().supervisor_address()) == nullptr) continue;
+    if (report.lacks_first_start_token()) {
+      return make_error(ErrorCode::kNotFound, "the voter {} has no first-start token",
+                        report.candidate().machine());
+    }
+    ++token_count;
+  }
+  if (token_count >= kQuorumCount) return {};
+  return make_error(ErrorCode::kUnavailable, "only token_count={} voters show a first-start token",
+                    token_count);
 }
 
 Status EtcdSupervisor::start_epoch(uint32_t epoch_number,

@@ -249,7 +249,8 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
   if (directory_.awaits_membership() && !has_leader) decision = StartDecision::kTooFewLogs;
   // Or they may be one rack that has lost its disks, while the other racks are still off.
   if (decision == StartDecision::kBootstrap && epoch_ == 0 &&
-      (awaits_standbys || std::ranges::any_of(reports, &Report::lacks_first_start_token))) {
+      (awaits_standbys || (directory_.has_initial_membership() &&
+                           std::ranges::any_of(reports, &Report::lacks_first_start_token)))) {
     decision = StartDecision::kTooFewLogs;
   }
 

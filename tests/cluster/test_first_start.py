@@ -46,18 +46,21 @@ def test_erased_hosts_form_a_second_cluster_only_by_force(deployment, directory)
 
 
 def test_empty_nodes_admit_no_catalog_beside_a_saved_membership(deployment, directory):
-    """Regression test for W117. A standby names the voters, while the nodes with data are off."""
+    """Regression test for W117. A standby names the voters, while the nodes with data are off.
+
+    One voter has its token again, because its files were installed again.
+    """
     voters, other_hosts = deployment.make_host_names(1, 7), deployment.make_host_names(8, 8)
     deployment.deploy_hosts(voters + other_hosts)
     wait_until((directory / "state" / other_hosts[0] / "etcd_membership.pb").exists)
     wait_for_consumed_tokens(deployment, voters)
     deployment.stop_hosts(other_hosts, "node")
     erase_hosts(deployment, voters)
+    deployment.install_files(voters[:1])
 
     deployment.start_hosts(voters)
-    log_paths = list(directory.glob("logs/*.coordinator.log"))
-    message = "not verified yet: the running nodes have empty disks"
-    wait_until(lambda: any(message in path.read_text() for path in log_paths))
+    log_path = directory / "logs" / f"{voters[0]}.coordinator.log"
+    wait_until(lambda: "has no first-start token); start the hosts" in log_path.read_text())
     wait_for_refused_recovery(deployment, "this is no first start")
 
 
