@@ -12,6 +12,7 @@
 #include "catalog/node_list.h"
 #include "model/record_content.h"
 #include "proto/node.pb.h"
+#include "rpc/retry_policy.h"
 
 namespace fidelis {
 namespace {
@@ -475,8 +476,10 @@ Status RecordReplicas::spread_record(const proto::PutRecordRequest& request, uin
       // Rendezvous hashing: coordinators that spread one record at once choose the same nodes.
       std::ranges::sort(candidates, {},
                         [&](const auto* node) { return compute_node_rank(seed, node->node_id()); });
+      const bool has_quorum = has_write_quorum(state.set, holders);
       NodeList targets;
       for (const proto::HeartbeatRequest* node : candidates) {
+        if (has_quorum && state.slow_machines.contains(node->machine())) continue;
         if (machines.size() < required_count + state.spare_count &&
             !state.unreachable_machines.contains(node->machine()) &&
             !machines.contains(node->machine()) && called_node_ids.insert(node->node_id()).second) {
@@ -495,6 +498,7 @@ Status RecordReplicas::spread_record(const proto::PutRecordRequest& request, uin
 Status RecordReplicas::write_copies(const proto::PutRecordRequest& request, const Buffer& content,
                                     const NodeList& targets, MachineList& holders,
                                     WriteState& state) const {
+  const TimePoint start_time = Clock::now();
   const auto replies = call_nodes<proto::Empty>(
       rpc_client_, targets, request, {.timeout = kRecordTimeout, .attachment = {content}});
   for (size_t index = 0; index < targets.size(); ++index) {
@@ -507,6 +511,8 @@ Status RecordReplicas::write_copies(const proto::PutRecordRequest& request, cons
       if (!replies[index].has_code(ErrorCode::kUnavailable)) {
         state.spare_count = kToleratedLossCount - 1;
       }
+    } else if (Clock::now() - start_time > kSlowFailureDuration) {
+      state.slow_machines.insert(targets[index].machine());
     }
   }
   if (policy_.is_tolerated(state.unreachable_machines)) return {};

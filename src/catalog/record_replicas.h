@@ -130,6 +130,9 @@ class RecordReplicas {
     std::vector<NodeGroup> groups;
     /// They are not called again, since each call to one costs a timeout.
     MachineSet unreachable_machines;
+    /// One of their disks has failed a write in a slow round. The others are tried only for a
+    /// quorum.
+    MachineSet slow_machines;
     /// After a round that has waited for a hung disk, the next ones tolerate the remaining faults.
     size_t spare_count = 0;
     /// Fails once a record is on 4 machines that are no write quorum. The later records are still

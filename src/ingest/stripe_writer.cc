@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/rack_label.h"
 #include "executor/chunk_transfer.h"
+#include "rpc/retry_policy.h"
 
 namespace fidelis {
 namespace {
@@ -18,8 +19,6 @@ constexpr unsigned kExtraStripeThreadCount = 4;
 /// How long a placement may look for other nodes before the failed ones are tried again.
 constexpr Duration kExclusionTimeout = 2s;
 constexpr Duration kMachineExclusionDuration = 60s;
-/// A write that fails after this time excludes its machine, whose other disks may fail as slowly.
-constexpr Duration kSlowFailureDuration = 500ms;
 
 }  // namespace
 

@@ -8,6 +8,9 @@
 /// When a failed or slow request is sent again (docs/internals/format/wire.md).
 namespace fidelis {
 
+/// A write that fails after this time excludes its machine, whose other disks may fail as slowly.
+inline constexpr Duration kSlowFailureDuration = 500ms;
+
 /// Whether a fault of one server can cause `error`, so that another one may succeed. A server with
 /// an expired certificate or a wrong trust file causes kPermissionDenied, for example.
 bool may_be_server_fault(const Error& error);

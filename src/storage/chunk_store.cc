@@ -21,6 +21,7 @@ namespace {
 constexpr Duration kUnwritableDuration = 10s;
 /// More than a file system stores in an inode.
 constexpr size_t kWriteProbeBytes = 128 << 10;
+constexpr Duration kWriteProbeTimeout = 500ms;
 constexpr uint64_t kStorePartBytes = 512 * kPagePayloadBytes;
 
 /// An empty file, named as a chunk's file followed by `extension`, records that chunk's health.
@@ -150,12 +151,22 @@ Status ChunkStore::probe_write() const {
   return remove_file(path);
 }
 
+void ChunkStore::start_write_probe() {
+  const MutexLock lock(write_probe_mutex_);
+  const TimePoint failure_time = unwritable_until_;
+  if (failure_time == probed_failure_time_.load() ||
+      (write_probe_.valid() && write_probe_.wait_for(0s) == std::future_status::timeout)) {
+    return;
+  }
+  write_probe_ = std::async(std::launch::async, [this, failure_time] {
+    if (probe_write()) probed_failure_time_ = failure_time;
+  });
+  write_probe_.wait_for(kWriteProbeTimeout);
+}
+
 Result<std::vector<StoredChunkPointer>> ChunkStore::scan_directory() {
   FIDELIS_TRY(check_directory());
-  if (const TimePoint failure_time = unwritable_until_;
-      failure_time != probed_failure_time_.load() && probe_write()) {
-    probed_failure_time_ = failure_time;
-  }
+  start_write_probe();
   if (refuses_deletions_ && !probe_deletion().has_code(ErrorCode::kIoError)) {
     set_inventory_flag(refuses_deletions_, false);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <map>
 #include <set>
 #include <span>
@@ -130,6 +131,8 @@ class ChunkStore {
   void set_inventory_flag(std::atomic<bool>& flag, bool value);
   Status probe_deletion() const;
   Status probe_write() const;
+  /// After a failed write. A slow probe continues in the background, and delays no inventory.
+  void start_write_probe();
   Status load_inventory() FIDELIS_REQUIRES(mutation_mutex_);
   Status load_chunk_file(const ChunkFileName& name) FIDELIS_REQUIRES(mutation_mutex_);
   /// A file that a read-only disk keeps is found again by scan_directory().
@@ -177,6 +180,10 @@ class ChunkStore {
   /// Those that may have a marked chunk. For the others, retain_attempt() waits for no fsync.
   std::set<uint64_t> marked_attempt_ids_ FIDELIS_GUARDED_BY(mutex_);
   ChunkStoreSummary summary_ FIDELIS_GUARDED_BY(mutex_);
+
+  Mutex write_probe_mutex_;
+  /// Last, since its destructor waits for the probe.
+  std::future<void> write_probe_ FIDELIS_GUARDED_BY(write_probe_mutex_);
 };
 
 }  // namespace fidelis

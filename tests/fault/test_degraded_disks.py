@@ -120,8 +120,11 @@ def test_sparse_chunk_is_built_from_a_full_disk(start_shim_cluster, directory):
     tile = max((c for c in chunks if c.slot_index < 2), key=lambda c: c.path.stat().st_size)
     sparse_path = find_largest_chunk(cluster, is_sparse=True).path
     expected_payload = read_payload(sparse_path)
+    chunk_count = len(list_chunks(cluster))
     controls[tile.machine].full_disk.value = 1
     sparse_path.unlink()
+    # The count of missing chunks is also 0 before the loss is noticed.
+    wait_until(lambda: len(list_chunks(cluster)) == chunk_count)
     wait_until(lambda: cluster.get_status()["missing_chunk_count"] == 0)
     assert controls[tile.machine].full_disk.hit_count != 0
     assert read_payload(find_largest_chunk(cluster, is_sparse=True).path) == expected_payload
@@ -167,6 +170,17 @@ def test_ingest_tries_one_disk_of_a_machine_whose_writes_fail_slowly(start_shim_
     lines = cluster.run_command("ingest", "--batch=b", path).stderr.splitlines()
     failures = [line.split("placing ")[1].split()[0] for line in lines if "placing " in line]
     assert failures and len(failures) == len(set(failures))
+
+
+def test_commands_succeed_beside_a_machine_whose_writes_fail_slowly(start_shim_cluster, directory):
+    """Regression test for H128 and H163. Trying each of its disks takes longer than a request."""
+    cluster, controls = start_shim_cluster(nodes_per_machine=8)
+    cluster.ingest_batch("a", write_small_vcf(directory / "a.vcf", ["A", "B"]), wait=True)
+    controls["machine-06"].failure_delay_milliseconds.value = 4500
+    controls["machine-06"].read_only_disk.value = 1
+    cluster.run_command("freeze", "create", "first")
+    cluster.ingest_batch("b", write_small_vcf(directory / "b.vcf", ["C"]))
+    assert cluster.run_command("admin", "list-damage").stdout == ""
 
 
 def test_ingest_continues_beside_a_machine_whose_stat_hangs(start_shim_cluster, directory):
