@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.stopped_query import check_single_snapshot
+from harness.stopped_query import check_single_snapshot, start_stopped_queries
 from harness.vcf_text import format_header, format_record, write_lines
 
 pytestmark = pytest.mark.shares_cluster
@@ -77,6 +77,20 @@ def test_former_annotation_is_not_combined_with_a_later_batch(cluster, tmp_path)
     ingest = make_ingest(tmp_path, "second", {"late": "1/1"}, loci)
     changes = [["genes", "import", tmp_path / "new.bed"], ingest]
     check_commands(cluster, [["calls", "--gene=G1"]], changes)
+
+
+def test_first_annotation_is_not_combined_with_earlier_batches(start_cluster, tmp_path):
+    """Regression test for W219. The store had no annotation while it had only the first batch."""
+    cluster = start_cluster()
+    cluster.run_command(*make_ingest(tmp_path, "first", {"early": "0/1"}))
+    (genes_path := tmp_path / "genes.bed").write_text("chr1\t50\t150\tG1\n")
+    query = ["calls", "--gene=G1", "--threads=1"]
+    with start_stopped_queries(cluster, cluster.make_command(query), 3) as queries:
+        cluster.run_command(*make_ingest(tmp_path, "second", {"late": "1/1"}))
+        cluster.run_command("genes", "import", genes_path)
+        results = [stopped.finish_query() for stopped in queries]
+    outputs = {result.stdout for result in results if result.returncode == 0}
+    assert outputs == {cluster.run_command(*query).stdout}
 
 
 def test_forced_samples_are_looked_up_in_the_snapshot(cluster, tmp_path):

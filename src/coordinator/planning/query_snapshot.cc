@@ -12,6 +12,11 @@ Error make_snapshot_error(std::string_view cause) {
   return make_error(ErrorCode::kConflict, "{} while the query started; run the query again", cause);
 }
 
+/// Never empty, which stands for a query without genes.
+std::string identify_annotation(const MatrixIndex& index) {
+  return index.get_annotation_digest().empty() ? "none" : index.get_annotation_digest();
+}
+
 }  // namespace
 
 proto::QuerySnapshot make_query_snapshot(const MatrixIndex& index, const BatchSet& set) {
@@ -20,7 +25,7 @@ proto::QuerySnapshot make_query_snapshot(const MatrixIndex& index, const BatchSe
     query_snapshot.add_attempt_ids(batch->record.attempt_id());
   std::ranges::sort(*query_snapshot.mutable_attempt_ids());
   query_snapshot.set_content_digest(compute_content_digest(set).serialize_bytes());
-  query_snapshot.set_annotation_digest(index.get_annotation_digest());
+  query_snapshot.set_annotation_digest(identify_annotation(index));
   return query_snapshot;
 }
 
@@ -32,7 +37,7 @@ Result<std::shared_ptr<const BatchSet>> get_query_batches(
                                                 FIDELIS_TRY(index.get_batch_set(freeze_name)));
   if (query_snapshot.content_digest().empty()) return current;
   if (!query_snapshot.annotation_digest().empty() &&
-      query_snapshot.annotation_digest() != index.get_annotation_digest())
+      query_snapshot.annotation_digest() != identify_annotation(index))
     return make_snapshot_error("the gene annotation was replaced");
   const std::unordered_set<uint64_t> attempt_ids(query_snapshot.attempt_ids().begin(),
                                                  query_snapshot.attempt_ids().end());
