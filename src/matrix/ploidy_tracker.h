@@ -34,6 +34,7 @@ class PloidyTracker {
 
   /// Returns the sample's ploidy in the whole zone, whatever its runs.
   uint8_t choose_ploidy(uint32_t sample_index) const;
+  int64_t count_calls(uint32_t sample_index) const;
   /// Whether the sample has no call, or one in fewer than half of the records.
   bool has_sparse_calls(uint32_t sample_index) const;
   /// Returns the zone without its contig, or nothing when every ploidy is the default.
@@ -65,7 +66,6 @@ class PloidyTracker {
     void append_run(const Run& run);
   };
 
-  int64_t count_calls(uint32_t sample_index) const;
   /// For cells of over 255 values, whose ploidy a manifest records as unknown.
   void add_wide_genotypes(int64_t position, const TypedValue& codes);
   void correct_counts(uint8_t record_ploidy);

@@ -6,6 +6,7 @@
 #include "matrix/ploidy_tracker.h"
 #include "model/locus_keys.h"
 #include "model/profile_version.h"
+#include "query/plan/batch_probe.h"
 #include "query/plan/record_kind_probe.h"
 #include "query/plan/region_context.h"
 
@@ -90,8 +91,12 @@ class ProfileCorrector {
       ranges[manifest_.contigs(static_cast<int>(span.contig_index())).name()].push_back(
           {span.first_position(), span.last_position() + 1});
     }
-    if (!ranges.empty() && FIDELIS_TRY(find_block(RegionSet(std::move(ranges)), kProbedSiteCount)))
-      return true;
+    if (!ranges.empty()) {
+      Result<bool> has_block = find_block(RegionSet(std::move(ranges)), kProbedSiteCount);
+      if (has_block.has_code(ErrorCode::kCorruption))
+        has_block = find_block(std::nullopt, kProbedSiteCount);
+      if (!has_block || *has_block) return has_block;
+    }
     // Only all of the records refute a stored flag.
     if (!manifest_.has_reference_blocks()) return false;
     return find_block(std::nullopt, UINT64_MAX);
@@ -105,19 +110,40 @@ class ProfileCorrector {
   Status measure_ploidies(const std::stop_token& stop_token, AutosomalZones& zones) const {
     const RegionSet regions = select_unmeasured_autosomes(manifest_, request_.regions, zones);
     if (!schema_.fields.has_genotypes() || regions.get_contigs().empty()) return {};
-    const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_genotype_scan(regions));
-    scan->set_stop_token(stop_token);
-    const ScanSnapshot& snapshot = scan->get_snapshot();
+    ScanRequest request = FIDELIS_TRY(make_genotype_request(regions));
+    const auto open_genotype_scan = [&](const std::optional<RegionSet>& scanned_regions) {
+      request.regions = scanned_regions;
+      return open_scan(request);
+    };
+    const auto consume_scan = [&](Scan& scan, const std::set<std::string>& incomplete_contigs) {
+      scan.set_stop_token(stop_token);
+      return track_ploidies(scan, incomplete_contigs, zones);
+    };
+    return run_batch_probe({regions, open_genotype_scan, consume_scan}, request_);
+  }
+
+ private:
+  Status track_ploidies(Scan& scan, const std::set<std::string>& incomplete_contigs,
+                        AutosomalZones& zones) const {
+    const ScanSnapshot& snapshot = scan.get_snapshot();
     std::optional<PloidyTracker> tracker;
     std::string contig;
-    const auto finish_contig = [&] {
-      if (tracker) zones[contig] = describe_zone(contig, *tracker);
+    const auto finish_contig = [&]() -> Status {
+      if (!tracker) return {};
+      if (incomplete_contigs.contains(contig)) {
+        for (uint32_t index = 0; index < batch_.sample_indexes.size(); ++index) {
+          if (tracker->count_calls(index) == 0)
+            return make_error(ErrorCode::kCorruption, "only lost records may have a sample's call");
+        }
+      }
+      zones[contig] = describe_zone(contig, *tracker);
+      return {};
     };
     ScratchArena arena;
-    FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
+    FIDELIS_TRY(scan.consume_blocks([&](const RowBlock& block) -> Status {
       const BatchRows& rows = block.batches[0];
       if (contig != snapshot.contigs[block.contig_index].name()) {
-        finish_contig();
+        FIDELIS_TRY(finish_contig());
         contig = snapshot.contigs[block.contig_index].name();
         const PloidyZones borders(contig, 0, manifest_.contigs());
         tracker.emplace(borders, borders.find_zone(0), batch_.sample_indexes.size());
@@ -126,11 +152,9 @@ class ProfileCorrector {
         tracker->add_record(rows.sites->positions[site], rows.cells, site, schema_.fields, arena);
       return Status();
     }));
-    finish_contig();
-    return {};
+    return finish_contig();
   }
 
- private:
   Result<std::unique_ptr<Scan>> open_scan(ScanRequest request) const {
     request.batch_names = {manifest_.batch_name()};
     request.freeze_name = request_.freeze_name;
@@ -148,26 +172,35 @@ class ProfileCorrector {
       if (const auto index = find_dictionary_index(manifest_, "INFO", name))
         locus_key_indexes.push_back(*index);
     }
-    ScanRequest request{.regions = std::move(regions),
-                        .field_names = std::vector<std::string>(),
+    ScanRequest request{.field_names = std::vector<std::string>(),
                         .site_columns = kSiteAlleles | kSiteStructuralInfo,
                         .loads_sample_names = false};
     if (!locus_key_indexes.empty()) request.add_info_keys(kLocusKeyNames);
-    const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan(std::move(request)));
-    uint64_t site_count = 0;
+    const auto open_site_scan = [&](const std::optional<RegionSet>& scanned_regions) {
+      request.regions = scanned_regions;
+      return open_scan(request);
+    };
     bool has_block = false;
-    const Status status = scan->consume_blocks([&](const RowBlock& block) -> Status {
-      for (uint32_t index = 0; index < block.row_count; ++index) {
-        const SiteBlock& sites = *block.batches[0].sites;
-        has_block = Record{sites, index, schema_}.is_coverage_block(locus_key_indexes) &&
-                    (!needs_block_allele || sites.allele_counts[index] > 1);
-        if (has_block || ++site_count == max_site_count) {
-          return make_error(ErrorCode::kCancelled, "the probe is complete");
+    const auto consume_scan = [&](Scan& scan,
+                                  const std::set<std::string>& incomplete_contigs) -> Status {
+      uint64_t site_count = 0;
+      const Status status = scan.consume_blocks([&](const RowBlock& block) -> Status {
+        for (uint32_t index = 0; index < block.row_count; ++index) {
+          const SiteBlock& sites = *block.batches[0].sites;
+          has_block = Record{sites, index, schema_}.is_coverage_block(locus_key_indexes) &&
+                      (!needs_block_allele || sites.allele_counts[index] > 1);
+          if (has_block || ++site_count == max_site_count) {
+            return make_error(ErrorCode::kCancelled, "the probe is complete");
+          }
         }
-      }
-      return {};
-    });
-    if (!has_block && site_count < max_site_count) FIDELIS_TRY(status);
+        return {};
+      });
+      if (has_block || site_count == max_site_count) return {};
+      FIDELIS_TRY(status);
+      if (incomplete_contigs.empty()) return {};
+      return make_error(ErrorCode::kCorruption, "only lost records may be blocks");
+    };
+    FIDELIS_TRY(run_batch_probe({std::move(regions), open_site_scan, consume_scan}, request_));
     return has_block;
   }
 
@@ -187,10 +220,9 @@ class ProfileCorrector {
     return names;
   }
 
-  /// The scan has exactly the samples of `batch_`.
-  Result<std::unique_ptr<Scan>> open_genotype_scan(const RegionSet& regions) const {
-    ScanRequest request{.regions = regions,
-                        .field_names = std::vector<std::string>(),
+  /// The request has exactly the samples of `batch_`.
+  Result<ScanRequest> make_genotype_request(const RegionSet& regions) const {
+    ScanRequest request{.field_names = std::vector<std::string>(),
                         .site_columns = kSiteCore,
                         .loads_sample_names = false};
     if (!batch_.selects_remaining_samples())
@@ -198,7 +230,7 @@ class ProfileCorrector {
     for (const FieldId field_id : schema_.fields.list_field_ids())
       request.field_names->push_back(manifest_.format_keys(field_id).name());
     request.snapshot_token = make_sample_token(batch_, /*needs_all_samples=*/true);
-    return open_scan(std::move(request));
+    return request;
   }
 
   /// `tracker` has the selected samples. The others get the ploidy of the first one.

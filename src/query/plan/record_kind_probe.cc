@@ -3,6 +3,7 @@
 #include "executor/snapshot_token.h"
 #include "matrix/derivation.h"
 #include "matrix/record.h"
+#include "query/plan/batch_probe.h"
 
 namespace fidelis {
 namespace {
@@ -22,6 +23,22 @@ RegionSet select_whole_contigs(const RegionSet& regions) {
   return RegionSet(std::move(ranges));
 }
 
+Status add_record_kinds(Scan& scan, ProbedRecordKinds& kinds) {
+  const ScanSnapshot& snapshot = scan.get_snapshot();
+  // The snapshot lacks the batch if all of its samples are withdrawn.
+  if (snapshot.batches.empty()) return {};
+  const CallFields fields = make_record_schema(*snapshot.batches[0].manifest).fields;
+  return scan.consume_blocks([&](const RowBlock& block) {
+    const SiteBlock& sites = *block.batches[0].sites;
+    for (uint32_t index = 0; index < block.row_count; ++index) {
+      kinds.has_monomorphic_records |= !has_specified_allele(sites, index);
+      if (may_have_high_ploidy(sites.get_format(index), fields))
+        kinds.high_ploidy_contigs.insert(snapshot.contigs[block.contig_index].name());
+    }
+    return Status();
+  });
+}
+
 }  // namespace
 
 Result<ProbedRecordKinds> probe_record_kinds(ScanClient& client, const ScanRequest& request,
@@ -35,23 +52,18 @@ Result<ProbedRecordKinds> probe_record_kinds(ScanClient& client, const ScanReque
                            .loads_sample_names = false,
                            .memory_limit_bytes = request.memory_limit_bytes,
                            .traffic_class = request.traffic_class};
-  if (request.regions) site_request.regions = select_whole_contigs(*request.regions);
-  const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(std::move(site_request)));
-  scan->set_stop_token(stop_token);
-  const ScanSnapshot& snapshot = scan->get_snapshot();
+  BatchProbe probe;
+  if (request.regions) probe.regions = select_whole_contigs(*request.regions);
+  probe.open_scan = [&](const std::optional<RegionSet>& regions) {
+    site_request.regions = regions;
+    return client.open_scan(site_request);
+  };
   ProbedRecordKinds kinds;
-  // The snapshot lacks the batch if all of its samples are withdrawn.
-  if (snapshot.batches.empty()) return kinds;
-  const CallFields fields = make_record_schema(*snapshot.batches[0].manifest).fields;
-  FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
-    const SiteBlock& sites = *block.batches[0].sites;
-    for (uint32_t index = 0; index < block.row_count; ++index) {
-      kinds.has_monomorphic_records |= !has_specified_allele(sites, index);
-      if (may_have_high_ploidy(sites.get_format(index), fields))
-        kinds.high_ploidy_contigs.insert(snapshot.contigs[block.contig_index].name());
-    }
-    return Status();
-  }));
+  probe.consume_scan = [&](Scan& scan, const std::set<std::string>&) {
+    scan.set_stop_token(stop_token);
+    return add_record_kinds(scan, kinds);
+  };
+  FIDELIS_TRY(run_batch_probe(probe, request));
   return kinds;
 }
 

@@ -15,8 +15,8 @@ struct ProbedRecordKinds {
   std::set<std::string> high_ploidy_contigs;
 };
 
-/// Reads the batch's sites on each whole contig that `request` overlaps. Errors: those of
-/// ScanClient::open_scan() and Scan::run_scan().
+/// Reads the batch's sites on each whole contig that `request` overlaps, as run_batch_probe() does.
+/// Errors: those of ScanClient::open_scan() and Scan::run_scan().
 Result<ProbedRecordKinds> probe_record_kinds(ScanClient& client, const ScanRequest& request,
                                              uint64_t attempt_id, const std::string& batch_name,
                                              const std::stop_token& stop_token = {});
