@@ -68,7 +68,7 @@ def find_uncertain_column_name(names: Names | None) -> str | None:
     # pandas and Polars generate these.
     if (
         name is None
-        or name in ("", "column_1")
+        or name in ("", "column_0", "column_1")
         or (isinstance(name, numbers.Integral) and name == 0)
     ):
         return None

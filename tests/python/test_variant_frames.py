@@ -91,7 +91,7 @@ def test_first_name_that_resembles_a_header_is_not_lost(cluster, tmp_path, first
             assert client.read(exclude_samples=samples)["sample_id"].tolist() == ["third"]
             with pytest.raises(fidelis.InvalidArgumentError, match="header=None"):
                 client.withdraw(samples, confirm=False)
-        for header in (None, 0, "", "IID"):
+        for header in (None, 0, "", "column_0", "column_1", "IID"):
             assert (
                 client.withdraw(pandas.Series(names, name=header), confirm=False).sample_count == 2
             )
