@@ -10,6 +10,7 @@ Status: fixed.
 - **Review.** A model found that the first fix accepted `A - 1` beside `A-1`. All separators now count only between digits.
 - **Second review.** Another model found that `spread_record` still compared raw labels, so that all copies of a record could stay in one of 2 racks. It now asks the `Topology`.
   The endorsements of a claim, the exclusions of an ingest and of a scan, and `check-stop --rack` compare normal forms too.
+- **Third review.** `1.0`, which a data frame with a missing value writes for `1`, counted as another rack. A whole number's zero decimals are now dropped.
 - **Cost.** Two real racks such as `A-1` and `A1` count as one until one is renamed. `1.1`, `1.10` and `11` stay different.
 
 **Regression tests.**
@@ -18,3 +19,4 @@ Status: fixed.
 - `tests/cluster/test_rack_inventory.py::test_ambiguous_rack_is_refused`
 - `tests/fault/test_step_margins.py::test_growth_and_unequal_racks_keep_the_margin_of_four`
 - `tests/cluster/test_rack_records.py::test_each_record_has_copies_in_both_racks`
+- `tests/cluster/test_rack_inventory.py::test_whole_number_is_one_label_with_and_without_decimals`

@@ -43,12 +43,15 @@ Status check_rack_label(std::string_view label) {
 std::string normalize_rack_label(std::string_view label) {
   static const std::regex kLeadingZerosPattern("(^|[^0-9])0+(?=[0-9])");
   static const std::regex kSeparatorPattern("[-./:,]+");
+  // A data frame with a missing value writes the label 1 as "1.0".
+  static const std::regex kWholeNumberPattern("^(rack[0-9]+)-0$");
   // With the prefix, "1.10" is not the number 1.1.
   std::string form = normalize_label("rack " + std::string(label));
   form = std::regex_replace(form, kSeparatorPattern, " ");
   // Only a separator between digits has a meaning.
   form = normalize_label(form);
-  return std::regex_replace(form, kLeadingZerosPattern, "$1");
+  form = std::regex_replace(form, kLeadingZerosPattern, "$1");
+  return std::regex_replace(form, kWholeNumberPattern, "$1");
 }
 
 struct RackLabel::State {

@@ -99,6 +99,13 @@ def test_label_is_compared_with_those_of_omitted_hosts(tmp_path):
     assert len({config["rack"] for config in read_configs(tmp_path, "node-0.toml")}) == 10
 
 
+def test_whole_number_is_one_label_with_and_without_decimals(tmp_path):
+    """Regression test for L80."""
+    new_hosts = "a,a.invalid,12,/a\nb,b.invalid,12.0,/a\n"
+    process = configure_cluster(tmp_path, HEADER + format_hosts(7, 1) + new_hosts, check=False)
+    assert process.returncode != 0 and "differ only in" in process.stderr
+
+
 @pytest.mark.parametrize(
     "cells", ["Gen\u00e8ve,/a", "Rack 1,/donn\u00e9es", "Rack 1 # new,/donn\u00e9es"]
 )

@@ -190,8 +190,8 @@ class InventoryParser final : public TableParser {
     const auto spelling = rack_spellings_.find(normalize_rack_label(rack));
     if (spelling == rack_spellings_.end() || spelling->second == rack) return {};
     return make_error(ErrorCode::kInvalidArgument,
-                      "rack={:?} and rack={:?} differ only in case or spaces, accents, separators "
-                      "or leading zeros; spell them alike, or rename one",
+                      "rack={:?} and rack={:?} differ only in case or spaces, accents, separators, "
+                      "leading zeros or .0; spell them alike, or rename one",
                       spelling->second, rack);
   }
 
