@@ -56,6 +56,7 @@ Status add_user(Session& session, const UserArguments& arguments) {
   SessionConfig config = session.get_config();
   config.tls = make_tls_files(directory, "user");
   const bool had_key = exists(config.tls.key_file, error);
+  const bool had_directory = exists(directory, error);
   proto::AddUserRequest request;
   request.set_name(arguments.name);
   request.set_role(arguments.role);
@@ -65,7 +66,10 @@ Status add_user(Session& session, const UserArguments& arguments) {
   const auto response = session.call_coordinator<proto::IssueCertificateResponse>(request);
   if (!response) {
     // After a timeout the user may exist, and the same key makes a second run succeed.
-    if (!had_key && !response.get_error().is_retryable()) remove(config.tls.key_file, error);
+    if (!had_key && !response.get_error().is_retryable()) {
+      remove(config.tls.key_file, error);
+      if (!had_directory) remove(directory, error);
+    }
     return response.get_error();
   }
   FIDELIS_TRY(write_file_atomically(config.tls.ca_file, response->root_certificate(), 0644));

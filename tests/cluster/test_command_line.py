@@ -161,6 +161,14 @@ def test_directory_on_the_search_path_is_not_taken_for_etcd(start_cluster, tmp_p
     assert cluster.get_status()["healthy_voter_count"] == 7
 
 
+def test_refused_user_leaves_no_new_directory(store, tmp_path):
+    """Regression test for D108."""
+    for directory in (tmp_path, tmp_path / "new"):
+        arguments = ("user", "add", "ada", "--role=owner", "--output-directory", directory)
+        assert "must be reader" in run_refused_command(store, *arguments)
+        assert not list(tmp_path.iterdir())
+
+
 def test_user_directory_is_kept_and_a_wrong_key_is_named(store, tmp_path):
     store.run_command("user", "add", "grace", "--role=reader", "--output-directory", tmp_path)
     former_certificate = (tmp_path / "ca.crt").read_text()

@@ -1,0 +1,13 @@
+# D108: a refused `user add` left its output directory
+
+Status: fixed.
+
+- **Found by** a model that ran 400 servers.
+- **Symptom.** After a refusal, the directory that the command had created stayed, empty.
+- **Cause.** Only the key was removed.
+- **Fix.** So is the directory, if the command created it. After a timeout both stay: the user may exist, and only the same key makes a second run succeed.
+- **Cost.** None.
+
+**Regression tests.**
+
+- `tests/cluster/test_command_line.py::test_refused_user_leaves_no_new_directory`
