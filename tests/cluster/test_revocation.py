@@ -279,3 +279,16 @@ def test_cluster_renew_does_not_restore_a_revoked_key(cluster):
     cluster.start_cluster()
     assert codes == [PERMISSION_DENIED] * 2
     assert call_servers(cluster, cluster.directory / "admin") == [0, 0]
+
+
+def test_name_of_a_setup_key_is_refused(cluster):
+    """Regression test for S93. The name would otherwise revoke only the added user."""
+    user_directory = add_user(cluster, "machine-01", "reader")
+    result = cluster.run_command("user", "revoke", "machine-01", check=False)
+    assert result.returncode == 1 and "--serial-number" in result.stderr
+    assert run_as(cluster, user_directory, "samples").returncode == 0
+    revoke_serial_number(cluster, user_directory / "user.crt")
+    assert run_as(cluster, user_directory, "samples").returncode != 0
+    assert (
+        "--serial-number" in cluster.run_command("user", "revoke", "machine-02", check=False).stderr
+    )

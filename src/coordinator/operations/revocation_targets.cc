@@ -43,6 +43,14 @@ Result<proto::AccessList> find_revocation_targets(
   }
   proto::AccessList targets;
   if (request.has_name()) {
+    for (const proto::ListedKey& listed : state.setup_list().keys()) {
+      if (listed.name() != request.name() || keys[listed.fingerprint()].is_revoked()) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a key of set-up has the name \"{}\", so nothing was revoked; pass "
+                        "--serial-number with the number that `fidelis user list --all` shows for "
+                        "the intended key, or --machine for a host",
+                        request.name());
+    }
     *targets.add_keys() = describe_user_key(FIDELIS_TRY(read_user(snapshot, request.name())));
   } else if (request.has_certificate()) {
     const auto key = FIDELIS_TRY(describe_certified_key(request.certificate(), ca_files));
