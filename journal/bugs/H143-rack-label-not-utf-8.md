@@ -7,7 +7,9 @@ Status: fixed.
 - **Cause.** Nothing checked the encoding of the cells.
 - **Fix.** The inventory refuses a cell that is not UTF-8, a directory too, and names its line. Comments may have any encoding.
 - **Review.** A model found that the check ended at a comment in one cell, although later columns were read. It now applies to the values that are used.
+  Another found `--state-directory`, which is checked too.
 
 **Regression tests.**
 
 - `tests/cluster/test_rack_inventory.py::test_cell_that_is_not_utf_8_is_refused`
+- `tests/cluster/test_rack_inventory.py::test_state_directory_that_is_not_utf_8_is_refused`

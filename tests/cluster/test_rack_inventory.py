@@ -1,5 +1,6 @@
 """The inventory's column `rack`."""
 
+import os
 import tomllib
 from collections import Counter
 
@@ -116,3 +117,12 @@ def test_cell_that_is_not_utf_8_is_refused(tmp_path, cells):
     assert process.returncode != 0 and "UTF-8" in process.stderr
     assert not list(tmp_path.glob("site/*"))
     configure_cluster(tmp_path, text)
+
+
+def test_state_directory_that_is_not_utf_8_is_refused(tmp_path):
+    """Regression test for H143."""
+    (tmp_path / "hosts").write_text(HEADER + format_hosts(7, 1))
+    arguments = ("cluster", "configure", tmp_path / "hosts", f"--output-directory={tmp_path}/site")
+    option = os.fsdecode(b"--state-directory=/Gen\xe8ve")
+    process = run_program(get_program_path(), *arguments, option, check=False)
+    assert process.returncode != 0 and "is not UTF-8" in process.stderr

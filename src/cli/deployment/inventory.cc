@@ -264,6 +264,10 @@ void add_coordinator(const InventoryOptions& options, proto::MachineLayout& mach
 
 Status merge_inventory(const std::filesystem::path& inventory_file, const InventoryOptions& options,
                        proto::Deployment& deployment) {
+  if (!check_encoding(options.state_directory)) {
+    return make_error(ErrorCode::kInvalidArgument, "--state-directory={:?} is not UTF-8",
+                      options.state_directory);
+  }
   const bool is_new = deployment.machines().empty();
   InventoryParser parser(options, deployment);
   FIDELIS_TRY(read_table(inventory_file, parser));
