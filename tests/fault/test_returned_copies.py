@@ -3,7 +3,9 @@
 import signal
 from collections import Counter
 
-from harness import wait_until
+from shim_control import MachineShim
+
+from harness import Cluster, get_program_path, wait_until
 from harness.batch_inputs import generate_batch
 from harness.chunk_files import list_chunks
 from harness.file_margins import compute_file_margins, list_margin_chunks
@@ -68,3 +70,22 @@ def test_drain_without_a_target_names_the_cause(start_cluster, directory):
     cluster.start_cluster()
     cluster.run_command("admin", "drain", machine)
     assert "free space" not in cluster.run_command("status").stdout
+
+
+def test_slow_drain_succeeds_once_it_has_targets(directory):
+    """Regression test for H154. The disks' delay lets the moves outlast the timeout of 20 s."""
+    shims = [MachineShim(directory / "faults" / f"machine-{index:02}", 0) for index in range(12)]
+    environment = {
+        "LD_PRELOAD": str(get_program_path("libfidelis_fault_shim.so")),
+        "FIDELIS_FAULT_DIRECTORY": str(directory / "faults"),
+    }
+    with Cluster(directory / "cluster", 8, environment=environment) as cluster:
+        path = generate_batch(directory / "a.bcf", 600, 30)
+        cluster.ingest_batch("a", "--samples-per-tile=1", path, wait=True)
+        fill_disks(cluster, cluster.get_machine_names())
+        assert cluster.run_command("admin", "drain", "machine-07", check=False).returncode == 1
+        for shim in shims:
+            shim.control.disk_delay_milliseconds.value = 300
+        cluster.machine_count = 12
+        cluster.start_cluster()
+        cluster.run_command("admin", "drain", "machine-07", timeout=600)

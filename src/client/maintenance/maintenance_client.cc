@@ -266,6 +266,7 @@ Status drain_machine(Session& session, const std::string& machine,
   SettlingProgress settling_progress(progress);
   TimePoint standby_deadline = TimePoint::max();
   TimePoint target_deadline = TimePoint::max();
+  uint64_t misplaced_count = 0;
   while (true) {
     const proto::ClusterStatus status = FIDELIS_TRY(poller.poll_status(kRequestTimeout));
     const auto found = std::ranges::find(status.machines(), machine, &proto::MachineStatus::name);
@@ -276,7 +277,9 @@ Status drain_machine(Session& session, const std::string& machine,
     standby_deadline = status.lacks_standby()
                            ? std::min(standby_deadline, Clock::now() + kStandbyTimeout)
                            : TimePoint::max();
-    target_deadline = is_drain_blocked(status)
+    const bool has_progressed = status.misplaced_chunk_count() <
+                                std::exchange(misplaced_count, status.misplaced_chunk_count());
+    target_deadline = is_drain_blocked(status) && !has_progressed
                           ? std::min(target_deadline, Clock::now() + kBlockedDrainTimeout)
                           : TimePoint::max();
     if (status.is_paused() || Clock::now() >= target_deadline ||

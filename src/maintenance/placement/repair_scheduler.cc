@@ -237,6 +237,8 @@ void RepairScheduler::requeue_deferred_stripes(TimePoint now, bool requeues_all)
     deferred_rack_stripe_ids_.erase(stripe_id);
   }
   if (requeues_all) {
+    // They are planned again, which a long queue can delay until the end of a drain.
+    blocked_move_stripe_ids_.clear();
     backoffs_ = {};
     sparse_scheduler_.clear_backoffs();
   }
