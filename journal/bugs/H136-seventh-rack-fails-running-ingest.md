@@ -7,9 +7,9 @@ Status: fixed.
 - **Cause.** The commit refused a stripe that was too wide for the racks, although an ingest cannot change its width.
 - **Fix.** Such a stripe is committed, like one that was committed before the labels. A stripe that the racks can hold still waits for its spread.
 - **Exception.** A `--position-fields` batch is still refused: [L92](L92-running-ingest-ends-rack-tolerance.md).
-- **Cost.** That batch survives a rack only once its second layout is built. If that does not give it the promised rack margin, `wait` names `admin restripe`.
+- **Cost.** That commit waits for the second layout. If that does not give the batch the promised rack margin, `wait` names `admin restripe`.
 
 **Regression tests.**
 
 - `tests/fault/test_rack_losses.py::test_commit_waits_until_its_stripes_survive_a_rack`
-- `tests/fault/test_rack_losses.py::test_batch_that_is_too_wide_survives_a_rack_after_wait`
+- `tests/fault/test_rack_losses.py::test_batch_that_is_too_wide_survives_a_rack_after_its_commit`

@@ -17,10 +17,13 @@ uint64_t count_repaired_chunks(const proto::RepairStatus& repair) {
 bool RepairMonitor::detect_progress(const proto::ClusterStatus& status) {
   const proto::RepairStatus& repair = status.repair();
   const auto previous = std::exchange(previous_repair_, repair);
-  // A commit also waits for the moves that spread its stripes over the racks.
-  const uint64_t moved_count = repair.moved().chunk_count();
-  if (status.rack_violation_count() != 0 && moved_count != 0 &&
-      (!previous || moved_count != previous->moved().chunk_count())) {
+  // A commit also waits for the moves and the second layout that let its stripes survive a rack.
+  const auto count_placed_chunks = [](const proto::RepairStatus& totals) {
+    return totals.moved().chunk_count() + totals.transposed().chunk_count();
+  };
+  const uint64_t placed_count = count_placed_chunks(repair);
+  if (status.rack_violation_count() != 0 && placed_count != 0 &&
+      (!previous || placed_count != count_placed_chunks(*previous))) {
     return true;
   }
   const bool has_missing_chunks = status.missing_chunk_count() != 0;

@@ -106,8 +106,8 @@ void describe_chunks(const StripeTable& table, proto::ClusterStatus& status) {
   }
 }
 
-/// A running ingest keeps the width that it chose before the racks were labelled, so its further
-/// stripes may have over 3 primaries in a rack.
+/// A running ingest keeps the width that it chose before a change of the labels or drains, so its
+/// further stripes may have over 3 primaries in a rack.
 void describe_wide_ingests(const CatalogSnapshot& snapshot, std::span<const PlacementNode> nodes,
                            proto::ClusterStatus& status) {
   const auto capacity = StripeCapacity::measure_capacity(nodes);
@@ -116,7 +116,7 @@ void describe_wide_ingests(const CatalogSnapshot& snapshot, std::span<const Plac
           capacity.spread_slot_count) {
     return;
   }
-  int64_t node_revision = 0;
+  int64_t node_revision = snapshot.get_mod_revision(kDrainsKey);
   for (const auto& [node_id, node] : snapshot.get_nodes())
     node_revision = std::max(node_revision, node.mod_revision);
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {

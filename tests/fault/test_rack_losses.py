@@ -134,16 +134,13 @@ def test_commit_waits_until_its_stripes_survive_a_rack(start_cluster, batch_path
     assert_batch_matches(cluster, "a", batch_paths[0])
 
 
-def test_batch_that_is_too_wide_survives_a_rack_after_wait(start_cluster, batch_paths):
-    """Regression test for H136. The racks hold 9 of a stripe's 10 primaries."""
+def test_batch_that_is_too_wide_survives_a_rack_after_its_commit(start_cluster, batch_paths):
+    """Regression test for H136 and L92. The racks hold 9 of a stripe's 10 primaries."""
     cluster = start_cluster(machine_count=13)
     cluster.run_command("admin", "pause-maintenance")
     cluster.ingest_batch("a", batch_paths[0], "--part=1/1", *SMALL_TILES)
     cluster.label_racks([1, 1, 1, 1, 1, 1, 7])
     cluster.ingest_batch("a", "--commit")
-    assert cluster.get_status()["stripe_rack_margin"] == enumerate_rack_margin(cluster) == 0
-    cluster.run_command("admin", "resume-maintenance")
-    cluster.wait_for_chunks()
     assert cluster.get_status()["stripe_rack_margin"] == enumerate_rack_margin(cluster) >= 1
     cluster.wipe_machines(cluster.get_rack_machines("rack-6"))
     assert_batch_matches(cluster, "a", batch_paths[0])
@@ -161,6 +158,21 @@ def test_rack_margin_counts_a_running_ingest_that_is_too_wide(start_cluster, bat
     cluster.run_command(*arguments)
     cluster.wait_for_chunks()
     assert cluster.get_status()["rack_margin"] == 1
+    cluster.wipe_machines(cluster.get_rack_machines("rack-6"))
+    assert_batch_matches(cluster, "a", batch_paths[0])
+
+
+def test_ingest_beside_a_cancelled_drain_survives_a_rack(start_cluster, batch_paths, tmp_path):
+    """Regression test for L92. It has chosen 10 slots for 6 racks, and 7 racks hold 9."""
+    cluster = start_cluster(machine_count=14, coordinator_options={"ingest_timeout_seconds": 600})
+    cluster.label_racks([1, 1, 1, 1, 1, 1, 8])
+    cluster.run_command("admin", "drain", "machine-00")
+    arguments = ("ingest", "--batch=a", *SMALL_TILES, batch_paths[0])
+    with run_paused(cluster, tmp_path, "ingest.reserved", *arguments):
+        cluster.run_command("admin", "drain", "--cancel", "machine-00")
+        cluster.wait_for_chunks()
+        assert cluster.get_status()["rack_margin"] == 0
+        cluster.run_command("admin", "pause-maintenance")
     cluster.wipe_machines(cluster.get_rack_machines("rack-6"))
     assert_batch_matches(cluster, "a", batch_paths[0])
 

@@ -67,6 +67,30 @@ Result<Batch> apply_restripe(const Batch& batch) {
   return restriped;
 }
 
+std::map<uint32_t, FailureDomains> list_failure_domains(std::span<const PlacementNode> nodes,
+                                                        const NodeRegistry& registry) {
+  std::set<uint32_t> live_node_ids;
+  for (const auto& node : registry.list_live_nodes()) live_node_ids.insert(node.node_id());
+  std::map<std::pair<bool, std::string_view>, uint32_t> indexes;
+  const auto get_index = [&](bool is_rack, std::string_view name) {
+    return indexes.try_emplace({is_rack, name}, indexes.size()).first->second;
+  };
+  std::map<uint32_t, FailureDomains> domains;
+  for (const PlacementNode& node : nodes) {
+    const bool is_live = live_node_ids.contains(node.node_id);
+    if (!is_live && node.is_drained) continue;
+    const uint32_t machine_index = get_index(false, node.machine);
+    domains[node.node_id] = {
+        machine_index, node.rack.empty() ? machine_index : get_index(true, node.rack), is_live};
+  }
+  return domains;
+}
+
+int compute_rack_margin(const proto::Stripe& stripe,
+                        const std::map<uint32_t, FailureDomains>& nodes) {
+  return compute_margins(stripe, nodes, /*counts_down_nodes=*/true).rack_margin;
+}
+
 Result<uint32_t> count_incomplete_stripes(const Batch& batch, const Batch& restriped,
                                           const std::map<uint32_t, FailureDomains>& nodes,
                                           const StripeCapacity& capacity,

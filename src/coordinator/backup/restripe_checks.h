@@ -6,6 +6,7 @@
 #include <string>
 
 #include "catalog/catalog_snapshot.h"
+#include "catalog/node_registry.h"
 #include "maintenance/placement/stripe_capacity.h"
 
 /// What the stripes of a restripe must satisfy before they replace a batch's. No I/O.
@@ -18,6 +19,14 @@ struct FailureDomains {
   /// Otherwise the node is down, and may return.
   bool is_live = true;
 };
+
+/// Returns them by node ID, without the drained nodes that are down.
+std::map<uint32_t, FailureDomains> list_failure_domains(std::span<const PlacementNode> nodes,
+                                                        const NodeRegistry& registry);
+
+/// Counts the copies on all of `nodes`, live or not.
+int compute_rack_margin(const proto::Stripe& stripe,
+                        const std::map<uint32_t, FailureDomains>& nodes);
 
 /// Returns `batch` as the commit of its open restripe would leave it.
 /// Errors: kFailedPrecondition unless all of those stripes are recorded.

@@ -4,6 +4,7 @@
 
 #include "catalog/catalog_keys.h"
 #include "catalog/node_calls.h"
+#include "coordinator/backup/restripe_checks.h"
 #include "maintenance/cluster_placer.h"
 #include "maintenance/maintenance_keys.h"
 #include "maintenance/placement/chunk_position.h"
@@ -166,12 +167,19 @@ Status confirm_rack_spread(const CoordinatorContext& context, const Batch& batch
   if (!capacity.requires_rack_spread()) return {};
   std::map<uint32_t, std::string_view> racks;
   for (const PlacementNode& node : nodes) racks[node.node_id] = node.rack;
+  const auto domains = list_failure_domains(nodes, context.registry);
   for (const auto& stored : batch.stripes) {
     if (!stored) continue;
     const proto::Stripe stripe = stored->parse_stripe();
     // That ingest began before the labels. Only its second layout can give it a rack margin.
     if (get_slot_count(stripe) > capacity.spread_slot_count) {
-      if (batch.is_committed() || has_complete_secondaries(stripe)) continue;
+      if (batch.is_committed() || compute_rack_margin(stripe, domains) >= 1) continue;
+      if (has_complete_secondaries(stripe)) {
+        return request_repair(context, batch,
+                              fmt::format("stripe_index={} is too wide for the racks, and "
+                                          "survives the loss of one only with its second layout",
+                                          stripe.stripe_index()));
+      }
       return make_error(
           ErrorCode::kFailedPrecondition,
           "batch \"{}\" has --position-fields and would not survive the loss of a rack: its "

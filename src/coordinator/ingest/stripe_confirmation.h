@@ -11,7 +11,8 @@ Status check_replaced_disks(const CoordinatorContext& context);
 
 /// Asks the nodes now whether they hold every primary of the attempt intact. The catalog keeps a
 /// stripe's primaries on distinct machines, so success means k+3 distinct live machines. With 7
-/// racks it also means at most 3 of them in each rack, if the racks can hold so wide a stripe.
+/// racks it also means at most 3 of them in each rack, or for a wider stripe than the racks can
+/// hold, a second layout with which it survives one of them.
 /// Errors: kUnavailable, naming the first missing chunk, whose repair then needs no grace period;
 /// those of check_replaced_disks(). If too few machines remain for that repair, also for the
 /// maintenance leader, `is_commit_of_parts` gives kResourceExhausted: only that request can be

@@ -49,6 +49,14 @@ class StripeAssessor {
     }
     const bool is_complete = result_.needs.empty();
     assess_racks(is_complete, batch);
+    if (!batch.is_committed && needs_second_layout()) {
+      for (ChunkNeed& need : result_.needs) {
+        if (need.reason > TransferReason::kTransposition && need.reason != TransferReason::kRack)
+          continue;
+        need.blocks_commit = true;
+        need.unreachable_since.reset();
+      }
+    }
     if (is_complete) {
       for (const ChunkPosition position : find_weak_chunks(load_, stripe_)) {
         result_.needs.push_back({position, TransferReason::kMargin});
@@ -84,6 +92,14 @@ class StripeAssessor {
   }
 
  private:
+  /// Whether the stripe is too wide for the racks, and its secondaries do not yet make up for that.
+  bool needs_second_layout() const {
+    const StripeCapacity& capacity = load_.get_capacity();
+    return capacity.requires_rack_spread() && result_.rack_margin < 1 &&
+           get_slot_count(stripe_) > capacity.spread_slot_count &&
+           has_complete_secondaries(stripe_);
+  }
+
   void add_upgrades() {
     for (const ChunkPosition position : list_chunk_positions(stripe_)) {
       const proto::Slot& slot = get_slot(stripe_, position);

@@ -82,8 +82,8 @@ struct ChunkNeed {
   TransferReason reason = TransferReason::kRepair;
   /// The chunk's node is unreachable and may return. The repair waits for the grace period.
   std::optional<TimePoint> unreachable_since;
-  /// The chunk is a primary of an open ingest, and lost or one of over 3 in a rack. The commit
-  /// waits for the transfer.
+  /// The chunk is a primary of an open ingest, and lost or one of over 3 in a rack; or its stripe
+  /// survives a rack only with the second layout. The commit waits for the transfer.
   bool blocks_commit = false;
   /// As in proto::BuildChunkRequest. Only the scheduler sets it.
   bool is_demanded = false;
