@@ -7,7 +7,11 @@ Status: fixed.
 - **Cause.** 0.1.0 ended a recovery with an event that has the bytes of a placeholder.
 - **Fix.** A placeholder is always followed by the end of the recovery that inserted it. An empty event without one is no loss, nor is one that a later release
   has continued in epoch 0.
-- **Limit.** If 0.1.0 wrote the next event, and another recovery followed, the history equals that of a real loss. The refusal then stays, and names its remedy.
-- **Cost.** None.
+- **Second fix.** A recovery by this release made such an event count as a loss again, if 0.1.0 had written the next one. Before the first epoch, only 0.1.0 has stored
+  empty events, so the last of them ended a recovery. If no record is missing, the recovery of epoch 1 lists it in `former_recovery_sequences`.
+- **No fix is possible** where a second recovery by 0.1.0 to 0.3.0 has followed, or an interrupted one by this release. Take the events "write, empty, write, end of a recovery". They arise from a
+  complete recovery of 0.1.0, a write and another recovery; and from three writes of 0.1.0, the loss of the second, and one recovery. Those releases stored the same bytes in etcd and on
+  the nodes for both, and 0.1.0's events have no digests. In the second history the refusal prevents S66, so it stays, and names its remedy.
+- **Cost.** A new field in the event that ends a recovery.
 
 **Regression tests.** `LostEvents.*` in `tests/unit/catalog/lost_events_test.cc`.

@@ -5,7 +5,7 @@ Status: fixed.
 - **Found by** a model that reviewed the fix of [S84](S84-erased-batch-keeps-names-on-disks.md), which caused it. No release has it.
 - **Symptom.** With ENOSPC on a machine that held the commit's record, `wait` timed out.
 - **Cause.** The node wrote the new file beside the old one.
-- **Fix.** It then deletes the old file, and tries once more. If the disk is still full, the maintenance leader writes another copy elsewhere.
+- **Fix.** It then deletes the old file, and tries once more. If the disk is still full, the maintenance leader writes another copy elsewhere. Since [D104](D104-full-disks-delete-every-record-copy.md), it deletes only the seventh copy.
 - **Cost.** Until then the event has one copy fewer for each such disk, and the new copy lacks the hashes of the names.
 
 **Regression tests.**

@@ -1,6 +1,6 @@
 # S44: The manifest keeps a withdrawn sample's FORMAT/LEN as a site chunk's greatest end
 
-Status: open. It is fixed but for the three cases under "What remains".
+Status: open. It is fixed but for the case under "What remains".
 
 - **Found by** a model that compared the promises with those of 727122b. It is the remainder of [S15](S15-span-keeps-withdrawn-length.md).
 - **How it showed.** After a complete erasure, a reader who requested the manifest computed the erased LEN 4321 from
@@ -11,15 +11,22 @@ Status: open. It is fixed but for the three cases under "What remains".
   65,536. A part's writer rounds its description, and the coordinator rounds a manifest before it stores it, and again when it
   loads it, which covers earlier stores. The bound only grows, and the site chunk's pages decide which records a region has.
   The formats are the same. Stripe records, the recovery and the content digest do not use `max_end`.
-- **What remains.**
+- **Second fix.** The rounded bound still gave a block of over 65,536 bases within a factor of 2, and an earlier version's exact ends stayed on the disks. A withdrawal now makes the
+  bounds unlimited, maintenance replaces the manifest and the part descriptions in etcd and in the records, and after the erasure it measures new bounds
+  ([the format](../../docs/internals/format/manifest.md#rounded-ends)). `status` and `wait` include these steps.
 
-  | Case | What it reveals | To whom |
-  |---|---|---|
-  | The withdrawn block ends over 65,536 bases after the start of its span's last record | That distance within a factor of 2, unless a remaining record gives the same bound. Below that distance, the bound does not depend on the block | A modified client, or a failed scan's message |
-  | A batch or a part that an earlier version stored | The exact end, in the catalog's stored manifest and the commit records | Whoever reads the servers' disks |
-  | Until the erasure | Each record's stored span, which is its greatest LEN | A modified client |
+  | Choice | Why |
+  |---|---|
+  | The replacement has no bounds, and the measured ones are only in etcd | A recovery may lose the withdrawal and find the former chunks. Tight bounds in a record would then hide rows |
+  | It keeps the original's digest as its name | Events, stripe origins, the merge and W167 all compare that digest, and no event changes |
+  | Each node computes it from its own copy | The record is replaced atomically, so every copy is complete at all times |
+  | Renewed grants and deferred slots use unlimited bounds | A plan from before the measurement has more site groups than a later one |
 
-- **Attempt** on the third case, [built and run](../experiments/masked-spans.patch). Until the erasure, a site chunk's grant allowed only tasks, which returned one
+  Its cost: from a withdrawal until the measurement, and after a recovery, restripe or restore, a region of such a batch searches all earlier site chunks of its contig. The leader reads each of
+  the batch's site chunks once, and the voters defragment. A backup's manifest has no bounds. None of this was timed. The original's digest stays, and etcd's write-ahead log is
+  [S84](S84-erased-batch-keeps-names-on-disks.md)'s remainder.
+- **What remains.** Until the erasure, a modified client gets each record's stored span, which is its greatest LEN.
+- **Attempt** on that, [built and run](../experiments/masked-spans.patch). Until the erasure, a site chunk's grant allowed only tasks, which returned one
   constant in place of every span, and the client computed the spans from the remaining samples, as it does already. Two batches that differed only in the withdrawn
   LEN then gave equal task results, and 65 existing tests of withdrawals passed. But `RowQueue` keeps each row as context until its end, and runs before the spans
   are shortened. So every block carried all earlier rows of its contig. With `--memory-limit=128KiB`, `view` of 2,000 blocks took 1.56 s of CPU time instead of
@@ -31,14 +38,12 @@ Status: open. It is fixed but for the three cases under "What remains".
   | Round up to the start of a later site chunk | The next chunk starts a few bases after the last record, so the bound would show whether an ordinary block crosses that start. A part's writer does not know the other parts' chunks |
   | Round up to a multiple of a constant | It shows the same for a chunk that ends just before a multiple |
   | An unlimited bound, always or for long blocks | Regions would be planned and granted such chunks from their whole contig, for good. For long blocks alone, it still shows that there was one |
-  | Let the erasure rewrite the manifest | That ends the first two cases, but the commit records, the recovery and running queries all need a manifest that can be replaced. [A restripe](../restripe.md) keeps the manifest. The erasure would also have to return each span's new end, and overwrite the commit's record on every node. Nodes can now erase a record's content ([S84](S84-erased-batch-keeps-names-on-disks.md)). But the origin IDs of earlier parts are keyed by the manifest's digest, and a running scan renews its grants by its plan's ends |
   | Let nodes shorten the spans until the erasure | The other samples' tiles are on other nodes |
 
-- **Workaround.** Run `wait` after a withdrawal. For a long block, export the remaining samples, withdraw the batch and ingest
-  them again. The erasure of the batch removes its manifest from the commit records.
+- **Workaround.** Run `wait` after a withdrawal.
 - **Tests.** `test_manifest_loses_withdrawn_length` and `test_commit_records_lose_withdrawn_length`, also with `--parts`,
-  fail without the fix. `PlanningTest.ExactStoredBlockEndIsRoundedInPlansAndManifestParts` covers an earlier manifest. The second
-  script with `--long-block` or `--earlier-store`, and `test_nodes_hide_withdrawn_length_before_erasure`, are expected to fail.
+  fail without the fix. `PlanningTest.ExactStoredBlockEndIsRoundedInPlansAndManifestParts` covers an earlier manifest.
+  `test_nodes_hide_withdrawn_length_before_erasure` is expected to fail.
   In one comparison, 4 queries of each of 111 regions, with blocks of up to 3,000,000 bases, gave the same output with and without
   the fix: before a withdrawal, before its erasure and after it.
 - **Cost.** In such a batch, with or without a withdrawal, a region also plans, is granted and searches the site groups that end up
@@ -55,3 +60,6 @@ Status: open. It is fixed but for the three cases under "What remains".
 - `tests/cluster/test_withdrawn_lengths.py::test_commit_records_lose_withdrawn_length`
 - `tests/cluster/test_withdrawn_lengths.py::test_manifest_loses_withdrawn_length`
 - `tests/cluster/test_withdrawn_lengths.py::test_nodes_hide_withdrawn_length_before_erasure`
+- `tests/cluster/test_erased_block_ends.py::test_bounds_follow_the_remaining_samples`
+- `tests/cluster/test_erased_block_ends.py::test_recovery_without_the_withdrawal_finds_long_blocks`
+- `tests/cluster/test_erased_block_ends.py::test_scan_outlasts_the_measurement`

@@ -22,9 +22,11 @@ Status: fixed.
   A batch with an unreadable manifest is announced with all withdrawn names. `--batch` is refused in the same way.
 - **Cost of that.** Two new fields in the batch record, and an event per announced batch. If the backup has a withdrawn name, a restore reads the
   manifests of all batches that the cluster lacks. A partial restore by version 0.3.0 has announced nothing, until any restore is run again.
+- **A backup of such a cluster** dropped the announcements, as a model found. It now has those that are pending, and every restore adds them.
 
 **Regression tests.**
 
 - `tests/cluster/test_repeated_recovery.py::test_withdrawal_reaches_a_reused_name_that_is_not_restored_yet`
 - `tests/cluster/test_repeated_recovery.py::test_withdrawal_reaches_a_reused_name_of_an_omitted_batch`
 - `tests/cluster/test_restore_reused_names.py::test_withdrawal_is_refused_for_a_name_of_a_batch_that_is_not_restored`
+- `tests/cluster/test_restored_identities.py::test_backup_keeps_the_announcements_of_a_partial_restore`

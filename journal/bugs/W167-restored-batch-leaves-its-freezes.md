@@ -20,11 +20,14 @@ Status: fixed.
 - **Rejected.** Rewriting the freezes in the commit: each may have 256 KiB, and a merge would take the change for another freeze. A deployment ID in each event:
   no stored backup has it, and it does not tell two forks of one deployment apart.
 - **Cost.** Two new fields in the batch record. In a snapshot, 16 bytes per batch and 8 per node.
-- **Limit.** A backup of an earlier release has no disk IDs. If it has no batch in common with the cluster, and its digest cannot be compared, because an adjacent
-  record is lost too or a restore or a merge wrote its commit, the cluster ID and the sequence are all that the two have in common, and they decide.
+- **Third fix.** A backup of an earlier release has no disk IDs. If it has no batch in common with the cluster, and its digest cannot be compared, because an adjacent
+  record is lost too or a restore or a merge wrote its commit, the cluster ID and the sequence are all that the two have in common. The lost commit and a batch of an earlier
+  deployment then give the same catalog and the same backup, so no rule is right for both. If a freeze depends on it, the restore now refuses, and `--backup-origin` decides.
+  The refusal comes at the commit, so the repetition copies that batch again.
 
 **Regression tests.**
 
 - `tests/cluster/test_repeated_recovery.py::test_restored_batch_rejoins_its_freezes`
 - `tests/cluster/test_restored_identities.py::test_batch_of_an_earlier_deployment_joins_no_freeze`
 - `tests/cluster/test_restored_identities.py::test_only_batch_rejoins_its_freeze`
+- `tests/cluster/test_restored_identities.py::test_restore_refuses_to_guess_the_deployment`

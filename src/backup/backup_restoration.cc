@@ -87,8 +87,9 @@ class BackupRestoration {
     for (const proto::BackupBatch& batch : snapshot_.batches()) {
       const proto::BackupBatch* stored = find_batch(catalog_, batch.batch_id());
       if (stored == nullptr) {
-        FIDELIS_TRY(is_whole && !is_committed(batch) ? import_withdrawal(batch)
-                                                     : import_withdrawn_names(batch));
+        const bool is_copied =
+            (is_whole && !is_committed(batch)) || batch.record().announces_restore();
+        FIDELIS_TRY(is_copied ? import_withdrawal(batch) : import_withdrawn_names(batch));
       } else if (!is_committed(*stored)) {
         FIDELIS_TRY(import_added_names(batch));
       }
@@ -245,7 +246,7 @@ class BackupRestoration {
   Status import_batch(const proto::BackupBatch& batch, const IngestOptions& write_options,
                       uint64_t total_bytes) {
     BatchImport batch_import(session_, write_options, directory_, snapshot_, batch,
-                             options_.observer);
+                             options_.observer, options_.is_same_deployment);
     const Status status = batch_import.import_batch([&](uint64_t size_bytes) {
       ++report_.chunk_count;
       options_.observer.report_progress(report_.size_bytes += size_bytes, total_bytes);

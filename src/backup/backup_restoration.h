@@ -29,6 +29,9 @@ struct RestoreOptions {
   std::function<Status(const RestorePlan&)> confirm_plan;
   /// Its progress counts bytes.
   BackupObserver observer;
+  /// Whether the backup was made since the cluster's last deployment. It counts only where nothing
+  /// in a backup of an earlier release shows that.
+  std::optional<bool> is_same_deployment;
 };
 
 /// Adds what the cluster lacks of the backup's snapshot (docs/reference/backup.md). The report's

@@ -99,7 +99,9 @@ class BatchExport {
   }
 
   Status copy_manifest() {
-    const std::string& digest = batch_.record().manifest().digest();
+    std::string digest = batch_.record().manifest().digest();
+    // The first withdrawal erases the block ends.
+    if (!batch_.record().withdrawn_sample_indexes().empty()) digest.push_back('\x01');
     if (files_.catalog_manifest_digest() == digest &&
         FIDELIS_TRY(is_file_intact(directory_.get_manifest_file(batch_).verify_content()))) {
       return {};

@@ -26,8 +26,9 @@ constexpr unsigned kWriteWindow = 4;
 constexpr int kMaxReadCount = 3;
 
 /// Whether the sequences of `backup` are those of `catalog`. A restore changes the attempt IDs, and
-/// a cluster that is deployed again keeps its ID.
-bool has_same_history(const proto::BackupSnapshot& backup, const proto::BackupSnapshot& catalog) {
+/// a cluster that is deployed again keeps its ID. Returns nothing if only that ID is known.
+std::optional<bool> has_same_history(const proto::BackupSnapshot& backup,
+                                     const proto::BackupSnapshot& catalog) {
   bool has_restored_batch = false;
   for (const proto::BackupBatch& batch : backup.batches()) {
     const proto::BackupBatch* stored = find_batch(catalog, batch.batch_id());
@@ -37,8 +38,8 @@ bool has_same_history(const proto::BackupSnapshot& backup, const proto::BackupSn
   }
   const bool has_common_disk =
       std::ranges::find_first_of(backup.disk_ids(), catalog.disk_ids()) != backup.disk_ids().end();
-  return !has_restored_batch && backup.cluster_id() == catalog.cluster_id() &&
-         (has_common_disk || backup.disk_ids().empty());
+  if (has_restored_batch || backup.cluster_id() != catalog.cluster_id()) return false;
+  return backup.disk_ids().empty() ? std::nullopt : std::optional(has_common_disk);
 }
 
 }  // namespace
@@ -51,12 +52,14 @@ Result<IngestOptions> make_write_options() {
 
 BatchImport::BatchImport(const std::shared_ptr<Session>& session, const IngestOptions& options,
                          const BackupDirectory& directory, const proto::BackupSnapshot& snapshot,
-                         const proto::BackupBatch& batch, const BackupObserver& observer)
+                         const proto::BackupBatch& batch, const BackupObserver& observer,
+                         std::optional<bool> is_same_deployment)
     : session_(session),
       options_(options),
       directory_(directory),
       snapshot_(snapshot),
       observer_(observer),
+      is_same_deployment_(is_same_deployment),
       batch_(batch),
       attempt_(*session, /*is_part=*/false),
       thread_pool_(std::make_shared<ThreadPool>(options.thread_count)),
@@ -243,7 +246,9 @@ Status BatchImport::commit_batch() {
     list_later_batches(catalog, *request.mutable_origin());
     *request.mutable_record() = batch_.record();
     request.set_commit_event_digest(batch_.commit_event_digest());
-    request.set_has_same_history(has_same_history(snapshot_, catalog));
+    const std::optional<bool> is_same = has_same_history(snapshot_, catalog);
+    request.set_has_same_history(is_same.value_or(is_same_deployment_.value_or(true)));
+    request.set_is_history_assumed(!is_same && !is_same_deployment_);
     hit_failpoint("restore.before_commit");
     Status status = call_until_repaired(*session_, request, kMinCommitTimeout);
     if (!status.has_code(ErrorCode::kConflict)) return status;

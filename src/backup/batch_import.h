@@ -24,7 +24,8 @@ class BatchImport {
   /// `options` comes from make_write_options(). `batch` is complete.
   BatchImport(const std::shared_ptr<Session>& session, const IngestOptions& options,
               const BackupDirectory& directory, const proto::BackupSnapshot& snapshot,
-              const proto::BackupBatch& batch, const BackupObserver& observer);
+              const proto::BackupBatch& batch, const BackupObserver& observer,
+              std::optional<bool> is_same_deployment);
 
   /// Success is the acknowledgment. An error that is not retryable leaves nothing in the catalog.
   /// `report_chunk` gets each chunk's size. Errors: those of BackupFile; kAlreadyExists for another
@@ -55,6 +56,8 @@ class BatchImport {
   const BackupDirectory& directory_;
   const proto::BackupSnapshot& snapshot_;
   const BackupObserver& observer_;
+  /// As in RestoreOptions.
+  const std::optional<bool> is_same_deployment_;
   proto::BackupBatch batch_;
   proto::Manifest manifest_;
   ChunkList chunks_;

@@ -181,4 +181,15 @@ proto::PagedValue split_into_pages(const std::string& key_prefix, std::string_vi
   return reference;
 }
 
+void restore_paged_value(const std::string& key_prefix, const proto::PagedValue& reference,
+                         std::string_view value, std::vector<Transaction::Put>& writes) {
+  if (compute_digest(view_as_bytes(value)).serialize_bytes() == reference.digest()) {
+    split_into_pages(key_prefix, value, writes);
+    return;
+  }
+  const std::string key = make_replacement_key(reference.key_prefix());
+  const proto::PagedValue replacement = split_into_pages(key + "/", value, writes);
+  writes.push_back({key, replacement.SerializeAsString()});
+}
+
 }  // namespace fidelis

@@ -143,4 +143,8 @@ auto retry_transaction(Catalog& catalog, Function attempt_change)
 proto::PagedValue split_into_pages(const std::string& key_prefix, std::string_view value,
                                    std::vector<Transaction::Put>& page_writes);
 
+/// As split_into_pages(), for the content of `reference` or for its replacement.
+void restore_paged_value(const std::string& key_prefix, const proto::PagedValue& reference,
+                         std::string_view value, std::vector<Transaction::Put>& writes);
+
 }  // namespace fidelis

@@ -25,7 +25,7 @@ inline const std::string kMaintenanceLeaderKey = "maintenance/leader";
 inline const std::string kNodePrefix = "nodes/";
 inline const std::string kPartPrefix = "parts/";
 inline const std::string kPartPlanSuffix = "plan";
-/// Rewritten with each key of make_ploidy_key() and make_record_kinds_key().
+/// Rewritten with each key of make_ploidy_key(), make_record_kinds_key() and make_block_ends_key().
 inline const std::string kPloidyRevisionKey = "ploidy_revision";
 /// While it exists, the catalog is neither read nor written except by recovery. Its value says why.
 inline const std::string kRecoveryKey = "recovery";
@@ -56,6 +56,14 @@ inline std::string make_ploidy_key(uint64_t attempt_id) {
 /// Holds a Manifest with only `record_kinds`. It is deleted with the batch's manifest.
 inline std::string make_record_kinds_key(uint64_t attempt_id) {
   return make_manifest_prefix(attempt_id) + "record_kinds";
+}
+/// Holds the BlockEnds of a batch. It is deleted with the batch's manifest.
+inline std::string make_block_ends_key(uint64_t attempt_id) {
+  return make_manifest_prefix(attempt_id) + "block_ends";
+}
+/// Holds the PagedValue that is read instead of the one whose pages were under `key_prefix`.
+inline std::string make_replacement_key(const std::string& key_prefix) {
+  return key_prefix + "replacement";
 }
 inline std::string make_node_key(uint32_t node_id) {
   return fmt::format("{}{:010}", kNodePrefix, node_id);

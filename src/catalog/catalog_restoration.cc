@@ -373,8 +373,8 @@ class CatalogRestoration {
     const uint64_t attempt_id = record.attempt_id();
     StripeRecords stripes = FIDELIS_TRY(collector_.recover_content(record));
     std::vector<Transaction::Put> writes;
-    split_into_pages(make_manifest_prefix(attempt_id),
-                     history_.paged_contents.at(record.manifest().digest()), writes);
+    restore_paged_value(make_manifest_prefix(attempt_id), record.manifest(),
+                        history_.paged_contents.at(record.manifest().digest()), writes);
     const bool has_valid_counts = verify_erasure_counts(record, stripes);
     for (auto& [index, serialized] : stripes) {
       RecoveredStripe recovered = std::exchange(serialized, {}).parse_stripe();

@@ -80,6 +80,8 @@ std::vector<const KeyValue*> CatalogSnapshot::list_values(std::string_view prefi
 }
 
 Result<std::string> CatalogSnapshot::read_paged_value(const proto::PagedValue& reference) const {
+  if (const std::string key = make_replacement_key(reference.key_prefix()); find_value(key))
+    return read_paged_value(parse_value<proto::PagedValue>(key));
   std::string value;
   for (uint32_t page_index = 0; page_index < reference.page_count(); ++page_index) {
     const std::string key = make_page_key(reference.key_prefix(), page_index);

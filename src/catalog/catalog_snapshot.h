@@ -17,10 +17,12 @@ namespace fidelis {
 struct Batch {
   proto::BatchRecord record;
   int64_t mod_revision = 0;
-  /// Never null; empty unless `record` has a manifest. It has the ends of redact_block_ends().
+  /// Never null; empty unless `record` has a manifest. It has the ends of apply_block_ends().
   std::shared_ptr<const proto::Manifest> manifest = std::make_shared<proto::Manifest>();
-  /// The content of `record.manifest()`. Never null.
+  /// The content of `record.manifest()`, or its replacement. Never null.
   std::shared_ptr<const std::string> compressed_manifest = std::make_shared<std::string>();
+  /// The site groups of `manifest` have `has_erased_ends`.
+  bool has_erased_ends = false;
   /// By stripe index. An element is null only while its stripe is not recorded yet.
   std::vector<std::shared_ptr<const StoredStripe>> stripes;
 

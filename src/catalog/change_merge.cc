@@ -465,7 +465,9 @@ EventValues merge_value(const std::string& key, const std::string& value, Change
     EventValues values = origin.former_values;
     values[key] = value;
     origin.withdrawal_counts = count_withdrawn_names(values, merged);
-    merged.withdrawal_counts = count_withdrawn_names(merged.values, merged);
+    EventValues kept_values = merged.values;
+    if (origin.was_batch_known) kept_values[key] = value;
+    merged.withdrawal_counts = count_withdrawn_names(kept_values, merged);
   }
   ChangeMerger merger(origin, merged);
   merger.merge_write(key, value);

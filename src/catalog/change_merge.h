@@ -25,6 +25,8 @@ struct ChangeOrigin {
   WithdrawalCounts withdrawal_counts;
   /// It had ended before the kept history continued without the change.
   bool is_earlier = false;
+  /// With `is_earlier`: the kept history has had the batch that is merged, with its withdrawals.
+  bool was_batch_known = false;
 };
 
 /// Returns the writes that add the changes of `event` to `merged.values`. Extends the contents,

@@ -11,6 +11,7 @@
 #include "catalog/pending_events.h"
 #include "catalog/stripe_origins.h"
 #include "model/format_version.h"
+#include "model/record_content.h"
 #include "proto/maintenance.pb.h"
 
 namespace fidelis {
@@ -92,7 +93,7 @@ proto::EventRecord make_event_record(const CatalogSnapshot& snapshot,
         write.key().starts_with(kBatchPrefix) && written.ParseFromString(write.value())) {
       const Batch* batch = snapshot.find_batch(written.attempt_id());
       if (batch != nullptr && publishes_manifest(event, written)) {
-        record.set_paged_content(*batch->compressed_manifest);
+        set_record_content(batch->record.manifest(), *batch->compressed_manifest, record);
       }
     }
     proto::PagedValue reference;
@@ -103,7 +104,7 @@ proto::EventRecord make_event_record(const CatalogSnapshot& snapshot,
     }
     // A replaced annotation or a part of an ended attempt has no pages, and no recovery needs it.
     if (auto frame = snapshot.read_paged_value(reference))
-      record.set_paged_content(frame.take_value());
+      set_record_content(reference, frame.take_value(), record);
   }
   return record;
 }

@@ -75,6 +75,18 @@ std::vector<std::string_view> list_retained_parts(const HeaderLine& line) {
   return parts;
 }
 
+/// Returns the ID of `line` if that is a FILTER which can be renamed, or else "".
+std::string_view find_filter_id(const HeaderLine& line) {
+  const std::string_view id = line.get_kind() == "FILTER" ? line.find_attribute("ID") : "";
+  return id == "PASS" ? "" : id;
+}
+
+/// In an ID such as DP<10, a short number is a threshold.
+bool is_short_number(std::string_view name) {
+  constexpr size_t kMaxDigitCount = 6;
+  return name.size() <= kMaxDigitCount && take_prefix(name, "0123456789") == name;
+}
+
 /// Whether `text` ends with an escape sequence, such as "\t" or "%20".
 bool ends_with_escape(std::string_view text) {
   return (text.size() >= 2 && text[text.size() - 2] == '\\') ||
@@ -289,6 +301,8 @@ std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames&
   std::optional<std::vector<std::string_view>> retained_parts;
   std::optional<RemainingNames> remaining_names;
   bool is_sample_line = false;
+  // Not empty while only that part of the line is searched.
+  std::string_view filter_id;
   const auto is_withdrawn = [&](std::string_view name) {
     const auto found = names.entries_by_hash.find(hash_sample_name(name));
     if (found == names.entries_by_hash.end()) return false;
@@ -305,7 +319,10 @@ std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames&
       retained_parts = list_retained_parts(line);
       is_sample_line = line.get_kind() == "SAMPLE" || line.get_kind() == "PEDIGREE";
     }
-    if (std::ranges::any_of(*retained_parts, contains_name)) return false;
+    if (filter_id.empty() ? std::ranges::any_of(*retained_parts, contains_name)
+                          : !contains_name(filter_id) || is_short_number(name)) {
+      return false;
+    }
     // In a command line of the batch of "child", "child_2.bam" may be that sample's second file.
     if (own_names.withdrawn.contains(name) && !is_sample_line) return true;
     if (!remaining_names) remaining_names.emplace(line, own_names);
@@ -317,23 +334,35 @@ std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames&
     line.text = text;
     retained_parts.reset();
     remaining_names.reset();
-    const bool is_hidden = text.starts_with("##") && may_contain_name(line, changed_names)
-                               ? has_matching_name(line, names.sizes, is_withdrawn)
-                               : std::ranges::binary_search(previous_line_indexes, line_index);
-    if (is_hidden) line_indexes.push_back(line_index);
+    size_t repeat_count = std::ranges::equal_range(previous_line_indexes, line_index).size();
+    if (text.starts_with("##") && may_contain_name(line, changed_names)) {
+      filter_id = find_filter_id(line);
+      const bool hides_id =
+          !filter_id.empty() && has_matching_name(line, names.sizes, is_withdrawn);
+      filter_id = {};
+      repeat_count = hides_id ? 2 : size_t{has_matching_name(line, names.sizes, is_withdrawn)};
+    }
+    line_indexes.insert(line_indexes.end(), repeat_count, line_index);
     ++line_index;
   }
   return line_indexes;
 }
 
 std::string redact_header_lines(std::string_view header_text,
-                                std::span<const uint32_t> line_indexes) {
+                                std::span<const uint32_t> line_indexes,
+                                std::string_view batch_name) {
   if (line_indexes.empty()) return std::string(header_text);
   std::string redacted;
   uint32_t line_index = 0;
   for (const std::string_view text : split_text(header_text, '\n')) {
     const size_t start = redacted.size();
-    if (std::ranges::binary_search(line_indexes, line_index++)) {
+    const size_t repeat_count = std::ranges::equal_range(line_indexes, line_index++).size();
+    if (repeat_count > 1) {
+      redacted +=
+          fmt::format("##FILTER=<ID=Hidden_{0:08x}_{1},Description={2},IDX={1}>",
+                      static_cast<uint32_t>(hash_sample_name(batch_name)),
+                      parse_header_lines(text).front().dictionary_index, kRedactedDescription);
+    } else if (repeat_count == 1) {
       const HeaderLine line{std::string(text)};
       for (const std::string_view part : list_retained_parts(line)) redacted += part;
     } else {

@@ -47,14 +47,17 @@ RedactedNames find_changed_names(const RedactedNames& previous, const RedactedNa
 
 /// Returns the ascending indexes of those lines in the header of the committed `batch`. Only lines
 /// with one of `changed_names` are evaluated; the others are returned if they are in
-/// `previous_line_indexes`. For a batch's first search, `changed_names` is `names`.
+/// `previous_line_indexes`. For a batch's first search, `changed_names` is `names`. The index of a
+/// FILTER whose ID has such a name is repeated.
 std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames& names,
                                         const RedactedNames& changed_names,
                                         std::span<const uint32_t> previous_line_indexes);
 
 /// Returns the header without the lines at `line_indexes`. Records cannot be read without their
-/// definitions, so those keep their ID, Number, Type and length.
+/// definitions, so those keep their ID, Number, Type and length. One with a repeated index gets an
+/// ID that depends only on `batch_name` and on its dictionary index, to which the records refer.
 std::string redact_header_lines(std::string_view header_text,
-                                std::span<const uint32_t> line_indexes);
+                                std::span<const uint32_t> line_indexes,
+                                std::string_view batch_name = {});
 
 }  // namespace fidelis

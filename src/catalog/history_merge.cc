@@ -203,6 +203,24 @@ History keep_latest_history(const EventIndex& events, CatalogPosition watermark,
   return history;
 }
 
+void rebuild_renamed_manifest(const proto::BatchRecord& stored, const proto::BatchRecord& renamed,
+                              MergedHistory& merged) {
+  const auto compute_frame_digest = [](const std::string& frame) {
+    return compute_digest(view_as_bytes(frame)).serialize_bytes();
+  };
+  proto::Manifest manifest = merged.load_manifest(stored);
+  manifest.set_batch_name(renamed.batch_name());
+  const std::string frame = compress_manifest(manifest);
+  merged.paged_contents[compute_frame_digest(frame)] = frame;
+  // A replacement cannot give the digest of a manifest that was renamed before the erasure.
+  const std::string& stored_digest = stored.manifest().digest();
+  if (compute_frame_digest(merged.paged_contents.at(stored_digest)) != stored_digest &&
+      stored.batch_name() != renamed.batch_name() &&
+      std::ranges::equal(stored.abandoned_stripe_bounds(), renamed.abandoned_stripe_bounds())) {
+    merged.paged_contents[renamed.manifest().digest()] = frame;
+  }
+}
+
 /// No record has the new manifest of a batch that a recovery has both renamed and left out. It
 /// differs from the earlier one only in the name.
 void rebuild_renamed_manifests(const EventIndex& events, MergedHistory& merged) {
@@ -213,10 +231,7 @@ void rebuild_renamed_manifests(const EventIndex& events, MergedHistory& merged) 
       if (merged.paged_contents.contains(record.manifest().digest())) {
         stored_records.try_emplace(record.attempt_id(), record);
       } else if (stored_records.contains(record.attempt_id())) {
-        proto::Manifest manifest = merged.load_manifest(stored_records[record.attempt_id()]);
-        manifest.set_batch_name(record.batch_name());
-        const std::string frame = compress_manifest(manifest);
-        merged.paged_contents[compute_digest(view_as_bytes(frame)).serialize_bytes()] = frame;
+        rebuild_renamed_manifest(stored_records[record.attempt_id()], record, merged);
       } else if (const auto erased = merged.manifest_summaries.find(record.manifest().digest());
                  erased != merged.manifest_summaries.end()) {
         erased_summaries.try_emplace(record.attempt_id(), &erased->second);
@@ -226,6 +241,17 @@ void rebuild_renamed_manifests(const EventIndex& events, MergedHistory& merged) 
       }
     }
   }
+}
+
+/// Returns the empty events of `kept` that certainly replace no lost one. Before the first epoch,
+/// only release 0.1.0 has written any, and each of its recoveries has ended with one.
+std::vector<uint64_t> list_former_recoveries(const History& kept, uint32_t epoch_number) {
+  if (epoch_number != 1) return {};
+  std::vector<uint64_t> sequences;
+  for (const auto& [sequence, stored] : kept.events) {
+    if (is_placeholder(stored->event)) sequences = {sequence};
+  }
+  return sequences;
 }
 
 /// Returns the names of the records that `history` covers.
@@ -257,6 +283,25 @@ ChangeOrigin describe_former_catalog(const MergedHistory& merged, uint64_t seque
   }
   origin.final_values = std::make_shared<EventValues>(std::move(final_values));
   return origin;
+}
+
+/// Whether the latest catalog may have lacked the batch of `commit_sequence`. If not, a later batch
+/// has superseded it only because a withdrawal's record is lost.
+bool may_have_been_omitted(const History& history, const MergedHistory& merged,
+                           uint64_t commit_sequence) {
+  if (merged.former_absent_sequences.contains(commit_sequence) ||
+      std::ranges::none_of(merged.events | std::views::drop(commit_sequence), is_placeholder)) {
+    return true;
+  }
+  // Release 0.1.0 wrote no `previous_digest`, and its recoveries listed no omission.
+  for (auto entry = history.events.lower_bound(commit_sequence);
+       entry != history.events.end() && entry->second->event.previous_digest().empty(); ++entry) {
+    if (is_placeholder(entry->second->event) ||
+        history.ambiguous_sequences.contains(entry->first)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 /// The kept events need not all have been in one catalog. Appends events that restore what an
@@ -308,8 +353,9 @@ void repair_history(const History& history, uint32_t epoch_number, MergedHistory
       apply_writes({{key, record.SerializeAsString()}});
       continue;
     }
-    apply_writes(merge_value(key, record.SerializeAsString(),
-                             describe_former_catalog(merged, record.commit_sequence()), merged));
+    ChangeOrigin origin = describe_former_catalog(merged, record.commit_sequence());
+    origin.was_batch_known = !may_have_been_omitted(history, merged, record.commit_sequence());
+    apply_writes(merge_value(key, record.SerializeAsString(), std::move(origin), merged));
   }
   apply_writes(exclude_absent_batches(merged));
 }
@@ -467,9 +513,10 @@ void MergedHistory::record_batch(const proto::BatchRecord& record) {
   const std::string value = record.SerializeAsString();
   if (values[key] == value) return;
   const uint32_t epoch_number = events.back().epoch_number();
+  const auto former_recoveries = events.back().former_recovery_sequences();
   events.pop_back();
   append_paged_writes({{key, value}}, epoch_number, *this);
-  append_event(*this, epoch_number);
+  *append_event(*this, epoch_number).mutable_former_recovery_sequences() = former_recoveries;
 }
 
 MergedHistory merge_histories(std::vector<proto::EventRecord> records, CatalogPosition watermark,
@@ -479,8 +526,8 @@ MergedHistory merge_histories(std::vector<proto::EventRecord> records, CatalogPo
   EventIndex events;
   for (proto::EventRecord& record : records) {
     if (!record.paged_content().empty()) {
-      const Digest digest = compute_digest(view_as_bytes(record.paged_content()));
-      merged.paged_contents[digest.serialize_bytes()] = std::move(*record.mutable_paged_content());
+      std::string& content = merged.paged_contents[compute_content_digest(record)];
+      content = std::move(*record.mutable_paged_content());
     } else if (const proto::ErasedContent& erased = record.erased_content();
                !erased.name_hashes().empty()) {
       merged.manifest_summaries[erased.digest()] = parse_summary(erased);
@@ -496,10 +543,15 @@ MergedHistory merge_histories(std::vector<proto::EventRecord> records, CatalogPo
 
   rebuild_renamed_manifests(events, merged);
   const History kept = keep_latest_history(events, watermark, merged);
+  // A lost record may be that of the event which ended a recovery.
+  const std::vector<uint64_t> former_recoveries =
+      merged.losses.empty() ? list_former_recoveries(kept, epoch_number) : std::vector<uint64_t>();
   repair_history(kept, epoch_number, merged);
   merge_other_events(events, kept, epoch_number, merged);
   for (const auto& [sequence, stored] : events) mark_reordered_batches(stored.event, merged);
-  append_event(merged, epoch_number);
+  append_event(merged, epoch_number)
+      .mutable_former_recovery_sequences()
+      ->Assign(former_recoveries.begin(), former_recoveries.end());
   return merged;
 }
 

@@ -75,7 +75,7 @@ struct MergedHistory {
   EventValues kept_values;
   /// The highest counts of the histories that are merged so far.
   WithdrawalCounts withdrawal_counts;
-  /// Manifests and gene annotations by PagedValue.digest.
+  /// Manifests, their replacements and gene annotations by PagedValue.digest.
   std::map<std::string, std::string> paged_contents;
   /// The PagedValue.digest of each committed manifest of any history, by attempt ID.
   std::map<uint64_t, std::string> manifest_digests;

@@ -17,7 +17,10 @@ std::vector<uint64_t> list_lost_sequences(std::span<const proto::CatalogEvent> e
         std::ranges::any_of(later_events, [](const proto::CatalogEvent& event) {
           return is_placeholder(event) || ends_recovery(event);
         });
-    if (!precedes_recovery) continue;
+    const auto is_former_recovery = [&](const proto::CatalogEvent& event) {
+      return std::ranges::count(event.former_recovery_sequences(), events[index].sequence()) != 0;
+    };
+    if (!precedes_recovery || std::ranges::any_of(later_events, is_former_recovery)) continue;
     // Only a recovery of 0.1.0 stayed in epoch 0, so this event was the last at the upgrade.
     const proto::CatalogEvent& next = later_events.front();
     if (next.epoch_number() == 0 && next.previous_digest() == compute_event_digest(events[index]))

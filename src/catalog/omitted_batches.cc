@@ -63,17 +63,16 @@ std::set<std::string> compute_commit_digests(proto::BatchRecord record,
 }
 
 /// Whether a placeholder in `events` stands for the commit of the batch that `request` restores.
-bool is_lost_commit(std::span<const proto::CatalogEvent> events,
-                    const proto::CommitImportRequest& request) {
+/// Returns nothing if no digest decides that.
+std::optional<bool> is_lost_commit(std::span<const proto::CatalogEvent> events,
+                                   const proto::CommitImportRequest& request) {
   const proto::BatchRecord& source = request.record();
   const uint64_t index = source.commit_sequence() - 1;
   if (index >= events.size() || !is_placeholder(events[index])) return false;
   const proto::CatalogEvent& absent_event = proto::CatalogEvent::default_instance();
   const proto::CatalogEvent& next = index + 1 < events.size() ? events[index + 1] : absent_event;
   const std::string& lost_digest = next.previous_digest();
-  if (lost_digest.empty() || lost_digest == compute_event_digest(events[index])) {
-    return request.has_same_history();
-  }
+  if (lost_digest.empty() || lost_digest == compute_event_digest(events[index])) return {};
   if (!request.commit_event_digest().empty()) return request.commit_event_digest() == lost_digest;
   // The backup of an earlier release has no digest, but the whole event of an ingest's commit.
   const proto::CatalogEvent& previous = index == 0 ? absent_event : events[index - 1];
@@ -87,7 +86,7 @@ bool is_lost_commit(std::span<const proto::CatalogEvent> events,
   const bool is_reproducible = source.attempt_id() == request.origin().batch_id() &&
                                source.has_manifest() && !may_be_merged &&
                                (index == 0 || !is_placeholder(previous));
-  return !is_reproducible && request.has_same_history();
+  return is_reproducible ? std::optional(false) : std::nullopt;
 }
 
 }  // namespace
@@ -103,26 +102,39 @@ std::vector<proto::BatchRecord> list_omitted_batches(const CatalogSnapshot& snap
   return records;
 }
 
-void rejoin_freezes(const CatalogSnapshot& snapshot, const proto::CommitImportRequest& request,
-                    proto::BatchRecord& record) {
+Status rejoin_freezes(const CatalogSnapshot& snapshot, const proto::CommitImportRequest& request,
+                      proto::BatchRecord& record) {
   std::vector<proto::BatchRecord> former_records = list_omitted_batches(snapshot);
   std::erase_if(former_records, [&](const proto::BatchRecord& omitted) {
     return get_batch_origin(snapshot, {.record = omitted}).batch_id() !=
            request.origin().batch_id();
   });
   const std::vector<proto::CatalogEvent> events = list_events(snapshot);
-  if (former_records.empty() && is_lost_commit(events, request)) {
+  bool is_assumed = false;
+  if (former_records.empty()) {
+    const std::optional<bool> is_lost = is_lost_commit(events, request);
+    if (!is_lost.value_or(request.has_same_history())) return {};
+    is_assumed = !is_lost && request.is_history_assumed();
     former_records.push_back(request.record());
   }
-  if (former_records.empty()) return;
   record.set_former_commit_sequence(get_order_sequence(former_records.front()));
   std::set<uint64_t> freeze_ids;
   for (const proto::BatchRecord& omitted : former_records) {
     for (const proto::FreezeRecord& freeze : list_former_freezes(snapshot, events, omitted)) {
+      if (is_assumed) {
+        return make_error(
+            ErrorCode::kFailedPrecondition,
+            "it belongs to freeze \"{}\" only if it is the batch whose record of sequence={} a "
+            "recovery has lost, and this backup of an earlier release does not show that. Pass "
+            "--backup-origin=same-deployment, or --backup-origin=other-deployment if the cluster "
+            "was deployed again after the backup",
+            freeze.name(), omitted.commit_sequence());
+      }
       freeze_ids.insert(compute_freeze_id(freeze));
     }
   }
   record.mutable_rejoined_freeze_ids()->Assign(freeze_ids.begin(), freeze_ids.end());
+  return {};
 }
 
 std::set<uint64_t> list_attempts_with_content(const CatalogSnapshot& snapshot) {

@@ -15,8 +15,9 @@ std::vector<proto::BatchRecord> list_omitted_batches(const CatalogSnapshot& snap
 
 /// Gives `record`, the batch that `request` restores, the position and the freezes that it had
 /// before a recovery left it out. If its commit's event is lost, the backup's record stands for it.
-void rejoin_freezes(const CatalogSnapshot& snapshot, const proto::CommitImportRequest& request,
-                    proto::BatchRecord& record);
+/// Errors: kFailedPrecondition if only an assumption would put the batch into a freeze.
+Status rejoin_freezes(const CatalogSnapshot& snapshot, const proto::CommitImportRequest& request,
+                      proto::BatchRecord& record);
 
 /// Returns the committed batches, and the ingests with a finished part.
 std::set<uint64_t> list_attempts_with_content(const CatalogSnapshot& snapshot);

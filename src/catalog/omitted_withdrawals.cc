@@ -110,13 +110,6 @@ Status check_omitted_decisions(EventLog& event_log, const CatalogSnapshot& snaps
   return {};
 }
 
-/// Whether `record` announces the restore of a batch that `snapshot` lacks.
-bool is_pending_restore(const CatalogSnapshot& snapshot, const proto::BatchRecord& record) {
-  if (!record.announces_restore()) return false;
-  const uint64_t batch_id = get_batch_origin(snapshot, {.record = record}).source_batch_id();
-  return find_batch_by_origin(snapshot, batch_id) == nullptr;
-}
-
 Status check_reused_names(const proto::WithdrawRequest& request,
                           const std::unordered_map<uint64_t, std::string>& batch_names_by_hash) {
   for (const std::string& name : request.sample_names()) {
@@ -226,6 +219,12 @@ Status append_repeated_withdrawal(Catalog& catalog, EventLog& event_log, uint64_
 }
 
 }  // namespace
+
+bool is_pending_restore(const CatalogSnapshot& snapshot, const proto::BatchRecord& record) {
+  if (!record.announces_restore()) return false;
+  const uint64_t batch_id = get_batch_origin(snapshot, {.record = record}).source_batch_id();
+  return find_batch_by_origin(snapshot, batch_id) == nullptr;
+}
 
 Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
                                 const CatalogSnapshot& snapshot,

@@ -11,6 +11,9 @@
 
 namespace fidelis {
 
+/// Whether `record` announces a batch that no restore has added yet.
+bool is_pending_restore(const CatalogSnapshot& snapshot, const proto::BatchRecord& record);
+
 /// Withdraws the names of `request` at `response.former_name_indexes` from the absent batches.
 /// Errors: kFailedPrecondition if one of those has such a name, and `request` does not allow reused
 /// names, or if its decision would erase a kept INFO key of an omitted batch; those of

@@ -12,6 +12,7 @@
 #include "catalog/change_merge.h"
 #include "catalog/event_history.h"
 #include "catalog/part_set.h"
+#include "model/manifest_encoding.h"
 
 namespace fidelis {
 namespace {
@@ -23,7 +24,7 @@ Result<std::string> restore_pages(const MergedHistory& history, const std::strin
   if (content == history.paged_contents.end()) {
     return make_error(ErrorCode::kNotFound, "no live node holds {}", reference.key_prefix());
   }
-  split_into_pages(key_prefix, content->second, writes);
+  restore_paged_value(key_prefix, reference, content->second, writes);
   return content->second;
 }
 

@@ -108,14 +108,4 @@ proto::PagedValue find_part_reference(const proto::CatalogWrite& write) {
   return part.description();
 }
 
-Result<proto::PartDescription> decompress_description(std::string_view frame) {
-  // A description reaches the coordinator in one message.
-  constexpr size_t kMaxDescriptionBytes = 64 << 20;
-  const Buffer bytes = FIDELIS_TRY(decompress_zstd(view_as_bytes(frame), kMaxDescriptionBytes));
-  proto::PartDescription description;
-  if (description.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return description;
-  return make_error(ErrorCode::kCorruption, "invalid part description: size_bytes={}",
-                    bytes.size());
-}
-
 }  // namespace fidelis

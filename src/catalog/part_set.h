@@ -51,7 +51,4 @@ bool is_stripe_abandoned(const Batch& batch, uint32_t stripe_index);
 /// Returns the paged value that an event's write under kPartPrefix publishes.
 proto::PagedValue find_part_reference(const proto::CatalogWrite& write);
 
-/// Errors: kCorruption.
-Result<proto::PartDescription> decompress_description(std::string_view frame);
-
 }  // namespace fidelis

@@ -17,6 +17,7 @@
 #include "codec/site_chunk.h"
 #include "codec/tile_reader.h"
 #include "codec/typed_value.h"
+#include "model/manifest_encoding.h"
 #include "model/stripe_record.h"
 
 namespace fidelis {

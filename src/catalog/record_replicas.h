@@ -111,6 +111,8 @@ class RecordReplicas {
       uint32_t epoch_number, std::span<const proto::CatalogEvent> events,
       const std::function<proto::EventRecord(const proto::CatalogEvent&)>& make_record) const;
 
+  MachineList list_holders(const std::string& name) const;
+
  private:
   using NodeList = std::vector<proto::HeartbeatRequest>;
 
@@ -150,7 +152,6 @@ class RecordReplicas {
       const std::string& name, const proto::MachineListRecord& record) const;
   Status write_to_quorum(const std::string& name, const proto::MachineListRecord& record,
                          const RecordSet& set) const;
-  MachineList list_holders(const std::string& name) const;
   /// Applies find_crowded_rack() to the machines of `group`.
   std::string_view find_crowded_rack(const NodeGroup& group, const MachineList& holders) const;
   /// Reads the record set, which must follow the commit of the events to be written.

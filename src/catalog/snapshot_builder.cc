@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/text.h"
+#include "catalog/block_ends.h"
 #include "catalog/catalog_keys.h"
 #include "model/format_version.h"
 #include "model/manifest_encoding.h"
@@ -35,6 +36,13 @@ T& copy_on_write(std::shared_ptr<const T>& shared, std::shared_ptr<T>& copy) {
   return *copy;
 }
 
+/// Makes build_snapshot() load it again.
+void unload_manifest(Batch& batch) {
+  batch.manifest = std::make_shared<proto::Manifest>();
+  batch.compressed_manifest = std::make_shared<std::string>();
+  batch.has_erased_ends = false;
+}
+
 }  // namespace
 
 SnapshotBuilder::SnapshotBuilder(const CatalogSnapshot& base)
@@ -45,6 +53,7 @@ Status SnapshotBuilder::apply_change(WatchEvent change) {
   if (key.starts_with(kStripePrefix)) return apply_stripe_change(std::move(change));
   if (key.starts_with(kBatchPrefix)) return apply_batch_change(change);
   if (key.starts_with(kNodePrefix)) return apply_node_change(change);
+  if (key.starts_with("manifests/")) FIDELIS_TRY(apply_manifest_change(key));
   apply_value_change(std::move(change));
   return {};
 }
@@ -76,12 +85,23 @@ Batch& SnapshotBuilder::get_mutable_batch(uint64_t attempt_id) {
 Status SnapshotBuilder::apply_batch_change(const WatchEvent& change) {
   Batch& batch = get_mutable_batch(FIDELIS_TRY(parse_key_part(change.entry.key, 1, 16)));
   const std::string previous_digest = batch.record.manifest().digest();
+  const auto get_ends_version = [&] {
+    return std::pair(batch.record.withdrawn_sample_indexes_size(),
+                     batch.record.current_stripes().writer_id());
+  };
+  const auto previous_version = get_ends_version();
   FIDELIS_TRY(parse_record(change.entry, batch.record));
   batch.mod_revision = change.is_deletion ? 0 : change.entry.mod_revision;
-  if (batch.record.manifest().digest() != previous_digest) {
-    batch.manifest = std::make_shared<proto::Manifest>();
-    batch.compressed_manifest = std::make_shared<std::string>();
+  if (batch.record.manifest().digest() != previous_digest ||
+      (get_ends_version() != previous_version && defines_block_length(*batch.manifest))) {
+    unload_manifest(batch);
   }
+  return {};
+}
+
+Status SnapshotBuilder::apply_manifest_change(const std::string& key) {
+  if (!key.ends_with(make_replacement_key("/")) && !key.ends_with("/block_ends")) return {};
+  unload_manifest(get_mutable_batch(FIDELIS_TRY(parse_key_part(key, 1, 16))));
   return {};
 }
 
@@ -121,7 +141,7 @@ Status SnapshotBuilder::load_manifest(Batch& batch) const {
   std::string frame = FIDELIS_TRY(snapshot_->read_paged_value(batch.record.manifest()));
   proto::Manifest manifest = FIDELIS_TRY(decompress_manifest(frame));
   // Earlier versions stored exact ends. Plans and clients must use the same bounds.
-  redact_block_ends(manifest);
+  batch.has_erased_ends = apply_block_ends(*snapshot_, batch.record, manifest);
   batch.manifest = std::make_shared<proto::Manifest>(std::move(manifest));
   batch.compressed_manifest = std::make_shared<std::string>(std::move(frame));
   return {};

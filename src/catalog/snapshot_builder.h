@@ -22,6 +22,7 @@ class SnapshotBuilder {
  private:
   Batch& get_mutable_batch(uint64_t attempt_id);
   Status apply_batch_change(const WatchEvent& change);
+  Status apply_manifest_change(const std::string& key);
   Status apply_stripe_change(WatchEvent change);
   Status apply_node_change(const WatchEvent& change);
   void apply_value_change(WatchEvent change);

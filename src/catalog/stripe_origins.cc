@@ -5,6 +5,7 @@
 #include "base/byte_io.h"
 #include "base/digest.h"
 #include "catalog/part_set.h"
+#include "model/record_span.h"
 #include "proto/stripe_origins.pb.h"
 
 namespace fidelis {
@@ -52,13 +53,15 @@ std::set<uint32_t> list_recorded_indexes(const CatalogSnapshot& snapshot, const 
   return indexes;
 }
 
-/// Ignores the batch name, which a merge may have changed.
+/// Ignores the batch name, which a merge may have changed, and the ends that an erasure removes.
 bool is_manifest_digest(const MergedHistory& history, const std::string& digest,
-                        const proto::Manifest& manifest) {
+                        proto::Manifest manifest) {
   proto::BatchRecord record;
   record.mutable_manifest()->set_digest(digest);
   proto::Manifest recorded = history.load_manifest(record);
   recorded.set_batch_name(manifest.batch_name());
+  erase_block_ends(recorded);
+  erase_block_ends(manifest);
   return recorded.SerializeAsString() == manifest.SerializeAsString();
 }
 

@@ -134,7 +134,8 @@ InfoRedaction make_info_redaction(const proto::Manifest& manifest,
 proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::BatchRecord& record,
                                 std::span<const uint32_t> naming_line_indexes) {
   proto::Manifest redacted = manifest;
-  const std::string header_text = redact_header_lines(manifest.header_text(), naming_line_indexes);
+  const std::string header_text =
+      redact_header_lines(manifest.header_text(), naming_line_indexes, manifest.batch_name());
   redacted.set_header_text(header_text);
   redacted.set_is_fully_phased(is_fully_phased(manifest, record.withdrawn_sample_indexes()));
   redacted.clear_sample_phases();

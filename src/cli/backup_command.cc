@@ -100,6 +100,7 @@ void add_restore_command(CommandLine& command_line) {
   struct Arguments {
     std::string directory;
     std::vector<std::string> batch_names;
+    std::string backup_origin;
     bool restores_only_damage = false;
     bool is_confirmed = false;
   };
@@ -108,6 +109,8 @@ void add_restore_command(CommandLine& command_line) {
     RestoreOptions options{.directory = arguments->directory,
                            .batch_names = arguments->batch_names,
                            .observer = make_observer("restore", "B")};
+    if (!arguments->backup_origin.empty())
+      options.is_same_deployment = arguments->backup_origin == "same-deployment";
     if (!arguments->is_confirmed) options.confirm_plan = confirm_restore;
     const auto session = FIDELIS_TRY(command_line.open_session());
     return arguments->restores_only_damage ? restore_lost_chunks(*session, options)
@@ -123,6 +126,10 @@ void add_restore_command(CommandLine& command_line) {
                   "Restore only this batch, also a withdrawn one; can be repeated")
       ->type_name("BATCH")
       ->allow_extra_args(false);
+  command
+      .add_option("--backup-origin", arguments->backup_origin,
+                  "Whether the cluster was deployed again after the backup, if the restore asks")
+      ->check(CLI::IsMember({"same-deployment", "other-deployment"}));
   command.add_flag("--damaged-only", arguments->restores_only_damage,
                    "Restore only the chunks that `admin list-damage` lists");
   command.add_flag("--yes", arguments->is_confirmed, "Do not ask for confirmation");

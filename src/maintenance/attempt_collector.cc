@@ -6,6 +6,8 @@
 #include "base/log.h"
 #include "catalog/attempt_evidence.h"
 #include "catalog/batch_origins.h"
+#include "catalog/block_ends.h"
+#include "catalog/event_history.h"
 #include "catalog/omitted_batches.h"
 #include "catalog/part_set.h"
 
@@ -16,10 +18,10 @@ namespace {
 constexpr Duration kRetryInterval = 1s;
 
 std::map<uint64_t, std::vector<uint64_t>> list_omitted_attempts(const CatalogSnapshot& snapshot) {
-  // Of the withdrawn batches that a restore had added, by batch ID.
+  // Of the withdrawn or replaced batches that a restore had added, by batch ID.
   std::map<uint64_t, uint64_t> withdrawn_ids;
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
-    if (batch->record.state() != proto::BATCH_STATE_WITHDRAWN) continue;
+    if (batch->record.state() != proto::BATCH_STATE_WITHDRAWN && !batch->has_erased_ends) continue;
     const uint64_t batch_id = get_batch_origin(snapshot, *batch).batch_id();
     if (batch_id != attempt_id) withdrawn_ids[batch_id] = attempt_id;
   }
@@ -34,12 +36,28 @@ std::map<uint64_t, std::vector<uint64_t>> list_omitted_attempts(const CatalogSna
   return omitted_ids;
 }
 
+std::map<uint64_t, std::set<std::string>> list_record_names(const CatalogSnapshot& snapshot) {
+  std::map<uint64_t, std::set<std::string>> names;
+  for (const proto::CatalogEvent& event : list_events(snapshot)) {
+    const bool has_content = publishes_content(event);
+    for (const uint64_t attempt_id : list_written_attempts(event)) {
+      if (has_content) names[attempt_id].insert(make_record_name(event));
+      names[attempt_id].insert(event.merged_record_names().begin(),
+                               event.merged_record_names().end());
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 void AttemptCollector::update_attempts(const CatalogSnapshot& snapshot, Duration erasure_delay) {
   const std::vector<uint64_t> previous_ids = std::exchange(removed_attempt_ids_, {});
   const auto previous_commits = std::exchange(committed_batches_, {});
   const auto previous_batches = std::exchange(ingesting_batches_, {});
+  const std::set<uint64_t> previous_replaced_ids = std::exchange(replaced_attempt_ids_, {});
+  outdated_attempt_ids_.clear();
+  unmeasured_attempt_ids_.clear();
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     if (batch->is_ingesting()) ingesting_batches_[attempt_id] = batch;
     if (batch->is_removed()) removed_attempt_ids_.push_back(attempt_id);
@@ -48,13 +66,17 @@ void AttemptCollector::update_attempts(const CatalogSnapshot& snapshot, Duration
     }
     if (!batch->is_committed()) continue;
     committed_batches_[attempt_id] = batch;
+    if (batch->has_erased_ends) replaced_attempt_ids_.insert(attempt_id);
+    if (has_outdated_block_ends(snapshot, *batch)) outdated_attempt_ids_.push_back(attempt_id);
+    if (needs_block_ends(snapshot, *batch)) unmeasured_attempt_ids_.push_back(attempt_id);
     const auto previous = previous_commits.find(attempt_id);
     has_changed_attempts_ |= previous == previous_commits.end() ||
                              (batch->record.issued_stripe_count() != 0 &&
                               previous->second->mod_revision != batch->mod_revision);
   }
-  if (removed_attempt_ids_ != previous_ids) {
+  if (removed_attempt_ids_ != previous_ids || replaced_attempt_ids_ != previous_replaced_ids) {
     has_changed_attempts_ = true;
+    record_names_ = list_record_names(snapshot);
     omitted_attempt_ids_ = list_omitted_attempts(snapshot);
   }
   has_changed_ingests_ |= ingesting_batches_ != previous_batches;
@@ -87,7 +109,8 @@ void AttemptCollector::check_node(uint32_t node_id) {
   }
   for (const CatalogSnapshot::BatchMap* batches : {&committed_batches_, &ingesting_batches_}) {
     for (const auto& [attempt_id, batch] : *batches) {
-      const size_t chunk_count = list_abandoned_chunks(*batch, {node_id}).size();
+      const size_t chunk_count = list_abandoned_chunks(*batch, {node_id}).size() +
+                                 list_record_contents(attempt_id, {node_id}).size();
       if (chunk_count != 0) remainder.attempt_ids.push_back(attempt_id);
       remainder.chunk_count += chunk_count;
     }
@@ -130,11 +153,25 @@ std::vector<proto::Tombstone> AttemptCollector::list_abandoned_chunks(
 std::set<RecordContent> AttemptCollector::list_record_contents(
     uint64_t attempt_id, const std::set<uint32_t>& node_ids) const {
   std::set<RecordContent> contents;
+  const bool is_replaced = replaced_attempt_ids_.contains(attempt_id);
+  if (!is_replaced &&
+      (committed_batches_.contains(attempt_id) || ingesting_batches_.contains(attempt_id))) {
+    return contents;
+  }
   const auto add_contents = [&](uint64_t owner_id) {
+    const auto names = record_names_.find(owner_id);
     for (const uint32_t node_id : node_ids) {
-      const auto found = std::ranges::equal_range(poller_.get_record_contents(node_id), owner_id,
-                                                  {}, &RecordContent::attempt_id);
-      contents.insert(found.begin(), found.end());
+      const auto find_contents = [&](uint64_t id) {
+        return std::ranges::equal_range(poller_.get_record_contents(node_id), id, {},
+                                        &RecordContent::attempt_id);
+      };
+      for (const RecordContent& content : find_contents(owner_id)) {
+        if (!is_replaced || content.has_original_ends) contents.insert(content);
+      }
+      for (const RecordContent& damaged : find_contents(0)) {
+        if (names != record_names_.end() && names->second.contains(damaged.damaged_record_name))
+          contents.insert(damaged);
+      }
     }
   };
   add_contents(attempt_id);
@@ -163,6 +200,41 @@ void AttemptCollector::start_deletions(const CatalogSnapshot& snapshot, bool ski
                                       list_abandoned_chunks(*batch, node_ids),
                                       list_record_contents(attempt_id, node_ids)));
   }
+}
+
+Status AttemptCollector::erase_contents(const proto::BatchRecord& record,
+                                        const std::set<uint32_t>& node_ids,
+                                        const std::set<RecordContent>& contents) {
+  const bool is_committed = record.state() == proto::BATCH_STATE_COMMITTED;
+  if (is_committed && contents.empty()) return {};
+  const auto send_requests = [&](const std::set<uint32_t>& ids, bool allows_deletion) {
+    return is_committed ? deleter_.replace_contents(ids, contents, allows_deletion)
+                        : deleter_.delete_attempt(record, ids, contents, allows_deletion);
+  };
+  if (Status status = send_requests(node_ids, false);
+      !status.has_code(ErrorCode::kResourceExhausted)) {
+    return status;
+  }
+  for (const uint32_t node_id : node_ids) {
+    Status status = send_requests({node_id}, false);
+    if (status.has_code(ErrorCode::kResourceExhausted) && has_all_record_copies(contents))
+      status = send_requests({node_id}, true);
+    FIDELIS_TRY(status);
+  }
+  return {};
+}
+
+bool AttemptCollector::has_all_record_copies(const std::set<RecordContent>& contents) const {
+  if (!context_.event_log.replicate_events()) return false;
+  const RecordReplicas replicas = context_.event_log.list_replicas();
+  const auto has_content = [&](uint64_t attempt_id) {
+    return std::ranges::count(contents, attempt_id, &RecordContent::attempt_id) != 0;
+  };
+  return std::ranges::all_of(list_events(*context_.catalog.get_snapshot()), [&](const auto& event) {
+    return !publishes_content(event) ||
+           std::ranges::none_of(list_written_attempts(event), has_content) ||
+           replicas.list_holders(make_record_name(event)).size() >= kRecordCopyCount;
+  });
 }
 
 /// A restripe that began after `batch` may have written the chunks past its last stripe.
@@ -201,10 +273,13 @@ void AttemptCollector::delete_attempt(const std::shared_ptr<const Batch>& batch,
       return check_stripes_are_unrecorded(record.attempt_id(), abandoned_chunks);
     });
   } else if (record.state() == proto::BATCH_STATE_COMMITTED) {
-    status = deleter_.delete_abandoned_chunks(*batch, abandoned_chunks,
-                                              [&] { return check_record_is_current(*batch); });
+    if (!abandoned_chunks.empty()) {
+      status = deleter_.delete_abandoned_chunks(*batch, abandoned_chunks,
+                                                [&] { return check_record_is_current(*batch); });
+    }
+    if (status) status = erase_contents(record, node_ids, contents);
   } else {
-    status = deleter_.delete_attempt(record, node_ids, contents);
+    status = erase_contents(record, node_ids, contents);
   }
   if (!status && !status.has_code(ErrorCode::kCancelled)) {
     log_warning("cannot delete attempt_id={:016x}: {}", record.attempt_id(),
@@ -217,7 +292,7 @@ void AttemptCollector::delete_attempt(const std::shared_ptr<const Batch>& batch,
 }
 
 uint64_t AttemptCollector::count_remaining_chunks() const {
-  uint64_t chunk_count = 0;
+  uint64_t chunk_count = outdated_attempt_ids_.size();
   for (const auto& [node_id, remainder] : remainders_) {
     if (!inventories_.find_node(node_id)->is_retired()) chunk_count += remainder.chunk_count;
   }
@@ -225,6 +300,9 @@ uint64_t AttemptCollector::count_remaining_chunks() const {
 }
 
 bool AttemptCollector::has_due_deletion() const {
+  const auto is_readable = [&](uint64_t id) { return table_.is_batch_readable(id); };
+  if (!outdated_attempt_ids_.empty() || std::ranges::any_of(unmeasured_attempt_ids_, is_readable))
+    return true;
   return std::ranges::any_of(remainders_, [&](const auto& entry) {
     return inventories_.find_node(entry.first)->accepts_deletions();
   });

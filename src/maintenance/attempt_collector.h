@@ -12,8 +12,8 @@ namespace fidelis {
 
 /// Has the chunks of aborted attempts, withdrawn batches and abandoned stripes deleted from each
 /// node that reports one, and those of unrecorded stripes from drained nodes. Has the manifests and
-/// part descriptions of such attempts and batches erased from the event records. Use it on the
-/// thread that runs `events`.
+/// part descriptions of such attempts and batches erased from the event records, and the block ends
+/// of the batches that have lost a sample. Use it on the thread that runs `events`.
 class AttemptCollector {
  public:
   AttemptCollector(const CoordinatorContext& context, ChunkDeleter& deleter, EventQueue& events,
@@ -32,8 +32,10 @@ class AttemptCollector {
   /// `snapshot` is that of the last update_attempts().
   void start_deletions(const CatalogSnapshot& snapshot, bool skips_erasure_delay);
 
-  /// Includes record contents, and unreachable nodes as last seen, unless they are retired.
+  /// Includes record contents, etcd's outdated block ends, and unreachable nodes as last seen,
+  /// unless they are retired.
   uint64_t count_remaining_chunks() const;
+  /// Includes the work of start_block_end_erasure().
   bool has_due_deletion() const;
   bool has_remaining_chunks(uint32_t node_id) const { return remainders_.contains(node_id); }
 
@@ -51,13 +53,19 @@ class AttemptCollector {
                                    const NodeInventory& node);
   std::vector<proto::Tombstone> list_abandoned_chunks(const Batch& batch,
                                                       const std::set<uint32_t>& node_ids) const;
-  /// Returns what `node_ids` hold of `attempt_id` and of its omitted attempts.
+  /// Returns what `node_ids` hold of `attempt_id` and of its omitted attempts. For a committed
+  /// batch, that is only what has block ends to erase.
   std::set<RecordContent> list_record_contents(uint64_t attempt_id,
                                                const std::set<uint32_t>& node_ids) const;
   /// Runs on `pool_`. Of a committed or running attempt it deletes only `abandoned_chunks`.
   void delete_attempt(const std::shared_ptr<const Batch>& batch, const std::set<uint32_t>& node_ids,
                       const std::vector<proto::Tombstone>& abandoned_chunks,
                       const std::set<RecordContent>& contents);
+  /// Deletes a removed attempt, or has a committed one's `contents` replaced. A node with a full
+  /// disk may delete those records instead, if that leaves all but one of their copies.
+  Status erase_contents(const proto::BatchRecord& record, const std::set<uint32_t>& node_ids,
+                        const std::set<RecordContent>& contents);
+  bool has_all_record_copies(const std::set<RecordContent>& contents) const;
   Status check_record_is_current(const Batch& batch) const;
   Status check_stripes_are_unrecorded(uint64_t attempt_id,
                                       std::span<const proto::Tombstone> tombstones) const;
@@ -69,7 +77,15 @@ class AttemptCollector {
   const InventoryIndex& inventories_;
   InventoryPoller& poller_;
   std::vector<uint64_t> removed_attempt_ids_;
-  /// By withdrawn attempt: the earlier attempts of its batch, which a recovery has left out.
+  /// The committed batches with `has_erased_ends`.
+  std::set<uint64_t> replaced_attempt_ids_;
+  /// Those of them with has_outdated_block_ends(), and with needs_block_ends().
+  std::vector<uint64_t> outdated_attempt_ids_;
+  std::vector<uint64_t> unmeasured_attempt_ids_;
+  /// By attempt: the event records that may hold its manifest or a part description.
+  std::map<uint64_t, std::set<std::string>> record_names_;
+  /// By withdrawn or replaced attempt: the earlier attempts of its batch, which a recovery has left
+  /// out.
   std::map<uint64_t, std::vector<uint64_t>> omitted_attempt_ids_;
   /// Both by attempt ID.
   CatalogSnapshot::BatchMap committed_batches_;

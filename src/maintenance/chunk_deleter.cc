@@ -65,7 +65,8 @@ Status ChunkDeleter::confirm_record(const proto::BatchRecord& record) {
 
 Status ChunkDeleter::delete_attempt(const proto::BatchRecord& record,
                                     const std::set<uint32_t>& node_ids,
-                                    const std::set<RecordContent>& contents) {
+                                    const std::set<RecordContent>& contents,
+                                    bool allows_record_deletion) {
   FIDELIS_CHECK(record.state() == proto::BATCH_STATE_ABORTED ||
                 record.state() == proto::BATCH_STATE_WITHDRAWN);
   FIDELIS_TRY(confirm_record(record));
@@ -73,11 +74,21 @@ Status ChunkDeleter::delete_attempt(const proto::BatchRecord& record,
   std::map<uint32_t, proto::DeleteChunksRequest> requests;
   for (const uint32_t node_id : node_ids) {
     requests[node_id].add_removed_attempt_ids(record.attempt_id());
-    for (const auto& [attempt_id, digest] : contents) {
-      proto::RecordContent& content = *requests[node_id].add_erased_contents();
-      content.set_attempt_id(attempt_id);
-      content.set_digest(digest);
-    }
+    requests[node_id].set_allows_record_deletion(allows_record_deletion);
+    for (const RecordContent& content : contents)
+      *requests[node_id].add_erased_contents() = content.make_message();
+  }
+  return send_requests(requests);
+}
+
+Status ChunkDeleter::replace_contents(const std::set<uint32_t>& node_ids,
+                                      const std::set<RecordContent>& contents,
+                                      bool allows_record_deletion) {
+  std::map<uint32_t, proto::DeleteChunksRequest> requests;
+  for (const uint32_t node_id : node_ids) {
+    requests[node_id].set_allows_record_deletion(allows_record_deletion);
+    for (const RecordContent& content : contents)
+      *requests[node_id].add_replaced_contents() = content.make_message();
   }
   return send_requests(requests);
 }

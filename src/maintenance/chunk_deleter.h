@@ -38,7 +38,12 @@ class ChunkDeleter {
   /// Deletes every chunk of an aborted or withdrawn attempt from `node_ids`, after
   /// confirm_record(), and erases `contents` from their event records.
   Status delete_attempt(const proto::BatchRecord& record, const std::set<uint32_t>& node_ids,
-                        const std::set<RecordContent>& contents = {});
+                        const std::set<RecordContent>& contents = {},
+                        bool allows_record_deletion = false);
+
+  /// Has `node_ids` erase the block ends of `contents`, which no recovery needs.
+  Status replace_contents(const std::set<uint32_t>& node_ids,
+                          const std::set<RecordContent>& contents, bool allows_record_deletion);
 
   /// Deletes the copies that `tombstones` cover if every primary of `stripe` exists without them.
   /// Concurrent calls with contradictory records, from any processes, leave one complete stripe.

@@ -8,6 +8,7 @@
 #include "base/files.h"
 #include "base/log.h"
 #include "base/metrics.h"
+#include "catalog/catalog_keys.h"
 #include "catalog/pending_events.h"
 #include "etcd/etcd_process.h"
 #include "etcd/gateway_json.h"
@@ -26,6 +27,10 @@ int64_t find_batch_withdrawal_revision(const CatalogSnapshot& snapshot) {
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     if (batch->record.state() == proto::BATCH_STATE_WITHDRAWN) {
       revision = std::max(revision, batch->mod_revision);
+    } else if (batch->has_erased_ends) {
+      revision = std::max(
+          {revision, snapshot.get_mod_revision(make_block_ends_key(attempt_id)),
+           snapshot.get_mod_revision(make_replacement_key(batch->record.manifest().key_prefix()))});
     }
   }
   return revision;
@@ -64,9 +69,9 @@ void EtcdDefragmenter::run_round() {
   }
   const TimePoint now = Clock::now();
   // A withdrawal keeps the manifest until its publication.
-  if (!has_pending_events(*snapshot) &&
-      find_batch_withdrawal_revision(*snapshot) > schedule_.get_last_revision()) {
-    schedule_.add_withdrawal(get_event_revision(*snapshot), now);
+  if (const int64_t withdrawal_revision = find_batch_withdrawal_revision(*snapshot);
+      !has_pending_events(*snapshot) && withdrawal_revision > schedule_.get_last_revision()) {
+    schedule_.add_withdrawal(std::max(withdrawal_revision, get_event_revision(*snapshot)), now);
   }
   // A member answers nothing during its defragmentation, so the voters start at different times.
   const Duration offset = config_.history_duration * voter_index / kVoterCount;

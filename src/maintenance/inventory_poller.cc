@@ -209,7 +209,7 @@ void InventoryPoller::apply_inventory(uint32_t node_id,
   }
   std::vector<RecordContent> contents;
   for (const proto::RecordContent& content : response->record_contents())
-    contents.push_back({content.attempt_id(), content.digest()});
+    contents.push_back(RecordContent::parse_message(content));
   if (chunks || contents != states_[node_id].record_contents) changed_node_ids_.push_back(node_id);
   states_[node_id].record_contents = std::move(contents);
   table_.update_inventory(node_id, std::move(chunks), revision);

@@ -5,6 +5,7 @@
 #include "base/mutex.h"
 #include "catalog/catalog_guard.h"
 #include "etcd/etcd_supervisor.h"
+#include "maintenance/block_end_erasure.h"
 #include "maintenance/catalog_space_monitor.h"
 #include "maintenance/etcd_defragmenter.h"
 #include "maintenance/leader_election.h"
@@ -46,6 +47,7 @@ class MaintenanceService {
   ThreadPool pool_;
   LeaderElection election_;
   std::shared_ptr<void> ploidy_migration_ = start_ploidy_migration(context_, is_leader_);
+  std::shared_ptr<void> block_end_erasure_ = start_block_end_erasure(context_, is_leader_);
 };
 
 }  // namespace fidelis

@@ -2,6 +2,8 @@
 
 #include "base/compression.h"
 #include "model/format_version.h"
+#include "model/record_span.h"
+#include "proto/ingest_part.pb.h"
 
 namespace fidelis {
 
@@ -38,6 +40,22 @@ Result<proto::Manifest> decompress_manifest(std::string_view frame) {
   }
   FIDELIS_TRY(check_format_version(kManifestFormat, manifest.format_version()));
   return manifest;
+}
+
+Result<std::string> make_replacement_frame(std::string_view frame) {
+  proto::Manifest manifest = FIDELIS_TRY(decompress_manifest(frame));
+  erase_block_ends(manifest);
+  return compress_manifest(manifest);
+}
+
+Result<proto::PartDescription> decompress_description(std::string_view frame) {
+  // A description reaches the coordinator in one message.
+  constexpr size_t kMaxDescriptionBytes = 64 << 20;
+  const Buffer bytes = FIDELIS_TRY(decompress_zstd(view_as_bytes(frame), kMaxDescriptionBytes));
+  proto::PartDescription description;
+  if (description.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return description;
+  return make_error(ErrorCode::kCorruption, "invalid part description: size_bytes={}",
+                    bytes.size());
 }
 
 }  // namespace fidelis

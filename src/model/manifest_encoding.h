@@ -8,6 +8,10 @@
 
 namespace fidelis {
 
+namespace proto {
+class PartDescription;
+}  // namespace proto
+
 /// Returns a zstd frame of the serialized manifest.
 std::string compress_manifest(const proto::Manifest& manifest);
 
@@ -20,5 +24,11 @@ Result<std::string> compress_new_manifest(const proto::Manifest& manifest);
 
 /// Errors: kCorruption; kUnsupported for a later format version.
 Result<proto::Manifest> decompress_manifest(std::string_view frame);
+
+/// Applies erase_block_ends() to the manifest in `frame`.
+Result<std::string> make_replacement_frame(std::string_view frame);
+
+/// Errors: kCorruption.
+Result<proto::PartDescription> decompress_description(std::string_view frame);
 
 }  // namespace fidelis

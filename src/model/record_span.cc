@@ -10,6 +10,7 @@
 #include "model/header_line.h"
 #include "model/number_text.h"
 #include "model/profile_version.h"
+#include "model/region_set.h"
 #include "proto/manifest.pb.h"
 
 namespace fidelis {
@@ -249,6 +250,10 @@ bool lacks_block_spans(const proto::Manifest& manifest) {
   return !type.empty() && manifest.profile_version() < kExactProfileVersion;
 }
 
+bool defines_block_length(const proto::Manifest& manifest) {
+  return !find_key_type(manifest.format_keys(), "LEN").empty();
+}
+
 void round_max_ends(proto::SiteGroup& group) {
   constexpr int64_t kMinOverhang = 1 << 16;
   for (proto::SiteSpan& span : *group.mutable_spans()) {
@@ -261,8 +266,25 @@ void round_max_ends(proto::SiteGroup& group) {
 }
 
 void redact_block_ends(proto::Manifest& manifest) {
-  if (find_key_type(manifest.format_keys(), "LEN").empty()) return;
-  for (proto::SiteGroup& group : *manifest.mutable_site_groups()) round_max_ends(group);
+  const bool has_block_lengths = defines_block_length(manifest);
+  for (proto::SiteGroup& group : *manifest.mutable_site_groups()) {
+    if (group.has_erased_ends()) {
+      for (proto::SiteSpan& span : *group.mutable_spans()) span.set_max_end(PositionRange().end);
+    } else if (has_block_lengths) {
+      round_max_ends(group);
+    }
+  }
+}
+
+void erase_block_ends(proto::SiteGroup& group) {
+  group.set_has_erased_ends(true);
+  for (proto::SiteSpan& span : *group.mutable_spans()) span.clear_max_end();
+  round_max_ends(group);
+}
+
+void erase_block_ends(proto::Manifest& manifest) {
+  if (!defines_block_length(manifest)) return;
+  for (proto::SiteGroup& group : *manifest.mutable_site_groups()) erase_block_ends(group);
 }
 
 }  // namespace fidelis

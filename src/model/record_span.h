@@ -71,10 +71,18 @@ bool needs_span_correction(const proto::Manifest& manifest);
 /// Whether the batch was stored without the spans of its FORMAT/LEN, which only its tiles hold.
 bool lacks_block_spans(const proto::Manifest& manifest);
 
+bool defines_block_length(const proto::Manifest& manifest);
+
 /// Rounds each span's `max_end - last_position` up to a power of two of at least 65,536. The exact
-/// value can be one sample's FORMAT/LEN, and no erasure rewrites a manifest. Idempotent.
+/// value can be one sample's FORMAT/LEN. Idempotent.
 void round_max_ends(proto::SiteGroup& group);
-/// Applies round_max_ends() to each site group if `manifest` defines FORMAT/LEN.
+/// Applies round_max_ends() to each site group if `manifest` defines FORMAT/LEN. The spans of one
+/// with `has_erased_ends` become unbounded.
 void redact_block_ends(proto::Manifest& manifest);
+
+/// Sets `has_erased_ends`, and gives each span the least `max_end` of round_max_ends().
+void erase_block_ends(proto::SiteGroup& group);
+/// The same for each site group, if `manifest` defines FORMAT/LEN.
+void erase_block_ends(proto::Manifest& manifest);
 
 }  // namespace fidelis

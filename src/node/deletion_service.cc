@@ -95,6 +95,14 @@ Result<proto::ChunkDescriptor> retain_chunk(const NodeContext& context,
   return descriptor;
 }
 
+std::set<RecordContent> parse_contents(
+    const google::protobuf::RepeatedPtrField<proto::RecordContent>& messages) {
+  std::set<RecordContent> contents;
+  for (const proto::RecordContent& message : messages)
+    contents.insert(RecordContent::parse_message(message));
+  return contents;
+}
+
 Status apply_deletions(const NodeContext& context, const proto::DeleteChunksRequest& request) {
   FIDELIS_TRY(context.store.check_directory());
   if (!request.tombstones().empty()) {
@@ -106,10 +114,10 @@ Status apply_deletions(const NodeContext& context, const proto::DeleteChunksRequ
     context.reconstruction.clear_cache();
   }
   // After the chunks, which frees the space for the new files.
-  std::set<RecordContent> contents;
-  for (const proto::RecordContent& content : request.erased_contents())
-    contents.insert({content.attempt_id(), content.digest()});
-  return context.records.erase_contents(contents);
+  FIDELIS_TRY(context.records.erase_contents(parse_contents(request.erased_contents()),
+                                             request.allows_record_deletion()));
+  return context.records.replace_contents(parse_contents(request.replaced_contents()),
+                                          request.allows_record_deletion());
 }
 
 Result<proto::Empty> delete_chunks(const NodeContext& context,

@@ -70,11 +70,8 @@ Result<proto::GetInventoryResponse> get_inventory(const NodeContext& context,
   response.set_refuses_deletions(context.store.refuses_deletions());
   add_unmarked_damage(context, response);
   if (request.attempt_id() == 0) {
-    for (const auto& [attempt_id, digest] : context.records.list_contents()) {
-      proto::RecordContent& content = *response.add_record_contents();
-      content.set_attempt_id(attempt_id);
-      content.set_digest(digest);
-    }
+    for (const RecordContent& content : context.records.list_contents())
+      *response.add_record_contents() = content.make_message();
   }
   if (response.is_unchanged()) return response;
   const auto add_entry = [&](const ChunkKey& key, uint64_t generation, bool is_corrupt) {

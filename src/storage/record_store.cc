@@ -72,9 +72,14 @@ Status RecordStore::load_records() {
   // The fault may have ended, or the migration may be due again.
   const std::vector<std::string> names = FIDELIS_TRY(list_files(kExtension));
   for (const std::string& name : FIDELIS_TRY(list_files(kDamagedExtension))) {
-    if (std::ranges::count(names, name) != 0) continue;
-    change_extension(directory_ / (name + std::string(kDamagedExtension)), kExtension);
+    const std::filesystem::path path = directory_ / (name + std::string(kDamagedExtension));
+    if (std::ranges::count(names, name) != 0) {
+      std::ignore = remove_file(path);
+    } else {
+      change_extension(path, kExtension);
+    }
   }
+  remove_temporary_files();
   if (const Status status = migrate_records(); !status) {
     log_warning("cannot migrate the records yet: {}", status.get_error().message);
   }
@@ -90,6 +95,16 @@ Status RecordStore::load_records() {
     fence_ = stored_fence_ = {reader.read_fixed<uint32_t>(), reader.read_fixed<uint8_t>() != 0};
   }
   return {};
+}
+
+/// An interrupted write leaves one, whose manifest no erasure would find.
+void RecordStore::remove_temporary_files() {
+  const MutexLock lock(write_mutex_);
+  const auto paths = list_directory(directory_);
+  if (!paths) return;
+  for (const std::filesystem::path& path : *paths) {
+    if (path.extension() == ".tmp") std::ignore = remove_file(path);
+  }
 }
 
 Status RecordStore::migrate_records() {
@@ -194,30 +209,46 @@ std::set<RecordContent> RecordStore::list_contents() const {
   return contents;
 }
 
-Status RecordStore::erase_contents(const std::set<RecordContent>& erased_contents) {
-  if (erased_contents.empty()) return {};
+Status RecordStore::erase_contents(const std::set<RecordContent>& erased_contents,
+                                   bool allows_deletion) {
+  const auto edit = [](proto::EventRecord& record) {
+    if (!record.paged_content().empty()) erase_record_content(record);
+    return Status();
+  };
+  return edit_records(erased_contents, edit, allows_deletion);
+}
+
+Status RecordStore::replace_contents(const std::set<RecordContent>& replaced_contents,
+                                     bool allows_deletion) {
+  const auto edit = [](proto::EventRecord& record) {
+    const std::optional<RecordContent> content = identify_record_content(record);
+    return content && content->has_original_ends ? replace_record_content(record) : Status();
+  };
+  return edit_records(replaced_contents, edit, allows_deletion);
+}
+
+Status RecordStore::edit_records(const std::set<RecordContent>& contents, RecordEdit edit,
+                                 bool allows_deletion) {
+  if (contents.empty()) return {};
   const MutexLock write_lock(write_mutex_);
   MutexLock lock(mutex_);
-  const std::map<std::string, RecordContent> contents = contents_;
+  const std::map<std::string, RecordContent> stored_contents = contents_;
   lock.unlock();
-  for (const auto& [name, content] : contents) {
-    if (!erased_contents.contains(content)) continue;
-    FIDELIS_TRY(erase_content(name));
-    const MutexLock update_lock(mutex_);
-    contents_.erase(name);
+  for (const auto& [name, content] : stored_contents) {
+    if (contents.contains(content)) FIDELIS_TRY(edit_record(name, edit, allows_deletion));
   }
   return {};
 }
 
-Status RecordStore::erase_content(const std::string& name) {
+Status RecordStore::edit_record(const std::string& name, RecordEdit edit, bool allows_deletion) {
   const Result<Buffer> stored = read_record(name);
-  std::string erased;
+  std::string edited;
   if (stored) {
     proto::EventRecord record = parse_event_record(name, stored->get_span());
-    if (!record.paged_content().empty()) erase_record_content(record);
-    erased = record.SerializeAsString();
-    Status status = write_record(name, view_as_bytes(erased));
-    if (!status.has_code(ErrorCode::kResourceExhausted)) return status;
+    FIDELIS_TRY(edit(record));
+    edited = record.SerializeAsString();
+    Status status = write_record(name, view_as_bytes(edited));
+    if (!allows_deletion || !status.has_code(ErrorCode::kResourceExhausted)) return status;
   } else if (!stored.has_code(ErrorCode::kNotFound) && !stored.has_code(ErrorCode::kCorruption)) {
     return stored.get_error();
   }
@@ -225,8 +256,11 @@ Status RecordStore::erase_content(const std::string& name) {
   FIDELIS_TRY(remove_file(path));
   FIDELIS_TRY(remove_file(path.replace_extension(kDamagedExtension)));
   // The deletion may have freed enough space.
-  if (stored && write_record(name, view_as_bytes(erased))) return {};
-  return sync_directory(directory_);
+  if (stored && write_record(name, view_as_bytes(edited))) return {};
+  FIDELIS_TRY(sync_directory(directory_));
+  const MutexLock lock(mutex_);
+  contents_.erase(name);
+  return {};
 }
 
 Result<std::vector<std::string>> RecordStore::list_records() const {
@@ -251,6 +285,9 @@ Status RecordStore::remove_corrupt_records() {
     log_error("setting a damaged record aside: {}", content.get_error().message);
     if (name == kFenceName) stored_fence_ = {};
     change_extension(FIDELIS_TRY(get_record_path(name)), kDamagedExtension);
+    const MutexLock update_lock(mutex_);
+    if (name.starts_with("event."))
+      contents_.try_emplace(name, RecordContent{.damaged_record_name = name});
   }
   return {};
 }
@@ -323,12 +360,19 @@ Status RecordStore::write_record(const std::string& name, ByteSpan content) {
   append_fixed(file_content, compute_record_checksum(cluster_id_, name, content));
   FIDELIS_TRY(fidelis::create_directories(directory_));
   // Before the write, which can fail after its rename.
-  if (const auto identity = identify_record_content(parse_event_record(name, content))) {
+  const auto identity = identify_record_content(parse_event_record(name, content));
+  if (identity) {
     const MutexLock lock(mutex_);
-    contents_[name] = *identity;
+    if (identity->has_original_ends || !contents_.contains(name)) contents_[name] = *identity;
   }
   FIDELIS_TRY(write_file_atomically(path, view_as_text(file_content)));
   std::ignore = remove_file(std::filesystem::path(path).replace_extension(kDamagedExtension));
+  const MutexLock lock(mutex_);
+  if (identity) {
+    contents_[name] = *identity;
+  } else {
+    contents_.erase(name);
+  }
   return {};
 }
 

@@ -43,11 +43,17 @@ class RecordStore {
   /// writes it again. The file stays, as NAME.damaged, until then.
   Status remove_corrupt_records();
 
-  /// Returns what the event records hold of attempts. Does not wait for the disk.
+  /// Returns what the event records hold of attempts, and the names of the damaged ones whose
+  /// content is unknown. Does not wait for the disk.
   std::set<RecordContent> list_contents() const;
   /// Durably applies erase_record_content() to each record with one of `erased_contents`. A record
-  /// is deleted instead if it is damaged or the disk stays full, and a coordinator writes it again.
-  Status erase_contents(const std::set<RecordContent>& erased_contents);
+  /// is deleted instead if it is damaged, or with `allows_deletion` if the disk stays full, and a
+  /// coordinator writes it again.
+  Status erase_contents(const std::set<RecordContent>& erased_contents,
+                        bool allows_deletion = false);
+  /// The same for replace_record_content().
+  Status replace_contents(const std::set<RecordContent>& replaced_contents,
+                          bool allows_deletion = false);
 
   /// Durably takes the higher fence, and the records of `later_store`, in which the node ran last.
   Status merge_records(const RecordStore& later_store);
@@ -64,7 +70,12 @@ class RecordStore {
   Result<std::filesystem::path> get_record_path(const std::string& name) const;
   Result<std::vector<std::string>> list_files(std::string_view extension) const;
   Result<Buffer> read_record(const std::string& name) const;
-  Status erase_content(const std::string& name) FIDELIS_REQUIRES(write_mutex_);
+  using RecordEdit = Status (*)(proto::EventRecord&);
+  Status edit_records(const std::set<RecordContent>& contents, RecordEdit edit,
+                      bool allows_deletion);
+  Status edit_record(const std::string& name, RecordEdit edit, bool allows_deletion)
+      FIDELIS_REQUIRES(write_mutex_);
+  void remove_temporary_files();
   Status migrate_records();
   Status replace_record(const std::string& name, ByteSpan content) FIDELIS_REQUIRES(write_mutex_);
   Status replace_machine_list(ByteSpan content) FIDELIS_REQUIRES(write_mutex_);

@@ -5,13 +5,14 @@ import re
 import pytest
 
 from harness import run_program
-from harness.backups import list_samples
+from harness.backups import list_samples, run_failing
 from harness.catalog_faults import fork_history
 from harness.commands import REPOSITORY_DIRECTORY
 from harness.digests import compute_digest
 from harness.forced_recoveries import (
     ingest_samples,
     list_last_event_records,
+    recover_with_files,
     recover_without_files,
 )
 from harness.literal_batches import write_literal_batch
@@ -79,6 +80,31 @@ def test_only_batch_rejoins_its_freeze(cluster, tmp_path, lost_count, is_old_bac
     assert list_samples(cluster, "--freeze=release") == ["A"]
 
 
+@pytest.mark.parametrize("origin", ["same-deployment", "other-deployment"])
+def test_restore_refuses_to_guess_the_deployment(cluster, tmp_path, origin):
+    """Regression test for W167. Both origins give the same catalog and the same old backup."""
+    backup = tmp_path / "backup"
+    ingest_samples(cluster, "a", ["A"])
+    cluster.run_command("backup", "create", backup)
+    remove_history_fields(backup)
+    if origin == "other-deployment":
+        cluster.wipe_machines(cluster.get_machine_names())
+        cluster.start_cluster()
+        cluster.run_command("freeze", "create", "lost0")
+    paths = list_last_event_records(cluster)
+    cluster.run_command("freeze", "create", "lost1")
+    paths += list_last_event_records(cluster)
+    ingest_samples(cluster, "b", ["B"])
+    cluster.run_command("freeze", "create", "release")
+    recover_without_files(cluster, paths)
+    arguments = ("backup", "restore", backup, "--yes", "--batch=a")
+    assert "Pass --backup-origin=" in run_failing(cluster, *arguments)
+    assert list_samples(cluster) == ["B"]
+    cluster.run_command(*arguments, f"--backup-origin={origin}")
+    expected_samples = ["A", "B"] if origin == "same-deployment" else ["B"]
+    assert list_samples(cluster, "--freeze=release") == expected_samples
+
+
 def test_merge_counts_a_restored_withdrawal_once(cluster, tmp_path):
     """Regression test for L93. Both histories know the withdrawal of S, and one reuses the name."""
     backup = tmp_path / "backup"
@@ -118,3 +144,41 @@ def test_merge_compares_parts_with_restored_withdrawals(cluster, tmp_path):
     cluster.run_command("ingest", "--batch=c", "--commit", check=False)
     assert list_samples(cluster) == ["B"]
     assert 'the parts of batch "c" are left out' in result.stderr
+
+
+@pytest.mark.parametrize("options", [[], ["--batch=a"]])
+def test_backup_keeps_the_announcements_of_a_partial_restore(cluster, tmp_path, options):
+    """Regression test for S66. Batch "b" of the first backup has reused the name."""
+
+    def restore_to_empty_cluster(backup, *restore_options):
+        cluster.wait_for_chunks()
+        cluster.run_command("backup", "create", backup)
+        cluster.wipe_machines(cluster.get_machine_names())
+        cluster.start_cluster()
+        cluster.run_command("backup", "restore", backup, "--yes", *restore_options)
+
+    ingest_samples(cluster, "a", ["A", "S"])
+    cluster.run_command("withdraw", "--yes", "S")
+    ingest_samples(cluster, "b", ["B", "S"], "--allow-reused-names")
+    restore_to_empty_cluster(tmp_path / "first", "--batch=a")
+    restore_to_empty_cluster(tmp_path / "second", *options)
+    assert "--allow-reused-names" in run_failing(cluster, "withdraw", "--yes", "S")
+    cluster.run_command("withdraw", "--yes", "--allow-reused-names", "S")
+    cluster.run_command("backup", "restore", tmp_path / "first", "--yes")
+    assert list_samples(cluster) == ["A", "B"]
+
+
+@pytest.mark.parametrize("lost_withdrawal", ["U", "--batch=a"])
+def test_lost_withdrawal_erases_no_reused_name(cluster, lost_withdrawal):
+    """Regression test for L97. Without the lost record, "d" supersedes "a"."""
+    ingest_samples(cluster, "a", ["K", "S", "U"])
+    cluster.run_command("withdraw", "--yes", "S")
+    cluster.run_command("withdraw", "--yes", lost_withdrawal)
+    paths = list_last_event_records(cluster)
+    ingest_samples(cluster, "d", ["L", "S", "U"], "--allow-reused-names")
+    contents = recover_without_files(cluster, paths)
+    assert list_samples(cluster) == ["L", "S", "U"]
+    recover_without_files(cluster, [])
+    assert list_samples(cluster) == ["L", "S", "U"]
+    recover_with_files(cluster, contents)
+    assert list_samples(cluster, "--batch=d") == ["L", "S", "U"]

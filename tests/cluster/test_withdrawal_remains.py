@@ -7,7 +7,7 @@ from harness.backups import ingest_small_batch, list_samples, run_failing
 from harness.catalog_faults import lose_and_recover_catalog
 from harness.chunk_files import list_chunk_files
 from harness.commands import wait_until
-from harness.forced_recoveries import recover_without_files
+from harness.forced_recoveries import list_last_event_records, recover_without_files
 from harness.raw_reader import CONFLICT, SERVED, RawReader
 from harness.rpc import encode_fields, parse_fields
 from harness.small_vcf import write_small_vcf
@@ -54,6 +54,32 @@ def test_erasure_removes_the_manifest_from_the_records(start_cluster, directory)
     lose_and_recover_catalog(cluster)
     assert list_samples(cluster) == ["kept_sample"]
     assert 'batch "a", which a recovery' in run_failing(cluster, "withdraw", "--yes", "reused")
+
+
+def test_erasure_removes_unreadable_copies_of_the_manifest(start_cluster, directory):
+    """Regression test for S84. A node starts with a damaged record and an unfinished one, which no
+    coordinator writes again, since 7 other machines have that record."""
+    cluster = start_cluster(machine_count=8)
+    ingest_small_batch(cluster, directory, "a", ["Jane_Doe"])
+    paths = list_last_event_records(cluster)
+    directories = set(cluster.directory.glob("machines/*/chunks/*/records"))
+    withdrawn_path = (directories - {path.parent for path in paths}).pop() / paths[0].name
+    ingest_small_batch(cluster, directory, "b", ["kept"])
+    cluster.wait_for_chunks()
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("withdraw", "--yes", "--batch", "a")
+    cluster.kill_machines([withdrawn_path.parents[3].name])
+    content = paths[0].read_bytes()
+    frame = parse_fields(content[:-CHECKSUM_SIZE_BYTES])[2][0]
+    withdrawn_path.with_suffix(".record.1f.tmp").write_bytes(content)
+    withdrawn_path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    cluster.start_cluster()
+    cluster.run_command("admin", "resume-maintenance")
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["erasure"]["is_complete"]
+    assert [path for path in withdrawn_path.parent.iterdir() if frame in path.read_bytes()] == []
+    lose_and_recover_catalog(cluster)
+    assert list_samples(cluster) == ["kept"]
 
 
 def test_erasure_removes_the_manifest_of_an_omitted_attempt(cluster, directory):
@@ -152,10 +178,34 @@ def test_renewed_grant_returns_no_key_that_is_hidden_again(cluster, directory, c
 
 
 @pytest.mark.shares_cluster
+def test_identifier_of_a_filter_names_no_withdrawn_sample(cluster, directory):
+    """Regression test for S77. The records keep their distinct filters under other names."""
+    ingest_small_batch(cluster, directory, "a", ["alice", "10", "PASS", "other"])
+    filters = ["<a,alice>", "low_alice", "DP<10", "PASS"]
+    lines = [f'##FILTER=<ID={name},Description="Failed">' for name in filters[:-1]]
+    records = [f"chr1 {index + 1} . A G . {name} . GT 0/1" for index, name in enumerate(filters)]
+    cluster.ingest_batch(
+        "b", write_vcf(directory / "b.vcf", ["child"], records, lines, ["chr1"], 10**6)
+    )
+
+    def list_filters(*options):
+        rows = cluster.run_command("view", "-H", "--batch=b", *options).stdout.splitlines()
+        return [row.split("\t")[6] for row in rows]
+
+    assert list_filters() == filters
+    cluster.run_command("withdraw", "--yes", "alice", "10", "PASS")
+    assert "alice" not in cluster.run_command("view").stdout
+    first, second, *unchanged = list_filters()
+    assert first != second and unchanged == filters[2:]
+    assert list_filters("-f", second) == [second]
+    assert "defines a FILTER" in run_failing(cluster, "view", "-f", "low_alice")
+
+
+@pytest.mark.shares_cluster
 @pytest.mark.xfail(reason="S77", strict=True, raises=AssertionError)
-def test_identifier_of_a_definition_names_no_withdrawn_sample(cluster, directory):
-    ingest_small_batch(cluster, directory, "a", ["alice", "other"])
-    line = '##FILTER=<ID=<a,alice>,Description="Failed">'
-    ingest_small_batch(cluster, directory, "b", ["child"], header_line=line)
-    cluster.run_command("withdraw", "--yes", "alice")
-    assert "alice" not in cluster.run_command("view", "-h").stdout
+def test_identifier_of_a_key_names_no_withdrawn_sample(cluster, directory):
+    ingest_small_batch(cluster, directory, "a", ["bob", "another"])
+    line = define_key("INFO", "DP_bob", 1, "Integer")
+    ingest_small_batch(cluster, directory, "b", ["sibling"], header_line=line)
+    cluster.run_command("withdraw", "--yes", "bob")
+    assert "bob" not in cluster.run_command("view", "-h").stdout

@@ -10,6 +10,7 @@ import pytest
 from earlier_stores import reserve_fixed_ports
 
 from harness import REPOSITORY_DIRECTORY, Cluster
+from harness.catalog_faults import lose_and_recover_catalog
 from harness.errors import PromiseViolationError, require_condition
 from harness.modes import IS_CONTROL
 from harness.raw_reader import SERVED, SITE_KIND, RawReader
@@ -70,18 +71,7 @@ def read_stored_ends(directory):
 
 @pytest.mark.parametrize(
     "variant",
-    [
-        "default",
-        pytest.param(
-            "long-block",
-            marks=pytest.mark.xfail(reason="S44", raises=PromiseViolationError, strict=True),
-        ),
-        pytest.param(
-            "earlier-store",
-            marks=pytest.mark.xfail(reason="S44", raises=PromiseViolationError, strict=True),
-        ),
-        "parts",
-    ],
+    ["default", "long-block", "earlier-store", "parts", "long-block-parts"],
     indirect=True,
 )
 def test_commit_records_lose_withdrawn_length(directory, variant):
@@ -111,6 +101,10 @@ def test_commit_records_lose_withdrawn_length(directory, variant):
             cluster.get_status()["erasure"]["has_erased_cells"], "the erasure is pending"
         )
         ends = read_stored_ends(cluster_directory)
+        rows = cluster.view_records()
+        lose_and_recover_catalog(cluster)
+        assert cluster.view_records() == rows
+        ends |= read_stored_ends(cluster_directory)
     require_condition(ends, "no commit record has a SiteSpan")
     violations = [f"a commit record has max_end={end}" for end in sorted(ends - EXPECTED_ENDS)]
     if violations:

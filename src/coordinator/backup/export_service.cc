@@ -8,6 +8,7 @@
 #include "catalog/change_merge.h"
 #include "catalog/event_history.h"
 #include "catalog/omitted_batches.h"
+#include "catalog/omitted_withdrawals.h"
 #include "catalog/restripe_state.h"
 #include "catalog/withdrawal_migration.h"
 #include "coordinator/add_method.h"
@@ -15,6 +16,7 @@
 #include "coordinator/planning/grant_issuer.h"
 #include "maintenance/maintenance_keys.h"
 #include "model/manifest_encoding.h"
+#include "model/record_span.h"
 
 namespace fidelis {
 namespace {
@@ -31,7 +33,8 @@ Result<const Batch*> get_committed_batch(const CatalogSnapshot& snapshot, uint64
 void add_batches(const CatalogSnapshot& snapshot, proto::BackupSnapshot& response) {
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     if (!batch->is_committed() && batch->record.state() != proto::BATCH_STATE_WITHDRAWN &&
-        batch->record.withdrawn_name_hashes().empty()) {
+        batch->record.withdrawn_name_hashes().empty() &&
+        !is_pending_restore(snapshot, batch->record)) {
       continue;
     }
     proto::BackupBatch& entry = *response.add_batches();
@@ -180,8 +183,10 @@ Result<proto::ExportManifestResponse> ExportService::export_manifest(
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
   const Batch& batch = *FIDELIS_TRY(get_committed_batch(*snapshot, request.attempt_id()));
   proto::ExportManifestResponse response;
-  // The stored frame of an earlier version has exact block ends.
-  response.set_manifest_frame(compress_manifest(*batch.manifest));
+  // The stored frame may have exact block ends, and the measured ones outlast no withdrawal.
+  proto::Manifest manifest = *batch.manifest;
+  redact_block_ends(manifest);
+  response.set_manifest_frame(compress_manifest(manifest));
   return response;
 }
 

@@ -120,7 +120,7 @@ Status ImportService::publish_import(const CatalogSnapshot& snapshot, Batch batc
   batch.record.set_decided_withdrawal_count(source.decided_withdrawal_count());
   batch.record.set_commit_unix_seconds(source.commit_unix_seconds());
   FIDELIS_TRY(check_withdrawals(batch, manifest));
-  rejoin_freezes(snapshot, request, batch.record);
+  FIDELIS_TRY(rejoin_freezes(snapshot, request, batch.record));
 
   const auto index = FIDELIS_TRY(indexes_.get_index(snapshot));
   // An earlier release may have accepted definitions that this one would refuse.

@@ -12,6 +12,7 @@
 #include "coordinator/ingest/part_transitions.h"
 #include "coordinator/ingest/stripe_confirmation.h"
 #include "coordinator/planning/batch_index.h"
+#include "model/manifest_encoding.h"
 
 namespace fidelis {
 namespace {

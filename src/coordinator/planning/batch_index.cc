@@ -74,6 +74,7 @@ Status BatchIndex::add_geometry(const proto::Manifest& manifest) {
                                        : std::max(span.max_end(), span.last_position() + 1)},
            site_group_count_});
     }
+    has_erased_ends_ |= group.has_erased_ends();
     if (!group.is_abandoned() || !group.spans().empty()) {
       site_group_indexes_.push_back(site_group_count_);
     }
@@ -131,14 +132,17 @@ std::optional<SlotPosition> BatchIndex::find_slot(
   return get_tile_slot(site_group_index, *sample_group_index);
 }
 
-std::vector<uint32_t> BatchIndex::find_site_groups(const RegionSet& regions) const {
+std::vector<uint32_t> BatchIndex::find_site_groups(const RegionSet& regions,
+                                                   bool is_continuation) const {
   if (regions.get_contigs().empty()) return site_group_indexes_;
   std::vector<uint32_t> groups;
   for (const auto& [contig, ranges] : regions.get_contigs()) {
     const auto spans = spans_by_contig_.find(contig);
     if (spans == spans_by_contig_.end()) continue;
     for (const Span& span : spans->second) {
-      if (!find_overlapping_ranges(ranges, span.range).empty()) {
+      PositionRange range = span.range;
+      if (is_continuation && has_erased_ends_) range.end = PositionRange().end;
+      if (!find_overlapping_ranges(ranges, range).empty()) {
         groups.push_back(span.site_group_index);
       }
     }

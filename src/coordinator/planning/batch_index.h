@@ -33,7 +33,9 @@ class BatchIndex {
 
   /// These return ascending group indexes. `regions` without a contig is the whole genome.
   /// `sample_indexes` must be ascending and in range.
-  std::vector<uint32_t> find_site_groups(const RegionSet& regions) const;
+  /// With `is_continuation`, the result also covers a plan that preceded the measured block ends.
+  std::vector<uint32_t> find_site_groups(const RegionSet& regions,
+                                         bool is_continuation = false) const;
   std::vector<uint32_t> find_sample_groups(std::span<const uint32_t> sample_indexes) const;
 
   /// Equal for batches with the same contig names and lengths.
@@ -63,6 +65,7 @@ class BatchIndex {
   }
 
   Digest contigs_digest_;
+  bool has_erased_ends_ = false;
   uint32_t site_group_count_ = 0;
   /// Those that are not abandoned.
   std::vector<uint32_t> site_group_indexes_;

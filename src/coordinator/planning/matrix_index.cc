@@ -182,6 +182,11 @@ Status MatrixIndex::add_batch(const CatalogSnapshot& snapshot, const Batch& batc
   indexed.manifest_addition =
       snapshot.parse_value<proto::Manifest>(make_record_kinds_key(batch.record.attempt_id()));
   append_bytes(identity, view_as_bytes(indexed.manifest_addition.SerializeAsString()));
+  if (batch.has_erased_ends) {
+    for (const proto::SiteGroup& group : batch.manifest->site_groups()) {
+      for (const proto::SiteSpan& span : group.spans()) append_fixed(identity, span.max_end());
+    }
+  }
   indexed.manifest_digest = compute_digest(identity).serialize_bytes();
   if (known != nullptr && known->manifest_digest == indexed.manifest_digest) {
     indexed.compressed_ploidies = known->compressed_ploidies;

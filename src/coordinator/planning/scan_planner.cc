@@ -43,8 +43,9 @@ Status check_contigs(const RegionSet& regions, const BatchSet& set) {
 }
 
 GroupSelection select_groups(const BatchIndex& index, const RegionSet& regions,
-                             std::span<const uint32_t> sample_indexes, bool omits_tiles) {
-  GroupSelection groups{.site_groups = index.find_site_groups(regions)};
+                             std::span<const uint32_t> sample_indexes, bool omits_tiles,
+                             bool is_continuation = false) {
+  GroupSelection groups{.site_groups = index.find_site_groups(regions, is_continuation)};
   if (!omits_tiles) groups.sample_groups = index.find_sample_groups(sample_indexes);
   return groups;
 }
@@ -242,8 +243,9 @@ Result<proto::BatchPlan> list_slots(const CatalogSnapshot& snapshot, const Matri
     return make_error(ErrorCode::kConflict, "a sample of batch \"{}\" was withdrawn after the plan",
                       indexed->record.batch_name());
   }
-  GroupSelection groups = select_groups(*indexed->index, parse_regions(request.regions()),
-                                        sample_indexes, request.omits_tiles());
+  GroupSelection groups =
+      select_groups(*indexed->index, parse_regions(request.regions()), sample_indexes,
+                    request.omits_tiles(), /*is_continuation=*/true);
 
   const size_t slots_per_site_group = groups.sample_groups.size() + 1;
   const size_t skipped_count = std::min<size_t>(request.skipped_slot_count() / slots_per_site_group,
@@ -275,8 +277,9 @@ Result<proto::GetGrantsResponse> renew_grants(const CatalogSnapshot& snapshot,
   }
   const std::vector<uint32_t> sample_indexes = FIDELIS_TRY(
       decode_sample_runs(request.sample_runs(), indexed->manifest->sample_names_size()));
-  const GroupSelection groups = select_groups(*indexed->index, parse_regions(request.regions()),
-                                              sample_indexes, request.omits_tiles());
+  const GroupSelection groups =
+      select_groups(*indexed->index, parse_regions(request.regions()), sample_indexes,
+                    request.omits_tiles(), /*is_continuation=*/true);
   proto::GetGrantsResponse response;
   const Batch& batch = *snapshot.find_batch(request.attempt_id());
   issuer.add_grants(batch, indexed->info_redaction, list_positions(*indexed->index, groups),

@@ -63,11 +63,11 @@ TEST_F(RecordStoreTest, ErasedContentSurvivesRestartsAndCopiesWithoutContent) {
   }
   ASSERT_TRUE(open_store().put_record("event.1", view_as_bytes(record.SerializeAsString()), 0));
   RecordStore& records = open_store();
-  EXPECT_THAT(records.list_contents(), ElementsAre(RecordContent{2, digest}));
+  EXPECT_THAT(records.list_contents(), ElementsAre(RecordContent{2, digest, true}));
   // Regression test for L95.
-  ASSERT_TRUE(records.erase_contents({{1, digest}}));
-  EXPECT_THAT(records.list_contents(), ElementsAre(RecordContent{2, digest}));
-  ASSERT_TRUE(records.erase_contents({{2, digest}}));
+  ASSERT_TRUE(records.erase_contents({{1, digest, true}}));
+  EXPECT_THAT(records.list_contents(), ElementsAre(RecordContent{2, digest, true}));
+  ASSERT_TRUE(records.erase_contents({{2, digest, true}}));
   EXPECT_THAT(records.list_contents(), IsEmpty());
 
   record.clear_paged_content();
