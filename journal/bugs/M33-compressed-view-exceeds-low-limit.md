@@ -19,7 +19,7 @@ Status: fixed.
 - **Second fix.** The test later failed once. With maintenance paused, its least limit of 94M gave peaks of 1.21 to 1.30 times that, and
   1.12 to 1.33 before [the second pass](../dense-outputs.md) and other changes of that time. 104M gave 1.19 to 1.27, 112M 1.10 to 1.21, and
   120M 1.10 to 1.19. So the estimate now has 40 records instead of 8, which makes that limit 117M. The 40 is fitted, not derived.
-- **Limit.** The exemption for 64M still omits the allowance for failed machines.
+- **Remainder.** The exemption for 64M omitted the allowance for failed machines until [M42](M42-degraded-view-exceeds-memory-limit.md).
 - **Test.** `test_compressed_view_fits_low_limit`. The peak depends on timing.
 
 **Regression tests.**

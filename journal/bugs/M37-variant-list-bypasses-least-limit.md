@@ -1,19 +1,14 @@
-# M37: variant list bypasses least limit
+# M37: a list of positions bypasses the least limit
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the part `stress`.
-- **Symptom.** A list of positions counts as one site, so the least limit is not enforced: 148 MiB at 64M.
-- **Fix.** None has been tried yet.
+- **Symptom.** `view --variants-file` or `-R` of 150,000 samples took 148 MiB at 64M, while the same rows without the list were refused below 263M.
+- **Cause.** The estimate assumed evenly spaced sites, so a list of positions, or a gene of an exome, counted as about one site.
+- **Fix.** It first takes all sites of the overlapped spans as a bound. If that exceeds the limit, the query counts its selected sites in the
+  site indexes. The list then needs 263M too, and took 188 MiB with 3 of 9 machines down.
+- **Cost.** One more search of each selected site group, for a query whose explicit limit is below that of a long scan.
 
-## The report
+**Regression test,** with `grow_listed_positions`:
 
-Its causes come from reading the code.
-
-- **Trigger:** `view --variants-file` of 150,000 samples. The same rows without the list are refused below 263M. `-R` with positions does the same
-- **Limit; peak; control's peak (MiB):** 64; 148; 174 at 263M
-- **Cause:** `estimate_site_count` (batch_plan.cc) assumes uniform density, so a list of positions counts as 1 site, and the terms per sample and per site vanish. By reading, a gene of an exome is underestimated too. With 192 batches, `count --variants-file` took 110 and `score` 96 at 64M
-
-**Test,** which runs `tests/reproducers/stress/variant_list_bypasses_least_limit.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_least_limit.py::test_least_limit_is_kept`

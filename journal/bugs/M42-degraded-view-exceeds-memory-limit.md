@@ -1,20 +1,14 @@
-# M42: degraded view exceeds memory limit
+# M42: a degraded `view` exceeds a limit of 64M
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the part `known`.
-- **Symptom.** The exemption for 64M ignores failed machines (the rest of M33; timing).
-- **Fix.** None has been tried yet.
+- **Symptom.** With 3 machines down, `view -Ou` of 30,000 samples took 81 to 91 MiB at 64M, and a masked PGEN up to 90.
+- **Cause.** The exemption for 64M was tested without the allowance for failed machines.
+- **Fix.** One estimate decides both. That was not enough: VCF of 20,000 samples, just within the exemption, still took 81 MiB, because the stages
+  also took the memory that the threads need to decode sample-major chunks. Up to 32 MiB are now set aside for that, and it took 65 MiB.
+- **Cost.** Smaller buffers under low limits. A query of about 20,000 to 30,000 samples with 5 fields now refuses 64M.
 
-## The report
+**Regression test,** with `grow_samples`:
 
-Its causes come from reading the code.
-
-- **Script, entry:** `degraded_view_exceeds_memory_limit.py`; C19, M14
-- **Trigger and result:** 30,000 samples at 64M with 3 machines down: `view -Ou` took 81 to 91 MiB, and a masked PGEN 67 and 90. The bound is 80
-- **Runs:** 3 of 3
-- **Cause; right behavior:** `check_memory_limit` tests its exemption with `sample_bytes`. Use `degraded_bytes`
-
-**Test,** which runs `tests/reproducers/known/degraded_view_exceeds_memory_limit.py` and is expected to fail:
-
-- `tests/reproducers/test_open_bugs.py::test_promise_holds`
+- `tests/cluster/test_least_limit.py::test_least_limit_is_kept`

@@ -1,6 +1,7 @@
 #include "query/output/count/count.h"
 
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/shared_ptr.h>
 #include <nanobind/stl/vector.h>
 
 #include <cmath>
@@ -116,7 +117,7 @@ Result<CountScan> open_count_scan(const Connection& connection, const Selection&
                                   const CountOptions& options, const ExecutionOptions& execution) {
   Session& session = *connection.session;
   return execution.start_query(session, selection, [&](ScanRequest request) -> Result<CountScan> {
-    FIDELIS_TRY(select_grouped_samples(session, selection, options.groups, request));
+    FIDELIS_TRY(select_grouped_samples(session, selection, options.groups.get(), request));
     return CountScan::open_scan(*connection.scan_client, std::move(request), options);
   });
 }
@@ -126,7 +127,7 @@ Result<CountResult> collect_counts(const Connection& connection, const Selection
                                    const std::stop_token& stop_token) {
   CountScan scan = FIDELIS_TRY(open_count_scan(connection, selection, options, execution));
   scan.set_stop_token(stop_token);
-  CountTable table(options.groups.has_value());
+  CountTable table(options.groups != nullptr);
   ResultSizeCheck size_check;
   const auto add_alleles = [&](std::span<const AlleleCount> counts) -> Status {
     for (const AlleleCount& count : counts) {
@@ -153,7 +154,7 @@ TableStream stream_counts(const Connection& connection, const Selection& selecti
     return std::make_shared<RunningCount>(connection, std::move(scan));
   });
   const auto stats = std::make_shared<CountStats>();
-  const auto produce_blocks = [query, stats, has_groups = options.groups.has_value()](
+  const auto produce_blocks = [query, stats, has_groups = options.groups != nullptr](
                                   const BlockStream::Consumer& add_block,
                                   const std::stop_token& stop_token) -> Status {
     query->scan.set_stop_token(stop_token);
@@ -199,7 +200,7 @@ void bind_count(nanobind::module_& module) {
   nanobind::class_<SampleList>(module, "GroupTable")
       .def(nanobind::init<std::vector<std::string>, std::vector<std::string>>());
   nanobind::class_<CountOptions>(module, "CountOptions")
-      .def(nanobind::init<bool, bool, MatrixOptions, std::optional<SampleList>>(),
+      .def(nanobind::init<bool, bool, MatrixOptions, std::shared_ptr<const SampleList>>(),
            arg("lists_carriers"), arg("is_non_reference_only"), arg("matrix"),
            arg("groups").none());
   module.def("load_group_table", load_group_table);

@@ -29,6 +29,9 @@ constexpr size_t kMinStepBytes = size_t{64} << 10;
 /// takes it several milliseconds.
 constexpr size_t kInitialSmallPageBytes = size_t{4} << 20;
 constexpr size_t kMinRetainedBytes = size_t{64} << 20;
+/// Under a lower limit blocks are often returned. The fault of a huge page also populates the
+/// returned blocks in it, and the unused end of its own, which then stay resident.
+constexpr size_t kMinHugePageRetentionBytes = size_t{32} << 20;
 constexpr size_t kCachedBytes = size_t{512} << 20;
 
 /// The results of start_buffer_cache() that are alive.
@@ -58,8 +61,11 @@ Block map_huge_pages(size_t size_bytes) {
 
 /// Takes a block from the start of `uncut`. Its memory returns to the kernel when it is destroyed,
 /// and its addresses with the last block of the mapping.
-Block cut_block(Block& uncut, size_t size_bytes) {
-  if (uncut.size_bytes < size_bytes) uncut = map_huge_pages(kSharedMappingBytes);
+Block cut_block(Block& uncut, size_t size_bytes, bool has_huge_pages = true) {
+  if (uncut.size_bytes < size_bytes) {
+    uncut = map_huge_pages(kSharedMappingBytes);
+    if (!has_huge_pages) madvise(uncut.memory.get(), uncut.size_bytes, MADV_NOHUGEPAGE);
+  }
   const std::shared_ptr<uint8_t> rest = uncut.memory;
   uncut = {{rest, rest.get() + size_bytes}, uncut.size_bytes - size_bytes};
   return {{rest.get(),
@@ -145,6 +151,8 @@ class BlockPool {
 
   Block create_block(size_t size_bytes) FIDELIS_REQUIRES(mutex_) {
     if (size_bytes > kSharedMappingBytes / 4) return map_huge_pages(size_bytes);
+    if (*retention_limits_.begin() < kMinHugePageRetentionBytes)
+      return cut_block(uncut_small_pages_, size_bytes, /*has_huge_pages=*/false);
     return cut_block(size_bytes < kMinLargeAllocationBytes ? uncut_pages_ : uncut_huge_pages_,
                      size_bytes);
   }
@@ -155,6 +163,8 @@ class BlockPool {
   /// The rest of the latest shared mappings, for multiples of a page and of a huge page.
   Block uncut_pages_ FIDELIS_GUARDED_BY(mutex_) = map_huge_pages(kSharedMappingBytes);
   Block uncut_huge_pages_ FIDELIS_GUARDED_BY(mutex_);
+  /// For all blocks under a low retention limit.
+  Block uncut_small_pages_ FIDELIS_GUARDED_BY(mutex_);
   size_t free_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
   size_t used_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
   /// The least of these is how many bytes may be kept beyond the peak.
@@ -167,6 +177,15 @@ BlockPool& get_pool() {
   // Never destroyed, because buffers may be released while the process exits.
   static auto* const pool = new BlockPool;
   return *pool;
+}
+
+void set_return_delay(int milliseconds) {
+  if (!is_mimalloc_linked()) return;
+#if MI_MALLOC_VERSION >= 212
+  mi_option_set(mi_option_purge_delay, milliseconds);
+#else
+  mi_option_set(mi_option_decommit_delay, milliseconds);
+#endif
 }
 
 }  // namespace
@@ -210,15 +229,9 @@ void retain_freed_memory() {
   mi_option_set(mi_option_eager_commit_delay, 0);
 }
 
-void delay_memory_return() {
-  constexpr long kDelayMilliseconds = 5000;  // NOLINT(google-runtime-int)
-  if (!is_mimalloc_linked()) return;
-#if MI_MALLOC_VERSION >= 212
-  mi_option_set(mi_option_purge_delay, kDelayMilliseconds);
-#else
-  mi_option_set(mi_option_decommit_delay, kDelayMilliseconds);
-#endif
-}
+void delay_memory_return() { set_return_delay(/*milliseconds=*/5000); }
+
+void return_freed_memory() { set_return_delay(/*milliseconds=*/0); }
 
 void configure_heap_for_throughput() {
   retain_freed_memory();

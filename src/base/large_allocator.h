@@ -22,7 +22,7 @@ inline constexpr size_t kHugePageBytes = size_t{2} << 20;
 std::shared_ptr<void> start_buffer_cache();
 
 /// Until the result is released, released memory raises the process's peak by at most `size_bytes`,
-/// if that is less than 64 MiB.
+/// if that is less than 64 MiB. Below 32 MiB, new blocks also have no huge pages.
 std::shared_ptr<void> limit_retained_memory(size_t size_bytes);
 
 /// False in the libraries, which use their host program's allocator, and in sanitized builds.
@@ -37,6 +37,10 @@ void retain_freed_memory();
 /// Makes mimalloc, if it is linked, keep freed memory for some seconds and not for 25 ms. For a
 /// server, whose next request would fault it in again.
 void delay_memory_return();
+
+/// Makes mimalloc, if it is linked, return freed memory at once. Otherwise each thread keeps about
+/// its own peak, also while it is idle.
+void return_freed_memory();
 
 /// As retain_freed_memory(), and puts the heaps of threads that start later on huge pages. That
 /// removes nearly all other page faults, but each thread first clears about 6 MiB. Call it for a

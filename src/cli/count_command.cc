@@ -49,15 +49,17 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
   TextOutput output = FIDELIS_TRY(TextOutput::create_output(arguments.output_path));
   stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const unsigned thread_count = arguments.choose_thread_count();
+  limit_freed_memory(arguments.memory_limit_bytes);
   const std::shared_ptr<Session> session = FIDELIS_TRY(command_line.open_session(thread_count));
   CountOptions options = arguments.options;
   if (arguments.groups_path) {
-    options.groups = FIDELIS_TRY(
+    options.groups = std::make_shared<SampleList>(FIDELIS_TRY(
         load_sample_table(*session, *arguments.groups_path, SampleColumns::kNameAndGroup,
-                          arguments.selection.freeze_name.value_or(""), arguments.group_column));
+                          arguments.selection.freeze_name.value_or(""), arguments.group_column)));
   }
   const auto configure_request = [&](ScanRequest& request) -> Status {
-    FIDELIS_TRY(select_grouped_samples(*session, arguments.selection, options.groups, request));
+    FIDELIS_TRY(
+        select_grouped_samples(*session, arguments.selection, options.groups.get(), request));
     return arguments.configure_request(request);
   };
   ScanClient client(session, make_query_client_options(arguments.memory_limit_bytes, thread_count));
@@ -85,7 +87,7 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
   std::string text = arguments.omits_header
                          ? ""
                          : format_shard_header(scan.get_plan().shard) +
-                               format_count_header(lists_carriers, options.groups.has_value());
+                               format_count_header(lists_carriers, options.groups != nullptr);
   const auto write_alleles = [&](std::span<const AlleleCount> alleles) -> Status {
     for (const AlleleCount& allele : alleles) append_count_row(allele, lists_carriers, text);
     FIDELIS_TRY(output.write_text(text));

@@ -16,11 +16,16 @@ ScanClientOptions make_query_client_options(size_t memory_limit_bytes, unsigned 
   return options;
 }
 
+void limit_freed_memory(size_t memory_limit_bytes) {
+  constexpr size_t kMinDelayingLimitBytes = 512 << 20;
+  if (memory_limit_bytes < kMinDelayingLimitBytes) return_freed_memory();
+}
+
 void configure_query_memory(size_t memory_limit_bytes, unsigned thread_count, bool is_lookup) {
   constexpr size_t kMinRetainingLimitBytes = size_t{2} << 30;
   // With more threads, clearing their heaps lengthens the slowest short queries.
   constexpr unsigned kMaxHugeHeapThreadCount = 4;
-  if (memory_limit_bytes < kMinRetainingLimitBytes) return;
+  if (memory_limit_bytes < kMinRetainingLimitBytes) return limit_freed_memory(memory_limit_bytes);
   if (is_lookup || thread_count > kMaxHugeHeapThreadCount) return retain_freed_memory();
   configure_heap_for_throughput();
 }

@@ -10,7 +10,10 @@ namespace fidelis {
 /// Returns options whose caches fit in `memory_limit_bytes` beside the query.
 ScanClientOptions make_query_client_options(size_t memory_limit_bytes, unsigned thread_count);
 
-/// Keeps freed memory for reuse, unless that would be much of the peak under `memory_limit_bytes`.
+/// Returns freed memory at once if it would be much of the peak under `memory_limit_bytes`.
+void limit_freed_memory(size_t memory_limit_bytes);
+
+/// The same, and keeps all freed memory for reuse under a high limit.
 /// A lookup gets no huge pages: each thread would wait for longer to clear one than it then saves.
 void configure_query_memory(size_t memory_limit_bytes, unsigned thread_count,
                             bool is_lookup = false);

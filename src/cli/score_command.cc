@@ -18,6 +18,7 @@ Status run_score(const CommandLine& command_line, const ScoreArguments& argument
   TextOutput output = FIDELIS_TRY(TextOutput::create_output(arguments.output_path));
   stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const unsigned thread_count = arguments.choose_thread_count();
+  limit_freed_memory(arguments.memory_limit_bytes);
   const auto session = FIDELIS_TRY(command_line.open_session(thread_count));
   ScanClient client(session, make_query_client_options(arguments.memory_limit_bytes, thread_count));
   const ScoreTable table = FIDELIS_TRY(compute_scores(

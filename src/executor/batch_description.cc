@@ -25,8 +25,25 @@ std::string_view find_contig_run(std::string_view header_text) {
 size_t estimate_parsed_bytes(const proto::Manifest& part) {
   constexpr size_t kStringOverheadBytes = 40;
   constexpr size_t kMessageOverheadBytes = 80;
-  return part.ByteSizeLong() + kStringOverheadBytes * part.sample_names().size() +
-         kMessageOverheadBytes * (part.contigs().size() + part.site_groups().size());
+  size_t size_bytes = part.ByteSizeLong();
+  size_t string_count = part.sample_names().size();
+  size_t message_count = part.contigs().size() + part.site_groups().size();
+  for (const proto::SiteGroup& group : part.site_groups()) message_count += group.spans().size();
+  for (const auto* keys : {&part.info_keys(), &part.format_keys()}) {
+    message_count += keys->size();
+    string_count += size_t{3} * keys->size();
+  }
+  for (const proto::PloidyZone& zone : part.ploidy_zones()) {
+    message_count += 1 + zone.exceptions().size();
+    string_count += 2;
+  }
+  for (const proto::ContigRanges& ranges : part.callable_ranges()) {
+    size_bytes += ranges.bounds().size() * sizeof(int64_t);
+    ++message_count;
+    ++string_count;
+  }
+  return size_bytes + (kStringOverheadBytes * string_count) +
+         (kMessageOverheadBytes * message_count);
 }
 
 std::shared_ptr<SharedContigs> ContigInterner::intern_contigs(proto::Manifest message) {
@@ -50,6 +67,7 @@ BatchDescription::BatchDescription(proto::Manifest manifest, ContigInterner& int
   proto::Manifest message;
   message.set_header_text(std::string(run));
   message.mutable_contigs()->Swap(manifest_.mutable_contigs());
+  size_bytes_ = estimate_parsed_bytes(manifest_) + (message.contigs_size() * sizeof(void*));
   contigs_ = interner.intern_contigs(std::move(message));
   // Nothing may throw after this allocation, because only the destructor releases the elements.
   manifest_.mutable_contigs()->Reserve(contigs_->message.contigs_size());

@@ -40,6 +40,8 @@ class BatchDescription {
   /// Its `header_text` lacks the contig lines of get_contigs().
   const proto::Manifest& get_manifest() const { return manifest_; }
   const SharedContigs& get_contigs() const { return *contigs_; }
+  /// Returns about the memory that it does not share.
+  size_t get_size_bytes() const { return size_bytes_; }
 
   /// These two return the header as it is stored. The second keeps the text for later calls.
   std::string format_header_text() const;
@@ -50,6 +52,7 @@ class BatchDescription {
   proto::Manifest manifest_;
   std::shared_ptr<SharedContigs> contigs_;
   size_t contig_lines_offset_ = 0;
+  size_t size_bytes_ = 0;
   mutable Mutex mutex_;
   mutable std::unique_ptr<const std::string> header_text_ FIDELIS_GUARDED_BY(mutex_);
 };

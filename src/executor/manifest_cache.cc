@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/compression.h"
 #include "executor/session.h"
 #include "executor/tuning.h"
 #include "model/manifest_encoding.h"
@@ -118,6 +119,8 @@ Result<size_t> ManifestCache::fetch_parts(Session& session, std::span<PartLoad* 
 }
 
 Status ManifestCache::insert_part(PartLoad& load, std::string_view frame) {
+  const ByteBudget::Reservation reservation = parsing_budget_.wait_for_bytes(
+      FIDELIS_TRY(read_zstd_content_size(view_as_bytes(frame), kMaxManifestBytes)));
   proto::Manifest message = FIDELIS_TRY(decompress_manifest(frame));
   // It includes the contigs, of which this part may become the only user.
   const size_t size_bytes = estimate_parsed_bytes(message);

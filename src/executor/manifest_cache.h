@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/byte_budget.h"
 #include "base/lru_cache.h"
 #include "base/mutex.h"
 #include "base/thread_pool.h"
@@ -79,6 +80,8 @@ class ManifestCache {
   /// By manifest digest and part index.
   LruCache<std::pair<std::string, uint32_t>, Part> parts_;
   ContigInterner interner_;
+  /// The serialized bytes of the parts being parsed, each of which takes several times as much.
+  ByteBudget parsing_budget_{4 << 20};
   std::atomic<bool> is_empty_ = true;
   /// The calls of load_manifests() since a description was missing.
   std::atomic<uint64_t> consecutive_hit_count_ = 0;

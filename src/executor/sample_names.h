@@ -18,6 +18,7 @@ class SampleNames {
   }
 
   std::string_view operator[](size_t index) const { return names_[index]; }
+  const std::vector<std::shared_ptr<const proto::Manifest>>& get_parts() const { return parts_; }
   size_t size() const { return names_.size(); }
   bool empty() const { return names_.empty(); }
   auto begin() const { return names_.begin(); }

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/allocation_failure.h"
+#include "base/large_allocator.h"
 #include "base/mutex.h"
 #include "executor/removed_fields.h"
 #include "executor/sparse_read.h"
@@ -115,6 +116,8 @@ class TaskExecutor::State {
 
   /// Returns the error that ends the tasks.
   Status run_control_thread() {
+    const std::shared_ptr<void> retention_limit =
+        limit_retained_memory(request_.memory_limit_bytes / 16);
     FetchContext fetch(resources_, loop_, request_, request_.memory_limit_bytes / 16, stats_.reads);
     fetch.fetcher.update_nodes(snapshot.nodes);
     TaskReads reads;

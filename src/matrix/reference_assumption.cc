@@ -91,7 +91,7 @@ void ReferenceAssumption::add_callable_ranges() {
   }
   const RegionSet regions(std::move(ranges_by_contig));
   for (auto& [name, contig] : contigs_) {
-    contig.callable_bounds.emplace();
+    contig.callable_bounds.emplace().reserve(2 * regions.get_ranges(name).size());
     for (const PositionRange range : regions.get_ranges(name))
       contig.callable_bounds->insert(contig.callable_bounds->end(), {range.start, range.end});
   }

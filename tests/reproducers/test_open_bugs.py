@@ -21,14 +21,7 @@ DETERMINISTIC_SCRIPTS = {
     "S84": "known/erased_batch_keeps_names_on_disks.py",
 }
 # Whether these reach their triggers depends on timing, so their marks are not strict.
-TIMING_DEPENDENT_SCRIPTS = {
-    "M37": "stress/variant_list_bypasses_least_limit.py",
-    "M38": "stress/overlapping_groups_exceed_limit.py",
-    "M39": "stress/long_variant_entries_exceed_limit.py",
-    "M40": "stress/many_format_fields_exceed_least_limit.py",
-    "M41": "stress/calls_of_many_sites_exceed_limit.py",
-    "M42": "known/degraded_view_exceeds_memory_limit.py",
-}
+TIMING_DEPENDENT_SCRIPTS = {}
 SCRIPTS = DETERMINISTIC_SCRIPTS | TIMING_DEPENDENT_SCRIPTS
 BUG_IDS_NEEDING_ROOT = []
 

@@ -51,9 +51,11 @@ Result<std::unique_ptr<Scan>> ScanClient::open_scan(const ScanRequest& request) 
   auto scan = FIDELIS_TRY(state_->open_scan(convert_request(request)));
   if (request.info_key_names)
     FIDELIS_TRY(check_info_key_names(scan->get_snapshot(), *request.info_key_names));
-  if (request.memory_limit_bytes)
-    FIDELIS_TRY(check_memory_limit(*scan, *request.memory_limit_bytes, kBlockSampleMemory, {},
-                                   measure_header_texts(scan->get_snapshot())));
+  if (request.memory_limit_bytes) {
+    const MemoryTerm headers{measure_header_texts(scan->get_snapshot()),
+                             scan->get_snapshot().batches.size(), "batch_count", "batches"};
+    FIDELIS_TRY(apply_memory_limit(*scan, {.sample = kBlockSampleMemory, .plan = headers}));
+  }
   auto scan_state = std::make_unique<Scan::State>(state_, std::move(scan));
   scan_state->scan->set_stop_token(scan_state->stop_source.get_token());
   return std::unique_ptr<Scan>(new Scan(std::move(scan_state)));

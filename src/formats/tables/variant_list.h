@@ -118,6 +118,7 @@ class VariantList {
   void index_patterns(const std::function<std::string(const std::string&)>& find_store_name);
 
   uint32_t get_entry_count() const { return entry_count_; }
+  uint64_t get_text_size() const { return text_.size(); }
   /// False for a list of only IDs.
   bool has_alleles() const { return has_alleles_; }
   /// Whether some entry can be found only by its ID.

@@ -38,7 +38,7 @@ struct BatchQuery {
 struct BatchCounts {
   GenotypeCounts sites;
   std::vector<SiteTally> derivations;
-  /// The same for each group, whose carriers index its own samples.
+  /// The same for each subset of the batch, whose carriers index its own samples.
   std::vector<BatchCounts> groups;
 };
 

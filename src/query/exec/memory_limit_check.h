@@ -1,11 +1,14 @@
 #pragma once
 
+#include "query/exec/plan_size.h"
 #include "query/exec/scan.h"
 
 namespace fidelis {
 
 /// Any process takes about this much, so a lower limit only asks for the smallest buffers.
 inline constexpr uint64_t kMinProcessLimitBytes = 64 << 20;
+/// The program, its connections and the smallest buffers.
+inline constexpr uint64_t kProcessBytes = 32 << 20;
 
 /// The part of a memory limit that each selected sample needs, which no stage can reduce.
 struct SampleMemory {
@@ -32,11 +35,23 @@ inline constexpr SampleMemory kGroupedSampleMemory = {350, 30, 0, true, 5.5};
 inline constexpr SampleMemory kCarrierSampleMemory = {210, 70, 0, true};
 inline constexpr SampleMemory kCallSampleMemory = {200, 400, 0, true};
 
-/// Checks a user's limit before `scan` runs. The default limit passes, because the process has 4
-/// times as much. `max_site_sizes` caps Scan::estimate_stored_site_size() by batch index.
-/// `consumer_bytes` is what the consumer holds at any limit, besides `memory`.
-/// Errors: kInvalidArgument, which names the least limit; those of Scan::find_largest_site_pages().
-Status check_memory_limit(const Scan& scan, uint64_t limit_bytes, const SampleMemory& memory,
-                          std::span<const double> max_site_sizes = {}, uint64_t consumer_bytes = 0);
+/// What the consumer of a scan needs at any limit.
+struct ConsumerMemory {
+  SampleMemory sample;
+  uint64_t buffer_bytes = 0;
+  /// Its input and its header, which remain beside the buffers.
+  MemoryTerm plan = {};
+};
+
+/// Returns what `calls` holds of rows in which every selected sample is a carrier.
+uint64_t estimate_call_row_size(const ScanSnapshot& snapshot,
+                                const std::optional<std::vector<std::string>>& field_names);
+
+/// Checks the limit of the scan's request before `scan` runs. Replaces it by the part that the plan
+/// leaves for buffers, and returns that. The default limit stays as it is, because the process has
+/// 4 times as much. `max_site_sizes` caps Scan::estimate_stored_site_size() by batch index.
+/// Errors: kInvalidArgument, which names the least limit; those of Scan::measure_selected_sites().
+Result<uint64_t> apply_memory_limit(Scan& scan, const ConsumerMemory& consumer,
+                                    std::span<const double> max_site_sizes = {});
 
 }  // namespace fidelis

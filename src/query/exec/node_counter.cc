@@ -20,6 +20,8 @@ constexpr uint64_t kMinPendingBytes = 1 << 20;
 /// The state of a task in flight, and a site's share of its request and of its tallies.
 constexpr uint64_t kTaskBytes = 4 << 10;
 constexpr uint64_t kTaskSiteBytes = 8;
+/// A proto::SampleSubset with its array, and an element of CountedTile::groups.
+constexpr uint64_t kTaskGroupBytes = 128;
 /// A site's tallies in a Counts result.
 constexpr uint64_t kResultSiteBytes = 2;
 
@@ -153,14 +155,14 @@ Result<std::vector<ChunkCounts>> NodeCounter::count_chunks(std::span<const Batch
 
 Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const BatchQuery> queries,
                                                             const CountedGroups& groups) {
-  const size_t group_count = groups.names.size();
   const GroupTallyLimit tally_limit = find_tally_limit(groups);
   const SampleSubsets no_groups;
   const auto get_groups = [&](size_t batch_index) -> const SampleSubsets& {
-    return group_count == 0 ? no_groups : groups.batches[batch_index];
+    return groups.names.empty() ? no_groups : groups.batches[batch_index];
   };
   std::vector<BatchCounts> counts;
-  for (const BatchQuery& query : queries) counts.push_back(make_zero_counts(query, group_count));
+  for (const BatchQuery& query : queries)
+    counts.push_back(make_zero_counts(query, get_groups(counts.size()).size()));
   const std::vector<ChunkCounts> chunks = FIDELIS_TRY(count_chunks(queries, counts));
   // By batch, the tiles' part of the counts that chunks have contributed to.
   std::map<size_t, BatchCounts> remainders;
@@ -172,7 +174,7 @@ Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const Batc
   for (size_t batch_index = 0; batch_index < queries.size(); ++batch_index) {
     const BatchQuery& query = chunks[batch_index].get_remainder();
     if (chunks[batch_index].has_counts())
-      remainders.emplace(batch_index, make_zero_counts(query, group_count));
+      remainders.emplace(batch_index, make_zero_counts(query, get_groups(batch_index).size()));
     const BatchTiles& tiles = batches_[batch_index];
     if (!tiles.samples) return tiles.samples.get_error();
     if (!tiles.fields.has_genotypes()) continue;
@@ -228,11 +230,16 @@ Status NodeCounter::submit_count_tasks(size_t batch_index, const CountTask& task
     CountedTile tile = make_counted_tile(
         {group_sites.first_output_index, site_count, samples.first_output_sample, sample_count},
         groups);
+    // A group's samples are in the task and in its request, and its tallies in the result.
+    uint64_t size_bytes = kTaskBytes + (site_count * kTaskSiteBytes);
+    for (const std::vector<uint32_t>& subset : groups.samples) {
+      size_bytes += kTaskGroupBytes + (2 * subset.size() * sizeof(uint32_t)) +
+                    (site_count * kResultSiteBytes);
+    }
     return stream.add_task(
         executor_.submit_task(batch_index, group_sites.site_group_index, samples,
                               std::move(tile_task), site_count * kResultSiteBytes),
-        batch_index, kTaskBytes + (site_count * kTaskSiteBytes),
-        [&task, &counts, tile = std::move(tile)](const Buffer& result) {
+        batch_index, size_bytes, [&task, &counts, tile = std::move(tile)](const Buffer& result) {
           return merge_counts(task, tile, result.get_span(), counts);
         });
   };

@@ -22,9 +22,19 @@ double Scan::estimate_stored_site_size(size_t batch_index) const {
   return execution_->estimate_stored_site_size(batch_index);
 }
 
-Result<std::vector<SitePageSize>> Scan::find_largest_site_pages() const {
-  return execution_->find_largest_site_pages();
+uint64_t Scan::count_span_sites(size_t batch_index) const {
+  return execution_->count_span_sites(batch_index);
 }
+
+double Scan::estimate_stored_unit_size(size_t batch_index) const {
+  return execution_->estimate_stored_unit_size(batch_index);
+}
+
+Result<std::vector<SelectedSiteSizes>> Scan::measure_selected_sites() const {
+  return execution_->measure_selected_sites();
+}
+
+void Scan::set_memory_limit(uint64_t limit_bytes) { execution_->set_memory_limit(limit_bytes); }
 
 uint64_t Scan::count_regions() const { return execution_->count_regions(); }
 

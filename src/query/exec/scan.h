@@ -18,10 +18,16 @@ namespace fidelis {
 struct CallFields;
 class ScanExecution;
 
-/// The selected sites of a site page, and the compressed size of the scan's columns in all of it.
-struct SitePageSize {
-  uint32_t site_count = 0;
-  uint64_t size_bytes = 0;
+/// The sites of a position-major unit of several fields and many samples.
+inline constexpr uint32_t kUnitSiteCount = 32;
+
+/// The sites that a scan selects from one batch.
+struct SelectedSiteSizes {
+  uint64_t site_count = 0;
+  /// For the largest page that the scan may hold, its selected sites, and the compressed size of
+  /// the scan's columns in all of it.
+  uint32_t page_site_count = 0;
+  uint64_t page_size_bytes = 0;
 };
 
 /// The parts of its regions that a scan still needs.
@@ -52,9 +58,14 @@ class Scan {
   /// Returns the mean compressed bytes of a site in the selected site groups, including the
   /// columns that the scan does not read.
   double estimate_stored_site_size(size_t batch_index) const;
-  /// Returns, by batch, the largest page that the scan may hold. Searches or reads the index of
-  /// every selected site group. Errors: those of run_scan().
-  Result<std::vector<SitePageSize>> find_largest_site_pages() const;
+  /// Returns the sites of the spans that the regions overlap.
+  uint64_t count_span_sites(size_t batch_index) const;
+  /// Returns one sample's mean compressed bytes in kUnitSiteCount sites with all their fields, in
+  /// the selected site group where that is largest. It is 0 if the scan reads no field.
+  double estimate_stored_unit_size(size_t batch_index) const;
+  /// Returns one element per batch. Searches or reads the index of every selected site group.
+  /// Errors: those of run_scan().
+  Result<std::vector<SelectedSiteSizes>> measure_selected_sites() const;
   /// Returns the number of disjoint ranges that the scan selects; 0 without regions.
   uint64_t count_regions() const;
 
@@ -65,6 +76,8 @@ class Scan {
   /// one sample longer than the cells themselves. Consecutive blocks may then also share a
   /// sequence_number. Call it before run_scan().
   void omit_cell_columns();
+  /// Replaces ScanRequest::memory_limit_bytes. Call it before run_scan().
+  void set_memory_limit(uint64_t limit_bytes);
   /// Makes run_scan() call `probe` first, on the calling thread.
   void set_region_probe(RegionProbe probe);
 

@@ -92,17 +92,43 @@ double ScanExecution::estimate_stored_site_size(size_t batch_index) const {
   return 1.0 * size_bytes / std::max<uint64_t>(site_count, 1);
 }
 
-Result<std::vector<SitePageSize>> ScanExecution::find_largest_site_pages() const {
+uint64_t ScanExecution::count_span_sites(size_t batch_index) const {
+  uint64_t site_count = 0;
+  for (const SelectedSpan& span : plans_[batch_index].spans) site_count += span.span->site_count();
+  return site_count;
+}
+
+double ScanExecution::estimate_stored_unit_size(size_t batch_index) const {
+  const BatchPlan& plan = plans_[batch_index];
+  uint64_t sample_count = 0;
+  for (const TileSamples& tile : plan.tiles) sample_count += tile.tile_sample_count;
+  double max_size_bytes = 0;
+  for (const GroupPlan& group : plan.groups) {
+    const auto group_index = static_cast<int>(group.spans.front().site_group_index);
+    const uint64_t site_count =
+        std::max(plan.batch->manifest->site_groups(group_index).site_count(), kUnitSiteCount);
+    uint64_t size_bytes = 0;
+    for (const proto::LocatedSlot* tile : group.tile_slots)
+      size_bytes += tile->slot().primary().size_bytes();
+    max_size_bytes = std::max(max_size_bytes, 1.0 * size_bytes * kUnitSiteCount /
+                                                  std::max<uint64_t>(site_count * sample_count, 1));
+  }
+  return max_size_bytes;
+}
+
+Result<std::vector<SelectedSiteSizes>> ScanExecution::measure_selected_sites() const {
   std::vector<BatchPlan> plans = FIDELIS_TRY(plan_batches(snapshot_, request_.regions));
   // The result must not depend on the client's earlier searches.
   LocatedBatch located{.has_node_search = true};
   for (BatchPlan& plan : plans) plan.located = &located;
-  std::vector<SitePageSize> sizes(plans.size());
+  std::vector<SelectedSiteSizes> sizes(plans.size());
   const auto measure_pages = [&](size_t batch_index, SiteLocator& locator) {
     for (const SitePageLoad& load : locator.take_pages()) {
+      SelectedSiteSizes& size = sizes[batch_index];
+      size.site_count += load.count_selected_sites();
       // A locator keeps only sites that fit their share of the limit.
-      if (!load.sites && load.size_bytes > sizes[batch_index].size_bytes)
-        sizes[batch_index] = {load.count_selected_sites(), load.size_bytes};
+      if (!load.sites && load.size_bytes > size.page_size_bytes)
+        size = {size.site_count, load.count_selected_sites(), load.size_bytes};
     }
   };
   ScanStats stats;
@@ -171,7 +197,7 @@ std::shared_ptr<void> ScanExecution::create_private_pool() {
   const unsigned max_thread_count = resources_.options.thread_pool->get_max_thread_count();
   const unsigned thread_count = limit_thread_count(
       max_thread_count, request_.memory_limit_bytes / (is_mimalloc_linked() ? 1 : 2));
-  if (thread_count == max_thread_count || request_.memory_limit_bytes < kMinProcessLimitBytes)
+  if (thread_count == max_thread_count || request_.memory_limit_bytes < kProcessBytes)
     return nullptr;
   std::shared_ptr<void> reservation =
       resources_.private_thread_budget.try_reserve_bytes(thread_count);

@@ -45,7 +45,10 @@ class ScanExecution {
   const ScanStats& get_stats() const { return stats_; }
   uint64_t estimate_site_count(size_t batch_index) const;
   double estimate_stored_site_size(size_t batch_index) const;
-  Result<std::vector<SitePageSize>> find_largest_site_pages() const;
+  uint64_t count_span_sites(size_t batch_index) const;
+  double estimate_stored_unit_size(size_t batch_index) const;
+  Result<std::vector<SelectedSiteSizes>> measure_selected_sites() const;
+  void set_memory_limit(uint64_t limit_bytes) { plan_.request.memory_limit_bytes = limit_bytes; }
   uint64_t count_regions() const;
   void pack_genotypes(std::span<const CallFields> fields);
   void omit_cell_columns();
@@ -81,7 +84,7 @@ class ScanExecution {
   void consume_results(const ProgressCallback& progress);
 
   ScanResources& resources_;
-  const ScanPlan plan_;
+  ScanPlan plan_;
   const ScanRequest& request_ = plan_.request;
   const ScanSnapshot& snapshot_ = plan_.snapshot;
   /// By batch.

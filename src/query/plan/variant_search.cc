@@ -296,7 +296,8 @@ class VariantSearch {
     matches.ambiguous_entries = std::move(ambiguous_entries);
     matches.search_stats = stats_;
     matches.entry_count = list.get_entry_count();
-    matches.peak_bytes = list.get_patterns().size() * kPatternBytes +
+    // The text exists twice while it grows.
+    matches.peak_bytes = (list.get_patterns().size() * kPatternBytes) + (2 * list.get_text_size()) +
                          std::max(match_count * kMatchBytes, found_row_count * kFoundRowBytes);
     return matches;
   }

@@ -32,7 +32,9 @@ constexpr uint64_t kMinFetchCellBytes = 6 << 20;
 /// Writing the output takes the longest, so the first fetches are smaller and start it early.
 constexpr uint64_t kFirstFetchDivisor = 4;
 constexpr uint64_t kMaxFetchBytes = 64 << 20;
-/// About the size of a record with its share of a row, and of a BatchCalls with its padding.
+/// A row in a vector that has doubled.
+constexpr uint64_t kRowOverheadBytes = 2 * sizeof(AlleleCount);
+/// About the size of a record with its request, and of a BatchCalls with its padding.
 constexpr uint64_t kRecordOverheadBytes = 256;
 constexpr uint64_t kCallsOverheadBytes = 192;
 
@@ -72,7 +74,7 @@ class CallThreads {
     const unsigned max_thread_count = shared_pool_.get_max_thread_count();
     const unsigned thread_count =
         limit_thread_count(max_thread_count, memory_limit_bytes / (is_mimalloc_linked() ? 1 : 2));
-    if (thread_count == max_thread_count || memory_limit_bytes < kMinProcessLimitBytes) return;
+    if (thread_count == max_thread_count || memory_limit_bytes < kProcessBytes) return;
     reservation_ = resources.private_thread_budget.try_reserve_bytes(thread_count);
     if (reservation_) private_pool_.emplace(thread_count);
   }
@@ -107,7 +109,7 @@ class CallPipeline {
   Status add_alleles(std::span<const AlleleCount> alleles) {
     for (const AlleleCount& allele : alleles) {
       FIDELIS_TRY(fetcher_.add_row(allele));
-      open_row_bytes_ += (allele.records.size() * kRecordOverheadBytes) +
+      open_row_bytes_ += kRowOverheadBytes + (allele.records.size() * kRecordOverheadBytes) +
                          allele.allele.reference.size() + allele.allele.alternate.size();
       for (const CarrierRecord& record : allele.records)
         open_cell_bytes_ += record.carrier_count * (sizeof(uint32_t) + record.cell_size_bytes);
@@ -235,9 +237,11 @@ class CallPipeline {
 
 Result<CallScan> CallScan::open_scan(ScanClient& client, ScanRequest request,
                                      const CallScanOptions& options) {
-  CountScan counts = FIDELIS_TRY(CountScan::open_scan(
-      client, std::move(request),
-      {.is_non_reference_only = true, .matrix = options.matrix, .locates_calls = true}));
+  CountScan counts = FIDELIS_TRY(CountScan::open_scan(client, std::move(request),
+                                                      {.is_non_reference_only = true,
+                                                       .matrix = options.matrix,
+                                                       .locates_calls = true,
+                                                       .call_field_names = options.field_names}));
   CallSchema schema = FIDELIS_TRY(make_call_schema(counts.get_snapshot(), options.field_names));
   for (size_t index = 0; index < schema.batches.size(); ++index) {
     FIDELIS_TRY(check_field_layout(counts.get_request(),

@@ -9,13 +9,6 @@
 namespace fidelis {
 namespace {
 
-/// Keeps `site_indexes` of `counts` and of its groups, and no derivation.
-void select_counts(std::span<const size_t> site_indexes, BatchCounts& counts) {
-  counts.sites.select_sites(site_indexes);
-  counts.derivations = std::vector<SiteTally>();
-  for (BatchCounts& group : counts.groups) select_counts(site_indexes, group);
-}
-
 GenotypeCounts convert_estimates(std::span<const CountedSite> sites,
                                  std::span<const uint32_t> estimates) {
   std::vector<uint16_t> allele_counts(sites.size());
@@ -49,7 +42,39 @@ AlleleTally sum_alternate_tallies(const GenotypeCounts& counts, size_t site_inde
   return sum;
 }
 
+/// An ALT allele of a site of a GenotypeCounts. An `allele_index` of 0 means their sum.
+struct CountedAllele {
+  size_t site_index;
+  uint32_t allele_index;
+};
+
+/// Leaves `counts` and its groups one biallelic site for each of `alleles`, and no derivation.
+void select_alleles(std::span<const CountedAllele> alleles, BatchCounts& counts) {
+  const GenotypeCounts& all = counts.sites;
+  GenotypeCounts selected(std::vector<uint16_t>(alleles.size(), 2), !all.carriers.empty());
+  for (size_t index = 0; index < alleles.size(); ++index) {
+    const auto [site_index, allele_index] = alleles[index];
+    selected.sites[index] = all.sites[site_index];
+    if (allele_index == 0) {
+      selected.alleles[index] = sum_alternate_tallies(all, site_index);
+      continue;
+    }
+    const size_t offset = all.allele_offsets[site_index] + allele_index - 1;
+    selected.alleles[index] = all.alleles[offset];
+    if (!all.carriers.empty()) selected.carriers[index] = all.carriers[offset];
+  }
+  counts.sites = std::move(selected);
+  counts.derivations = std::vector<SiteTally>();
+  for (BatchCounts& group : counts.groups) select_alleles(alleles, group);
+}
+
 }  // namespace
+
+uint64_t measure_tallies(const CountedGroups& groups, const RowBlock& block, uint32_t batch_index,
+                         size_t site_index) {
+  return kAlleleTallyBytes * block.batches[batch_index].sites->allele_counts[site_index] *
+         (groups.batches[batch_index].size() + 1);
+}
 
 Result<BlockAlleles> list_block_alleles(const MatrixPlan& plan, RowBlock block) {
   BlockAlleles alleles{std::make_shared<RowBlock>(std::move(block))};
@@ -105,8 +130,10 @@ Result<std::vector<uint32_t>> AlleleGroup::count_chromosome_y_calls(
   std::vector<uint32_t> call_counts;
   if (tested_parts.empty()) return call_counts;
   CountedGroups samples{.names = {"chrY"}};
-  for (const BatchRules& rules : plan.batches)
+  for (const BatchRules& rules : plan.batches) {
     samples.batches.push_back({rules.ploidies.get_chromosome_y_samples()});
+    samples.group_indexes.push_back({0});
+  }
   const Options options{.max_query_bytes = max_query_bytes,
                         .max_row_count = counter.find_tally_limit(samples).get_max_row_count()};
   const std::vector<AlleleGroup> groups =
@@ -180,43 +207,45 @@ Status AlleleGroup::count_rows(const MatrixPlan& plan, NodeCounter& counter) {
                                   term.has_respelled_allele);
     };
     add_omitted_alleles(counts, rows_[term.row_index].absent_samples);
-    for (size_t index = 0; index < counts.groups.size(); ++index)
-      add_omitted_alleles(counts.groups[index], get_group_samples(term.row_index)[index]);
+    for (size_t index = 0; index < counts.groups.size(); ++index) {
+      add_omitted_alleles(counts.groups[index],
+                          get_group_samples(term.row_index, term.batch_index, index));
+    }
   }
-  sum_totals();
   release_queries();
+  totals_.reserve(rows_.size());
+  for (size_t row_index = 0; row_index < rows_.size(); ++row_index)
+    totals_.push_back(sum_counts(row_index, std::nullopt));
   return {};
 }
 
 void AlleleGroup::release_queries() {
+  std::vector<std::vector<CountedAllele>> batch_alleles(queries_.size());
+  for (auto& [record, site_index, has_genotypes] : sources_) {
+    std::vector<CountedAllele>& alleles = batch_alleles[record.batch_index];
+    const size_t likely_index = alleles.empty() ? 0 : alleles.back().site_index + 1;
+    site_index = alleles.size();
+    alleles.push_back({queries_[record.batch_index].find_site_index(record.site_key, likely_index),
+                       record.allele_index});
+  }
   queries_.clear();
   builder_.reset();
-  // Without a derivation, every counted site is a source.
-  if (std::exchange(derived_terms_, {}).empty()) return;
-  std::vector<std::vector<size_t>> site_indexes(counts_.size());
-  for (const auto& [record, site_index, has_genotypes] : sources_)
-    site_indexes[record.batch_index].push_back(site_index);
-  for (size_t batch_index = 0; batch_index < counts_.size(); ++batch_index) {
-    std::vector<size_t>& indexes = site_indexes[batch_index];
-    std::ranges::sort(indexes);
-    indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
-    select_counts(indexes, counts_[batch_index]);
-  }
-  for (auto& [record, site_index, has_genotypes] : sources_) {
-    const std::vector<size_t>& indexes = site_indexes[record.batch_index];
-    site_index = std::ranges::lower_bound(indexes, site_index) - indexes.begin();
-  }
+  multiallelic_sites_.clear();
+  derived_terms_ = std::vector<DerivedTerm>();
+  for (size_t batch_index = 0; batch_index < counts_.size(); ++batch_index)
+    select_alleles(batch_alleles[batch_index], counts_[batch_index]);
 }
 
 BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
   const RowBlock& block = *part.block;
   const auto charge_site = [&](uint32_t batch_index, size_t site_index, uint64_t key) {
-    // The tallies of an allele.
-    constexpr uint64_t kAlleleBytes = 24;
     if (const auto undecided = find_undecided_mask(plan, block, batch_index, site_index))
       undecided_masks_.try_emplace({batch_index, key}, *undecided);
-    tally_bytes_ += kAlleleBytes * block.batches[batch_index].sites->allele_counts[site_index] *
-                    (groups_->names.size() + 1);
+    if (block.batches[batch_index].sites->allele_counts[site_index] > 2 &&
+        !multiallelic_sites_.emplace(batch_index, key).second)
+      return;
+    // The first row's records are counted at any limit, and so must not end the group.
+    if (rows_.size() > 1) tally_bytes_ += measure_tallies(*groups_, block, batch_index, site_index);
   };
   builder_->start_block(block, charge_site);
   AbsenceResolver resolver(plan, block);
@@ -305,8 +334,8 @@ void AlleleGroup::add_absent_batch(const MatrixPlan& plan, AbsenceResolver& reso
   const ReferenceCalls& relaxed_calls = *relaxed->reference_calls;
   rows_.back().absent_samples.add_omitted_alleles(calls->tally, relaxed_calls.tally,
                                                   resolver.has_respelled_allele());
-  for (size_t index = 0; AbsentSamples & group : get_group_samples(row_index)) {
-    const std::vector<uint32_t>& samples = groups_->batches[batch_index][index++];
+  for (size_t index = 0; const std::vector<uint32_t>& samples : groups_->batches[batch_index]) {
+    AbsentSamples& group = get_group_samples(row_index, batch_index, index++);
     group.add_omitted_alleles(tally_calls(calls->calls, samples),
                               tally_calls(relaxed_calls.calls, samples),
                               resolver.has_respelled_allele());
@@ -324,9 +353,10 @@ void AlleleGroup::add_derived_term(const AbsenceResolver& resolver, uint32_t bat
     term.relaxed_index = builder_->request_derivation(batch_index, resolver, std::move(*relaxed));
 }
 
-std::span<AbsentSamples> AlleleGroup::get_group_samples(size_t row_index) {
-  const size_t group_count = groups_->names.size();
-  return std::span(group_absent_samples_).subspan(row_index * group_count, group_count);
+AbsentSamples& AlleleGroup::get_group_samples(size_t row_index, uint32_t batch_index,
+                                              size_t subset_index) {
+  return group_absent_samples_[(row_index * groups_->names.size()) +
+                               groups_->group_indexes[batch_index][subset_index]];
 }
 
 void AlleleGroup::report_unknown_ploidies(const AbsenceResolver& resolver, uint32_t batch_index) {
@@ -334,28 +364,28 @@ void AlleleGroup::report_unknown_ploidies(const AbsenceResolver& resolver, uint3
   if (!resolver.lacks_ploidies(batch_index, calls->calls.size(), calls->tally)) return;
   rows_.back().absent_samples.add_batch(Absence::kUnknownPloidy, 0);
   const std::span<const SiteTally> tallies = tally_reference_groups(batch_index, calls);
-  const std::span groups = std::span(group_absent_samples_).last(tallies.size());
-  for (size_t index = 0; index < groups.size(); ++index) {
+  for (size_t index = 0; index < tallies.size(); ++index) {
     const size_t sample_count = groups_->batches[batch_index][index].size();
     if (resolver.lacks_ploidies(batch_index, sample_count, tallies[index]))
-      groups[index].add_batch(Absence::kUnknownPloidy, 0);
+      get_group_samples(rows_.size() - 1, batch_index, index).add_batch(Absence::kUnknownPloidy, 0);
   }
 }
 
 void AlleleGroup::report_unknown_overlap(AbsenceResolver& resolver, uint32_t batch_index) {
   rows_.back().absent_samples.omitted_allele_count += resolver.count_batch_alleles(batch_index);
   rows_.back().absent_samples.add_batch(Absence::kUnknownOverlap, 0);
-  const std::span groups = std::span(group_absent_samples_).last(groups_->names.size());
-  for (size_t index = 0; index < groups.size(); ++index) {
+  for (size_t index = 0; index < groups_->batches[batch_index].size(); ++index) {
     if (!groups_->batches[batch_index][index].empty())
-      groups[index].add_batch(Absence::kUnknownOverlap, 0);
+      get_group_samples(rows_.size() - 1, batch_index, index)
+          .add_batch(Absence::kUnknownOverlap, 0);
   }
 }
 
 void AlleleGroup::report_respelled_source(AbsenceResolver& resolver, uint32_t batch_index) {
   rows_.back().absent_samples.add_respelled_source(resolver.count_batch_alleles(batch_index));
-  for (size_t index = 0; AbsentSamples & group : get_group_samples(rows_.size() - 1)) {
-    if (!groups_->batches[batch_index][index++].empty()) group.add_respelled_source(0);
+  for (size_t index = 0; index < groups_->batches[batch_index].size(); ++index) {
+    if (!groups_->batches[batch_index][index].empty())
+      get_group_samples(rows_.size() - 1, batch_index, index).add_respelled_source(0);
   }
 }
 
@@ -366,8 +396,9 @@ void AlleleGroup::add_absent_samples(size_t row_index, uint32_t batch_index, Abs
   const SampleSubsets& subsets = groups_->batches[batch_index];
   for (size_t index = 0; index < subsets.size(); ++index) {
     if (subsets[index].empty()) continue;
-    group_absent_samples_[(row_index * subsets.size()) + index].add_batch(
-        absence, subsets[index].size(), group_calls.empty() ? SiteTally() : group_calls[index]);
+    get_group_samples(row_index, batch_index, index)
+        .add_batch(absence, subsets[index].size(),
+                   group_calls.empty() ? SiteTally() : group_calls[index]);
   }
 }
 
@@ -382,32 +413,28 @@ std::span<const SiteTally> AlleleGroup::tally_reference_groups(
   return entry->second;
 }
 
-void AlleleGroup::sum_totals() {
-  std::vector<size_t> latest_site_indexes(queries_.size());
-  for (auto& [record, site_index, has_genotypes] : sources_) {
-    size_t& latest_index = latest_site_indexes[record.batch_index];
-    latest_index = queries_[record.batch_index].find_site_index(record.site_key, latest_index + 1);
-    site_index = latest_index;
-  }
-  totals_.reserve(rows_.size());
-  for (size_t row_index = 0; row_index < rows_.size(); ++row_index)
-    totals_.push_back(sum_counts(row_index, std::nullopt));
-}
-
 std::span<const AlleleGroup::Source> AlleleGroup::get_sources(size_t row_index) const {
   const Row& row = rows_[row_index];
   return std::span(sources_).subspan(row.first_source_index, row.listed->sources.size());
 }
 
-const GenotypeCounts& AlleleGroup::get_counts(uint32_t batch_index,
-                                              std::optional<size_t> group_index) const {
-  const BatchCounts& total = counts_[batch_index];
-  return group_index ? total.groups[*group_index].sites : total.sites;
-}
-
-uint32_t AlleleGroup::count_samples(uint32_t batch_index, std::optional<size_t> group_index) const {
-  return group_index ? groups_->batches[batch_index][*group_index].size()
-                     : snapshot_->batches[batch_index].sample_indexes.size();
+AlleleGroup::SourceCounts AlleleGroup::get_counts(const Source& source,
+                                                  std::optional<size_t> group_index) const {
+  const uint32_t batch_index = source.record.batch_index;
+  const BatchCounts* counts = &counts_[batch_index];
+  SourceCounts result;
+  if (group_index) {
+    const std::optional<size_t> index = groups_->find_subset_index(batch_index, *group_index);
+    if (!index) return result;
+    counts = &counts->groups[*index];
+    result.subset = groups_->batches[batch_index][*index];
+  }
+  result.sample_count =
+      group_index ? result.subset.size() : snapshot_->batches[batch_index].sample_indexes.size();
+  result.site = counts->sites.sites[source.site_index];
+  result.tally = counts->sites.alleles[source.site_index];
+  if (!counts->sites.carriers.empty()) result.carriers = counts->sites.carriers[source.site_index];
+  return result;
 }
 
 AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> group_index) const {
@@ -427,23 +454,18 @@ AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> grou
                     .has_inexact_counts = row.has_inexact_counts};
   if (group_index) count.group = groups_->names[*group_index];
   if (options_.locates_calls) count.records.reserve(row.listed->sources.size());
-  for (const auto& [record, site_index, has_genotypes] : get_sources(row_index)) {
-    const GenotypeCounts& counts = get_counts(record.batch_index, group_index);
-    const SiteTally& site = counts.sites[site_index];
-    const AlleleTally tally =
-        record.allele_index == 0
-            ? sum_alternate_tallies(counts, site_index)
-            : counts.alleles[counts.allele_offsets[site_index] + record.allele_index - 1];
-    if (count_samples(record.batch_index, group_index) > 0) {
+  for (const Source& source : get_sources(row_index)) {
+    const CarrierRecord& record = source.record;
+    const auto [sample_count, site, tally, carriers, subset] = get_counts(source, group_index);
+    if (sample_count > 0) {
       ++count.record_count;
-      count.ungenotyped_record_count += has_genotypes ? 0 : 1;
+      count.ungenotyped_record_count += source.has_genotypes ? 0 : 1;
     }
     count.tally.add_tally(tally);
     count.called_allele_count += site.called_allele_count;
     count.non_carrier_count += site.called_sample_count - tally.count_carriers();
     count.partial_call_count += site.partial_call_count;
-    count.missing_count +=
-        count_samples(record.batch_index, group_index) - site.called_sample_count;
+    count.missing_count += sample_count - site.called_sample_count;
     if (options_.locates_calls && tally.count_carriers() > 0) {
       count.records.emplace_back(record).carrier_count = tally.count_carriers();
       count.records.back().has_estimated_count = has_estimates_[record.batch_index];
@@ -459,16 +481,10 @@ void AlleleGroup::add_repeated_sources(size_t row_index, std::optional<size_t> g
   const Row& row = rows_[row_index];
   const size_t source_count = row.listed->sources.size() + row.listed->repeated_sources.size();
   std::vector<RepeatedAllele::Tally> tallies;
-  for (const auto& [record, site_index, has_genotypes] :
-       std::span(sources_).subspan(row.first_source_index, source_count)) {
-    const GenotypeCounts& counts = get_counts(record.batch_index, group_index);
-    const SiteTally& site = counts.sites[site_index];
-    tallies.push_back(
-        {record.batch_index,
-         counts.alleles[counts.allele_offsets[site_index] + record.allele_index - 1].copy_count,
-         site.called_allele_count,
-         count_samples(record.batch_index, group_index) - site.called_sample_count +
-             site.partial_call_count});
+  for (const Source& source : std::span(sources_).subspan(row.first_source_index, source_count)) {
+    const auto [sample_count, site, tally, carriers, subset] = get_counts(source, group_index);
+    tallies.push_back({source.record.batch_index, tally.copy_count, site.called_allele_count,
+                       sample_count - site.called_sample_count + site.partial_call_count});
   }
   const RepeatedAllele repeated = RepeatedAllele::sum_tallies(tallies, row.listed->sources.size());
   count.absent_samples.defines_frequency &= !repeated.has_other_calls;
@@ -477,16 +493,11 @@ void AlleleGroup::add_repeated_sources(size_t row_index, std::optional<size_t> g
 
 void AlleleGroup::name_carriers(size_t row_index, std::optional<size_t> group_index,
                                 AlleleCount& count) const {
-  for (const auto& [record, site_index, has_genotypes] : get_sources(row_index)) {
-    const GenotypeCounts& counts = get_counts(record.batch_index, group_index);
-    if (counts.carriers.empty()) return;
-    const SampleNames& names = snapshot_->batches[record.batch_index].sample_names;
-    for (const uint32_t carrier :
-         counts.carriers[counts.allele_offsets[site_index] + record.allele_index - 1]) {
-      count.carriers.push_back(
-          names[group_index ? groups_->batches[record.batch_index][*group_index][carrier]
-                            : carrier]);
-    }
+  for (const Source& source : get_sources(row_index)) {
+    const SourceCounts counts = get_counts(source, group_index);
+    const SampleNames& names = snapshot_->batches[source.record.batch_index].sample_names;
+    for (const uint32_t carrier : counts.carriers)
+      count.carriers.push_back(names[group_index ? counts.subset[carrier] : carrier]);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "matrix/allele_split.h"
@@ -23,6 +24,13 @@ struct BlockAlleles {
 /// allele has only the row's span, and the sources have `allele_index` 0, which counts their ALT
 /// alleles together.
 Result<BlockAlleles> list_block_alleles(const MatrixPlan& plan, RowBlock block);
+
+/// An allele's share of a GenotypeCounts.
+inline constexpr uint64_t kAlleleTallyBytes = 24;
+
+/// Returns the size of a record's tallies, for all samples and for the batch's part of each group.
+uint64_t measure_tallies(const CountedGroups& groups, const RowBlock& block, uint32_t batch_index,
+                         size_t site_index);
 
 /// Consecutive alleles that are counted with one request per tile. Not thread-safe.
 class AlleleGroup {
@@ -72,9 +80,17 @@ class AlleleGroup {
   struct Source {
     /// Without its carrier count.
     CarrierRecord record;
-    /// Into the batch's GenotypeCounts; set by sum_totals().
+    /// Into the batch's GenotypeCounts; set by release_queries().
     size_t site_index = 0;
     bool has_genotypes = false;
+  };
+  /// A source's counts over the batch's selected samples, or over its `subset` of a group.
+  struct SourceCounts {
+    uint32_t sample_count = 0;
+    SiteTally site;
+    AlleleTally tally;
+    std::span<const uint32_t> carriers;
+    std::span<const uint32_t> subset;
   };
   /// A batch whose calls of an allele come from a Derivation.
   struct DerivedTerm {
@@ -113,28 +129,25 @@ class AlleleGroup {
   Status count_rows(const MatrixPlan& plan, NodeCounter& counter);
   /// Sets `counts_`. An estimate becomes that many heterozygous carriers of each allele.
   Status count_batches(NodeCounter& counter);
-  /// Keeps only what the delivery of the rows needs: the counts of their sources.
+  /// Keeps only what the delivery of the rows needs: the counts of their sources' alleles.
   void release_queries();
   /// These three make AF undefined in the last row, and in its groups with an affected sample.
   void report_unknown_ploidies(const AbsenceResolver& resolver, uint32_t batch_index);
   void report_unknown_overlap(AbsenceResolver& resolver, uint32_t batch_index);
   void report_respelled_source(AbsenceResolver& resolver, uint32_t batch_index);
-  /// Fills `totals_` on the counting thread, so that the one that delivers has little to do.
-  void sum_totals();
   std::span<const Source> get_sources(size_t row_index) const;
   /// Returns the counts of one group, or of all samples, without the carriers.
   AlleleCount sum_counts(size_t row_index, std::optional<size_t> group_index) const;
   void name_carriers(size_t row_index, std::optional<size_t> group_index, AlleleCount& count) const;
-  const GenotypeCounts& get_counts(uint32_t batch_index, std::optional<size_t> group_index) const;
-  uint32_t count_samples(uint32_t batch_index, std::optional<size_t> group_index) const;
-  /// `group_calls` has one element per group, or none if `absence` has no derivation.
+  SourceCounts get_counts(const Source& source, std::optional<size_t> group_index) const;
+  /// `group_calls` has one element per subset, or none if `absence` has no derivation.
   void add_absent_samples(size_t row_index, uint32_t batch_index, Absence absence,
                           uint32_t sample_count, SiteTally calls = {},
                           std::span<const SiteTally> group_calls = {});
   /// Makes AF undefined if the allele has calls in another row.
   void add_repeated_sources(size_t row_index, std::optional<size_t> group_index,
                             AlleleCount& count) const;
-  std::span<AbsentSamples> get_group_samples(size_t row_index);
+  AbsentSamples& get_group_samples(size_t row_index, uint32_t batch_index, size_t subset_index);
   std::span<const SiteTally> tally_reference_groups(
       uint32_t batch_index, const std::shared_ptr<const ReferenceCalls>& calls);
 
@@ -145,7 +158,7 @@ class AlleleGroup {
   std::vector<Row> rows_;
   /// One per source of each row, followed by its AlleleRow::repeated_sources.
   std::vector<Source> sources_;
-  /// One per row.
+  /// One per row. The counting thread sums them, so that the one that delivers has little to do.
   std::vector<AlleleCount> totals_;
   /// One per group of each row.
   std::vector<AbsentSamples> group_absent_samples_;
@@ -153,6 +166,8 @@ class AlleleGroup {
   std::vector<DerivedTerm> derived_terms_;
   /// By batch index and site key.
   std::map<std::pair<uint32_t, uint64_t>, UndecidedMask> undecided_masks_;
+  /// The same key. Several rows request each, and `tally_bytes_` has it once.
+  std::set<std::pair<uint32_t, uint64_t>> multiallelic_sites_;
   /// Null once the rows are counted.
   std::unique_ptr<BatchQueryBuilder> builder_;
   /// These three are by batch.

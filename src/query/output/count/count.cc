@@ -30,9 +30,14 @@ constexpr uint64_t kMaxGroupTileSiteCount = 1U << 23;
 /// which get half of the limit, and with its name when it is delivered.
 constexpr uint64_t kPendingCarrierBytes = uint64_t{2} * 8 * kMaxPendingGroupCount;
 constexpr uint64_t kDeliveredCarrierBytes = 1024;
-/// The same for the tallies of one row in one batch's part of a sample group. A tile's compressed
-/// result takes less than a sixteenth of it.
-constexpr uint64_t kPendingSubsetBytes = uint64_t{2} * 64 * kMaxPendingGroupCount;
+/// The tallies of a biallelic row in one batch's part of a sample group.
+constexpr uint64_t kSubsetRowBytes = 2 * kAlleleTallyBytes;
+/// Those of the pending groups get a quarter of the limit.
+constexpr uint64_t kSubsetLimitDivisor = uint64_t{4} * kMaxPendingGroupCount;
+/// The BatchCounts of such a part without its rows, and its 5 least allocations.
+constexpr uint64_t kSubsetBytes = sizeof(BatchCounts) + (uint64_t{5} * 16);
+/// A record's tallies are in its counts, in a tile's result, and in that result's parsed form.
+constexpr uint64_t kTallyCopyCount = 3;
 /// The rows and blocks of the pending groups get an eighth of the limit, and so do their queries.
 constexpr uint64_t kGroupLimitDivisor = uint64_t{8} * kMaxPendingGroupCount;
 constexpr uint64_t kMinGroupBytes = 1 << 20;
@@ -61,15 +66,13 @@ uint64_t choose_group_row_count(const ScanSnapshot& snapshot, const CountedGroup
     sample_group_count += batch.manifest->sample_group_starts_size();
   }
   uint64_t row_count = kMaxGroupTileSiteCount / sample_group_count;
-  uint64_t subset_count = 0;
   for (const SampleSubsets& subsets : groups.batches) {
-    subset_count += subsets.size();
     for (const std::vector<uint32_t>& samples : subsets) sample_count += samples.size();
   }
-  if (subset_count > 0) {
-    row_count =
-        std::min(row_count, memory_limit_bytes / kPendingSubsetBytes /
-                                (subset_count + (groups.names.size() * sample_group_count / 16)));
+  if (!groups.names.empty()) {
+    const uint64_t row_bytes =
+        (groups.count_subsets() * kSubsetRowBytes) + (groups.names.size() * sizeof(AbsentSamples));
+    row_count = std::min(row_count, memory_limit_bytes / kSubsetLimitDivisor / row_bytes);
   }
   if (lists_carriers) {
     row_count = std::min(row_count, memory_limit_bytes / kPendingCarrierBytes / sample_count);
@@ -112,6 +115,9 @@ class CountPipeline {
             std::min(counter.find_tally_limit(sample_groups).get_max_row_count(),
                      choose_group_row_count(snapshot_, sample_groups, options.lists_carriers,
                                             memory_limit_bytes))),
+        pending_group_count_(limit_thread_count(kMaxPendingGroupCount, memory_limit_bytes)),
+        max_pending_bytes_(pending_group_count_ * max_group_bytes_),
+        subset_count_(sample_groups.count_subsets()),
         group_row_count_(std::min(choose_first_row_count(options), max_group_row_count_)),
         max_delivered_carrier_count_(memory_limit_bytes / kDeliveredCarrierBytes),
         consume_(consume),
@@ -126,7 +132,14 @@ class CountPipeline {
           std::min<size_t>(remaining.size(), group_row_count_ - open_row_count_);
       size_t row_count = 0;
       do {
-        open_bytes_ += measure_row(remaining[row_count++]) + row_site_bytes;
+        const AlleleRow& row = remaining[row_count++];
+        open_bytes_ += measure_row(row) + row_site_bytes;
+        uint64_t tally_bytes = 0;
+        for (const AlleleSource& source : row.sources) {
+          tally_bytes += measure_tallies(sample_groups_, *alleles.block, source.batch_index,
+                                         source.site_index);
+        }
+        max_row_tally_bytes_ = std::max(max_row_tally_bytes_, tally_bytes);
       } while (row_count < max_row_count && open_bytes_ < max_group_bytes_);
       const auto rows = remaining.first(row_count);
       remaining = remaining.subspan(rows.size());
@@ -152,13 +165,22 @@ class CountPipeline {
   Status start_group() {
     open_row_count_ = open_bytes_ = 0;
     group_row_count_ = std::min(2 * group_row_count_, max_group_row_count_);
-    return groups_.submit_task(1, [this, parts = std::exchange(open_parts_, {})]() mutable {
-      return AlleleGroup::count_alleles(
-          plan_, snapshot_, sample_groups_, counter_,
-          {has_exact_counts(options_), options_.locates_calls, max_group_bytes_, estimate_carriers_,
-           options_.probes_rows},
-          std::move(parts));
-    });
+    // What the group takes even with one row.
+    const uint64_t min_bytes =
+        (subset_count_ * kSubsetBytes) + (std::exchange(max_row_tally_bytes_, 0) * kTallyCopyCount);
+    const bool runs_alone = min_bytes > max_pending_bytes_ / 2;
+    if (runs_alone) FIDELIS_TRY(groups_.consume_all());
+    const uint64_t max_query_bytes =
+        max_group_bytes_ + (max_group_row_count_ * subset_count_ * kSubsetRowBytes);
+    const auto count_group = [this, max_query_bytes](std::vector<BlockAlleles>& parts) {
+      return AlleleGroup::count_alleles(plan_, snapshot_, sample_groups_, counter_,
+                                        {has_exact_counts(options_), options_.locates_calls,
+                                         max_query_bytes, estimate_carriers_, options_.probes_rows},
+                                        std::move(parts));
+    };
+    FIDELIS_TRY(groups_.submit_task(std::max(max_group_bytes_, min_bytes),
+                                    std::bind_front(count_group, std::exchange(open_parts_, {}))));
+    return runs_alone ? groups_.consume_all() : Status();
   }
 
   Status deliver_groups(std::vector<AlleleGroup> groups) {
@@ -210,6 +232,10 @@ class CountPipeline {
   const CountOptions& options_;
   const uint64_t max_group_bytes_;
   const uint64_t max_group_row_count_;
+  /// Each has a thread, and so a heap of its own.
+  const unsigned pending_group_count_;
+  const uint64_t max_pending_bytes_;
+  const uint64_t subset_count_;
   uint64_t group_row_count_;
   const uint64_t max_delivered_carrier_count_;
   const AlleleConsumer& consume_;
@@ -217,11 +243,13 @@ class CountPipeline {
   std::vector<BlockAlleles> open_parts_;
   uint64_t open_row_count_ = 0;
   uint64_t open_bytes_ = 0;
+  /// Of the open rows.
+  uint64_t max_row_tally_bytes_ = 0;
   std::vector<AlleleCount> alleles_;
   uint64_t allele_count_ = 0;
-  ThreadPool pool_{kMaxPendingGroupCount};
+  ThreadPool pool_{pending_group_count_};
   TaskWindow<std::vector<AlleleGroup>> groups_{
-      pool_, kMaxPendingGroupCount, std::bind_front(&CountPipeline::deliver_groups, this)};
+      pool_, max_pending_bytes_, std::bind_front(&CountPipeline::deliver_groups, this)};
 };
 
 }  // namespace
@@ -248,9 +276,16 @@ Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
     FIDELIS_TRY(check_field_layout(request, *scan.get_snapshot().batches[index].manifest,
                                    fields.list_field_ids()));
   }
-  FIDELIS_TRY(check_memory_limit(*scan.matrix_.scan, request.memory_limit_bytes,
-                                 get_sample_memory(options)));
-  scan.groups_ = FIDELIS_TRY(locate_groups(scan.get_snapshot(), options.groups));
+  scan.groups_ = FIDELIS_TRY(locate_groups(scan.get_snapshot(), options.groups.get()));
+  ConsumerMemory memory{.sample = get_sample_memory(options)};
+  if (options.locates_calls)
+    memory.buffer_bytes = estimate_call_row_size(scan.get_snapshot(), options.call_field_names);
+  if (options.groups) {
+    memory.buffer_bytes = scan.groups_.count_subsets() * (kSubsetBytes + kSubsetRowBytes);
+    memory.plan = {measure_groups(*options.groups, scan.groups_), options.groups->names.size(),
+                   "membership_count", "groups"};
+  }
+  request.memory_limit_bytes = FIDELIS_TRY(apply_memory_limit(*scan.matrix_.scan, memory));
   scan.request_ = std::move(request);
   scan.options_ = std::move(options);
   return scan;
@@ -282,7 +317,7 @@ Result<CountScan> CountScan::open_row_probe(ScanClient& client, const Scan& scan
   probe.request_ = request;
   probe.options_.probes_rows = true;
   probe.matrix_ = {FIDELIS_TRY(client.open_planned_scan(std::move(site_plan))), std::move(plan)};
-  probe.groups_ = FIDELIS_TRY(locate_groups(probe.get_snapshot(), std::nullopt));
+  probe.groups_ = FIDELIS_TRY(locate_groups(probe.get_snapshot(), /*groups=*/nullptr));
   return probe;
 }
 

@@ -17,10 +17,12 @@ struct CountOptions {
   MatrixOptions matrix;
   /// Gives each allele one count per group, in place of that of all selected samples, which still
   /// decides whether the allele is returned. See select_grouped_samples().
-  std::optional<SampleList> groups;
+  std::shared_ptr<const SampleList> groups;
   /// For a CallScan: fills AlleleCount::records. Unless `matrix.frequency_filter` needs them, the
   /// mask and the absent cells are ignored, so the carrier counts are upper bounds.
   bool locates_calls = false;
+  /// As CallScanOptions::field_names, for its least memory limit.
+  std::optional<std::vector<std::string>> call_field_names;
   /// Set by CountScan::open_row_probe().
   bool probes_rows = false;
 };

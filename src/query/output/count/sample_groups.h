@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,21 +16,31 @@ namespace fidelis {
 /// Errors: kInvalidArgument for a selected sample without a group; those of
 /// remove_unknown_samples().
 Status select_grouped_samples(Session& session, const Selection& selection,
-                              const std::optional<SampleList>& groups, ScanRequest& request);
+                              const SampleList* groups, ScanRequest& request);
 
 struct CountedGroups {
   /// In the order of their first rows.
   std::vector<std::string> names;
-  /// By batch and group, indexes into ScanBatch::sample_indexes.
+  /// By batch, the subset of each group that it has, as indexes into ScanBatch::sample_indexes.
   std::vector<SampleSubsets> batches;
+  /// Parallel to `batches`: the ascending indexes into `names`.
+  std::vector<std::vector<uint32_t>> group_indexes;
+
+  /// Returns the index into batches[batch_index], unless the batch has no sample of the group.
+  std::optional<size_t> find_subset_index(size_t batch_index, size_t group_index) const;
+  uint64_t count_subsets() const;
 };
 
-/// `snapshot` has its sample names. Errors: kInvalidArgument for more than kMaxGroupCount groups.
-Result<CountedGroups> locate_groups(const ScanSnapshot& snapshot,
-                                    const std::optional<SampleList>& groups);
+/// `snapshot` has its sample names, unless `groups` is null.
+/// Errors: kInvalidArgument for more than kMaxGroupCount groups.
+Result<CountedGroups> locate_groups(const ScanSnapshot& snapshot, const SampleList* groups);
+
+/// Returns the peak memory of `table`, and of locate_groups() with the result `groups`.
+uint64_t measure_groups(const SampleList& table, const CountedGroups& groups);
 
 /// The groups that have a sample in one tile.
 struct TileGroups {
+  /// Into the batch's subsets.
   std::vector<uint32_t> group_indexes;
   /// For each, the number of its samples in the batch's earlier tiles.
   std::vector<uint32_t> preceding_sample_counts;

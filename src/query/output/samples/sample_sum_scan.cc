@@ -261,7 +261,7 @@ Result<SampleSumTable> sum_samples(ScanClient& client, ScanRequest request,
       open_matrix_scan(client, request, options.matrix, RowForm::kSplit, MatrixUse::kCalls));
   FIDELIS_TRY(check_summed_fields(request, matrix, /*sums_depths=*/!options.score_rows));
   Scan& scan = *matrix.scan;
-  FIDELIS_TRY(check_memory_limit(scan, request.memory_limit_bytes, kSummedSampleMemory));
+  request.memory_limit_bytes = FIDELIS_TRY(apply_memory_limit(scan, {kSummedSampleMemory}));
   scan.set_stop_token(options.stop_token);
   SumPipeline pipeline(client, request, matrix, options);
   const ScopedCancellation cancellation(options.stop_token, [&] { pipeline.finish_tasks(); });

@@ -112,6 +112,16 @@ uint64_t estimate_compressor_size(const View& view) {
          (kRecordCopyCount * std::min(kSegmentBytes, value_count * kFormattedValueBytes));
 }
 
+MemoryTerm measure_header(const OutputHeader& header) {
+  // A line is in the text of its batch, in the HeaderMerger and in `header`, and later in the
+  // output. The merger's index has about as much as a fourth copy.
+  constexpr uint64_t kCopyCount = 4;
+  uint64_t size_bytes = 0;
+  for (const HeaderLine& line : header.lines) size_bytes += kCopyCount * measure_string(line.text);
+  return {size_bytes + measure_strings(header.contig_names) + measure_strings(header.key_names),
+          header.lines.size(), "header_line_count", "batches"};
+}
+
 /// Whether a mask can change the output.
 bool uses_calls(const ViewOptions& options) {
   const auto is_named = [&](std::string_view name) {
@@ -244,13 +254,16 @@ Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOption
   return view;
 }
 
-Status check_view_memory(const View& view, const ViewOptions& options,
+Status check_view_memory(View& view, const ViewOptions& options,
                          std::span<const double> max_site_sizes) {
   if (!options.reads_records) return {};
   const SampleMemory& memory = options.returns_arrays ? kArraySampleMemory : kRecordSampleMemory;
-  return check_memory_limit(*view.scan, view.memory_limit_bytes,
-                            options.reads_cells() ? memory : SampleMemory{0, 0}, max_site_sizes,
-                            estimate_compressor_size(view));
+  view.memory_limit_bytes = FIDELIS_TRY(
+      apply_memory_limit(*view.scan,
+                         {options.reads_cells() ? memory : SampleMemory{0, 0},
+                          estimate_compressor_size(view), measure_header(view.plan.header)},
+                         max_site_sizes));
+  return {};
 }
 
 Result<View> plan_view(ScanClient& client, ScanRequest request, ViewOptions options) {

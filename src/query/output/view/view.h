@@ -27,12 +27,12 @@ struct View {
 };
 
 /// `request` has the selection and the layout; its `sample_names` give the output order.
-/// Errors: those of open_matrix_scan() and check_memory_limit().
+/// Errors: those of open_matrix_scan() and apply_memory_limit().
 Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOptions& options);
 
 /// The two steps of open_view(), for a caller that must distinguish their errors.
 Result<View> plan_view(ScanClient& client, ScanRequest request, ViewOptions options);
-Status check_view_memory(const View& view, const ViewOptions& options,
+Status check_view_memory(View& view, const ViewOptions& options,
                          std::span<const double> max_site_sizes = {});
 
 struct OutputOptions {
