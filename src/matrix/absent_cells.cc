@@ -24,24 +24,26 @@ bool is_substitution(const NormalizedAllele& allele) {
   return allele.kind == AlleleKind::kSequence && allele.reference.size() == allele.alternate.size();
 }
 
-/// Returns how many of the batch's selected samples have the contig of `block`.
-uint32_t count_contig_samples(const MatrixPlan& plan, const RowBlock& block, uint32_t batch_index) {
-  const BatchRules& rules = plan.batches[batch_index];
-  return PloidyZones(plan.contigs[block.contig_index].name(), 0, plan.contigs).is_chromosome_y()
-             ? rules.ploidies.get_chromosome_y_sample_count()
-             : rules.sample_count;
-}
-
 }  // namespace
 
 AbsenceResolver::AbsenceResolver(const MatrixPlan& plan, const RowBlock& block)
     : plan_(plan), block_(block), cursors_(plan.has_context ? plan.batches.size() : 0) {
+  is_ambiguous_code_ =
+      plan.has_context && plan.is_ambiguous_code(plan.contigs[block.contig_index].name());
   for (size_t index = 0; index < cursors_.size(); ++index) {
     resolves_sources_ |= plan.batches[index].schema.fields.block_length.has_value();
     if (const auto& assumption = plan.batches[index].assumption) {
       cursors_[index].contig = assumption->find_contig(plan.contigs[block.contig_index].name());
     }
   }
+}
+
+uint32_t AbsenceResolver::count_contig_samples(uint32_t batch_index) const {
+  const BatchRules& rules = plan_.batches[batch_index];
+  const PloidyZones zones(plan_.contigs[block_.contig_index].name(), 0, plan_.contigs);
+  return zones.is_chromosome_y() && !is_ambiguous_code_
+             ? rules.ploidies.get_chromosome_y_sample_count()
+             : rules.sample_count;
 }
 
 void AbsenceResolver::clear_row(const NormalizedAllele* split_allele) {
@@ -60,9 +62,14 @@ void AbsenceResolver::clear_row(const NormalizedAllele* split_allele) {
   add_allele(*split_allele);
 }
 
+void AbsenceResolver::restrict_spelled_locus(const Record& record, bool is_first_source) {
+  if (!plan_.has_context) return;
+  if (is_first_source) spelled_locus_ = {record.get_position(), record.get_end()};
+  if (!is_spelled_row_locus(record)) spelled_locus_.reset();
+}
+
 void AbsenceResolver::add_source(const Record& record, const NormalizedAllele* split_allele) {
   if (!plan_.has_context) return;
-  if (record.is_spelled_locus()) spelled_locus_ = {record.get_position(), record.get_end()};
   // An END that locates a partner breakend does not extend the row.
   const bool is_point = has_partner_end(record);
   if (split_allele != nullptr) {
@@ -148,7 +155,7 @@ uint32_t AbsenceResolver::count_batch_alleles(uint32_t batch_index) {
   const BatchCursor& cursor = cursors_[batch_index];
   if (cursor.contig != nullptr) find_reference_calls(batch_index);
   // A sample of unknown ploidy counts as diploid.
-  if (!cursor.reference.calls) return 2 * count_contig_samples(plan_, block_, batch_index);
+  if (!cursor.reference.calls) return 2 * count_contig_samples(batch_index);
   const SiteTally calls = cursor.reference.calls->tally;
   const bool has_unknown_ploidies = lacks_ploidies(batch_index, sample_count, calls);
   return calls.called_allele_count +
@@ -229,12 +236,28 @@ std::vector<Evidence> AbsenceResolver::list_filtered_alleles(uint32_t batch_inde
 
 bool AbsenceResolver::has_untested_allele(uint32_t batch_index, uint32_t site_index) {
   const BatchRules& rules = plan_.batches[batch_index];
-  if (!plan_.has_context || !rules.has_fixed_sites || rules.has_reference_blocks) return false;
+  if (!plan_.has_context) return false;
+  const bool has_fixed_sites = rules.has_fixed_sites && !rules.has_reference_blocks;
+  const int64_t end = plan_.get_record(block_, batch_index, site_index).get_reference_end();
+  if (!has_fixed_sites && end >= span_.end) return false;
+  find_overlaps(batch_index, false);
+  const bool states_coverage = rules.has_reference_blocks || has_base_records();
   const Overlap source = describe_overlap(batch_index, site_index);
-  return source.has_alleles && !source.is_row_locus &&
-         std::ranges::any_of(alleles_, [&](const NormalizedAllele& allele) {
-           return std::ranges::count(record_alleles_, allele) == 0;
-         });
+  return !source.is_row_locus && std::ranges::any_of(alleles_, [&](const NormalizedAllele& allele) {
+    return ((has_fixed_sites && source.has_alleles) || (states_coverage && allele.end > end)) &&
+           std::ranges::count(record_alleles_, allele) == 0;
+  });
+}
+
+bool AbsenceResolver::needs_source_depths(uint32_t batch_index, uint32_t site_index) {
+  const CallFields& fields = plan_.batches[batch_index].schema.fields;
+  if (!fields.coverage_min_depth && !fields.coverage_depth) return false;
+  const Record record = plan_.get_record(block_, batch_index, site_index);
+  if (fields.masks_only_monomorphic_depths && record.has_specified_allele()) return false;
+  record.normalize_alleles(record_alleles_);
+  return std::ranges::any_of(alleles_, [&](const NormalizedAllele& allele) {
+    return std::ranges::count(record_alleles_, allele) == 0;
+  });
 }
 
 void AbsenceResolver::open_site(uint32_t batch_index, uint32_t site_index) {
@@ -485,52 +508,76 @@ bool AbsenceResolver::add_length_blocks(uint32_t batch_index) {
   return true;
 }
 
-std::optional<Absence> AbsenceResolver::resolve_by_other_records(uint32_t batch_index) {
-  bool has_filtered_allele = false;
-  for (const Overlap& overlap : overlaps_) {
-    if (overlap.lists_allele && overlap.passes_filters) return Absence::kOtherRow;
-    has_filtered_allele |= overlap.lists_allele;
-  }
-  if (has_filtered_allele) return Absence::kNotCalled;
+bool AbsenceResolver::excludes_row(uint32_t batch_index, const Overlap& overlap) const {
   // A fixed site list tests only the alleles that it names.
-  const auto excludes_row = [&](const Overlap& overlap) {
-    return overlap.shares_position && (!plan_.batches[batch_index].has_fixed_sites ||
-                                       !overlap.has_alleles || overlap.is_row_locus);
-  };
-  if (std::ranges::none_of(overlaps_, excludes_row)) return std::nullopt;
+  return overlap.shares_position && (!plan_.batches[batch_index].has_fixed_sites ||
+                                     !overlap.has_alleles || overlap.is_row_locus);
+}
+
+bool AbsenceResolver::has_base_records() const {
+  return std::ranges::any_of(overlaps_, [](const Overlap& overlap) {
+    return !overlap.has_alleles && !overlap.is_block && overlap.evidence.end > 0;
+  });
+}
+
+bool AbsenceResolver::add_record_evidence(uint32_t batch_index, bool has_further_bases) {
+  // As under rule 5, the variants in the remainder of a symbolic allele are exempt.
+  const int64_t examined_end = std::max(get_context_end(span_.start, span_.end), reference_end_);
+  for (const Overlap& overlap : overlaps_) {
+    const Evidence& evidence = overlap.evidence;
+    const bool is_further_base =
+        has_further_bases && !overlap.is_block && !evidence.uses_length && evidence.start > 0 &&
+        span_.start + evidence.start < (overlap.has_alleles ? examined_end : span_.end);
+    if (is_further_base && !overlap.passes_filters) return false;
+    const bool gives_calls =
+        is_further_base || (excludes_row(batch_index, overlap) && overlap.passes_filters);
+    if (!gives_calls && overlap.ambiguous_alleles.is_empty()) continue;
+    derivation_.evidence.push_back({.site_key = evidence.site_key,
+                                    .end = gives_calls ? 1 : 0,
+                                    .overlapping_alleles = overlap.ambiguous_alleles});
+  }
+  return true;
+}
+
+std::optional<Absence> AbsenceResolver::resolve_by_other_records(uint32_t batch_index) {
+  const BatchRules& rules = plan_.batches[batch_index];
+  bool has_filtered_allele = false;
+  bool has_empty_filter = false;
+  for (const Overlap& overlap : overlaps_) {
+    if (!overlap.lists_allele) continue;
+    if (overlap.passes_filters) return Absence::kOtherRow;
+    has_filtered_allele = true;
+    has_empty_filter |= !has_filter(*block_.batches[batch_index].sites, overlap.evidence.site_key);
+  }
+  // A fixed site list is left out whether or not it has a carrier.
+  if (has_empty_filter && (rules.unlisted != Unlisted::kMissing || rules.has_reference_blocks))
+    return Absence::kEmptyFilter;
+  if (has_filtered_allele) return Absence::kNotCalled;
+  const auto is_at_row = std::bind_front(&AbsenceResolver::excludes_row, this, batch_index);
+  if (std::ranges::none_of(overlaps_, is_at_row)) return std::nullopt;
   if (std::ranges::none_of(overlaps_, &Overlap::is_row_locus) &&
       (std::ranges::any_of(overlaps_, &Overlap::may_be_same_event) ||
        may_have_later_overlap(batch_index))) {
     return std::nullopt;
   }
   flag_composing_alleles(batch_index);
-  const auto covers_row = [&](const Overlap& overlap) {
-    return excludes_row(overlap) && overlap.passes_filters &&
-           (overlap.is_row_locus || span_.start + overlap.evidence.end >= reference_end_);
+  const auto gives_calls = [&](const Overlap& overlap) {
+    return is_at_row(overlap) && overlap.passes_filters;
   };
-  const bool has_further_bases = std::ranges::none_of(overlaps_, covers_row);
-  // An all-sites VCF has such a record for each of those bases.
-  const auto is_further_base = [&](const Overlap& overlap) {
-    const Evidence& evidence = overlap.evidence;
-    return has_further_bases && !overlap.has_alleles && !overlap.is_block &&
-           !evidence.uses_length && evidence.start > 0 &&
-           span_.start + evidence.start < reference_end_;
-  };
-  bool has_calls = false;
-  for (const Overlap& overlap : overlaps_) {
-    has_calls |= excludes_row(overlap) && overlap.passes_filters;
-    const bool gives_calls =
-        (excludes_row(overlap) || is_further_base(overlap)) && overlap.passes_filters;
-    if (!gives_calls && overlap.ambiguous_alleles.is_empty()) continue;
-    derivation_.evidence.push_back({.site_key = overlap.evidence.site_key,
-                                    .end = gives_calls ? 1 : 0,
-                                    .overlapping_alleles = overlap.ambiguous_alleles});
-  }
-  if (!has_calls) return report_uncalled_overlap(batch_index);
+  if (std::ranges::none_of(overlaps_, gives_calls)) return report_uncalled_overlap(batch_index);
   if (plan_.row_form == RowForm::kStored) return Absence::kOtherAlleles;
-  if (plan_.batches[batch_index].has_reference_blocks &&
-      !plan_.batches[batch_index].has_ambiguous_blocks && has_further_bases)
+  const bool has_further_bases = std::ranges::none_of(overlaps_, [&](const Overlap& overlap) {
+    return gives_calls(overlap) &&
+           (overlap.is_row_locus || span_.start + overlap.evidence.end >= span_.end);
+  });
+  if (rules.has_reference_blocks && !rules.has_ambiguous_blocks && has_further_bases)
     return resolve_by_records_and_blocks(batch_index);
+  const int64_t context_end = get_context_end(span_.start, span_.end);
+  if (has_further_bases && !rules.schema.fields.block_length &&
+      context_end < (has_base_records() ? span_.end : reference_end_))
+    return resolve_span_by_records(batch_index);
+  if (!add_record_evidence(batch_index, has_further_bases))
+    return report_uncalled_overlap(batch_index);
   derivation_.rule = DerivationRule::kOtherRecords;
   derivation_.reference_calls.reset();
   if (add_length_blocks(batch_index) && has_unknown_coverage(batch_index))
@@ -570,7 +617,7 @@ Absence AbsenceResolver::resolve_unlisted(uint32_t batch_index) {
   if (!rules.assumption) return Absence::kUnlisted;
   const BatchCursor& cursor = cursors_[batch_index];
   const auto report_uncallable = [&] {
-    return count_contig_samples(plan_, block_, batch_index) > 0 ? Absence::kUncallable
+    return count_contig_samples(batch_index) > 0 ? Absence::kUncallable
                                                                 : Absence::kUnlisted;
   };
   if (cursor.contig == nullptr || !cursor.contig->is_callable(span_)) return report_uncallable();

@@ -26,8 +26,9 @@ class AbsenceResolver {
     const bool omits_unselected =
         split_allele != nullptr && std::ranges::any_of(sources, has_samples);
     for (const auto& source : sources) {
-      if (omits_unselected && !has_samples(source)) continue;
-      add_source(plan_.get_record(block_, source.batch_index, source.site_index), split_allele);
+      const Record record = plan_.get_record(block_, source.batch_index, source.site_index);
+      restrict_spelled_locus(record, &source == &*sources.begin());
+      if (!omits_unselected || has_samples(source)) add_source(record, split_allele);
     }
   }
 
@@ -67,7 +68,7 @@ class AbsenceResolver {
   bool lacks_ploidies(uint32_t batch_index, size_t sample_count, SiteTally calls) const {
     // On chrY, such a sample is taken to lack the contig.
     return calls.called_sample_count < sample_count &&
-           !cursors_[batch_index].contig->zones.is_chromosome_y();
+           (!cursors_[batch_index].contig->zones.is_chromosome_y() || is_ambiguous_code_);
   }
 
   /// False when lists_respelled_allele() holds for none of a row's `sources`. It needs no row.
@@ -88,9 +89,12 @@ class AbsenceResolver {
   /// After lists_allele_elsewhere(), returns those of such records that fail the filters, with the
   /// row's alleles that the source lacks as `overlapping_alleles`.
   std::vector<Evidence> list_filtered_alleles(uint32_t batch_index, uint32_t site_index);
-  /// Whether the batch is a fixed site list whose source `site_index` did not test one of the row's
-  /// alleles, so that its calls do not exclude that allele.
+  /// Whether the calls of the source `site_index` do not exclude an allele of the row that it lacks:
+  /// the batch is a fixed site list, or other records state its coverage of that allele's bases.
   bool has_untested_allele(uint32_t batch_index, uint32_t site_index);
+  /// Whether the source `site_index` lacks an allele of the row, which its calls without reads do
+  /// not exclude.
+  bool needs_source_depths(uint32_t batch_index, uint32_t site_index);
 
  private:
   struct OpenSite {
@@ -129,7 +133,12 @@ class AbsenceResolver {
     AlleleSet ambiguous_alleles;
   };
 
+  /// Returns how many of the batch's selected samples may have the contig.
+  uint32_t count_contig_samples(uint32_t batch_index) const;
+
   void clear_row(const NormalizedAllele* split_allele);
+  /// Keeps `spelled_locus_` only if the source `record` spells that locus too.
+  void restrict_spelled_locus(const Record& record, bool is_first_source);
   void add_source(const Record& record, const NormalizedAllele* split_allele);
   void add_allele(const NormalizedAllele& allele);
 
@@ -174,6 +183,14 @@ class AbsenceResolver {
   /// Sets BatchCursor::reference to the calls at the row.
   void find_reference_calls(uint32_t batch_index);
   std::optional<Absence> resolve_by_other_records(uint32_t batch_index);
+  /// Whether the record's calls serve rule 2 for the row's position.
+  bool excludes_row(uint32_t batch_index, const Overlap& overlap) const;
+  /// Appends the evidence for DerivationRule::kOtherRecords. With `has_further_bases`, that includes
+  /// the records in the row's later bases. Returns false if one of those fails the filters.
+  bool add_record_evidence(uint32_t batch_index, bool has_further_bases);
+  /// Whether a record that overlaps the row has no ALT allele and is no block, as in an all-sites
+  /// VCF.
+  bool has_base_records() const;
   /// Rule 2 for a batch with blocks, whose records at the position leave bases of the row to them.
   Absence resolve_by_records_and_blocks(uint32_t batch_index);
   Absence resolve_by_blocks(uint32_t batch_index);
@@ -193,6 +210,7 @@ class AbsenceResolver {
   Result<std::vector<EvidenceCells>> read_evidence(uint32_t batch_index, ScratchArena& arena) const;
   void set_final_calls(uint32_t batch_index, std::vector<DerivedCall> calls,
                        std::vector<DerivedCall> relaxed_calls);
+  Absence resolve_span_by_records(uint32_t batch_index);
   Absence resolve_span_by_blocks(uint32_t batch_index);
   Absence resolve_unlisted_span(uint32_t batch_index);
 
@@ -200,6 +218,8 @@ class AbsenceResolver {
   const RowBlock& block_;
   std::vector<BatchCursor> cursors_;
   bool resolves_sources_ = false;
+  /// As MatrixPlan::is_ambiguous_code(). No sample is then taken to lack the contig.
+  bool is_ambiguous_code_ = false;
   /// Whether `block_` is from a SpanReader, so that kMaxContextLength does not apply.
   bool has_whole_span_ = false;
 
@@ -211,7 +231,7 @@ class AbsenceResolver {
   std::optional<int64_t> record_position_;
   bool is_symbolic_ = false;
   bool is_block_ = false;
-  /// The span of a source for which Record::is_spelled_locus() holds.
+  /// The span of the sources, if Record::is_spelled_locus() holds for all of them.
   std::optional<PositionRange> spelled_locus_;
   /// For extend_over_shifts().
   std::vector<int64_t> shift_positions_;

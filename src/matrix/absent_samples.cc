@@ -14,7 +14,7 @@ void AbsentSamples::add_batch(Absence absence, uint32_t sample_count, SiteTally 
     }
     return;
   }
-  const bool is_missing = absence == Absence::kNotCalled || absence == Absence::kUncalledOverlap;
+  const bool is_missing = absence == Absence::kNotCalled || absence == Absence::kUncalledOverlap || absence == Absence::kEmptyFilter;
   (is_missing ? missing_count : unlisted_count) += sample_count;
   defines_frequency &= absence == Absence::kNotCalled || absence == Absence::kUnlisted;
   if (absence == Absence::kOtherRow || absence == Absence::kOtherAlleles)
@@ -24,6 +24,7 @@ void AbsentSamples::add_batch(Absence absence, uint32_t sample_count, SiteTally 
   has_unknown_ploidy |= absence == Absence::kUnknownPloidy;
   has_unknown_overlap |= absence == Absence::kUnknownOverlap;
   has_uncallable_batch |= absence == Absence::kUncallable;
+  has_empty_filter |= absence == Absence::kEmptyFilter;
 }
 
 void AbsentSamples::add_omitted_alleles(SiteTally calls, SiteTally relaxed_calls,

@@ -16,6 +16,9 @@ enum class Absence : uint8_t {
   /// Missing, because the batch's record is filtered out or has no genotypes, or its reference
   /// blocks leave a gap.
   kNotCalled,
+  /// Missing, because the filter list drops the batch's record for its FILTER of ".". The batch
+  /// would count if it had no carrier.
+  kEmptyFilter,
   /// Missing, because an overlapping record is filtered out. The batch would count if it had a
   /// carrier.
   kUncalledOverlap,
@@ -67,12 +70,13 @@ struct AbsentSamples {
   uint32_t respelled_source_allele_count = 0;
   /// False when AC / AN leaves out samples for a reason that depends on their genotypes.
   bool defines_frequency = true;
-  /// Whether Absence::kUndeclared, kUnknownPloidy, kUnknownOverlap and kUncallable are among those
-  /// reasons.
+  /// Whether Absence::kUndeclared, kUnknownPloidy, kUnknownOverlap, kUncallable and kEmptyFilter are
+  /// among those reasons.
   bool has_undeclared_batch = false;
   bool has_unknown_ploidy = false;
   bool has_unknown_overlap = false;
   bool has_uncallable_batch = false;
+  bool has_empty_filter = false;
   /// Whether a batch has one of the row's alleles in another row, so that AC may lack copies.
   bool has_split_allele = false;
   /// Whether the calls of a batch that lists a stored or merged row do not decide its alleles.

@@ -79,6 +79,52 @@ void AbsenceResolver::set_final_calls(uint32_t batch_index, std::vector<DerivedC
   final_calls_.push_back(derivation_.reference_calls);
 }
 
+Absence AbsenceResolver::resolve_span_by_records(uint32_t batch_index) {
+  if (!plan_.span_reader) return Absence::kUnknownOverlap;
+  // The records at the row's position replace these.
+  std::vector<DerivedCall> relaxed_calls(plan_.batches[batch_index].sample_count,
+                                         {kMaxDerivedPloidy, kMaxDerivedPloidy});
+  std::vector<bool> is_ambiguous(relaxed_calls.size());
+  const bool has_compound_allele = std::ranges::any_of(alleles_, is_compound_allele);
+  Absence absence = Absence::kDerived;
+  const auto add_part = [&](AbsenceResolver& part) -> Status {
+    // The parts of a compound allele may be in several blocks.
+    for (Overlap& overlap : part.overlaps_) {
+      if (has_compound_allele && !overlap.is_block)
+        overlap.ambiguous_alleles = overlap.evidence.overlapping_alleles;
+    }
+    if (!part.add_record_evidence(batch_index, /*has_further_bases=*/true) ||
+        part.has_ungenotyped_evidence(batch_index))
+      absence = report_uncalled_overlap(batch_index);
+    if (absence == Absence::kDerived && part.has_high_ploidy_evidence(batch_index))
+      absence = Absence::kUnknownPloidy;
+    if (absence != Absence::kDerived) return {};
+    ScratchArena arena;
+    const std::vector<EvidenceCells> cells = FIDELIS_TRY(part.read_evidence(batch_index, arena));
+    const Derivation own_calls{.record_count = 1, .evidence = {{.end = 1}}};
+    for (size_t index = 0; index < cells.size(); ++index) {
+      const Evidence& evidence = part.derivation_.evidence[index];
+      for (size_t sample = 0; sample < relaxed_calls.size(); ++sample) {
+        if (has_overlapping_allele(evidence, cells[index], sample)) is_ambiguous[sample] = true;
+        if (evidence.end <= 0) continue;
+        const DerivedCall call = derive_call(own_calls, {&cells[index], 1}, {}, sample, {});
+        if (call.called_count < relaxed_calls[sample].called_count) relaxed_calls[sample] = call;
+      }
+    }
+    return {};
+  };
+  // The position after an insertion counts too.
+  if (!visit_span(batch_index, {{span_.start, span_.end + 1}}, add_part))
+    return Absence::kUnknownOverlap;
+  if (absence != Absence::kDerived) return absence;
+  std::vector<DerivedCall> calls = relaxed_calls;
+  for (size_t sample = 0; sample < calls.size(); ++sample) {
+    if (is_ambiguous[sample]) calls[sample].called_count = 0;
+  }
+  set_final_calls(batch_index, std::move(calls), std::move(relaxed_calls));
+  return Absence::kDerived;
+}
+
 Absence AbsenceResolver::resolve_span_by_blocks(uint32_t batch_index) {
   if (!plan_.span_reader) return Absence::kUnknownOverlap;
   std::vector<SampleCoverage> coverages(plan_.batches[batch_index].sample_count);

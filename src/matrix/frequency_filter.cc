@@ -19,6 +19,11 @@ Status check_frequency_is_defined(const MatrixPlan& plan, const RowFrequency& ro
         "a batch that was ingested without --unlisted lacks the row; give --unlisted reference if "
         "the batches list every site that has a carrier, or else --unlisted missing");
   }
+  if (row.absent_samples.has_empty_filter) {
+    return make_undefined_error(
+        "the filter list drops a batch's record whose FILTER is \".\", and with it that batch's "
+        "carriers; add \".\" to the list, as in -f PASS,., or leave out the batch");
+  }
   if (row.absent_samples.has_unknown_ploidy) {
     return make_undefined_error(
         "a batch lacks the row, and for some of its samples the ploidy is unknown; --unlisted "
@@ -201,6 +206,8 @@ Result<bool> passes_frequency_filter(const MatrixPlan& plan, const RowFrequency&
       if (needs_frequency != (bound->is_minor || !(option.is_count || is_missing_fraction(option))))
         continue;
       if (needs_frequency) FIDELIS_TRY(check_frequency_is_defined(plan, row, option.name));
+      if (is_missing_fraction(option) && tests_chromosome_y_samples(plan, row.contig))
+        FIDELIS_TRY(plan.check_contig_code(row.contig, "--max-missing-fraction"));
       const std::optional<ValueRange> range =
           is_missing_fraction(option)
               ? measure_missing_fraction(plan, row)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/annotation_assembly.h"
 #include "model/header_line.h"
 
 namespace fidelis {
@@ -69,6 +70,10 @@ bool BatchRules::declares_block_allele() const {
   return has_line("##ALT=<ID=NON_REF") || has_line("##ALT=<ID=*");
 }
 
+bool BatchRules::states_assembly() const {
+  return !find_header_assemblies(manifest_->header_text()).empty();
+}
+
 void BatchRules::select_coverage_fields(RowForm row_form) {
   CallFields& fields = schema.fields;
   // A gVCF may have a record per base, without END. A joint call keeps the header of its gVCFs,
@@ -133,7 +138,28 @@ bool BatchRules::has_listed_filter(const SiteBlock& sites, uint32_t site_index) 
 }
 
 bool BatchRules::block_passes_filters(const SiteBlock& sites, uint32_t site_index) const {
-  return passes_filters(sites, site_index) || read_filters(sites, site_index).data.empty();
+  return passes_filters(sites, site_index) || !has_filter(sites, site_index);
+}
+
+bool has_filter(const SiteBlock& sites, uint32_t site_index) {
+  return !read_filters(sites, site_index).data.empty();
+}
+
+bool MatrixPlan::is_ambiguous_code(std::string_view contig) const {
+  if (!ContigNaming::may_be_code(normalize_contig_name(contig))) return false;
+  const ContigNaming naming(contigs);
+  const PloidyZones zones(contig, 0, naming);
+  return !zones.is_autosome() && !zones.is_chromosome_x() && !naming.confirms_codes() &&
+         std::ranges::none_of(batches, &BatchRules::states_assembly);
+}
+
+Status MatrixPlan::check_contig_code(std::string_view contig, std::string_view subject) const {
+  if (!is_ambiguous_code(contig)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} needs to know whether contig \"{}\" is an autosome or PLINK's code of Y or "
+                    "MT, which no header shows; select other contigs, or ingest the batch again "
+                    "with the true contig lengths or a human assembly's name in ##reference",
+                    subject, contig);
 }
 
 uint32_t MatrixPlan::count_contig_samples(std::string_view contig) const {

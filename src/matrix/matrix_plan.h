@@ -21,6 +21,9 @@ namespace fidelis {
 
 class VariantMatches;
 
+/// Whether the record's FILTER is other than ".". `sites` needs that column.
+bool has_filter(const SiteBlock& sites, uint32_t site_index);
+
 /// How the records of one batch enter the matrix of one query.
 class BatchRules {
  public:
@@ -39,6 +42,8 @@ class BatchRules {
 
   /// Whether the header declares <NON_REF> or <*>.
   bool declares_block_allele() const;
+  /// Whether the header names a human assembly.
+  bool states_assembly() const;
 
   /// Whether a record with a structural allele may start in `range` of `contig`.
   bool may_have_structural_start(std::string_view contig, PositionRange range) const;
@@ -126,6 +131,10 @@ struct MatrixPlan {
   /// Set once a PGEN has a row whose missing calls bias its frequency, as by kBiasedPgenWarning.
   mutable std::atomic<bool> has_biased_pgen_rows = false;
 
+  /// Whether the contig is read as PLINK's code of chrY or chrM, but may be an autosome.
+  bool is_ambiguous_code(std::string_view contig) const;
+  /// Errors: kFailedPrecondition for such a contig. `subject` is what needs to know its meaning.
+  Status check_contig_code(std::string_view contig, std::string_view subject) const;
   /// Returns the number of selected samples that have the contig.
   uint32_t count_contig_samples(std::string_view contig) const;
   /// Returns the ploidy of a row in which no selected sample has a call.

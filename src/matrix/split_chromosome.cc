@@ -12,10 +12,6 @@
 namespace fidelis {
 namespace {
 
-bool is_pseudoautosomal(std::string_view normal_form) {
-  return normal_form == "xy" || normal_form == "par1" || normal_form == "par2";
-}
-
 /// The records of one batch on one contig.
 struct ContigRecords {
   SplitChromosome::Part part;
@@ -45,7 +41,7 @@ std::map<std::string_view, std::string> list_shared_names(
   for (const std::string_view name : names) {
     const std::string form = normalize_name(name);
     // chrM and MT can be different sequences.
-    if (form != "m") names_by_chromosome[is_pseudoautosomal(form) ? "x" : form].push_back(name);
+    if (form != "m") names_by_chromosome[is_pseudoautosomal_contig(form) ? "x" : form].push_back(name);
   }
   std::map<std::string_view, std::string> forms;
   for (const auto& [chromosome, spellings] : names_by_chromosome) {
@@ -117,7 +113,7 @@ std::optional<SplitChromosome> find_split_chromosome(
         const PloidyZones zones(
             form->second, std::max(contig.length(), stored == lengths.end() ? 0 : stored->second));
         records.has_unknown_borders = zones.has_unknown_borders();
-        records.may_be_pseudoautosomal |= is_pseudoautosomal(form->second) ||
+        records.may_be_pseudoautosomal |= is_pseudoautosomal_contig(form->second) ||
                                           zones.may_be_pseudoautosomal(span.first_position()) ||
                                           zones.may_be_pseudoautosomal(span.last_position());
       }
@@ -125,13 +121,13 @@ std::optional<SplitChromosome> find_split_chromosome(
     // Where the borders are unknown, a batch with pseudoautosomal contigs has none of their bases
     // on X.
     const bool separates_regions = std::ranges::any_of(batch_records, [](const auto& entry) {
-      return is_pseudoautosomal(entry.second.normal_form);
+      return is_pseudoautosomal_contig(entry.second.normal_form);
     });
     for (auto& [name, records] : batch_records) {
       const std::string& form = records.normal_form;
       if (separates_regions && records.has_unknown_borders) records.may_be_pseudoautosomal = false;
       std::vector<ContigRecords>& others =
-          records_by_chromosome[is_pseudoautosomal(form) ? "x" : form];
+          records_by_chromosome[is_pseudoautosomal_contig(form) ? "x" : form];
       for (const ContigRecords& other : others) {
         const SplitChromosome split{other.part, records.part};
         if (share_bases(other, records) && is_selected(split)) return split;

@@ -19,6 +19,11 @@ constexpr uint64_t kLastCode = kFirstCode + std::size(kCodedNames) - 1;
 /// of MT. XY with PAR2 is longer than kMaxAutosomeLength.
 constexpr uint64_t kMaxCodedLengths[] = {UINT64_MAX, 62'500'000, 3'000'000, 1'000'000};
 constexpr uint64_t kMaxAutosomeLength = 150'000'000;
+/// Autosomes are numbered by their size, so that 23 of this length need a genome of over 3 Gb.
+constexpr uint64_t kMinCodedXLength = 130'000'000;
+/// The last variant of a human chr1.
+constexpr uint64_t kMinHumanFirstLength = 240'000'000;
+constexpr uint64_t kMaxHumanFirstLength = 249'250'622;
 
 /// Returns 0 unless `text` is a number.
 uint64_t parse_number(std::string_view text) {
@@ -51,6 +56,10 @@ std::string normalize_contig_name(std::string_view name) {
   return form == "mt" ? "m" : form;
 }
 
+bool is_pseudoautosomal_contig(std::string_view normal_form) {
+  return normal_form == "xy" || normal_form == "par1" || normal_form == "par2";
+}
+
 bool ContigNaming::may_be_code(std::string_view normal_form) {
   const uint64_t number = normal_form.size() == 2 ? parse_number(normal_form) : 0;
   return number >= kFirstCode && number <= kLastCode;
@@ -69,6 +78,7 @@ void ContigNaming::add_contig(std::string_view name, uint64_t length) {
   has_more_autosomes_ |=
       length > kMaxCodedLengths[number - kFirstCode] && length < kMaxAutosomeLength;
   has_x_length_ |= number == kFirstCode && !find_length_assembly("x", length).empty();
+  has_long_first_code_ |= number == kFirstCode && length >= kMinCodedXLength;
   has_mitochondrial_length_ |=
       number == kLastCode && length != 0 && length <= kMaxCodedLengths[kLastCode - kFirstCode];
 }
@@ -90,6 +100,12 @@ bool ContigNaming::has_other_species_lengths() const {
 
 bool ContigNaming::has_more_autosomes() const {
   return has_more_autosomes_ || has_other_species_lengths();
+}
+
+bool ContigNaming::confirms_codes() const {
+  return has_known_length_ || has_long_first_code_ || has_mitochondrial_length_ ||
+         (autosome_lengths_[0] >= kMinHumanFirstLength &&
+          autosome_lengths_[0] <= kMaxHumanFirstLength);
 }
 
 std::string ContigNaming::normalize_name(std::string_view name) const {
@@ -228,6 +244,16 @@ std::vector<const proto::Contig*> ContigFinder::list_contigs(std::string_view na
   for (const std::string_view part : {"xy", "par1", "par2"})
     std::ranges::copy(get_contigs(part), std::back_inserter(contigs));
   return contigs;
+}
+
+std::vector<std::string> ContigFinder::list_variant_contigs(std::string_view name) const {
+  std::vector<std::string> names = {find_name(name)};
+  const std::string form = naming_.normalize_name(names[0]);
+  std::erase(names, "");
+  for (const proto::Contig* contig : list_contigs(is_pseudoautosomal_contig(form) ? "X" : name)) {
+    if (std::ranges::count(names, contig->name()) == 0) names.push_back(contig->name());
+  }
+  return names;
 }
 
 }  // namespace fidelis

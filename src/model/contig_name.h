@@ -23,6 +23,8 @@ inline constexpr size_t kMaxChromosomeNameSize = 12;
 /// PLINK's codes, whose meaning depends on the other contigs.
 std::string normalize_contig_name(std::string_view name);
 
+bool is_pseudoautosomal_contig(std::string_view normal_form);
+
 /// Tells from the contigs of a header or store whether 23 to 26 are PLINK's codes for X, Y, XY and
 /// MT, or another species' autosomes.
 class ContigNaming {
@@ -39,6 +41,8 @@ class ContigNaming {
   std::string normalize_name(std::string_view name) const;
   /// Whether the contigs show that their species has over 22 autosomes.
   bool has_more_autosomes() const;
+  /// Whether a length shows that the codes which normalize_name() reads are not autosomes.
+  bool confirms_codes() const;
 
   /// Whether the meaning of a result of normalize_contig_name() depends on the other contigs.
   static bool may_be_code(std::string_view normal_form);
@@ -57,6 +61,8 @@ class ContigNaming {
   /// Whether 23 has the length of a human chrX, and 26 that of a mitochondrion.
   bool has_x_length_ = false;
   bool has_mitochondrial_length_ = false;
+  /// Whether 23 is longer than the 23rd autosome of any species.
+  bool has_long_first_code_ = false;
 };
 
 /// For a batch of a species with over 22 autosomes, whose own contigs do not show that: returns a
@@ -98,6 +104,9 @@ class ContigFinder {
   /// Returns every contig that may have records of the chromosome: each spelling that an earlier
   /// release accepted, and for X the pseudoautosomal contigs XY, PAR1 and PAR2.
   std::vector<const proto::Contig*> list_contigs(std::string_view name) const;
+  /// Returns find_name(), unless that is "", and then the other contigs that may have a listed
+  /// variant of `name`. X and its pseudoautosomal contigs have the same positions.
+  std::vector<std::string> list_variant_contigs(std::string_view name) const;
 
  private:
   std::span<const proto::Contig* const> get_contigs(std::string_view normal_form) const;

@@ -51,15 +51,13 @@ def test_locus_of_an_unselected_batch_does_not_change_a_cell(batches):
         assert get_frequency(batches, "100 T", *selection, rows) == "1 2 ."
 
 
-@pytest.mark.xfail(reason="W187", raises=PromiseViolationError, strict=True)
 def test_locus_of_a_selected_batch_does_not_change_a_cell(batches):
+    """Regression test for W187."""
     samples = add_locus_batches(batches)
-    cells = {
-        batches.view_cells("--variants=chr1:100:TCAG:T", "-s", ",".join(selected))[0].split()[2]
-        for selected in (samples, samples[:2])
-    }
-    if len(cells) > 1:
-        raise PromiseViolationError(f"{cells=}")
+    for selected in (samples, samples[:2], samples[::2], samples[:1]):
+        (row,) = batches.view_cells("--variants=chr1:100:TCAG:T", "-s", ",".join(selected))
+        assert row.split()[2] == "./."
+    assert get_frequency(batches, "100 T") == "2 4 ."
 
 
 @pytest.mark.parametrize("position", [104, 141, 300])

@@ -47,6 +47,59 @@ def test_call_at_the_first_base_does_not_decide_a_deletion_among_all_sites(batch
         assert get_frequency(batches, "700 A", *options) == "1 4 0.25"
 
 
+def list_bases(end, first_uncalled_position):
+    """Returns the records from 700 on of a sample without reads from that position, and another."""
+    return ["700 A . . . GT:DP 0/0:9 0/0:9"] + [
+        f"{position} C . . . GT:DP {'0/0:9' if position < first_uncalled_position else './.:0'} 0/0:9"
+        for position in range(701, end + 1)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("deletion", "records"),
+    [
+        (
+            "A <DEL> . END=800",
+            ["700 A G,<*> . . GT:DP 0/1:9 0/1:9", "701 C <*> . END=800 GT:DP 0/0:0 0/0:9"],
+        ),
+        ("A <DEL> . END=800", list_bases(800, 701)),
+        ("A <DEL> . END=1000", list_bases(1000, 950)),
+        (f"A{'C' * 300} A . .", list_bases(1000, 950)),
+        ("AC A . .", [*list_bases(700, 701), "701 C T . . GT:DP ./.:0 0/1:9"]),
+    ],
+    ids=["gvcf", "symbolic", "long_symbolic", "long_spelled", "polymorphic_base"],
+)
+def test_every_base_of_a_deletion_needs_a_call(batches, deletion, records):
+    """Regression test for W209."""
+    batches.add_batch([f"700 {deletion} GT 0/1"], REFERENCE)
+    batches.add_batch(records, keys=[*COMMON_KEYS, "FORMAT DP 1 Integer"])
+    allele = f"700 {deletion.split()[1]}"
+    for options in ([], ["-rchr1:700"]):
+        rows = batches.view_cells("--split-alleles", "--fields=GT", *options)
+        assert f"{allele} 0/1 ./. 0/0" in rows
+        assert get_frequency(batches, allele, *options) == "1 4 0.25"
+    assert "AF=0.166667" not in batches.view_info("--merge-alleles", "-rchr1:700")[0]
+
+
+def test_filter_does_not_make_a_base_without_reads_reference(batches):
+    """Regression test for W209."""
+    batches.add_batch(["700 AC A . . GT 0/1"], REFERENCE)
+    batches.add_batch(["700 A . . . GT 0/0", "701 C . LowQual . GT ./."])
+    assert batches.view_cells("--split-alleles", "-fPASS,.") == ["700 A 0/1 ./."]
+
+
+def test_filter_that_drops_an_unfiltered_batch_leaves_no_frequency(batches):
+    """Regression test for W216. The second batch would count only where it has no carrier."""
+    batches.add_batch(["100 A G PASS . GT 0/1 0/0", "200 A G PASS . GT 0/1 0/0"], REFERENCE)
+    batches.add_batch(["100 A G . . GT 1/1 1/1"], REFERENCE)
+    assert get_frequency(batches, "100 G", "-fPASS") == "1 4 ."
+    assert get_frequency(batches, "200 G", "-fPASS") == "1 8 0.125"
+    assert get_frequency(batches, "100 G", "-fPASS,.") == "5 8 0.625"
+    assert get_frequency(batches, "100 G", "-fPASS", "--unlisted=missing") == "1 4 0.25"
+    assert "AF=" not in batches.view_info("-fPASS")[0]
+    assert "-f PASS,." in judge_position(batches, 100, "-fPASS", "--max-af=0.3")
+
+
 def test_callable_contig_without_records_has_the_ploidy_of_the_others(batches, tmp_path):
     """Regression test for W210."""
     (tmp_path / "callable.bed").write_text("".join(f"chr{n}\t0\t1000\n" for n in range(1, 5)))

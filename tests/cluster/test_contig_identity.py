@@ -258,8 +258,51 @@ def test_batch_of_only_autosomes_splits_no_chromosome(cluster, ingest_records):
     assert list_columns(cluster, [0, 4], "count") == ["23 2", "24 2", "X 1"]
 
 
-@pytest.mark.xfail(reason="W127", strict=True, raises=AssertionError)
-def test_autosome_24_without_lengths_counts_twice(cluster, tmp_path, ingest_records):
-    ingest_records("a", dict.fromkeys(map(str, range(1, 25))), ["24 100 1/1"])
-    (tmp_path / "weights.txt").write_text("24:100:A:G G 1\n")
-    assert list_columns(cluster, [1, 2], "score", "--weights", tmp_path / "weights.txt") == ["2 2"]
+@pytest.mark.parametrize("length", [None, 20_000_000])
+def test_number_that_may_be_an_autosome_gives_no_score(cluster, tmp_path, ingest_records, length):
+    """Regression test for W127. PLINK writes the same header for a human cohort."""
+    contigs = dict.fromkeys(map(str, range(1, 25)), length)
+    ingest_records("a", contigs, ["1 100 1/1", "24 100 1/1"], "--unlisted=reference")
+    ingest_records("b", contigs, ["1 100 1/1 1/1", "24 200 0/1 ./."], "--unlisted=reference")
+    (tmp_path / "weights.txt").write_text("1:100:A:G G 10\n24:100:A:G G 1\n")
+    score = ["score", "-sa0", "--weights", tmp_path / "weights.txt"]
+    for arguments in (score, ["count", "--max-missing-fraction=0.1"]):
+        assert "autosome or PLINK's code" in cluster.run_command(*arguments, check=False).stderr
+    assert list_columns(cluster, [1, 2], *score, "-r1") == ["2 20"]
+    assert list_columns(cluster, [5, 6], "count", "-r24:100") == ["4 ."]
+    ingest_records("c", contigs, ["1 100 0/0"], header_lines=["##reference=GRCh38.fa"])
+    assert list_columns(cluster, [1, 2], *score) == ["3 21"]
+
+
+@pytest.mark.parametrize(("contig", "listed_contig"), [("XY", "X"), ("PAR1", "chrX"), ("X", "XY")])
+def test_listed_variant_matches_on_each_pseudoautosomal_contig(
+    cluster, tmp_path, ingest_records, contig, listed_contig
+):
+    """Regression test for W214."""
+    records = ["X 5000000 0/1", f"{contig} 100000 1/1"]
+    contigs = dict.fromkeys(["X", "XY", contig])
+    ingest_records("a", contigs, records[::-1] if contig == "X" else records)
+    path = tmp_path / "weights.txt"
+    path.write_text(f"chr pos A1 A2 beta\n{listed_contig} 100000 G A 1\nX 5000000 G A 10\n")
+    assert list_columns(cluster, [1, 2], "score", "--weights", path) == ["4 12"]
+    region = f"-r{contig}:1-200000"
+    assert list_columns(cluster, [1, 2], "score", "--weights", path, region) == ["2 2"]
+    assert list_columns(cluster, [0], "count", "--variants-file", path, region) == [contig]
+
+
+@pytest.mark.parametrize(
+    ("stored", "restored", "cause"),
+    [("X", "XY", "would have two rows"), ("23", "Y", "mix PLINK's codes")],
+)
+def test_restore_splits_no_chromosome(start_cluster, tmp_path, stored, restored, cause):
+    """Regression test for W120."""
+    source, target = start_cluster(), start_cluster()
+    for store, name, contig in ((source, "a", restored), (target, "b", stored)):
+        record = f"{contig} 630000 . A G . . . GT 0/1"
+        text = format_vcf([], [name], [record], contig_lines=[format_contig(contig, None)])
+        (tmp_path / "batch.vcf").write_text(text)
+        store.ingest_batch(name, tmp_path / "batch.vcf")
+    source.run_command("backup", "create", tmp_path / "backup")
+    result = target.run_command("backup", "restore", tmp_path / "backup", check=False)
+    assert result.returncode != 0 and cause in result.stderr
+    assert list_columns(target, [0], "count") == [stored]

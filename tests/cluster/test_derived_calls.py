@@ -96,13 +96,17 @@ def test_all_sites_record_without_reads_gives_missing_cells(batches, alternate, 
     assert get_calls(batches, "11 G") == "0/1" + " 0/0" * sample_count
 
 
-@pytest.mark.xfail(reason="W150", strict=True, raises=AssertionError)
-def test_merged_row_counts_no_base_without_reads(batches):
+@pytest.mark.parametrize("alternate", [".", "<*>"])
+def test_merged_row_counts_no_base_without_reads(batches, alternate):
+    """Regression test for W150."""
     batches.add_batch(["10 A G . . GT:DP 0/1:9 0/0:9"], keys=DEPTH_KEYS)
-    batches.add_batch(["10 A . . . GT:DP 0/0:0 0/0:9"], keys=DEPTH_KEYS)
-    selection = ["-H", "--merge-alleles", "--batch", ",".join(batches.names)]
-    (line,) = batches.cluster.view_records(*selection)
-    assert "AF=0.125" not in line
+    batches.add_batch([f"10 A {alternate} . . GT:DP 0/0:0 0/0:9"], keys=DEPTH_KEYS)
+    for layout in ("--layout=auto", "--layout=sample"):
+        (row,) = batches.run_query("view", "--merge-alleles", "--fields=GT", layout)[0]
+        assert row[9:] == ["0/1", "0/0", "./.", "0/0"]
+        assert "AN=6" in row[7] and "AF=0.166667" in row[7]
+    assert len(batches.view_cells("--merge-alleles", "--min-af=0.15")) == 1
+    assert batches.view_cells("--merge-alleles", "--max-missing-fraction=0.2") == []
 
 
 def test_length_block_without_reads_is_missing_in_its_own_batch(batches):

@@ -169,6 +169,8 @@ def test_variant_counts_with_the_weights_that_are_scored(compute_scores):
             [1300],
         ),
         ("rs14 TTAA 1\nrs14 TTTA 10\n", [0, 2], range(1399, 1403)),
+        # The weight of rs16 is ambiguous, and the next one repeats its row at 1600.
+        ("rs16 CA 1\nchr1:1600:A:G A 10\nrs1 G 100\n", [100, 2], range(1598, 1601)),
     ],
 )
 def test_regions_and_shards_add_up_inside_a_record(compute_scores, text, expected, boundaries):

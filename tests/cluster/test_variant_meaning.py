@@ -375,3 +375,45 @@ def test_results_of_plink2_and_catalog_rows_are_scored(assert_equals_plink2, com
     text = "rsID|chr_name|chr_position|effect_allele|effect_weight\nrs1|1|100|G|1\n|6||e4|3\n"
     assert "1 of 2 listed variants are in no batch" in compute_scores(text)
     assert compute_scores(text, "--batch=a", "--force-variants") == [0, 1, 2, 0]
+
+
+def test_id_of_a_pgen_names_one_symbolic_allele(list_rows, compute_scores):
+    """Regression test for D100."""
+    name = "chr1:1400:A:<DEL>:1490"
+    glm = f"#CHROM|POS|ID|REF|ALT|A1|TEST|BETA\nchr1|1400|{name}|A|<DEL>|<DEL>|ADD|1\n"
+    tables = [glm, f"{name} <DEL> 1\n", f"chr pos SNP A1 A2 beta\n1 1400 {name} <DEL> A 1\n"]
+    for text in (f"{name}\n", f"chrom pos id ref alt\n1 1400 {name} A <DEL>\n", glm):
+        assert list_rows(text) == ["sv2"], text
+    for text in tables:
+        assert compute_scores(text) == [0, 1, 0, 0], text
+
+
+@pytest.mark.parametrize(
+    ("location", "allele", "expected"),
+    [
+        ("301-302", "A", "300 CA C"),
+        ("1581", "AA", "1580 C CA"),
+        ("501-502", "AT", "502 A T"),
+        ("301-302", "T", None),
+    ],
+)
+def test_vep_row_of_a_multiallelic_indel(run_with_text, location, allele, expected):
+    """Regression test for D101."""
+    text = f"#Uploaded_variation|Location|Allele|Gene\nname|chr1:{location}|{allele}|GENE\n"
+    result = run_with_text("count", "-H", "--variants-file", text=text)
+    rows = [" ".join(line.split()[1:4]) for line in result.stdout.splitlines()]
+    assert rows == ([expected] if expected else [])
+    assert ("in no batch" in result.stderr) == (expected is None)
+
+
+def test_single_breakend_is_an_allele(batches):
+    """Regression test for D102."""
+    batches.add_batch(["5000 C .C . . GT 0/1", "5000 C C. . . GT 1/1"])
+    assert batches.view_cells("--variants=1:5000:C:.C") == ["5000 .C 0/1"]
+    assert batches.view_cells("--variants=1:5000:C:C.") == ["5000 C. 1/1"]
+
+
+def test_row_number_is_no_id_beside_an_rs_number(list_rows, compute_scores):
+    """Regression test for D103."""
+    assert list_rows("id,rsid\n1,rs2\n2,rs9\n") == ["rs2", "rs9"]
+    assert compute_scores("id,rsid,A1,beta\n1,rs1,G,1\n") == [0, 1, 2, 0]

@@ -124,14 +124,20 @@ Status ImportService::publish_import(const CatalogSnapshot& snapshot, Batch batc
 
   const auto index = FIDELIS_TRY(indexes_.get_index(snapshot));
   // An earlier release may have accepted definitions that this one would refuse.
+  std::set<std::string_view> foreign_names;
   for (const Batch* stored : snapshot.list_committed_batches()) {
     const auto& foreign_ids = request.foreign_attempt_ids();
     if (request.compares_definitions() &&
         (foreign_ids.empty() ||
          std::ranges::count(foreign_ids, stored->record.attempt_id()) != 0)) {
       FIDELIS_TRY(compare_manifests(manifest, *stored->manifest));
+      foreign_names.insert(stored->manifest->batch_name());
     }
   }
+  FIDELIS_TRY(check_contig_conflicts(
+      manifest, *FIDELIS_TRY(index->get_batch_set("")),
+      [&](const proto::Manifest& other) { return foreign_names.contains(other.batch_name()); }))
+;
   FIDELIS_TRY(
       check_batch_conflicts(describe_remaining_samples(manifest, batch.record), snapshot, *index));
   return publish_batch(context_, snapshot, batch, manifest,

@@ -50,7 +50,8 @@ std::vector<const proto::Manifest*> list_manifests(const proto::Manifest& manife
 }
 
 /// Records on a letter such as Y would turn the store's 23 into an autosome, and the reverse.
-Status check_contig_codes(const proto::Manifest& manifest, const BatchSet& stored) {
+Status check_contig_codes(const proto::Manifest& manifest, const BatchSet& stored,
+ const ManifestPredicate& is_compared) {
   const CodeUsage usage(manifest);
   const auto has_one_naming = [](const CodeUsage& batch_usage) {
     return batch_usage.code.empty() != batch_usage.sex_chromosome.empty();
@@ -60,6 +61,7 @@ Status check_contig_codes(const proto::Manifest& manifest, const BatchSet& store
       has_autosome_beside_letter(list_manifests(manifest, stored)))
     return {};
   for (const IndexedBatch* batch : stored.batches) {
+    if (!is_compared(*batch->manifest)) continue;
     const CodeUsage other(*batch->manifest);
     if (!has_one_naming(other) || usage.code.empty() == other.code.empty()) continue;
     return make_error(ErrorCode::kFailedPrecondition,
@@ -71,11 +73,12 @@ Status check_contig_codes(const proto::Manifest& manifest, const BatchSet& store
   return {};
 }
 
-Status check_pseudoautosomal_contigs(const proto::Manifest& manifest, const BatchSet& stored) {
+Status check_pseudoautosomal_contigs(const proto::Manifest& manifest, const BatchSet& stored,
+ const ManifestPredicate& is_compared) {
   const std::vector<const proto::Manifest*> manifests = list_manifests(manifest, stored);
   const std::optional<SplitChromosome> split = find_split_chromosome(
       manifests, stored.contigs,
-      [&](const SplitChromosome& found) { return found.second.manifest == &manifest; });
+      [&](const SplitChromosome& found) { return found.second.manifest == &manifest && is_compared(*found.first.manifest); });
   if (!split) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "{}, so a variant of both would have two rows; use the stored batch's contig, "
@@ -111,13 +114,18 @@ Status check_reused_names(const proto::Manifest& manifest, const CatalogSnapshot
   return {};
 }
 
+Status check_contig_conflicts(const proto::Manifest& manifest, const BatchSet& stored,
+                              const ManifestPredicate& is_compared) {
+  FIDELIS_TRY(check_contig_codes(manifest, stored, is_compared));
+  return check_pseudoautosomal_contigs(manifest, stored, is_compared);
+}
+
 Status check_batch_conflicts(const proto::Manifest& manifest, const CatalogSnapshot& snapshot,
                              const MatrixIndex& index) {
   const BatchSet& stored = *FIDELIS_TRY(index.get_batch_set(""));
   FIDELIS_TRY(check_definitions(manifest, stored.contigs, stored.format_keys, stored.info_keys));
   FIDELIS_TRY(check_contig_spellings(manifest));
-  FIDELIS_TRY(check_contig_codes(manifest, stored));
-  FIDELIS_TRY(check_pseudoautosomal_contigs(manifest, stored));
+  FIDELIS_TRY(check_contig_conflicts(manifest, stored, [](const proto::Manifest&) { return true; }));
   FIDELIS_TRY(check_batch_assembly(manifest, stored.contigs, list_assembly_names(stored)));
   return check_samples(manifest, snapshot, index);
 }

@@ -67,10 +67,6 @@ bool is_saige_result(const TableHeader& header) {
          header.has_column({"acallele2", "afallele2"}) && !has_column(header, {kEffectColumn[1]});
 }
 
-bool is_integer(std::string_view text) {
-  return !text.empty() && text.find_first_not_of("0123456789") == kNotFound;
-}
-
 bool is_allele(std::string_view text) {
   return is_base_sequence(text.substr(0, text.find(','))) ||
          text.find_first_of("<*[]") != kNotFound;
@@ -89,6 +85,10 @@ bool has_position_cells(const TableCells& cells) {
 }  // namespace
 
 bool has_digit(std::string_view text) { return text.find_first_of("0123456789") != kNotFound; }
+
+bool is_integer(std::string_view text) {
+  return !text.empty() && text.find_first_not_of("0123456789") == kNotFound;
+}
 
 bool is_missing_value(std::string_view text) {
   return text.empty() || text == "." || text == "0" || text == "NA";
@@ -210,6 +210,9 @@ Result<VariantColumns> find_variant_columns(const TableHeader& header) {
   const Status id_status = find_column(kIdColumn, columns.id);
   if (columns.has_positions() && columns.effect == kNoColumn) return columns;
   FIDELIS_TRY(id_status);
+  if (const Result<size_t> index = header.find_column(kIdColumn.back());
+      header.has_column(kIdColumn.back()) && index && *index != columns.id)
+    columns.rs_id = *index;
   if (columns.has_positions() || columns.is_vep() || columns.id != kNoColumn) return columns;
   return make_error(ErrorCode::kInvalidArgument,
                     "the header names neither an ID column nor the columns chrom, pos, ref and "

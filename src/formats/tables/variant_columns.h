@@ -11,6 +11,8 @@ struct VariantColumns {
   size_t contig = kNoColumn;
   size_t position = kNoColumn;
   size_t id = kNoColumn;
+  /// Set if `id` is another column.
+  size_t rs_id = kNoColumn;
   size_t reference = kNoColumn;
   size_t alternate = kNoColumn;
   size_t effect = kNoColumn;
@@ -65,6 +67,7 @@ Status check_effect_allele_column(const TableHeader& header);
 /// Whether `text` is an rs number, CHROM:POS:REF:ALT or CHROM:POS.
 bool has_variant_form(std::string_view text);
 bool has_digit(std::string_view text);
+bool is_integer(std::string_view text);
 bool is_missing_value(std::string_view text);
 
 }  // namespace fidelis

@@ -18,7 +18,12 @@ std::pair<uint32_t, int64_t> get_sort_key(const VariantList::StoredPattern& patt
   return {pattern.contig_index, pattern.key};
 }
 
-/// Parses POS, REF and ALT.
+bool is_single_breakend(std::string_view allele) {
+  return (allele.starts_with('.') && is_base_sequence(allele.substr(1))) ||
+         (allele.ends_with('.') && is_base_sequence(allele.substr(0, allele.size() - 1)));
+}
+
+/// Parses POS, REF, ALT and END.
 bool parse_allele_parts(std::string_view text, VariantPattern& pattern) {
   uint64_t position = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), position);
@@ -30,8 +35,18 @@ bool parse_allele_parts(std::string_view text, VariantPattern& pattern) {
   pattern.position = static_cast<int64_t>(position) - 1;
   pattern.reference = text.substr(1, reference_end - 1);
   pattern.alternate = text.substr(reference_end + 1);
+  if (const size_t colon = pattern.alternate.rfind(':'); colon != kNotFound) {
+    uint64_t allele_end = 0;
+    const auto suffix = std::from_chars(pattern.alternate.begin() + colon + 1, text.end(), allele_end);
+    // Only the span of a symbolic allele separates rows.
+    if (suffix.ec == std::errc() && suffix.ptr == text.end() && allele_end <= kMaxVariantPosition) {
+      pattern.alternate = pattern.alternate.substr(0, colon);
+      if (pattern.alternate.starts_with('<')) pattern.end = static_cast<int64_t>(allele_end);
+      if (is_base_sequence(pattern.alternate)) return false;
+    }
+  }
   return is_base_sequence(pattern.reference) &&
-         (is_base_sequence(pattern.alternate) || pattern.alternate == "*" ||
+         (is_base_sequence(pattern.alternate) || pattern.alternate == "*" || is_single_breakend(pattern.alternate) ||
           (pattern.alternate.starts_with('<') && pattern.alternate.ends_with('>')) ||
           pattern.alternate.find_first_of("[]") != kNotFound);
 }
@@ -57,8 +72,15 @@ bool is_snp(const NormalizedAllele& allele) {
          allele.alternate.size() == 1;
 }
 
-/// Compares a pattern that has one allele with the spelling of the record.
+/// Compares a pattern that has one allele, or PatternFlags::has_record_spelling, with the spelling
+/// of the record.
 bool matches_spelling(const VariantPattern& pattern, const RecordAlleles& record, size_t index) {
+  if (pattern.flags.has_record_spelling) {
+    const std::string reference = convert_to_upper_case(record.texts[0]);
+    const std::string alternate = convert_to_upper_case(record.texts[index + 1]);
+    return record.alleles.size() > 1 && matches_bases(pattern.reference, reference) &&
+           matches_bases(pattern.alternate, alternate) && reference[0] == alternate[0];
+  }
   return pattern.reference.empty()
              ? pattern.alternate == convert_to_upper_case(record.texts[index + 1])
              : pattern.reference == convert_to_upper_case(record.texts[0]);
@@ -67,6 +89,7 @@ bool matches_spelling(const VariantPattern& pattern, const RecordAlleles& record
 bool matches_row(const VariantPattern& pattern, const RecordAlleles& record, size_t index) {
   const NormalizedAllele& allele = record.alleles[index];
   if (pattern.reference.empty() && pattern.alternate.empty()) return true;
+  if (pattern.flags.has_record_spelling) return false;
   if (has_one_allele(pattern)) {
     // A SNP has one spelling, also where its record has a longer REF.
     return is_snp(allele) &&
@@ -140,7 +163,7 @@ void VariantList::add_entry(std::span<const VariantPattern> patterns) {
                          pattern.flags};
     std::array alleles = {convert_to_upper_case(pattern.reference),
                           convert_to_upper_case(pattern.alternate)};
-    if (std::ranges::all_of(alleles, is_spelled_in_bases))
+    if (!pattern.flags.has_record_spelling && std::ranges::all_of(alleles, is_spelled_in_bases))
       stored.key += static_cast<int64_t>(trim_alleles(alleles, SIZE_MAX));
     if (pattern.contig.empty()) {
       stored.key = hash_record_id(pattern.id.substr(0, pattern.id.find(';')));
@@ -164,19 +187,30 @@ void VariantList::add_entry(std::span<const VariantPattern> patterns) {
 }
 
 void VariantList::index_patterns(
-    const std::function<std::string(const std::string&)>& find_store_name) {
+    const std::function<std::vector<std::string>(const std::string&)>& list_store_names) {
   // Two spellings of a contig get one index.
-  std::vector<uint32_t> indexes(contig_indexes_.size());
+  std::vector<std::vector<uint32_t>> indexes(contig_indexes_.size());
   store_contigs_.resize(indexes.size());
   store_contig_indexes_.clear();
   for (const auto& [name, index] : contig_indexes_) {
-    const std::string& contig = store_contigs_[index] = find_store_name(name);
-    indexes[index] =
-        contig.empty() ? index : store_contig_indexes_.try_emplace(contig, index).first->second;
+    for (const std::string& contig : list_store_names(name)) {
+      const uint32_t new_index = store_contigs_[index].empty() ? index : store_contigs_.size();
+      const auto [entry, is_new] = store_contig_indexes_.try_emplace(contig, new_index);
+      indexes[index].push_back(entry->second);
+      if (!is_new) continue;
+      store_contigs_.resize(std::max<size_t>(store_contigs_.size(), new_index + 1));
+      store_contigs_[new_index] = contig;
+    }
   }
-  for (StoredPattern& pattern : patterns_) {
-    if (pattern.contig_index != kIdContigIndex)
-      pattern.contig_index = indexes[pattern.contig_index];
+  for (size_t pattern_index = patterns_.size(); pattern_index-- > 0;) {
+    StoredPattern pattern = patterns_[pattern_index];
+    if (pattern.contig_index == kIdContigIndex || indexes[pattern.contig_index].empty()) continue;
+    const std::span<const uint32_t> store_indexes = indexes[pattern.contig_index];
+    patterns_[pattern_index].contig_index = store_indexes[0];
+    for (const uint32_t index : store_indexes.subspan(1)) {
+      pattern.contig_index = index;
+      patterns_.push_back(pattern);
+    }
   }
   std::ranges::sort(patterns_, {}, [](const StoredPattern& pattern) {
     return std::pair(get_sort_key(pattern), pattern.text_offset);
@@ -241,7 +275,7 @@ void VariantList::match_position(uint32_t contig_index, const RecordAlleles& rec
     const auto match_patterns = [&](int64_t position) {
       for (const StoredPattern& stored : find_patterns(contig_index, position)) {
         const VariantPattern pattern = read_pattern(stored);
-        const bool has_spelling = position == record.span.start && has_one_allele(pattern) &&
+        const bool has_spelling = position == record.span.start && (has_one_allele(pattern) || pattern.flags.has_record_spelling) &&
                                   matches_spelling(pattern, record, index);
         if (!has_spelling && !(position == allele.position && matches_row(pattern, record, index)))
           continue;

@@ -35,6 +35,8 @@ struct PatternFlags {
   bool requires_one_row = false;
   /// The effect allele is REF, as opposed to all of several ALT alleles.
   bool counts_reference = false;
+  /// REF and ALT are compared with those of a multiallelic record, without trimming.
+  bool has_record_spelling = false;
 };
 
 /// One way in which an entry of a variant list may describe a split row.
@@ -86,8 +88,8 @@ struct PatternMatch {
   bool names_record = false;
 };
 
-/// Parses CHROM:POS:REF:ALT, also with "-", "_", "/" or ">" between the parts. Any other `text` is
-/// an ID. The result refers to `text`.
+/// Parses CHROM:POS:REF:ALT, also with "-", "_", "/" or ">" between the parts, and with ":END" after
+/// it, as in the IDs of a PGEN. Any other `text` is an ID. The result refers to `text`.
 VariantPattern parse_variant_identifier(std::string_view text);
 
 /// Returns the one or two readings of `text`: as for parse_variant_identifier(), and as an ID.
@@ -114,8 +116,10 @@ class VariantList {
 
   /// Adds an entry with at least one pattern.
   void add_entry(std::span<const VariantPattern> patterns);
-  /// Call it once, after the last entry. `find_store_name` returns "" for an unknown contig.
-  void index_patterns(const std::function<std::string(const std::string&)>& find_store_name);
+  /// Call it once, after the last entry. `list_store_names` returns the store's contigs that may
+  /// have a contig's records. A pattern is repeated for each.
+  void index_patterns(
+      const std::function<std::vector<std::string>(const std::string&)>& list_store_names);
 
   uint32_t get_entry_count() const { return entry_count_; }
   uint64_t get_text_size() const { return text_.size(); }

@@ -69,7 +69,9 @@ Result<int64_t> parse_allele_end(const TableRow& row, const VariantColumns& colu
   if (has_one_allele && !is_missing_value(end)) return parse_variant_position(end);
   if (spans_length && !is_missing_value(length) && !pattern.contig.empty())
     return pattern.position + 1 + FIDELIS_TRY(parse_variant_position(length));
-  return has_one_allele || is_missing_value(end) || !spans_length ? 0 : parse_variant_position(end);
+  if (!has_one_allele && !is_missing_value(end) && spans_length) return parse_variant_position(end);
+  const VariantPattern named = parse_variant_identifier(row.get_cell(columns.id));
+  return named.position == pattern.position && named.alternate == pattern.alternate ? named.end : 0;
 }
 
 /// Returns the readings of a row's position or ID. They have alleles only if the ID has them.
@@ -82,13 +84,22 @@ Result<Patterns> parse_loci(const TableRow& row, const VariantColumns& columns) 
       const int64_t position = FIDELIS_TRY(parse_variant_position(position_text));
       if (row.get_cell(columns.contig).empty())
         return make_error(ErrorCode::kInvalidArgument, "the contig name is empty");
-      return Patterns{{is_missing_value(id) ? "" : id, row.get_cell(columns.contig), position - 1}};
+      VariantPattern pattern{is_missing_value(id) ? "" : id, row.get_cell(columns.contig), position - 1};
+      if (columns.effect != kNoColumn && id.find('<') != kNotFound) {
+        const VariantPattern named = parse_variant_identifier(id);
+        if (named.position == pattern.position) pattern.end = named.end;
+      }
+      return Patterns{pattern};
     }
     if (columns.is_harmonized || is_missing_value(id))
       return Patterns{{.contig = kUnmappedContig, .position = -1}};
   }
   if (id.empty() || id == "." || starts_with_spreadsheet_error(id))
     return make_error(ErrorCode::kInvalidArgument, "the ID \"{}\" names no variant", id);
+  // A number beside an rs number may be that of the row.
+  if (const std::string_view rs_id = row.get_cell(columns.rs_id);
+      is_integer(id) && has_variant_form(rs_id))
+    return Patterns{{.id = rs_id}, {.id = id, .flags = {.is_id_reading = true}}};
   return list_identifier_patterns(id);
 }
 

@@ -61,11 +61,19 @@ Result<std::vector<VariantPattern>> VepRows::parse_row(const TableRow& row,
       {}, contig_, start, std::string_view(padded_reference_).substr(1), allele};
   if (allele == "-" || (knows_reference && allele != "*"))
     replacement = {{}, contig_, start - 1, padded_reference_, padded_allele_};
-  if (knows_reference || length != 2 || allele == "-") return std::vector{replacement};
+  if (knows_reference || allele == "-") return std::vector{replacement};
+  std::vector patterns = {replacement};
+  if (length == 2) patterns.insert(patterns.begin(), insertion);
+  // Of a multiallelic record, VEP removes only the first base.
+  if (allele != "*" && allele.size() != length)
+    patterns.push_back({{}, contig_, start - 1, padded_reference_, padded_allele_, 0, {.has_record_spelling = true}});
+  if (patterns.size() == 1) return patterns;
   // Only the ID tells an insertion from the replacement of both adjacent bases.
-  insertion.id = replacement.id = name;
-  insertion.flags = replacement.flags = {.is_unordered = true, .requires_one_row = true};
-  return std::vector{insertion, replacement};
+  for (VariantPattern& pattern : patterns) {
+    if (length == 2) pattern.id = name;
+    pattern.flags.is_unordered = pattern.flags.requires_one_row = true;
+  }
+  return patterns;
 }
 
 Status VepRows::check_stated_alleles() const {

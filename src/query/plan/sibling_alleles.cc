@@ -176,9 +176,21 @@ void SiblingSearch::finish_search() {
   const auto is_ambiguous = [&](const FoundRow& row) {
     return std::ranges::binary_search(findings_.ambiguous_entries, row.entry_index);
   };
-  for (const uint32_t entry_index : findings_.ambiguous_entries)
-    found_.outcomes[entry_index] = EntryOutcome::kAmbiguous;
-  std::erase_if(found_.rows, is_ambiguous);
+  // A weight that repeats a row of those is refused too, as it is if they are in another region.
+  const auto get_effect = [](const FoundRow& row) {
+    return std::pair(row.get_row(), row.is_swapped);
+  };
+  std::set<decltype(get_effect(FoundRow()))> effects;
+  for (const FoundRow& row : found_.rows) {
+    if (row.role != MatchRole::kSibling && is_ambiguous(row)) effects.insert(get_effect(row));
+  }
+  for (const FoundRow& row : found_.rows) {
+    if (row.role != MatchRole::kSibling && effects.contains(get_effect(row)))
+      found_.outcomes[row.entry_index] = EntryOutcome::kAmbiguous;
+  }
+  std::erase_if(found_.rows, [&](const FoundRow& row) {
+    return found_.outcomes[row.entry_index] == EntryOutcome::kAmbiguous;
+  });
 }
 
 }  // namespace fidelis

@@ -55,12 +55,15 @@ Status DerivedCells::derive_cells(const MatrixRow& row) {
     if (matrix.batches[source.batch_index].sample_count == 0) continue;
     if (may_respell_row && resolver_.lists_respelled_allele(source.batch_index))
       samples_.add_respelled_source(resolver_.count_batch_alleles(source.batch_index));
+    std::vector<Evidence> filtered_records;
     if (is_remapped && !source.allele_map.empty() &&
         resolver_.lists_allele_elsewhere(source.batch_index, source.site_index)) {
       samples_.add_incomplete_source();
       samples_.has_split_allele |= resolver_.has_allele_in_other_row(source.site_index);
-      if (plan_.options.reads_genotypes()) FIDELIS_TRY(mask_filtered_carriers(source));
+      filtered_records = resolver_.list_filtered_alleles(source.batch_index, source.site_index);
     }
+    if (is_remapped && plan_.options.reads_genotypes())
+      FIDELIS_TRY(mask_joined_calls(source, filtered_records));
     if (is_remapped && resolver_.has_untested_allele(source.batch_index, source.site_index))
       samples_.add_incomplete_source();
     if (resolver_.resolves_sources() && plan_.options.reads_genotypes())
@@ -176,10 +179,10 @@ Status DerivedCells::add_uncalled_samples(const SiteSource& source) {
   return {};
 }
 
-Status DerivedCells::mask_filtered_carriers(const SiteSource& source) {
-  const std::vector<Evidence> records =
-      resolver_.list_filtered_alleles(source.batch_index, source.site_index);
-  if (records.empty()) return {};
+Status DerivedCells::mask_joined_calls(const SiteSource& source,
+                                       std::span<const Evidence> filtered_records) {
+  const bool tests_depths = resolver_.needs_source_depths(source.batch_index, source.site_index);
+  if (filtered_records.empty() && !tests_depths) return {};
   const BatchRules& rules = plan_.matrix->batches[source.batch_index];
   const FieldCells stored = FIDELIS_TRY(
       rules.read_genotypes(block_.batches[source.batch_index].cells, source.site_index, arena_));
@@ -188,19 +191,35 @@ Status DerivedCells::mask_filtered_carriers(const SiteSource& source) {
   uint8_t* const codes = arena_.allocate_bytes(stored_codes.size());
   std::ranges::copy(stored_codes, codes);
   const FieldCells masked{stored.shape, codes};
-  for (const Evidence& evidence : records) {
+  const uint32_t former_count = removed_reference_count_;
+  const auto mask_reference = [&](size_t sample) {
+    for (size_t index = 0; index < masked.shape.value_count; ++index) {
+      if (decode_allele(masked.get_cell(sample).get_integer(index)) != 0) continue;
+      // Only the phase bit remains of the code, which fits its first byte.
+      codes[(sample * masked.shape.get_cell_size()) +
+            (index * get_value_size(masked.shape.type))] &= 1;
+      ++removed_reference_count_;
+    }
+  };
+  if (tests_depths) {
+    const EvidenceCells cells =
+        FIDELIS_TRY(read_evidence(source.batch_index, {.site_key = source.site_index}, arena_));
+    for (size_t sample = 0; sample < rules.sample_count; ++sample) {
+      if (!std::ranges::equal(cells.genotypes.get_cell(sample).data, stored.get_cell(sample).data))
+        mask_reference(sample);
+    }
+    // The record's own alleles have those calls in their AN.
+    if (removed_reference_count_ > former_count &&
+        has_specified_allele(get_sites(block_, source), source.site_index))
+      samples_.add_incomplete_source();
+  }
+  for (const Evidence& evidence : filtered_records) {
     const EvidenceCells cells = FIDELIS_TRY(read_evidence(source.batch_index, evidence, arena_));
     for (size_t sample = 0; sample < rules.sample_count; ++sample) {
-      if (!has_overlapping_allele(evidence, cells, sample)) continue;
-      for (size_t index = 0; index < masked.shape.value_count; ++index) {
-        if (decode_allele(masked.get_cell(sample).get_integer(index)) != 0) continue;
-        // Only the phase bit remains of the code, which fits its first byte.
-        codes[(sample * masked.shape.get_cell_size()) +
-              (index * get_value_size(masked.shape.type))] &= 1;
-        ++removed_reference_count_;
-      }
+      if (has_overlapping_allele(evidence, cells, sample)) mask_reference(sample);
     }
   }
+  if (removed_reference_count_ == former_count) return {};
   const uint32_t allele_count = get_sites(block_, source).allele_counts[source.site_index];
   removed_call_count_ +=
       count_tested_calls(source.batch_index, stored.get_cells(rules.sample_count), allele_count) -

@@ -65,9 +65,9 @@ class DerivedCells {
   Result<SiteTally> tally_relaxed_calls(uint32_t batch_index);
   /// Handles the samples of `source` that have no call in it, because they are inside blocks.
   Status add_uncalled_samples(const SiteSource& source);
-  /// Makes REF missing in the calls of the samples that carry an allele of the row in a filtered
-  /// record, since the source's 0 stands for that allele too.
-  Status mask_filtered_carriers(const SiteSource& source);
+  /// In a merged row, a source's 0 stands for the alleles that it lacks too. Makes it missing for
+  /// the samples that have no reads, or that carry such an allele in `filtered_records`.
+  Status mask_joined_calls(const SiteSource& source, std::span<const Evidence> filtered_records);
   Result<EvidenceCells> read_evidence(uint32_t batch_index, const Evidence& evidence,
                                       ScratchArena& arena) const;
   /// Adds the field `key_index`, unless that is kNoKey.

@@ -67,7 +67,7 @@ void select_variants(const std::shared_ptr<VariantQuery>& query,
                      ScanRequest& request) {
   query->regions = request.regions;
   const ContigFinder finder(contigs);
-  query->list.index_patterns(std::bind_front(&ContigFinder::find_name, &finder));
+  query->list.index_patterns(std::bind_front(&ContigFinder::list_variant_contigs, &finder));
   if (!query->list.has_plain_ids()) request.regions = list_positions(*query);
   request.variant_query = query;
   request.includes_all_sites = true;

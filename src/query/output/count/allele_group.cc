@@ -274,7 +274,8 @@ BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part
     rows_.back().has_inexact_counts |=
         is_merged && std::ranges::any_of(row.sources, [&](const AlleleSource& source) {
           return resolver.lists_allele_elsewhere(source.batch_index, source.site_index) ||
-                 resolver.has_untested_allele(source.batch_index, source.site_index);
+                 resolver.has_untested_allele(source.batch_index, source.site_index) ||
+                 resolver.needs_source_depths(source.batch_index, source.site_index);
         });
     plan.visit_absent_batches(
         row.sources, [&](uint32_t batch_index) { add_absent_batch(plan, resolver, batch_index); });

@@ -119,6 +119,7 @@ Result<std::vector<RowWeights>> EntryScorer::score_rows(const MatrixPlan& plan,
       }
     }
   }
+  if (!entry_rows.empty()) FIDELIS_TRY(plan.check_contig_code(contig.name(), "a score"));
   std::ranges::sort(entry_rows);
   find_failed_batches(plan, block);
   const bool is_filtered = filters_rows_ && has_dependent_rows(entry_rows, rows);
