@@ -27,11 +27,11 @@ bool is_substitution(const NormalizedAllele& allele) {
 }  // namespace
 
 AbsenceResolver::AbsenceResolver(const MatrixPlan& plan, const RowBlock& block)
-    : plan_(plan), block_(block), cursors_(plan.has_context ? plan.batches.size() : 0) {
+    : plan_(plan), block_(block), cursors_(plan.includes_context() ? plan.batches.size() : 0) {
   is_ambiguous_code_ =
       plan.has_context && plan.is_ambiguous_code(plan.contigs[block.contig_index].name());
   for (size_t index = 0; index < cursors_.size(); ++index) {
-    resolves_sources_ |= plan.batches[index].schema.fields.block_length.has_value();
+    resolves_sources_ |= plan.has_context && plan.batches[index].schema.fields.block_length.has_value();
     if (const auto& assumption = plan.batches[index].assumption) {
       cursors_[index].contig = assumption->find_contig(plan.contigs[block.contig_index].name());
     }
@@ -63,13 +63,13 @@ void AbsenceResolver::clear_row(const NormalizedAllele* split_allele) {
 }
 
 void AbsenceResolver::restrict_spelled_locus(const Record& record, bool is_first_source) {
-  if (!plan_.has_context) return;
+  if (cursors_.empty()) return;
   if (is_first_source) spelled_locus_ = {record.get_position(), record.get_end()};
   if (!is_spelled_row_locus(record)) spelled_locus_.reset();
 }
 
 void AbsenceResolver::add_source(const Record& record, const NormalizedAllele* split_allele) {
-  if (!plan_.has_context) return;
+  if (cursors_.empty()) return;
   // An END that locates a partner breakend does not extend the row.
   const bool is_point = has_partner_end(record);
   if (split_allele != nullptr) {
@@ -166,6 +166,7 @@ Absence AbsenceResolver::choose_rule(uint32_t batch_index) {
   relaxed_final_calls_.reset();
   find_overlaps(batch_index);
   add_shifted_overlaps(batch_index);
+  add_haplotype_parts(batch_index);
   derivation_.evidence.clear();
   derivation_.length = 0;
   derivation_.length_range.reset();
@@ -481,7 +482,8 @@ bool AbsenceResolver::add_block_evidence() {
       evidence = {.site_key = evidence.site_key,
                   .start = evidence.is_length_only ? evidence.start : 0,
                   .overlapping_alleles = evidence.overlapping_alleles,
-                  .is_length_only = evidence.is_length_only};
+                  .is_length_only = evidence.is_length_only,
+.haplotype_part = evidence.haplotype_part};
     }
     has_coverage |= evidence.end > 0 || evidence.uses_length;
     derivation_.evidence.push_back(evidence);
@@ -534,7 +536,8 @@ bool AbsenceResolver::add_record_evidence(uint32_t batch_index, bool has_further
     if (!gives_calls && overlap.ambiguous_alleles.is_empty()) continue;
     derivation_.evidence.push_back({.site_key = evidence.site_key,
                                     .end = gives_calls ? 1 : 0,
-                                    .overlapping_alleles = overlap.ambiguous_alleles});
+                                    .overlapping_alleles = overlap.ambiguous_alleles,
+.haplotype_part = evidence.haplotype_part});
   }
   return true;
 }
@@ -651,7 +654,8 @@ Absence AbsenceResolver::assume_reference(const std::shared_ptr<const ReferenceC
     } else if (evidence.end > 0 || !evidence.overlapping_alleles.is_empty()) {
       derivation_.evidence.push_back({.site_key = evidence.site_key,
                                       .end = std::min<int64_t>(evidence.end, 1),
-                                      .overlapping_alleles = evidence.overlapping_alleles});
+                                      .overlapping_alleles = evidence.overlapping_alleles,
+.haplotype_part = evidence.haplotype_part});
     }
   }
   derivation_.rule = DerivationRule::kAssumedReference;

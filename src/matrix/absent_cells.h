@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "matrix/absent_samples.h"
@@ -152,9 +153,18 @@ class AbsenceResolver {
   /// `record_alleles_` are those of `record`.
   bool is_symbolic_row_locus(const Record& record) const;
   /// Adds the alleles that may spell or contain an indel of the row at another position of its
-  /// repeat, as ambiguous ones. These two are in absent_shifts.cc.
+  /// repeat, as ambiguous ones. These are in absent_shifts.cc.
   void add_shifted_overlaps(uint32_t batch_index);
-  void add_shifted_alleles(const Record& record, const NormalizedAllele& indel);
+  void add_shifted_alleles(uint32_t batch_index, const Record& record, const NormalizedAllele& indel);
+  /// Adds the indels and SNPs that may together spell an indel of the row.
+  void add_haplotype_parts(uint32_t batch_index);
+  /// Returns the record's alleles for which `is_part` holds, as evidence of that part.
+  Evidence find_part_alleles(uint32_t batch_index, uint32_t site_index, HaplotypePart part,
+                             const std::function<bool(const NormalizedAllele&)>& is_part);
+  /// Returns the records of the batch that list `snp`, which is in the row's context.
+  std::vector<Evidence> find_snp_records(uint32_t batch_index, const NormalizedAllele& snp);
+  /// Inserts an overlap that only makes the carriers of its evidence missing.
+  void add_ambiguous_overlap(uint32_t batch_index, Evidence evidence, bool is_respelled = false);
   /// Makes the parts of a compound allele of the row ambiguous and overlapping, if the batch lists
   /// all of them.
   void flag_composing_alleles(uint32_t batch_index);

@@ -22,12 +22,12 @@ void AbsenceResolver::add_shifted_overlaps(uint32_t batch_index) {
     while (!allele.may_be_left_aligned() && index > 0 && sites.positions[index - 1] >= min_position)
       --index;
     for (const OpenSite& site : cursor.open_sites) {
-      if (site.site_index < index) add_shifted_alleles(get_record(site.site_index), allele);
+      if (site.site_index < index) add_shifted_alleles(batch_index, get_record(site.site_index), allele);
     }
     int64_t end = allele.end + kPrecedingContextLength;
     for (; index < sites.get_site_count() && sites.positions[index] < end; ++index) {
       const Record record = get_record(index);
-      add_shifted_alleles(record, allele);
+      add_shifted_alleles(batch_index, record, allele);
       const int64_t position = record.get_position();
       const char base = record.get_first_base();
       // The repeat ends here.
@@ -39,23 +39,105 @@ void AbsenceResolver::add_shifted_overlaps(uint32_t batch_index) {
   }
 }
 
-void AbsenceResolver::add_shifted_alleles(const Record& record, const NormalizedAllele& indel) {
+void AbsenceResolver::add_shifted_alleles(uint32_t batch_index, const Record& record,
+                                          const NormalizedAllele& indel) {
   if (!has_indel(record.sites, record.site_index) || is_spelled_row_locus(record)) return;
-  record.normalize_alleles(record_alleles_);
-  Overlap overlap{.evidence = {.site_key = record.site_index}};
+  bool has_other_spelling = false;
+  Evidence evidence = find_part_alleles(
+      batch_index, record.site_index, HaplotypePart::kNone, [&](const NormalizedAllele& allele) {
+        const bool is_respelled = may_be_same_indel(indel, allele);
+        has_other_spelling |= is_respelled;
+        return is_respelled || (is_complex_allele(allele) && may_shift_into_allele(allele, indel));
+      });
+  if (!evidence.overlapping_alleles.is_empty())
+    add_ambiguous_overlap(batch_index, std::move(evidence), has_other_spelling);
+}
+
+Evidence AbsenceResolver::find_part_alleles(
+    uint32_t batch_index, uint32_t site_index, HaplotypePart part,
+    const std::function<bool(const NormalizedAllele&)>& is_part) {
+  plan_.get_record(block_, batch_index, site_index).normalize_alleles(record_alleles_);
+  Evidence evidence{.site_key = site_index, .haplotype_part = part};
   for (size_t index = 0; index < record_alleles_.size(); ++index) {
-    const NormalizedAllele& allele = record_alleles_[index];
-    const bool is_respelled = may_be_same_indel(indel, allele);
-    overlap.is_respelled |= is_respelled;
-    if (is_respelled || (is_complex_allele(allele) && may_shift_into_allele(allele, indel)))
-      overlap.ambiguous_alleles.add_allele(index + 1);
+    if (is_part(record_alleles_[index])) evidence.overlapping_alleles.add_allele(index + 1);
   }
-  if (overlap.ambiguous_alleles.is_empty()) return;
-  overlap.evidence.overlapping_alleles = overlap.ambiguous_alleles;
-  shift_positions_.push_back(record.get_position());
+  return evidence;
+}
+
+void AbsenceResolver::add_ambiguous_overlap(uint32_t batch_index, Evidence evidence,
+                                            bool is_respelled) {
+  shift_positions_.push_back(block_.batches[batch_index].sites->positions[evidence.site_key]);
   const auto get_site_key = [](const Overlap& other) { return other.evidence.site_key; };
-  overlaps_.insert(std::ranges::upper_bound(overlaps_, record.site_index, {}, get_site_key),
-                   std::move(overlap));
+  const auto next = std::ranges::upper_bound(overlaps_, evidence.site_key, {}, get_site_key);
+  AlleleSet alleles = evidence.overlapping_alleles;
+  overlaps_.insert(next, {.evidence = std::move(evidence),
+                          .is_respelled = is_respelled,
+                          .ambiguous_alleles = std::move(alleles)});
+}
+
+std::vector<Evidence> AbsenceResolver::find_snp_records(uint32_t batch_index,
+                                                        const NormalizedAllele& snp) {
+  const SiteBlock& sites = *block_.batches[batch_index].sites;
+  std::vector<Evidence> records;
+  const auto add_record = [&](uint32_t index) {
+    if (sites.get_end(index) <= snp.position) return;
+    Evidence evidence = find_part_alleles(batch_index, index, HaplotypePart::kSnp,
+                                          std::bind_front(std::equal_to(), std::cref(snp)));
+    if (!evidence.overlapping_alleles.is_empty()) records.push_back(std::move(evidence));
+  };
+  const BatchCursor& cursor = cursors_[batch_index];
+  for (const OpenSite& site : cursor.open_sites) {
+    if (site.allele_end > snp.position) add_record(site.site_index);
+  }
+  for (uint32_t index = cursor.next_site_index;
+       index < sites.get_site_count() && sites.positions[index] <= snp.position; ++index)
+    add_record(index);
+  return records;
+}
+
+void AbsenceResolver::add_haplotype_parts(uint32_t batch_index) {
+  const SiteBlock& sites = *block_.batches[batch_index].sites;
+  const BatchCursor& cursor = cursors_[batch_index];
+  const auto is_candidate = [&](uint32_t index) {
+    return has_indel(sites, index) &&
+           !is_spelled_row_locus(plan_.get_record(block_, batch_index, index));
+  };
+  for (const NormalizedAllele& allele : alleles_) {
+    if (!find_indel(allele) || allele.end - allele.position > kMaxContextLength) continue;
+    const std::optional<NormalizedAllele> own_snp = find_completing_snp(allele);
+    std::vector<Evidence> snps;
+    if (own_snp) snps = find_snp_records(batch_index, *own_snp);
+    const bool has_own_snp = !snps.empty();
+    std::vector<Evidence> indels;
+    std::vector<NormalizedAllele> later_snps;
+    const auto is_part = [&](const NormalizedAllele& other) {
+      if (has_own_snp && may_differ_by_snp(other, allele)) return true;
+      // An inserted base has no SNP.
+      if (other.alternate.size() > 1 || !may_differ_by_snp(allele, other)) return false;
+      later_snps.push_back(make_padding_snp(other));
+      return true;
+    };
+    // The records before the row's position matter only with its own SNP, or if they reach it.
+    uint32_t index = cursor.next_site_index;
+    const int64_t min_position = span_.start - kPrecedingContextLength - kMaxContextLength;
+    while (has_own_snp && index > 0 && sites.positions[index - 1] >= min_position) --index;
+    const auto add_record = [&](uint32_t site_index) {
+      if (!is_candidate(site_index)) return;
+      Evidence evidence = find_part_alleles(batch_index, site_index, HaplotypePart::kIndel, is_part);
+      if (!evidence.overlapping_alleles.is_empty()) indels.push_back(std::move(evidence));
+    };
+    for (const OpenSite& site : cursor.open_sites) {
+      if (site.site_index < index) add_record(site.site_index);
+    }
+    const int64_t end = allele.end + (allele.alternate.size() == 1 ? kPrecedingContextLength : 0);
+    for (; index < sites.get_site_count() && sites.positions[index] < end; ++index)
+      add_record(index);
+    for (const NormalizedAllele& snp : later_snps)
+      std::ranges::move(find_snp_records(batch_index, snp), std::back_inserter(snps));
+    if (snps.empty() || indels.empty()) continue;
+    std::ranges::move(snps, std::back_inserter(indels));
+    for (Evidence& evidence : indels) add_ambiguous_overlap(batch_index, std::move(evidence));
+  }
 }
 
 bool AbsenceResolver::lists_respelled_allele(uint32_t batch_index) {

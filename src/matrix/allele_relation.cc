@@ -108,6 +108,30 @@ bool may_be_same_indel(const NormalizedAllele& left, const NormalizedAllele& rig
   return shifts_to(left, right) || shifts_to(right, left);
 }
 
+bool may_differ_by_snp(const NormalizedAllele& earlier, const NormalizedAllele& later) {
+  if (get_length_change(earlier) != get_length_change(later) ||
+      later.position >= earlier.end + kPrecedingContextLength || !find_completing_snp(later))
+    return false;
+  const std::optional<Indel> source = find_indel(earlier);
+  // The padding base, and all bases of the indel but the last.
+  const std::string_view bases = get_length_change(later) > 0 ? later.alternate : later.reference;
+  return source && source->start <= later.position &&
+         source->shift_bases(later.position) == bases.substr(0, bases.size() - 1);
+}
+
+NormalizedAllele make_padding_snp(const NormalizedAllele& indel) {
+  const std::string& bases = get_length_change(indel) > 0 ? indel.alternate : indel.reference;
+  return {indel.position, indel.position + 1, {bases.front()}, {bases.back()}};
+}
+
+std::optional<NormalizedAllele> find_completing_snp(const NormalizedAllele& allele) {
+  const std::optional<Indel> indel = find_indel(allele);
+  if (!indel || indel->start == allele.position || indel->bases.back() == allele.reference[0])
+    return std::nullopt;
+  if (get_length_change(allele) > 0) return make_padding_snp(allele);
+  return NormalizedAllele{allele.end - 1, allele.end, {indel->bases.back()}, {allele.reference[0]}};
+}
+
 bool may_be_same_event(const NormalizedAllele& left, const NormalizedAllele& right) {
   if (!left.is_symbolic() && !right.is_symbolic()) {
     // The shorter ones, such as the alleles of a tandem repeat, are exact.

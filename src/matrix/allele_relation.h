@@ -27,6 +27,15 @@ std::optional<Indel> find_indel(const NormalizedAllele& allele);
 /// then not left-aligned, and starts less than kPrecedingContextLength bases after the other.
 bool may_be_same_indel(const NormalizedAllele& left, const NormalizedAllele& right);
 
+/// Whether two indels may give haplotypes that differ only in one base, so that `earlier` with
+/// find_completing_snp() of `later` equals `later`. For deletions, `later` with its
+/// make_padding_snp() then equals `earlier`.
+bool may_differ_by_snp(const NormalizedAllele& earlier, const NormalizedAllele& later);
+/// Returns nothing unless `allele` is a left-aligned indel after its padding base.
+std::optional<NormalizedAllele> find_completing_snp(const NormalizedAllele& allele);
+/// Returns the change of the padding base to the indel's last base.
+NormalizedAllele make_padding_snp(const NormalizedAllele& indel);
+
 /// Whether the alleles may be two estimates, or two spellings, of one event.
 bool may_be_same_event(const NormalizedAllele& left, const NormalizedAllele& right);
 

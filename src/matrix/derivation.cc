@@ -14,6 +14,8 @@ struct StoredCall {
   bool has_allele = false;
   bool has_alternate = false;
   bool has_overlapping_allele = false;
+  /// In place of that, for an Evidence with a HaplotypePart.
+  bool has_haplotype_part = false;
 
   bool is_complete() const { return counts.ploidy > 0 && counts.called_count == counts.ploidy; }
 };
@@ -35,6 +37,8 @@ StoredCall read_call(const Evidence& evidence, const FieldCells& genotypes, size
     call.has_alternate |= allele > 0;
     call.has_overlapping_allele |= evidence.overlapping_alleles.has_allele(allele);
   }
+  if (evidence.haplotype_part != HaplotypePart::kNone)
+    std::swap(call.has_overlapping_allele, call.has_haplotype_part);
   return call;
 }
 
@@ -106,6 +110,31 @@ bool contradicts_reference(const Evidence& evidence, const EvidenceCells& cells,
   const StoredCall call = read_call(evidence, cells, sample_index);
   return call.has_overlapping_allele ||
          (!call.is_complete() && get_sample_end(evidence, cells, sample_index) > 0);
+}
+
+bool has_haplotype_part(const Derivation& derivation, std::span<const EvidenceCells> cells,
+                        size_t sample_index, HaplotypePart part) {
+  for (size_t index = 0; index < cells.size(); ++index) {
+    const Evidence& evidence = derivation.evidence[index];
+    if (evidence.haplotype_part == part &&
+        read_call(evidence, cells[index], sample_index).has_haplotype_part)
+      return true;
+  }
+  return false;
+}
+
+DerivedCall apply_rule(const Derivation& derivation, std::span<const EvidenceCells> cells,
+                       const LengthCoverage& coverage, size_t sample_index,
+                       DerivedCall assumed_call) {
+  if (derivation.rule == DerivationRule::kReferenceBlocks)
+    return derive_from_blocks(derivation, cells, coverage, sample_index);
+  if (derivation.rule != DerivationRule::kAssumedReference)
+    return derive_from_records(derivation, cells, coverage, sample_index);
+  for (size_t index = 0; index < cells.size(); ++index) {
+    if (contradicts_reference(derivation.evidence[index], cells[index], sample_index))
+      assumed_call.called_count = 0;
+  }
+  return assumed_call;
 }
 
 /// Returns, per sample, whether each of its `cells` is known to be 0/0 without a LEN. Nearly all
@@ -235,15 +264,11 @@ void LengthCoverage::add_record(const Evidence& record, const EvidenceCells& cel
 DerivedCall derive_call(const Derivation& derivation, std::span<const EvidenceCells> cells,
                         const LengthCoverage& coverage, size_t sample_index,
                         DerivedCall assumed_call) {
-  if (derivation.rule == DerivationRule::kReferenceBlocks)
-    return derive_from_blocks(derivation, cells, coverage, sample_index);
-  if (derivation.rule != DerivationRule::kAssumedReference)
-    return derive_from_records(derivation, cells, coverage, sample_index);
-  for (size_t index = 0; index < cells.size(); ++index) {
-    if (contradicts_reference(derivation.evidence[index], cells[index], sample_index))
-      assumed_call.called_count = 0;
-  }
-  return assumed_call;
+  DerivedCall call = apply_rule(derivation, cells, coverage, sample_index, assumed_call);
+  if (has_haplotype_part(derivation, cells, sample_index, HaplotypePart::kSnp) &&
+      has_haplotype_part(derivation, cells, sample_index, HaplotypePart::kIndel))
+    call.called_count = 0;
+  return call;
 }
 
 void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> cells,

@@ -55,6 +55,9 @@ struct ReferenceCalls {
   Buffer genotypes;
 };
 
+/// An indel and a SNP that together may spell the row's indel.
+enum class HaplotypePart : uint8_t { kNone, kIndel, kSnp };
+
 /// A record of the batch that overlaps the row.
 struct Evidence {
   /// Identifies the record. AbsenceResolver sets it to the index in BatchRows::sites.
@@ -74,6 +77,9 @@ struct Evidence {
   /// Whether the record has no specified ALT allele. Only set in a BatchQuery, whose receivers lack
   /// the alleles.
   bool is_monomorphic = false;
+  /// Unless it is kNone, a carrier of `overlapping_alleles` is missing only if it carries those of
+  /// the other part too.
+  HaplotypePart haplotype_part = HaplotypePart::kNone;
 
   auto operator<=>(const Evidence&) const = default;
 };

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "codec/typed_value.h"
-#include "matrix/allele_relation.h"
 #include "matrix/symbolic_allele.h"
 
 namespace fidelis {
@@ -215,18 +214,13 @@ int64_t get_context_start(const SiteBlock& sites, uint32_t site_index) {
   // A type byte and one base for each of REF and ALT.
   constexpr size_t kSnpSizeBytes = 4;
   if (sites.alleles.get_value(site_index).size() <= kSnpSizeBytes) return position;
-  const auto may_shift_left = [&](std::string_view reference, std::string_view alternate) {
-    const NormalizedAllele allele =
-        normalize_allele(position, sites.get_end(site_index), reference, alternate);
-    return is_complex_allele(allele) || !allele.may_be_left_aligned();
-  };
-  return position -
-         (has_length_change(sites, site_index, may_shift_left) ? kPrecedingContextLength : 0);
+  return position - (has_indel(sites, site_index) ? kPrecedingContextLength : 0);
 }
 
 int64_t find_shift_target_end(const SiteBlock& sites, uint32_t first_index, uint32_t site_count) {
   for (uint32_t index = first_index + site_count; index-- > first_index;) {
-    if (get_context_start(sites, index) < sites.positions[index]) return sites.positions[index] + 1;
+    if (get_context_start(sites, index) < sites.positions[index]) 
+      return get_context_end(sites.positions[index], sites.get_end(index));
   }
   return std::numeric_limits<int64_t>::min();
 }

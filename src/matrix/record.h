@@ -75,14 +75,14 @@ inline int64_t get_context_end(int64_t position, int64_t end) {
 int64_t get_context_end(const SiteBlock& sites, uint32_t site_index);
 
 /// The indels that end in this many bases before a complex allele may be left-aligned parts of it,
-/// and those before an indel that is not left-aligned may be other spellings of it.
+/// and those before an indel may be other spellings of it, alone or with a SNP.
 inline constexpr int64_t kPrecedingContextLength = 200;
 
 /// As get_context_end(), but also beyond the records into which an indel of this one may shift.
 /// Only a batch that lacks the indel needs those.
 int64_t get_shift_context_end(const SiteBlock& sites, uint32_t site_index);
 
-/// Returns the position after the last of `site_count` sites from `first_index` on into which an
+/// Returns the context's end of the last of `site_count` sites from `first_index` on into which an
 /// earlier indel may shift, or the least integer without one.
 int64_t find_shift_target_end(const SiteBlock& sites, uint32_t first_index, uint32_t site_count);
 

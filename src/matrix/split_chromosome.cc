@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "matrix/ploidy_zones.h"
+#include "model/profile_version.h"
 
 namespace fidelis {
 namespace {
@@ -67,6 +68,15 @@ std::string SplitChromosome::describe_parts() const {
       second.manifest->batch_name(), second.contig, first.manifest->batch_name(), first.contig);
 }
 
+bool SplitChromosome::has_accepted_autosome(std::span<const proto::Contig> contigs) const {
+  const auto is_number = [](const Part& part) {
+    return ContigNaming::may_be_code(normalize_contig_name(part.contig));
+  };
+  return is_number(first) != is_number(second) && !ContigNaming(contigs).has_known_length() &&
+         std::max(first.manifest->profile_version(), second.manifest->profile_version()) >=
+             kCheckedCodesProfileVersion;
+}
+
 bool has_autosome_beside_letter(std::span<const proto::Manifest* const> manifests) {
   return std::ranges::any_of(manifests, [](const proto::Manifest* manifest) {
     const ContigNaming naming(manifest->contigs());
@@ -92,11 +102,13 @@ std::optional<SplitChromosome> find_split_chromosome(
     if (forms.contains(contig.name())) lengths[contig.name()] = contig.length();
   }
   const bool has_more_autosomes = has_autosome_beside_letter(manifests);
+  const bool is_human = ContigNaming(contigs).has_known_length() ||
+                        ContigNaming(manifests.back()->contigs()).has_known_length();
   std::map<std::string, std::vector<ContigRecords>> records_by_chromosome;
   for (const proto::Manifest* manifest : manifests) {
     const CodeUsage usage(*manifest);
     const bool has_codes =
-        !has_more_autosomes && (!usage.code.empty() || !usage.ambiguous_code.empty());
+        is_human || (!has_more_autosomes && (!usage.code.empty() || !usage.ambiguous_code.empty()));
     std::map<std::string_view, ContigRecords> batch_records;
     for (const proto::SiteGroup& group : manifest->site_groups()) {
       for (const proto::SiteSpan& span : group.spans()) {

@@ -20,6 +20,9 @@ struct SplitChromosome {
 
   /// Names both batches and contigs.
   std::string describe_parts() const;
+  /// For two stored batches: whether one part is a number that an ingest has accepted beside the
+  /// other's letter, because a third batch showed it to be an autosome.
+  bool has_accepted_autosome(std::span<const proto::Contig> contigs) const;
 
   Part first;
   Part second;

@@ -43,6 +43,8 @@ class ContigNaming {
   bool has_more_autosomes() const;
   /// Whether a length shows that the codes which normalize_name() reads are not autosomes.
   bool confirms_codes() const;
+  /// Whether an autosome or X has its length in a known assembly.
+  bool has_known_length() const { return has_known_length_; }
 
   /// Whether the meaning of a result of normalize_contig_name() depends on the other contigs.
   static bool may_be_code(std::string_view normal_form);

@@ -35,6 +35,7 @@ void encode_evidence(const Evidence& evidence, proto::Evidence& encoded) {
   encoded.set_is_length_only(evidence.is_length_only);
   encoded.set_ignores_carrier_lengths(evidence.ignores_carrier_lengths);
   encoded.set_is_monomorphic(evidence.is_monomorphic);
+  encoded.set_haplotype_part(static_cast<uint32_t>(evidence.haplotype_part));
 }
 
 Evidence decode_evidence(const proto::Evidence& encoded) {
@@ -46,7 +47,8 @@ Evidence decode_evidence(const proto::Evidence& encoded) {
            {encoded.high_allele_indexes().begin(), encoded.high_allele_indexes().end()}},
           encoded.is_length_only(),
           encoded.ignores_carrier_lengths(),
-          encoded.is_monomorphic()};
+          encoded.is_monomorphic(),
+ static_cast<HaplotypePart>(encoded.haplotype_part())};
 }
 
 }  // namespace

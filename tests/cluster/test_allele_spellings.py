@@ -155,12 +155,35 @@ def test_indel_may_shift_through_a_repeat_of_any_length(batches, site):
         raise PromiseViolationError(f"{row=}")
 
 
-@pytest.mark.xfail(reason="W152", **SHOWS_BUG)
-def test_deletion_and_snp_are_not_reference_for_an_equal_deletion(batches):
-    batches.add_batch(["104 GATA G . . GT 1/1"], REFERENCE)
-    batches.add_batch(["100 AGAT A . . GT 1/1", "107 A G . . GT 1/1"], REFERENCE)
-    if "104 G 1/1 0/0" in (rows := batches.view_cells("--split-alleles")):
-        raise PromiseViolationError(f"{rows=}")
+@pytest.mark.parametrize(
+    ("site", "first_part", "second_part"),
+    [
+        ("104 GATA G", "100 AGAT A", "107 A G"),
+        ("100 AGAT A", "104 GATA G", "104 G A"),
+        ("250 TC T", "100 AT A", "251 C T"),
+        ("100 AT A", "250 T C", "250 TC T"),
+        ("250 T TC", "100 A AT", "250 T C"),
+    ],
+)
+def test_indel_and_snp_are_not_reference_for_an_equal_indel(batches, site, first_part, second_part):
+    """Regression test for W152. The last sample has only the part that does not overlap the row."""
+    batches.add_batch([f"{site} . . GT 1/1"], REFERENCE)
+    batches.add_batch([f"{first_part} . . GT 1/1 1/1", f"{second_part} . . GT 1/1 0/0"], REFERENCE)
+    position, _, alternate = site.split()
+    allele = f"{position} {alternate}"
+    for scope in ([], [f"-rchr1:{position}"], ["--layout=sample", "--memory-limit=1"]):
+        assert f"{allele} 1/1 ./. 0/0" in batches.view_cells("--split-alleles", *scope)
+    for options in ([], [f"--variants=chr1:{site.replace(' ', ':')}"]):
+        assert get_frequency(batches, allele, *options) == "2 4 ."
+
+
+def test_stored_rows_of_undeclared_batches_with_both_spellings_have_no_frequency(batches):
+    """Regression test for W155."""
+    for _ in range(2):
+        batches.add_batch(["100 A AT . . GT 1/1 0/0", "103 T TT . . GT 0/0 1/1"], keys=COMMON_KEYS[2:])
+    for position in ("100", "103"):
+        for options in ([], [f"-rchr1:{position}"]):
+            assert list_frequencies(batches, position, *options) == [None]
 
 
 def list_frequencies(batches, position, *options):

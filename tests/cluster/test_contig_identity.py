@@ -306,3 +306,21 @@ def test_restore_splits_no_chromosome(start_cluster, tmp_path, stored, restored,
     result = target.run_command("backup", "restore", tmp_path / "backup", check=False)
     assert result.returncode != 0 and cause in result.stderr
     assert list_columns(target, [0], "count") == [stored]
+
+
+def test_autosomes_are_readable_without_the_batch_that_showed_them(cluster, ingest_records):
+    """Regression test for H157."""
+    autosomes, letter = {"23": 51_730_624, "24": 42_448_106}, {"X": 143_533_695}
+    ingest_records("a", autosomes | letter, ["23 100 0/1", "X 100 0/1"])
+    ingest_records("b", autosomes, ["23 100 0/1"])
+    ingest_records("c", letter, ["X 100 1/1"])
+    assert list_columns(cluster, [0, 4], "count", "--batch=b,c") == ["23 1", "X 2"]
+
+
+@pytest.mark.parametrize("length", [None, 100_001])
+def test_code_beside_a_letter_is_refused_in_a_human_store(ingest_records, length):
+    """Regression test for W120."""
+    ingest_records("a", {"X": GRCH38_LENGTHS["X"]}, ["X 100000 0/1"])
+    records = ["X 5000000 0/1", "25 100000 1/1"]
+    result = ingest_records("b", {"X": None, "25": length}, records, check=False)
+    assert "would have two rows" in result.stderr

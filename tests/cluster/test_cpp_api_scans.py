@@ -417,6 +417,19 @@ def test_calls_in_callback_return(directory, cluster):
     assert run_program(program_path, env=cluster.environment, timeout=120).stdout == "8 8 8 8 "
 
 
+def test_alternate_counts_refuse_over_127_copies(directory, cluster):
+    """Regression test for W215."""
+    program_path = compile_program(directory, COUNTS_SOURCE_TEXT)
+    for name, copy_count in (("a", 127), ("b", 128)):
+        call = "/".join("1" * copy_count + "0" * (200 - copy_count))
+        records = [f"chr1 100 . A G . . AC=1 GT {call}"]
+        keys = [define_key("INFO", "AC", "A", "Integer")]
+        cluster.ingest_batch(name, write_vcf(directory / f"{name}.vcf", [name], records, keys))
+        result = run_program(program_path, env=cluster.environment, check=False)
+        assert result.returncode == copy_count - 127, result.stderr
+    assert 'batch "b" has a call with more ALT copies at chr1:100' in result.stderr
+
+
 def test_alternate_counts_refuse_a_record_with_local_genotypes(directory, cluster):
     """Regression test for W191. Both batches define GT and LGT."""
     keys = [

@@ -187,6 +187,20 @@ def test_regions_and_shards_add_up_inside_a_record(compute_scores, text, expecte
         assert add_results(f"-rchr1:1-{boundary}", f"-rchr1:{boundary + 1}-") == expected
 
 
+def test_region_with_all_weights_has_the_whole_score(start_cluster, tmp_path):
+    """Regression test for W217. The deletion's weight joins the SNP's at the region's end."""
+    cluster = start_cluster()
+    for index, (site, call) in enumerate([("AC A", "0/1"), ("AC A,GC", "0/2"), ("A G", "0/1")]):
+        lines = [f"chr1 4000 rs1 {site} . . . GT {call} 0/0"]
+        path = write_vcf(tmp_path / "batch.vcf", [f"{index}a", f"{index}b"], lines)
+        cluster.ingest_batch(f"batch{index}", "--unlisted=reference", path)
+    path = tmp_path / "weights.txt"
+    path.write_text("rsid chr pos A1 A2 beta\nrs1 1 4000 A AC 1\nrs1 1 4000 AC A 10\n")
+    for regions in ([], ["-rchr1:1-4000"]):
+        lines = cluster.run_command("score", "-H", "--weights", path, *regions).stdout.splitlines()
+        assert [line.split()[2] for line in lines] == ["11", "20", "10", "20", "10", "20"]
+
+
 def test_shard_digest_covers_the_effect_allele(store, tmp_path):
     """Regression test for W173."""
     digests = set()

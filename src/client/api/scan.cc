@@ -1,4 +1,5 @@
 #include "client/api/api_states.h"
+#include "codec/alternate_count.h"
 #include "executor/batch_description.h"
 #include "formats/vcf/genotype_phase.h"
 #include "matrix/record_schema.h"
@@ -60,7 +61,8 @@ std::vector<PhasedBatch> list_phased_batches(const fidelis::ScanSnapshot& snapsh
   return batches;
 }
 
-/// Errors: kFailedPrecondition for a record that has LGT instead of the GT that the scan counts.
+/// Errors: kFailedPrecondition for a record that has LGT instead of the GT that the scan counts,
+/// or a count above INT8_MAX.
 Status check_counted_records(const fidelis::ScanSnapshot& snapshot,
                              const fidelis::RowBlock& block) {
   for (size_t index = 0; index < snapshot.batches.size(); ++index) {
@@ -68,11 +70,20 @@ Status check_counted_records(const fidelis::ScanSnapshot& snapshot,
     if (!batch.has_alternate_counts || batch.field_ids.empty()) continue;
     const std::optional<FieldId> local_id = find_field_id(*batch.manifest, "LGT");
     const fidelis::SiteBlock& sites = *block.batches[index].sites;
-    for (uint32_t site = 0; local_id && site < sites.get_site_count(); ++site) {
+    const fidelis::CellBlock& cells = block.batches[index].cells;
+    for (uint32_t site = 0; site < sites.get_site_count(); ++site) {
       const RecordFormat& format = sites.get_format(site);
-      if (find_field_shape(format, *local_id).value_count == 0 ||
-          find_field_shape(format, batch.field_ids[0]).value_count > 0)
-        continue;
+      const uint32_t ploidy = find_field_shape(format, batch.field_ids[0]).value_count;
+      if (ploidy > INT8_MAX && cells.sample_count > 0 &&
+          std::ranges::count(std::span(cells.columns[0].rows[site], cells.sample_count),
+                             static_cast<uint8_t>(codec::kExcessiveAlternateCount)) > 0) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "returns_alternate_counts holds at most {}, and batch \"{}\" has a call "
+                          "with more ALT copies at {}:{}; read GT instead",
+                          INT8_MAX, batch.manifest->batch_name(),
+                          snapshot.contigs[block.contig_index].name(), sites.positions[site] + 1);
+      }
+      if (ploidy > 0 || !local_id || find_field_shape(format, *local_id).value_count == 0) continue;
       return make_error(
           ErrorCode::kFailedPrecondition,
           "returns_alternate_counts needs a stored GT, and batch \"{}\" has LGT instead at {}:{}",

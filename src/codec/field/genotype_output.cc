@@ -295,8 +295,8 @@ int8_t count_cell_alternates(const TypedValue& cell) {
     if (cell.get_integer(ploidy) < get_allele_code(0)) return kMissingAlternateCount;
     count += cell.get_integer(ploidy) >= get_allele_code(1);
   }
-  return ploidy == 0 ? kMissingAlternateCount
-                     : static_cast<int8_t>(std::min<uint32_t>(count, INT8_MAX));
+  if (count > INT8_MAX) return kExcessiveAlternateCount;
+  return ploidy == 0 ? kMissingAlternateCount : static_cast<int8_t>(count);
 }
 
 Plane<uint16_t> build_sample_words(const FieldPlanes& field, uint32_t site_count) {

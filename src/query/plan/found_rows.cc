@@ -84,7 +84,7 @@ class RecordKeys {
 };
 
 /// Gives all weights of a variant the FoundRow::is_selected of the one that changes its first base.
-/// Adds the entries that this deselects to `boundary_entries`.
+/// Adds the entries that this deselects to `boundary_entries`. Leaves the rows sorted.
 void select_whole_variants(Rows& rows, std::vector<uint32_t>& boundary_entries) {
   if (std::ranges::all_of(rows, &FoundRow::is_selected)) return;
   const auto get_key = [](const FoundRow& row) {
@@ -100,6 +100,7 @@ void select_whole_variants(Rows& rows, std::vector<uint32_t>& boundary_entries) 
     if (row.is_selected && !first->is_selected) boundary_entries.push_back(row.entry_index);
     row.is_selected = first->is_selected;
   }
+  std::ranges::sort(rows);
 }
 
 /// Removes the unselected weights, and refuses those that have the row and the effect allele of

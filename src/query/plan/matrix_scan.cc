@@ -125,6 +125,7 @@ Status check_split_chromosomes(const ScanPlan& plan) {
   const std::optional<RegionSet>& regions = plan.request.regions;
   const std::optional<SplitChromosome> split =
       find_split_chromosome(manifests, plan.snapshot.contigs, [&](const SplitChromosome& found) {
+        if (found.has_accepted_autosome(plan.snapshot.contigs)) return false;
         return !regions || !regions->get_ranges(found.first.contig).empty() ||
                !regions->get_ranges(found.second.contig).empty();
       });

@@ -173,7 +173,7 @@ int64_t RowQueue::find_target_end(RowPosition start, RowPosition end) const {
         target_end,
         find_shift_target_end(*page->sites, range.first + first_offset, end_offset - first_offset));
   }
-  return target_end;
+  return std::min(target_end, end.position);
 }
 
 std::vector<RowSlice> RowQueue::take_rows_with_context(RowPosition end, PositionRange context) {
