@@ -20,7 +20,7 @@ A model ran each case on a local cluster, with batches of a few records, unless 
 | A tetraploid batch on a callable contig without records | `test_assumed_coverage.py` | Fixed as W210 |
 | A deletion with only DS | The same | Fixed as W211 |
 | An array's duplicate record adds to N_MISSING of other batches | `count` | Refuted for `count`: they are unlisted in the second row, and neither row has an AF. `score` is untried |
-| `-f PASS` on a batch with FILTER `.` | `count` | It shows, and follows the documented rule: the batch is missing where its record fails and reference elsewhere, with a defined AF and no warning. Not changed |
+| `-f PASS` on a batch with FILTER `.` | `count` | Fixed as W216 |
 | A batch of only females with chrY records | `count` | No wrong answer: AF is undefined on chrY where the batch lacks the allele |
 
 ## Alleles without AF in real split cohorts

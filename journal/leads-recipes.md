@@ -8,10 +8,10 @@
 | Finding 21: `view` names any row with an undefined AF | Only read | A documented limit that gives no wrong answer |
 | W106, H113: memory safety of option combinations | Nothing with a sanitizer | Untried |
 | C11: a repeated ID in different shards | `test_variant_meaning.py` | Fixed as W141 |
-| VEP's row of a multiallelic indel (`CAA>C,CA`, Allele `A`) | `view --variants-file` | Shows: it fails as "in no batch", and warns with `--force-variants`. No wrong answer; not fixed |
-| A single breakend, `1:500:C:.C`, in `--variants` | `view` | The same |
-| A row number in `id` beside `rsid` | `view --variants-file` | The same |
-| Two Catalog rows of one multiallelic rsID, both with REF as the effect allele | `score` | Shows: refused as repeated. No wrong answer; not fixed |
+| VEP's row of a multiallelic indel (`CAA>C,CA`, Allele `A`) | `view --variants-file` | Fixed as D101 |
+| A single breakend, `1:500:C:.C`, in `--variants` | `view` | Fixed as D102 |
+| A row number in `id` beside `rsid` | `view --variants-file` | Fixed as D103 |
+| Two Catalog rows of one multiallelic rsID, both with REF as the effect allele | `score` | Refused as repeated, and rightly: with the record's ID, both count the copies of REF, and their producer may have meant all alleles but one ALT |
 | Headerless `ID GENE` with GAA and CAT; headerless `ID REF ALT`; a column `Reference` with a citation | `view --variants-file` | Refuted: each selects its rows |
 | A list's `X` in a store with `23`; an IUPAC code with `--force-variants` | `view` | Refuted |
 | `score` on contig `26` | `score` | Refuted: it counts one allele |
@@ -19,7 +19,7 @@
 | `scan_batches()` returns stored counts | Its script | Fixed as W189 |
 | PGEN shards choose SEX separately | Its script | Fixed as W188 |
 | `--variants X -f PASS` returns no row and no warning | `view` | Shows, and is what the filter asks for. No wrong answer |
-| `-f PASS` removes a batch whose FILTER is `.` | `count` | Shows, as in bcftools; its samples are in N_MISSING. The guide now names `-f PASS,.` |
+| `-f PASS` removes a batch whose FILTER is `.` | `count` | Fixed as W216 |
 | An export without `-W` keeps the former index | `view` and bcftools | Fixed as W212 |
 | A batch's duplicate record adds to N_MISSING of other batches, and removes a weight | `count --per-sample`, `score` | Shows. `score` refuses the weight, or warns. The second row is [W146](bugs/W146-atomized-batch-gives-defined-wrong-frequency.md)'s |
 | A batch of only females with chrY records makes AF undefined there | `count` | Shows. A documented limit that gives no wrong answer |

@@ -11,7 +11,7 @@ trap 'rm -r "$directory"' EXIT
 
 fidelis score --weights "$@" --force-variants -H -o "$directory/scores.tsv" --stats "$directory/stats.json"
 python3 - "$directory" "$@" <<'PYTHON'
-import argparse, collections, csv, gzip, json, pathlib, statistics, subprocess, sys
+import argparse, collections, csv, gzip, json, pathlib, re, statistics, subprocess, sys
 
 directory, weights_path, options = pathlib.Path(sys.argv[1]), pathlib.Path(sys.argv[2]), sys.argv[3:]
 stats = json.loads((directory / "stats.json").read_text())
@@ -65,20 +65,40 @@ def read_entries(contigs):
                 yield name, int(entry[position]), variant_id, effect, others, weight
 
 
-Record = collections.namedtuple("Record", "position ids reference alternates alleles")
+Record = collections.namedtuple("Record", "position ids reference alternates alleles has_unspecified_allele")
+UNSPECIFIED_ALLELES = ("<*>", "<NON_REF>")
 
 
-def read_records(*arguments):
-    """Returns the records of all batches, by each position at which they or an allele start."""
+def view_sites(*arguments):
+    """Returns the rows of all batches."""
     parser = argparse.ArgumentParser()
     parser.add_argument("--freeze")
     parser.add_argument("--config")
     store = [f"--{key}={value}" for key, value in vars(parser.parse_known_args(options)[0]).items() if value]
+    return run_query("view", "-G", *arguments, *store)
+
+
+def find_unspecified_calls(loci):
+    """Returns the contig and position of the records at `loci` that have a call of <NON_REF>."""
+    path = write_table("loci.tsv", ["#CHROM", "START", "END"], sorted((*locus, locus[1]) for locus in loci))
+    return {
+        (row[0], int(row[1]))
+        for row in (view_sites("--info=AC", "--regions-format=table", "-R", path) if loci else [])
+        for counts in re.findall(r"\bAC=([^;]+)", row[7])
+        for alternate, count in zip(row[4].upper().split(","), counts.split(","))
+        if alternate in UNSPECIFIED_ALLELES and count not in ("0", ".")
+    }
+
+
+def read_records(*arguments):
+    """Returns the records of all batches, by each position at which they or an allele start."""
     records = collections.defaultdict(list)
-    for contig, position, ids, reference, alternates, *_ in run_query("view", "-G", "--no-info", *arguments, *store):
-        alternates = [text for text in alternates.upper().split(",") if text not in (".", "<*>", "<NON_REF>")]
+    for contig, position, ids, reference, alternate_list, *_ in view_sites("--no-info", *arguments):
+        texts = alternate_list.upper().split(",")
+        alternates = [text for text in texts if text not in (".", *UNSPECIFIED_ALLELES)]
         alleles = tuple(trim_allele(contig, position, reference, text) for text in alternates)
-        record = Record(int(position), ids.split(";"), reference.upper(), alternates, alleles)
+        has_unspecified = any(text in UNSPECIFIED_ALLELES for text in texts)
+        record = Record(int(position), ids.split(";"), reference.upper(), alternates, alleles, has_unspecified)
         for start in {record.position, *(allele[1] for allele in alleles)}:
             records[contig, start].append(record)
     return records
@@ -147,23 +167,38 @@ def impute_scores(contigs):
     spans = {(entry[0], entry[1], entry[1] + len(entry[3]) - 1) for entry in entries}
     regions = ["--regions-format=table", "-R", write_table("regions.tsv", ["#CHROM", "START", "END"], sorted(spans))]
     records, merged_records = read_records(*regions), read_records(*regions, "--merge-alleles")
-    weights = []
+    weights, unspecified_loci = [], {}
     for *entry, weight in entries:
         alleles, kind = match_entry(records, *entry)
         if kind == "REF":
             alleles = add_siblings(alleles, records[alleles[0][:2]], merged_records[alleles[0][:2]])
+            unspecified_loci[tuple(alleles)] = {
+                (allele[0], record.position)
+                for allele in alleles
+                for record in records[allele[:2]]
+                if record.has_unspecified_allele and allele in record.alleles
+            }
         if alleles:
-            weights.append((alleles, kind != "ALT", weight))
+            weights.append((alleles, kind, weight))
     columns = ["chrom", "pos", "ref", "alt"]
     path = write_table("alleles.tsv", columns, {allele for alleles, *_ in weights for allele in alleles})
-    counts = collections.defaultdict(list)
+    counts, unlisted_alleles = collections.defaultdict(list), set()
     for row in run_query("count", "--variants-file", path, "--force-variants", *options):
         counts[trim_allele(*row[:4])].append(int(row[4]) / int(row[5]) if row[5] != "0" else None)
+        if row[12] != "0":
+            unlisted_alleles.add(trim_allele(*row[:4]))
     frequencies = {allele: values[0] for allele, values in counts.items() if len(values) == 1}
-    effect_counts = collections.Counter((alleles[0], is_reference) for alleles, is_reference, _ in weights)
+    effect_counts = collections.Counter((alleles[0], kind != "ALT") for alleles, kind, _ in weights)
+    called_loci = find_unspecified_calls(set().union(*unspecified_loci.values()))
     alternate_weights, ploidies, mean_sum, variant_count = collections.Counter(), {}, 0, 0
-    for alleles, is_reference, weight in weights:
+    for alleles, kind, weight in weights:
+        is_reference = kind != "ALT"
         if effect_counts[alleles[0], is_reference] > 1 or None in map(frequencies.get, alleles):
+            continue
+        # The split rows do not tell the copies of REF beside <NON_REF>, or an allele that a batch did not test.
+        if kind == "REF" and (
+            unspecified_loci[tuple(alleles)] & called_loci or (len(alleles) > 1 and unlisted_alleles & set(alleles))
+        ):
             continue
         ploidy = ploidies[alleles[0]] = 1 if normalize_contig(alleles[0][0]) in ("Y", "MT") else 2
         frequency = sum(map(frequencies.get, alleles))

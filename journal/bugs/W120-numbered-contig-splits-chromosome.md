@@ -15,6 +15,8 @@ Status: fixed.
 - **Rejected.** Reading the two contigs as one: every scan, shard and index addresses records by their contig. Taking a number without a length for a code always: that would
   bring back W127 for a header without lengths.
 - **Cost.** A whole-store query of such batches fails until one is replaced. Where X has no known length, a record within 400 kb of PAR1 or 1.8 Mb of PAR2 counts as pseudoautosomal.
+- **Restores.** The checks of `XY` and of mixed codes did not run in a restore. They now compare a restored batch with those that were never in one store with it.
+- **Third review.** A model found `25` accepted beside X of its own batch in a human store, because the header was judged alone. A known length in the store now makes every such number a code.
 
 Tests:
 
@@ -24,3 +26,5 @@ Tests:
 - `tests/cluster/test_contig_identity.py::test_declared_letter_does_not_change_a_code`
 - `tests/cluster/test_stored_declarations.py::test_stored_bases_without_reads_and_split_chromosomes`
 - `tests/cluster/test_contig_identity.py::test_pseudoautosomal_record_on_x_counts_beside_its_own_xy`
+- `tests/cluster/test_contig_identity.py::test_restore_splits_no_chromosome`
+- `tests/cluster/test_contig_identity.py::test_code_beside_a_letter_is_refused_in_a_human_store`

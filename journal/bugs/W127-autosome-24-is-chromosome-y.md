@@ -1,6 +1,6 @@
 # W127: another species' autosome `24` is read as chrY
 
-Status: open. A header whose lengths or numbers show the species is read correctly.
+Status: fixed.
 
 - **Found** by a model that tested 59e34c3b.
 - **Symptom.** For cattle, `score` halved its terms, and samples with few calls left a defined AF.
@@ -9,9 +9,10 @@ Status: open. A header whose lengths or numbers show the species is read correct
 - **Remainder, found by a second model and fixed.** With exactly 24 autosomes, as in medaka, no number or length of 23 to 26 showed the species. The lengths
   of 1 to 22 now do. And each header was judged alone, so a batch that declared only `24` lost its samples with few calls in a store of 29 autosomes.
   A scan now adds the store's numbered contigs to such a batch's manifest.
-- **Remainder.** A header of 1 to 24 without lengths, or with lengths that PLINK could have written for a human cohort, is the same as PLINK's, and is read so.
-  Nothing in such a file tells them apart, so a fix needs a declaration or a refusal of PLINK's own files. `test_autosome_24_without_lengths_counts_twice` is expected to fail.
-  A later batch that declares `Z` also changes the meaning of `26`.
+- **Headers that show no species.** One of 1 to 24 without lengths, or with lengths that PLINK could have written, was read as PLINK's. Nothing in such a file tells.
+  Unless a length or `##reference` confirms the codes, what depends on `24` and `26` is now refused or undefined: a score, a missing fraction of only some
+  samples, and an AF that leaves out the samples without calls. That holds for stored batches too. Refusing the ingest would not, and would refuse PLINK's own files.
+- **Cost of that.** A human panel from PLINK with short lengths and no `##reference` cannot score its chrY until it is ingested with one.
 - **Cost.** PLINK's header for a human panel is misread if each of its 22 autosomes has its last variant between 5 and 100 Mb. So is the code 23 of
   another species with exactly 22 autosomes.
 
@@ -20,3 +21,4 @@ Tests:
 - `tests/cluster/test_contig_identity.py::test_autosome_of_another_species_is_no_sex_chromosome`
 - `tests/cluster/test_contig_identity.py::test_lengths_show_a_species_with_24_autosomes`
 - `tests/cluster/test_contig_identity.py::test_other_batch_shows_that_24_is_an_autosome`
+- `tests/cluster/test_contig_identity.py::test_number_that_may_be_an_autosome_gives_no_score`

@@ -1,6 +1,6 @@
 # W146: the first row of an allele that a batch lists twice has a defined AF
 
-Status: fixed.
+Status: open. No AF is partial, but the calls are not joined.
 
 - **Found by** a model that compared answers with bcftools and plink2.
 - **Symptom.** `bcftools norm --atomize` writes `A>G` twice. The first row has AF 0.2 for 0.7, and `calls --max-af 0.25` lists
@@ -12,12 +12,14 @@ Status: fixed.
   stay its records, as in bcftools.
 - **Cost.** A bound inside that range fails, also where the two records are identical. Stored rows with cells now always have a context if there are
   several batches or a bound; undeclared batches and a single batch had none.
-- **Not built.** The allele keeps two rows, neither with a wrong AF. Joining them only where the calls do not conflict would make the rows depend on
-  the cells, but `view -G`, shards and datasets fix their rows from the sites alone.
+- **Remainder.** The allele keeps two rows, neither with an AF, although the calls may decide it. Joining them only where the calls do not conflict would make the rows depend on
+  the cells, but `view -G`, shards and datasets fix their rows from the sites alone. Always joining them, with conflicts missing, needs a per-sample join of two records
+  in the nodes' counts, in `calls` and for every FORMAT field. It was not built.
 
-Tests:
+Tests, of which the last is expected to fail:
 
 - `tests/cluster/test_frequency_bias.py::test_allele_that_a_batch_lists_twice_is_judged_by_both_rows`
 - `tests/cluster/test_allele_spellings.py::test_stored_row_of_an_allele_that_a_batch_lists_twice_has_no_partial_frequency`
 - `tests/cluster/test_allele_spellings.py::test_bound_judges_the_stored_rows_of_one_batch_by_both_records`
 - `tests/cluster/test_allele_spellings.py::test_second_record_without_carriers_matters_only_for_its_further_calls`
+- `tests/cluster/test_allele_spellings.py::test_records_with_disjoint_calls_form_one_row`

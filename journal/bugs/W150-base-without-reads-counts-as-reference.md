@@ -1,6 +1,6 @@
 # W150: a base without reads counts as reference
 
-Status: open. Split rows, `count`, `calls` and `score` are fixed.
+Status: fixed.
 
 - **Found by** a model that retested the fixes of earlier bugs. It is the rest of W92.
 - **Symptom.** In an all-sites VCF, `ALT=.` with `0/0` and DP=0 gave AN=6 instead of 2.
@@ -13,11 +13,12 @@ Status: open. Split rows, `count`, `calls` and `score` are fixed.
   for every batch: it is much larger than GT. A probe of the query's regions: a long allele reads records beyond them, so its cells would depend on the regions.
 - **Cost.** A new field in the manifest, the parts and the count request, and a catalog key for each stored batch. After an upgrade, queries across
   batches read DP until the maintenance leader has read each batch's sites once. That was not timed.
-- **Remainder,** found by a model that tested the fix. `--merge-alleles` joins the `ALT=.` record to another batch's variant, as bcftools does, so its call is stored and not derived. It counts in a defined AF:
-  0.125, where `count` has 0.167. No fix has been tried. Leaving AF undefined in every such row would be simple, but needless for nearly all of them.
-  `test_merged_row_counts_no_base_without_reads` is expected to fail.
+- **Merged rows,** found by a model that tested the fix. `--merge-alleles` joined the `ALT=.` record to another batch's variant, and counted its stored call:
+  AF was 0.125, where `count` has 0.167. REF is now missing in a call without reads if its record lacks an allele of the row, unlike in bcftools. If that record
+  has an allele of its own, whose split row counts the call, AF is undefined.
 
 Tests:
 
 - `tests/cluster/test_derived_calls.py::test_all_sites_record_without_reads_gives_missing_cells`
 - `tests/cluster/test_stored_declarations.py::test_stored_bases_without_reads_and_split_chromosomes`
+- `tests/cluster/test_derived_calls.py::test_merged_row_counts_no_base_without_reads`

@@ -15,12 +15,13 @@ Status: open.
 - **Options.** A warning at the ingest does nothing for stored batches. Refusing each query over a batch with an unaligned indel needs a scan of
   all its sites, and refuses the files in which all batches spell such an indel alike.
 - **Remainder.** The script passes. Two spellings that are over 200 bases apart count as different alleles, for the reason that W152 gives.
-  So do two spellings in one batch, where the query derives no cell: for that batch alone, and in the stored rows of undeclared batches.
+  So do two spellings in one batch, in a query of that batch alone.
 
 Tests, of which the last is expected to fail:
 
 - `tests/cluster/test_allele_spellings.py::test_indel_in_two_spellings_has_no_frequency`
 - `tests/cluster/test_allele_spellings.py::test_batch_that_lists_both_spellings_gives_no_frequency`
 - `tests/cluster/test_allele_spellings.py::test_merged_row_has_no_frequency_if_a_joined_batch_respells_its_indel`
+- `tests/cluster/test_allele_spellings.py::test_stored_rows_of_undeclared_batches_with_both_spellings_have_no_frequency`
 - `tests/cluster/test_allele_spellings.py::test_only_an_allele_that_fits_the_repeat_may_be_shifted`
 - `tests/cluster/test_allele_spellings.py::test_indel_may_shift_through_a_repeat_of_any_length`

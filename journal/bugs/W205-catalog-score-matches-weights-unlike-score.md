@@ -9,9 +9,11 @@ Status: fixed.
   which alleles a batch lists separately, it reports and omits the weight.
 - **Second report.** It subtracted every allele of the merged record, also those that keep the weighted base. It now takes only the stored records with an allele of the weight's type there.
 - **Cost.** Three more queries of sites and counts.
-- **Limit.** With missing calls, a call of `<NON_REF>` counts as REF in the script, as in a split row, and an allele that a batch did not test gets its mean.
+- **Third report.** With missing calls, a call of `<NON_REF>` counted as REF, and an allele that a batch did not test got its mean. The split rows cannot tell
+  the copies of REF there, so the script reports and omits such a weight. Records with `<NON_REF>` take one more query.
 - **Rejected.** Mean imputation in `fidelis score` would need no second matching, but is a new feature.
 
 Tests:
 
 - `tests/python/test_analysis_recipes.py::test_catalog_score_matches_weights_as_score_does`
+- `tests/python/test_analysis_recipes.py::test_catalog_score_reports_a_reference_weight_that_it_cannot_impute`

@@ -9,6 +9,7 @@ Status: fixed.
 - **Second report.** Two weights with one row and effect allele were scored if they fell in different regions. Each region now refuses its own, as ambiguous.
 - **Cost.** A region or a shard reads the listed sites of its whole contigs.
 - **Rejected.** Scoring each weight in its own region, and counting the record in the first, was built first. A fuzzer showed that ALLELE_CT then does not add up where a derived call is missing in only one of the rows.
+- **Under `--force-variants`.** If one of two such weights was ambiguous for another batch's record, the whole query scored the other, and its region did not. Both now refuse it.
 
 Tests:
 

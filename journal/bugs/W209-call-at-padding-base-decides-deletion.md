@@ -9,8 +9,13 @@ Status: fixed.
   allele stays a non-carrier, as under rule 2. In an all-sites VCF, the records of the other bases must be called too; the first fix had missed those.
 - **Cost.** Such a cell is missing for a half call, and has the GQ and DP of rule 3. In a deletion of over 200 bases, whose span takes a further
   scan, a carrier of an overlapping deletion is missing.
+- **Remainders,** found by a model that tested the fix. The padding base still decided a symbolic deletion, a base with another sample's SNP, a base that `-f` drops, and
+  the bases after the first 200. The whole span now counts. A long one takes a further scan, and a filtered record in it leaves the batch out, as under rule 5.
+  A merged row that joins such a short record has no AF.
 
 Tests:
 
 - `tests/cluster/test_assumed_coverage.py::test_call_at_the_first_base_does_not_decide_a_deletion_between_blocks`
 - `tests/cluster/test_assumed_coverage.py::test_call_at_the_first_base_does_not_decide_a_deletion_among_all_sites`
+- `tests/cluster/test_assumed_coverage.py::test_every_base_of_a_deletion_needs_a_call`
+- `tests/cluster/test_assumed_coverage.py::test_filter_does_not_make_a_base_without_reads_reference`

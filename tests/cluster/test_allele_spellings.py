@@ -236,3 +236,10 @@ def test_second_record_without_carriers_matters_only_for_its_further_calls(
     assert batches.count_alleles()[0].split()[4] == (frequency or ".")
     if frequency is None:
         assert "between 0.166667 and 0.25" in judge_position(batches, 100, "--min-af=0.2")
+
+
+@pytest.mark.xfail(reason="W146", **SHOWS_BUG)
+def test_records_with_disjoint_calls_form_one_row(batches):
+    batches.add_batch(["100 A G . . GT 0/1 ./.", "100 A G . . GT ./. 1/1"], REFERENCE)
+    if (rows := batches.view_cells("--split-alleles")) != ["100 G 0/1 1/1"]:
+        raise PromiseViolationError(f"{rows=}")

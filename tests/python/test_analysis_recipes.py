@@ -323,6 +323,32 @@ def test_catalog_score_matches_weights_as_score_does(recipes):
     assert averages == pytest.approx(expected, rel=1e-5) and result.stderr == ""
 
 
+@pytest.mark.parametrize(
+    ("first_record", "second_record"),
+    [("A G,<NON_REF> 0/2 0/1", "A G 0/0 0/1"), ("A G 0/0 0/1", "A T 1/1 0/1")],
+    ids=["unspecified_call", "untested_allele"],
+)
+def test_catalog_score_reports_a_reference_weight_that_it_cannot_impute(
+    recipes, first_record, second_record
+):
+    """Regression test for W205. The weight at 900 has a <NON_REF> without a call, and counts."""
+    for name, record, last_call in (("a", first_record, "0/1"), ("b", second_record, "./.")):
+        reference, alternates, *calls = record.split()
+        lines = [f"chr1 100 rs1 {reference} {alternates} . . . GT {' '.join(calls)}"]
+        lines += [f"chr1 {n}00 rs{n} A G . . . GT 0/1 0/1" for n in range(2, 8)]
+        lines.append(f"chr1 800 rs8 A G . . . GT 0/1 {last_call}")
+        lines.append("chr1 900 rs9 A G,<NON_REF> . . . GT 0/1 0/1")
+        path = write_vcf(recipes.directory / f"{name}.vcf", [f"{name}0", f"{name}1"], lines)
+        recipes.cluster.ingest_batch(name, "--allow-reused-names", "--unlisted=missing", path)
+    lines = ["rsID,chr_name,chr_position,effect_allele,other_allele,effect_weight"]
+    lines += [f"rs{n},1,{n}00,A,G,{100 if n == 1 else 1}" for n in range(1, 10)]
+    path = recipes.directory / "weights.txt"
+    path.write_text("\n".join([*lines, ""]).replace(",", "\t"))
+    result = recipes.run_example("catalog_score.sh", path)
+    assert "1 more weights have no frequency" in result.stderr
+    assert {row["SCORE_AVG"] for row in parse_sample_table(result.stdout).values()} == {0.5}
+
+
 def test_check_batch_finds_an_outlier_among_equal_samples(recipes):
     """Regression test for W186."""
     for name in ("old", "new"):

@@ -1,0 +1,13 @@
+# D100: the ID that a PGEN gives a symbolic allele selects nothing, or too much
+
+Status: fixed.
+
+- **Found by** a model that tested the fixes of earlier bugs.
+- **Symptom.** `chr1:100:A:<DEL>:900` was in no batch, and a row of `plink2 --glm` with it selected both deletions of that POS.
+- **Cause.** The suffix `:END` of W182 was not parsed.
+- **Fix.** It is, also in the ID column of a table with positions.
+- **Cost.** None.
+
+Tests:
+
+- `tests/cluster/test_variant_meaning.py::test_id_of_a_pgen_names_one_symbolic_allele`

@@ -1,0 +1,13 @@
+# D101: VEP's row of a multiallelic indel is in no batch
+
+Status: fixed.
+
+- **Found by** a model that tried the leads on lists.
+- **Symptom.** For `CAA>C,CA`, the row with the Allele `A` and without REF was refused.
+- **Cause.** VEP removes only the first base of such a record, but the row was read as a replacement or an insertion.
+- **Fix.** It is also compared with the spelling of multiallelic records. Matching the trimmed allele was rejected: without REF it would fit other alleles.
+- **Cost.** One more pattern for such a row.
+
+Tests:
+
+- `tests/cluster/test_variant_meaning.py::test_vep_row_of_a_multiallelic_indel`
