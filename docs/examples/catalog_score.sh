@@ -69,31 +69,34 @@ Record = collections.namedtuple("Record", "position ids reference alternates all
 UNSPECIFIED_ALLELES = ("<*>", "<NON_REF>")
 
 
-def view_sites(*arguments):
-    """Returns the rows of all batches."""
+def list_store_options():
     parser = argparse.ArgumentParser()
     parser.add_argument("--freeze")
     parser.add_argument("--config")
-    store = [f"--{key}={value}" for key, value in vars(parser.parse_known_args(options)[0]).items() if value]
-    return run_query("view", "-G", *arguments, *store)
+    return [f"--{key}={value}" for key, value in vars(parser.parse_known_args(options)[0]).items() if value]
+
+
+def view_sites(spans, *arguments):
+    """Returns the stored rows that overlap each contig, start and end, whichever samples are selected."""
+    path = write_table("regions.tsv", ["#CHROM", "START", "END"], sorted(spans))
+    return run_query("view", "-G", "--regions-format=table", "-R", path, *arguments, *list_store_options()) if spans else []
 
 
 def find_unspecified_calls(loci):
     """Returns the contig and position of the records at `loci` that have a call of <NON_REF>."""
-    path = write_table("loci.tsv", ["#CHROM", "START", "END"], sorted((*locus, locus[1]) for locus in loci))
     return {
         (row[0], int(row[1]))
-        for row in (view_sites("--info=AC", "--regions-format=table", "-R", path) if loci else [])
+        for row in view_sites({(*locus, locus[1]) for locus in loci}, "--info=AC")
         for counts in re.findall(r"\bAC=([^;]+)", row[7])
         for alternate, count in zip(row[4].upper().split(","), counts.split(","))
         if alternate in UNSPECIFIED_ALLELES and count not in ("0", ".")
     }
 
 
-def read_records(*arguments):
-    """Returns the records of all batches, by each position at which they or an allele start."""
+def read_records(spans, *arguments):
+    """Returns the records, by each position at which they or an allele start."""
     records = collections.defaultdict(list)
-    for contig, position, ids, reference, alternate_list, *_ in view_sites("--no-info", *arguments):
+    for contig, position, ids, reference, alternate_list, *_ in view_sites(spans, "--no-info", *arguments):
         texts = alternate_list.upper().split(",")
         alternates = [text for text in texts if text not in (".", *UNSPECIFIED_ALLELES)]
         alleles = tuple(trim_allele(contig, position, reference, text) for text in alternates)
@@ -105,7 +108,7 @@ def read_records(*arguments):
 
 
 def match_entry(records, contig, position, variant_id, effect, others):
-    """Returns the entry's alleles, and whether it counts their ALT, "all but ALT" or REF.
+    """Returns the entry's alleles, whether it counts their ALT, "all but ALT" or REF, and its variant.
 
     These are the rules of docs/reference/score.md. An ambiguous entry gets no allele.
     """
@@ -118,60 +121,78 @@ def match_entry(records, contig, position, variant_id, effect, others):
             is_snp = len(allele[2] + allele[3]) == 2 and alternate.isalpha()
             if has_other_id and not is_snp:
                 excluded_alleles.add(allele)
+            # The alleles of a record are one variant, unless the entry names a split row.
+            variant = record.alleles[0] if has_id or len(others) != 1 else allele
             spellings = [(record.reference, alternate)] * (record.position == position)
             spellings += [allele[2:]] * (allele[1] == position and is_snp)
             if allele in pairs[::2] or (not pairs and any(pair[1] == effect for pair in spellings)):
-                matches.append((has_id, "ALT", allele))
+                matches.append((has_id, "ALT", allele, variant))
             if allele in pairs[1::2] and has_id:
-                matches += [(has_id, "REF", other) for other in record.alleles]
+                matches += [(has_id, "REF", other, variant) for other in record.alleles]
             elif allele in pairs[1::2] or (not pairs and any(pair[0] == effect for pair in spellings)):
-                matches.append((has_id, "all but ALT" if len(others) == 1 else "REF", allele))
+                matches.append((has_id, "all but ALT" if len(others) == 1 else "REF", allele, variant))
     matches = [match for match in matches if match[0] or match[2] not in excluded_alleles]
     matches = [match for match in matches if match[0] == max(matches)[0]]
     kinds, alleles = {match[1] for match in matches}, sorted({match[2] for match in matches})
-    return (alleles, *kinds) if kinds == {"REF"} or len(kinds) == len(alleles) == 1 else ([], "")
+    if kinds == {"REF"} or len(kinds) == len(alleles) == 1:
+        return alleles, *kinds, min(match[3] for match in matches)
+    return [], "", None
 
 
-def add_siblings(alleles, records, merged_records):
-    """Adds the alleles that replace the same REF. Returns none if the records do not tell them."""
-    _, position, reference, _ = alleles[0]
+def add_siblings(alleles, batch_records):
+    """Adds the alleles that replace the same REF. Returns none if the split rows do not tell its copies."""
+    contig, position, reference, _ = alleles[0]
 
     def list_types(candidates):
-        return {len(allele[2]) == len(allele[3]) for allele in candidates if allele[1] == position}
+        return {len(allele[2]) == len(allele[3]) for allele in candidates if allele[1] == position and allele[3].isalpha()}
 
-    joined = [record for record in merged_records if set(record.alleles) & set(alleles)]
-    if len(joined) != 1:
-        return []
-    siblings = set()
-    for record in records:
-        if not list_types(record.alleles) & list_types(alleles):
-            continue
-        others = {
-            allele
-            for allele in set(record.alleles) - set(alleles)
-            if allele[1] < position + len(reference) and position < allele[1] + len(allele[2])
-        }
-        if others <= set(joined[0].alleles) and all(allele[1] == position for allele in others):
-            siblings |= others
-        # Otherwise a batch lists it beside the weight's record, and it is another variant.
-        elif len(list_types(alleles)) > 1 or record.position != joined[0].position or not any(
-            merged.alleles == record.alleles[:1] == record.alleles for merged in merged_records
-        ):
+    def is_own(record):
+        return any(allele in alleles and allele[1] == position for allele in record.alleles)
+
+    siblings, separate_alleles = set(), set()
+    for records in batch_records:
+        if not all(is_own(record) for allele in alleles if allele[1] > position for record in records[allele[:2]]):
             return []
-    return alleles + sorted(siblings)
+        for record in records[contig, position]:
+            if not is_own(record) and not list_types(record.alleles) & list_types(alleles):
+                continue
+            others = {
+                allele
+                for allele in set(record.alleles) - set(alleles)
+                if allele[1] < position + len(reference) and position < allele[1] + len(allele[2])
+            }
+            if not is_own(record) and any(map(is_own, records[contig, position])):
+                separate_alleles |= others
+            elif all(allele[1] == position for allele in others):
+                siblings |= others
+            else:
+                return []
+    return alleles + sorted(siblings - separate_alleles)
 
 
 def impute_scores(contigs):
     """Subtracts each weight's mean from both of its alleles, so that a missing call adds the mean."""
     entries = list(read_entries(contigs))
-    spans = {(entry[0], entry[1], entry[1] + len(entry[3]) - 1) for entry in entries}
-    regions = ["--regions-format=table", "-R", write_table("regions.tsv", ["#CHROM", "START", "END"], sorted(spans))]
-    records, merged_records = read_records(*regions), read_records(*regions, "--merge-alleles")
+    records = read_records({(entry[0], entry[1], entry[1] + len(entry[3]) - 1) for entry in entries})
+    matches = [(*match_entry(records, *entry), weight) for *entry, weight in entries]
+    reference_alleles = [alleles for alleles, kind, *_ in matches if kind == "REF"]
+    # Only where the batches differ does it matter which one has which record.
+    loci = {
+        allele[:2]
+        for alleles in reference_alleles
+        if any(len(records[allele[:2]]) != 1 for allele in alleles)
+        for allele in alleles
+    }
+    batches = subprocess.check_output(["fidelis", "batches", *list_store_options()], text=True).splitlines()
+    batch_records = [
+        read_records({(*locus, locus[1]) for locus in loci}, "--batch=" + line.split("\t")[0])
+        for line in batches
+        if not line.startswith("#")
+    ]
     weights, unspecified_loci = [], {}
-    for *entry, weight in entries:
-        alleles, kind = match_entry(records, *entry)
+    for alleles, kind, variant, weight in matches:
         if kind == "REF":
-            alleles = add_siblings(alleles, records[alleles[0][:2]], merged_records[alleles[0][:2]])
+            alleles = add_siblings(alleles, batch_records if alleles[0][:2] in loci else [records])
             unspecified_loci[tuple(alleles)] = {
                 (allele[0], record.position)
                 for allele in alleles
@@ -179,37 +200,40 @@ def impute_scores(contigs):
                 if record.has_unspecified_allele and allele in record.alleles
             }
         if alleles:
-            weights.append((alleles, kind, weight))
+            weights.append((alleles, kind, variant, weight))
     columns = ["chrom", "pos", "ref", "alt"]
     path = write_table("alleles.tsv", columns, {allele for alleles, *_ in weights for allele in alleles})
-    counts, unlisted_alleles = collections.defaultdict(list), set()
+    counts, incomplete_alleles = collections.defaultdict(list), set()
     for row in run_query("count", "--variants-file", path, "--force-variants", *options):
         counts[trim_allele(*row[:4])].append(int(row[4]) / int(row[5]) if row[5] != "0" else None)
-        if row[12] != "0":
-            unlisted_alleles.add(trim_allele(*row[:4]))
+        if row[12] != "0" or row[6] == ".":
+            incomplete_alleles.add(trim_allele(*row[:4]))
     frequencies = {allele: values[0] for allele, values in counts.items() if len(values) == 1}
-    effect_counts = collections.Counter((alleles[0], kind != "ALT") for alleles, kind, _ in weights)
+    effect_counts = collections.Counter((alleles[0], kind != "ALT") for alleles, kind, *_ in weights)
     called_loci = find_unspecified_calls(set().union(*unspecified_loci.values()))
-    alternate_weights, ploidies, mean_sum, variant_count = collections.Counter(), {}, 0, 0
-    for alleles, kind, weight in weights:
+    alternate_weights, offsets = collections.Counter(), collections.Counter()
+    ploidies, mean_sum, variant_count = {}, 0, 0
+    for alleles, kind, variant, weight in weights:
         is_reference = kind != "ALT"
         if effect_counts[alleles[0], is_reference] > 1 or None in map(frequencies.get, alleles):
             continue
-        # The split rows do not tell the copies of REF beside <NON_REF>, or an allele that a batch did not test.
+        # The split rows do not tell the copies of REF beside <NON_REF>, or if the first lacks the carriers of the others.
         if kind == "REF" and (
-            unspecified_loci[tuple(alleles)] & called_loci or (len(alleles) > 1 and unlisted_alleles & set(alleles))
+            unspecified_loci[tuple(alleles)] & called_loci or (len(alleles) > 1 and alleles[0] in incomplete_alleles)
         ):
             continue
-        ploidy = ploidies[alleles[0]] = 1 if normalize_contig(alleles[0][0]) in ("Y", "MT") else 2
+        ploidy = ploidies[variant] = 1 if normalize_contig(alleles[0][0]) in ("Y", "MT") else 2
         frequency = sum(map(frequencies.get, alleles))
         mean_sum += ploidy * weight * (1 - frequency if is_reference else frequency)
         alternate_weights.update(dict.fromkeys(alleles, -weight if is_reference else weight))
+        # The first row tells whether a sample has a call.
+        offsets[alleles[0]] += (-weight if is_reference else weight) * frequency
         variant_count += 1
     check_variant_count(variant_count)
     if (omitted_count := stats["scored_weight_count"] - variant_count) > 0:
         print(f"{omitted_count} more weights have no frequency, and are not scored", file=sys.stderr)
     rows = [
-        (*allele, allele[2 + copies], f"{weight * (copies - frequencies[allele]):.15g}")
+        (*allele, allele[2 + copies], f"{weight * copies - offsets[allele]:.15g}")
         for allele, weight in alternate_weights.items()
         for copies in (0, 1)
     ]

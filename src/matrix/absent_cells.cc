@@ -31,7 +31,8 @@ AbsenceResolver::AbsenceResolver(const MatrixPlan& plan, const RowBlock& block)
   is_ambiguous_code_ =
       plan.has_context && plan.is_ambiguous_code(plan.contigs[block.contig_index].name());
   for (size_t index = 0; index < cursors_.size(); ++index) {
-    resolves_sources_ |= plan.has_context && plan.batches[index].schema.fields.block_length.has_value();
+    resolves_sources_ |=
+        plan.has_context && plan.batches[index].schema.fields.block_length.has_value();
     if (const auto& assumption = plan.batches[index].assumption) {
       cursors_[index].contig = assumption->find_contig(plan.contigs[block.contig_index].name());
     }
@@ -483,7 +484,7 @@ bool AbsenceResolver::add_block_evidence() {
                   .start = evidence.is_length_only ? evidence.start : 0,
                   .overlapping_alleles = evidence.overlapping_alleles,
                   .is_length_only = evidence.is_length_only,
-.haplotype_part = evidence.haplotype_part};
+                  .haplotype_part = evidence.haplotype_part};
     }
     has_coverage |= evidence.end > 0 || evidence.uses_length;
     derivation_.evidence.push_back(evidence);
@@ -537,7 +538,7 @@ bool AbsenceResolver::add_record_evidence(uint32_t batch_index, bool has_further
     derivation_.evidence.push_back({.site_key = evidence.site_key,
                                     .end = gives_calls ? 1 : 0,
                                     .overlapping_alleles = overlap.ambiguous_alleles,
-.haplotype_part = evidence.haplotype_part});
+                                    .haplotype_part = evidence.haplotype_part});
   }
   return true;
 }
@@ -620,8 +621,7 @@ Absence AbsenceResolver::resolve_unlisted(uint32_t batch_index) {
   if (!rules.assumption) return Absence::kUnlisted;
   const BatchCursor& cursor = cursors_[batch_index];
   const auto report_uncallable = [&] {
-    return count_contig_samples(batch_index) > 0 ? Absence::kUncallable
-                                                                : Absence::kUnlisted;
+    return count_contig_samples(batch_index) > 0 ? Absence::kUncallable : Absence::kUnlisted;
   };
   if (cursor.contig == nullptr || !cursor.contig->is_callable(span_)) return report_uncallable();
   const bool needs_whole_span = get_context_end(span_.start, span_.end) < reference_end_ ||
@@ -655,7 +655,7 @@ Absence AbsenceResolver::assume_reference(const std::shared_ptr<const ReferenceC
       derivation_.evidence.push_back({.site_key = evidence.site_key,
                                       .end = std::min<int64_t>(evidence.end, 1),
                                       .overlapping_alleles = evidence.overlapping_alleles,
-.haplotype_part = evidence.haplotype_part});
+                                      .haplotype_part = evidence.haplotype_part});
     }
   }
   derivation_.rule = DerivationRule::kAssumedReference;

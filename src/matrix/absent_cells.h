@@ -90,8 +90,9 @@ class AbsenceResolver {
   /// After lists_allele_elsewhere(), returns those of such records that fail the filters, with the
   /// row's alleles that the source lacks as `overlapping_alleles`.
   std::vector<Evidence> list_filtered_alleles(uint32_t batch_index, uint32_t site_index);
-  /// Whether the calls of the source `site_index` do not exclude an allele of the row that it lacks:
-  /// the batch is a fixed site list, or other records state its coverage of that allele's bases.
+  /// Whether the calls of the source `site_index` do not exclude an allele of the row that it
+  /// lacks: the batch is a fixed site list, or other records state its coverage of that allele's
+  /// bases.
   bool has_untested_allele(uint32_t batch_index, uint32_t site_index);
   /// Whether the source `site_index` lacks an allele of the row, which its calls without reads do
   /// not exclude.
@@ -155,7 +156,8 @@ class AbsenceResolver {
   /// Adds the alleles that may spell or contain an indel of the row at another position of its
   /// repeat, as ambiguous ones. These are in absent_shifts.cc.
   void add_shifted_overlaps(uint32_t batch_index);
-  void add_shifted_alleles(uint32_t batch_index, const Record& record, const NormalizedAllele& indel);
+  void add_shifted_alleles(uint32_t batch_index, const Record& record,
+                           const NormalizedAllele& indel);
   /// Adds the indels and SNPs that may together spell an indel of the row.
   void add_haplotype_parts(uint32_t batch_index);
   /// Returns the record's alleles for which `is_part` holds, as evidence of that part.
@@ -195,8 +197,9 @@ class AbsenceResolver {
   std::optional<Absence> resolve_by_other_records(uint32_t batch_index);
   /// Whether the record's calls serve rule 2 for the row's position.
   bool excludes_row(uint32_t batch_index, const Overlap& overlap) const;
-  /// Appends the evidence for DerivationRule::kOtherRecords. With `has_further_bases`, that includes
-  /// the records in the row's later bases. Returns false if one of those fails the filters.
+  /// Appends the evidence for DerivationRule::kOtherRecords. With `has_further_bases`, that
+  /// includes the records in the row's later bases. Returns false if one of those fails the
+  /// filters.
   bool add_record_evidence(uint32_t batch_index, bool has_further_bases);
   /// Whether a record that overlaps the row has no ALT allele and is no block, as in an all-sites
   /// VCF.

@@ -14,7 +14,8 @@ void AbsentSamples::add_batch(Absence absence, uint32_t sample_count, SiteTally 
     }
     return;
   }
-  const bool is_missing = absence == Absence::kNotCalled || absence == Absence::kUncalledOverlap || absence == Absence::kEmptyFilter;
+  const bool is_missing = absence == Absence::kNotCalled || absence == Absence::kUncalledOverlap ||
+                          absence == Absence::kEmptyFilter;
   (is_missing ? missing_count : unlisted_count) += sample_count;
   defines_frequency &= absence == Absence::kNotCalled || absence == Absence::kUnlisted;
   if (absence == Absence::kOtherRow || absence == Absence::kOtherAlleles)

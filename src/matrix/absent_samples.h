@@ -70,8 +70,8 @@ struct AbsentSamples {
   uint32_t respelled_source_allele_count = 0;
   /// False when AC / AN leaves out samples for a reason that depends on their genotypes.
   bool defines_frequency = true;
-  /// Whether Absence::kUndeclared, kUnknownPloidy, kUnknownOverlap, kUncallable and kEmptyFilter are
-  /// among those reasons.
+  /// Whether Absence::kUndeclared, kUnknownPloidy, kUnknownOverlap, kUncallable and kEmptyFilter
+  /// are among those reasons.
   bool has_undeclared_batch = false;
   bool has_unknown_ploidy = false;
   bool has_unknown_overlap = false;

@@ -22,7 +22,8 @@ void AbsenceResolver::add_shifted_overlaps(uint32_t batch_index) {
     while (!allele.may_be_left_aligned() && index > 0 && sites.positions[index - 1] >= min_position)
       --index;
     for (const OpenSite& site : cursor.open_sites) {
-      if (site.site_index < index) add_shifted_alleles(batch_index, get_record(site.site_index), allele);
+      if (site.site_index < index)
+        add_shifted_alleles(batch_index, get_record(site.site_index), allele);
     }
     int64_t end = allele.end + kPrecedingContextLength;
     for (; index < sites.get_site_count() && sites.positions[index] < end; ++index) {
@@ -123,7 +124,8 @@ void AbsenceResolver::add_haplotype_parts(uint32_t batch_index) {
     while (has_own_snp && index > 0 && sites.positions[index - 1] >= min_position) --index;
     const auto add_record = [&](uint32_t site_index) {
       if (!is_candidate(site_index)) return;
-      Evidence evidence = find_part_alleles(batch_index, site_index, HaplotypePart::kIndel, is_part);
+      Evidence evidence =
+          find_part_alleles(batch_index, site_index, HaplotypePart::kIndel, is_part);
       if (!evidence.overlapping_alleles.is_empty()) indels.push_back(std::move(evidence));
     };
     for (const OpenSite& site : cursor.open_sites) {

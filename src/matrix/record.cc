@@ -219,7 +219,7 @@ int64_t get_context_start(const SiteBlock& sites, uint32_t site_index) {
 
 int64_t find_shift_target_end(const SiteBlock& sites, uint32_t first_index, uint32_t site_count) {
   for (uint32_t index = first_index + site_count; index-- > first_index;) {
-    if (get_context_start(sites, index) < sites.positions[index]) 
+    if (get_context_start(sites, index) < sites.positions[index])
       return get_context_end(sites.positions[index], sites.get_end(index));
   }
   return std::numeric_limits<int64_t>::min();

@@ -42,7 +42,8 @@ std::map<std::string_view, std::string> list_shared_names(
   for (const std::string_view name : names) {
     const std::string form = normalize_name(name);
     // chrM and MT can be different sequences.
-    if (form != "m") names_by_chromosome[is_pseudoautosomal_contig(form) ? "x" : form].push_back(name);
+    if (form != "m")
+      names_by_chromosome[is_pseudoautosomal_contig(form) ? "x" : form].push_back(name);
   }
   std::map<std::string_view, std::string> forms;
   for (const auto& [chromosome, spellings] : names_by_chromosome) {

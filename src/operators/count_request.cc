@@ -48,7 +48,7 @@ Evidence decode_evidence(const proto::Evidence& encoded) {
           encoded.is_length_only(),
           encoded.ignores_carrier_lengths(),
           encoded.is_monomorphic(),
- static_cast<HaplotypePart>(encoded.haplotype_part())};
+          static_cast<HaplotypePart>(encoded.haplotype_part())};
 }
 
 }  // namespace

@@ -171,7 +171,12 @@ def test_indel_and_snp_are_not_reference_for_an_equal_indel(batches, site, first
     batches.add_batch([f"{first_part} . . GT 1/1 1/1", f"{second_part} . . GT 1/1 0/0"], REFERENCE)
     position, _, alternate = site.split()
     allele = f"{position} {alternate}"
-    for scope in ([], [f"-rchr1:{position}"], ["--layout=sample", "--memory-limit=1"]):
+    for scope in (
+        [],
+        [f"-rchr1:{position}"],
+        [f"-rchr1:{position}-999"],
+        ["--layout=sample", "--memory-limit=1"],
+    ):
         assert f"{allele} 1/1 ./. 0/0" in batches.view_cells("--split-alleles", *scope)
     for options in ([], [f"--variants=chr1:{site.replace(' ', ':')}"]):
         assert get_frequency(batches, allele, *options) == "2 4 ."
@@ -180,7 +185,9 @@ def test_indel_and_snp_are_not_reference_for_an_equal_indel(batches, site, first
 def test_stored_rows_of_undeclared_batches_with_both_spellings_have_no_frequency(batches):
     """Regression test for W155."""
     for _ in range(2):
-        batches.add_batch(["100 A AT . . GT 1/1 0/0", "103 T TT . . GT 0/0 1/1"], keys=COMMON_KEYS[2:])
+        batches.add_batch(
+            ["100 A AT . . GT 1/1 0/0", "103 T TT . . GT 0/0 1/1"], keys=COMMON_KEYS[2:]
+        )
     for position in ("100", "103"):
         for options in ([], [f"-rchr1:{position}"]):
             assert list_frequencies(batches, position, *options) == [None]

@@ -303,7 +303,7 @@ def test_restore_splits_no_chromosome(start_cluster, tmp_path, stored, restored,
         (tmp_path / "batch.vcf").write_text(text)
         store.ingest_batch(name, tmp_path / "batch.vcf")
     source.run_command("backup", "create", tmp_path / "backup")
-    result = target.run_command("backup", "restore", tmp_path / "backup", check=False)
+    result = target.run_command("backup", "restore", "--yes", tmp_path / "backup", check=False)
     assert result.returncode != 0 and cause in result.stderr
     assert list_columns(target, [0], "count") == [stored]
 

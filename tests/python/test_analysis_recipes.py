@@ -346,7 +346,31 @@ def test_catalog_score_reports_a_reference_weight_that_it_cannot_impute(
     path.write_text("\n".join([*lines, ""]).replace(",", "\t"))
     result = recipes.run_example("catalog_score.sh", path)
     assert "1 more weights have no frequency" in result.stderr
-    assert {row["SCORE_AVG"] for row in parse_sample_table(result.stdout).values()} == {0.5}
+    assert [line.split()[1] for line in result.stdout.splitlines()[1:]] == ["0.5"] * 4
+
+
+def test_catalog_score_keeps_separate_records_apart(recipes):
+    """Regression test for W218. Only the last sample lacks a call, at a SNP of weight 0."""
+    common = ["300 rs3 A G,T 0/1 0/2", "900 rs9 A G 0/0 0/1"]
+    batches = {
+        "a": ["100 rs1 A T 0/0 0/1", "100 rs2 A C 0/1 0/0", "200 rs20 A G 0/1 0/0", *common],
+        "b": ["100 rs1 A T 0/0 0/1", "200 . A C 0/1 0/0", "200 . A T 0/0 1/1", *common],
+        "c": ["100 rs2 A C 0/1 0/0", "200 . AC CT 1/1 0/1", common[0], "900 rs9 A G 0/0 ./."],
+    }
+    for name, records in batches.items():
+        rows = [record.split() for record in records]
+        lines = [" ".join(["chr1", *row[:4], ". . . GT", *row[4:]]) for row in rows]
+        path = write_vcf(recipes.directory / f"{name}.vcf", [f"{name}0", f"{name}1"], lines)
+        recipes.cluster.ingest_batch(name, "--allow-reused-names", "--unlisted=reference", path)
+    lines = ["rsID,chr_name,chr_position,effect_allele,other_allele,effect_weight"]
+    lines += ["rs1,1,100,A,T,1", "rs20,1,200,A,G,3", "rs3,1,300,G,A,9", "rs3,1,300,T,A,27"]
+    path = recipes.directory / "weights.txt"
+    path.write_text("\n".join([*lines, "rs9,1,900,G,A,0", ""]).replace(",", "\t"))
+    scores = parse_sample_table(recipes.run_program("fidelis", "score", "--weights", path).stdout)
+    result = recipes.run_example("catalog_score.sh", path)
+    averages = {name: row["SCORE_AVG"] for name, row in parse_sample_table(result.stdout).items()}
+    expected = {name: row["SCORE_SUM"] / 8 for name, row in scores.items()}
+    assert averages == pytest.approx(expected, rel=1e-5) and result.stderr == ""
 
 
 def test_check_batch_finds_an_outlier_among_equal_samples(recipes):

@@ -136,8 +136,7 @@ Status ImportService::publish_import(const CatalogSnapshot& snapshot, Batch batc
   }
   FIDELIS_TRY(check_contig_conflicts(
       manifest, *FIDELIS_TRY(index->get_batch_set("")),
-      [&](const proto::Manifest& other) { return foreign_names.contains(other.batch_name()); }))
-;
+      [&](const proto::Manifest& other) { return foreign_names.contains(other.batch_name()); }));
   FIDELIS_TRY(
       check_batch_conflicts(describe_remaining_samples(manifest, batch.record), snapshot, *index));
   return publish_batch(context_, snapshot, batch, manifest,

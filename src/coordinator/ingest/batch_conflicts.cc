@@ -51,7 +51,7 @@ std::vector<const proto::Manifest*> list_manifests(const proto::Manifest& manife
 
 /// Records on a letter such as Y would turn the store's 23 into an autosome, and the reverse.
 Status check_contig_codes(const proto::Manifest& manifest, const BatchSet& stored,
- const ManifestPredicate& is_compared) {
+                          const ManifestPredicate& is_compared) {
   const CodeUsage usage(manifest);
   const auto has_one_naming = [](const CodeUsage& batch_usage) {
     return batch_usage.code.empty() != batch_usage.sex_chromosome.empty();
@@ -74,11 +74,12 @@ Status check_contig_codes(const proto::Manifest& manifest, const BatchSet& store
 }
 
 Status check_pseudoautosomal_contigs(const proto::Manifest& manifest, const BatchSet& stored,
- const ManifestPredicate& is_compared) {
+                                     const ManifestPredicate& is_compared) {
   const std::vector<const proto::Manifest*> manifests = list_manifests(manifest, stored);
-  const std::optional<SplitChromosome> split = find_split_chromosome(
-      manifests, stored.contigs,
-      [&](const SplitChromosome& found) { return found.second.manifest == &manifest && is_compared(*found.first.manifest); });
+  const std::optional<SplitChromosome> split =
+      find_split_chromosome(manifests, stored.contigs, [&](const SplitChromosome& found) {
+        return found.second.manifest == &manifest && is_compared(*found.first.manifest);
+      });
   if (!split) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "{}, so a variant of both would have two rows; use the stored batch's contig, "
@@ -125,7 +126,8 @@ Status check_batch_conflicts(const proto::Manifest& manifest, const CatalogSnaps
   const BatchSet& stored = *FIDELIS_TRY(index.get_batch_set(""));
   FIDELIS_TRY(check_definitions(manifest, stored.contigs, stored.format_keys, stored.info_keys));
   FIDELIS_TRY(check_contig_spellings(manifest));
-  FIDELIS_TRY(check_contig_conflicts(manifest, stored, [](const proto::Manifest&) { return true; }));
+  FIDELIS_TRY(
+      check_contig_conflicts(manifest, stored, [](const proto::Manifest&) { return true; }));
   FIDELIS_TRY(check_batch_assembly(manifest, stored.contigs, list_assembly_names(stored)));
   return check_samples(manifest, snapshot, index);
 }

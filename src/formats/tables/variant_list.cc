@@ -37,7 +37,8 @@ bool parse_allele_parts(std::string_view text, VariantPattern& pattern) {
   pattern.alternate = text.substr(reference_end + 1);
   if (const size_t colon = pattern.alternate.rfind(':'); colon != kNotFound) {
     uint64_t allele_end = 0;
-    const auto suffix = std::from_chars(pattern.alternate.begin() + colon + 1, text.end(), allele_end);
+    const auto suffix =
+        std::from_chars(pattern.alternate.begin() + colon + 1, text.end(), allele_end);
     // Only the span of a symbolic allele separates rows.
     if (suffix.ec == std::errc() && suffix.ptr == text.end() && allele_end <= kMaxVariantPosition) {
       pattern.alternate = pattern.alternate.substr(0, colon);
@@ -46,7 +47,8 @@ bool parse_allele_parts(std::string_view text, VariantPattern& pattern) {
     }
   }
   return is_base_sequence(pattern.reference) &&
-         (is_base_sequence(pattern.alternate) || pattern.alternate == "*" || is_single_breakend(pattern.alternate) ||
+         (is_base_sequence(pattern.alternate) || pattern.alternate == "*" ||
+          is_single_breakend(pattern.alternate) ||
           (pattern.alternate.starts_with('<') && pattern.alternate.ends_with('>')) ||
           pattern.alternate.find_first_of("[]") != kNotFound);
 }
@@ -275,7 +277,8 @@ void VariantList::match_position(uint32_t contig_index, const RecordAlleles& rec
     const auto match_patterns = [&](int64_t position) {
       for (const StoredPattern& stored : find_patterns(contig_index, position)) {
         const VariantPattern pattern = read_pattern(stored);
-        const bool has_spelling = position == record.span.start && (has_one_allele(pattern) || pattern.flags.has_record_spelling) &&
+        const bool has_spelling = position == record.span.start &&
+                                  (has_one_allele(pattern) || pattern.flags.has_record_spelling) &&
                                   matches_spelling(pattern, record, index);
         if (!has_spelling && !(position == allele.position && matches_row(pattern, record, index)))
           continue;

@@ -88,8 +88,8 @@ struct PatternMatch {
   bool names_record = false;
 };
 
-/// Parses CHROM:POS:REF:ALT, also with "-", "_", "/" or ">" between the parts, and with ":END" after
-/// it, as in the IDs of a PGEN. Any other `text` is an ID. The result refers to `text`.
+/// Parses CHROM:POS:REF:ALT, also with "-", "_", "/" or ">" between the parts, and with ":END"
+/// after it, as in the IDs of a PGEN. Any other `text` is an ID. The result refers to `text`.
 VariantPattern parse_variant_identifier(std::string_view text);
 
 /// Returns the one or two readings of `text`: as for parse_variant_identifier(), and as an ID.

@@ -84,7 +84,8 @@ Result<Patterns> parse_loci(const TableRow& row, const VariantColumns& columns) 
       const int64_t position = FIDELIS_TRY(parse_variant_position(position_text));
       if (row.get_cell(columns.contig).empty())
         return make_error(ErrorCode::kInvalidArgument, "the contig name is empty");
-      VariantPattern pattern{is_missing_value(id) ? "" : id, row.get_cell(columns.contig), position - 1};
+      VariantPattern pattern{is_missing_value(id) ? "" : id, row.get_cell(columns.contig),
+                             position - 1};
       if (columns.effect != kNoColumn && id.find('<') != kNotFound) {
         const VariantPattern named = parse_variant_identifier(id);
         if (named.position == pattern.position) pattern.end = named.end;

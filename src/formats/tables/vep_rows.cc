@@ -65,8 +65,14 @@ Result<std::vector<VariantPattern>> VepRows::parse_row(const TableRow& row,
   std::vector patterns = {replacement};
   if (length == 2) patterns.insert(patterns.begin(), insertion);
   // Of a multiallelic record, VEP removes only the first base.
-  if (allele != "*" && allele.size() != length)
-    patterns.push_back({{}, contig_, start - 1, padded_reference_, padded_allele_, 0, {.has_record_spelling = true}});
+  if (allele != "*" && (allele.size() > 1 || length > 1))
+    patterns.push_back({{},
+                        contig_,
+                        start - 1,
+                        padded_reference_,
+                        padded_allele_,
+                        0,
+                        {.has_record_spelling = true}});
   if (patterns.size() == 1) return patterns;
   // Only the ID tells an insertion from the replacement of both adjacent bases.
   for (VariantPattern& pattern : patterns) {

@@ -120,7 +120,9 @@ Result<double> WeightColumn::parse_weight(const TableRow& row, bool is_unmapped)
     FIDELIS_TRY(check_weight_type(weight_type_));
     size_t cell_count = row.cells.size();
     while (cell_count > 3 && row.cells[cell_count - 1].empty()) --cell_count;
-    if (cell_count == 3 && is_base_sequence(row.cells[1])) return parse_weight_text(row.cells[2]);
+    if (cell_count == 3 && (is_base_sequence(row.cells[1]) ||
+                            (row.cells[1].starts_with('<') && row.cells[1].ends_with('>'))))
+      return parse_weight_text(row.cells[2]);
     return make_error(ErrorCode::kInvalidArgument,
                       "without a header row, each line is an ID, the effect allele in bases and "
                       "the weight; this one has cell_count={}",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "matrix/allele_relation.h"
 #include "matrix/record.h"
 #include "query/exec/located_sites.h"
 
@@ -61,6 +62,13 @@ class ContextCollector {
             std::max(range.end, get_context_end(span.start, span.end) + kPrecedingContextLength)};
       }
       range.start = std::max(range.start, std::min<int64_t>(span.start, 0));
+      if (!has_indel(sites, index) || sites.allele_counts[index] > 2) {
+        snp_spans_[contig].push_back(span);
+      } else if (range.start < span.start &&
+                 needs_snp_for_context(regions, {sites, index, schemas_[batch_index]})) {
+        indel_spans_[contig].push_back(span);
+        range.start = span.start;
+      }
       if (!contains_range(regions, range)) ranges_[contig].push_back(range);
     }
   }
@@ -83,6 +91,16 @@ class ContextCollector {
   }
 
   RegionContext take_context() {
+    const RegionSet snp_spans(std::move(snp_spans_));
+    for (const auto& [contig, spans] : indel_spans_) {
+      for (const PositionRange span : spans) {
+        const PositionRange range{std::max<int64_t>(0, span.start - kPrecedingContextLength),
+                                  span.end};
+        if (!contains_range(regions_.get_ranges(contig), range) &&
+            !find_overlapping_ranges(snp_spans.get_ranges(contig), span).empty())
+          ranges_[contig].push_back(range);
+      }
+    }
     return {RegionSet(std::move(ranges_)), RegionSet(std::move(long_spans_))};
   }
 
@@ -92,11 +110,25 @@ class ContextCollector {
         regions, {span.start - kPrecedingContextLength, span.end + kPrecedingContextLength});
   }
 
+  /// Whether the earlier records matter for this indel only if a SNP overlaps it, and add_sites()
+  /// gets every such SNP.
+  bool needs_snp_for_context(std::span<const PositionRange> regions, const Record& record) {
+    const PositionRange span{record.get_position(), record.get_end()};
+    record.normalize_alleles(alleles_);
+    return contains_range(regions, span) &&
+           !contains_range(regions, {span.end - 1 - kPrecedingContextLength, span.end}) &&
+           !is_complex_allele(alleles_[0]) && alleles_[0].may_be_left_aligned();
+  }
+
   const RegionSet& regions_;
   const RowForm row_form_;
   std::vector<RecordSchema> schemas_;
   RegionSet::RangesByContig ranges_;
   RegionSet::RangesByContig long_spans_;
+  /// Of the records for which needs_snp_for_context() holds, and of those that may have a SNP.
+  RegionSet::RangesByContig indel_spans_;
+  RegionSet::RangesByContig snp_spans_;
+  std::vector<NormalizedAllele> alleles_;
 };
 
 /// Returns false if they may lack a record near an edge.

@@ -174,10 +174,11 @@ class RecordBuilder {
                         bool has_other_calls) const {
     const MatrixPlan& matrix = *plan_.matrix;
     // The lack of a declaration has its own warning.
-    const bool is_biased =
-        has_other_calls || absent_samples.omitted_allele_count > 0 ||
-        absent_samples.has_uncallable_batch || absent_samples.respelled_source_allele_count > 0 ||
-        absent_samples.has_unknown_ploidy || absent_samples.has_empty_filter || absent_samples.has_incomplete_source;
+    const bool is_biased = has_other_calls || absent_samples.omitted_allele_count > 0 ||
+                           absent_samples.has_uncallable_batch ||
+                           absent_samples.respelled_source_allele_count > 0 ||
+                           absent_samples.has_unknown_ploidy || absent_samples.has_empty_filter ||
+                           absent_samples.has_incomplete_source;
     if (is_biased && is_variant_row(row)) matrix.has_biased_pgen_rows = true;
     if (matrix.row_form == RowForm::kSplit ||
         (absent_samples.other_row_count == 0 && !absent_samples.has_split_allele) ||

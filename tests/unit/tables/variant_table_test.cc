@@ -38,7 +38,9 @@ class VariantFile : public testing::Test {
     if (!assembly) return "error: " + assembly.get_error().message;
     assembly_ = *assembly;
     entry_count_ = list.get_entry_count();
-    list.index_patterns([](const std::string& contig) { return std::vector<std::string>(contig == "1" ? 1 : 0, "1"); });
+    list.index_patterns([](const std::string& contig) {
+      return std::vector<std::string>(contig == "1" ? 1 : 0, "1");
+    });
     std::string result;
     for (const Row& row : kRows) {
       const PositionRange span{row.position - 1, row.position - 1 + std::ssize(row.reference)};
