@@ -11,7 +11,7 @@ Status: fixed.
   scan, a carrier of an overlapping deletion is missing.
 - **Remainders,** found by a model that tested the fix. The padding base still decided a symbolic deletion, a base with another sample's SNP, a base that `-f` drops, and
   the bases after the first 200. The whole span now counts. A long one takes a further scan, and a filtered record in it leaves the batch out, as under rule 5.
-  A merged row that joins such a short record has no AF.
+  A merged row that joins such a short record has no AF unless its calls cover the row. Leaving it undefined from the sites alone failed `test_split_cohort.py`.
 
 Tests:
 

@@ -238,17 +238,34 @@ std::vector<Evidence> AbsenceResolver::list_filtered_alleles(uint32_t batch_inde
 
 bool AbsenceResolver::has_untested_allele(uint32_t batch_index, uint32_t site_index) {
   const BatchRules& rules = plan_.batches[batch_index];
-  if (!plan_.has_context) return false;
-  const bool has_fixed_sites = rules.has_fixed_sites && !rules.has_reference_blocks;
-  const int64_t end = plan_.get_record(block_, batch_index, site_index).get_reference_end();
-  if (!has_fixed_sites && end >= span_.end) return false;
-  find_overlaps(batch_index, false);
-  const bool states_coverage = rules.has_reference_blocks || has_base_records();
+  if (!plan_.has_context || !rules.has_fixed_sites || rules.has_reference_blocks) return false;
   const Overlap source = describe_overlap(batch_index, site_index);
-  return !source.is_row_locus && std::ranges::any_of(alleles_, [&](const NormalizedAllele& allele) {
-    return ((has_fixed_sites && source.has_alleles) || (states_coverage && allele.end > end)) &&
-           std::ranges::count(record_alleles_, allele) == 0;
-  });
+  return source.has_alleles && !source.is_row_locus &&
+         std::ranges::any_of(alleles_, [&](const NormalizedAllele& allele) {
+           return std::ranges::count(record_alleles_, allele) == 0;
+         });
+}
+
+std::optional<Absence> AbsenceResolver::resolve_further_bases(uint32_t batch_index,
+                                                              uint32_t site_index) {
+  const Record record = plan_.get_record(block_, batch_index, site_index);
+  const int64_t end = std::max(record.get_reference_end(), record.get_variant_end());
+  if (std::ranges::none_of(alleles_, [&](const auto& allele) { return allele.end > end; }) ||
+      covers_row(batch_index, describe_overlap(batch_index, site_index)))
+    return std::nullopt;
+  find_overlaps(batch_index);
+  const bool has_blocks = plan_.batches[batch_index].has_reference_blocks;
+  if (!has_blocks && !has_base_records()) return std::nullopt;
+  if (get_context_end(span_.start, span_.end) < span_.end) return Absence::kUnknownOverlap;
+  for (Overlap& overlap : overlaps_) {
+    if (!overlap.is_block) overlap.evidence.overlapping_alleles = overlap.ambiguous_alleles = {};
+  }
+  derivation_ = {.rule =
+                     has_blocks ? DerivationRule::kReferenceBlocks : DerivationRule::kOtherRecords};
+  const bool has_calls = has_blocks ? add_block_evidence()
+                                    : add_record_evidence(batch_index, /*has_further_bases=*/true);
+  if (!has_blocks) derivation_.record_count = derivation_.evidence.size();
+  return has_calls && !derivation_.evidence.empty() ? Absence::kDerived : Absence::kNotCalled;
 }
 
 bool AbsenceResolver::needs_source_depths(uint32_t batch_index, uint32_t site_index) {
@@ -517,6 +534,14 @@ bool AbsenceResolver::excludes_row(uint32_t batch_index, const Overlap& overlap)
                                      !overlap.has_alleles || overlap.is_row_locus);
 }
 
+bool AbsenceResolver::covers_row(uint32_t batch_index, const Overlap& overlap) const {
+  if (overlap.is_row_locus || span_.start + overlap.evidence.end >= span_.end) return true;
+  // A structural variant whose allele was trimmed.
+  const SiteBlock& sites = *block_.batches[batch_index].sites;
+  return is_symbolic_ && !overlap.has_alleles && !overlap.is_block &&
+         sites.structural_info.pair_counts[overlap.evidence.site_key] > 0;
+}
+
 bool AbsenceResolver::has_base_records() const {
   return std::ranges::any_of(overlaps_, [](const Overlap& overlap) {
     return !overlap.has_alleles && !overlap.is_block && overlap.evidence.end > 0;
@@ -571,8 +596,7 @@ std::optional<Absence> AbsenceResolver::resolve_by_other_records(uint32_t batch_
   if (std::ranges::none_of(overlaps_, gives_calls)) return report_uncalled_overlap(batch_index);
   if (plan_.row_form == RowForm::kStored) return Absence::kOtherAlleles;
   const bool has_further_bases = std::ranges::none_of(overlaps_, [&](const Overlap& overlap) {
-    return gives_calls(overlap) &&
-           (overlap.is_row_locus || span_.start + overlap.evidence.end >= span_.end);
+    return gives_calls(overlap) && covers_row(batch_index, overlap);
   });
   if (rules.has_reference_blocks && !rules.has_ambiguous_blocks && has_further_bases)
     return resolve_by_records_and_blocks(batch_index);

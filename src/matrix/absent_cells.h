@@ -90,13 +90,15 @@ class AbsenceResolver {
   /// After lists_allele_elsewhere(), returns those of such records that fail the filters, with the
   /// row's alleles that the source lacks as `overlapping_alleles`.
   std::vector<Evidence> list_filtered_alleles(uint32_t batch_index, uint32_t site_index);
-  /// Whether the calls of the source `site_index` do not exclude an allele of the row that it
-  /// lacks: the batch is a fixed site list, or other records state its coverage of that allele's
-  /// bases.
+  /// Whether the batch is a fixed site list whose source `site_index` did not test one of the row's
+  /// alleles, so that its calls do not exclude that allele.
   bool has_untested_allele(uint32_t batch_index, uint32_t site_index);
   /// Whether the source `site_index` lacks an allele of the row, which its calls without reads do
   /// not exclude.
   bool needs_source_depths(uint32_t batch_index, uint32_t site_index);
+  /// If the source `site_index` ends before an allele of the row, and other records state the
+  /// batch's coverage, resolves which samples are called in the whole row, whatever their alleles.
+  std::optional<Absence> resolve_further_bases(uint32_t batch_index, uint32_t site_index);
 
  private:
   struct OpenSite {
@@ -197,6 +199,8 @@ class AbsenceResolver {
   std::optional<Absence> resolve_by_other_records(uint32_t batch_index);
   /// Whether the record's calls serve rule 2 for the row's position.
   bool excludes_row(uint32_t batch_index, const Overlap& overlap) const;
+  /// Whether those calls then speak for all bases of the row.
+  bool covers_row(uint32_t batch_index, const Overlap& overlap) const;
   /// Appends the evidence for DerivationRule::kOtherRecords. With `has_further_bases`, that
   /// includes the records in the row's later bases. Returns false if one of those fails the
   /// filters.

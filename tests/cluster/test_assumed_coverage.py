@@ -47,10 +47,10 @@ def test_call_at_the_first_base_does_not_decide_a_deletion_among_all_sites(batch
         assert get_frequency(batches, "700 A", *options) == "1 4 0.25"
 
 
-def list_bases(end, first_uncalled_position):
-    """Returns the records from 700 on of a sample without reads from that position, and another."""
+def list_bases(end, gap_start):
+    """Returns the records from 700 on of a sample without reads from `gap_start`, and another."""
     return ["700 A . . . GT:DP 0/0:9 0/0:9"] + [
-        f"{position} C . . . GT:DP {'0/0:9' if position < first_uncalled_position else './.:0'} 0/0:9"
+        f"{position} C . . . GT:DP {'0/0:9' if position < gap_start else './.:0'} 0/0:9"
         for position in range(701, end + 1)
     ]
 

@@ -62,8 +62,10 @@ Status DerivedCells::derive_cells(const MatrixRow& row) {
       samples_.has_split_allele |= resolver_.has_allele_in_other_row(source.site_index);
       filtered_records = resolver_.list_filtered_alleles(source.batch_index, source.site_index);
     }
-    if (is_remapped && plan_.options.reads_genotypes())
+    if (is_remapped && plan_.options.reads_genotypes()) {
       FIDELIS_TRY(mask_joined_calls(source, filtered_records));
+      if (FIDELIS_TRY(has_uncovered_calls(source))) samples_.add_incomplete_source();
+    }
     if (is_remapped && resolver_.has_untested_allele(source.batch_index, source.site_index))
       samples_.add_incomplete_source();
     if (resolver_.resolves_sources() && plan_.options.reads_genotypes())
@@ -177,6 +179,17 @@ Status DerivedCells::add_uncalled_samples(const SiteSource& source) {
     samples_.add_incomplete_source();
   }
   return {};
+}
+
+Result<bool> DerivedCells::has_uncovered_calls(const SiteSource& source) {
+  const auto absence = resolver_.resolve_further_bases(source.batch_index, source.site_index);
+  if (absence != Absence::kDerived) return absence.has_value();
+  const Derivation own_calls{.record_count = 1,
+                             .evidence = {{.site_key = source.site_index, .end = 1}}};
+  const SiteTally stored = FIDELIS_TRY(add_genotypes(source.batch_index, own_calls, kNoKey));
+  const SiteTally covered =
+      FIDELIS_TRY(add_genotypes(source.batch_index, resolver_.get_derivation(), kNoKey));
+  return covered.called_allele_count < stored.called_allele_count;
 }
 
 Status DerivedCells::mask_joined_calls(const SiteSource& source,

@@ -68,6 +68,9 @@ class DerivedCells {
   /// In a merged row, a source's 0 stands for the alleles that it lacks too. Makes it missing for
   /// the samples that have no reads, or that carry such an allele in `filtered_records`.
   Status mask_joined_calls(const SiteSource& source, std::span<const Evidence> filtered_records);
+  /// Whether a call of a source of a merged row lacks one in the further bases of the row's
+  /// alleles.
+  Result<bool> has_uncovered_calls(const SiteSource& source);
   Result<EvidenceCells> read_evidence(uint32_t batch_index, const Evidence& evidence,
                                       ScratchArena& arena) const;
   /// Adds the field `key_index`, unless that is kNoKey.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "matrix/frequency_filter.h"
 #include "matrix/matrix_rows.h"
 #include "matrix/reference_conflict.h"
 #include "matrix/repeated_sources.h"
@@ -31,6 +32,14 @@ PositionRange find_row_context(const RowBlock& block, const AlleleRow& row) {
         {context.end, sites.get_end(source.site_index), get_context_end(sites, source.site_index)});
   }
   return context;
+}
+
+/// Whether a bound depends on more than AC.
+bool tests_called_alleles(const FrequencyFilter& filter) {
+  return std::ranges::any_of(kFrequencyOptions, [&](const FrequencyOption& option) {
+    const std::optional<FrequencyBound>& bound = filter.*option.bound;
+    return bound && (!option.is_count || bound->is_minor);
+  });
 }
 
 AlleleTally sum_alternate_tallies(const GenotypeCounts& counts, size_t site_index) {
@@ -275,7 +284,9 @@ BlockAlleles AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part
         is_merged && std::ranges::any_of(row.sources, [&](const AlleleSource& source) {
           return resolver.lists_allele_elsewhere(source.batch_index, source.site_index) ||
                  resolver.has_untested_allele(source.batch_index, source.site_index) ||
-                 resolver.needs_source_depths(source.batch_index, source.site_index);
+                 (tests_called_alleles(plan.frequency_filter) &&
+                  (resolver.needs_source_depths(source.batch_index, source.site_index) ||
+                   resolver.resolve_further_bases(source.batch_index, source.site_index)));
         });
     plan.visit_absent_batches(
         row.sources, [&](uint32_t batch_index) { add_absent_batch(plan, resolver, batch_index); });
