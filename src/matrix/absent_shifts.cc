@@ -7,6 +7,26 @@
 #include "matrix/allele_relation.h"
 
 namespace fidelis {
+namespace {
+
+/// Returns the last position before `later` at which a record shows that `earlier` cannot shift.
+/// With `reads_only_indels`, it ignores the records that a preceding context lacks.
+std::optional<int64_t> find_repeat_break(const SiteBlock& sites, const RecordSchema& schema,
+                                         const NormalizedAllele& earlier,
+                                         const NormalizedAllele& later, bool reads_only_indels) {
+  const std::optional<Indel> indel = find_indel(earlier);
+  uint32_t index =
+      std::ranges::lower_bound(sites.positions, later.position) - sites.positions.begin();
+  while (indel && index-- > 0 && sites.positions[index] >= earlier.end) {
+    const char base = Record{sites, index, schema}.get_first_base();
+    if (base != 'N' && base != indel->get_repeat_base(sites.positions[index]) &&
+        (!reads_only_indels || has_indel(sites, index)))
+      return sites.positions[index];
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 void AbsenceResolver::add_shifted_overlaps(uint32_t batch_index) {
   const SiteBlock& sites = *block_.batches[batch_index].sites;
@@ -112,9 +132,17 @@ void AbsenceResolver::add_haplotype_parts(uint32_t batch_index) {
     std::vector<Evidence> indels;
     std::vector<NormalizedAllele> later_snps;
     const auto is_part = [&](const NormalizedAllele& other) {
-      if (has_own_snp && may_differ_by_snp(other, allele)) return true;
+      const RecordSchema& schema = plan_.batches[batch_index].schema;
+      if (has_own_snp && may_differ_by_snp(other, allele)) {
+        const std::optional<int64_t> position =
+            find_repeat_break(sites, schema, other, allele, /*reads_only_indels=*/true);
+        if (position) shift_positions_.push_back(*position);
+        return !position;
+      }
       // An inserted base has no SNP.
-      if (other.alternate.size() > 1 || !may_differ_by_snp(allele, other)) return false;
+      if (other.alternate.size() > 1 || !may_differ_by_snp(allele, other) ||
+          find_repeat_break(sites, schema, allele, other, /*reads_only_indels=*/false))
+        return false;
       later_snps.push_back(make_padding_snp(other));
       return true;
     };
