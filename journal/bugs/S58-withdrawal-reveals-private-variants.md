@@ -1,44 +1,52 @@
 # S58: a withdrawal reveals the sample's private variants
 
-Status: open.
+Status: fixed.
 
+- **Found by** a model that compared the promises with the answers after a withdrawal.
 - **Symptom.** A batch of variant sites lists a site only if it has a carrier. After a withdrawal, and after its erasure, the rows
-  with AC=0 are therefore the variants that only the withdrawn samples carried. Every reader gets them.
-- **Cause.** An erasure removes cells, and keeps the site list.
-- **Requirements.** No remaining sample's call changes, and no row that the input had with AC=0. AC and AN stay the same at the alleles
-  that other batches list, later ones included. The batch stops listing a record whose only carriers were withdrawn at the
-  acknowledgment, and the erasure removes it from the disks.
-- **They contradict each other.** Of `100 A G GT 0/1 0/0 ./.`, the first sample is withdrawn, and a later batch has a carrier. These are
-  the answers of `view` and `count`, with the record and without it:
-
-  | Declaration | The record | The two remaining calls | AC | AN | AF |
-  |---|---|---|---|---|---|
-  | Any | Kept, as now | `0/0 ./.` | 1 | 4 | 0.25 |
-  | None, the default | Removed | `./. ./.` | 1 | 2 | Undefined |
-  | `--unlisted reference` | Removed | `0/0 0/0` | 1 | 6 | 0.167 |
-
-  To give the first line for any later batch, the store must keep the allele. And that answer shows a reader that the batch listed an
-  allele of which it has no carrier. Only a record of a declared batch, in which all remaining calls are `0/0` without other fields, can go
-  without changing an answer.
-- **Options.** None was built.
+  with AC=0 were therefore the variants that only the withdrawn samples carried. Every reader got them.
+- **Cause.** An erasure removed cells and kept the site list, and every record formed a row.
+- **Options.** Of `100 A G GT 0/1 0/0 ./.`, the first sample is withdrawn, and a later batch has a carrier. With the record, that row has AC=1
+  and AN=4. Without it, AN is 2, or 6 under `--unlisted reference`. So the record cannot leave the disks unless other people's calls change.
 
   | Option | Leak | Answers |
   |---|---|---|
-  | Remove the record | None, but for private alleles of multiallelic records | Those of a joint call without the sample. A no-call becomes an assumed `0/0`, GQ and DP are destroyed, and a freeze's AN and AF change |
-  | Form no row from it, but serve the rows of other batches | The disks keep it, and readers see each allele that another batch lists | Unchanged, but an export of the batch alone lacks the remaining samples' calls there |
+  | Remove the record | None, but for private alleles of multiallelic records | A no-call becomes an assumed `0/0`, GQ and DP are destroyed, and a freeze's AN and AF change |
+  | **Form no row from it, but serve the rows of other records** | The disks keep it, and readers see each allele that another batch lists | Unchanged, but an export of the batch alone lacks the remaining samples' calls there |
   | Keep it as `ALT=.` | Its position, which identifies nearly as well | Split rows keep their calls, and stored rows lose them |
 
-  Only the first ends the leak, and it changes other people's calls irreversibly. The README's workaround has its effect, where a data
-  manager accepts that.
-- **What the first two need.**
-  - A mark for the records that had no carrier in the input, from the ingest. Nodes serve no cell of a withdrawn sample, and a task that
-    told whether one is a carrier would leak more. For a batch of an earlier version, the withdrawal must set the marks before it is
-    acknowledged, by a count of the whole batch. After a completed erasure nothing tells the cases apart.
-  - Until the erasure, a Usage task for GT over all remaining samples, which removes sites before the merge, as `shorten_spans` does. That
-    includes `view -G`, `--variants` and `--dry-run`. Readers fetch site pages whole, so the nodes must filter those too.
-  - From the erasure, a placeholder without position and alleles in the site chunk, since tiles address sites by index. The manifest's
-    first and last positions of a span must be replaced as well.
-  - A withdrawal count in the mark, as for FORMAT keys. Otherwise every withdrawal fails all running queries and datasets of its batch.
-  - A rule for multiallelic records: removing one ALT drops the remaining samples' AD and PL elements, and a `*` in a later record still
-    shows a private deletion.
-- **Test.** `test_private_allele_of_a_withdrawn_sample_forms_no_row`, which is expected to fail.
+- **Fix.** The second option, as [the reference](../../docs/reference/withdrawal.md#private-variants) describes it.
+  - An ingest marks each variant without a carrier in the site page's format table. The erasure marks each private record there with the
+    batch's number of withdrawn samples, so a dataset keeps the rows of its snapshot. It clears a mark whose record has a carrier again.
+  - Until the erasure, `PrivateSiteFinder` asks the nodes for a remaining carrier, by Usage tasks. An earlier mark only spares a conflict.
+  - A scan without context omits the stored rows that have only private records. With context they stay in the block for the derivation, and
+    no stored, merged or split row is formed from them alone. The probes of a query still see every record.
+  - A variant list matches a private record only if another record forms that row, which a second search decides. That record may lack the ID.
+  - A batch of an earlier version has no marks. Its first `withdraw` counts it, and stores the records without a carrier in the
+    `BatchRecord`, from where backups and recoveries take them. Every earlier erasure is repeated, also after a restore.
+- **Rejected.**
+
+  | Design | Why not |
+  |---|---|
+  | A task that tells whether a withdrawn sample is a carrier | It would reveal all of that sample's variants, and not only the private ones |
+  | The erasure finds the records that had no carrier | The tiles may be erased before the site chunk, and queries need the answer before either |
+  | No marks, and Usage tasks for good | Every lookup of one sample would read the whole batch |
+  | A private record joins every merged row at its position | The row would show its allele, ID and QUAL |
+  | A query that meets a further withdrawal hides what is private by then | Its rows would be those of no snapshot |
+
+- **Limits.** The record stays stored, so a modified client can read it. A record with a remaining carrier keeps its other alleles, and a
+  `*` still shows a private deletion. Where an earlier version made the first withdrawal, the two kinds of record without a carrier cannot be told apart, and
+  the declaration decides. The list of an earlier batch has at most 32,768 runs, because it is part of each event of the batch.
+- **Cost.**
+  - Until the erasure, a query of a batch reads GT of all remaining samples at each record whose carrier is in a late tile or absent. It therefore also
+    needs those tiles, and `list-damage` says so.
+  - A query that begins before the erasure, and meets an unmarked private record after a further withdrawal from that batch, fails with a conflict.
+    Only the cells that are withdrawn by then could tell whether its snapshot has that row. So a long query may not finish during a series of withdrawals from one batch.
+  - An export lacks the private records, and its `##fidelis_site_count` counts them. So an ingest of it needs an explicit `--unlisted`, as after any removal of sites.
+  - An erasure reads GT of the whole batch, and also rewrites the site chunks of a batch with only GT.
+  - The format table, `Stripe`, `BatchRecord`, `BatchFiles`, `RecordKinds`, `WithdrawRequest` and `UsageOperator` gain fields. Versions are unchanged.
+
+**Regression tests.**
+
+- `tests/cluster/test_private_variants.py`
+- `tests/python/test_private_rows.py::test_arrays_and_datasets_keep_the_rows_of_their_snapshot`

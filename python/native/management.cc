@@ -111,7 +111,7 @@ nb::tuple request_withdrawal(const Connection& connection, const std::optional<N
   const Withdrawal withdrawal{sample_names,   batch_name,         is_dry_run,
                               kept_info_keys, keeps_no_info_keys, allows_reused_names};
   const proto::WithdrawResponse response =
-      call_blocking([=] { return withdraw_data(*connection.session, withdrawal); });
+      call_blocking([=] { return withdraw_data(connection.session, withdrawal); });
   return nb::make_tuple(response.sample_count(), convert_texts(response.batch_names()),
                         convert_texts(response.erased_info_keys()),
                         convert_texts(response.undecided_info_keys()));

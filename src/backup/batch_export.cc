@@ -75,6 +75,7 @@ class BatchExport {
       files_.set_size_bytes(files_.size_bytes() + chunk.size_bytes);
     files_.set_missing_chunk_count(batch_.chunk_count() - chunks_.size());
     files_.set_erased_sample_count(least_counts_.sample_count);
+    files_.set_has_private_marks(true);
     files_.set_erased_info_key_count(least_counts_.info_key_count);
 
     const std::filesystem::path batch_path = directory_.get_batch_path(batch_.batch_id());
@@ -160,7 +161,7 @@ class BatchExport {
     const proto::Stripe& stripe = page.stripes(index);
     const auto chunk = BackupChunk::describe_slot(stripe.slots(static_cast<int>(slot_index)));
     const BackupChunk* earlier = find_chunk(earlier_chunks_, chunk);
-    SlotOutcome kept{.erasure_counts = ErasureCounts::describe_files(batch_.files())};
+    SlotOutcome kept{.erasure_counts = ErasureCounts::describe_marked_files(batch_.files())};
     if (earlier != nullptr) {
       const Status status = directory_.get_chunk_file(batch_.batch_id(), *earlier).check_size();
       if (FIDELIS_TRY(is_file_intact(status))) kept.chunk = *earlier;

@@ -18,6 +18,11 @@ struct ErasureCounts {
   static ErasureCounts describe_files(const proto::BatchFiles& files) {
     return {files.erased_sample_count(), files.erased_info_key_count()};
   }
+  /// As describe_stripe(), without the erasures that this version repeats.
+  static ErasureCounts describe_marked_files(const proto::BatchFiles& files) {
+    return {files.has_private_marks() ? files.erased_sample_count() : 0,
+            files.erased_info_key_count()};
+  }
   static ErasureCounts describe_stripe(const proto::Stripe& stripe) {
     return {stripe.has_redacted_fields() ? stripe.erased_sample_count() : 0,
             stripe.erased_info_key_count()};

@@ -141,7 +141,8 @@ Status BatchImport::write_stripes(uint32_t data_slot_count,
   proto::Stripe fields;
   fields.set_erased_sample_count(batch_.files().erased_sample_count());
   fields.set_erased_info_key_count(batch_.files().erased_info_key_count());
-  fields.set_has_redacted_fields(fields.erased_sample_count() != 0);
+  fields.set_has_redacted_fields(fields.erased_sample_count() != 0 &&
+                                 batch_.files().has_private_marks());
   // A recovery trusts a part's stripe only if the manifest names its writer.
   manifest_.clear_part_writer_ids();
   while (manifest_.part_writer_ids_size() < manifest_.part_digests_size()) {

@@ -67,7 +67,7 @@ Result<RestoredChunk> RepairSource::select_chunk(const proto::Slot& slot,
                       "that withdrawal first");
   }
   if (chunk->is_site())
-    restored.erasure_counts = ErasureCounts::describe_files(rebase_files(saved_, stored_));
+    restored.erasure_counts = ErasureCounts::describe_marked_files(rebase_files(saved_, stored_));
   return restored;
 }
 

@@ -46,6 +46,7 @@ void add_batch_removal(const Batch& batch, proto::BatchState state, const std::s
   record.set_abort_reason(reason);
   record.clear_manifest();
   record.clear_withdrawn_sample_indexes();
+  record.clear_carrierless_sites();
   const std::vector<uint64_t> hashes = hash_withdrawn_names(batch);
   record.mutable_withdrawn_name_hashes()->Assign(hashes.begin(), hashes.end());
   const std::set<uint32_t> sizes = list_long_name_sizes(batch);

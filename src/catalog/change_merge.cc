@@ -60,6 +60,8 @@ void merge_withdrawals(const BatchRecord& incoming, BatchRecord& record) {
   }
   add_withdrawals(incoming.withdrawn_sample_indexes(), record);
   append_missing(incoming.erased_info_keys(), *record.mutable_erased_info_keys());
+  if (incoming.has_carrierless_sites())
+    *record.mutable_carrierless_sites() = incoming.carrierless_sites();
   if (std::cmp_equal(decided_indexes.size(), record.withdrawn_sample_indexes_size())) {
     record.set_decided_withdrawal_count(decided_indexes.size());
   }

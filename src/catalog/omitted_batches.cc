@@ -45,6 +45,7 @@ std::set<std::string> compute_commit_digests(proto::BatchRecord record,
   record.set_state(proto::BATCH_STATE_COMMITTED);
   record.clear_abort_reason();
   record.clear_withdrawn_sample_indexes();
+  record.clear_carrierless_sites();
   record.clear_erased_info_keys();
   record.clear_decided_withdrawal_count();
   proto::CatalogEvent event = make_next_event(previous, 0);

@@ -25,6 +25,7 @@ std::vector<uint64_t> list_remaining_names(const proto::BatchRecord& record,
 /// Returns `record` with the withdrawals of its commit. Only a merge commits a batch with any.
 proto::BatchRecord revert_to_commit(proto::BatchRecord record, const MergedHistory& merged) {
   record.clear_withdrawn_sample_indexes();
+  record.clear_carrierless_sites();
   const uint64_t event_index = record.commit_sequence() - 1;
   if (event_index >= merged.events.size()) return record;
   for (const proto::CatalogWrite& write : merged.events[event_index].writes()) {

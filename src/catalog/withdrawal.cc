@@ -145,6 +145,8 @@ proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::Ba
   redacted.mutable_hidden_info_keys()->Assign(hidden_keys.begin(), hidden_keys.end());
   for (const std::string& name : list_undecided_info_keys(manifest, record))
     redacted.add_undecided_info_keys(name);
+  if (record.has_carrierless_sites())
+    *redacted.mutable_carrierless_sites() = record.carrierless_sites();
   redacted.clear_content_digest();
   redacted.clear_part_digests();
   redact_ploidies(record, manifest, *redacted.mutable_ploidy_zones());

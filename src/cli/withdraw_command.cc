@@ -42,12 +42,12 @@ Status confirm_withdrawal(const std::vector<std::string>& sample_names,
   return make_error(ErrorCode::kCancelled, "nothing was withdrawn: answer yes, or pass --yes");
 }
 
-Status run_withdraw(Session& session, const WithdrawArguments& arguments) {
+Status run_withdraw(const std::shared_ptr<Session>& session, const WithdrawArguments& arguments) {
   Withdrawal withdrawal = arguments.withdrawal;
   if (!arguments.sample_names.empty()) withdrawal.sample_names = arguments.sample_names;
   if (arguments.samples_file) {
-    withdrawal.sample_names =
-        FIDELIS_TRY(load_withdrawal_list(session, *arguments.samples_file, arguments.is_confirmed));
+    withdrawal.sample_names = FIDELIS_TRY(
+        load_withdrawal_list(*session, *arguments.samples_file, arguments.is_confirmed));
   }
   withdrawal.keeps_no_info_keys = arguments.kept_info_keys == "none";
   if (arguments.kept_info_keys && !withdrawal.keeps_no_info_keys) {
@@ -76,7 +76,7 @@ void add_withdraw_command(CommandLine& command_line) {
   CLI::App& command = command_line.add_command(
       "withdraw", "Remove samples or a batch for good, and erase their cells",
       [&command_line, arguments]() -> Status {
-        return run_withdraw(*FIDELIS_TRY(command_line.open_session()), *arguments);
+        return run_withdraw(FIDELIS_TRY(command_line.open_session()), *arguments);
       });
   CLI::Option* batch = command.add_option("--batch", withdrawal.batch_name, "A whole batch");
   CLI::Option* samples =

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+#include "query/plan/carrierless_search.h"
+
 namespace fidelis {
 namespace {
 
@@ -37,6 +40,27 @@ Result<proto::WithdrawRequest> make_withdraw_request(const Withdrawal& withdrawa
   return request;
 }
 
+/// A failure only warns, because no damage may prevent a withdrawal.
+void add_carrierless_sites(const std::shared_ptr<Session>& session,
+                           const proto::WithdrawResponse& scope, proto::WithdrawRequest& request) {
+  // An event has two copies of a record, within etcd's request limit.
+  constexpr size_t kMaxCarrierlessRunCount = 32768;
+  if (scope.unmarked_batches().empty()) return;
+  ScanClient client(session, {.index_cache_bytes = 0, .site_cache_bytes = 0});
+  for (const auto& [attempt_id, name] : scope.unmarked_batches()) {
+    auto sites = find_carrierless_sites(client, attempt_id, name, kMaxCarrierlessRunCount);
+    if (sites) {
+      (*request.mutable_carrierless_sites())[attempt_id] = sites.take_value();
+    } else if (!sites.has_code(ErrorCode::kConflict)) {
+      log_warning(
+          "cannot list the records without a carrier of batch \"{}\" ({}); after this withdrawal "
+          "they all form no row if it was ingested with --unlisted reference, and otherwise they "
+          "all keep their rows, the withdrawn samples' private variants included",
+          name, sites.get_error().message);
+    }
+  }
+}
+
 }  // namespace
 
 Result<proto::FreezeSummary> create_freeze(Session& session, const std::string& name) {
@@ -51,19 +75,21 @@ Result<std::vector<proto::FreezeSummary>> list_freezes(Session& session) {
   return std::vector(response.freezes().begin(), response.freezes().end());
 }
 
-Result<proto::WithdrawResponse> withdraw_data(Session& session, const Withdrawal& withdrawal) {
+Result<proto::WithdrawResponse> withdraw_data(const std::shared_ptr<Session>& session,
+                                              const Withdrawal& withdrawal) {
   proto::WithdrawRequest request = FIDELIS_TRY(make_withdraw_request(withdrawal));
   request.set_is_dry_run(true);
-  auto scope = FIDELIS_TRY(session.call_coordinator<proto::WithdrawResponse>(request));
+  auto scope = FIDELIS_TRY(session->call_coordinator<proto::WithdrawResponse>(request));
   if (withdrawal.is_dry_run) return scope;
   if (withdrawal.confirm_scope) FIDELIS_TRY(withdrawal.confirm_scope(scope));
+  add_carrierless_sites(session, scope, request);
   request.set_is_dry_run(false);
   request.set_max_commit_sequence(scope.sequence());
   *request.mutable_decision_scope() = scope.decision_scope();
   const Duration timeout = compute_withdrawal_timeout(scope);
   // The response of a request that ran twice may be the second, which withdrew nothing.
   *scope.mutable_undecided_info_keys() =
-      FIDELIS_TRY(session.call_coordinator<proto::WithdrawResponse>(request, timeout))
+      FIDELIS_TRY(session->call_coordinator<proto::WithdrawResponse>(request, timeout))
           .undecided_info_keys();
   return scope;
 }

@@ -37,6 +37,7 @@ struct Withdrawal {
 /// On return no new scan has the samples, and the cluster erases them. It cannot be undone, and is
 /// safe to repeat. Needs the admin role. Errors: kNotFound for a name, and nothing is withdrawn;
 /// kFailedPrecondition when a name has passed to a later batch.
-Result<proto::WithdrawResponse> withdraw_data(Session& session, const Withdrawal& withdrawal);
+Result<proto::WithdrawResponse> withdraw_data(const std::shared_ptr<Session>& session,
+                                              const Withdrawal& withdrawal);
 
 }  // namespace fidelis

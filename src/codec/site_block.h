@@ -9,12 +9,18 @@
 
 namespace fidelis {
 
+/// The RecordField::carrier_mark of a record that had no carrier in the input.
+inline constexpr uint32_t kNoInputCarrier = UINT32_MAX;
+
 struct RecordField {
   FieldId field_id = 0;
   FieldShape shape;
   /// The batch's number of withdrawn samples when an erasure found that no remaining sample has a
   /// value, or 0. Scans then omit the field; the tiles still store it with `shape`.
   uint32_t omission_withdrawal_count = 0;
+  /// Only in a record's first field: kNoInputCarrier, the batch's number of withdrawn samples when
+  /// an erasure found the record private (matrix/private_records.h), or 0.
+  uint32_t carrier_mark = 0;
 
   bool operator==(const RecordField&) const = default;
 };

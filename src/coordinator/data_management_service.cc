@@ -95,6 +95,18 @@ void apply_decision(const Batch& batch, const proto::WithdrawRequest& request,
   }
 }
 
+/// Call it for the first withdrawal from `batch`, whose new record is `record`.
+void add_carrierless_sites(const Batch& batch, const proto::WithdrawRequest& request,
+                           proto::BatchRecord& record, proto::WithdrawResponse& response) {
+  if (batch.manifest->record_kinds().has_carrier_marks() ||
+      batch.manifest->unlisted_policy() == proto::UNLISTED_POLICY_MISSING)
+    return;
+  (*response.mutable_unmarked_batches())[record.attempt_id()] = record.batch_name();
+  if (const auto sites = request.carrierless_sites().find(record.attempt_id());
+      sites != request.carrierless_sites().end())
+    *record.mutable_carrierless_sites() = sites->second;
+}
+
 /// Returns the record of `batch` after the withdrawal of `sample_indexes` and the decision of
 /// `request`, and adds the changes to `response`. Returns nothing when nothing changes.
 std::optional<proto::BatchRecord> apply_withdrawal(const Batch& batch,
@@ -103,6 +115,8 @@ std::optional<proto::BatchRecord> apply_withdrawal(const Batch& batch,
                                                    proto::WithdrawResponse& response) {
   proto::BatchRecord record = batch.record;
   for (const uint32_t index : record.withdrawn_sample_indexes()) sample_indexes.erase(index);
+  if (record.withdrawn_sample_indexes().empty() && !sample_indexes.empty())
+    add_carrierless_sites(batch, request, record, response);
   record.mutable_withdrawn_sample_indexes()->Add(sample_indexes.begin(), sample_indexes.end());
   if (request.decides_info_keys()) apply_decision(batch, request, record, response);
   add_distinct_names(list_undecided_info_keys(*batch.manifest, record),

@@ -81,7 +81,7 @@ struct ScanRequest {
   /// The scan fails with kConflict at a record of these batches whose ploidy a withdrawal has
   /// lowered, which changes the absent cells of other batches.
   std::vector<std::string> stored_ploidy_batch_names;
-  /// For the chunk of a dataset: the earlier snapshot whose FORMAT keys it must have.
+  /// For the chunk of a dataset: the earlier snapshot whose FORMAT keys and rows it must have.
   KeyVersions key_versions;
 
   /// FORMAT keys. Absent for all of them; empty for a site-only scan, which reads no tile.
@@ -103,6 +103,8 @@ struct ScanRequest {
   /// Lets a scan of one batch without context omit rows at which no selected sample has an ALT
   /// allele in GT. It may keep any of them.
   bool needs_only_carrier_rows = false;
+  /// Plans what ScanPlan::private_records needs.
+  bool finds_private_records = false;
   /// Lets the scan omit the records that have no ID with one of these ascending values of
   /// hash_record_id(). It may keep any of them. Empty for no limit.
   std::vector<uint32_t> id_hashes;

@@ -48,6 +48,10 @@ struct ScanBatch {
   /// What the scan's FieldRedactor does for the batch.
   bool needs_span_redaction = false;
   bool needs_key_redaction = false;
+  /// The records are private as of this `withdrawn_sample_count`; 0 if none is.
+  uint32_t row_withdrawal_count = 0;
+  /// The site chunks may lack the marks of those records.
+  bool needs_carrier_search = false;
   /// It is among ScanRequest::stored_ploidy_batch_names.
   bool requires_stored_ploidy = false;
   std::shared_ptr<const BatchDescription> description = {};
@@ -87,7 +91,7 @@ struct ScanSnapshot {
   google::protobuf::RepeatedPtrField<proto::NodeEndpoint> nodes;
   /// The batches with `needs_recount`, with all their remaining samples and tiles. Null for none.
   std::shared_ptr<const ScanSnapshot> recount_snapshot = {};
-  /// The same for `needs_span_redaction` and `needs_key_redaction`.
+  /// The same for `needs_span_redaction`, `needs_key_redaction` and `needs_carrier_search`.
   std::shared_ptr<const ScanSnapshot> usage_snapshot = {};
 };
 

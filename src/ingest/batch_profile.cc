@@ -172,6 +172,7 @@ void BatchProfile::describe_part(proto::PartDescription& part) const {
   part.set_profile_version(kProfileVersion);
   part.set_has_reference_blocks(has_reference_blocks_);
   part.mutable_record_kinds()->set_has_monomorphic_records(has_monomorphic_records_);
+  part.mutable_record_kinds()->set_has_carrier_marks(true);
   part.set_sample_phases(compact_phases(sample_phases_));
   for (const auto& [contig, positions] : structural_starts_) {
     proto::StructuralStarts& starts = *part.add_structural_starts();
@@ -192,6 +193,8 @@ void merge_part_profiles(std::span<const proto::PartDescription> parts, proto::M
   if (std::ranges::all_of(parts, &proto::PartDescription::has_record_kinds)) {
     for (const proto::PartDescription& part : parts)
       manifest.mutable_record_kinds()->MergeFrom(part.record_kinds());
+    manifest.mutable_record_kinds()->set_has_carrier_marks(std::ranges::all_of(
+        parts, &proto::RecordKinds::has_carrier_marks, &proto::PartDescription::record_kinds));
   }
   std::string phases = compact_phases({});
   for (const proto::PartDescription& part : parts) merge_phases(part.sample_phases(), phases);

@@ -47,7 +47,7 @@ void add_sample_names(const Batch& batch, proto::LostSlot& lost) {
 /// Returns the site groups whose scans derive the site columns from all remaining samples.
 std::set<uint32_t> list_unerased_site_groups(const Batch& batch) {
   std::set<uint32_t> group_indexes;
-  if (!has_sample_dependent_sites(*batch.manifest)) return group_indexes;
+  if (!has_sample_dependent_sites(batch)) return group_indexes;
   for (uint32_t index = 0; index < batch.stripes.size(); ++index) {
     const StoredStripe* stripe = find_current_stripe(batch, index);
     if (stripe == nullptr ||

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/withdrawal.h"
+#include "matrix/private_records.h"
 #include "model/stripe_record.h"
 #include "operators/info_recount.h"
 
@@ -44,7 +45,9 @@ proto::BatchRecord select_due_withdrawals(proto::BatchRecord record, const proto
 
 }  // namespace
 
-bool has_sample_dependent_sites(const proto::Manifest& manifest) {
+bool has_sample_dependent_sites(const Batch& batch) {
+  const proto::Manifest& manifest = *batch.manifest;
+  if (may_have_private_records(manifest) || batch.record.has_carrierless_sites()) return true;
   // A record's FORMAT keys and its span may be those of a withdrawn sample.
   return has_count_key(find_count_keys(manifest)) ||
          std::ranges::any_of(manifest.format_keys(), [](const auto& key) {
@@ -60,7 +63,7 @@ proto::EraseStripeRequest make_erasure_request(const Batch& batch, proto::Stripe
   std::vector<uint32_t> sample_indexes(withdrawn.begin() + erased_count, withdrawn.end());
   std::ranges::sort(sample_indexes);
   const proto::CountKeys keys = find_count_keys(*batch.manifest);
-  const bool recounts_sites = has_sample_dependent_sites(*batch.manifest);
+  const bool recounts_sites = has_sample_dependent_sites(batch);
   const bool erases_info_keys =
       std::cmp_less(stripe.erased_info_key_count(), record.erased_info_keys_size());
 

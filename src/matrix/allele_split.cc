@@ -62,6 +62,7 @@ bool has_foreign_variant(const MatrixPlan& plan, const RowBlock& block, const Al
     for (uint32_t site = first - sites.positions.begin(); site < end - sites.positions.begin();
          ++site) {
       if (plan.batches[batch_index].passes_filters(sites, site) &&
+          !block.batches[batch_index].is_private(site) &&
           plan.get_record(block, batch_index, site).has_specified_allele())
         return true;
     }
@@ -124,6 +125,9 @@ std::vector<AlleleRow> split_alleles(const MatrixPlan& plan, const RowBlock& blo
     }
   }
   if (has_repeated_allele) link_repeated_alleles(plan, rows);
+  if (block.has_private_sites())
+    std::erase_if(rows,
+                  [&](const AlleleRow& row) { return block.are_sources_private(row.sources); });
   return rows;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <limits>
 #include <memory>
 #include <vector>
@@ -45,6 +46,12 @@ struct BatchRows {
   std::vector<std::shared_ptr<const void>> packed_storage;
   /// With ScanBatch::requires_stored_ploidy, the ascending sites whose calls were narrowed.
   std::vector<uint32_t> lowered_ploidy_sites;
+  /// Per site, whether its record is private (matrix/private_records.h). It may be empty for none.
+  std::vector<bool> private_sites;
+
+  bool is_private(uint32_t site_index) const {
+    return !private_sites.empty() && private_sites[site_index];
+  }
 };
 
 /// Consecutive stored rows of the matrix, on one contig. The rows of one position are never split
@@ -71,6 +78,23 @@ struct RowBlock {
 
   bool owns_position(int64_t position) const {
     return start_position <= position && position < end_position;
+  }
+  bool has_private_sites() const {
+    return std::ranges::any_of(batches,
+                               [](const BatchRows& rows) { return !rows.private_sites.empty(); });
+  }
+  /// Whether every record of a stored row is private.
+  bool is_private_row(uint32_t row_index) const {
+    return std::ranges::all_of(batches, [&](const BatchRows& rows) {
+      return rows.site_indexes[row_index] == kNoSite ||
+             rows.is_private(rows.site_indexes[row_index]);
+    });
+  }
+  /// The same for a row's `sources`, which have a `batch_index` and a `site_index`.
+  bool are_sources_private(const auto& sources) const {
+    return std::ranges::all_of(sources, [&](const auto& source) {
+      return batches[source.batch_index].is_private(source.site_index);
+    });
   }
 };
 

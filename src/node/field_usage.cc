@@ -5,6 +5,7 @@
 #include "matrix/block_cells.h"
 #include "matrix/record.h"
 #include "matrix/shape_narrowing.h"
+#include "query/exec/batch_query.h"
 
 namespace fidelis {
 namespace {
@@ -25,6 +26,7 @@ Status FieldUsage::scan_samples(ScanClient& client, ScanRequest request,
     const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(request));
     const ScanBatch& batch = scan->get_snapshot().batches.at(0);
     schema_ = make_record_schema(*batch.manifest);
+    candidates_.emplace(*batch.manifest);
     withdrawal_count_ = batch.withdrawn_sample_count;
     uint32_t site_count = 0;
     FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
@@ -37,10 +39,12 @@ Status FieldUsage::scan_samples(ScanClient& client, ScanRequest request,
                         batch.manifest->attempt_id(), site_count, attempt_id_, site_count_);
     }
     request.field_names.emplace();
-    const std::vector<FieldId> span_field_ids =
-        schema_.fields.block_length ? schema_.fields.list_field_ids() : std::vector<FieldId>();
+    const std::vector<FieldId> call_field_ids =
+        schema_.fields.block_length || may_have_private_records(*batch.manifest)
+            ? candidates_->get_fields().list_field_ids()
+            : std::vector<FieldId>();
     for (const auto& [field_id, usages] : usages_) {
-      if (std::ranges::binary_search(span_field_ids, field_id) ||
+      if (std::ranges::binary_search(call_field_ids, field_id) ||
           std::ranges::count(usages, Usage::kUnused) > 0) {
         request.field_names->push_back(batch.manifest->format_keys(field_id).name());
       }
@@ -52,6 +56,7 @@ Status FieldUsage::scan_samples(ScanClient& client, ScanRequest request,
 void FieldUsage::mark_all_samples_withdrawn(const proto::Manifest& manifest,
                                             uint32_t sample_count) {
   schema_ = make_record_schema(manifest);
+  candidates_.emplace(manifest);
   withdrawal_count_ = sample_count;
   has_samples_ = false;
 }
@@ -72,6 +77,9 @@ uint32_t FieldUsage::add_rows(const BatchRows& rows) {
       uint32_t& max_length = max_reference_lengths_[run.first_site_index + offset];
       max_length = std::max(
           max_length, find_max_reference_length(rows.cells, first_index + offset, schema_.fields));
+      auto needs_row = needs_row_[run.first_site_index + offset];
+      needs_row =
+          needs_row || candidates_->get_fields().needs_row(rows.cells, first_index + offset);
     }
     first_index += run.site_count;
     added_count += site_count;
@@ -95,6 +103,11 @@ void FieldUsage::add_cells(FieldId field_id, uint32_t site_index, const FieldCel
 }
 
 void FieldUsage::redact_page(uint32_t first_site_index, SiteBlock& page) const {
+  std::vector<bool> is_candidate;
+  for (uint32_t index = 0; index < page.get_site_count(); ++index) {
+    is_candidate.push_back(candidates_->has_record(
+        page, index, make_site_key(site_group_index_, first_site_index + index)));
+  }
   const std::vector<RecordFormat> stored_formats = std::exchange(page.formats, {});
   for (uint32_t index = 0; index < page.get_site_count(); ++index) {
     const uint32_t site_index = first_site_index + index;
@@ -112,6 +125,12 @@ void FieldUsage::redact_page(uint32_t first_site_index, SiteBlock& page) const {
       if (!is_used && field.omission_withdrawal_count == 0) {
         field.omission_withdrawal_count = withdrawal_count_;
       }
+    }
+    if (is_candidate[index]) {
+      // A recovery may have undone the withdrawal of an earlier mark.
+      uint32_t& mark = format[0].carrier_mark;
+      mark =
+          needs_row_[site_index] ? 0 : std::min(mark == 0 ? UINT32_MAX : mark, withdrawal_count_);
     }
     page.format_indexes[index] = page.add_format(format);
     if (max_block_length < 0) continue;

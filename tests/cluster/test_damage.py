@@ -16,6 +16,7 @@ from harness.backups import (
 )
 from harness.catalog_faults import lose_and_recover_catalog
 from harness.chunk_files import list_chunks
+from harness.private_records import predict_records
 from harness.small_vcf import write_small_vcf
 
 NO_DELAY = {"maintenance.erasure_delay_seconds": 0}
@@ -91,7 +92,7 @@ def test_lost_store_is_restored_without_a_machine_and_then_erased(start_cluster,
     cluster.wait_for_chunks()
     cluster.run_command("backup", "create", backup)
     samples = ",".join(list_sample_names("a")[1:])
-    records = cluster.view_records("--no-info", "-s", samples)
+    records = predict_records(cluster, ["a0"], "--no-info", "-s", samples)
 
     machine = next(chunk.machine for chunk in list_chunks(cluster) if chunk.slot_index == 0)
     delete_chunks(cluster, keeps_replicas=False)

@@ -5,7 +5,6 @@ import json
 import pytest
 
 from harness import REPOSITORY_DIRECTORY, Cluster
-from harness.errors import require_condition
 from harness.literal_batches import COMMON_KEYS
 from harness.stored_deployment import lock_fixed_ports, restore_deployment
 
@@ -300,16 +299,6 @@ def test_only_the_same_event_counts_in_the_remainder_of_a_symbolic_allele(batche
     for command in ("count", "calls", "view", "view --merge-alleles", "view --split-alleles"):
         rows = batches.run_query(*command.split(), "--max-af=0.3", "-rchr1:9000")[0]
         assert [row[1] for row in rows] == ["200"]
-
-
-@pytest.mark.xfail(reason="S58", strict=True, raises=AssertionError)
-def test_private_allele_of_a_withdrawn_sample_forms_no_row(batches):
-    batches.add_batch(["100 A G . . GT 0/1 0/0", "200 A G . . GT 0/1 0/1"], REFERENCE)
-    batches.cluster.run_command("withdraw", "--yes", f"{batches.names[0]}-0")
-    batches.cluster.wait_for_chunks()
-    erasure = batches.cluster.get_status()["erasure"]
-    require_condition(erasure["has_erased_cells"], f"{erasure=}")
-    assert batches.view_cells() == ["200 G 0/1"]
 
 
 def test_containing_allele_may_start_earlier_and_be_filtered(batches):

@@ -4,6 +4,7 @@ import shutil
 import signal
 
 from harness import wait_until
+from harness.private_records import predict_records
 from harness.small_vcf import write_small_vcf
 
 
@@ -19,7 +20,7 @@ def test_stripe_survives_an_erasure_that_wrote_no_parity(start_cluster, tmp_path
         environment={"FIDELIS_FAILPOINT_DIRECTORY": str(tmp_path)},
     )
     cluster.ingest_batch("only", write_small_vcf(tmp_path / "only.vcf", ["A", "B"]), wait=True)
-    expected = cluster.view_records("-s", "B")
+    expected = predict_records(cluster, ["A"], "-s", "B")
     # A stripe on 7 machines has one data chunk, which the erasure writes first.
     (tmp_path / "erasure_after_chunk_write").write_text("pause")
     cluster.run_command("withdraw", "--yes", "A")

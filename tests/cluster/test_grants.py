@@ -6,6 +6,7 @@ import subprocess
 import pytest
 
 from harness import Cohort, read_bcftools_records, wait_until
+from harness.private_records import omit_private_records
 from harness.raw_reader import CONFLICT, NOT_FOUND, PERMISSION_DENIED, SERVED, RawReader
 
 COHORT = Cohort(samples_per_batch=12, site_count=20_000)
@@ -45,7 +46,9 @@ def test_nodes_refuse_what_the_plan_lacks_and_a_withdrawn_sample(start_cluster, 
     assert reader.read_page(*reader.plan_tile(SAMPLES[0])) == PERMISSION_DENIED
 
     # The nodes decode that tile for the other samples, from either layout and from parity.
-    expected = list_cells(read_bcftools_records("-s", f"^{SAMPLES[1]}", batch_path))
+    records = read_bcftools_records("-s", f"^{SAMPLES[1]}", batch_path)
+    whole_records = read_bcftools_records(batch_path)
+    expected = list_cells(omit_private_records(records, whole_records, [SAMPLES[1]]))
     expected_counts = cluster.run_command("count").stdout
     assert list_cells(cluster.view_records("--layout=position")) == expected
     cluster.kill_machines([tile[0]])

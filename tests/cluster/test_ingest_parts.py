@@ -13,6 +13,7 @@ from harness.ingest_checks import (
 )
 from harness.ingest_parts import PartedBatch, count_chunk_files, resume_process, split_vcf
 from harness.literal_batches import write_literal_batch
+from harness.private_records import predict_records
 from harness.small_vcf import write_small_vcf
 
 SAMPLES = [f"sample{index}" for index in range(8)]
@@ -217,7 +218,7 @@ def test_stale_writer_is_fenced_and_its_chunks_are_deleted(store, batch, whole_p
     wait_for_reclamation(store)
     assert_both_layouts_return(store, read_bcftools_records(whole_path))
 
-    expected = store.view_records("-s", "^withdrawn")
+    expected = predict_records(store, ["withdrawn"], "-s", "^withdrawn")
     store.run_command("withdraw", "--yes", "withdrawn")
     wait_until(lambda: store.get_status()["erasure"]["has_erased_cells"])
     assert store.view_records() == expected

@@ -228,6 +228,8 @@ def test_view_returns_no_partial_cells(directory):
     """
     batch = RandomBatch(SiteList(16000), "week1", 17, seed=1)
     options = ["--threads=2", "--samples-per-tile=16", "--extent-size=8K"]
+    # A fixed site list keeps the rows of the samples that are already withdrawn.
+    options.append("--unlisted=missing")
     options += [] if IS_CONTROL else ["--position-fields=GT"]
     partial_counts = collections.Counter()
     with Cluster(directory / "cluster") as cluster:

@@ -115,7 +115,8 @@ def test_monomorphic_records_of_one_position_are_one_row(batches):
 def test_withdrawal_keeps_the_local_alleles(batches):
     """Regression test for W118."""
     keys = [*COMMON_KEYS, "FORMAT LAD LR Integer", "FORMAT LAA . Integer"]
-    batches.add_batch(["100 A G,T . . GT:LAD:LAA 1/2:0,15,14:1,2 0/0:30:. 0/0:28:."], keys=keys)
+    records = ["100 A G,T . . GT:LAD:LAA 1/2:0,15,14:1,2 0/0:30:. 0/0:28:."]
+    batches.add_batch(records, "--unlisted=missing", keys=keys)
     name = batches.names[0]
 
     def view_records():

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from harness import Cohort, read_bcftools_records, split_records
+from harness.private_records import omit_private_records
 from harness.scan_stats import wait_for_unhedged_scan
 
 COHORT = Cohort(samples_per_batch=48, site_count=20_000)
@@ -307,10 +308,12 @@ def test_withdrawal_during_a_scan_affects_only_that_sample(start_cluster, refere
 
     # The sample's tiles are replaced, and the scan continues in their new version.
     neighbor = COHORT.get_sample_names()[21]
+    whole_records = cluster.view_records("--fields=GT")
     result = run_interrupted_view(cluster, arguments, lambda: withdraw_sample(neighbor))
     assert result.returncode == 0
     assert_same_records(result.stdout.splitlines(), expected)
 
+    expected = omit_private_records(expected, whole_records, [neighbor])
     result = run_interrupted_view(cluster, arguments, lambda: withdraw_sample(SAMPLE))
     assert result.returncode != 0
     assert "withdrawn during the scan" in result.stderr

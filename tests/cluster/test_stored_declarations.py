@@ -4,6 +4,7 @@ import contextlib
 
 from harness import REPOSITORY_DIRECTORY, Cluster, wait_until
 from harness.deployment import retry_etcdctl
+from harness.literal_batches import write_literal_batch
 from harness.stored_deployment import lock_fixed_ports, restore_deployment
 
 
@@ -50,8 +51,13 @@ def test_ambiguous_block_and_erased_local_alleles(tmp_path):
     """Regression test for W149. Regression test for W118."""
     with open_store("format-4", tmp_path) as cluster:
         assert get_frequency(cluster, "loci", 500) == "1 2 ."
+        # The only carrier is withdrawn, so another batch must form the rows.
+        path = write_literal_batch(tmp_path / "carrier.vcf", ["carrier"], ["700 A G,T . . GT 1/2"])
+        cluster.ingest_batch("carrier", path)
         for form, row_count in (([], 1), (["--split-alleles"], 2)):
-            records = cluster.view_records("-H", "--batch=local", *form)
+            records = cluster.view_records(
+                "-H", "--batch=local", "--all-sites", "-rchr1:700", *form
+            )
             assert [line.split("\t")[8:] for line in records] == row_count * [
                 ["GT:LAD:LAA", "0/0:30:."]
             ]

@@ -67,7 +67,7 @@ def test_sample_of_annotated_batch_can_be_withdrawn(directory, cluster):
         f'##INFO=<ID=population_frequency_{index:04},Number=A,Type=Integer,Description="Annotation">\n'
         for index in range(100 if IS_CONTROL else 3000)
     )
-    records = ["chr1 100 . A G . PASS . GT 0/0 0/1"]
+    records = ["chr1 100 . A G . PASS . GT 0/1 0/1"]
     store.ingest_records("annotated", ["A0", "A1"], records, header=header)
     for _ in range(3):
         result = store.run_query("withdraw", "--yes", "A1")

@@ -19,7 +19,7 @@ def cluster(module_cluster, tmp_path):
     keys = [*COMMON_KEYS, "INFO CSQ 1 String", "INFO MLEAC 1 Integer"]
     for name in "ab":
         path = tmp_path / f"{name}.vcf"
-        records = ["100 A G . CSQ=missense;MLEAC=3 GT 0/1 1/1 0/0"]
+        records = ["100 A G . CSQ=missense;MLEAC=3 GT 0/1 1/1 0/1"]
         write_literal_batch(path, [f"{name}{number}" for number in "123"], records, keys)
         module_cluster.ingest_batch(name, "--allow-reused-names", path)
     yield module_cluster

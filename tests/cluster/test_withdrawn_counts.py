@@ -26,7 +26,9 @@ def ingest_case(cluster, path, name):
         f"30 A C . AC=2;AN=2;AF=1 {fields} 1/1:1:5 ./.:1:6 ./.:1:7",
     ]
     samples = [f"{name}{index}" for index in range(3)]
-    cluster.ingest_batch(name, write_literal_batch(path, samples, records, keys))
+    # With a fixed site list, the last record keeps its row.
+    path = write_literal_batch(path, samples, records, keys)
+    cluster.ingest_batch(name, "--unlisted=missing", path)
 
 
 def assert_counts(cluster, expected_without_genotypes):

@@ -15,7 +15,8 @@ def withdraw_sample(batches, sample_index):
 
 def list_absent_calls(batches, *options):
     """Returns the derived and the assumed call of the first batch's last sample."""
-    return [row.split()[-2] for row in batches.view_cells("--split-alleles", *options)[1:]]
+    rows = batches.view_cells("--split-alleles", *options)
+    return [row.split()[-2] for row in rows if not row.startswith("100 G")]
 
 
 @pytest.mark.parametrize(

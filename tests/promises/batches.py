@@ -33,6 +33,8 @@ class Record:
     field_names: tuple[str, ...]
     cells: list[str]
     is_block: bool
+    # Whether it had carriers, and all of them are withdrawn.
+    is_private: bool = False
 
     def get_fields(self, sample_index: int) -> dict[str, str]:
         return dict(zip(self.field_names, self.cells[sample_index].split(":"), strict=True))
@@ -65,6 +67,13 @@ def remove_unused_fields(record: Record, sample_indexes: list[int]) -> Record:
     fields = map(record.get_fields, range(len(record.cells)))
     cells = [":".join(values[name] for name in names) for values in fields]
     return replace(record, field_names=names, cells=cells)
+
+
+def mark_private_record(record: Record, sample_indexes: list[int]) -> Record:
+    """`sample_indexes` are the remaining samples."""
+    carriers = {i for i, cell in enumerate(record.cells) if cell.partition(":")[0].strip("0./|")}
+    is_private = bool(carriers) and carriers.isdisjoint(sample_indexes) and not record.is_block
+    return replace(record, is_private=True) if is_private else record
 
 
 class Batch:
@@ -132,14 +141,17 @@ def load_batch(directory: Path) -> Batch:
 
 @cache
 def apply_withdrawals(original: Batch, withdrawn_samples: frozenset[str]) -> Batch:
-    """The FORMAT keys and the phase are those of the remaining samples."""
+    """The FORMAT keys, the carriers and the phase are those of the remaining samples."""
     if not withdrawn_samples:
         return original
     batch = copy.copy(original)
     indexes = [i for i, name in enumerate(batch.sample_names) if name not in withdrawn_samples]
     batch.is_fully_phased = set().union(*(batch.sample_separators[i] for i in indexes)) == {"|"}
     batch.records = {
-        contig: [remove_unused_fields(record, indexes) for record in records]
+        contig: [
+            mark_private_record(remove_unused_fields(record, indexes), indexes)
+            for record in records
+        ]
         for contig, records in original.records.items()
     }
     return batch

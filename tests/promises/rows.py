@@ -1,6 +1,6 @@
 """The reference model of docs/reference/matrix.md, "Rows"."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from promises.batches import Record, Region
@@ -59,6 +59,26 @@ def format_row_allele(row: MatrixRow) -> str:
     return f"{row.span.contig}:{row.span.start}:{row.ref}:{row.alts[0]}"
 
 
+def list_shown_alleles(
+    records: Iterable[tuple[int, Record]], contig: str, selection: Selection
+) -> set[str]:
+    """`records` have their batch's index in `selection`."""
+    return {
+        allele
+        for batch_index, record in records
+        if not selection[batch_index].is_hidden(record)
+        for allele in format_alleles(contig, record)
+    }
+
+
+def find_records(regions: list[Region], selection: Selection) -> list[tuple[int, Record]]:
+    return [
+        (batch_index, record)
+        for batch_index, selected in enumerate(selection)
+        for record in dict.fromkeys(r for x in regions for r in selected.batch.find_records(x))
+    ]
+
+
 def match_variants(query: Query, selection: Selection) -> set[str]:
     """Returns the alleles that `query.variants` select. Raises RefusalError."""
     alleles: set[str] = set()
@@ -67,10 +87,11 @@ def match_variants(query: Query, selection: Selection) -> set[str]:
         matches = {
             allele
             for region in list_entry_regions(entry)
-            for selected in selection
-            for record in selected.batch.find_records(region)
+            for records in [find_records([region], selection)]
+            for shown_alleles in [list_shown_alleles(records, region.contig, selection)]
+            for _, record in records
             for allele in format_alleles(region.contig, record)
-            if name in (allele, record.identifier)
+            if name in (allele, record.identifier) and allele in shown_alleles
         }
         if not matches and not query.force_variants:
             raise RefusalError("listed variants are in no batch")
@@ -84,12 +105,15 @@ def list_rows(query: Query, selection: Selection) -> Iterator[MatrixRow]:
         regions = [region for region in query.list_regions() if region.contig == contig]
         regions.sort(key=lambda region: region.start)
         rows: dict[object, MatrixRow] = {}
-        for batch_index, selected in enumerate(selection):
-            found = (r for region in regions for r in selected.batch.find_records(region))
-            for record in dict.fromkeys(found):
-                if passes_filters(record, query):
-                    add_record(rows, query.form, contig, batch_index, record)
+        records = [r for r in find_records(regions, selection) if passes_filters(r[1], query)]
+        shown_alleles = list_shown_alleles(records, contig, selection)
+        for batch_index, record in records:
+            is_hidden = selection[batch_index].is_hidden(record)
+            if not is_hidden or not shown_alleles.isdisjoint(format_alleles(contig, record)):
+                add_record(rows, query.form, contig, batch_index, record)
         for row in sorted(rows.values(), key=lambda row: row.span.start):
+            if all(selection[i].is_hidden(record) for i, (record, _) in row.sources.items()):
+                continue
             if query.variants and format_row_allele(row) not in alleles:
                 continue
             if any(r.start <= row.span.end and row.span.start <= r.end for r in regions):

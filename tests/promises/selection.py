@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from promises.batches import Batch, apply_withdrawals, load_batch
+from promises.batches import Batch, Record, apply_withdrawals, load_batch
 from promises.queries import Query
 from promises.timeline import BatchState
 
@@ -16,6 +16,10 @@ class SelectedBatch:
 
     def list_sample_names(self) -> list[str]:
         return [self.batch.sample_names[index] for index in self.sample_indexes]
+
+    def is_hidden(self, record: Record) -> bool:
+        """Whether `record` only serves the rows of other records."""
+        return record.is_private and self.state.unlisted != "missing"
 
 
 @dataclass(frozen=True)

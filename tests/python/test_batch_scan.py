@@ -23,11 +23,11 @@ LOW_LIMIT = {"memory_limit_bytes": 1 << 20}
 pytestmark = pytest.mark.filterwarnings("ignore:the INFO keys", "ignore:a withdrawal has hidden")
 
 
-def ingest_irregular_batches(cluster, directory):
+def ingest_irregular_batches(cluster, directory, unlisted="reference"):
     for index, (batch, sample_count) in enumerate(SAMPLE_COUNTS.items()):
         names = [f"s{index}_{number}" for number in range(sample_count)]
         path = write_irregular_batch(directory / f"{batch}.vcf.gz", names, index)
-        cluster.ingest_batch(batch, "--samples-per-tile=16", "--unlisted=reference", path)
+        cluster.ingest_batch(batch, "--samples-per-tile=16", f"--unlisted={unlisted}", path)
 
 
 @pytest.fixture(scope="module")
@@ -345,7 +345,8 @@ def test_withdrawal_ends_a_running_scan(store, client, batches):
 
 
 def test_pending_erasure_and_lost_machines(cluster, tmp_path):
-    ingest_irregular_batches(cluster, tmp_path)
+    # A private record is in scan_batches() beside another batch's, and not in read() of its batch.
+    ingest_irregular_batches(cluster, tmp_path, unlisted="missing")
     batches = LiteralBatches(cluster, tmp_path)
     cells = " ".join(["0/1/1:70000:secret", *["0/1:5:."] * 65])
     keys = [*COMMON_KEYS, "INFO AC A Integer", "FORMAT DP 1 Integer", "FORMAT XS 1 String"]

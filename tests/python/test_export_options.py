@@ -240,7 +240,8 @@ def test_all_sites_with_length_blocks_local_alleles_and_withdrawals(start_cluste
     local_keys = ["FORMAT LGT 1 String", "FORMAT LAA . Integer", "FORMAT LEN 1 Integer"]
     batches.add_batch(["10 A G . . GT 0/1", "30 A T . . GT 1/1"])
     batches.add_batch(
-        ["5 A <*> . . LGT:LEN 0/0:20 0/0:60", "20 A C,G . . LGT:LAA . 0/1:2"], keys=local_keys
+        ["5 A <*> . . LGT:LEN 0/0:20 0/0:60 0/0:3", "20 A C,G . . LGT:LAA . 0/1:2 0/1:1"],
+        keys=local_keys,
     )
     batches.add_batch(["40 A G . . DS 0.5"], keys=["FORMAT DS A Float"])
     batches.add_batch(["50 A G . . GT 0/1"])
@@ -252,7 +253,7 @@ def test_all_sites_with_length_blocks_local_alleles_and_withdrawals(start_cluste
     assert dataset["call_genotype"].values[:, 0, 1].tolist() == [1, -1, -1, 1, -1, -1]
 
     cluster.run_command("admin", "pause-maintenance")
-    cluster.run_command("withdraw", "--yes", samples[2], samples[4])
+    cluster.run_command("withdraw", "--yes", samples[2], samples[5])
     result = cluster.run_command("view", "--variants=chr1:50:A:G", check=False)
     assert "1 of 1 listed variants are in no batch" in result.stderr
 

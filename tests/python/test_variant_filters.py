@@ -32,7 +32,7 @@ pytestmark = [
 
 class Store(NamedTuple):
     cluster: Cluster
-    # The split rows that some batch lists, with the remaining samples.
+    # The split rows that a remaining sample carries, with the remaining samples.
     joint_path: Path
     samples: list[str]
 
@@ -94,8 +94,8 @@ def store(start_module_cluster, tmp_path_factory):
     cluster.kill_machines(cluster.get_machine_names()[-3:])
     joint_path = directory / "joint.bcf"
     run_pipeline(
-        f"bcftools norm -m- -Ou {source_path} | bcftools view -c1 -Ou |"
-        f" bcftools view -s ^{','.join(withdrawn)} -o {joint_path} && bcftools index {joint_path}"
+        f"bcftools norm -m- -Ou {source_path} | bcftools view -s ^{','.join(withdrawn)} -Ou |"
+        f" bcftools view -c1 -o {joint_path} && bcftools index {joint_path}"
     )
     return Store(cluster, joint_path, [name for name in samples if name not in withdrawn])
 

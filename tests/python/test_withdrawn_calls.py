@@ -13,11 +13,13 @@ RECORDS_BY_SEX = {
     "male": [
         "10 A G,T . MLEAC=2,1 GT:DP:FT 1/2:40000:low_quality 0/1:20:PASS ./.:.:.",
         f"20 A G . MLEAC=4 GT:PL:GP 0/1/1:40000,9,0,9:0,0,1,0 {REMAINING_CELLS}",
-        "chrY:10 A G . . GT 1 . .",
+        "30 A G . . GT 0/1 0/0 0/0",
+        "chrY:10 A G . . GT 0 . .",
     ],
     "female": [
         "10 A G,T . MLEAC=1,0 GT:DP:FT 0/0:30:PASS 0/1:20:PASS ./.:.:.",
         f"20 A G . MLEAC=2 GT:PL:GP 0/0:0,9,90:1,0,0 {REMAINING_CELLS}",
+        "40 A T . . GT 1/1 0/0 0/0",
         "chrY:10 A G . . GT ./. . .",
     ],
 }

@@ -48,7 +48,12 @@ ScanClient::ScanClient(const std::shared_ptr<Session>& session, const ScanClient
 }
 
 Result<std::unique_ptr<Scan>> ScanClient::open_scan(const ScanRequest& request) {
-  auto scan = FIDELIS_TRY(state_->open_scan(convert_request(request)));
+  ScanPlan plan{.request = convert_request(request),
+                .private_records = PrivateRecords::kOmitted,
+                .needs_consecutive_numbers = true};
+  plan.request.finds_private_records = true;
+  plan.snapshot = FIDELIS_TRY(state_->fetch_snapshot(plan.request));
+  auto scan = FIDELIS_TRY(state_->open_planned_scan(std::move(plan)));
   if (request.info_key_names)
     FIDELIS_TRY(check_info_key_names(scan->get_snapshot(), *request.info_key_names));
   if (request.memory_limit_bytes) {

@@ -117,6 +117,8 @@ Status ImportService::publish_import(const CatalogSnapshot& snapshot, Batch batc
   const proto::BatchRecord& source = request.record();
   *batch.record.mutable_withdrawn_sample_indexes() = source.withdrawn_sample_indexes();
   *batch.record.mutable_erased_info_keys() = source.erased_info_keys();
+  if (source.has_carrierless_sites())
+    *batch.record.mutable_carrierless_sites() = source.carrierless_sites();
   batch.record.set_decided_withdrawal_count(source.decided_withdrawal_count());
   batch.record.set_commit_unix_seconds(source.commit_unix_seconds());
   FIDELIS_TRY(check_withdrawals(batch, manifest));

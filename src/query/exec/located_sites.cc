@@ -85,6 +85,8 @@ void add_required_columns(const ScanSnapshot& snapshot, ScanRequest& request) {
   request.site_columns |= kSiteCore;
   if (std::ranges::any_of(snapshot.batches, &ScanBatch::needs_span_redaction))
     request.site_columns |= SiteRequest::kSpanColumns;
+  if (std::ranges::any_of(snapshot.batches, &ScanBatch::needs_carrier_search))
+    request.site_columns |= kSiteAlleles;
   if (snapshot.batches.size() < 2) return;
   request.needs_only_carrier_rows = false;
   // The columns of the row key.

@@ -16,6 +16,7 @@
 #include "query/exec/pipeline/merged_rows.h"
 #include "query/rows/field_redactor.h"
 #include "query/rows/info_recounter.h"
+#include "query/rows/private_site_finder.h"
 
 namespace fidelis {
 namespace {
@@ -40,8 +41,13 @@ void measure_block(const RowBlock& block, bool has_context, BlockResult& result)
     const BatchRows& batch = *std::ranges::find_if(block.batches, [&](const BatchRows& rows) {
       return rows.site_indexes[row_index] != kNoSite;
     });
-    if (!block.owns_position(batch.sites->positions[batch.site_indexes[row_index]]))
+    if (!block.owns_position(batch.sites->positions[batch.site_indexes[row_index]])) {
       --result.row_count;
+    } else if (batch.is_private(batch.site_indexes[row_index]) && block.is_private_row(row_index)) {
+      --result.row_count;
+      for (const BatchRows& rows : block.batches)
+        result.cell_count -= rows.site_indexes[row_index] == kNoSite ? 0 : rows.cells.sample_count;
+    }
   }
 }
 
@@ -224,6 +230,14 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
       return std::make_shared<FieldRedactor>(resources_, request_, snapshot_, schemas_);
     }));
   }
+  if (plan_.private_records != PrivateRecords::kUnmarked &&
+      std::ranges::any_of(snapshot_.batches, &ScanBatch::row_withdrawal_count)) {
+    private_finder_ =
+        FIDELIS_TRY(catch_allocation_failure([&]() -> Result<decltype(private_finder_)> {
+          return std::make_shared<PrivateSiteFinder>(
+              snapshot_, redactor_ ? &redactor_->get_reader() : nullptr);
+        }));
+  }
   const auto control_promise = std::make_shared<std::promise<double>>();
   std::future<double> control_seconds = control_promise->get_future();
   resources_.control_pool.submit_task([&, control_promise] {
@@ -242,6 +256,7 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
   drain_tasks();
   private_pool_.reset();
   recounter_.reset();
+  private_finder_.reset();
   redactor_.reset();
   stats_.has_withdrawn_samples = status.has_code(ErrorCode::kConflict);
   stats_.total_seconds = get_elapsed_seconds(plan_.start_time);
@@ -311,7 +326,9 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
   size_bytes = std::max(size_bytes, static_cast<uint64_t>(max_merged_bytes * row_expansion));
   std::shared_ptr<void> reservation = window_.add_block(
       size_bytes, std::reduce(slab_sizes_.begin(), slab_sizes_.end()), row_expansion);
-  const bool may_be_empty = redactor_ && redactor_->may_omit_all_sites(slices);
+  const bool may_be_empty = (redactor_ && redactor_->may_omit_all_sites(slices)) ||
+                            (plan_.needs_consecutive_numbers && private_finder_ &&
+                             private_finder_->may_omit_all_sites(slices));
   if (may_be_empty) has_undecided_block_ = true;
   blocks_.submit_task([this, &process, may_be_empty, reservation = std::move(reservation),
                        sequence_number = blocks_.get_submitted_count() - empty_block_count_,
@@ -353,8 +370,11 @@ Status ScanExecution::process_block(uint64_t sequence_number, BlockSlices slices
                                     BlockResult& result) const {
   ThreadPool& thread_pool = get_block_pool();
   if (redactor_) FIDELIS_TRY(redactor_->shorten_spans(slices));
+  if (private_finder_) FIDELIS_TRY(private_finder_->find_sites(slices));
+  const bool omits_private_rows =
+      plan_.private_records == PrivateRecords::kOmitted && !plan_.includes_context;
   RowBlock block = FIDELIS_TRY(
-      build_row_block(plans_, schemas_, std::exchange(slices, {}), thread_pool,
+      build_row_block(plans_, schemas_, std::exchange(slices, {}), omits_private_rows, thread_pool,
                       thread_pool.get_max_thread_count() / window_.get_running_count()));
   if (block.row_count == 0) return {};
   block.sequence_number = sequence_number;

@@ -18,6 +18,7 @@ namespace fidelis {
 
 class FieldRedactor;
 class InfoRecounter;
+class PrivateSiteFinder;
 
 /// A block that has been processed and awaits the consumer.
 struct BlockResult {
@@ -98,6 +99,8 @@ class ScanExecution {
   std::shared_ptr<InfoRecounter> recounter_;
   /// The same for a ScanSnapshot::usage_snapshot.
   std::shared_ptr<FieldRedactor> redactor_;
+  /// The same for a batch with private records.
+  std::shared_ptr<PrivateSiteFinder> private_finder_;
   /// A block that it leaves without rows gets no sequence number, so the next block waits for one
   /// that may be such.
   std::atomic<bool> has_undecided_block_ = false;

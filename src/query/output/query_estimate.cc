@@ -136,6 +136,7 @@ Result<QueryEstimate> estimate_view(ScanClient& client, ScanRequest request, Vie
   ScanPlan site_plan{view.scan->get_request(), snapshot};
   if (request.variants) site_plan.probe_stats = request.variants->search_stats;
   site_plan.includes_context = view.plan.matrix->includes_context();
+  site_plan.private_records = PrivateRecords::kOmitted;
   site_plan.snapshot.recount_snapshot.reset();
   for (ScanBatch& batch : site_plan.snapshot.batches) {
     batch.field_ids.clear();

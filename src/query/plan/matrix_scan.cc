@@ -232,7 +232,8 @@ Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
     request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
     if (request.info_key_names) request.add_info_keys(kAlleleKeyNames);
   }
-  ScanPlan plan{std::move(request)};
+  request.finds_private_records = true;
+  ScanPlan plan{.request = std::move(request), .private_records = PrivateRecords::kOmitted};
   if (plan.request.variants) plan.probe_stats = plan.request.variants->search_stats;
   const std::shared_ptr<MatrixPlan> matrix =
       FIDELIS_TRY(plan_matrix_scan(client, options, row_form, use, converts_genotypes, plan));

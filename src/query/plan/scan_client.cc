@@ -7,6 +7,7 @@
 #include "executor/catalog_queries.h"
 #include "executor/removed_fields.h"
 #include "executor/snapshot_token.h"
+#include "matrix/private_records.h"
 #include "matrix/record_schema.h"
 #include "matrix/shape_narrowing.h"
 #include "model/contig_name.h"
@@ -140,6 +141,15 @@ void choose_redactions(const ScanRequest& request, ScanBatch& batch) {
       (has_mask_field || (has_omissible_field && !batch.decides_unused_keys()));
 }
 
+void choose_private_records(const ScanRequest& request, ScanBatch& batch) {
+  if (!request.finds_private_records || !may_have_private_records(*batch.manifest)) return;
+  std::pair version(batch.withdrawn_sample_count, batch.has_unerased_samples);
+  if (const auto earlier = request.key_versions.find(batch.manifest->batch_name());
+      earlier != request.key_versions.end() && earlier->second.first != version.first)
+    version = earlier->second;
+  std::tie(batch.row_withdrawal_count, batch.needs_carrier_search) = version;
+}
+
 Result<std::vector<ScanBatch>> load_batches(
     ScanResources& resources, const ScanRequest& request,
     google::protobuf::RepeatedPtrField<proto::BatchPlan>& plans) {
@@ -176,6 +186,7 @@ Result<std::vector<ScanBatch>> load_batches(
       batch.field_ids = FIDELIS_TRY(select_fields(request, *batch.manifest));
     choose_count_source(request, batches.size(), batch);
     choose_redactions(request, batch);
+    choose_private_records(request, batch);
     batch.requires_stored_ploidy =
         std::ranges::count(request.stored_ploidy_batch_names, batch.manifest->batch_name()) > 0;
   }
@@ -305,7 +316,8 @@ Result<std::shared_ptr<const ScanSnapshot>> plan_remaining_samples(ScanResources
   proto::CheckSnapshotRequest dependencies;
   for (const ScanBatch& batch : snapshot.batches) {
     if (is_recount ? !batch.needs_recount
-                   : !batch.needs_span_redaction && !batch.needs_key_redaction)
+                   : !batch.needs_span_redaction && !batch.needs_key_redaction &&
+                         !batch.needs_carrier_search)
       continue;
     proto::BatchDependencies& added = add_batch_dependency(
         batch.manifest->attempt_id(), batch.manifest->batch_name(), dependencies);

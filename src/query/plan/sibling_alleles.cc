@@ -131,6 +131,7 @@ SiblingSearch::Findings SiblingSearch::search_block(const std::string& contig,
   };
   std::map<int64_t, std::vector<StoredRow>> rows_by_position;
   for (uint32_t row_index = 0; row_index < block.row_count; ++row_index) {
+    if (block.is_private_row(row_index)) continue;
     for (size_t index = 0; index < block.batches.size(); ++index) {
       const BatchRows& rows = block.batches[index];
       if (rows.site_indexes[row_index] == kNoSite) continue;

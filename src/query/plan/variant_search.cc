@@ -26,7 +26,29 @@ constexpr uint64_t kFoundRowBytes = 2 * sizeof(FoundRow);
 struct BlockMatches {
   uint32_t contig_index = 0;
   std::vector<FoundRow> rows;
+  /// The matches in stored rows of only private records.
+  std::vector<FoundRow> private_rows;
 };
+
+/// As FoundRow::get_row().
+using RowKey = std::tuple<uint32_t, int64_t, uint64_t>;
+
+/// Returns the split rows of the records of `block` that are not private.
+std::vector<RowKey> list_split_rows(const RowBlock& block, std::span<const RecordSchema> schemas,
+                                    uint32_t contig_index) {
+  std::vector<RowKey> keys;
+  std::vector<NormalizedAllele> alleles;
+  for (size_t index = 0; index < block.batches.size(); ++index) {
+    const BatchRows& rows = block.batches[index];
+    for (uint32_t site = 0; site < rows.sites->get_site_count(); ++site) {
+      if (rows.is_private(site)) continue;
+      Record{*rows.sites, site, schemas[index]}.normalize_alleles(alleles);
+      for (const NormalizedAllele& allele : alleles)
+        keys.emplace_back(contig_index, allele.position, allele.compute_hash());
+    }
+  }
+  return keys;
+}
 
 enum class SearchKind : uint8_t { kIds, kPositions };
 
@@ -154,7 +176,7 @@ ScanRequest make_search_request(const ScanRequest& request, std::optional<Region
                                 bool reads_ids) {
   ScanRequest search = request;
   search.regions = std::move(regions);
-  search.includes_all_sites = true;
+  search.includes_all_sites = search.finds_private_records = true;
   search.field_names.emplace();
   search.returns_alternate_counts = search.needs_only_carrier_rows = false;
   search.lists_tile_slots = search.loads_sample_names = search.is_ordered = false;
@@ -324,24 +346,58 @@ class VariantSearch {
     const auto& contigs = scan->get_snapshot().contigs;
     const auto match_block = [&](RowBlock& block) -> Result<BlockMatches> {
       BlockMatcher matcher(query_, block, contigs[block.contig_index].name(), kind, reads_ids);
+      BlockMatcher private_matcher = matcher;
       for (uint32_t row_index = 0; row_index < block.row_count; ++row_index) {
+        BlockMatcher& row_matcher = block.is_private_row(row_index) ? private_matcher : matcher;
         for (size_t index = 0; index < block.batches.size(); ++index) {
           const BatchRows& rows = block.batches[index];
           if (rows.site_indexes[row_index] == kNoSite) continue;
-          matcher.add_record({*rows.sites, rows.site_indexes[row_index], schemas_[index]});
+          row_matcher.add_record({*rows.sites, rows.site_indexes[row_index], schemas_[index]});
           // The records of a row differ only in their IDs.
           if (!reads_ids) break;
         }
       }
-      return BlockMatches{block.contig_index, matcher.take_distinct_rows()};
+      return BlockMatches{block.contig_index, matcher.take_distinct_rows(),
+                          private_matcher.take_distinct_rows()};
     };
+    std::vector<FoundRow> private_rows;
     FIDELIS_TRY(scan->run_scan<BlockMatches>(match_block, [&](const BlockMatches& block) {
       const uint32_t contig_index = found_.add_contig(contigs[block.contig_index].name());
       for (const FoundRow& row : block.rows)
         found_.rows.emplace_back(row).contig_index = contig_index;
+      for (const FoundRow& row : block.private_rows)
+        private_rows.emplace_back(row).contig_index = contig_index;
       return Status();
     }));
     keep_stats(*scan);
+    return add_shared_rows(std::move(private_rows));
+  }
+
+  /// Adds those matches of private records whose rows another record forms. That one may have
+  /// another ID, or another spelling.
+  Status add_shared_rows(std::vector<FoundRow> private_rows) {
+    if (private_rows.empty()) return {};
+    std::ranges::sort(private_rows, {}, &FoundRow::get_row);
+    RegionSet::RangesByContig ranges;
+    for (const FoundRow& row : private_rows)
+      ranges[found_.contigs[row.contig_index]].push_back({row.position, row.position + 1});
+    const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan(
+        make_search_request(request_, RegionSet(std::move(ranges)), /*reads_ids=*/false)));
+    std::vector<bool> is_shared(private_rows.size());
+    FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
+      const uint32_t contig_index =
+          found_.add_contig(scan->get_snapshot().contigs[block.contig_index].name());
+      for (const RowKey& key : list_split_rows(block, schemas_, contig_index)) {
+        for (const FoundRow& row :
+             std::ranges::equal_range(private_rows, key, {}, &FoundRow::get_row))
+          is_shared[&row - private_rows.data()] = true;
+      }
+      return Status();
+    }));
+    keep_stats(*scan);
+    for (size_t index = 0; index < private_rows.size(); ++index) {
+      if (is_shared[index]) found_.rows.push_back(private_rows[index]);
+    }
     return {};
   }
 
@@ -367,8 +423,10 @@ class VariantSearch {
   }
 
   Result<std::unique_ptr<Scan>> open_scan(ScanRequest search, bool includes_context = false) {
-    ScanPlan plan{
-        .request = std::move(search), .includes_context = includes_context, .probe_stats = stats_};
+    ScanPlan plan{.request = std::move(search),
+                  .includes_context = includes_context,
+                  .private_records = PrivateRecords::kMarked,
+                  .probe_stats = stats_};
     plan.snapshot = FIDELIS_TRY(client_.fetch_snapshot(plan.request));
     std::unique_ptr<Scan> scan = FIDELIS_TRY(client_.open_planned_scan(std::move(plan)));
     schemas_.clear();

@@ -162,7 +162,7 @@ void add_formats(const BatchMapping& mapping, ColumnBatch& batch) {
     const size_t format_index = batch.formats.size();
     std::vector<StoredField>& fields = batch.formats.emplace_back();
     fields.reserve(format.size());
-    for (const auto [field_id, shape, withdrawal_count] : format) {
+    for (const auto [field_id, shape, withdrawal_count, carrier_mark] : format) {
       const FieldMapping& field = mapping.fields[field_id];
       if (field.column_index == kNoColumn) continue;
       const FormatColumn& column = batch.fields[field.column_index];

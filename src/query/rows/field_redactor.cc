@@ -9,14 +9,6 @@
 namespace fidelis {
 namespace {
 
-/// Calls `visit_site` with the page of each site, and its index in that page.
-void visit_sites(std::span<const RowSlice> slices, const auto& visit_site) {
-  for (const RowSlice& slice : slices) {
-    const auto& [page, range] = slice.sites;
-    for (uint32_t site = range.first; site < range.get_end(); ++site) visit_site(*page, site);
-  }
-}
-
 /// Lists the fields of records in which no selected sample has a value.
 std::vector<UsageQuery> list_valueless_fields(const BatchRows& rows, const CallFields& fields) {
   std::vector<UsageQuery> queries;
@@ -112,7 +104,7 @@ Result<std::vector<uint32_t>> FieldRedactor::read_spans(size_t batch_index,
     queries.push_back(std::move(query));
   }
   FIDELIS_TRY(
-      reader_.read_usage(snapshot_.batches[batch_index], /*reads_block_lengths=*/true, queries));
+      reader_.read_usage(snapshot_.batches[batch_index], UsageKind::kBlockLengths, queries));
   for (const UsageQuery& query : queries) {
     for (const SiteUsage& site : query.sites) spans[site.output_index] = site.value;
   }
@@ -144,8 +136,7 @@ Status FieldRedactor::omit_unused_keys(RowBlock& block) {
     std::vector<UsageQuery> queries = list_valueless_fields(rows, fields);
     if (const auto& removed_fields = snapshot_.batches[index].removed_fields)
       add_unread_fields(rows, removed_fields->get_field_ids(), queries);
-    FIDELIS_TRY(
-        reader_.read_usage(snapshot_.batches[index], /*reads_block_lengths=*/false, queries));
+    FIDELIS_TRY(reader_.read_usage(snapshot_.batches[index], UsageKind::kValues, queries));
     std::vector<std::pair<uint32_t, FieldId>> unused_fields;
     for (const UsageQuery& query : queries) {
       for (const SiteUsage& site : query.sites)

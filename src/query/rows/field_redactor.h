@@ -34,6 +34,7 @@ class FieldRedactor {
   Status shorten_spans(BlockSlices& slices);
   Status omit_unused_keys(RowBlock& block);
 
+  UsageReader& get_reader() { return reader_; }
   void cancel_reads() { reader_.cancel_reads(); }
 
  private:

@@ -22,24 +22,30 @@ constexpr size_t kMaxConcurrentTileCount = 8;
 constexpr size_t kMaxTolerantSampleCount = 32;
 
 Error make_withdrawal_error(const ScanBatch& batch) {
-  return make_error(ErrorCode::kConflict,
-                    "a sample of batch \"{}\" was withdrawn during the scan, which may change the "
-                    "FORMAT keys or the span of a record; run the query again",
-                    batch.manifest->batch_name());
+  return make_error(
+      ErrorCode::kConflict,
+      "a sample of batch \"{}\" was withdrawn during the scan, which may change the "
+      "FORMAT keys or the span of a record, or whether it forms a row; run the query again",
+      batch.manifest->batch_name());
 }
 
-proto::TileTask make_task(const UsageQuery& query, bool reads_block_lengths) {
+proto::TileTask make_task(const UsageQuery& query, UsageKind kind) {
   std::vector<uint32_t> site_indexes(query.sites.size());
   std::ranges::transform(query.sites, site_indexes.begin(), &SiteUsage::site_index);
   proto::TileTask task;
   set_task_sites(site_indexes, task);
-  if (query.call_fields != nullptr) {
+  if (const CarrierFields* fields = query.carrier_fields) {
+    for (const FieldId field_id : fields->list_field_ids()) task.add_field_ids(field_id);
+    *task.mutable_usage()->mutable_call_fields() = encode_call_fields(fields->calls);
+    task.mutable_usage()->set_finds_carriers(true);
+    if (fields->dosage) task.mutable_usage()->set_dosage_field_id(*fields->dosage);
+  } else if (query.call_fields != nullptr) {
     for (const FieldId field_id : query.call_fields->list_field_ids()) task.add_field_ids(field_id);
     *task.mutable_usage()->mutable_call_fields() = encode_call_fields(*query.call_fields);
   } else {
     task.add_field_ids(query.field_id);
   }
-  task.mutable_usage()->set_reads_block_lengths(reads_block_lengths);
+  task.mutable_usage()->set_reads_block_lengths(kind == UsageKind::kBlockLengths);
   return task;
 }
 
@@ -51,6 +57,11 @@ Status add_result(ByteSpan result, UsageQuery& query) {
   return make_error(ErrorCode::kCorruption,
                     "a Usage result of size_bytes={} does not fit site_count={}", result.size(),
                     query.sites.size());
+}
+
+uint32_t get_withdrawal_count(const ScanBatch& batch, UsageKind kind) {
+  if (kind == UsageKind::kValues) return batch.key_withdrawal_count;
+  return kind == UsageKind::kCarriers ? batch.row_withdrawal_count : batch.withdrawn_sample_count;
 }
 
 auto find_batch(const ScanSnapshot& snapshot, const ScanBatch& batch) {
@@ -69,8 +80,7 @@ struct UsageReader::TaskSource {
         executor(resources, request, *snapshot) {}
 
   /// The first tile usually decides most sites, so the number of concurrent tiles starts at 1.
-  Status read_tiles(size_t batch_index, bool reads_block_lengths,
-                    std::vector<UsageQuery>& queries) {
+  Status read_tiles(size_t batch_index, UsageKind kind, std::vector<UsageQuery>& queries) {
     auto all_tiles = FIDELIS_TRY(list_tile_samples(snapshot->batches[batch_index]));
     if (is_tolerant) all_tiles = split_tile_samples(all_tiles, kMaxTolerantSampleCount);
     size_t tile_count = 1;
@@ -80,7 +90,7 @@ struct UsageReader::TaskSource {
       tile_count = std::min(2 * tile_count, kMaxConcurrentTileCount);
       TileTaskStream stream(thread_pool);
       for (UsageQuery& query : queries) {
-        const proto::TileTask task = make_task(query, reads_block_lengths);
+        const proto::TileTask task = make_task(query, kind);
         const uint64_t result_bytes = 2 * query.sites.size();
         for (const TileSamples& tile : tiles) {
           FIDELIS_TRY(stream.add_task(
@@ -126,25 +136,23 @@ UsageReader::UsageReader(const ScanResources& resources, const ScanRequest& requ
       source_(std::make_shared<TaskSource>(client_.get_resources(), request_, std::move(snapshot),
                                            /*tolerates_withdrawals=*/false)) {}
 
-Status UsageReader::read_usage(const ScanBatch& batch, bool reads_block_lengths,
+Status UsageReader::read_usage(const ScanBatch& batch, UsageKind kind,
                                std::vector<UsageQuery>& queries) {
   if (queries.empty()) return {};
   std::shared_ptr<TaskSource> source = get_source();
   const size_t batch_index =
       find_batch(*source->snapshot, batch) - source->snapshot->batches.begin();
   if (batch_index == source->snapshot->batches.size()) return make_withdrawal_error(batch);
-  Status status = source->read_tiles(batch_index, reads_block_lengths, queries);
+  Status status = source->read_tiles(batch_index, kind, queries);
   if (status.has_code(ErrorCode::kConflict) && !source->is_tolerant) {
     source = FIDELIS_TRY(switch_source());
-    status = source->read_tiles(batch_index, reads_block_lengths, queries);
+    status = source->read_tiles(batch_index, kind, queries);
   }
-  if (!status || queries.empty()) return status;
+  if (!status || std::ranges::all_of(queries, &UsageQuery::is_decided)) return status;
   // The remaining values are exact only if every sample of the scan's snapshot was read.
   const ScanBatch& planned = source->snapshot->batches[batch_index];
-  if (planned.withdrawn_sample_count !=
-      (reads_block_lengths ? batch.withdrawn_sample_count : batch.key_withdrawal_count)) {
+  if (planned.withdrawn_sample_count != get_withdrawal_count(batch, kind))
     return make_withdrawal_error(batch);
-  }
   if (!source->is_tolerant) return {};
   const auto reply = client_.get_resources().transport->check_snapshot(
       make_sample_token(planned, /*needs_all_samples=*/true)->get_dependencies());

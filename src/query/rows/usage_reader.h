@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/mutex.h"
-#include "matrix/record_schema.h"
+#include "matrix/private_records.h"
 #include "query/plan/scan_client.h"
 
 namespace fidelis {
@@ -20,6 +20,8 @@ struct SiteUsage {
   uint32_t value = 0;
 };
 
+enum class UsageKind : uint8_t { kValues, kBlockLengths, kCarriers };
+
 struct UsageQuery {
   FieldId field_id = 0;
   uint32_t site_group_index = 0;
@@ -27,6 +29,10 @@ struct UsageQuery {
   std::vector<SiteUsage> sites;
   /// Set for FORMAT/LEN in records where a carrier's value is no block.
   const CallFields* call_fields = nullptr;
+  /// Set for UsageKind::kCarriers, in place of `field_id`.
+  const CarrierFields* carrier_fields = nullptr;
+  /// Whether a later withdrawal cannot be why a site stays below its `max_value`.
+  bool is_decided = false;
 };
 
 /// Appends `site` to the last of `queries`, or to a new one if one task cannot select both.
@@ -43,8 +49,7 @@ class UsageReader {
   /// Removes the sites that reach their `max_value`, and sets the `value` of the others. Blocks.
   /// Errors: those of Scan::run_scan(); kConflict only if the result depends on a sample that has
   /// been withdrawn since the snapshot of `batch`.
-  Status read_usage(const ScanBatch& batch, bool reads_block_lengths,
-                    std::vector<UsageQuery>& queries);
+  Status read_usage(const ScanBatch& batch, UsageKind kind, std::vector<UsageQuery>& queries);
 
   /// Makes running and later calls of read_usage() fail with kCancelled.
   void cancel_reads();

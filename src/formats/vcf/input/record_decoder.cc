@@ -7,6 +7,7 @@
 #include "formats/vcf/input/record_checks.h"
 #include "matrix/allele.h"
 #include "matrix/block_cells.h"
+#include "matrix/private_records.h"
 #include "model/locus_keys.h"
 #include "model/record_span.h"
 
@@ -72,10 +73,16 @@ class BlockBuilder {
       append_digest(site);
       block_.sites.reference_lengths[site] = measure_span(block_.sites, site, block_.span_keys);
     }
-    if (!variant_length_sites_.empty()) add_reference_lengths();
+    const CallFields fields = find_fields();
+    for (const uint32_t site : variant_length_sites_)
+      block_lengths_.emplace_back(site, find_max_reference_length(cells, site, fields));
     for (const auto [site, length] : block_lengths_) {
       uint32_t& span = block_.sites.reference_lengths[site];
       span = std::max<int64_t>(span, length);
+    }
+    for (uint32_t site = 0; site < cells.site_count; ++site) {
+      if (is_genotyped_variant(block_.sites, site, fields) && !has_carrier(cells, site, fields))
+        set_carrier_mark(block_.sites, site, kNoInputCarrier);
     }
     return std::move(block_);
   }
@@ -86,16 +93,13 @@ class BlockBuilder {
     column.rows.resize(site_count);
   }
 
-  void add_reference_lengths() {
-    const CallFields fields =
-        find_call_fields([&](std::string_view name) -> std::optional<FieldId> {
-          const auto& keys = source_.dictionary.format_keys;
-          const auto key = std::ranges::find(keys, name, &HeaderKey::name);
-          if (key == keys.end()) return std::nullopt;
-          return static_cast<FieldId>(key - keys.begin());
-        });
-    for (const uint32_t site : variant_length_sites_)
-      block_lengths_.emplace_back(site, find_max_reference_length(block_.cells, site, fields));
+  CallFields find_fields() const {
+    return find_call_fields([&](std::string_view name) -> std::optional<FieldId> {
+      const auto& keys = source_.dictionary.format_keys;
+      const auto key = std::ranges::find(keys, name, &HeaderKey::name);
+      if (key == keys.end()) return std::nullopt;
+      return static_cast<FieldId>(key - keys.begin());
+    });
   }
 
   Status append_site(const BcfSiteHeader& header, ByteReader& reader) {

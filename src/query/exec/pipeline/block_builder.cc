@@ -7,28 +7,32 @@
 namespace fidelis {
 namespace {
 
-Status decode_slabs(const BlockSlices& slices, ThreadPool& thread_pool, size_t max_thread_count) {
-  std::vector<BatchSlab*> slabs;
-  size_t job_count = 0;
+std::vector<std::shared_ptr<BatchSlab>> list_slabs(const BlockSlices& slices) {
+  std::vector<std::shared_ptr<BatchSlab>> slabs;
   for (const std::vector<RowSlice>& batch : slices.batches) {
     for (const RowSlice& slice : batch) {
-      if (!slabs.empty() && slabs.back() == slice.slab.get()) continue;
-      slabs.push_back(slice.slab.get());
-      job_count += slice.slab->get_job_count();
+      if (slabs.empty() || slabs.back() != slice.slab) slabs.push_back(slice.slab);
     }
   }
+  return slabs;
+}
+
+Status decode_slabs(std::span<const std::shared_ptr<BatchSlab>> slabs, ThreadPool& thread_pool,
+                    size_t max_thread_count) {
+  size_t job_count = 0;
+  for (const auto& slab : slabs) job_count += slab->get_job_count();
   // Waking a thread costs a good part of a job.
   const size_t thread_count = std::max<size_t>(1, std::min(max_thread_count, job_count / 2));
   return thread_pool.run_parallel(thread_count, [&](size_t) -> Status {
-    for (BatchSlab* slab : slabs) slab->help_decode_stages();
-    for (BatchSlab* slab : slabs) FIDELIS_TRY(slab->wait_for_stages());
+    for (const auto& slab : slabs) slab->help_decode_stages();
+    for (const auto& slab : slabs) FIDELIS_TRY(slab->wait_for_stages());
     // Workers start at different slabs, so that few of them wait for one to be allocated.
     const size_t first_index =
         std::hash<std::thread::id>()(std::this_thread::get_id()) % slabs.size();
     for (size_t index = 0; index < slabs.size(); ++index) {
       slabs[(first_index + index) % slabs.size()]->help_decode();
     }
-    for (BatchSlab* slab : slabs) FIDELIS_TRY(slab->wait_for_cells());
+    for (const auto& slab : slabs) FIDELIS_TRY(slab->wait_for_cells());
     return {};
   });
 }
@@ -115,15 +119,16 @@ void add_sites(BatchRows& rows, std::span<const RowSlice> slices) {
   rows.sites = slices.empty() ? kNoSites : concatenate_sites(site_slices);
 }
 
-/// Returns the sites of `slices` whose element of `spans` is not 0.
+/// Returns the sites of `slices` whose element of `is_kept` is true.
 std::vector<RowSlice> select_slices(std::span<const RowSlice> slices,
-                                    std::span<const uint32_t> spans) {
+                                    const std::vector<bool>& is_kept) {
   std::vector<RowSlice> selected;
+  size_t index = 0;
   for (const RowSlice& slice : slices) {
     const auto& [page, range] = slice.sites;
-    for (uint32_t offset = 0; offset < range.count; ++offset) {
-      if (spans[offset] == 0) continue;
-      if (offset == 0 || spans[offset - 1] == 0) {
+    for (uint32_t offset = 0; offset < range.count; ++offset, ++index) {
+      if (!is_kept[index]) continue;
+      if (offset == 0 || !is_kept[index - 1]) {
         selected.push_back({{page, {range.first + offset, 0}},
                             slice.slab,
                             slice.first_slab_site + offset,
@@ -131,17 +136,61 @@ std::vector<RowSlice> select_slices(std::span<const RowSlice> slices,
       }
       ++selected.back().sites.range.count;
     }
-    spans = spans.subspan(range.count);
   }
   return selected;
 }
 
+/// Removes the sites of a batch whose element of `is_kept` is false.
+void keep_sites(const std::vector<bool>& is_kept, size_t batch_index, BlockSlices& slices) {
+  slices.batches[batch_index] = select_slices(slices.batches[batch_index], is_kept);
+  const auto keep_values = [&](auto& values_by_batch) {
+    const auto entry = values_by_batch.find(batch_index);
+    if (entry == values_by_batch.end()) return;
+    const auto values = std::exchange(entry->second, {});
+    for (size_t index = 0; index < values.size(); ++index) {
+      if (is_kept[index]) entry->second.push_back(values[index]);
+    }
+  };
+  keep_values(slices.spans);
+  keep_values(slices.private_sites);
+}
+
 void replace_spans(BatchRows& rows, std::vector<uint32_t> spans) {
-  std::erase(spans, 0);
   if (spans == rows.sites->reference_lengths) return;
   const auto sites = std::make_shared<SiteBlock>(*rows.sites);
   sites->reference_lengths = std::move(spans);
   rows.sites = sites;
+}
+
+/// Returns the rows of `slices`, without cells.
+RowBlock merge_sites(const BlockSlices& slices, std::span<const RecordSchema> schemas) {
+  RowBlock block{.contig_index = slices.contig_index};
+  if (slices.own_positions) {
+    block.start_position = slices.own_positions->start;
+    block.end_position = slices.own_positions->end;
+  }
+  block.batches.resize(slices.batches.size());
+  for (size_t i = 0; i < block.batches.size(); ++i) add_sites(block.batches[i], slices.batches[i]);
+  for (const auto& [index, spans] : slices.spans) replace_spans(block.batches[index], spans);
+  for (const auto& [index, flags] : slices.private_sites)
+    block.batches[index].private_sites = flags;
+  merge_rows(block, schemas);
+  return block;
+}
+
+/// `block` is merge_sites() of `slices`.
+void omit_private_rows(const RowBlock& block, BlockSlices& slices) {
+  for (size_t index = 0; index < block.batches.size(); ++index) {
+    const BatchRows& rows = block.batches[index];
+    if (rows.private_sites.empty()) continue;
+    std::vector<bool> is_kept(rows.private_sites.size(), true);
+    for (uint32_t row_index = 0; row_index < block.row_count; ++row_index) {
+      const uint32_t site = rows.site_indexes[row_index];
+      if (site != kNoSite && rows.is_private(site))
+        is_kept[site] = !block.is_private_row(row_index);
+    }
+    keep_sites(is_kept, index, slices);
+  }
 }
 
 /// By site.
@@ -169,27 +218,22 @@ void narrow_batch_shapes(const ScanBatch& batch, const CallFields& fields, Batch
 }  // namespace
 
 Result<RowBlock> build_row_block(std::span<const BatchPlan> plans,
-                                 std::span<const RecordSchema> schemas, const BlockSlices& slices,
-                                 ThreadPool& thread_pool, size_t max_thread_count) {
-  RowBlock block{.contig_index = slices.contig_index};
-  if (slices.own_positions) {
-    block.start_position = slices.own_positions->start;
-    block.end_position = slices.own_positions->end;
-  }
-  block.batches.resize(slices.batches.size());
-  std::map<size_t, std::vector<RowSlice>> selected_slices;
+                                 std::span<const RecordSchema> schemas, BlockSlices slices,
+                                 bool omits_private_rows, ThreadPool& thread_pool,
+                                 size_t max_thread_count) {
+  // Those of omitted sites are decoded too, which releases their compressed bytes.
+  const std::vector<std::shared_ptr<BatchSlab>> slabs = list_slabs(slices);
   for (const auto& [index, spans] : slices.spans)
-    selected_slices[index] = select_slices(slices.batches[index], spans);
-  const auto get_slices = [&](size_t index) -> std::span<const RowSlice> {
-    return selected_slices.contains(index) ? selected_slices.at(index) : slices.batches[index];
-  };
-  for (size_t i = 0; i < block.batches.size(); ++i) add_sites(block.batches[i], get_slices(i));
-  for (const auto& [index, spans] : slices.spans) replace_spans(block.batches[index], spans);
-  merge_rows(block, schemas);
+    keep_sites(std::vector<bool>(spans.begin(), spans.end()), index, slices);
+  RowBlock block = merge_sites(slices, schemas);
+  if (omits_private_rows && block.has_private_sites()) {
+    omit_private_rows(block, slices);
+    block = merge_sites(slices, schemas);
+  }
   // Last, so that the cells are still in the cache when the block is processed.
-  FIDELIS_TRY(decode_slabs(slices, thread_pool, max_thread_count));
+  FIDELIS_TRY(decode_slabs(slabs, thread_pool, max_thread_count));
   for (size_t i = 0; i < block.batches.size(); ++i) {
-    const std::span<const RowSlice> batch_slices = get_slices(i);
+    const std::span<const RowSlice> batch_slices = slices.batches[i];
     if (!batch_slices.empty() && batch_slices.front().slab->get_packed_rows()) {
       add_packed_rows(block.batches[i], batch_slices);
       if (const ScanBatch& batch = *plans[i].batch; batch.removed_fields) {

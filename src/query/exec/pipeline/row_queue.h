@@ -23,6 +23,14 @@ struct RowSlice {
   bool is_context = false;
 };
 
+/// Calls `visit_site` with the page of each site, and its index in that page.
+void visit_sites(std::span<const RowSlice> slices, const auto& visit_site) {
+  for (const RowSlice& slice : slices) {
+    const auto& [page, range] = slice.sites;
+    for (uint32_t site = range.first; site < range.get_end(); ++site) visit_site(*page, site);
+  }
+}
+
 /// The rows of one batch whose compressed bytes have arrived, in output order.
 class RowQueue {
  public:
@@ -93,6 +101,8 @@ struct BlockSlices {
   std::optional<PositionRange> own_positions;
   /// By queue index, what replaces the stored span of each site. 0 omits the site.
   std::map<size_t, std::vector<uint32_t>> spans = {};
+  /// By queue index, whether each site's record is private. Absent for a queue without one.
+  std::map<size_t, std::vector<bool>> private_sites = {};
 };
 
 /// Takes the next block from `queues`: whole positions of one contig. Returns nothing when the

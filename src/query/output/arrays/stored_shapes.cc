@@ -64,7 +64,8 @@ void add_stored_shapes(const ScanSnapshot& snapshot, const RowBlock& block, Stor
     for (const uint32_t format_index : sites.format_indexes) is_used[format_index] = 1;
     for (size_t format_index = 0; format_index < is_used.size(); ++format_index) {
       if (is_used[format_index] == 0) continue;
-      for (const auto& [field_id, shape, withdrawal_count] : sites.formats[format_index]) {
+      for (const auto& [field_id, shape, withdrawal_count, carrier_mark] :
+           sites.formats[format_index]) {
         if (std::ranges::count(columns, field_id, &FieldColumn::field_id) > 0) continue;
         shapes[batch_index][field_id] = unite_shapes(shapes[batch_index][field_id], shape);
       }

@@ -298,6 +298,7 @@ Result<CountScan> CountScan::open_row_probe(ScanClient& client, const Scan& scan
                      .snapshot = scan.get_snapshot(),
                      .includes_context = plan->includes_context(),
                      .expects_split_rows = plan->row_form == RowForm::kSplit,
+                     .private_records = PrivateRecords::kOmitted,
                      .probe_stats = earlier_reads};
   ScanRequest& request = site_plan.request;
   request.site_columns &= kSiteCore | kSiteAlleles | kSiteStructuralInfo | kSiteFilters;

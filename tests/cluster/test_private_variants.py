@@ -1,0 +1,271 @@
+"""A record whose only carriers are withdrawn forms no row, and serves the rows of other records."""
+
+import json
+
+import pytest
+
+from harness import REPOSITORY_DIRECTORY, Cluster, run_program
+from harness.catalog_faults import lose_and_recover_catalog
+from harness.compilation import compile_program
+from harness.literal_batches import COMMON_KEYS, LiteralBatches, write_literal_batch
+from harness.stored_deployment import lock_fixed_ports, restore_deployment
+
+OPTIONS = {"maintenance.erasure_delay_seconds": 0}
+KEYS = [*COMMON_KEYS, "FORMAT DP 1 Integer"]
+REFERENCE = "--unlisted=reference"
+ARCHIVE_PATH = REPOSITORY_DIRECTORY / "tests/fixtures/format-5/private_variants.tar.xz"
+
+
+@pytest.fixture(scope="module")
+def store(start_module_cluster):
+    return start_module_cluster(coordinator_options=OPTIONS)
+
+
+def visit_erasure_states(cluster, *sample_names):
+    """Withdraws the samples, and yields before and after their erasure."""
+    cluster.run_command("admin", "pause-maintenance")
+    try:
+        cluster.run_command("withdraw", "--yes", *sample_names)
+        assert not cluster.get_status()["erasure"]["has_erased_cells"]
+        yield
+    finally:
+        cluster.run_command("admin", "resume-maintenance")
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["erasure"]["has_erased_cells"]
+    yield
+
+
+def list_positions(cluster, *arguments):
+    lines = cluster.run_command(*arguments, "-H").stdout.splitlines()
+    return [int(line.split("\t")[1]) for line in lines]
+
+
+@pytest.mark.parametrize("options", [[], [REFERENCE]])
+def test_private_record_forms_no_row(batches, tmp_path, options):
+    """Regression test for S58. Only sample 0 carries 100, 500 and the record on chr2."""
+    records = [
+        "100 A G . . GT:DP 0/1:5 0/0:6 ./.:7 0/0:8",
+        "200 A G . . GT:DP 0/1:5 0/0:6 0/0:7 ./1:8",
+        "300 A G . . GT:DP 0/0:5 0/0:6 ./.:7 0/0:8",
+        "400 A . . . GT:DP 0/0:5 0/0:6 0/0:7 0/0:8",
+        "500 AT A,ATT . . GT:DP 1/2:5 0/0:6 0/0:7 0/0:8",
+        "600 A G . . DP 5 6 7 8",
+        "chr2:100 A G . . GT:DP 1/1:5 0/0:6 0/0:7 0/0:8",
+    ]
+    batches.add_batch(records, "--samples-per-tile=2", *options, keys=KEYS)
+    cluster, (name,) = batches.cluster, batches.names
+    selection = f"--batch={name}"
+    for _ in visit_erasure_states(cluster, f"{name}-0"):
+        for query in (
+            *("", "-G", "-G --no-info", "--fields=DP", "--merge-alleles", "--layout=sample"),
+            *(f"-s{name}-1", f"-s{name}-1 --fields=GT", "-rchr1:1-1000,chr2", "-f."),
+        ):
+            positions = list_positions(cluster, "view", selection, *query.split())
+            assert positions == [200, 300, 400, 600], query
+        for query in ("view --split-alleles", "count", f"count -s{name}-2"):
+            assert list_positions(cluster, *query.split(), selection) == [200, 300, 600], query
+        for query in ("view --max-ac=0", "count --max-ac=0"):
+            assert list_positions(cluster, *query.split(), selection) == [300], query
+        assert list_positions(cluster, "calls", selection) == [200]
+        for command, row_count in (("view", 4), ("count", 3), ("calls", 3)):
+            estimate = json.loads(cluster.run_command(command, selection, "--dry-run").stdout)
+            assert estimate["row_count"] == row_count
+        for regions in ("-rchr1:100", "-rchr2"):
+            assert list_positions(cluster, "view", selection, regions) == []
+        export = ["view", selection, "-rchr1:1-300,chr2", "--half-call=missing"]
+        cluster.run_command(*export, "-o", tmp_path / "a.pgen")
+        lines = (tmp_path / "a.pvar").read_text().splitlines()
+        assert [line.split()[1] for line in lines if line[0] != "#"] == ["200", "300"]
+
+        errors = set()
+        for position in (100, 101):
+            result = cluster.run_command("count", f"--variants=chr1:{position}:A:G", check=False)
+            errors.add((result.returncode, result.stderr.replace(f":{position}:", ":")))
+        ((exit_code, error),) = errors
+        assert exit_code == 1 and "are in no batch" in error
+        weights_path = tmp_path / "weights.tsv"
+        weights_path.write_text(
+            "id\teffect_allele\tweight\nchr1:100:A:G\tA\t1\nchr1:300:A:G\tA\t4\n"
+        )
+        score = ["score", "-H", selection, f"-s{name}-1", "--weights", weights_path]
+        assert "are in no batch" in cluster.run_command(*score, check=False).stderr
+        assert cluster.run_command(*score, "--force-variants").stdout.split()[1:] == ["2", "8"]
+
+
+@pytest.mark.parametrize("options", [[], [REFERENCE]])
+def test_private_record_serves_the_rows_of_other_batches(batches, options):
+    """Regression test for S58. The answers are those of the same samples before the withdrawal."""
+    private_cells = "GT:DP 0/1:5 0/0:6 ./.:7"
+    sites = ["100 A G", "200 A G", "300 A G", "400 ACG A", "500 CAT CGT", "600 A G", "700 A G"]
+    batches.add_batch([f"{site} . . {private_cells}" for site in sites], *options, keys=KEYS)
+    sites = ["100 A G .", "200 A G,T .", "300 A T .", "401 C T .", "501 A G .", "600 A G LowQual"]
+    batches.add_batch([f"{site} . GT:DP 0/1:9" for site in sites], REFERENCE, keys=KEYS)
+    withdrawn_name = f"{batches.names[0]}-0"
+    private_rows = [["300", "G"], ["400", "A"], ["700", "G"]]
+    hidden_rows = {
+        "count": private_rows,
+        "count --unlisted=reference": private_rows,
+        "count -f.": [*private_rows, ["600", "G"]],
+        "count -rchr1:300-501": private_rows,
+        "count --variants=chr1:200:A:G,chr1:500:CAT:CGT": [],
+        "view --split-alleles": private_rows,
+        "view --split-alleles --min-dp=6": private_rows,
+        "view": [*private_rows, ["200", "G"], ["500", "CGT"]],
+        "view -G -f.": [*private_rows, ["200", "G"], ["500", "CGT"], ["600", "G"]],
+        "view --merge-alleles -rchr1:100-200,chr1:600-700": private_rows,
+    }
+    expected = {}
+    for query, hidden in hidden_rows.items():
+        rows = batches.run_query(*query.split(), f"-s^{withdrawn_name}")[0]
+        column_index = 3 if query.startswith("count") else 4
+        expected[query] = [row for row in rows if [row[1], row[column_index]] not in hidden]
+        assert len(expected[query]) >= 1
+    for _ in visit_erasure_states(batches.cluster, withdrawn_name):
+        for query, rows in expected.items():
+            assert batches.run_query(*query.split())[0] == rows, query
+        merged_rows = batches.view_cells("--merge-alleles", "--fields=GT", "-rchr1:300")
+        assert merged_rows == ["300 T 0/0 ./. 0/1"]
+        query = ["view", "--all-sites", f"--batch={batches.names[1]}", "--split-alleles"]
+        assert list_positions(batches.cluster, *query) == [100, 200, 200, 300, 401, 501, 600]
+
+
+def test_id_of_a_private_record_finds_the_row_of_another_batch(batches, tmp_path):
+    """Regression test for S58."""
+    cluster = batches.cluster
+    records = ["100 A G . . GT 0/1 0/0", "200 A G . . GT 0/1 0/0"]
+    path = write_literal_batch(tmp_path / "a.vcf", ["named-0", "named-1"], records)
+    path.write_text(path.read_text().replace("100\t.", "100\trs1").replace("200\t.", "200\trs2"))
+    cluster.ingest_batch("named", path)
+    batches.names.append("named")
+    batches.add_batch(["100 A G,T . . GT 1/2"])
+    for _ in visit_erasure_states(cluster, "named-0"):
+        assert batches.count_alleles("--variants=rs1") == ["100 G 1 4 0.25 0 0 0 0"]
+        assert "in no batch" in cluster.run_command("count", "--variants=rs2", check=False).stderr
+
+
+def test_records_that_keep_their_rows(batches):
+    """Regression test for S58. Only the records at 900 are private."""
+    keys = [*COMMON_KEYS, "FORMAT DS A Float", "FORMAT LEN 1 Integer"]
+    keys += ["FORMAT LGT 1 String", "FORMAT LAA . Integer"]
+    many_alleles = ",".join("A" + "T" * length for length in range(1, 71))
+    cases = [
+        ["100 A G . . GT:DS 0/1:1 0/0:0.25", "900 A G . . GT:DS 0/1:1 0/0:0"],
+        ["100 A G,<*> . . GT:LEN 0/1:. 0/0:20", "900 A G,<*> . . GT:LEN 0/1:. 0/0:."],
+        ["100 A <*> . END=120 GT 0/1 0/0", "900 A G,<*> . . GT 0/1 0/0"],
+        ["100 A G,T . . LGT:LAA 0/1:1 0/1:2", "900 A G,T . . LGT:LAA 0/1:1 0/0:2"],
+        [f"100 A {many_alleles} . . GT 0/1 0/70", f"900 A {many_alleles} . . GT 0/70 0/0"],
+    ]
+    for records in cases:
+        batches.add_batch(records, keys=keys)
+    batches.add_batch(["100 A G . . GT 0/1 0/0"], "--unlisted=missing")
+    for _ in visit_erasure_states(batches.cluster, *(f"{name}-0" for name in batches.names)):
+        for name in batches.names:
+            assert list_positions(batches.cluster, "view", f"--batch={name}") == [100], name
+
+
+def test_each_withdrawal_hides_only_its_records_of_many_pages(batches):
+    """Regression test for S58. The sample `index` carries the positions with that bit."""
+    positions = range(1, 10_000)
+    records = [
+        f"{position} A G . . GT " + " ".join(f"0/{position >> index & 1}" for index in range(5))
+        for position in positions
+    ]
+    batches.add_batch(records, "--samples-per-tile=2", "--extent-size=1")
+    cluster, (name,) = batches.cluster, batches.names
+    remaining_mask = 31
+    for index in (4, 0, 2):
+        remaining_mask ^= 1 << index
+        expected = [item for item in positions if item & remaining_mask or item & 31 == 0]
+        for _ in visit_erasure_states(cluster, f"{name}-{index}"):
+            for query in ("view", f"view -s{name}-1", "count", "view -G --memory-limit=128KiB"):
+                assert list_positions(cluster, *query.split(), f"--batch={name}") == expected
+
+
+POSITION_SOURCE_TEXT = """
+    #include <fidelis/fidelis.h>
+    #include <iostream>
+    using namespace fidelis;
+
+    Status print_positions() {
+      auto session =
+          FIDELIS_TRY(Session::create_session(FIDELIS_TRY(SessionConfig::load_file("")), 1));
+      auto scan = FIDELIS_TRY(ScanClient(session).open_scan({}));
+      return scan->consume_blocks([&](RowBlock block) {
+        std::cout << block.sequence_number << ' ';
+        for (auto position : block.batches[0].sites->positions) std::cout << position + 1 << ' ';
+        return Status();
+      });
+    }
+
+    int main() { return print_positions() ? 0 : 1; }
+"""
+
+
+def test_cpp_blocks_lack_private_records(batches, tmp_path):
+    """Regression test for S58. The block of chr1 has no row, and so no sequence number."""
+    records = ["100 A G . . GT 0/1 0/0", "chr2:5 A G . . GT 0/1 0/0", "chr2:7 A G . . GT 0/1 0/1"]
+    batches.add_batch(records)
+    program_path = compile_program(tmp_path, POSITION_SOURCE_TEXT)
+    for _ in visit_erasure_states(batches.cluster, f"{batches.names[0]}-0"):
+        output = run_program(program_path, env=batches.cluster.environment).stdout
+        assert output.split() == ["0", "7"]
+
+
+def test_marks_outlast_a_restripe_and_a_restore(start_cluster, tmp_path):
+    """Regression test for S58."""
+    source = start_cluster(coordinator_options=OPTIONS)
+    batches = LiteralBatches(source, tmp_path)
+    calls = ["0/1 0/0 0/0", "0/0 0/0 0/0", "0/0 0/1 0/0", "0/0 0/0 0/1"]
+    batches.add_batch([f"{index} A G . . GT {text}" for index, text in enumerate(calls, 1)])
+    (name,) = batches.names
+    source.run_command("withdraw", "--yes", f"{name}-0")
+    source.wait_for_chunks()
+    source.run_command("backup", "create", tmp_path / "backup")
+    source.machine_count = 10
+    source.start_cluster()
+    source.run_command("admin", "restripe", "--yes")
+    assert list_positions(source, "view") == [2, 3, 4]
+    target = start_cluster(coordinator_options=OPTIONS)
+    target.run_command("admin", "pause-maintenance")
+    target.run_command("backup", "restore", "--yes", tmp_path / "backup")
+    assert list_positions(target, "view") == [2, 3, 4]
+    for _ in visit_erasure_states(target, f"{name}-1"):
+        assert list_positions(target, "view") == [2, 4]
+
+
+def assert_stored_rows(cluster, expected_by_batch):
+    for name, expected in expected_by_batch.items():
+        for command in ("view", "count"):
+            assert list_positions(cluster, command, f"--batch={name}") == expected, name
+
+
+def test_batches_of_an_earlier_release(start_cluster, tmp_path):
+    """Regression test for S58. tests/fixtures/write_stored_private_variants.py has the records."""
+    all_positions = [100, 200, 201, 300, 400]
+    expected = dict.fromkeys(["erased-undeclared", "erased-missing"], all_positions)
+    expected["erased-reference"] = [300, 400]
+    directory = tmp_path / "stored"
+    directory.mkdir()
+    restore_deployment(ARCHIVE_PATH, directory)
+    target = start_cluster(coordinator_options=OPTIONS)
+    target.run_command("backup", "restore", "--yes", directory / "backup")
+    assert_stored_rows(target, expected)
+    target.wait_for_chunks()
+    assert_stored_rows(target, expected)
+
+    with lock_fixed_ports(), Cluster(directory, machine_count=7) as cluster:
+        assert_stored_rows(cluster, expected)
+        expected |= dict.fromkeys(["whole-undeclared", "whole-reference"], all_positions[1:])
+        expected["whole-missing"] = all_positions
+        names = [f"{name}-0" for name in expected if name.startswith("whole")]
+        for _ in visit_erasure_states(cluster, *names):
+            assert_stored_rows(cluster, expected)
+        cluster.run_command("backup", "create", directory / "backup")
+        lose_and_recover_catalog(cluster)
+        assert_stored_rows(cluster, expected)
+
+    target = start_cluster(coordinator_options=OPTIONS)
+    target.run_command("backup", "restore", "--yes", directory / "backup")
+    for _ in visit_erasure_states(target, "whole-undeclared-1", "whole-reference-1"):
+        hidden = dict.fromkeys(["whole-undeclared", "whole-reference"], [200, 201, 400])
+        assert_stored_rows(target, expected | hidden)
