@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.literal_batches import COMMON_KEYS
+from harness.literal_batches import COMMON_KEYS, write_literal_batch
 
 DECLARATION = "--unlisted=reference"
 LENGTH_KEYS = [*COMMON_KEYS, "FORMAT LEN 1 Integer", "FORMAT GQ 1 Integer"]
@@ -119,3 +119,16 @@ def test_dosage_without_a_genotype_stays_diploid(batches):
     batches.add_batch(["50 A G . . DS 1"], keys=keys)
     batches.add_batch(["50 A G . . GT:DS 1:1 .:0.5"], keys=keys)
     assert batches.view_cells() == ["50 G ./.:1 1:1 .:0.5"]
+
+
+def test_refusal_names_the_first_row_with_an_undefined_frequency(cluster, tmp_path):
+    """Regression test for T10. Every block has such a row, and in the first it comes last."""
+    first_position, site_count = 3000, 30_000
+    positions = range(1, site_count + 1)
+    for name, listed in (("all", positions), ("some", [*range(1, first_position), site_count])):
+        samples = [f"{name}{index}" for index in range(64)]
+        records = [f"{position} A G . . GT {'0/1 ' * len(samples)}" for position in listed]
+        cluster.ingest_batch(name, write_literal_batch(tmp_path / f"{name}.vcf", samples, records))
+    for _ in range(10):
+        result = cluster.run_command("view", "--threads=8", "--max-af=0.9", check=False)
+        assert f"needs the AF of chr1:{first_position}," in result.stderr

@@ -7,6 +7,7 @@ from typing import Any
 
 from promises.operations import Operation, RecordDirectory
 from promises.queries import UNKNOWN_VARIANT, Query
+from promises.read_check import MASK_ERROR
 from promises.record_check import check_record
 
 # A row of a view up to its first 0/0, and a row up to its last number.
@@ -60,7 +61,7 @@ class AlterationSource:
         reads = [o for o in operations if o.query and o.exit_code == 0 and not o.user]
         self.reads = [read for read in reads if not read.backup]
         self.restored_reads = [read for read in reads if read.backup]
-        self.mask_refusals = [o for o in operations if o.query and "--absent-mask" in o.stderr]
+        self.mask_refusals = [o for o in operations if o.query and MASK_ERROR.search(o.stderr)]
         self.listings = [read for read in self.reads if read.query == Query("samples")]
         self.failed_views = [
             o

@@ -138,16 +138,14 @@ def compute_row_cells(row: MatrixRow, query: Query, selection: Selection) -> Row
     )
 
 
-def list_refusal_texts(query: Query, selection: Selection) -> Iterator[str]:
-    """Threads evaluate the rows concurrently, so the error may name any row that fails."""
+def find_refusal(query: Query, selection: Selection) -> RefusalError | None:
+    """Returns the error of the first row that fails."""
     try:
-        for row in list_rows(query, selection):
-            try:
-                compute_row_cells(row, query, selection).is_selected(query)
-            except RefusalError as error:
-                yield str(error)
+        for _ in iterate_rows(query, selection, is_failed=False):
+            pass
     except RefusalError as error:
-        yield str(error)
+        return error
+    return None
 
 
 def iterate_rows(query: Query, selection: Selection, is_failed: bool) -> Iterator[RowCells]:

@@ -24,6 +24,14 @@ OTHER_ROW_ORIGINS = ("other-row", "other-alleles")
 UNDEFINED_ORIGINS = ("undefined", *OTHER_ROW_ORIGINS)
 
 
+class AbsentFieldError(RefusalError):
+    """A query uses a call of `record`, which lacks the field of a mask."""
+
+    def __init__(self, record: Record) -> None:
+        super().__init__("give --absent-mask-field keep")
+        self.record = record
+
+
 def make_omitted_cell(origin: str, allele_count: int) -> Cell:
     return origin, {**NO_CALL, "OMITTED": str(allele_count)}
 
@@ -34,7 +42,7 @@ def get_masked_fields(record: Record, sample_index: int, query: Query) -> dict[s
         if not minimum or (name not in fields and query.absent_mask_field == "keep"):
             continue
         if name not in fields and not query.absent_mask_field and fields["GT"].strip("./"):
-            raise RefusalError("give --absent-mask-field keep")
+            raise AbsentFieldError(record)
         if fields.get(name, ".") == "." or int(fields[name]) < minimum:
             fields["GT"] = "/".join("." * len(split_call(fields["GT"])))
     return fields

@@ -147,7 +147,7 @@ class RecordingClient:
                     text = f"unreadable output: {error}"
                 operation.output_names.append(self.record.write_output(text))
         self.record.append_operation(operation)
-        if "--absent-mask-field" in operation.stderr and not query.absent_mask_field:
+        if "--absent-mask-field keep" in operation.stderr and not query.absent_mask_field:
             self.run_read(replace(query, absent_mask_field="mask"), user)
         return operation
 

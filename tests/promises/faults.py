@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Lock
 
+from harness import wait_until
 from harness.deployment import list_etcd_machines, read_server_config
 from promises.client import RecordingClient
 from promises.damage import (
@@ -22,6 +23,7 @@ from promises.damage import (
 )
 from promises.operations import Change
 
+VOTER_COUNT = 7
 FAULT_WEIGHTS = {
     "kill": 2,
     "restart-loop": 1,
@@ -201,17 +203,41 @@ class FaultInjector:
         if self.client.run_write(Change("wait"), "wait", "--timeout=240").exit_code != 0:
             raise RuntimeError("the cluster has not healed, so a further fault would be the fourth")
 
+    def wait_for_replacement(self) -> None:
+        """The chunks of the one machine that is down must be rebuilt elsewhere.
+
+        A standby must replace it as a voter. Without one, 3 more losses would stop the catalog, so
+        `wait` must not succeed.
+        """
+        if self.cluster.machine_count > VOTER_COUNT:
+            self.client.run_write(Change("wait"), "wait", "--timeout=240")
+            return
+        refusal = Change("wait", must_fail=True, error_pattern="healthy_voter_count=[0-6];")
+        self.client.run_write(refusal, "wait", "--timeout=10")
+
+        def is_repaired() -> bool:
+            status = self.cluster.get_status()
+            return (status["missing_chunk_count"], status["healthy_voter_count"]) == (0, 6)
+
+        try:
+            wait_until(is_repaired, 240, "the repair beside a voter that is down")
+        except TimeoutError as error:
+            raise RuntimeError(error) from error
+
     def heal_cluster(self) -> None:
         start = self.client.run_write(Change("start"), "cluster", "up", self.cluster.directory)
         if start.exit_code != 0:
             raise RuntimeError(f"a machine does not start: {start.stderr[-400:]}")
         self.wait_for_health()
 
+    def can_drain(self) -> bool:
+        """Below 23 machines a drain changes the stripe width, so that `admin restripe` has work."""
+        return max(10, 2 * (self.cluster.rack_count or 0)) <= self.cluster.machine_count < 23
+
     def toggle_drain(self) -> None:
-        """Below 23 machines this changes the stripe width, so that `admin restripe` has work."""
-        machines = self.cluster.get_machine_names()
-        if not max(10, 2 * (self.cluster.rack_count or 0)) <= len(machines) < 23:
+        if not self.can_drain():
             return
+        machines = self.cluster.get_machine_names()
         machine = self.drained_machine or self.generator.choice(machines)
         options = ["--cancel"] * bool(self.drained_machine)
         self.client.run_write(Change("drain"), "admin", "drain", *options, machine)
@@ -254,14 +280,12 @@ class FaultInjector:
         self.require_running_servers(set(self.cluster.get_machine_names()) - set(victims))
         for machine in victims:
             self.erase_foreign_files(machine, identities[machine])
-        # Of 7 machines none is a standby, so `wait` rightly awaits the return of each voter.
-        if self.generator.random() < 0.2 and self.cluster.machine_count > 7:
-            # `wait` then rebuilds this machine's chunks elsewhere, and replaces it as a voter.
+        if self.generator.random() < 0.2:
             self.log_fault(victims[0], "down until repaired")
             self.cluster.kill_machines(victims[:1])
             for machine in victims[1:]:
                 self.start_machine(machine)
-            self.client.run_write(Change("wait"), "wait", "--timeout=240")
+            self.wait_for_replacement()
         self.heal_cluster()
         self.log_fault(",".join(victims), "healed")
         self.toggle_drain()

@@ -1,6 +1,7 @@
 """The faults that follow the workload, because they exceed 3 machines or stop all of them."""
 
 import json
+from dataclasses import replace
 
 from promises.backups import create_backup, get_backup_directory
 from promises.faults import FaultInjector
@@ -11,6 +12,8 @@ from promises.workload import withdraw_once
 
 # Beyond these, each further `check-stop` would only lengthen the run.
 MAX_STOP_CANDIDATE_COUNT = 30
+# It includes an election. A commit that waits for the machines' return takes 240 s.
+COMMIT_TIMEOUT_SECONDS = 90
 
 
 def change_and_read_store(ingester: Ingester) -> None:
@@ -37,6 +40,36 @@ def stop_approved_machines(injector: FaultInjector, ingester: Ingester) -> None:
     injector.cluster.kill_machines(victims)
     change_and_read_store(ingester)
     injector.heal_cluster()
+
+
+def stop_machines_beside_a_drain(injector: FaultInjector, ingester: Ingester) -> None:
+    """Kills 3 machines against `check-stop`, which leaves too few for a part from before a drain.
+
+    Its commit may be refused within COMMIT_TIMEOUT_SECONDS. All else must succeed.
+    """
+    client, cluster = injector.client, injector.cluster
+    if injector.drained_machine:
+        injector.toggle_drain()
+        injector.wait_for_health()
+    change, [path], options = ingester.write_input("before-drain", file_count=1)
+    client.repeat_write(replace(change, kind="part"), "ingest", "--part=1/1", *options, path)
+    injector.toggle_drain()
+    machines = [name for name in cluster.get_machine_names() if name != injector.drained_machine]
+    victims = client.generator.sample(machines, 3)
+    refusal = Change("check-stop", must_fail=True, error_pattern="ingests would fail")
+    client.run_write(refusal, "admin", "check-stop", *victims)
+    injector.log_fault(",".join(victims), "stopped beside a drained machine")
+    cluster.kill_machines(victims)
+    commit = replace(change, kind="commit", error_pattern="too few healthy machines for a stripe")
+    command = ["ingest", f"--batch={change.name}", "--commit"]
+    attempt = client.run_write(commit, *command)
+    if attempt.end - attempt.start > COMMIT_TIMEOUT_SECONDS:
+        raise RuntimeError(f"the commit took seconds={attempt.end - attempt.start:.0f}")
+    change_and_read_store(ingester)
+    injector.heal_cluster()
+    if client.run_write(commit, *command).exit_code != 0:
+        raise RuntimeError(f"the commit of batch={change.name} failed on a healthy cluster")
+    client.read_batches([change.name], ["auto"])
 
 
 def restore_lost_chunks(injector: FaultInjector) -> None:
@@ -104,6 +137,8 @@ def destroy_two_racks(injector: FaultInjector) -> None:
 def run_final_faults(injector: FaultInjector, ingester: Ingester) -> None:
     check_settled_state(injector)
     stop_approved_machines(injector, ingester)
+    if injector.can_drain() and not injector.cluster.rack_count:
+        stop_machines_beside_a_drain(injector, ingester)
     restore_lost_chunks(injector)
     restart_without_victims(injector, ingester)
     if injector.cluster.rack_count:

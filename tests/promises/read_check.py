@@ -5,7 +5,8 @@ import math
 import re
 from dataclasses import dataclass, field, replace
 
-from promises.answers import compute_answer, list_refusal_texts, list_view_columns
+from promises.answers import compute_answer, find_refusal, list_view_columns
+from promises.cells import AbsentFieldError, list_cells
 from promises.comparison import (
     FIRST_BOUNDARY,
     Boundary,
@@ -191,31 +192,34 @@ class ReadCheck:
         return any(text in self.operation.stderr for text in expected_texts)
 
     def is_mask_refusal(self, selection: Selection) -> bool:
-        """Whether the error names a record that lacks a mask's field and overlaps a row."""
+        """Whether a cell of the answer needs a call of the record that the error names."""
         match = MASK_ERROR.search(self.operation.stderr)
-        if not match or self.query.absent_mask_field:
+        if not match:
             return False
         batch_name, field_name, contig, position = match.groups()
-        return bool({"GQ": self.query.min_gq, "DP": self.query.min_dp}.get(field_name)) and any(
-            record.position == int(position) and field_name not in record.field_names
-            for row in list_rows(replace(self.query, force_variants=True), selection)
-            for selected in selection
-            if selected.state.name == batch_name and selected.sample_indexes
-            if not selected.state.withdrawn_samples
-            for record in selected.batch.find_records(row.span) * (row.span.contig == contig)
-        )
+        if not {"GQ": self.query.min_gq, "DP": self.query.min_dp}.get(field_name):
+            return False
+        rows = list_rows(replace(self.query, force_variants=True), selection)
+        for row, (index, selected) in itertools.product(rows, enumerate(selection)):
+            if (selected.state.name, row.span.contig) != (batch_name, contig):
+                continue
+            try:
+                list_cells(row, index, selected, self.query)
+            except AbsentFieldError as error:
+                record = error.record
+                if record.position == int(position) and field_name not in record.field_names:
+                    return True
+        return False
 
     def is_row_refusal(self) -> bool:
         """Whether a variant is in no batch, a mask lacks its field, or a row lacks calls."""
         selections = [c for c in self.candidates if not isinstance(c, Refusal)]
         if MASK_ERROR.search(self.operation.stderr):
             return any(map(self.is_mask_refusal, selections))
-        return "--absent-mask-field" not in self.operation.stderr and any(
-            text in self.operation.stderr
-            for selection in selections
-            * bool(self.query.bounds or self.query.variants or self.query.output == "pgen")
-            for text in list_refusal_texts(self.query, selection)
-        )
+        if "--absent-mask-field keep" in self.operation.stderr:
+            return False
+        refusals = (find_refusal(self.query, selection) for selection in selections)
+        return any(error and str(error) in self.operation.stderr for error in refusals)
 
     def check_freeze_listing(self, names: set[str]) -> ReadResult:
         freezes, (start, end) = self.timeline.freezes, self.snapshot_interval

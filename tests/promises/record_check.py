@@ -51,6 +51,33 @@ def check_writes(operations: list[Operation], report: Report) -> None:
             report.add_violation("P7" if is_backup else "P5", operation, message)
 
 
+def is_open_attempt(write: Operation, writes: list[Operation], time: float) -> bool:
+    """Whether the ingest or restripe of `write` may not have ended by `time`."""
+    if not write.change or write.change.kind not in ("ingest", "part", "restripe"):
+        return False
+    return not any(
+        other.change
+        and other.change.kind in ("ingest", "commit", "abort", "restripe")
+        and other.change.input_id == write.change.input_id
+        and (other.exit_code == 0 and write.start <= other.start and other.end < time)
+        for other in writes
+    )
+
+
+def check_stop_refusals(operations: list[Operation], report: Report) -> None:
+    """A drain makes `check-stop` refuse 3 machines only for an attempt that began before it."""
+    writes = [operation for operation in operations if operation.change]
+    drain_end = 0.0
+    for write in writes:
+        assert write.change
+        if write.change.kind == "drain":
+            drain_end = write.end
+        elif write.exit_code and write.change.error_pattern.startswith("ingests would fail"):
+            earlier_writes = (other for other in writes if other.start < drain_end)
+            if not any(is_open_attempt(other, writes, write.start) for other in earlier_writes):
+                report.add_violation("P5", write, "no open ingest precedes the drain")
+
+
 def check_monotonic_reads(reads: Reads, report: Report) -> None:
     """A change that one read has returned is in every later one."""
     for axis, subject in enumerate(("commits", "withdrawals")):
@@ -118,6 +145,7 @@ def check_record(
     """`checked_listings` only give the order of concurrent commits."""
     report = Report()
     check_writes(operations, report)
+    check_stop_refusals(operations, report)
     try:
         timeline = Timeline(record, [*operations, *checked_listings])
     except graphlib.CycleError as error:

@@ -27,6 +27,11 @@ double read_thread_cpu_seconds() {
   return static_cast<double>(time.tv_sec) + (1e-9 * static_cast<double>(time.tv_nsec));
 }
 
+/// Such an error ends the scan in the order of the blocks, so that it names the first refused row.
+bool is_row_refusal(const Error& error) {
+  return error.code == ErrorCode::kFailedPrecondition || error.code == ErrorCode::kInvalidArgument;
+}
+
 /// Adds the rows, sites and cells of `block` that are not context to `result`.
 void measure_block(const RowBlock& block, bool has_context, BlockResult& result) {
   result.row_count += block.row_count;
@@ -337,7 +342,7 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
         [&] { return run_block(sequence_number, std::move(slices), process); });
     if (result) {
       result->reservation = std::move(reservation);
-    } else {
+    } else if (!is_row_refusal(result.get_error())) {
       // At once, because the blocks before it may take long.
       stop_scan(result.get_error());
     }
