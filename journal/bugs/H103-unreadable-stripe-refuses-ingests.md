@@ -13,4 +13,4 @@
   - Refusing only if most machines have new disks. On 7 machines every loss has that many.
   - Keeping new stripes off the suspect disks. Repair and rebalancing would move them there.
   - Skipping lost site chunks without a confirmation. With 4 machines down for a minute, a wrong REF could be stored, and no query checks it again.
-- **Test.** `test_unreadable_stripe_does_not_prevent_the_ingest_of_another_batch`. It first expected the ingest to succeed without any command.
+- **Test.** `test_ingest_after_the_replacement_of_all_disks_needs_a_confirmation`. It first expected the ingest to succeed without any command.

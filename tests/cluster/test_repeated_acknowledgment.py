@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from harness import wait_until
+from harness.chunk_files import list_chunks
 from harness.deployment import end_servers
 from harness.literal_batches import write_literal_batch
 from harness.small_vcf import write_small_vcf
@@ -62,6 +63,30 @@ def test_conflicting_reference_beside_accepted_damage_derives_no_cell(cluster, t
 
 
 def test_unreadable_stripe_does_not_prevent_the_ingest_of_another_batch(cluster, tmp_path):
+    """Regression test for T12. The disks stay, and no operator's command is needed.
+
+    The second batch has the sites of lost tiles. The third follows the loss of every chunk, and so
+    has other sites: no REF of it could be compared.
+    """
+    cluster.ingest_batch("lost", write_small_vcf(tmp_path / "lost.vcf", ["A"]), wait=True)
+    cluster.run_command("admin", "pause-maintenance")
+    chunks = list_chunks(cluster)
+    tile_stripes = {c.stripe for c in chunks if c.path.read_bytes().startswith(b"FTIL")}
+    all_stripes = {chunk.stripe for chunk in chunks}
+    assert tile_stripes < all_stripes
+    for name, stripes, contig in (("second", tile_stripes, "chr1"), ("third", all_stripes, "chr2")):
+        for chunk in chunks:
+            if chunk.stripe in stripes:
+                chunk.path.unlink(missing_ok=True)
+        cluster.stop_cluster()
+        cluster.start_cluster()
+        assert cluster.get_status()["unreadable_stripe_count"] == len(stripes)
+        path = write_small_vcf(tmp_path / f"{name}.vcf", [name], contig=contig)
+        assert "warning" not in cluster.run_command("ingest", "--batch", name, path).stderr
+        assert len(cluster.view_records("--batch", name)) == 21
+
+
+def test_ingest_after_the_replacement_of_all_disks_needs_a_confirmation(cluster, tmp_path):
     """Regression test for H103. Only the operator can tell replaced disks from unmounted ones."""
     cluster.ingest_batch("lost", write_small_vcf(tmp_path / "lost.vcf", ["A"]), wait=True)
     destroy_disks(cluster, cluster.get_machine_names())

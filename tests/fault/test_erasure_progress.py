@@ -22,19 +22,32 @@ from harness.small_vcf import write_small_vcf
 pytestmark = pytest.mark.timeout(900)
 
 
-@pytest.mark.parametrize("variant", ["default", "one-down", "one-down-restripe"], indirect=True)
+@pytest.mark.parametrize("variant", ["default", "one-down"], indirect=True)
 def test_erasure_without_spare_machine(directory, variant):
-    """Regression test for S39 and S78. An erasure finishes beside 3 machines that are down, except
-    on those, which it names.
+    """Regression test for S39, S78 and T12. An erasure finishes without an operator beside 3
+    machines that are down, except on those, which it names.
 
     The stripes of 10 machines have 7 slots. One machine is retired and 3 others go down; with the
     variant "one-down", 3 are retired and 1 goes down. No machine is then free for a missing
-    primary, so the erasure omits it. With "restripe", a server's certificate first rewrites the
-    batch with narrower stripes. In the control no machine is retired.
+    primary, so the erasure omits it. In the control no machine is retired.
     """
     retired_count, down_count = (3, 1) if "one-down" in variant else (1, 3)
-    if IS_CONTROL:
-        retired_count = 0
+    check_erasure_after_drains(directory, 0 if IS_CONTROL else retired_count, down_count)
+
+
+def test_restripe_of_a_batch_whose_erasure_is_pending(directory):
+    """It needs a server's certificate, since no user may read the withdrawn cells."""
+
+    def restripe_batch(cluster):
+        result = cluster.run_command("admin", "restripe", "--yes", check=False)
+        assert result.returncode == 1 and "--node-config" in result.stderr
+        config_path = cluster.directory / "config" / "machine-00" / "node-0.toml"
+        cluster.run_command("admin", "restripe", "--yes", "--node-config", config_path)
+
+    check_erasure_after_drains(directory, 3, 1, restripe_batch)
+
+
+def check_erasure_after_drains(directory, retired_count, down_count, after_withdrawal=None):
     sample_names = [f"S{index}" for index in range(100)]
     with Cluster(directory / "cluster", 10) as cluster:
         path = write_small_vcf(directory / "batch.vcf", sample_names, site_count=200)
@@ -49,11 +62,8 @@ def test_erasure_without_spare_machine(directory, variant):
 
         cluster.run_command("withdraw", "--yes", *sample_names[::10])
         records = cluster.view_records("--no-info")
-        if retired_count != 0 and "restripe" in variant:
-            result = cluster.run_command("admin", "restripe", "--yes", check=False)
-            assert result.returncode == 1 and "--node-config" in result.stderr
-            config_path = cluster.directory / "config" / machines[0] / "node-0.toml"
-            cluster.run_command("admin", "restripe", "--yes", "--node-config", config_path)
+        if after_withdrawal:
+            after_withdrawal(cluster)
         # It suspends the grace period. Without a standby it fails even if the erasure has ended.
         cluster.run_command("wait", "--timeout=40", check=False)
         erasure = cluster.get_status()["erasure"]
