@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/rack_label.h"
+#include "cluster/failover_mode.h"
 #include "executor/tuning.h"
 #include "rpc/retry_policy.h"
 
@@ -91,7 +92,7 @@ void RangeFetcher::update_nodes(const NodeEndpoints& endpoints) {
     Node& node = nodes_[endpoint.node_id()];
     node.endpoint = endpoint;
     if (!node.health) node.health = resources_.node_health.get_health(endpoint.node_id());
-    if (trusts_hints) node.health->record_hint(endpoint.is_live(), now);
+    if (trusts_hints && !is_failover_disabled()) node.health->record_hint(endpoint.is_live(), now);
     node.health->set_disk_slowdown(endpoint.load().disk_slowdown());
   }
   std::vector<const proto::NodeLoad*> loads;
@@ -465,7 +466,7 @@ void RangeFetcher::detect_unresponsive_nodes(Duration inactivity_timeout) {
   }
   // Parity reads would load an overloaded client or network further. The RPC's own inactivity
   // timeout then decides.
-  if (!failed_machines.is_plausible()) return;
+  if (!failed_machines.is_plausible() || is_failover_disabled()) return;
   for (Node* node : unresponsive_nodes) {
     if (!node->health->is_suspect()) stalled_bytes_ += node->pending_bytes;
     node->health->record_failure(resources_.get_time());

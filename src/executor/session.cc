@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "base/random.h"
+#include "cluster/failover_mode.h"
 #include "proto/request_log.pb.h"
 
 namespace fidelis {
@@ -52,8 +53,9 @@ Result<std::shared_ptr<Session>> Session::create_session(SessionConfig config,
   if (config.coordinator_addresses.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "configuration key coordinators is empty");
   }
-  auto rpc_client = FIDELIS_TRY(
-      RpcClient::create_client({.tls = config.tls, .io_thread_count = io_thread_count}));
+  RpcClientOptions options{.tls = config.tls, .io_thread_count = io_thread_count};
+  if (is_failover_disabled()) options.inactivity_timeout = 10min;
+  auto rpc_client = FIDELIS_TRY(RpcClient::create_client(options));
   return std::shared_ptr<Session>(new Session(std::move(config), std::move(rpc_client)));
 }
 

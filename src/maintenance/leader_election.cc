@@ -5,6 +5,7 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "cluster/failover_mode.h"
 #include "cluster/timeouts.h"
 
 namespace fidelis {
@@ -55,6 +56,7 @@ void LeaderElection::run_election() {
 bool LeaderElection::has_leader_failed(const proto::MaintenanceLeader& leader,
                                        int64_t leader_revision) {
   if (leader_revision == 0 || leader.address() == context_.config.advertise_address) return true;
+  if (is_failover_disabled()) return false;
   const auto reply = context_.session.get_rpc_client().call_method<proto::ProbeLeaderResponse>(
       leader.address(), proto::ProbeLeaderRequest(), {.timeout = kLeaderProbeTimeout});
   if (reply) {

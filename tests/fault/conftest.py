@@ -17,7 +17,8 @@ from harness import get_program_path
 
 SEED = int(os.environ.get("FIDELIS_FAULT_SEED", "1"))
 # Several tiles and stripes for each small batch.
-INGEST_OPTIONS = ["--threads=2", "--samples-per-tile=8", "--extent-size=1"]
+INGEST_OPTIONS = ["--threads=2", "--extent-size=1"]
+SAMPLE_GROUP_COUNT = 3
 # A small cache makes scans meet what is on the disks.
 NODE_OPTIONS = {"cache_size_bytes": 65536, "io_thread_count": 1, "file_check_interval_seconds": 1}
 # Repair and erasure run during the faults, not after them.
@@ -84,6 +85,7 @@ def start_scenario(has_private_network, start_cluster, matrix, tmp_path):
             tmp_path / "users",
             INGEST_OPTIONS,
             cluster.environment,
+            SAMPLE_GROUP_COUNT,
         )
         workload = stack.enter_context(Workload(client, WorkloadOptions(**workload_options)))
         return Scenario(FaultyCluster(cluster, shims, packet_filter, SEED), workload)

@@ -17,7 +17,9 @@ FOREIGN_FREEZE_COUNT = 20
 
 def fill_foreign_cluster(cluster: Cluster, matrix: Matrix) -> None:
     """Stores other content under the names that the workload uses."""
-    foreign_matrix = Matrix(matrix.seed, matrix.samples_per_batch - 1, matrix.site_count // 2)
+    foreign_matrix = Matrix(
+        matrix.seed, matrix.samples_per_batch - 1, matrix.site_count // 2, sparse_batch_interval=0
+    )
     for batch_index in (1, 0):
         arguments = [
             "ingest",

@@ -71,3 +71,8 @@ class Scenario:
         wait_error = self.workload.scan_whole_matrix(TIMEOUT_SECONDS)
         self.assert_promises(is_finished=True)
         assert not wait_error
+        # A shorter run has too few queries, any one of which may have avoided a slow node.
+        if len(self.workload.list_sparse_batches()) > 1:
+            for kind in ("count", "calls"):
+                queries = self.history.select_operations(kind)
+                assert any(query.has_read_sparse_chunks for query in queries), kind

@@ -9,7 +9,7 @@ from history.model import Matrix, compute_rows_digest
 from history.operations import History, Operation
 from remove_guards import GUARDS, REPOSITORY_DIRECTORY
 
-MATRIX = Matrix(seed=1, samples_per_batch=3, site_count=20)
+MATRIX = Matrix(seed=1, samples_per_batch=3, site_count=20, sparse_batch_interval=0)
 FIRST, SECOND, THIRD = map(MATRIX.get_sample_names, range(3))
 
 

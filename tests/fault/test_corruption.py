@@ -8,6 +8,11 @@ import pytest
 from history.model import Matrix
 
 from harness import wait_until
+from harness.chunk_files import FIRST_SPARSE_SLOT_INDEX
+from harness.scan_stats import NO_FAILOVER_ENVIRONMENT
+
+# Between two sites with a common allele.
+RARE_REGION = (200, 3200)
 
 
 def count_found_chunks(scenario):
@@ -52,6 +57,33 @@ def damage_all_chunks(scenario, damage_file):
     scenario.cluster.start_cluster()
 
 
+def test_sparse_and_counts_chunks_are_damaged(start_scenario):
+    """Regression test for T14. No batch of a scenario had enough samples for such chunks."""
+    scenario = start_scenario()
+    scenario.wait_for_batches(1)
+    paths = [
+        path
+        for path in stop_maintenance_when_settled(scenario)
+        if int(path.name.split("-")[2]) >= FIRST_SPARSE_SLOT_INDEX
+    ]
+
+    def read_sparse_batch():
+        queries = [
+            scenario.client.count_alleles(),
+            scenario.workload.list_batch_calls(1, RARE_REGION),
+        ]
+        return [query.has_read_sparse_chunks for query in queries]
+
+    scenario.client.environment = scenario.cluster.environment | NO_FAILOVER_ENVIRONMENT
+    assert read_sparse_batch() == [True, True]
+    for path in paths:
+        corruption.flip_bit_in_each_page(path, scenario.faults.generator)
+    read_sparse_batch()
+    scenario.wait_for_scans()
+    repair_and_check_disks(scenario, len(paths))
+    assert read_sparse_batch() == [True, True]
+
+
 def test_every_chunk_of_three_machines_is_damaged(start_scenario, tmp_path):
     scenario = start_scenario()
     scenario.wait_for_batches(4)
@@ -81,13 +113,16 @@ def test_every_chunk_of_three_machines_is_damaged(start_scenario, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "matrix", [Matrix(seed=1, samples_per_batch=192, site_count=2500)], ids=["long_tiles"]
+    "matrix",
+    [Matrix(seed=1, samples_per_batch=192, site_count=2500, sparse_batch_interval=0)],
+    ids=["long_tiles"],
 )
 def test_count_bypasses_damaged_genotypes(start_scenario):
     """Only the page checksum covers a position-major chunk's genotypes, which span pages here."""
     scenario = start_scenario(machine_count=7, scanner_count=0, ingest_interval_seconds=3600)
     # The suite's options would cut the batch into tiles whose genotypes fit in the first page.
-    scenario.client.ingest_options = ["--threads=2", "--samples-per-tile=16"]
+    scenario.client.ingest_options = ["--threads=2"]
+    scenario.client.sample_group_count = 12
     assert scenario.client.ingest_batch(1).succeeded
     scenario.wait_for_repair()
     scenario.cluster.run_command("admin", "pause-maintenance")

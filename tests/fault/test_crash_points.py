@@ -100,14 +100,15 @@ def test_power_fails_at_each_failpoint(start_scenario, group_index):
     cut_power_at_failpoints(scenario, names[group_index::GROUP_COUNT])
 
 
-# A smaller batch has neither sparse chunks nor counts chunks.
+# Every batch has sparse chunks and counts chunks.
 @pytest.mark.parametrize(
-    "matrix", [Matrix(seed=1, samples_per_batch=128, site_count=100)], ids=["wide_batches"]
+    "matrix", [Matrix(seed=1, site_count=100, sparse_batch_interval=1)], ids=["wide_batches"]
 )
 def test_power_fails_at_each_sparse_failpoint(start_scenario):
     names = [name for name in find_failpoint_names() if name.startswith(SPARSE_PREFIX)]
     scenario = start_scenario(withdraws_samples=True, runs_all_commands=True)
-    scenario.client.ingest_options = ["--threads=2", "--samples-per-tile=64"]
+    scenario.client.ingest_options = ["--threads=2"]
+    scenario.client.sample_group_count = 2
     cut_power_at_failpoints(scenario, names)
     assert scenario.cluster.get_status()["storage"]["sparse_bytes"] > 0
     scenario.client.count_alleles()

@@ -6,6 +6,7 @@ from typing import Any
 from harness.commands import wait_until
 
 ScanStats = dict[str, Any]
+NO_FAILOVER_ENVIRONMENT = {"FIDELIS_DISABLE_FAILOVER": "1"}
 
 
 def wait_for_unhedged_scan(check_scan: Callable[[], ScanStats]) -> ScanStats:

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "base/text.h"
+#include "cluster/failover_mode.h"
 #include "executor/catalog_queries.h"
 #include "executor/removed_fields.h"
 #include "executor/snapshot_token.h"
@@ -426,6 +427,7 @@ Status check_info_key_names(const ScanSnapshot& snapshot, std::span<const std::s
 
 ScanClient::ScanClient(std::shared_ptr<Session> session, ScanClientOptions options) {
   if (!options.thread_pool) options.thread_pool = std::make_shared<ThreadPool>(get_cpu_count());
+  options.hedges_slow_reads &= !is_failover_disabled();
   resources_ = std::make_unique<ScanResources>(std::move(session), std::move(options));
 }
 

@@ -2,8 +2,10 @@
 
 import contextlib
 import json
+import math
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -29,6 +31,8 @@ class RecordingClient:
     credential_directory: Path
     ingest_options: Sequence[str] = ()
     environment: Mapping[str, str] | None = None
+    # The sample groups of each batch. 0 leaves them to `ingest_options`.
+    sample_group_count: int = 0
     running_processes: set[subprocess.Popen[str]] = field(default_factory=set)
 
     def run_command(
@@ -85,6 +89,15 @@ class RecordingClient:
         # The last element is empty, or a line that a failure cut short.
         return [line for line in output.split("\n")[:-1] if not line.startswith("##")]
 
+    def run_query_with_stats(
+        self, query: Operation, *arguments: str
+    ) -> tuple[list[str], dict[str, int]]:
+        """Returns the lines of run_query(), and the statistics, which a failed query lacks."""
+        with tempfile.TemporaryDirectory() as directory:
+            path = Path(directory) / "stats.json"
+            lines = self.run_query(query, *arguments, f"--stats={path}")
+            return lines, json.loads(path.read_text()) if query.succeeded else {}
+
     def ingest_batch(self, batch_index: int) -> Operation:
         matrix = self.history.matrix
         vcf_text = matrix.format_batch(batch_index)
@@ -97,6 +110,9 @@ class RecordingClient:
             "--commit-at-eof",
             "-",
         ]
+        if self.sample_group_count:
+            tile_sample_count = math.ceil(len(operation.sample_names) / self.sample_group_count)
+            arguments.append(f"--samples-per-tile={tile_sample_count}")
         return self.run_change(operation, "ingest", *arguments, input_text=vcf_text)
 
     def withdraw_sample(self, name: str) -> Operation:
@@ -138,7 +154,9 @@ class RecordingClient:
     def count_alleles(self, **fields: Any) -> Operation:
         """`fields` are the fields of the Operation that select."""
         count = Operation("count", time.monotonic(), **fields)
-        count.count_rows = select_recorded_columns(self.run_query(count, "count"))
+        lines, stats = self.run_query_with_stats(count, "count")
+        count.count_rows = select_recorded_columns(lines)
+        count.has_read_sparse_chunks = stats.get("chunk_site_count", 0) > 0
         self.history.operations.append(count)
         return count
 
@@ -146,7 +164,11 @@ class RecordingClient:
         """`fields` are the fields of the Operation that select."""
         calls = Operation("calls", time.monotonic(), **fields)
         mask_options = [f"--min-dp={calls.min_depth}"] if calls.min_depth else []
-        rows = self.run_query(calls, "calls", "--fields=GT,DP,XR", *mask_options)[1:]
+        lines, stats = self.run_query_with_stats(calls, "calls", "--fields=GT,DP,XR", *mask_options)
+        rows = lines[1:]
+        calls.has_read_sparse_chunks = (
+            bool(rows) and calls.succeeded and stats["tile_request_count"] == 0
+        )
         calls.row_count, calls.rows_digest = len(rows), compute_rows_digest(rows)
         self.history.operations.append(calls)
         return calls

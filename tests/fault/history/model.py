@@ -20,6 +20,12 @@ COUNT_DEFINITIONS = """##INFO=<ID=AC,Number=A,Type=Integer,Description="Allele c
 ##INFO=<ID=AN,Number=1,Type=Integer,Description="Allele number">
 """
 GENOTYPES = ("0/0", "0/0", "0/0", "0/1", "0|1", "1|0", "1/1", "./.")
+# The fewest samples for which a batch gets sparse chunks and counts chunks.
+SPARSE_SAMPLE_COUNT = 128
+# A sparse chunk holds the carriers only if they are few. At the other sites of such a batch, all
+# but this fraction of the calls are 0/0.
+COMMON_SITE_INTERVAL = 32
+RARE_CALL_FRACTION = 1 / 32
 MISSING_CELL = re.compile(r"\t[./|:]+(?=\t|$)")
 # Replaces an AF that agrees with the row's AC and AN, so that rounding does not matter.
 CONSISTENT_AF = "AC/AN"
@@ -36,17 +42,27 @@ class Matrix:
     site_count: int = 400
     # Whether the input has INFO/AC and INFO/AN.
     stores_counts: bool = False
+    # Batch 1, and one in this many after it, has mostly rare alleles and at least
+    # SPARSE_SAMPLE_COUNT samples. 0 for none.
+    sparse_batch_interval: int = 5
+
+    def is_sparse_batch(self, batch_index: int) -> bool:
+        interval = self.sparse_batch_interval
+        return interval > 0 and (batch_index - 1) % interval == 0
+
+    def get_sample_count(self, batch_index: int) -> int:
+        return max(self.samples_per_batch, SPARSE_SAMPLE_COUNT * self.is_sparse_batch(batch_index))
 
     def get_batch_name(self, batch_index: int) -> str:
         return f"history{self.seed}-{batch_index}"
 
     def get_sample_names(self, batch_index: int) -> list[str]:
         prefix = self.get_batch_name(batch_index)
-        return [f"{prefix}-{index}" for index in range(self.samples_per_batch)]
+        return [f"{prefix}-{index}" for index in range(self.get_sample_count(batch_index))]
 
     def parse_sample_name(self, name: str) -> tuple[int, int]:
         """Returns the batch index and the sample's index in it. Raises ValueError for others."""
-        return parse_sample_name(self.seed, self.samples_per_batch, name)
+        return parse_sample_name(self, name)
 
     def choose_region(self, generator: random.Random, max_site_count: int | None = None) -> Region:
         """`max_site_count` is by default a quarter of the sites."""
@@ -86,7 +102,7 @@ class Matrix:
         """Returns the rows of a scan of these samples, in the form of normalize_record."""
         columns = [self.parse_sample_name(name) for name in sample_names]
         batches = {batch_index: generate_cells(self, batch_index) for batch_index, _ in columns}
-        missing_row = ["."] * self.samples_per_batch
+        missing_row = ["."] * max(self.samples_per_batch, SPARSE_SAMPLE_COUNT)
         rows = []
         for position in sorted(set().union(*batches.values())):
             if region is None or region[0] <= position <= region[1]:
@@ -98,9 +114,9 @@ class Matrix:
 
 
 @functools.cache
-def parse_sample_name(seed: int, samples_per_batch: int, name: str) -> tuple[int, int]:
-    match = re.fullmatch(rf"history{seed}-(\d+)-(\d+)", name)
-    if not match or int(match[2]) >= samples_per_batch:
+def parse_sample_name(matrix: Matrix, name: str) -> tuple[int, int]:
+    match = re.fullmatch(rf"history{matrix.seed}-(\d+)-(\d+)", name)
+    if not match or int(match[2]) >= matrix.get_sample_count(int(match[1])):
         raise ValueError(f"sample={name} was never ingested")
     return int(match[1]), int(match[2])
 
@@ -109,11 +125,17 @@ def parse_sample_name(seed: int, samples_per_batch: int, name: str) -> tuple[int
 def generate_cells(matrix: Matrix, batch_index: int) -> dict[int, list[str]]:
     """Returns the batch's cells by position."""
     generator = random.Random(f"{matrix.seed}/{batch_index}")
+
+    def draw_cells(site_index: int) -> list[str]:
+        cell_bits = [generator.getrandbits(39) for _ in range(matrix.get_sample_count(batch_index))]
+        if matrix.is_sparse_batch(batch_index) and site_index % COMMON_SITE_INTERVAL:
+            cell_bits = [
+                b if generator.random() < RARE_CALL_FRACTION else b & ~7 for b in cell_bits
+            ]
+        return [f"{GENOTYPES[bits & 7]}:{bits >> 3 & 63}:{bits >> 9}" for bits in cell_bits]
+
     return {
-        (site_index + 1) * POSITION_STEP: [
-            f"{GENOTYPES[bits & 7]}:{bits >> 3 & 63}:{bits >> 9}"
-            for bits in map(generator.getrandbits, [39] * matrix.samples_per_batch)
-        ]
+        (site_index + 1) * POSITION_STEP: draw_cells(site_index)
         for site_index in range(matrix.site_count)
         if generator.random() < 0.8
     }

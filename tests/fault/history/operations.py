@@ -55,6 +55,8 @@ class Operation:
     rows_digest: str = ""
     # The RECORDED_COLUMNS that a count wrote.
     count_rows: list[str] = field(default_factory=list)
+    # Whether a count used a counts chunk, or `calls` took all its calls from sparse chunks.
+    has_read_sparse_chunks: bool = False
     # The batch names of each freeze.
     listed_freezes: dict[str, list[str]] = field(default_factory=dict)
 

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import Self
 
 from history.client import RecordingClient
+from history.model import Region
 from history.operations import Operation
 from history.users import cycle_users
 
@@ -47,7 +48,7 @@ class Workload:
         # Cleared while the clients are suspended.
         self.resume_event = threading.Event()
         self.resume_event.set()
-        self.executor = ThreadPoolExecutor(options.scanner_count + 6)
+        self.executor = ThreadPoolExecutor(options.scanner_count + 7)
         self.futures: list[Future[None]] = []
 
     def __enter__(self) -> Self:
@@ -59,6 +60,9 @@ class Workload:
         for index in range(self.options.scanner_count):
             generator = random.Random(f"{self.matrix.seed}/scanner/{index}")
             self.futures.append(self.executor.submit(self.run_scanner, generator))
+        if self.options.scanner_count:
+            generator = random.Random(f"{self.matrix.seed}/sparse")
+            self.futures.append(self.executor.submit(self.run_sparse_client, generator))
         if self.options.withdraws_samples:
             self.futures.append(self.executor.submit(self.run_withdrawer))
         if self.options.runs_all_commands:
@@ -141,6 +145,24 @@ class Workload:
 
         self.repeat_until_stopped(self.options.scan_interval_seconds, scan_once)
 
+    def list_sparse_batches(self) -> list[int]:
+        return list(filter(self.matrix.is_sparse_batch, range(self.batch_count)))
+
+    def list_batch_calls(self, batch_index: int, region: Region | None = None) -> Operation:
+        """Selects all but the first sample, which may be withdrawn."""
+        names = self.matrix.get_sample_names(batch_index)[1:]
+        return self.client.list_calls(sample_names=names, region=region)
+
+    def run_sparse_client(self, generator: random.Random) -> None:
+        def read_once() -> bool:
+            if not (batch_indexes := self.list_sparse_batches()):
+                return False
+            region = self.matrix.choose_region(generator, MAX_COUNT_SITE_COUNT)
+            calls = self.list_batch_calls(generator.choice(batch_indexes), region)
+            return self.client.count_alleles(region=region).succeeded and calls.succeeded
+
+        self.repeat_until_stopped(5 * self.options.scan_interval_seconds, read_once)
+
     def run_count_client(self, generator: random.Random) -> None:
         self.repeat_query(self.client.count_alleles, generator)
 
@@ -190,10 +212,13 @@ class Workload:
         self.repeat_until_stopped(self.options.ingest_interval_seconds, lambda: next(steps))
 
     def scan_whole_matrix(self, wait_timeout_seconds: int) -> str:
-        """Waits for repair and scans both layouts. Returns the error of `wait`, or ""."""
+        """Waits for repair and reads every kind of chunk. Returns the error of `wait`, or ""."""
         exit_code, _, errors = self.client.run_command(
             "wait", f"--timeout={wait_timeout_seconds}", timeout=wait_timeout_seconds + 60
         )
         for layout in ("sample", "position") if exit_code == 0 else ("auto",):
             self.client.scan_cells(layout=layout)
+        for batch_index in self.list_sparse_batches():
+            self.list_batch_calls(batch_index)
+        self.client.count_alleles()
         return "" if exit_code == 0 else f"wait failed: {errors}"
