@@ -124,7 +124,7 @@ TEST(RowQueue, ContextHasTheRowsInsideADeletionAndTheRecordsThatReachTheBlock) {
   EXPECT_THAT(cut_with_context(), ElementsAre(Positions{30}, Positions{13}));
 }
 
-TEST(RowQueue, OnlyAComplexAlleleHasThePrecedingIndelsAsContext) {
+TEST(RowQueue, OnlyAnIndelOrComplexAlleleHasThePrecedingIndelsAsContext) {
   RowQueue first(kModel);
   RowQueue second(kModel);
   const auto cut_with_context = [&] { return cut_positions({&first, &second}, 1, true); };
@@ -134,7 +134,7 @@ TEST(RowQueue, OnlyAComplexAlleleHasThePrecedingIndelsAsContext) {
   second.raise_frontier(kEndPosition);
   EXPECT_THAT(cut_with_context(), ElementsAre(Positions{20, 210}, Positions{10}));
   EXPECT_THAT(cut_with_context(), ElementsAre(Positions{}, Positions{15}));
-  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{20, 210, 211}, Positions{}));
+  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{20, 210, 211}, Positions{10}));
   EXPECT_THAT(cut_with_context(), ElementsAre(Positions{20, 210, 211}, Positions{10}));
   EXPECT_THAT(cut_with_context(), ElementsAre(Positions{20, 210, 211}, Positions{}));
 }
