@@ -8,7 +8,7 @@ Status: fixed.
 - **Cause.** A running ingest keeps its width, and the margins counted only the stripes that it had already recorded.
 - **Fix.** The commit of a `--position-fields` batch that is too wide for the racks is refused with the remedy, whether labels, a new rack or a cancelled drain caused that.
   Besides, if the racks hold less than a stripe for all machines, each running ingest that began before the latest change of a node counts as a rack violation with a rack margin of 0. So `wait` names `admin restripe`, and the protection is not claimed.
-- **Cost.** Such an ingest must be repeated. The catalog lacks an ingest's width. So on such unequal racks, a new or readdressed node also gives a rack margin of 0 until the running ingests end.
+- **Cost.** Such an ingest must be repeated. The status does not use an ingest's width. So on such unequal racks, a new or readdressed node also gives a rack margin of 0 until the running ingests end.
 - **Second fix.** A model lost a batch with both layouts, whose ingest had run during `drain --cancel`: it was acknowledged before its second layout, and the status ignored a change of the drains.
   The commit of a stripe that is too wide now waits until its chunks survive a rack. Maintenance builds those secondaries like a commit's repairs, also during a pause, and the client waits while they progress.
 - **Rejected.** The status alone, which was the first fix: the batch was still acknowledged, and never gained the tolerance of a rack. Refusing every such commit is H136.

@@ -3,8 +3,16 @@
 #include "catalog/catalog_keys.h"
 #include "catalog/restripe_state.h"
 #include "catalog/withdrawal.h"
+#include "reed_solomon/reed_solomon.h"
 
 namespace fidelis {
+namespace {
+
+std::string make_width_key(uint64_t attempt_id, uint32_t data_slot_count) {
+  return fmt::format("{}widths/{:02}", make_placement_prefix(attempt_id), data_slot_count);
+}
+
+}  // namespace
 
 Result<const Batch*> get_ingesting_batch(const CatalogSnapshot& snapshot, uint64_t attempt_id) {
   const Batch* batch = snapshot.find_batch(attempt_id);
@@ -37,6 +45,16 @@ void add_attempt_deletions(uint64_t attempt_id, Transaction& transaction) {
 
 std::string make_placement_prefix(uint64_t attempt_id) {
   return fmt::format("placements/{:016x}/", attempt_id);
+}
+
+void add_stripe_width(uint64_t attempt_id, uint32_t data_slot_count, Transaction& transaction) {
+  transaction.put_value(make_width_key(attempt_id, data_slot_count), "");
+}
+
+uint32_t find_max_stripe_width(const CatalogSnapshot& snapshot, uint64_t attempt_id) {
+  uint32_t count = kMaxDataSlotCount;
+  while (count != 0 && snapshot.find_value(make_width_key(attempt_id, count)) == nullptr) --count;
+  return count;
 }
 
 void add_batch_removal(const Batch& batch, proto::BatchState state, const std::string& reason,

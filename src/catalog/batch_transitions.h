@@ -27,4 +27,9 @@ int64_t get_unix_seconds();
 /// Of the keys that hold the content digest of each placed stripe until it is recorded.
 std::string make_placement_prefix(uint64_t attempt_id);
 
+/// Notes the width that a writer of the attempt has been given, until the attempt ends.
+void add_stripe_width(uint64_t attempt_id, uint32_t data_slot_count, Transaction& transaction);
+/// Returns the greatest of those, or 0.
+uint32_t find_max_stripe_width(const CatalogSnapshot& snapshot, uint64_t attempt_id);
+
 }  // namespace fidelis

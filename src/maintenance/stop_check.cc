@@ -4,6 +4,7 @@
 
 #include "base/rack_label.h"
 #include "base/text.h"
+#include "catalog/batch_transitions.h"
 #include "cluster/fault_policy.h"
 #include "maintenance/rack_status.h"
 #include "maintenance/record_set_status.h"
@@ -73,6 +74,8 @@ std::vector<std::string> list_storage_obstacles(const MachineSet& machines,
   size_t open_slot_count = 0;
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     if (!batch->is_ingesting()) continue;
+    open_slot_count = std::max<size_t>(
+        open_slot_count, find_max_stripe_width(snapshot, attempt_id) + kParitySlotCount);
     for (const auto& stripe : batch->stripes) {
       if (!stripe) continue;
       open_slot_count = std::max(open_slot_count, stripe->data_slots.size() + kParitySlotCount);

@@ -177,6 +177,18 @@ def test_ingest_beside_a_cancelled_drain_survives_a_rack(start_cluster, batch_pa
     assert_batch_matches(cluster, "a", batch_paths[0])
 
 
+def test_check_stop_counts_an_ingest_without_stripes(start_cluster, batch_paths, tmp_path):
+    """Regression test for D105. It has chosen 8 slots, and 7 machines would remain."""
+    cluster = start_cluster(machine_count=11, coordinator_options={"ingest_timeout_seconds": 600})
+    arguments = ("ingest", "--batch=a", *SMALL_TILES, batch_paths[0])
+    machines = cluster.get_machine_names()[:3]
+    with run_paused(cluster, tmp_path, "ingest.reserved", *arguments):
+        cluster.run_command("admin", "drain", "machine-10")
+        assert "required_machine_count=8" in check_stop(cluster, *machines).stderr
+    cluster.wait_for_chunks()
+    assert check_stop(cluster, *machines).returncode == 0
+
+
 def test_rack_outages_rebuild_little(start_cluster, batch_paths):
     options = {"maintenance.secondary_grace_period_seconds": 3}
     cluster = start_cluster(machine_count=28, rack_count=7, coordinator_options=options)

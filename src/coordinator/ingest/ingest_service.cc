@@ -150,7 +150,7 @@ Result<proto::BeginIngestResponse> IngestService::attempt_begin(
     }
   }
   FIDELIS_TRY(check_capacity());
-  FIDELIS_TRY(reserve_names(snapshot, request, call));
+  FIDELIS_TRY(reserve_names(snapshot, request, call, response.max_data_slot_count()));
   response.set_attempt_id(manifest.attempt_id());
   return response;
 }
@@ -190,6 +190,7 @@ Status IngestService::join_attempt(const CatalogSnapshot& snapshot, PartSet part
       own != nullptr && own->is_ingesting() && !own->record.has_manifest()) {
     add_batch_removal(*own, proto::BATCH_STATE_ABORTED, "it joined another attempt", transaction);
   }
+  add_stripe_width(parts.attempt_id, response.max_data_slot_count(), transaction);
   add_writer(std::move(parts), request, transaction.set_response(response.SerializeAsString()));
   FIDELIS_TRY(context_.catalog.commit_transaction(std::move(transaction)));
   return {};
@@ -199,7 +200,7 @@ Status IngestService::join_attempt(const CatalogSnapshot& snapshot, PartSet part
 /// that follow, and one compare-and-swap of the head then makes the reservation.
 Status IngestService::reserve_names(const CatalogSnapshot& snapshot,
                                     const proto::BeginIngestRequest& request,
-                                    const ServerCall& call) {
+                                    const ServerCall& call, uint32_t data_slot_count) {
   const proto::Manifest& manifest = request.manifest();
   const uint64_t attempt_id = manifest.attempt_id();
   Batch batch;
@@ -224,6 +225,7 @@ Status IngestService::reserve_names(const CatalogSnapshot& snapshot,
 
   Transaction reservation;
   add_record_change(batch, batch.record, reservation);
+  add_stripe_width(attempt_id, data_slot_count, reservation);
   if (request.part_count() != 0) add_first_part(batch.record, request, reservation);
   if (const Batch* other = find_reserved_batch(snapshot, manifest.batch_name())) {
     if (const auto parts = PartSet::load_parts(snapshot, other->record.attempt_id())) {

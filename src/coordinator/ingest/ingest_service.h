@@ -44,7 +44,7 @@ class IngestService {
                       const proto::BeginIngestRequest& request, const ServerCall& call,
                       proto::BeginIngestResponse& response);
   Status reserve_names(const CatalogSnapshot& snapshot, const proto::BeginIngestRequest& request,
-                       const ServerCall& call);
+                       const ServerCall& call, uint32_t data_slot_count);
   Status publish_ingest(const CatalogSnapshot& snapshot, Batch batch, proto::Manifest manifest);
 
   const CoordinatorContext& context_;
