@@ -46,3 +46,21 @@ def test_node_is_unwritable_until_a_write_succeeds(directory):
             time.sleep(0.1)
         faults.set_actions("machine-06")
         wait_until(lambda: cluster.get_status()["record_margin"] == 3)
+
+
+def test_wait_returns_only_with_a_write_quorum(directory):
+    """Regression test for H165. The nodes accept records before they count as writable again."""
+    with start_disk_fault_cluster(directory, 7) as (cluster, faults):
+        cluster.wait_for_chunks()
+        machines = cluster.get_machine_names()
+        for machine in machines:
+            faults.set_actions(machine, write=errno.ENOSPC)
+        with cluster.start_command("freeze", "create", "release") as process:
+            try:
+                wait_until(lambda: cluster.get_status()["record_margin"] < 0)
+            finally:
+                process.kill()
+        for machine in machines:
+            faults.set_actions(machine)
+        cluster.run_command("wait")
+        assert cluster.get_status()["record_margin"] >= 0
