@@ -63,7 +63,7 @@ class BackupRestoration {
       if (!status) report_.failures.push_back(status.get_error().message);
       return !status;
     });
-    postpone_replaced_batches(directory_, batches);
+    replacements_ = postpone_replaced_batches(directory_, batches);
     RestorePlan plan{.cluster_id = snapshot_.cluster_id(),
                      .unix_seconds = snapshot_.unix_seconds()};
     for (const proto::BackupBatch* batch : batches) {
@@ -245,6 +245,15 @@ class BackupRestoration {
   /// Leaves the batch out only if no repetition would restore it, since that changes the order.
   Status import_batch(const proto::BackupBatch& batch, const IngestOptions& write_options,
                       uint64_t total_bytes) {
+    // No conflict would keep out a batch whose replacement is left out too.
+    if (const auto replacement = replacements_.find(batch.batch_id());
+        replacement != replacements_.end() &&
+        !restored_batch_ids_.contains(replacement->second->batch_id())) {
+      report_.failures.push_back(fmt::format(
+          "{} is not restored, because {} has replaced it; --batch restores it nevertheless",
+          describe_batch(snapshot_, batch), describe_batch(snapshot_, *replacement->second)));
+      return {};
+    }
     BatchImport batch_import(session_, write_options, directory_, snapshot_, batch,
                              options_.observer, options_.is_same_deployment);
     const Status status = batch_import.import_batch([&](uint64_t size_bytes) {
@@ -253,6 +262,7 @@ class BackupRestoration {
     });
     if (status) {
       ++report_.batch_count;
+      restored_batch_ids_.insert(batch.batch_id());
       hit_failpoint("restore.batch_imported");
       return report_changed_order(batch);
     }
@@ -339,6 +349,8 @@ class BackupRestoration {
   proto::BackupSnapshot catalog_;
   /// Of the selected batches that the cluster has already.
   std::set<std::string> stored_batch_names_;
+  std::map<uint64_t, const proto::BackupBatch*> replacements_;
+  std::set<uint64_t> restored_batch_ids_;
   BackupReport report_;
 };
 

@@ -59,21 +59,24 @@ bool has_conflict(const BackupDirectory& directory, const proto::BackupBatch& om
 
 }  // namespace
 
-void postpone_replaced_batches(const BackupDirectory& directory,
-                               std::vector<const proto::BackupBatch*>& batches) {
+std::map<uint64_t, const proto::BackupBatch*> postpone_replaced_batches(
+    const BackupDirectory& directory, std::vector<const proto::BackupBatch*>& batches) {
   std::vector<const proto::BackupBatch*> replaced_batches;
+  std::map<uint64_t, const proto::BackupBatch*> replacements;
   for (auto batch = batches.begin(); batch != batches.end(); ++batch) {
-    if (is_omitted(**batch) &&
-        std::any_of(batch + 1, batches.end(), [&](const proto::BackupBatch* later) {
-          return has_conflict(directory, **batch, *later);
-        })) {
-      replaced_batches.push_back(*batch);
-    }
+    if (!is_omitted(**batch)) continue;
+    const auto replacement = std::find_if(
+        batch + 1, batches.end(),
+        [&](const proto::BackupBatch* later) { return has_conflict(directory, **batch, *later); });
+    if (replacement == batches.end()) continue;
+    replaced_batches.push_back(*batch);
+    replacements[(*batch)->batch_id()] = *replacement;
   }
   for (const proto::BackupBatch* batch : replaced_batches) {
     std::erase(batches, batch);
     batches.push_back(batch);
   }
+  return replacements;
 }
 
 }  // namespace fidelis

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "backup/backup_directory.h"
@@ -8,7 +9,8 @@ namespace fidelis {
 
 /// Moves each omitted batch that conflicts with a later one of `batches`, which the cluster had for
 /// longer, to the end. The conflict then leaves out that batch, and not its replacement.
-void postpone_replaced_batches(const BackupDirectory& directory,
-                               std::vector<const proto::BackupBatch*>& batches);
+/// Returns the replacement of each moved batch, by batch ID.
+std::map<uint64_t, const proto::BackupBatch*> postpone_replaced_batches(
+    const BackupDirectory& directory, std::vector<const proto::BackupBatch*>& batches);
 
 }  // namespace fidelis

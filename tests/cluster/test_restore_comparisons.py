@@ -43,6 +43,23 @@ def test_restore_prefers_the_replacement_after_both_batches_are_lost(cluster, di
     assert list_samples(cluster) == ["A", "B"]
 
 
+def test_restore_omits_a_batch_whose_replacement_was_replaced(cluster, directory):
+    """Regression test for W220. The first batch has no sample of the third."""
+    create = ("backup", "create", directory / "backup")
+    for name, samples in (("first", ["A"]), ("second", ["A", "B"]), ("third", ["B", "C"])):
+        ingest_small_batch(cluster, directory, name, samples)
+        cluster.run_command(*create, check=False)
+        cluster.wipe_machines(cluster.get_machine_names())
+        cluster.start_cluster()
+    restore = ("backup", "restore", directory / "backup", "--yes")
+    for _ in range(2):
+        errors = run_failing(cluster, *restore)
+        assert list_samples(cluster) == ["B", "C"]
+        assert 'batch "first" is not restored' in errors
+    cluster.run_command(*restore, "--batch=first")
+    assert list_samples(cluster) == ["B", "C", "A"]
+
+
 def test_backup_keeps_an_annotation_after_two_lost_imports(cluster, directory):
     """Regression test for L88. The recovery keeps only the second of three imports."""
     create = ("backup", "create", directory / "backup")

@@ -1,0 +1,13 @@
+# W220: a restore served a batch whose replacement was replaced too
+
+Status: fixed.
+
+- **Found by** a model that tested the fix of [W208](W208-restore-prefers-replaced-batch.md), and reproduced by another.
+- **Symptom.** Three generations of a batch had the samples A; A and B; and B and C. The cluster lost each. The restore served the third and the obsolete first, and exited with 1.
+- **Cause.** Only the conflict with its replacement kept a replaced batch out. The second generation was left out itself.
+- **Fix.** A replaced batch is also left out, and named, if its replacement was not restored, for whatever reason. `--batch` restores it.
+- **Cost.** An obsolete batch no longer stands in for a replacement whose files are damaged.
+
+**Regression tests.**
+
+- `tests/cluster/test_restore_comparisons.py::test_restore_omits_a_batch_whose_replacement_was_replaced`
