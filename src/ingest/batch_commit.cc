@@ -152,6 +152,9 @@ Result<IngestStats> commit_parts(const std::shared_ptr<Session>& session, Ingest
       if (status.get_error().is_retryable()) return status.get_error();
       // A concurrent commit deletes the descriptions of the parts.
       const auto latest = find_attempt(*session, options.batch_name);
+      // An abort deletes their stripes too.
+      if (status.has_code(ErrorCode::kNotFound) && latest.has_code(ErrorCode::kNotFound))
+        return status.get_error().add_context(latest.get_error().message);
       stats.was_already_stored =
           latest && latest->is_committed() && latest->attempt_id() == attempt.attempt_id();
       if (!stats.was_already_stored) return status.get_error();
