@@ -9,6 +9,13 @@ A model compared each pair with the present manual and code. The stronger statem
 | A withdrawal fails no later query with `--min-gq` | H122 |
 | Regions select what overlaps them, also with `--variants` | The fixes of variant lists |
 | An erasure needs no operator with 3 machines down | S78. With more, it does |
+| A recovery restores `admin accept-damage` | [D106](bugs/D106-recovery-forgets-accepted-damage.md) |
+
+## The stronger statement does not hold yet
+
+| Subject | Open bug |
+|---|---|
+| A recovery restores every acknowledged change, but not a pause of maintenance | [D107](bugs/D107-recovery-forgets-pause.md), which records the attempt |
 
 ## The summary was too short, and now has the exception
 

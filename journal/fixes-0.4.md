@@ -43,7 +43,7 @@ etcd 3.5, the packages and backups of gigabytes are still untried.
 
 **No tester has tried** the fixes that followed these finds, nor those of W127, W209 to W212, H119, H128 to H132, H144, D75, D76 and D98, and the remainders of L80 and H143.
 
-**Fixed within limits that have no test:** W167 (an older backup without a common batch), D98 (two recoveries under 0.1.0), H118 (other libraries' lazy imports), H144 (a round trip of over about 3 s),
+**Fixed within limits that have no test:** W167 (an older backup without a common batch), D98 (two recoveries under 0.1.0), H118 (other libraries' lazy imports),
 W205 (`<NON_REF>` and untested alleles in the example script), W207 (by reading, an ambiguous weight that another region repeats, under `--force-variants`), and
 L92 (a too-wide batch with both layouts survives a rack only after `wait`). The checks of W120 for `XY` and mixed codes do not run in a restore, so only the queries then refuse.
 

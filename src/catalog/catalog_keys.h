@@ -10,6 +10,8 @@ namespace fidelis {
 
 // The keys of docs/internals/format/catalog.md. Other components keep theirs under other prefixes.
 
+/// Holds a proto::AcceptedDamage.
+inline const std::string kAcceptedDamageKey = "maintenance/accepted_damage";
 /// Holds the PagedValue of the gene annotation.
 inline const std::string kAnnotationKey = "genes/annotation";
 inline const std::string kAnnotationPagePrefix = "genes/pages/";

@@ -25,7 +25,9 @@
 #include "catalog/stripe_collector.h"
 #include "catalog/stripe_origins.h"
 #include "catalog/unreadable_stripes.h"
+#include "catalog/value_parsing.h"
 #include "model/format_version.h"
+#include "proto/damage.pb.h"
 
 namespace fidelis {
 namespace {
@@ -219,6 +221,12 @@ class CatalogRestoration {
   Status restore_value(const std::string& key, const std::string& value) {
     if (key.starts_with(kBatchPrefix)) return restore_batch(key, value);
     if (key.starts_with(kPartPrefix)) return {};
+    if (key == kAcceptedDamageKey) {
+      // The new catalog reuses revisions, and registers the present disks before every commit.
+      auto damage = parse_message<proto::AcceptedDamage>(value);
+      damage.clear_revision();
+      return put_value(key, damage.SerializeAsString());
+    }
     return key == kAnnotationKey ? restore_annotation(value) : put_value(key, value);
   }
 

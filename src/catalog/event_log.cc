@@ -39,8 +39,8 @@ Transaction find_missing_event(const CatalogSnapshot& snapshot) {
   for (const proto::CatalogEvent& event : events) {
     for (const proto::CatalogWrite& write : event.writes()) written_keys.insert(write.key());
   }
-  for (const std::string& prefix :
-       {kFreezePrefix, kUserPrefix, kRevocationPrefix, kAnnotationKey, kDrainsKey}) {
+  for (const std::string& prefix : {kFreezePrefix, kUserPrefix, kRevocationPrefix, kAnnotationKey,
+                                    kDrainsKey, kAcceptedDamageKey}) {
     for (const KeyValue* entry : snapshot.list_values(prefix)) {
       if (!written_keys.contains(entry->key))
         return Transaction().put_value(entry->key, entry->value);

@@ -10,8 +10,6 @@
 
 namespace fidelis {
 
-/// Holds a proto::AcceptedDamage.
-inline const std::string kAcceptedDamageKey = "maintenance/accepted_damage";
 /// Holds a proto::BackupRecord.
 inline const std::string kBackupKey = "maintenance/backup";
 /// Holds a proto::ScrubClock.

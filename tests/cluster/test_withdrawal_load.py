@@ -238,7 +238,7 @@ def test_unrelated_remote_scans_succeed(directory, cluster):
 
 
 def test_distant_scan_follows_a_series_of_erasures(directory, start_cluster):
-    """Regression test for H144. Each erasure replaces the chunk that the client has just located.
+    """The fixed part of H144. Each erasure replaces the chunk that the client has just located.
 
     A call to the coordinator takes 1.6 s, and a version of the stripe lasts for 5 s.
     """
@@ -255,3 +255,23 @@ def test_distant_scan_follows_a_series_of_erasures(directory, start_cluster):
             cluster.run_command("withdraw", "--yes", names.pop())
     assert names, "the scan has outlasted the withdrawals"
     assert scan.result().stdout == expected
+
+
+@pytest.mark.xfail(reason="H144", strict=False)
+def test_scan_with_a_round_trip_of_four_seconds_follows_a_series(directory, start_cluster):
+    """Alone, the scan takes 12 s. A late erasure lets it pass, so the mark is not strict."""
+    cluster = start_cluster(coordinator_options={"maintenance.erasure_delay_seconds": 0})
+    names = [f"S{index}" for index in range(100)]
+    cluster.ingest_batch("a", write_small_vcf(directory / "a.vcf", names), wait=True)
+    address = tomllib.loads(cluster.config_path.read_text())["coordinators"][0]
+    with run_latency_proxy(address, 2) as proxy_address:
+        config_option = f"--config={write_client_config(cluster, [proxy_address])}"
+        arguments = ("view", "--no-info", "--threads=1", "-s", names.pop(), config_option)
+        cluster.run_command("withdraw", "--yes", names.pop())
+        with cluster.start_command(*arguments, stdout=subprocess.DEVNULL) as scan:
+            deadline = time.monotonic() + 35
+            while scan.poll() is None and time.monotonic() < deadline:
+                cluster.run_command("withdraw", "--yes", names.pop())
+                time.sleep(0.5)
+            scan.kill()
+    assert scan.returncode == 0, "the scan has outlasted the withdrawals"

@@ -52,12 +52,12 @@ Result<proto::Empty> DamageService::accept_damage(const proto::AcceptDamageReque
     }
     if (snapshot.parse_value<proto::AcceptedDamage>(kAcceptedDamageKey).revision() > revision)
       return {};
-    FIDELIS_TRY(context_.catalog.commit_transaction(
-        Transaction()
-            .require_revision(kAcceptedDamageKey, snapshot.get_mod_revision(kAcceptedDamageKey))
-            .put_value(kAcceptedDamageKey, request.damage().SerializeAsString())));
+    FIDELIS_TRY(context_.event_log.append_event(
+        snapshot,
+        Transaction().put_value(kAcceptedDamageKey, request.damage().SerializeAsString())));
     return {};
   }));
+  FIDELIS_TRY(context_.event_log.replicate_events());
   return proto::Empty();
 }
 

@@ -1,0 +1,51 @@
+"""A catalog recovery restores the decisions of an administrator."""
+
+import shutil
+
+import pytest
+
+from harness import wait_until
+from harness.catalog_faults import lose_and_recover_catalog
+from harness.small_vcf import write_small_vcf
+
+
+def test_recovery_keeps_accepted_damage_but_accepts_no_later_loss(start_cluster, tmp_path):
+    """Regression test for D106."""
+    cluster = start_cluster(machine_count=8)
+
+    def ingest_batch(name):
+        path = write_small_vcf(tmp_path / f"{name}.vcf", [name])
+        return cluster.run_command("ingest", f"--batch={name}", path, check=False)
+
+    ingest_batch("lost").check_returncode()
+    cluster.wait_for_chunks()
+    cluster.stop_cluster()
+    # One parity chunk is too little for a read, but lets the recovery keep the batch.
+    for path in cluster.directory.glob("machines/*/chunks/*/*.chunk"):
+        if path.name.split("-")[2] != "4":
+            path.unlink()
+    cluster.start_cluster()
+    wait_until(lambda: "sites" in cluster.run_command("admin", "list-damage").stdout)
+    assert "admin accept-damage" in ingest_batch("refused").stderr
+    # The acceptance gets a revision that the recovered catalog does not reach.
+    for _ in range(30):
+        cluster.run_command("admin", "resume-maintenance")
+    cluster.run_command("admin", "accept-damage", "--yes")
+    lose_and_recover_catalog(cluster, "--allow-incomplete")
+    result = ingest_batch("next")
+    assert result.returncode == 0, result.stderr
+    assert 'REF is not compared with the lost sites of batch "lost"' in result.stderr
+
+    cluster.stop_cluster()
+    for directory in cluster.directory.glob("machines/*/chunks"):
+        shutil.rmtree(directory)
+    cluster.start_cluster()
+    assert "run on other data directories" in ingest_batch("last").stderr
+
+
+@pytest.mark.xfail(reason="D107", strict=True)
+def test_recovery_keeps_a_pause(cluster):
+    cluster.run_command("freeze", "create", "release")
+    cluster.run_command("admin", "pause-maintenance")
+    lose_and_recover_catalog(cluster)
+    assert cluster.get_status()["is_paused"]
