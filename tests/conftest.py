@@ -11,7 +11,7 @@ import pytest
 from harness import Cluster, run_program
 from harness.reused_cluster import ReusedCluster
 
-pytest_plugins = ["harness.isolation", "harness.scheduling"]
+pytest_plugins = ["harness.failure_logs", "harness.isolation", "harness.scheduling"]
 
 SANITIZER_MARKERS = ("Sanitizer: ", "runtime error: ", "invariant violated")
 

@@ -11,5 +11,5 @@ Status: fixed.
 - **Measured.** Before, 12 of 48 runs had a scan of 20.8 to 25.8 s. Afterwards the longest in 24 runs took 12.5 s.
 - **Rejected.** Doing so for every poll: the first node of a paused rack would be due before the others count as down.
 - **A second possible cause** was in the test. A commit does not await the second layout, so `--layout position` may fail right after it, as
-  documented. The test now repeats a scan for that one error of the new batch. No chunk lagged at the commit in 54 runs.
-- **Test.** None fails reliably without the fix, since only a duration changes.
+  documented. The test now awaits that layout before the commit. No chunk lagged at the commit in 54 runs.
+- **Test.** `InventoryPoller.FirstPollCountsTheGracePeriodFromTheLastHeartbeat`, which fails without the fix ([T15](T15-inferred-causes.md)).

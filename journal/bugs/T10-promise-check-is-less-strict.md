@@ -16,6 +16,13 @@ Status: fixed.
 With seed 90417 the checker also took a correct refusal of a PGEN for a violation, because an unrelated warning named `--absent-mask-field`.
 The same warning could make its self-test alter the wrong read, and then fail.
 
+The model also required a mask's refusal from `calls` for a record that only makes samples non-carriers of another row. Without a bound, `calls` does not use it.
+
+| Run | Result |
+|---|---|
+| Seed 90417, 14 machines, 3,206 reads | No violation. With 3 stopped beside a drained one, the commit was refused after 6 s and succeeded later. The self-test passed on that record once corrected |
+| Seed 7, 7 machines, 200 s | Two machines were down until their repair. One violation, which was that error of the model |
+
 - **Cost.** A refused query first finishes, and writes, the blocks before the refused one. Other errors still end it at once.
 
 **Regression tests.**

@@ -1,9 +1,9 @@
 # T7: seven tests failed now and then
 
-Status: open.
+Status: open. Tests that bound a duration in real time still fail under a longer stall than their slack.
 
-**Found by** earlier runs of the suite ([ci.md](../ci.md)). The causes of three tests are removed. That of the count test is known and remains,
-and three failures were not reproduced.
+**Found by** earlier runs of the suite ([ci.md](../ci.md)). The causes of four tests are removed. Three failures
+were not reproduced; a recurrence will come with [its servers' logs](T15-inferred-causes.md).
 
 The attempts ran at a load average of 70 to 500 on 32 cores. A pytest plugin stopped the test's servers with SIGSTOP.
 
@@ -22,12 +22,13 @@ The attempts ran at a load average of 70 to 500 on 32 cores. A pytest plugin sto
 ## The count
 
 A count rightly decodes a tile itself when its nodes do not answer for seconds, and the test then fails. A version that repeated the count
-after a fallback was less strict, and was withdrawn. `test_counts_equal_bcftools_while_nodes_stall` shows the failure, and is expected to fail.
+after a fallback was less strict, and was withdrawn. The test now runs its one count with [`FIDELIS_DISABLE_FAILOVER`](T11-fault-tests-repeat-failed-steps.md), and keeps its assertions.
+The former regression test paused 3 machines for good and required a count without a fallback, which no system can give. They now stall for 6 s.
 
 ## The totals
 
-An election resets the totals, as documented. The three tests now count the logged elections, and run once more on a new cluster if one precedes
-their reading. Their comparisons are still exact, and any other failure, or an election in the second run, is final.
+An election resets the totals, as documented. The three tests ran once more after one. Their coordinators now have the same variable, and so
+replace no stalled leader. The tests run once, and their comparisons are still exact.
 
 The totals also missed a publishing write that timed out and took effect later. That is [D36](D36-totals-miss-timed-out-write.md), which is fixed.
 Two earlier fixes failed, and were removed:
@@ -37,6 +38,24 @@ Two earlier fixes failed, and were removed:
 | After the timeout, read the stripe's record linearizably, for up to 5 s, and count the transfers if it equals the written one | 0 of 2 chunks counted, in 3 runs |
 | Repeat the write, and compare the record after a conflict | 0 or 1 of 2 counted, in 3 runs |
 
+## Starved coordinators
+
+All 7 coordinators and etcd members were stopped and continued independently, beside two clients that repeated `view`. No scan failed.
+
+| Each ran for | And then stood for | Scans | Seconds per scan |
+|---|---|---|---|
+| 50 ms | 1.5 to 4.5 s | 15 | 7 to 18 |
+| 30 ms | 3.5 to 10.5 s | 4 | 45 to 150; two ended with the starvation |
+
+The scans need no etcd leader, and wait for a slow coordinator. Writes do need one. `test_overloaded_servers_fail_no_scan` starves the coordinators in CI.
+
+## What remains
+
+`test_repeated_part_extends_expiry` has 8 s of slack, `test_cancelled_arrow_reader_releases_gil` 5 s, and H69's test 10 s. They, and others like them, need a
+clock that stops with the processes. Of the fault suite, only the history-checked scenarios, the cold starts and the tests of T11 have been run on a real disk beside
+parallel builds, at load averages of 120 to 590 on 32 cores. None failed.
+
 **Regression tests.**
 
 - `tests/cluster/test_stalled_counts.py::test_counts_equal_bcftools_while_nodes_stall`
+- `tests/docs/test_suite_strictness.py::test_no_test_bounds_a_duration_by_seconds`

@@ -77,7 +77,11 @@ RevisionQuorum::RevisionQuorum(Catalog& catalog, VoterCheck& voter_check, RpcSer
 }
 
 Result<SnapshotPointer> RevisionQuorum::read_snapshot(TimePoint arrival_time) {
-  return read_.get_result(arrival_time);
+  Result<SnapshotPointer> snapshot = read_.get_result(arrival_time);
+  // Beside faulty voters, a start can outlast a scan's timeout, which kBusy restarts.
+  if (snapshot.has_code(ErrorCode::kUnavailable) && voter_check_.get_voters().is_starting)
+    return Error{ErrorCode::kBusy, snapshot.get_error().message};
+  return snapshot;
 }
 
 Result<SnapshotPointer> RevisionQuorum::read_confirmed_snapshot() {

@@ -25,6 +25,8 @@ constexpr Duration kTransitionInterval = 100ms;
 /// Longer than a restart of the whole cluster takes once its processes run.
 constexpr Duration kResetDelay = 8s;
 constexpr Duration kUrgencyDuration = 3s;
+/// Long enough for 3 faulty members to yield in turn.
+constexpr Duration kMaxStartDuration = 60s;
 
 }  // namespace
 
@@ -69,13 +71,19 @@ struct EtcdSupervisor::State {
     directory->notify_former_voters();
     const proto::Membership membership = directory->get_membership();
     coordinator_probe->assess_round(reports);
-    record_assessment(membership.epoch(), member.try_start(reports));
+    const bool can_form_quorum = member.try_start(reports);
+    record_assessment(membership.epoch(), can_form_quorum);
     const auto has_more_changes = replacer->reconcile_members(admin);
     if (!has_more_changes) {
       log_info("cannot change the etcd members yet: {}", has_more_changes.get_error().message);
     }
     const Report own_report = directory->get_own_report();
     has_seen_leader = own_report.has_leader() || std::ranges::any_of(reports, &Report::has_leader);
+    has_started |= has_seen_leader;
+    const bool expects_leader = !has_started && can_form_quorum;
+    const Duration start_duration =
+        start_timer.update_condition(expects_leader, directory->get_time());
+    is_starting = expects_leader && start_duration < kMaxStartDuration;
     const bool is_standby = !find_member(own_report.membership(), config.supervisor_address);
     return is_standby || needs_reset() ||
            (own_report.has_leader() && !needs_restart(own_report) &&
@@ -112,6 +120,10 @@ struct EtcdSupervisor::State {
   std::unique_ptr<CoordinatorProbe> coordinator_probe;
   /// Without a leader, a standby may hold a newer membership than any member that answers.
   bool has_seen_leader = false;
+  /// Whether `has_seen_leader` has ever been set.
+  bool has_started = false;
+  ConditionTimer start_timer;
+  std::atomic<bool> is_starting = false;
   std::optional<TimePoint> log_shortage_start_time;
   std::atomic<bool> is_reset_due = false;
   std::atomic<uint64_t> assessed_epoch = 0;
@@ -165,6 +177,7 @@ std::vector<std::string> EtcdSupervisor::get_voter_machines() const {
 VoterSet EtcdSupervisor::get_voter_set() const {
   VoterSet voters = state_->directory->get_voter_set();
   voters.is_member_leaderless = state_->is_member_leaderless;
+  voters.is_starting = state_->is_starting;
   return voters;
 }
 

@@ -20,6 +20,9 @@ struct VoterSet {
   uint64_t epoch = 0;
   /// The own member has answered that it has no leader.
   bool is_member_leaderless = false;
+  /// This process has not yet heard of a leader, but for a bounded time expects one: enough voters
+  /// have their logs.
+  bool is_starting = false;
 
   size_t get_quorum_count() const { return (coordinator_addresses.size() / 2) + 1; }
 };

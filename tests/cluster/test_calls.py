@@ -9,6 +9,7 @@ import pytest
 from harness import Cohort, run_program
 from harness.literal_batches import LiteralBatches
 from harness.masked_cohort import KEYS, SAMPLES, Filters, MaskedCohort, format_genotype
+from harness.scan_stats import disable_failover
 from harness.split_cohort import trim_allele
 
 COHORT = MaskedCohort(seed=1)
@@ -76,7 +77,8 @@ def assert_group_counts(cluster, groups, filters, *options):
 @pytest.mark.parametrize("filters", FILTERS, ids=lambda filters: "".join(filters.list_flags()))
 @pytest.mark.parametrize(("samples", "options"), EXECUTIONS, ids=["position", "sample"])
 def test_calls_count_and_view_equal_the_model(store, tmp_path, samples, options, filters):
-    calls = assert_calls(store, samples, filters, *options, "--stats", tmp_path / "stats.json")
+    with disable_failover(store):
+        calls = assert_calls(store, samples, filters, *options, "--stats", tmp_path / "stats.json")
     stats = json.loads((tmp_path / "stats.json").read_text())
     assert (stats["call_count"], stats["fallback_tile_count"]) == (len(calls), 0)
     options = [*options, *filters.list_flags()]
@@ -126,7 +128,8 @@ def test_selected_samples_narrow_the_groups(store, groups_path):
 @pytest.fixture
 def read_stats(store, tmp_path):
     def read_stats(*options):
-        store.run_command("calls", "--stats", tmp_path / "stats.json", *options)
+        with disable_failover(store):
+            store.run_command("calls", "--stats", tmp_path / "stats.json", *options)
         return json.loads((tmp_path / "stats.json").read_text())
 
     return read_stats

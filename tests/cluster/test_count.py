@@ -7,6 +7,7 @@ import pytest
 
 from harness import SHARED_INPUT_DIRECTORY, Cohort, run_program, split_records
 from harness.public_inputs import ingest_public_file
+from harness.scan_stats import disable_failover
 from harness.split_cohort import trim_allele
 
 COHORT = Cohort(samples_per_batch=150, site_count=3000, gene_count=3)
@@ -114,7 +115,8 @@ def real_store(start_module_cluster):
 )
 def test_counts_equal_bcftools(store, cohort_path, tmp_path, selection):
     stats_path = tmp_path / "stats.json"
-    rows = read_counts(store, "--batch", "cohort", "--stats", stats_path, *selection)
+    with disable_failover(store):
+        rows = read_counts(store, "--batch", "cohort", "--stats", stats_path, *selection)
     assert len(rows) > 500
     assert convert_to_bcftools_counts(rows) == read_bcftools_counts(cohort_path, *selection)
     assert json.loads(stats_path.read_text())["fallback_tile_count"] == 0

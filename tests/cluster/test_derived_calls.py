@@ -6,6 +6,7 @@ import pytest
 
 from harness import REPOSITORY_DIRECTORY, Cluster
 from harness.literal_batches import COMMON_KEYS
+from harness.scan_stats import disable_failover
 from harness.stored_deployment import lock_fixed_ports, restore_deployment
 
 DEPTH_KEYS = [*COMMON_KEYS, "FORMAT DP 1 Integer", "FORMAT MIN_DP 1 Integer"]
@@ -248,9 +249,10 @@ def test_region_context_needs_no_search_of_its_own(batches, tmp_path):
         batches.add_batch(records, REFERENCE)
     for region in ("chr1:100", "chr1:90-400"):
         options = ["-G", "--split-alleles", "-r", region, "--stats", tmp_path / "stats.json"]
-        assert batches.view_cells(*options)[:2] == ["100 G", "100 T"]
+        with disable_failover(batches.cluster):
+            assert batches.view_cells(*options)[:2] == ["100 G", "100 T"]
         stats = json.loads((tmp_path / "stats.json").read_text())
-        assert stats["node_task_count"] - stats["hedged_read_count"] <= len(batches.names)
+        assert stats["node_task_count"] <= len(batches.names)
 
 
 def test_long_deletion_that_a_batch_lacks_has_a_frequency(batches):

@@ -8,9 +8,10 @@ from collections import Counter
 
 import pytest
 
-from harness import Cohort, wait_until
+from harness import Cohort
 from harness.literal_batches import write_literal_batch
 from harness.masked_cohort import KEYS
+from harness.scan_stats import disable_failover
 from harness.split_cohort import trim_allele
 
 COHORT = Cohort(samples_per_batch=2560, site_count=4000)
@@ -111,7 +112,8 @@ def store(start_module_cluster, tmp_path_factory):
 def run_view(store, tmp_path):
     def run_view(*options):
         """Returns the lines and the statistics."""
-        result = store.run_command("view", "-H", "--stats", tmp_path / "stats.json", *options)
+        with disable_failover(store):
+            result = store.run_command("view", "-H", "--stats", tmp_path / "stats.json", *options)
         return result.stdout.splitlines(), json.loads((tmp_path / "stats.json").read_text())
 
     return run_view
@@ -223,13 +225,9 @@ def test_few_rare_rows_take_few_bytes(run_view):
     def count_cell_bytes(stats):
         return stats["bytes_read"]["total"] - stats["bytes_read"]["site"]
 
-    def has_few_bytes():
-        lines, stats = run_view("--batch=cohort", "--fields=GT", "--min-ac=20", "--max-ac=30")
-        assert lines == expected
-        return count_cell_bytes(stats) < count_cell_bytes(all_stats) / 2
-
-    # A slow read is hedged, which adds bytes.
-    wait_until(has_few_bytes)
+    lines, stats = run_view("--batch=cohort", "--fields=GT", "--min-ac=20", "--max-ac=30")
+    assert lines == expected
+    assert count_cell_bytes(stats) < count_cell_bytes(all_stats) / 2
 
 
 def test_filter_that_keeps_most_rows_reads_all_cells(run_view):

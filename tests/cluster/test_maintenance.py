@@ -1,7 +1,5 @@
 """Transposition, repair, scrub, drain and rebalancing, as `status` and the disks show them."""
 
-import contextlib
-import functools
 import json
 import signal
 
@@ -9,7 +7,7 @@ import pytest
 
 from harness import Cohort, read_bcftools_records, wait_until
 from harness.chunk_files import list_chunks
-from harness.server_logs import count_maintenance_elections
+from harness.scan_stats import NO_FAILOVER_ENVIRONMENT
 
 SMALL_TILES = ("--samples-per-tile", 16, "--extent-size", 1)
 LONG_GRACE_PERIOD = {"maintenance.secondary_grace_period_seconds": 300}
@@ -54,34 +52,13 @@ def assert_complete(cluster, batch_path):
         assert cluster.view_records("--layout", layout) == expected
 
 
-class TotalsResetError(Exception):
-    """A new maintenance leader, whose totals start at zero, was elected during a test."""
+def fetch_totals(cluster):
+    """A new leader's totals start at zero, so the cluster needs NO_FAILOVER_ENVIRONMENT."""
+    return cluster.get_status()["repair"]
 
 
-def fetch_totals(cluster, expected_election_count):
-    """Returns the leader's totals. After a further election it stops the cluster, and raises."""
-    totals = cluster.get_status()["repair"]
-    if (election_count := count_maintenance_elections(cluster)) != expected_election_count:
-        cluster.stop_cluster()
-        raise TotalsResetError(f"{election_count=} {expected_election_count=}")
-    return totals
-
-
-def repeat_after_election(test):
-    """Runs `test` once more after a TotalsResetError. Any other failure is final."""
-
-    @functools.wraps(test)
-    def run_test(**fixtures):
-        with contextlib.suppress(TotalsResetError):
-            return test(**fixtures)
-        return test(**fixtures)
-
-    return run_test
-
-
-@repeat_after_election
 def test_pause_is_durable_and_resume_builds_the_second_layout(start_cluster, batch_path):
-    cluster = start_cluster(machine_count=9)
+    cluster = start_cluster(machine_count=9, environment=NO_FAILOVER_ENVIRONMENT)
     cluster.run_command("admin", "pause-maintenance")
     cluster.ingest_batch("batch", *SMALL_TILES, batch_path)
     cluster.stop_cluster()
@@ -93,11 +70,10 @@ def test_pause_is_durable_and_resume_builds_the_second_layout(start_cluster, bat
     assert (status["margin"], status["storage"]["position_major_bytes"]) == (3, 0)
     assert list_chunk_files(cluster, pattern="*-secondary-*") == []
 
-    election_count = count_maintenance_elections(cluster)
     cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks()
     assert_complete(cluster, batch_path)
-    transposed = fetch_totals(cluster, election_count)["transposed"]
+    transposed = fetch_totals(cluster)["transposed"]
     secondary_count = sum(c.is_secondary and not c.is_sparse for c in list_chunks(cluster))
     assert transposed["chunk_count"] == secondary_count
     # A site group has 9 secondaries, a sparse chunk, a counts chunk and its replica.
@@ -105,13 +81,15 @@ def test_pause_is_durable_and_resume_builds_the_second_layout(start_cluster, bat
     assert transposed["max_source_count"] == 1
 
 
-@repeat_after_election
 def test_lost_machine_is_rebuilt_from_one_source_per_chunk(start_store, batch_path):
-    cluster = start_store(nodes_per_machine=2, coordinator_options=LONG_GRACE_PERIOD)
+    cluster = start_store(
+        nodes_per_machine=2,
+        coordinator_options=LONG_GRACE_PERIOD,
+        environment=NO_FAILOVER_ENVIRONMENT,
+    )
     machine = cluster.get_machine_names()[-1]
     lost_count = len(list_chunk_files(cluster, machine))
-    election_count = count_maintenance_elections(cluster)
-    first_build_count = fetch_totals(cluster, election_count)["sparse"]["chunk_count"]
+    first_build_count = fetch_totals(cluster)["sparse"]["chunk_count"]
     cluster.kill_machines([machine])
     status = cluster.get_status()
     assert (status["missing_chunk_count"], status["margin"]) == (lost_count, 3)
@@ -120,7 +98,7 @@ def test_lost_machine_is_rebuilt_from_one_source_per_chunk(start_store, batch_pa
 
     cluster.wait_for_chunks()
     assert_complete(cluster, batch_path)
-    repair = fetch_totals(cluster, election_count)
+    repair = fetch_totals(cluster)
     data, parity = repair["repaired_data"], repair["repaired_parity"]
     sparse_count = repair["sparse"]["chunk_count"] - first_build_count
     assert data["chunk_count"] + parity["chunk_count"] + sparse_count == lost_count
@@ -129,7 +107,7 @@ def test_lost_machine_is_rebuilt_from_one_source_per_chunk(start_store, batch_pa
     # Its old copies are now surplus.
     cluster.start_cluster()
     cluster.wait_for_chunks()
-    assert fetch_totals(cluster, election_count)["deleted_chunk_count"] >= lost_count
+    assert fetch_totals(cluster)["deleted_chunk_count"] >= lost_count
     assert_complete(cluster, batch_path)
 
 
@@ -215,16 +193,17 @@ def test_scrub_finds_damage_that_no_scan_has_read(start_store, batch_path):
     assert_complete(cluster, batch_path)
 
 
-@repeat_after_election
 def test_periodic_scrub_repairs_without_a_command(start_store):
-    cluster = start_store(coordinator_options={"maintenance.scrub_interval_seconds": 2})
-    election_count = count_maintenance_elections(cluster)
+    cluster = start_store(
+        coordinator_options={"maintenance.scrub_interval_seconds": 2},
+        environment=NO_FAILOVER_ENVIRONMENT,
+    )
     chunk = next(chunk for chunk in list_chunks(cluster) if not chunk.is_sparse)
     with chunk.path.open("r+b") as file:
         file.write(b"damage")
 
     def count_repairs():
-        repair = fetch_totals(cluster, election_count)
+        repair = fetch_totals(cluster)
         return repair["repaired_data"]["chunk_count"] + repair["repaired_parity"]["chunk_count"]
 
     assert wait_until(count_repairs) == 1

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from harness import Cohort, read_bcftools_records
-from harness.scan_stats import wait_for_unhedged_scan
+from harness.scan_stats import disable_failover
 
 COHORT = Cohort(samples_per_batch=40, site_count=50_000, seed=3)
 NAMES = COHORT.get_sample_names()
@@ -46,10 +46,9 @@ def test_only_rows_with_a_carrier_are_read(store, path, tmp_path, selection, opt
 
 def test_site_bytes_follow_the_selected_rows_and_keys(store, path, tmp_path):
     def measure_site_bytes(*arguments):
-        def run_scan():
-            return view_with_stats(store, tmp_path, "-s", NAMES[7], *arguments)[1]
-
-        return wait_for_unhedged_scan(run_scan)["bytes_read"]["site"]
+        with disable_failover(store):
+            _, stats = view_with_stats(store, tmp_path, "-s", NAMES[7], *arguments)
+        return stats["bytes_read"]["site"]
 
     whole_bytes = measure_site_bytes()
     assert measure_site_bytes("--no-info") <= measure_site_bytes("--info=AC") < whole_bytes * 0.9

@@ -16,6 +16,7 @@ from harness.sample_sums import (
     split_joint_call,
     write_joint_call,
 )
+from harness.scan_stats import disable_failover
 from harness.split_cohort import SplitCohort
 
 REAL_DIRECTORY = SHARED_INPUT_DIRECTORY / "public" / "real"
@@ -140,7 +141,8 @@ def test_depths_layouts_and_received_bytes(batches, tmp_path):
     for layout in ("position", "sample"):
         actual = count_samples(batches.cluster, "--layout", layout)
         assert_sample_counts(actual, expected, has_depths=True)
-    count_samples(batches.cluster, "--stats", tmp_path / "stats.json")
+    with disable_failover(batches.cluster):
+        count_samples(batches.cluster, "--stats", tmp_path / "stats.json")
     stats = json.loads((tmp_path / "stats.json").read_text())
     assert stats["fallback_bytes"] == 0
     # The allele counts, which give the singletons, and the sums.

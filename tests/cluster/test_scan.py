@@ -8,7 +8,7 @@ import pytest
 
 from harness import Cohort, read_bcftools_records, split_records
 from harness.private_records import omit_private_records
-from harness.scan_stats import wait_for_unhedged_scan
+from harness.scan_stats import disable_failover
 
 COHORT = Cohort(samples_per_batch=48, site_count=20_000)
 GEOMETRY = ("--samples-per-tile=16", "--extent-size=8K")
@@ -37,7 +37,8 @@ class Store:
         return json.loads(self.stats_path.read_text())
 
     def check_unhedged_scan(self, selection, *options):
-        return wait_for_unhedged_scan(lambda: self.check_scan(selection, *options))
+        with disable_failover(self.cluster):
+            return self.check_scan(selection, *options)
 
     def check_interrupted_scan(self, selection, inject_fault):
         """As check_scan, with `inject_fault` called after the first rows."""
@@ -216,9 +217,9 @@ def test_scan_follows_chunks_that_move(start_cluster, reference):
             store.cluster.run_command("admin", "drain", machine)
         store.cluster.wait_for_chunks()
 
-    stats = store.check_interrupted_scan("matrix", move_chunks)
-    # Only a stall justifies a parity read.
-    assert stats["parity_read_count"] == 0 or stats["hedged_read_count"] > 0
+    with disable_failover(store.cluster):
+        stats = store.check_interrupted_scan("matrix", move_chunks)
+    assert stats["parity_read_count"] == 0
     assert not set(machines) & set(store.find_busiest_machines("matrix"))
 
 
@@ -250,6 +251,7 @@ def test_tasks_give_the_same_answer_from_every_source(start_cluster, reference):
     expected = read_bcftools_records("-r", regions, store.path)
     expected_counts = store.cluster.run_command("count", "-r", regions).stdout
 
+    @disable_failover(store.cluster)
     def check_queries():
         options = ("-r", regions, "--stats", store.stats_path)
         assert store.cluster.run_command("count", *options).stdout == expected_counts
@@ -260,7 +262,7 @@ def test_tasks_give_the_same_answer_from_every_source(start_cluster, reference):
         }
 
     # Neither an index nor a page of a tile crosses the network, and nodes select the sites too.
-    stats = wait_for_unhedged_scan(check_queries)
+    stats = check_queries()
     assert 0 < stats["bytes_read"]["position_major"] < stats["task_result_bytes"]
     assert stats["bytes_read"]["position_major"] < 10 * stats["useful_bytes"]
 

@@ -6,10 +6,11 @@ import random
 import pytest
 
 import fidelis
-from harness import Cohort, wait_until
+from harness import Cohort
 from harness.chunk_files import list_chunks
 from harness.literal_batches import write_literal_batch
 from harness.masked_cohort import KEYS
+from harness.scan_stats import disable_failover
 
 # In 20 tiles, and so in 2 sparse chunks, with rare and common carriers.
 COHORT = Cohort(samples_per_batch=2560, site_count=900)
@@ -76,24 +77,17 @@ def store(start_module_cluster, tmp_path_factory):
 def run_calls(store, tmp_path):
     def run_calls(*options):
         """Returns the lines and the statistics."""
-        result = store.run_command("calls", "-H", "--stats", tmp_path / "stats.json", *options)
+        with disable_failover(store):
+            result = store.run_command("calls", "-H", "--stats", tmp_path / "stats.json", *options)
         return result.stdout.splitlines(), json.loads((tmp_path / "stats.json").read_text())
 
     return run_calls
 
 
 def run_with_task_limit(run_calls, *options, max_task_count=0):
-    """Repeats the query, since one slow read replaces a chunk by tasks. All answers must agree."""
-    results = []
-
-    def is_within_limit():
-        results.append(run_calls(*options))
-        lines, stats = results[-1]
-        assert lines == results[0][0]
-        return stats["tile_request_count"] <= max_task_count
-
-    wait_until(is_within_limit, description=f"a query with {max_task_count=}")
-    return results[-1]
+    lines, stats = run_calls(*options)
+    assert stats["tile_request_count"] <= max_task_count
+    return lines, stats
 
 
 def draw_options(seed, directory, withdrawn_samples=()):

@@ -5,9 +5,10 @@ import random
 
 import pytest
 
-from harness import Cohort, get_program_path, run_program, wait_until
+from harness import Cohort, get_program_path, run_program
 from harness.chunk_files import list_chunks
 from harness.literal_batches import COMMON_KEYS, LiteralBatches
+from harness.scan_stats import disable_failover
 
 KEYS = [*COMMON_KEYS, "FORMAT DS A Float"]
 KEYS += [f"FORMAT {name} 1 Integer" for name in ("GQ", "DP", "MIN_DP")]
@@ -73,20 +74,10 @@ def run_query(cluster, directory, suffix, *arguments):
     for path in directory.glob("output.*"):
         path.unlink()
     stats_path = directory / "stats.json"
-    cluster.run_command(*arguments, "-o", directory / f"output.{suffix}", "--stats", stats_path)
+    with disable_failover(cluster):
+        cluster.run_command(*arguments, "-o", directory / f"output.{suffix}", "--stats", stats_path)
     outputs = [path.read_bytes() for path in sorted(directory.glob("output.*"))]
     return outputs, json.loads(stats_path.read_text())
-
-
-def wait_for_query_stats(query, expected_outputs, has_expected_stats):
-    """Repeats `query`, since one slow read makes it use the tiles. Every answer must be right."""
-
-    def check_query():
-        outputs, stats = run_query(*query)
-        assert outputs == expected_outputs
-        return has_expected_stats(stats)
-
-    wait_until(check_query, description="a query that reads the expected chunks")
 
 
 def draw_selection(generator, store):
@@ -106,12 +97,10 @@ def test_counts_equal_those_of_tasks(store, tmp_path, seed):
     expected, tile_stats = run_query(*query, TILES)
     assert tile_stats["chunk_site_count"] == 0
     is_in_grid = mask != MASKS[-1] or store.names[-1] in names
-
-    def has_expected_stats(stats):
-        has_no_extra_task = stats["tile_request_count"] == 0 or len(names) > 1 or not is_in_grid
-        return (stats["chunk_site_count"] > 0) == is_in_grid and has_no_extra_task
-
-    wait_for_query_stats(query, expected, has_expected_stats)
+    outputs, stats = run_query(*query)
+    assert outputs == expected
+    assert (stats["chunk_site_count"] > 0) == is_in_grid
+    assert stats["tile_request_count"] == 0 or len(names) > 1 or not is_in_grid
 
 
 @pytest.mark.parametrize("seed", range(25))
@@ -146,9 +135,9 @@ def test_packed_pgen_equals_that_of_cells(store, tmp_path, seed):
         ]
     needs_block_depths = store.names[1] in names and len(names) > 1
     reads_tiles = mask == MASKS[-1] or needs_block_depths
-    wait_for_query_stats(
-        query, expected, lambda stats: (stats["bytes_read"]["position_major"] > 0) == reads_tiles
-    )
+    outputs, stats = run_query(*query)
+    assert outputs == expected
+    assert (stats["bytes_read"]["position_major"] > 0) == reads_tiles
     assert run_query(*query, generator.choice([TILES, "--layout=sample"]))[0] == expected
 
 
@@ -188,14 +177,13 @@ def test_withdrawal_and_lost_chunks_change_no_answer(cluster, tmp_path):
                 results.append(stats["tile_request_count"] == 0)
         return results
 
-    # One slow read makes a query use the tiles.
-    wait_until(lambda: all(compare_with_tiles()))
+    assert all(compare_with_tiles())
     cluster.run_command("admin", "pause-maintenance")
     cluster.run_command("withdraw", "--yes", cohort.get_sample_names(0)[70])
     assert not any(compare_with_tiles())
     cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks()
-    wait_until(lambda: all(compare_with_tiles()))
+    assert all(compare_with_tiles())
 
     cluster.run_command("admin", "pause-maintenance")
     paths = [chunk.path for chunk in list_chunks(cluster) if chunk.is_sparse]

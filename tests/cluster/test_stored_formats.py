@@ -14,6 +14,7 @@ from harness import REPOSITORY_DIRECTORY, run_program, split_records, wait_until
 from harness.catalog_faults import lose_and_recover_catalog
 from harness.chunk_files import list_chunk_files, list_chunks
 from harness.etcd_gateway import call_etcd, find_etcd_leader
+from harness.scan_stats import disable_failover
 from harness.stored_deployment import (
     assert_release_output,
     keep_hidden_info_keys,
@@ -203,15 +204,15 @@ def test_stored_racks_and_derived_chunks_are_used(
 
     def check_query(command):
         stats_path = directory / "stats.json"
-        result = cluster.run_command(*command.split(), f"--stats={stats_path}")
+        with disable_failover(cluster):
+            result = cluster.run_command(*command.split(), f"--stats={stats_path}")
         assert split_records(result.stdout) == outputs[command], command
         return json.loads(stats_path.read_text())
 
-    # After a stall, a query reads the tiles instead.
     selection = "--regions=chr1:1-100000 --batch=wide"
-    wait_until(lambda: check_query(f"view {selection} --fields=GT")["bytes_read"]["sparse"] > 0)
+    assert check_query(f"view {selection} --fields=GT")["bytes_read"]["sparse"] > 0
     rare_calls = f"calls {selection} --max-af=0.02"
-    wait_until(lambda: check_query(rare_calls)["tile_request_count"] == 0)
+    assert check_query(rare_calls)["tile_request_count"] == 0
     gene_records = cluster.view_records("--batch=wide", "--fields=GT", "--gene=GENE")
     assert gene_records == outputs[f"view {selection} --fields=GT"]
 

@@ -1,6 +1,5 @@
 """`fidelis view` against bcftools, on batches with different headers, sites and value widths."""
 
-import functools
 import gzip
 import json
 import re
@@ -13,7 +12,7 @@ from harness import read_bcftools_records, run_program, split_records
 from harness.expected_merge import add_derived_calls
 from harness.ingest_checks import view_bcf_records
 from harness.irregular_vcf import write_irregular_batch
-from harness.scan_stats import wait_for_unhedged_scan
+from harness.scan_stats import disable_failover
 
 SAMPLES = [[f"a{i}" for i in range(40)], ["b0"], [f"c{i}" for i in range(21)]]
 BGZF_EOF_BLOCK = bytes.fromhex("1f8b08040000000000ff0600424302001b0003000000000000000000")
@@ -188,7 +187,8 @@ def test_layouts_give_identical_bytes_from_their_own_chunks(store, tmp_path):
         return json.loads(stats_path.read_text())
 
     for layout, other in (("position", "sample"), ("sample", "position")):
-        bytes_read = wait_for_unhedged_scan(functools.partial(run_scan, layout))["bytes_read"]
+        with disable_failover(store):
+            bytes_read = run_scan(layout)["bytes_read"]
         assert bytes_read[f"{layout}_major"] > 0 and bytes_read[f"{other}_major"] == 0
     assert len(outputs) == 1
 

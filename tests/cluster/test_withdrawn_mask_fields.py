@@ -11,6 +11,7 @@ import re
 import fidelis
 from harness import wait_until
 from harness.literal_batches import COMMON_KEYS, write_literal_batch
+from harness.scan_stats import disable_failover
 
 KEYS = [*COMMON_KEYS, *(f"FORMAT {name} 1 Integer" for name in ("GQ", "RGQ", "DP"))]
 KEYS.append("FORMAT DS A Float")
@@ -147,12 +148,10 @@ def test_masks_answer_as_in_a_batch_without_the_sample(cluster, tmp_path):
     cluster.wait_for_chunks()
     assert list_wrong_answers() == []
 
-    def has_used_counts_chunk():
-        stats_path = tmp_path / "stats.json"
+    stats_path = tmp_path / "stats.json"
+    with disable_failover(cluster):
         cluster.run_command("count", "--batch=main", *KEEP.split(), "--stats", stats_path)
-        return json.loads(stats_path.read_text())["chunk_site_count"] > 0
-
-    wait_until(has_used_counts_chunk)
+    assert json.loads(stats_path.read_text())["chunk_site_count"] > 0
 
 
 def test_dataset_keeps_the_masks_of_its_snapshot(cluster, tmp_path):

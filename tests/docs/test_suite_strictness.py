@@ -19,11 +19,10 @@ def read_source(path, function_name=None):
 
 
 def test_promise_check_has_the_same_faults_on_seven_machines():
-    """Regression test for T10. The smallest cluster never has a machine down until its repair."""
+    """Regression test for T10. The smallest cluster had no machine down until its repair."""
     assert "machine_count > 7" not in read_source("promises/faults.py")
 
 
-@pytest.mark.xfail(reason="T11", raises=AssertionError, strict=True)
 def test_fault_tests_repeat_no_failed_step():
     """Regression test for T11."""
     repetitions = {
@@ -36,7 +35,7 @@ def test_fault_tests_repeat_no_failed_step():
 
 
 def test_tests_run_no_remedy_for_the_system():
-    """Regression test for T12. Tests run an operator's command where they required none."""
+    """Regression test for T12. Tests ran an operator's command where they required none."""
     remedies = [
         ("fault/test_erasure_progress.py", "test_erasure_without_spare_machine", '"restripe"'),
         (
@@ -48,8 +47,15 @@ def test_tests_run_no_remedy_for_the_system():
     assert [name for path, name, text in remedies if text in read_source(path, name)] == []
 
 
-@pytest.mark.xfail(reason="T15", raises=AssertionError, strict=True)
-def test_intermittent_failures_have_known_causes():
-    """Regression test for T15. The causes of two failures in CI were never observed."""
-    paths = [path for name in ("H108", "H109") for path in ROOT.glob(f"journal/bugs/{name}-*.md")]
-    assert [path.name for path in paths if "inferred" in path.read_text()] == []
+@pytest.mark.xfail(reason="T7", raises=AssertionError, strict=True)
+def test_no_test_bounds_a_duration_by_seconds():
+    """Regression test for T7. A stall of 5 to 8 s fails these tests."""
+    bounds = [
+        ("fault/test_ingest_acknowledgment.py", "test_repeated_part_extends_expiry", "time.sleep("),
+        (
+            "python/test_process_events.py",
+            "test_cancelled_arrow_reader_releases_gil",
+            "MAX_STALL_SECONDS",
+        ),
+    ]
+    assert [name for path, name, text in bounds if text in read_source(path, name)] == []

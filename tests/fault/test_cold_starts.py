@@ -1,7 +1,9 @@
 """The catalog starts after a power cut beside faulty machines and links."""
 
 import os
+import shutil
 import signal
+import subprocess
 import time
 
 import pytest
@@ -23,6 +25,12 @@ from harness.servers import (
 from harness.small_vcf import write_small_vcf
 
 pytestmark = pytest.mark.timeout(900)
+REQUEST_TIMEOUT_SECONDS = 30
+
+
+def assert_scan_succeeds(cluster):
+    scan = try_command(cluster, "view")
+    assert scan.returncode == 0, f"running_members={list_voters(cluster)} {get_error(scan)}"
 
 
 def start_with_partition(cluster):
@@ -53,16 +61,32 @@ def test_start_beside_faulty_member(directory, exit_stack):
     faulty_machine = (start_with_partition)(cluster)
     if IS_CONTROL:
         cluster.kill_machines([faulty_machine])
-    start_time = time.monotonic()
-    while (scan := try_command(cluster, "view")).returncode and time.monotonic() < start_time + 85:
-        time.sleep(1)
-    description = (
-        f"{time.monotonic() - start_time:.0f} s after the restart, with faulty_machine="
-        f"{faulty_machine} and running_members={list_voters(cluster)}, `view` had "
-        f"exit_code={scan.returncode} {get_error(scan)}"
+    assert_scan_succeeds(cluster)
+
+
+def test_scan_waits_for_a_slow_start(directory, start_cluster):
+    """Regression test for T11. Each faulty voter delays a start by 15 s, and a scan failed after
+    30 s. Here all etcd members are held for longer than that.
+    """
+    program, block_path = directory / "gated-etcd", directory / "blocks"
+    program.write_text(
+        f"""#!/bin/sh
+        while [ -e {block_path} ]; do sleep 0.2; done
+        exec {shutil.which("etcd")} "$@"
+        """
     )
-    cluster.kill_machines([faulty_machine])
-    assert scan.returncode == 0, description
+    program.chmod(0o755)
+    cluster = start_cluster(coordinator_options={"etcd.program": str(program)})
+    ingest_small_batch(cluster, directory, "first")
+    expected = cluster.run_command("view").stdout
+    kill_all_machines(cluster)
+    block_path.touch()
+    start_machines_without_waiting(cluster, cluster.get_machine_names())
+    with cluster.start_command("view", stdout=subprocess.PIPE, text=True) as scan:
+        with pytest.raises(subprocess.TimeoutExpired):
+            scan.wait(REQUEST_TIMEOUT_SECONDS + 3)
+        block_path.unlink()
+        assert (scan.communicate()[0], scan.returncode) == (expected, 0)
 
 
 def wait_for_deletions(cluster, machines):
@@ -101,7 +125,7 @@ def test_returning_voters_keep_their_logs(directory, cluster):
     genes = "".join(f"chr1\t0\t9\tG{os.urandom(60).hex()}\n" for _ in range(200_000))
     cluster.run_command("genes", "import", "-", input=genes)
     cluster.wait_for_chunks()
-    for attempt_count in range(1, 6):
+    for _ in range(5):
         cluster.kill_machines(machines)
         start_machines_without_waiting(cluster, early_machines)
         cluster.run_command("view")
@@ -111,14 +135,7 @@ def test_returning_voters_keep_their_logs(directory, cluster):
             wait_for_voters(cluster)
         cluster.kill_machines(reversed(machines))
         start_machines_without_waiting(cluster, machines[1:])
-        for _ in range(2):
-            if (scan := try_command(cluster, "view")).returncode == 0:
-                break
-        else:
-            pytest.fail(
-                f"in attempt {attempt_count}, 60 s after the restart of 6 machines, "
-                f"running_members={list_voters(cluster)} {get_error(scan)}"
-            )
+        assert_scan_succeeds(cluster)
         start_machines_without_waiting(cluster, machines)
         wait_for_voters(cluster)
 
@@ -197,7 +214,6 @@ def test_start_without_drained_machines(directory, exit_stack):
 
 
 FAILPOINT = "commit_before_transaction"
-TIMEOUT_SECONDS = 80
 
 
 def stop_with_four_longest_logs(faults):
@@ -246,10 +262,7 @@ def test_start_beside_broken_links(directory, exit_stack, variant):
         cut_connections(faults, [faulty_machine], peers)
         cut_connections(faults, peers, [faulty_machine])
     faults.start_machines(machines)
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while try_command(cluster, "view").returncode != 0:
-        if time.monotonic() > deadline:
-            pytest.fail(f"no scan has succeeded in timeout_seconds={TIMEOUT_SECONDS}")
+    assert_scan_succeeds(cluster)
 
 
 @pytest.mark.parametrize("variant", ["default", "one-way"], indirect=True)
@@ -276,11 +289,7 @@ def test_start_beside_partly_partitioned_voter(directory, exit_stack, variant):
     if "one-way" in variant:
         cut_connections(faults, [machines[3]], [machines[6]])
     faults.start_machines(machines)
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while try_command(cluster, "view").returncode != 0:
-        if time.monotonic() > deadline:
-            running = [machine for machine in machines if cluster.get_process_ids(machine, "etcd")]
-            pytest.fail(f"no scan has succeeded in timeout_seconds={TIMEOUT_SECONDS}: {running=}")
+    assert_scan_succeeds(cluster)
 
 
 def test_start_finds_followers_behind_broken_links(directory, exit_stack):
@@ -301,8 +310,4 @@ def test_start_finds_followers_behind_broken_links(directory, exit_stack):
     peers = faults.get_other_machines([machines[3]]) if IS_CONTROL else machines[1:3]
     isolate_from_servers(faults, [machines[3]], peers)
     faults.start_machines(machines)
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while try_command(cluster, "view").returncode != 0:
-        if time.monotonic() > deadline:
-            running = [machine for machine in machines if cluster.get_process_ids(machine, "etcd")]
-            pytest.fail(f"no scan has succeeded in timeout_seconds={TIMEOUT_SECONDS}: {running=}")
+    assert_scan_succeeds(cluster)

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import random
-import re
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -27,39 +26,18 @@ WRITER_FAILPOINTS = [
 ]
 # The stopped writers must not delay each other.
 WIDE_WINDOW = "--write-window=64"
-UNBUILT_CHUNK_ERROR = 'batch "parted".* the position-major chunk does not exist yet'
-
-
-def scan_layout(cluster, layout, commit_event):
-    """A commit does not await the second layout, so the scan may have to."""
-    errors = []
-
-    def try_scan():
-        try:
-            return cluster.view_records("--layout", layout)
-        except RuntimeError as error:
-            is_unbuilt = layout == "position" and re.search(UNBUILT_CHUNK_ERROR, str(error))
-            if is_unbuilt and commit_event.is_set():
-                errors.append(error)
-                return None
-            raise
-
-    records = wait_until(try_scan, 30, "the position-major chunks of the new batch")
-    # The error has shown the new batch, so its samples must stay visible.
-    assert not errors or "sample0" in records[0].split(), errors
-    return records
+LAYOUTS = ("position", "sample", "auto")
 
 
 @contextlib.contextmanager
-def record_scans(cluster, commit_event):
+def record_scans(cluster):
     """Yields a list that receives the records of consecutive scans. No scan may fail."""
     scans = []
     is_stopping = threading.Event()
 
     def scan_repeatedly():
         while not is_stopping.wait(0.05):
-            layout = ("position", "sample")[len(scans) % 2]
-            scans.append(scan_layout(cluster, layout, commit_event))
+            scans.append(cluster.view_records("--layout", LAYOUTS[len(scans) % len(LAYOUTS)]))
 
     with ThreadPoolExecutor(1) as pool:
         future = pool.submit(scan_repeatedly)
@@ -72,10 +50,13 @@ def record_scans(cluster, commit_event):
 
 @pytest.mark.parametrize("machine_fault", ["wipe", "pause"])
 def test_batch_is_all_or_nothing_and_equals_one_ingest(start_cluster, tmp_path, machine_fault):
+    """Regression test for T15. A forced layout exists before the commit, and no scan may fail."""
     print(f"replay with FIDELIS_FAULT_SEED={SEED}")
     generator = random.Random(f"{SEED} {machine_fault}")
     cluster = start_cluster(machine_count=10)
-    cluster.ingest_batch("earlier", write_small_vcf(tmp_path / "earlier.vcf", ["earlier"]))
+    cluster.ingest_batch(
+        "earlier", write_small_vcf(tmp_path / "earlier.vcf", ["earlier"]), wait=True
+    )
     records_before = cluster.view_records()
     samples = [f"sample{index}" for index in range(24)]
     path = write_small_vcf(tmp_path / "whole.vcf", samples, site_count=300, seed=SEED)
@@ -88,11 +69,10 @@ def test_batch_is_all_or_nothing_and_equals_one_ingest(start_cluster, tmp_path, 
     victims = [leader, *generator.sample(sorted(set(list_voters(cluster)) - {leader}), 2)]
 
     part_count = len(WRITER_FAILPOINTS)
-    commit_event = threading.Event()
     with (
         PartedBatch(cluster) as batch,
         PartedBatch(cluster) as stale_batch,
-        record_scans(cluster, commit_event) as scans,
+        record_scans(cluster) as scans,
     ):
         batch.paths = split_vcf(path, part_count)
         stale_batch.paths = split_vcf(stale_path, part_count)
@@ -121,7 +101,8 @@ def test_batch_is_all_or_nothing_and_equals_one_ingest(start_cluster, tmp_path, 
             batch.start_ingest("--commit", failpoint="ingest.before_commit").kill()
             paused_committer = batch.start_ingest("--commit", failpoint="ingest.before_commit")
             assert cluster.view_records() == records_before
-            commit_event.set()
+            # A commit does not await the second layout, without which `--layout position` fails.
+            wait_until(lambda: cluster.get_status()["lagging_chunk_count"] == 0, TIMEOUT_SECONDS)
             for committer in [
                 *(batch.start_ingest("--commit") for _ in range(2)),
                 paused_committer,

@@ -57,7 +57,7 @@ def partition_machines(faults, machines, undo):
 def test_racks_fail_during_an_ingest_a_transposition_and_an_erasure(
     has_private_network, start_scenario
 ):
-    scenario = start_scenario(rack_sizes=RACK_SIZES, withdraws_samples=True, forces_layouts=False)
+    scenario = start_scenario(rack_sizes=RACK_SIZES, withdraws_samples=True)
     cluster = scenario.cluster
     racks = cluster.get_racks()
     assert cluster.get_status()["rack_margin"] > 0

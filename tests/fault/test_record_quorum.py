@@ -27,7 +27,7 @@ def test_full_members_are_reported_with_the_remedy(directory):
         wait_until(lambda: cluster.get_status()["record_margin"] == -1)
         assert cluster.get_status()["rack_margin"] == 0
         assert REMEDY in cluster.run_command("status").stdout
-        wait_until(lambda: REMEDY in read_error("wait", "--timeout=2"))
+        assert REMEDY in read_error("wait", "--timeout=2")
         cluster.run_command("admin", *REMEDY.split())
         cluster.run_command("freeze", "create", "accepted")
         cluster.wait_for_chunks()

@@ -1,7 +1,6 @@
 """Assertions about what an ingest stores or refuses."""
 
 import contextlib
-import functools
 import json
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,7 +9,7 @@ from typing import Any
 from harness.cluster import Cluster
 from harness.cohort import split_records
 from harness.commands import run_program
-from harness.scan_stats import ScanStats, wait_for_unhedged_scan
+from harness.scan_stats import disable_failover
 
 LAYOUT_CHUNK_KINDS = {"position": "position_major", "sample": "sample_major"}
 
@@ -49,14 +48,11 @@ def assert_both_layouts_return(cluster: Cluster, expected: list[str], *arguments
     """Also checks that each layout was read from its own kind of chunk alone."""
     cluster.wait_for_chunks()
     stats_path = cluster.directory / "view-stats.json"
-
-    def check_scan(layout: str) -> ScanStats:
-        options = ("--layout", layout, "--stats", stats_path, *arguments)
-        assert cluster.view_records(*options) == expected, layout
-        return dict(json.loads(stats_path.read_text()))
-
     for layout, expected_kind in LAYOUT_CHUNK_KINDS.items():
-        bytes_read = wait_for_unhedged_scan(functools.partial(check_scan, layout))["bytes_read"]
+        options = ("--layout", layout, "--stats", stats_path, *arguments)
+        with disable_failover(cluster):
+            assert cluster.view_records(*options) == expected, layout
+        bytes_read = json.loads(stats_path.read_text())["bytes_read"]
         kinds = [kind for kind in (*LAYOUT_CHUNK_KINDS.values(), "parity") if bytes_read[kind]]
         assert kinds == ([expected_kind] if len(expected) > 1 else []), layout
 

@@ -1,22 +1,22 @@
-"""Statistics of scans, for assertions about which chunks a healthy cluster reads."""
+"""Statistics of scans, for assertions about which chunks a cluster reads."""
 
-from collections.abc import Callable
-from typing import Any
+import contextlib
+from collections.abc import Iterator
 
-from harness.commands import wait_until
+from harness.cluster import Cluster
 
-ScanStats = dict[str, Any]
 NO_FAILOVER_ENVIRONMENT = {"FIDELIS_DISABLE_FAILOVER": "1"}
 
 
-def wait_for_unhedged_scan(check_scan: Callable[[], ScanStats]) -> ScanStats:
-    """Returns the statistics of the first scan without a hedged read.
+@contextlib.contextmanager
+def disable_failover(cluster: Cluster) -> Iterator[None]:
+    """Within the context, the queries of `cluster` leave a source only after an error.
 
-    A stall of 250 ms makes a scan read other chunks too. `check_scan` checks each scan's answer.
+    Otherwise a stall of 250 ms rightly makes them read other chunks too.
     """
-
-    def collect_stats() -> ScanStats:
-        stats = check_scan()
-        return stats if stats["hedged_read_count"] == 0 else {}
-
-    return wait_until(collect_stats, description="a scan without a hedged read")
+    environment = cluster.environment
+    cluster.environment = environment | NO_FAILOVER_ENVIRONMENT
+    try:
+        yield
+    finally:
+        cluster.environment = environment

@@ -251,6 +251,9 @@ def list_cells(
             for index in selected.sample_indexes
         ]
     else:
+        # An absent cell is no carrier, so `calls` uses its evidence only for a bound.
+        if query.command == "calls" and not query.bounds:
+            query = replace(query, absent_mask_field=query.absent_mask_field or "mask")
         cells = list_absent_cells(row, selected, query)
         if selected.batch.is_fully_phased:
             cells = [

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import fidelis
+from harness.scan_stats import disable_failover
 from harness.split_cohort import REFERENCE_UNIT, UNIT_COUNT, WINDOWS, Site, SplitCohort
 
 COHORT = SplitCohort(seed=1)
@@ -86,7 +87,8 @@ def run_view(store, kind, *arguments):
 
 def test_count_equals_the_joint_file_and_runs_on_the_nodes(store, kind, tmp_path):
     assert len(EXPECTED_COUNTS) > 400
-    assert run_count(store, kind, "--stats", tmp_path / "stats.json") == EXPECTED_COUNTS
+    with disable_failover(store):
+        assert run_count(store, kind, "--stats", tmp_path / "stats.json") == EXPECTED_COUNTS
     assert json.loads((tmp_path / "stats.json").read_text())["fallback_tile_count"] == 0
     assert run_count(store, kind, "--memory-limit=1") == EXPECTED_COUNTS
 

@@ -29,8 +29,6 @@ class WorkloadOptions:
     withdraws_samples: bool = False
     # Whether further clients run `count` and `calls`, use freezes, and add and revoke users.
     runs_all_commands: bool = False
-    # Whether some scans pass `--layout`. Those may retry for 30 s while a machine is down.
-    forces_layouts: bool = True
 
 
 class Workload:
@@ -130,8 +128,7 @@ class Workload:
 
     def run_scanner(self, generator: random.Random) -> None:
         def scan_once() -> bool:
-            weights = [8, 1, 1] if self.options.forces_layouts else [1, 0, 0]
-            layout = generator.choices(["auto", "sample", "position"], weights)[0]
+            layout = generator.choices(["auto", "sample", "position"], [8, 1, 1])[0]
             if generator.random() < 0.5:
                 names, region = [], self.matrix.choose_region(generator)
             else:
