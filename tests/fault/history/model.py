@@ -132,6 +132,9 @@ def generate_cells(matrix: Matrix, batch_index: int) -> dict[int, list[str]]:
             cell_bits = [
                 b if generator.random() < RARE_CALL_FRACTION else b & ~7 for b in cell_bits
             ]
+            # Otherwise the withdrawal of the first sample could remove the row (S58).
+            if not any("1" in GENOTYPES[bits & 7] for bits in cell_bits[1:]):
+                cell_bits[0] &= ~7
         return [f"{GENOTYPES[bits & 7]}:{bits >> 3 & 63}:{bits >> 9}" for bits in cell_bits]
 
     return {
