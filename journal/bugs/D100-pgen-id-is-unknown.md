@@ -6,8 +6,11 @@ Status: fixed.
 - **Symptom.** `chr1:100:A:<DEL>:900` was in no batch, and a row of `plink2 --glm` with it selected both deletions of that POS.
 - **Cause.** The suffix `:END` of W182 was not parsed.
 - **Fix.** It is, also in the ID column of a table with positions.
+- **Regression,** found by a model that tested the fix. A suffix that is no END made a row with a position miss its record. One below POS is now no END, and
+  the record with that very ID matches whatever its end.
 - **Cost.** None.
 
 Tests:
 
 - `tests/cluster/test_variant_meaning.py::test_id_of_a_pgen_names_one_symbolic_allele`
+- `tests/cluster/test_variant_meaning.py::test_suffix_of_an_id_need_not_be_its_end`

@@ -5,7 +5,7 @@ Status: fixed.
 - **Found by** a model that tried the leads on lists.
 - **Symptom.** The rows of such a table were in no batch. With numeric IDs, as ClinVar's, they would select other variants.
 - **Cause.** `id` was preferred by its name.
-- **Fix.** A number and an rs number are two readings of the entry, which is refused if they select different rows.
+- **Fix.** A number and the variant in `rsid` are two readings of the entry, which is refused if they select different rows.
 - **Cost.** None.
 
 Tests:

@@ -416,4 +416,20 @@ def test_single_breakend_is_an_allele(batches):
 def test_row_number_is_no_id_beside_an_rs_number(list_rows, compute_scores):
     """Regression test for D103."""
     assert list_rows("id,rsid\n1,rs2\n2,rs9\n") == ["rs2", "rs9"]
+    assert list_rows("id,rsid\n1,chr1:200:C:T\n") == ["rs2"]
     assert compute_scores("id,rsid,A1,beta\n1,rs1,G,1\n") == [0, 1, 2, 0]
+
+
+@pytest.mark.parametrize("suffix", [2, 5000])
+def test_suffix_of_an_id_need_not_be_its_end(start_cluster, tmp_path, suffix):
+    """Regression test for D100. A PGEN numbers repeated IDs, and a caller may append SVLEN."""
+    name = f"chr1:1000:A:<DEL>:{suffix}"
+    record = f"chr1 1000 {name if suffix > 1000 else '.'} A <DEL> END=6000 0/1"
+    cluster = start_cluster()
+    cluster.ingest_batch("a", write_records(tmp_path / "a.vcf", "a", [record]))
+    (tmp_path / "table.txt").write_text(f"chrom pos id ref alt\nchr1 1000 {name} A <DEL>\n")
+    for regions in ([], ["-rchr1:5500"]):
+        assert (
+            len(cluster.view_records("-H", "--variants-file", tmp_path / "table.txt", *regions))
+            == 1
+        )

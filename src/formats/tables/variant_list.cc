@@ -43,7 +43,7 @@ bool parse_allele_parts(std::string_view text, VariantPattern& pattern) {
     if (suffix.ec == std::errc() && suffix.ptr == text.end() && allele_end <= kMaxVariantPosition) {
       pattern.alternate = pattern.alternate.substr(0, colon);
       if (pattern.alternate.starts_with('<')) pattern.end = static_cast<int64_t>(allele_end);
-      if (is_base_sequence(pattern.alternate)) return false;
+      if (is_base_sequence(pattern.alternate) || allele_end < position) return false;
     }
   }
   return is_base_sequence(pattern.reference) &&
@@ -88,6 +88,11 @@ bool matches_spelling(const VariantPattern& pattern, const RecordAlleles& record
              : pattern.reference == convert_to_upper_case(record.texts[0]);
 }
 
+/// Whether END is the suffix of the ID, which a stored ID may use for another number.
+bool has_end_from_id(const VariantPattern& pattern) {
+  return pattern.id.ends_with(fmt::format(">:{}", pattern.end));
+}
+
 bool matches_row(const VariantPattern& pattern, const RecordAlleles& record, size_t index) {
   const NormalizedAllele& allele = record.alleles[index];
   if (pattern.reference.empty() && pattern.alternate.empty()) return true;
@@ -101,7 +106,8 @@ bool matches_row(const VariantPattern& pattern, const RecordAlleles& record, siz
     // The REF base does not separate such rows.
     return pattern.alternate == convert_to_upper_case(allele.alternate) &&
            (pattern.end == 0 || pattern.end == allele.end ||
-            (pattern.end == record.span.end && record.alleles.size() == 1));
+            (pattern.end == record.span.end && record.alleles.size() == 1) ||
+            (has_end_from_id(pattern) && std::ranges::count(record.ids, pattern.id) != 0));
   }
   if (pattern.alternate.starts_with(kUnknownBase) && allele.alternate[0] != allele.reference[0])
     return false;
@@ -263,7 +269,7 @@ VariantPattern VariantList::read_pattern(const StoredPattern& stored) const {
 
 std::optional<int64_t> VariantList::find_pattern_end(const StoredPattern& stored) const {
   const VariantPattern pattern = read_pattern(stored);
-  if (pattern.end != 0) return pattern.end;
+  if (pattern.end != 0 && !has_end_from_id(pattern)) return pattern.end;
   if (!is_spelled_in_bases(pattern.reference) || !is_spelled_in_bases(pattern.alternate))
     return std::nullopt;
   return pattern.position + std::ssize(pattern.reference);

@@ -99,8 +99,11 @@ Result<Patterns> parse_loci(const TableRow& row, const VariantColumns& columns) 
     return make_error(ErrorCode::kInvalidArgument, "the ID \"{}\" names no variant", id);
   // A number beside an rs number may be that of the row.
   if (const std::string_view rs_id = row.get_cell(columns.rs_id);
-      is_integer(id) && has_variant_form(rs_id))
-    return Patterns{{.id = rs_id}, {.id = id, .flags = {.is_id_reading = true}}};
+      is_integer(id) && has_variant_form(rs_id)) {
+    Patterns patterns = list_identifier_patterns(rs_id);
+    patterns.push_back({.id = id, .flags = {.is_id_reading = true}});
+    return patterns;
+  }
   return list_identifier_patterns(id);
 }
 
