@@ -1,6 +1,6 @@
 # S44: The manifest keeps a withdrawn sample's FORMAT/LEN as a site chunk's greatest end
 
-Status: open. It is fixed but for the case under "What remains".
+Status: fixed.
 
 - **Found by** a model that compared the promises with those of 727122b. It is the remainder of [S15](S15-span-keeps-withdrawn-length.md).
 - **How it showed.** After a complete erasure, a reader who requested the manifest computed the erased LEN 4321 from
@@ -25,12 +25,13 @@ Status: open. It is fixed but for the case under "What remains".
   Its cost: from a withdrawal until the measurement, and after a recovery, restripe or restore, a region of such a batch searches all earlier site chunks of its contig. The leader reads each of
   the batch's site chunks once, and the voters defragment. A backup's manifest has no bounds. None of this was timed. The original's digest stays, and etcd's write-ahead log is
   [S84](S84-erased-batch-keeps-names-on-disks.md)'s remainder.
-- **What remains.** Until the erasure, a modified client gets each record's stored span, which is its greatest LEN.
-- **Attempt** on that, [built and run](../experiments/masked-spans.patch). Until the erasure, a site chunk's grant allowed only tasks, which returned one
-  constant in place of every span, and the client computed the spans from the remaining samples, as it does already. Two batches that differed only in the withdrawn
-  LEN then gave equal task results, and 65 existing tests of withdrawals passed. But `RowQueue` keeps each row as context until its end, and runs before the spans
-  are shortened. So every block carried all earlier rows of its contig. With `--memory-limit=128KiB`, `view` of 2,000 blocks took 1.56 s of CPU time instead of
-  0.26 s, and one of 20,000 was stopped after more than 100 s. A fix must shorten the spans before the rows are queued.
+- **Third fix.** Until the erasure, a modified client got each record's stored span, which is its greatest LEN. Such a site chunk's grant now allows only tasks, which
+  return a constant in place of every span: an unlimited one for a query, and 1 for an ingest or an erasure, which select by POS. The client computes the spans
+  from the remaining samples as it decodes each site page. A first attempt computed them per block, after `RowQueue` had kept each row as context until its
+  unlimited end: `view` of 2,000 blocks took 1.56 s of CPU time instead of 0.26 s, and one of 20,000 was stopped after more than 100 s.
+
+  Its cost: until the erasure, a region of such a batch reads the selected cells, and every remaining sample's LEN, of all earlier records of its contig. Any bound that
+  depended on the stored spans would reveal them. `Grant` and `SitesOperator` gain fields.
 - **Options** that were examined in the code and not built:
 
   | Option | Why not |
@@ -40,10 +41,9 @@ Status: open. It is fixed but for the case under "What remains".
   | An unlimited bound, always or for long blocks | Regions would be planned and granted such chunks from their whole contig, for good. For long blocks alone, it still shows that there was one |
   | Let nodes shorten the spans until the erasure | The other samples' tiles are on other nodes |
 
-- **Workaround.** Run `wait` after a withdrawal.
 - **Tests.** `test_manifest_loses_withdrawn_length` and `test_commit_records_lose_withdrawn_length`, also with `--parts`,
   fail without the fix. `PlanningTest.ExactStoredBlockEndIsRoundedInPlansAndManifestParts` covers an earlier manifest.
-  `test_nodes_hide_withdrawn_length_before_erasure` is expected to fail.
+  `test_site_tasks_hide_withdrawn_length_before_erasure` compares the tasks of two batches that differ only in a withdrawn LEN.
   In one comparison, 4 queries of each of 111 regions, with blocks of up to 3,000,000 bases, gave the same output with and without
   the fix: before a withdrawal, before its erasure and after it.
 - **Cost.** In such a batch, with or without a withdrawal, a region also plans, is granted and searches the site groups that end up
@@ -60,6 +60,7 @@ Status: open. It is fixed but for the case under "What remains".
 - `tests/cluster/test_withdrawn_lengths.py::test_commit_records_lose_withdrawn_length`
 - `tests/cluster/test_withdrawn_lengths.py::test_manifest_loses_withdrawn_length`
 - `tests/cluster/test_withdrawn_lengths.py::test_nodes_hide_withdrawn_length_before_erasure`
+- `tests/cluster/test_withdrawn_lengths.py::test_site_tasks_hide_withdrawn_length_before_erasure`
 - `tests/cluster/test_erased_block_ends.py::test_bounds_follow_the_remaining_samples`
 - `tests/cluster/test_erased_block_ends.py::test_recovery_without_the_withdrawal_finds_long_blocks`
 - `tests/cluster/test_erased_block_ends.py::test_scan_outlasts_the_measurement`

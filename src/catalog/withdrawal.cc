@@ -13,6 +13,7 @@
 #include "model/header_line.h"
 #include "model/info_keys.h"
 #include "model/name_index.h"
+#include "model/record_span.h"
 
 namespace fidelis {
 namespace {
@@ -126,8 +127,10 @@ InfoRedaction make_info_redaction(const proto::Manifest& manifest,
   std::ranges::sort(redaction.count_key_indexes);
   redaction.has_undecided_keys = !list_undecided_info_keys(manifest, record).empty();
   redaction.has_optional_keys = !optional_keys.empty();
-  redaction.has_sample_dependent_info =
-      !redaction.count_key_indexes.empty() || redaction.has_optional_keys;
+  redaction.has_block_spans = make_span_keys(manifest).block_length && !lacks_block_spans(manifest);
+  redaction.has_sample_dependent_info = redaction.has_block_spans ||
+                                        !redaction.count_key_indexes.empty() ||
+                                        redaction.has_optional_keys;
   return redaction;
 }
 

@@ -76,7 +76,9 @@ struct InfoRedaction {
   bool has_undecided_keys = false;
   /// Whether an optional key is not erased.
   bool has_optional_keys = false;
-  /// Whether a further withdrawal would hide INFO values.
+  /// Whether the stored spans include FORMAT/LEN.
+  bool has_block_spans = false;
+  /// Whether a further withdrawal would hide INFO values or spans.
   bool has_sample_dependent_info = false;
 };
 

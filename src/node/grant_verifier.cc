@@ -71,6 +71,7 @@ Result<ChunkRedaction> apply_grant(const proto::Grant& grant, const ChunkKey& ke
     redaction.hidden_key_indexes.assign(grant.hidden_key_indexes().begin(),
                                         grant.hidden_key_indexes().end());
     if (slot->masks_counts()) {
+      redaction.masks_spans = grant.has_block_spans();
       redaction.masked_key_indexes.assign(grant.count_key_indexes().begin(),
                                           grant.count_key_indexes().end());
     }
@@ -128,7 +129,8 @@ bool may_read_withdrawn_cells(const proto::BatchWithdrawals& withdrawals, const 
   if (grant.has_sample_dependent_info() &&
       std::ranges::count(group_numbers, kSiteGroupNumber) > 0) {
     const proto::RedactedSiteSlot* slot = find_redacted_site_slot(grant, key);
-    if (slot == nullptr || (!slot->masks_counts() && !grant.count_key_indexes().empty()))
+    if (slot == nullptr ||
+        (!slot->masks_counts() && (grant.has_block_spans() || !grant.count_key_indexes().empty())))
       return true;
   }
   for (auto rank = static_cast<int>(listed_count - added_count); rank < listed_count; ++rank) {

@@ -26,6 +26,7 @@ struct ChunkRedaction {
   /// Of a site chunk: the INFO keys that a task must omit, and those whose values it masks.
   std::vector<int32_t> hidden_key_indexes;
   std::vector<int32_t> masked_key_indexes;
+  bool masks_spans = false;
   bool allows_pages = true;
 };
 

@@ -151,6 +151,9 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
     proto::SitesOperator& sites = *masked_task_->mutable_sites();
     sites.mutable_masked_key_indexes()->Assign(redaction.masked_key_indexes.begin(),
                                                redaction.masked_key_indexes.end());
+    sites.set_masks_spans(redaction.masks_spans);
+    if (redaction.masks_spans && sites.masked_span() == 0)
+      return make_error(ErrorCode::kConflict, "a withdrawal hides the spans of FORMAT/LEN");
     // Omitting the key instead would change the rows of a scan that expects it.
     const SiteProjection projection = FIDELIS_TRY(SiteRequest::parse_request(sites)).projection;
     for (const int32_t key_index : redaction.hidden_key_indexes) {

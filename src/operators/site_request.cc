@@ -62,6 +62,8 @@ Result<SiteRequest> SiteRequest::parse_request(const proto::SitesOperator& messa
   request.masked_key_indexes.assign(message.masked_key_indexes().begin(),
                                     message.masked_key_indexes().end());
   std::ranges::sort(request.masked_key_indexes);
+  request.masks_spans = message.masks_spans();
+  request.masked_span = message.masked_span();
   if (!message.has_span_keys()) return request;
   const proto::SpanKeys& encoded = message.span_keys();
   const auto type = static_cast<ValueType>(encoded.sv_length_type());
@@ -78,6 +80,7 @@ void SiteRequest::set_request(proto::SitesOperator& message) const {
   const auto& [keys, lists_kept_keys, valueless_keys] = projection.info_keys;
   message.set_columns(projection.columns);
   message.set_extends_spans(extends_spans);
+  message.set_masked_span(masked_span);
   message.mutable_key_indexes()->Assign(keys.begin(), keys.end());
   message.set_lists_kept_keys(lists_kept_keys);
   message.mutable_valueless_key_indexes()->Assign(valueless_keys.begin(), valueless_keys.end());
@@ -92,6 +95,7 @@ Result<SiteBlock> SiteRequest::decode_page(const SiteChunkReader& reader, uint32
                                            const ChunkFragments& fragments, PageRows rows) const {
   SiteBlock sites = FIDELIS_TRY(reader.decode_page(page_index, projection, fragments, rows));
   if (span_keys) correct_spans(sites, *span_keys);
+  if (masks_spans) std::ranges::fill(sites.reference_lengths, masked_span);
   if (!masked_key_indexes.empty() && projection.has_column(kSiteInfo)) {
     mask_values(masked_key_indexes, sites.info);
   }
@@ -100,7 +104,7 @@ Result<SiteBlock> SiteRequest::decode_page(const SiteChunkReader& reader, uint32
 
 Status SiteRequest::append_rows(Bytes& output, const SiteChunkReader& reader, uint32_t page_index,
                                 const ChunkFragments& fragments, PageRows rows) const {
-  if (span_keys || !masked_key_indexes.empty()) {
+  if (span_keys || masks_spans || !masked_key_indexes.empty()) {
     return append_site_rows(output, FIDELIS_TRY(decode_page(reader, page_index, fragments, rows)),
                             projection.columns);
   }

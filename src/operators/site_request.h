@@ -23,7 +23,14 @@ struct SiteRequest {
   std::optional<SpanKeys> span_keys;
   /// Ascending INFO keys whose values are replaced by one missing integer, float or string.
   std::vector<int32_t> masked_key_indexes = {};
+  /// Replaces every span by `masked_span`, since a stored one can be a withdrawn sample's
+  /// FORMAT/LEN.
+  bool masks_spans = false;
+  /// kUnboundedSpan if the scan computes the spans itself, 1 if it selects records by POS, and 0 if
+  /// it needs the stored spans.
+  uint32_t masked_span = 0;
 
+  static constexpr uint32_t kUnboundedSpan = INT32_MAX;
   static constexpr SiteColumnMask kSpanColumns = kSiteAlleles | kSiteStructuralInfo;
 
   /// Errors: kInvalidArgument.
@@ -32,7 +39,12 @@ struct SiteRequest {
 
   /// Returns the request for only what decides whether a site overlaps a region.
   SiteRequest make_span_request() const {
-    return {{span_keys ? kSpanColumns : kSiteCore}, extends_spans, span_keys};
+    return {{span_keys ? kSpanColumns : kSiteCore},
+            extends_spans,
+            span_keys,
+            {},
+            masks_spans,
+            masked_span};
   }
 
   /// These are as the methods of SiteChunkReader and StoredPage.

@@ -76,9 +76,9 @@ Result<SearchPlan> make_search_plan(const proto::SitesOperator& message,
     }
     end_index = uint64_t{span.first_site_index()} + span.site_count();
     plan.regions.push_back(FIDELIS_TRY(parse_regions(span)));
-    const std::vector<OverlappingPage> pages =
-        FIDELIS_TRY(find_overlapping_pages(reader, {span.first_site_index(), span.site_count()},
-                                           plan.regions.back(), message.extends_spans()));
+    const std::vector<OverlappingPage> pages = FIDELIS_TRY(find_overlapping_pages(
+        reader, {span.first_site_index(), span.site_count()}, plan.regions.back(),
+        message.extends_spans() || message.masks_spans()));
     for (const OverlappingPage& page : pages) {
       plan.pages.push_back({page, static_cast<uint32_t>(plan.regions.size() - 1)});
       if (!page.edge_regions.empty()) continue;

@@ -13,7 +13,7 @@ from harness import REPOSITORY_DIRECTORY, Cluster
 from harness.catalog_faults import lose_and_recover_catalog
 from harness.errors import PromiseViolationError, require_condition
 from harness.modes import IS_CONTROL
-from harness.raw_reader import SERVED, SITE_KIND, RawReader
+from harness.raw_reader import CONFLICT, SERVED, SITE_KIND, RawReader
 from harness.rpc import encode_fields, parse_fields
 from harness.servers import start_fast_erasure_cluster
 from harness.stored_deployment import restore_deployment
@@ -244,7 +244,6 @@ def test_erasure_of_all_samples_removes_lengths(directory):
     )
 
 
-@pytest.mark.xfail(reason="S44", raises=PromiseViolationError, strict=True)
 def test_nodes_hide_withdrawn_length_before_erasure(directory, cluster):
     """Regression test for S44. Until the erasure, a node sends any reader the site chunk with a
     withdrawn FORMAT/LEN.
@@ -267,6 +266,49 @@ def test_nodes_hide_withdrawn_length_before_erasure(directory, cluster):
     error_code = reader.read_page(site_chunk, reader.plan_tile("kept", SITE_KIND)[1])
     if error_code == SERVED:
         raise PromiseViolationError(f"a read of the former site chunk has {error_code=}")
+
+
+def test_site_tasks_hide_withdrawn_length_before_erasure(directory, cluster):
+    """Regression test for S44. Two batches differ only in the withdrawn samples' FORMAT/LEN.
+
+    A grant from between two withdrawals reads no span either, and an ingest still compares REF.
+    """
+
+    def read_spans(task, masked_span=2**31 - 1):
+        """Returns the outcomes of a read of both sites, and of a search for chr1:2000."""
+        region = encode_fields({2: 2, 3: 2 * 1999, 4: 2 * 2000})
+        selections = [{7: encode_fields({2: bytes([0, 2])})}, {8: region}]
+        operator = {2: 1, 15: masked_span}
+        return [reader.run_site_task(task, operator | fields) for fields in selections]
+
+    header_lines = ['##FORMAT=<ID=LEN,Number=1,Type=Integer,Description="Block length">']
+    for name, length in (("a", 1000), ("b", 4000)):
+        records = [f"chr1 100 . A <*> . . . GT:LEN 0/0:{length} 0/0:30 0/0:20"]
+        records.append("chr1 500 . A G . . . GT 0/1 0/1 0/1")
+        samples = [f"{name}{index}" for index in range(3)]
+        path = write_chr1_vcf(directory / "a.vcf", samples, records, header_lines, "4.5")
+        cluster.ingest_batch(name, path, wait=True)
+    reader = RawReader(cluster, "reader")
+    assert read_spans(reader.plan_site_task("a")) != read_spans(reader.plan_site_task("b"))
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("withdraw", "--yes", "a0", "b0")
+    outcomes = read_spans(reader.plan_site_task("a"))
+    assert [error_code for error_code, _ in outcomes] == [SERVED, SERVED]
+    assert read_spans(reader.plan_site_task("b")) == outcomes
+    assert read_spans(reader.plan_site_task("a"), masked_span=0) == [(CONFLICT, b"")] * 2
+    for position, row_count in ((129, 1), (130, 0), (500, 1), (501, 0)):
+        assert len(cluster.view_records("--batch=b", f"-rchr1:{position}")[1:]) == row_count
+    for reference, exit_code in (("C", 1), ("A", 0)):
+        records = [f"chr1 500 . {reference} T . . . GT 0/1", "chr1 600 . C T . . . GT 0/1"]
+        path = write_chr1_vcf(directory / "c.vcf", ["c"], records)
+        assert cluster.run_command("ingest", "--batch=c", path, check=False).returncode == exit_code
+
+    cluster.run_command("admin", "resume-maintenance")
+    cluster.wait_for_chunks()
+    task = reader.plan_site_task("a")
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("withdraw", "--yes", "a1")
+    assert read_spans(task) == [(CONFLICT, b"")] * 2
 
 
 def test_span_omits_withdrawn_length_before_erasure(directory, cluster):

@@ -45,7 +45,8 @@ bool add_redacted_site_slots(const Batch& batch, const InfoRedaction& redaction,
                              uint32_t stripe_index, uint32_t slot_mask, proto::Grant& grant) {
   const StoredStripe& stripe = *batch.stripes[stripe_index];
   const bool masks_counts =
-      std::cmp_less(stripe.erased_sample_count, batch.record.withdrawn_sample_indexes_size());
+      std::cmp_less(stripe.erased_sample_count, batch.record.withdrawn_sample_indexes_size()) ||
+      (redaction.has_block_spans && !stripe.has_redacted_fields);
   const bool has_hidden_keys =
       redaction.has_undecided_keys ||
       std::cmp_less(stripe.erased_info_key_count, batch.record.erased_info_keys_size());
@@ -154,6 +155,7 @@ void GrantIssuer::add_grants(const Batch& batch, const InfoRedaction& redaction,
       add_stripe(batch, redaction, stripe_index, slot_mask, grant);
     }
     grant.set_has_sample_dependent_info(redaction.has_sample_dependent_info);
+    grant.set_has_block_spans(redaction.has_block_spans);
     grant.set_has_visible_optional_keys(redaction.has_optional_keys &&
                                         !redaction.has_undecided_keys);
     if (!grant.redacted_site_slots().empty()) {

@@ -234,6 +234,10 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
     redactor_ = FIDELIS_TRY(catch_allocation_failure([&]() -> Result<decltype(redactor_)> {
       return std::make_shared<FieldRedactor>(resources_, request_, snapshot_, schemas_);
     }));
+    for (size_t index = 0; index < plans_.size(); ++index) {
+      if (plans_[index].batch->needs_span_redaction)
+        plans_[index].shorten_spans = redactor_->make_span_function(index);
+    }
   }
   if (plan_.private_records != PrivateRecords::kUnmarked &&
       std::ranges::any_of(snapshot_.batches, &ScanBatch::row_withdrawal_count)) {
@@ -331,9 +335,9 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
   size_bytes = std::max(size_bytes, static_cast<uint64_t>(max_merged_bytes * row_expansion));
   std::shared_ptr<void> reservation = window_.add_block(
       size_bytes, std::reduce(slab_sizes_.begin(), slab_sizes_.end()), row_expansion);
-  const bool may_be_empty = (redactor_ && redactor_->may_omit_all_sites(slices)) ||
-                            (plan_.needs_consecutive_numbers && private_finder_ &&
-                             private_finder_->may_omit_all_sites(slices));
+  const bool may_be_empty = plan_.needs_consecutive_numbers &&
+                            ((redactor_ && redactor_->omits_all_sites(slices)) ||
+                             (private_finder_ && private_finder_->may_omit_all_sites(slices)));
   if (may_be_empty) has_undecided_block_ = true;
   blocks_.submit_task([this, &process, may_be_empty, reservation = std::move(reservation),
                        sequence_number = blocks_.get_submitted_count() - empty_block_count_,
@@ -374,7 +378,7 @@ Status ScanExecution::process_block(uint64_t sequence_number, BlockSlices slices
                                     const Scan::ProcessFunction& process,
                                     BlockResult& result) const {
   ThreadPool& thread_pool = get_block_pool();
-  if (redactor_) FIDELIS_TRY(redactor_->shorten_spans(slices));
+  if (redactor_) slices.kept_sites = redactor_->select_region_sites(slices);
   if (private_finder_) FIDELIS_TRY(private_finder_->find_sites(slices));
   const bool omits_private_rows =
       plan_.private_records == PrivateRecords::kOmitted && !plan_.includes_context;

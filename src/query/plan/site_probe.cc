@@ -11,7 +11,8 @@ Result<bool> has_matching_record(ScanClient& client, const ScanRequest& request,
                              .contigs = snapshot.contigs,
                              .nodes = snapshot.nodes};
   ScanBatch& batch = site_snapshot.batches[0];
-  if (batch.removed_fields) site_snapshot.usage_snapshot = snapshot.usage_snapshot;
+  if (batch.removed_fields || batch.needs_span_redaction)
+    site_snapshot.usage_snapshot = snapshot.usage_snapshot;
   batch.field_ids.clear();
   batch.needs_recount = batch.reads_stored_counts = false;
   const RecordSchema schema = make_record_schema(*batch.manifest);

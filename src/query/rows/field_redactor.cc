@@ -5,6 +5,8 @@
 #include "executor/removed_fields.h"
 #include "matrix/record.h"
 #include "matrix/shape_narrowing.h"
+#include "model/profile_version.h"
+#include "operators/site_request.h"
 
 namespace fidelis {
 namespace {
@@ -64,43 +66,56 @@ std::span<const PositionRange> FieldRedactor::get_regions(uint32_t contig_index)
                           : std::span(&kWholeContig, 1);
 }
 
-bool FieldRedactor::may_omit_all_sites(const BlockSlices& slices) const {
+std::map<size_t, std::vector<bool>> FieldRedactor::select_region_sites(
+    const BlockSlices& slices) const {
   const std::span<const PositionRange> regions = get_regions(slices.contig_index);
+  std::map<size_t, std::vector<bool>> kept_sites;
   for (size_t index = 0; index < slices.batches.size(); ++index) {
-    for (const RowSlice& slice : slices.batches[index]) {
-      if (!snapshot_.batches[index].needs_span_redaction) return false;
-      for (uint32_t offset = 0; offset < slice.sites.range.count; ++offset) {
-        const int64_t position = slice.sites.get_position(offset).position;
-        if (!find_overlapping_ranges(regions, {position, position + 1}).empty()) return false;
-      }
-    }
+    if (!snapshot_.batches[index].needs_span_redaction) continue;
+    std::vector<bool>& is_kept = kept_sites[index];
+    visit_sites(slices.batches[index], [&](const SelectedSites& page, uint32_t site) {
+      const PositionRange span{page.sites->positions[site], page.sites->get_end(site)};
+      is_kept.push_back(!find_overlapping_ranges(regions, span).empty());
+    });
+  }
+  return kept_sites;
+}
+
+bool FieldRedactor::omits_all_sites(const BlockSlices& slices) const {
+  const auto kept_sites = select_region_sites(slices);
+  for (size_t index = 0; index < slices.batches.size(); ++index) {
+    if (kept_sites.contains(index) ? std::ranges::count(kept_sites.at(index), true) > 0
+                                   : !slices.batches[index].empty())
+      return false;
   }
   return true;
 }
 
-Result<std::vector<uint32_t>> FieldRedactor::read_spans(size_t batch_index,
-                                                        std::span<const RowSlice> slices) {
-  const SpanKeys& keys = schemas_[batch_index].span_keys;
-  const FieldId field_id = keys.block_length.value_or(0);
-  std::vector<uint32_t> spans;
+Status FieldRedactor::shorten_spans(size_t batch_index, SelectedSites& page) {
+  const RecordSchema& schema = schemas_[batch_index];
+  const FieldId field_id = schema.span_keys.block_length.value_or(0);
+  const bool has_variant_lengths =
+      snapshot_.batches[batch_index].manifest->profile_version() >= kVariantLengthProfileVersion;
+  const SiteBlock& sites = *page.sites;
+  std::vector<uint32_t> spans = sites.reference_lengths;
   std::vector<UsageQuery> queries;
   std::vector<UsageQuery> variant_queries;
-  visit_sites(slices, [&](const SelectedSites& page, uint32_t site) {
-    const SiteBlock& sites = *page.sites;
+  for (uint32_t site = 0; site < sites.get_site_count(); ++site) {
     const SiteUsage usage{.site_index = page.site_indexes[site],
-                          .output_index = static_cast<uint32_t>(spans.size()),
-                          .max_value = std::max(1U, sites.reference_lengths[site]),
-                          .value = std::max(1U, measure_span(sites, site, keys))};
-    spans.push_back(usage.max_value);
-    if (usage.value < usage.max_value &&
-        find_field_shape(sites.get_format(site), field_id).value_count > 0) {
-      const Record record{sites, site, schemas_[batch_index]};
+                          .output_index = site,
+                          .max_value = std::max(1U, spans[site]),
+                          .value = std::max(1U, measure_span(sites, site, schema.span_keys))};
+    const Record record{sites, site, schema};
+    if (usage.value < usage.max_value && record.has_block_length() &&
+        (has_variant_lengths || record.has_block_alleles())) {
       add_usage_site(field_id, page.site_group_index, usage,
                      record.has_block_alleles() ? queries : variant_queries);
+    } else if (spans[site] == SiteRequest::kUnboundedSpan) {
+      spans[site] = usage.value;
     }
-  });
+  }
   for (UsageQuery& query : variant_queries) {
-    query.call_fields = &schemas_[batch_index].fields;
+    query.call_fields = &schema.fields;
     queries.push_back(std::move(query));
   }
   FIDELIS_TRY(
@@ -108,24 +123,26 @@ Result<std::vector<uint32_t>> FieldRedactor::read_spans(size_t batch_index,
   for (const UsageQuery& query : queries) {
     for (const SiteUsage& site : query.sites) spans[site.output_index] = site.value;
   }
-  return spans;
+  if (spans == sites.reference_lengths) return {};
+  // The page may be in the client's cache.
+  const auto shortened_sites = std::make_shared<SiteBlock>(sites);
+  shortened_sites->reference_lengths = std::move(spans);
+  page.sites = shortened_sites;
+  return {};
 }
 
-Status FieldRedactor::shorten_spans(BlockSlices& slices) {
-  const std::span<const PositionRange> regions = get_regions(slices.contig_index);
-  for (size_t index = 0; index < slices.batches.size(); ++index) {
-    if (!snapshot_.batches[index].needs_span_redaction) continue;
-    std::vector<uint32_t> spans = FIDELIS_TRY(read_spans(index, slices.batches[index]));
-    // The site may also have been located in a chunk that the erasure has replaced since.
-    auto span = spans.begin();
-    visit_sites(slices.batches[index], [&](const SelectedSites& page, uint32_t site) {
-      const int64_t position = page.sites->positions[site];
-      if (find_overlapping_ranges(regions, {position, position + *span}).empty()) *span = 0;
-      ++span;
-    });
-    slices.spans[index] = std::move(spans);
-  }
-  return {};
+std::function<Status(SelectedSites&)> FieldRedactor::make_span_function(size_t batch_index) {
+  return [this, batch_index, lifetime = lifetime_](SelectedSites& page) -> Status {
+    const std::shared_lock lock(lifetime->mutex);
+    if (lifetime->has_ended) return Error{ErrorCode::kCancelled, "the query has ended"};
+    return shorten_spans(batch_index, page);
+  };
+}
+
+FieldRedactor::~FieldRedactor() {
+  cancel_reads();
+  const std::unique_lock lock(lifetime_->mutex);
+  lifetime_->has_ended = true;
 }
 
 Status FieldRedactor::omit_unused_keys(RowBlock& block) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <shared_mutex>
 #include <span>
 #include <vector>
 
@@ -24,27 +26,37 @@ class FieldRedactor {
         snapshot_(snapshot),
         schemas_(schemas),
         reader_(resources, request, snapshot.usage_snapshot) {}
+  /// Waits for the running calls of the results of make_span_function(). Later ones fail.
+  ~FieldRedactor();
 
-  /// False if a site of `slices` overlaps the regions whatever its span.
-  bool may_omit_all_sites(const BlockSlices& slices) const;
+  /// Returns BatchPlan::shorten_spans. A row's context depends on its span, so the spans must be
+  /// final before the rows are queued. Errors of the result: those of UsageReader::read_usage().
+  std::function<Status(SelectedSites&)> make_span_function(size_t batch_index);
 
-  /// The next two block while the nodes run tasks. Errors: those of UsageReader::read_usage().
+  /// Returns BlockSlices::kept_sites: the sites whose final spans overlap the regions.
+  std::map<size_t, std::vector<bool>> select_region_sites(const BlockSlices& slices) const;
+  bool omits_all_sites(const BlockSlices& slices) const;
 
-  /// Sets BlockSlices::spans.
-  Status shorten_spans(BlockSlices& slices);
+  /// Blocks while the nodes run tasks. Errors: those of UsageReader::read_usage().
   Status omit_unused_keys(RowBlock& block);
 
   UsageReader& get_reader() { return reader_; }
   void cancel_reads() { reader_.cancel_reads(); }
 
  private:
+  struct Lifetime {
+    std::shared_mutex mutex;
+    bool has_ended = false;
+  };
+
   std::span<const PositionRange> get_regions(uint32_t contig_index) const;
-  Result<std::vector<uint32_t>> read_spans(size_t batch_index, std::span<const RowSlice> slices);
+  Status shorten_spans(size_t batch_index, SelectedSites& page);
 
   const ScanRequest& request_;
   const ScanSnapshot& snapshot_;
   const std::span<const RecordSchema> schemas_;
   UsageReader reader_;
+  const std::shared_ptr<Lifetime> lifetime_ = std::make_shared<Lifetime>();
 };
 
 }  // namespace fidelis

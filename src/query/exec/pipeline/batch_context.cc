@@ -36,6 +36,8 @@ InfoKeyFilter make_info_key_filter(const ScanRequest& request, const ScanBatch& 
 std::shared_ptr<const SiteRequest> make_site_request(const ScanRequest& request,
                                                      const BatchPlan& plan) {
   SiteRequest site_request{{request.site_columns}, plan.has_unknown_ends};
+  if (plan.batch->needs_span_redaction) site_request.masked_span = SiteRequest::kUnboundedSpan;
+  if (request.traffic_class != proto::TRAFFIC_CLASS_SCAN) site_request.masked_span = 1;
   if (needs_span_correction(*plan.batch->manifest)) {
     site_request.span_keys = make_span_keys(*plan.batch->manifest);
     site_request.projection.columns |= SiteRequest::kSpanColumns;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -16,6 +17,7 @@
 namespace fidelis {
 
 struct LocatedBatch;
+struct SelectedSites;
 
 /// A span of the manifest that overlaps the regions.
 struct SelectedSpan {
@@ -71,6 +73,9 @@ struct BatchPlan {
   bool omits_cell_columns = false;
   /// Set for scattered sites with few carriers, whose tasks return less than whole pages of GT.
   bool avoids_genotype_sections = false;
+  /// Set with ScanBatch::needs_span_redaction, for each decoded page. It blocks, and may outlive
+  /// the scan.
+  std::function<Status(SelectedSites&)> shorten_spans;
   /// Empty when no field is read.
   std::vector<TileSamples> tiles;
   /// ScanBatch::field_ids, split by whether the position-major chunks hold them.

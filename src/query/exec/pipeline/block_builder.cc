@@ -143,23 +143,12 @@ std::vector<RowSlice> select_slices(std::span<const RowSlice> slices,
 /// Removes the sites of a batch whose element of `is_kept` is false.
 void keep_sites(const std::vector<bool>& is_kept, size_t batch_index, BlockSlices& slices) {
   slices.batches[batch_index] = select_slices(slices.batches[batch_index], is_kept);
-  const auto keep_values = [&](auto& values_by_batch) {
-    const auto entry = values_by_batch.find(batch_index);
-    if (entry == values_by_batch.end()) return;
-    const auto values = std::exchange(entry->second, {});
-    for (size_t index = 0; index < values.size(); ++index) {
-      if (is_kept[index]) entry->second.push_back(values[index]);
-    }
-  };
-  keep_values(slices.spans);
-  keep_values(slices.private_sites);
-}
-
-void replace_spans(BatchRows& rows, std::vector<uint32_t> spans) {
-  if (spans == rows.sites->reference_lengths) return;
-  const auto sites = std::make_shared<SiteBlock>(*rows.sites);
-  sites->reference_lengths = std::move(spans);
-  rows.sites = sites;
+  const auto entry = slices.private_sites.find(batch_index);
+  if (entry == slices.private_sites.end()) return;
+  const std::vector<bool> is_private = std::exchange(entry->second, {});
+  for (size_t index = 0; index < is_private.size(); ++index) {
+    if (is_kept[index]) entry->second.push_back(is_private[index]);
+  }
 }
 
 /// Returns the rows of `slices`, without cells.
@@ -171,7 +160,6 @@ RowBlock merge_sites(const BlockSlices& slices, std::span<const RecordSchema> sc
   }
   block.batches.resize(slices.batches.size());
   for (size_t i = 0; i < block.batches.size(); ++i) add_sites(block.batches[i], slices.batches[i]);
-  for (const auto& [index, spans] : slices.spans) replace_spans(block.batches[index], spans);
   for (const auto& [index, flags] : slices.private_sites)
     block.batches[index].private_sites = flags;
   merge_rows(block, schemas);
@@ -223,8 +211,7 @@ Result<RowBlock> build_row_block(std::span<const BatchPlan> plans,
                                  size_t max_thread_count) {
   // Those of omitted sites are decoded too, which releases their compressed bytes.
   const std::vector<std::shared_ptr<BatchSlab>> slabs = list_slabs(slices);
-  for (const auto& [index, spans] : slices.spans)
-    keep_sites(std::vector<bool>(spans.begin(), spans.end()), index, slices);
+  for (const auto& [index, is_kept] : slices.kept_sites) keep_sites(is_kept, index, slices);
   RowBlock block = merge_sites(slices, schemas);
   if (omits_private_rows && block.has_private_sites()) {
     omit_private_rows(block, slices);

@@ -99,8 +99,8 @@ struct BlockSlices {
   std::vector<std::vector<RowSlice>> batches;
   /// Set for a block with context.
   std::optional<PositionRange> own_positions;
-  /// By queue index, what replaces the stored span of each site. 0 omits the site.
-  std::map<size_t, std::vector<uint32_t>> spans = {};
+  /// By queue index, whether each site stays in the block. Absent for a queue that keeps all.
+  std::map<size_t, std::vector<bool>> kept_sites = {};
   /// By queue index, whether each site's record is private. Absent for a queue without one.
   std::map<size_t, std::vector<bool>> private_sites = {};
 };

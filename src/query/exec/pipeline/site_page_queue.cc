@@ -40,6 +40,8 @@ struct SitePageQueue::PageDecode {
   uint32_t site_group_index;
   bool defers_columns;
   uint64_t max_size_bytes;
+  /// As in BatchPlan.
+  std::function<Status(SelectedSites&)> shorten_spans;
   /// For a large page: its decoded size, and which of its selected sites to decode.
   uint64_t large_size_bytes = 0;
   SiteRange part;
@@ -82,10 +84,17 @@ struct SitePageQueue::PageDecode {
     return std::optional(std::move(summary));
   }
 
+  Result<std::shared_ptr<const SelectedSites>> finish_page(
+      std::shared_ptr<const SiteBlock> page) const {
+    SelectedSites selected = select_page_sites(std::move(page));
+    if (shorten_spans) FIDELIS_TRY(shorten_spans(selected));
+    return std::make_shared<const SelectedSites>(std::move(selected));
+  }
+
   Result<DecodedPage> decode_page() const {
     if (part.count > 0) {
-      return DecodedPage{nullptr, std::make_shared<const SelectedSites>(select_page_sites(
-                                      FIDELIS_TRY(task.decode_page(ranges, part))))};
+      const auto sites = FIDELIS_TRY(task.decode_page(ranges, part));
+      return DecodedPage{nullptr, FIDELIS_TRY(finish_page(sites))};
     }
     const uint64_t size_bytes = FIDELIS_TRY(task.measure_page(ranges));
     if (size_bytes > max_size_bytes) return DecodedPage{.large_size_bytes = size_bytes};
@@ -94,7 +103,7 @@ struct SitePageQueue::PageDecode {
     if (summary)
       return DecodedPage{nullptr, std::make_shared<const SelectedSites>(std::move(*summary))};
     const auto page = FIDELIS_TRY(task.decode_page(ranges));
-    return DecodedPage{page, std::make_shared<const SelectedSites>(select_page_sites(page))};
+    return DecodedPage{page, FIDELIS_TRY(finish_page(page))};
   }
 
   void store_page(SitePageQueue& queue, Result<DecodedPage> decoded) const {
@@ -165,7 +174,7 @@ void SitePageQueue::start_decodes(uint32_t min_site_count) {
             : std::max({site_count, min_site_count, tuning::kPageTaskSiteCount});
     PageDecode decode =
         take_input(entry, context_.limits.max_page_size_bytes / sharing_site_count * site_count);
-    if (decode.task.sites &&
+    if (decode.task.sites && !decode.shorten_spans &&
         (site_count <= tuning::kMaxInlineSiteCount || site_count == decode.task.page.site_count)) {
       decode.store_page(*this, decode.decode_page());
       // No event follows, which would request the pages for which this has made room.
@@ -209,10 +218,10 @@ SitePageQueue::PageDecode SitePageQueue::take_input(Entry& entry, uint64_t max_s
   SitePageTask task(load);
   task.interleaves_info = context_.limits.interleaves_info;
   context_.fetch.stats.useful_bytes += task.count_useful_bytes(load);
-  const bool defers_columns = context_.limits.may_defer_site_columns &&
-                              !context_.caches_site_pages && task.data && !task.data->task_result &&
-                              !task.reads_selected_sites && !task.request->span_keys &&
-                              entry.sites.range.count == task.page.site_count;
+  const bool defers_columns =
+      context_.limits.may_defer_site_columns && !context_.caches_site_pages && task.data &&
+      !task.data->task_result && !task.reads_selected_sites && !task.request->span_keys &&
+      !context_.plan.shorten_spans && entry.sites.range.count == task.page.site_count;
   load.sites.reset();
   load.read.reset();
   const ScanBatch& batch = *context_.plan.batch;
@@ -225,7 +234,8 @@ SitePageQueue::PageDecode SitePageQueue::take_input(Entry& entry, uint64_t max_s
           load.span->contig_index,
           load.span->site_group_index,
           defers_columns,
-          max_size_bytes};
+          max_size_bytes,
+          context_.plan.shorten_spans};
 }
 
 void SitePageQueue::start_task(std::vector<PageDecode> decodes) {
