@@ -43,9 +43,9 @@ etcd 3.5, the packages and backups of gigabytes are still untried.
 
 **No tester has tried** the fixes that followed these finds, nor those of W127, W209 to W212, H119, H128 to H132, H144, D75, D76 and D98, and the remainders of L80 and H143.
 
-**Fixed within limits that have no test:** W167 (an older backup without a common batch), D98 (two recoveries under 0.1.0), H118 (other libraries' lazy imports),
-W205 (`<NON_REF>` and untested alleles in the example script), W207 (by reading, an ambiguous weight that another region repeats, under `--force-variants`), and
-L92 (a too-wide batch with both layouts survives a rack only after `wait`). The checks of W120 for `XY` and mixed codes do not run in a restore, so only the queries then refuse.
+**Fixed within limits that have no test:** H118 (other libraries' lazy imports),
+W205 (`<NON_REF>` and untested alleles in the example script), W207 (by reading, an ambiguous weight that another region repeats, under `--force-variants`).
+The checks of W120 for `XY` and mixed codes do not run in a restore, so only the queries then refuse.
 
 ## Changed tests
 
@@ -95,11 +95,10 @@ queries of an upgraded store before its record kinds are measured.
 
 ## Leads
 
-The tried ones are recorded by area: [placement](leads-margins.md), [the catalog](leads-recovery.md), [backups](leads-backup.md), [cells](leads-cells.md) and [outputs](leads-recipes.md).
+The tried ones are recorded by area: [placement](leads-margins.md), [the catalog](leads-recovery.md), [backups](leads-backup.md), [security](leads-security.md), [cells](leads-cells.md) and [outputs](leads-recipes.md).
 Some rows there show a needless refusal that has no ID yet. The testers left these untried:
 
 - After full disks were freed, `wait` returned with a `record_margin` of 2 or 3 instead of 4. S78 may leave a lower margin after machines return.
-- L92 through a seventh rack or `drain --cancel`. H154 may fail a drain that still progresses.
-- Erased manifests in a merge of histories. A partial restore of a partial restore may drop S66's announcements.
+- Erased manifests in a merge of histories.
 - A race with the first `genes import`. `--variants X:…` may miss records on `XY`, and does not know a PGEN's extended IDs.
 - W157's probe beside a lost site chunk. W198 with LEN blocks. Symbolic deletions in `burden_test.py`. Dask's `distributed` workers.

@@ -63,4 +63,5 @@ Status: fixed.
 - `tests/cluster/test_withdrawn_lengths.py::test_site_tasks_hide_withdrawn_length_before_erasure`
 - `tests/cluster/test_erased_block_ends.py::test_bounds_follow_the_remaining_samples`
 - `tests/cluster/test_erased_block_ends.py::test_recovery_without_the_withdrawal_finds_long_blocks`
+- `tests/cluster/test_erased_block_ends.py::test_merge_renames_a_batch_with_a_replaced_manifest`
 - `tests/cluster/test_erased_block_ends.py::test_scan_outlasts_the_measurement`

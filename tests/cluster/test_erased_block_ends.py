@@ -3,8 +3,9 @@
 import pyarrow as pa
 import pytest
 
-from harness.backups import run_paused
-from harness.catalog_faults import lose_and_recover_catalog
+from harness.backups import list_samples, run_paused
+from harness.catalog_faults import fork_history, lose_and_recover_catalog
+from harness.commands import wait_until
 from harness.forced_recoveries import list_event_records, recover_without_files
 from harness.raw_reader import RawReader
 from harness.rpc import encode_fields, parse_fields
@@ -17,7 +18,7 @@ LENGTHS = {"longest": 3_000_000, "long": 200_000, "short": 20}
 FAST_ERASURE = {"maintenance.erasure_delay_seconds": 1}
 
 
-def ingest_blocks(cluster, directory, *options):
+def ingest_blocks(cluster, directory, prefix=""):
     """Each of the two parts becomes a span."""
     header = [
         "##contig=<ID=chr1,length=10000000>",
@@ -26,10 +27,11 @@ def ingest_blocks(cluster, directory, *options):
     ]
     cells = " ".join(f"0/0:{length}" for length in LENGTHS.values())
     records = [f"chr1 100 . A <*> . . . GT:LEN {cells}", "chr1 5000000 . A G . . . GT 0/1 0/1 0/1"]
+    names = [prefix + name for name in LENGTHS]
     for index, record in enumerate(records, 1):
-        path = write_vcf_with_header(directory / "a.vcf", header, list(LENGTHS), [record], "4.5")
+        path = write_vcf_with_header(directory / "a.vcf", header, names, [record], "4.5")
         cluster.ingest_batch("a", f"--part={index}/2", path)
-    cluster.ingest_batch("a", "--commit", *options, wait=True)
+    cluster.ingest_batch("a", "--commit", wait=not prefix)
 
 
 def list_overhangs(frame):
@@ -50,9 +52,9 @@ def fetch_overhangs(reader):
     return list_overhangs(fetch_first_field("GetManifestPartsRequest", part_id))
 
 
-def assert_block_length(cluster, length):
+def assert_block_length(cluster, length, *options):
     for position, row_count in ((99 + length, 1), (100 + length, 0)):
-        assert len(cluster.view_records(f"-rchr1:{position}-{position}")[1:]) == row_count
+        assert len(cluster.view_records(f"-rchr1:{position}-{position}", *options)[1:]) == row_count
 
 
 def test_bounds_follow_the_remaining_samples(start_cluster, directory):
@@ -104,6 +106,32 @@ def test_recovery_without_the_withdrawal_finds_long_blocks(start_cluster, direct
     assert_block_length(cluster, 3_000_000)
     cluster.wait_for_chunks()
     assert_block_length(cluster, 3_000_000)
+
+
+def test_merge_renames_a_batch_with_a_replaced_manifest(start_cluster, directory):
+    """Both histories have a batch "a", and have replaced its manifest."""
+    cluster = start_cluster(coordinator_options=FAST_ERASURE)
+
+    def list_records():
+        return set(cluster.directory.glob("machines/*/chunks/*/records/event.*.record"))
+
+    def ingest_and_erase(prefix):
+        former_paths = list_records()
+        ingest_blocks(cluster, directory, prefix)
+        paths = list_records() - former_paths
+        commit_name = max(path.name for path in paths)
+        contents = {path: path.read_bytes() for path in paths if path.name == commit_name}
+        cluster.run_command("withdraw", "--yes", f"{prefix}longest", "--keep-info=none")
+        cluster.run_command("admin", "resume-maintenance")
+        wait_until(lambda: all(path.read_bytes() != contents[path] for path in contents), 120)
+
+    fork_history(cluster, lambda: ingest_and_erase("x"), lambda: ingest_and_erase("y"))
+    cluster.run_command("admin", "recover-catalog")
+    cluster.wait_for_chunks()
+    lose_and_recover_catalog(cluster)
+    assert sorted(list_samples(cluster)) == ["xlong", "xshort", "ylong", "yshort"]
+    for name in ("xlong", "ylong"):
+        assert_block_length(cluster, 200_000, "-s", name)
 
 
 def test_scan_outlasts_the_measurement(start_cluster, directory):
