@@ -14,7 +14,7 @@ Status: open. The lines that returned stay hidden, and a FILTER is renamed.
   A backup that only version 0.3.0 has written lacks the long sizes, until the next `create`.
 - **Second fix.** A name also stayed in a FILTER's ID, as in `ID=<a,alice>` or `ID=low_alice`. Records refer to it by its index, so it is renamed, after the batch and that index.
   Replacing only the name would join two filters, and a hash of the ID would let a reader test guesses. PASS is never renamed, nor is an ID for a number of up to 6 digits, as in `DP<10`.
-- **Cost of that.** The other samples' records show the new ID, which differs between batches. `-f` with the former one is refused, unless the list has another FILTER too.
+- **Cost of that.** The other samples' records show the new ID, which differs between batches. `-f` with the former one is refused ([W221](W221-renamed-filter-shifts-filters.md)).
 - **Remainder.** The name stays in the ID of an INFO or FORMAT key, a contig or an ALT allele. Queries select by those, batches are merged by them, and an allele's is in the records.
   A sample named `X` or `DP` must not rename them. No fix has been built. `test_identifier_of_a_key_names_no_withdrawn_sample` is expected to fail.
 

@@ -81,6 +81,14 @@ std::string_view find_filter_id(const HeaderLine& line) {
   return id == "PASS" ? "" : id;
 }
 
+/// Whether an INFO or FORMAT key has the dictionary index of the FILTER `id`, and so its name.
+bool is_key_name(std::string_view header_text, std::string_view id) {
+  return std::ranges::any_of(parse_header_lines(header_text), [&](const HeaderLine& line) {
+    return (line.get_kind() == "INFO" || line.get_kind() == "FORMAT") &&
+           line.find_attribute("ID") == id;
+  });
+}
+
 /// In an ID such as DP<10, a short number is a threshold.
 bool is_short_number(std::string_view name) {
   constexpr size_t kMaxDigitCount = 6;
@@ -337,8 +345,9 @@ std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames&
     size_t repeat_count = std::ranges::equal_range(previous_line_indexes, line_index).size();
     if (text.starts_with("##") && may_contain_name(line, changed_names)) {
       filter_id = find_filter_id(line);
-      const bool hides_id =
-          !filter_id.empty() && has_matching_name(line, names.sizes, is_withdrawn);
+      const bool hides_id = !filter_id.empty() &&
+                            has_matching_name(line, names.sizes, is_withdrawn) &&
+                            !is_key_name(batch.manifest->header_text(), filter_id);
       filter_id = {};
       repeat_count = hides_id ? 2 : size_t{has_matching_name(line, names.sizes, is_withdrawn)};
     }

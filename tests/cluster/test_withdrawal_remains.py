@@ -198,7 +198,22 @@ def test_identifier_of_a_filter_names_no_withdrawn_sample(cluster, directory):
     first, second, *unchanged = list_filters()
     assert first != second and unchanged == filters[2:]
     assert list_filters("-f", second) == [second]
-    assert "defines a FILTER" in run_failing(cluster, "view", "-f", "low_alice")
+    assert "may have renamed it" in run_failing(cluster, "view", "-f", "PASS,low_alice")
+
+
+@pytest.mark.shares_cluster
+def test_filter_with_the_name_of_a_key_keeps_its_index(cluster, directory):
+    """Regression test for W221."""
+    ingest_small_batch(cluster, directory, "a", ["carol", "third"])
+    filters = ["in_carol", "LowQual", "q10"]
+    lines = [define_key("INFO", "in_carol", 0, "Flag")]
+    lines += [f'##FILTER=<ID={name},Description="Failed">' for name in filters]
+    records = [f"chr1 {index + 1} . A G . {name} . GT 0/1" for index, name in enumerate(filters)]
+    path = write_vcf(directory / "b.vcf", ["cousin"], records, lines, ["chr1"], 10**6)
+    cluster.ingest_batch("b", path)
+    cluster.run_command("withdraw", "--yes", "carol")
+    rows = cluster.run_command("view", "-H", "--batch=b").stdout.splitlines()
+    assert [row.split("\t")[6] for row in rows] == filters
 
 
 @pytest.mark.shares_cluster

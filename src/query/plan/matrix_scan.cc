@@ -10,6 +10,7 @@
 #include "matrix/split_chromosome.h"
 #include "matrix/undecided_mask.h"
 #include "matrix/variant_matches.h"
+#include "model/header_line.h"
 #include "query/exec/located_sites.h"
 #include "query/plan/block_span_check.h"
 #include "query/plan/field_selection.h"
@@ -69,6 +70,27 @@ std::vector<std::string> list_mask_field_names(const CallMask& mask) {
   return names;
 }
 
+/// A name that the batch does not define may be the former one of a FILTER that a withdrawal has
+/// renamed. A list with one of the new names shows that its author knows of them.
+Status check_renamed_filters(const proto::Manifest& manifest,
+                             std::span<const std::string> filter_names) {
+  constexpr std::string_view kPrefix = "Hidden_";
+  const std::string& header_text = manifest.header_text();
+  if (header_text.find(fmt::format("##FILTER=<ID={}", kPrefix)) == std::string::npos) return {};
+  const std::string* unknown_name = nullptr;
+  for (const std::string& name : filter_names) {
+    const bool is_defined = find_dictionary_index(header_text, "FILTER", name).has_value();
+    if (is_defined && name.starts_with(kPrefix)) return {};
+    if (!is_defined && name != "." && name != "PASS" && !name.starts_with(kPrefix))
+      unknown_name = &name;
+  }
+  if (unknown_name == nullptr) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "batch \"{}\" defines no FILTER \"{}\", but a withdrawal may have renamed it "
+                    "to {}...; use the names of that batch's header, or query it separately",
+                    manifest.batch_name(), *unknown_name, kPrefix);
+}
+
 Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
     const ScanSnapshot& snapshot, const MatrixOptions& options, RowForm row_form, MatrixUse use,
     const GenotypeConversionPredicate& converts_genotypes) {
@@ -78,6 +100,8 @@ Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
       row_form == RowForm::kMerged && snapshot.batches.size() < 2 ? RowForm::kStored : row_form;
   plan->frequency_filter = options.frequency_filter;
   for (const ScanBatch& batch : snapshot.batches) {
+    if (options.filter_names)
+      FIDELIS_TRY(check_renamed_filters(*batch.manifest, *options.filter_names));
     plan->batches.emplace_back(batch.manifest, batch.sample_indexes, options);
     if (batch.withdrawn_sample_count > 0) mask_absent_fields(plan->batches.back());
     plan->sample_count += batch.sample_indexes.size();
