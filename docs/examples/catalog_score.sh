@@ -149,6 +149,12 @@ def add_siblings(alleles, batch_records):
     def is_own(record):
         return any(allele in alleles and allele[1] == position for allele in record.alleles)
 
+    record_lists = [records[contig, position] for records in batch_records]
+    # Separate records of a batch are separate variants, unless another batch has one for all.
+    if any(sum(map(is_own, records)) > 1 for records in record_lists) and not any(
+        set(alleles) <= set(record.alleles) for records in record_lists for record in records
+    ):
+        return []
     siblings, separate_alleles = set(), set()
     for records in batch_records:
         if not all(is_own(record) for allele in alleles if allele[1] > position for record in records[allele[:2]]):
@@ -170,8 +176,8 @@ def add_siblings(alleles, batch_records):
     return alleles + sorted(siblings - separate_alleles)
 
 
-def impute_scores(contigs):
-    """Subtracts each weight's mean from both of its alleles, so that a missing call adds the mean."""
+def impute_missing_calls(contigs):
+    """Returns by sample what its missing calls add to SCORE_SUM and to ALLELE_CT."""
     entries = list(read_entries(contigs))
     records = read_records({(entry[0], entry[1], entry[1] + len(entry[3]) - 1) for entry in entries})
     matches = [(*match_entry(records, *entry), weight) for *entry, weight in entries]
@@ -211,8 +217,8 @@ def impute_scores(contigs):
     frequencies = {allele: values[0] for allele, values in counts.items() if len(values) == 1}
     effect_counts = collections.Counter((alleles[0], kind != "ALT") for alleles, kind, *_ in weights)
     called_loci = find_unspecified_calls(set().union(*unspecified_loci.values()))
-    alternate_weights, offsets = collections.Counter(), collections.Counter()
-    ploidies, mean_sum, variant_count = {}, 0, 0
+    # One row of each variant tells whether a sample has a call.
+    variant_rows, means, weight_count = {}, collections.Counter(), 0
     for alleles, kind, variant, weight in weights:
         is_reference = kind != "ALT"
         if effect_counts[alleles[0], is_reference] > 1 or None in map(frequencies.get, alleles):
@@ -222,35 +228,39 @@ def impute_scores(contigs):
             unspecified_loci[tuple(alleles)] & called_loci or (len(alleles) > 1 and alleles[0] in incomplete_alleles)
         ):
             continue
-        ploidy = ploidies[variant] = 1 if normalize_contig(alleles[0][0]) in ("Y", "MT") else 2
         frequency = sum(map(frequencies.get, alleles))
-        mean_sum += ploidy * weight * (1 - frequency if is_reference else frequency)
-        alternate_weights.update(dict.fromkeys(alleles, -weight if is_reference else weight))
-        # The first row tells whether a sample has a call.
-        offsets[alleles[0]] += (-weight if is_reference else weight) * frequency
-        variant_count += 1
-    check_variant_count(variant_count)
-    if (omitted_count := stats["scored_weight_count"] - variant_count) > 0:
-        print(f"{omitted_count} more weights have no frequency, and are not scored", file=sys.stderr)
-    rows = [
-        (*allele, allele[2 + copies], f"{weight * copies - offsets[allele]:.15g}")
-        for allele, weight in alternate_weights.items()
-        for copies in (0, 1)
-    ]
-    path = write_table("centered.tsv", [*columns, "effect_allele", "effect_weight"], rows)
-    rows = run_query("score", "--weights", path, "--force-variants", *options)
-    return {name: (float(total) + mean_sum) / sum(ploidies.values()) for name, _, total in rows}
+        means[variant_rows.setdefault(variant, alleles[0])] += weight * (1 - frequency if is_reference else frequency)
+        weight_count += 1
+    check_variant_count(weight_count)
+    omitted_count = stats["scored_weight_count"] - weight_count
+    if omitted_count < 0:
+        sys.exit("missing calls cannot be imputed; remove the weights that `fidelis score` skips as ambiguous or repeated")
+    if omitted_count > 0:
+        print(f"{omitted_count} weights have no frequency, so their missing calls are left out", file=sys.stderr)
+    ploidies = {allele: 1 if normalize_contig(allele[0]) in ("Y", "MT") else 2 for allele in means}
+    # With the mean on both alleles, the sum is that of the means of a sample's called variants.
+    rows = [(*allele, effect, f"{mean:.15g}") for allele, mean in means.items() for effect in allele[2:]]
+    path = write_table("means.tsv", [*columns, "effect_allele", "effect_weight"], rows)
+    mean_sum, ploidy_sum = sum(ploidies[allele] * mean for allele, mean in means.items()), sum(ploidies.values())
+    return {
+        name: (mean_sum - float(total), ploidy_sum - int(count))
+        for name, count, total in run_query("score", "--weights", path, "--force-variants", *options)
+        if int(count) < ploidy_sum
+    }
 
 
 check_variant_count(stats["scored_weight_count"])
 rows = [line.split("\t") for line in (directory / "scores.tsv").read_text().splitlines()]
 counts = {name: int(count) for name, count, _ in rows}
 alleles = run_query("count", "--variants-file", weights_path, "--force-variants", *options)
+imputed = {}
 # N_MISSING and N_UNLISTED. The counts show half calls.
-if len(set(counts.values())) == 1 and all(row[11:13] == ["0", "0"] for row in alleles):
-    averages = {name: float(total) / int(count) for name, count, total in rows}
-else:
-    averages = impute_scores({normalize_contig(row[0]): row[0] for row in alleles})
+if len(set(counts.values())) > 1 or any(row[11:13] != ["0", "0"] for row in alleles):
+    imputed = impute_missing_calls({normalize_contig(row[0]): row[0] for row in alleles})
+averages = {}
+for name, count, total in rows:
+    added_sum, added_count = imputed.get(name, (0, 0))
+    averages[name] = (float(total) + added_sum) / max(1, int(count) + added_count)
 min_count = 0.75 * max(counts.values())
 averages = {name: average for name, average in averages.items() if counts[name] >= min_count}
 if len(averages) < len(counts):

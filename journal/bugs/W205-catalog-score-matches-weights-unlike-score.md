@@ -10,7 +10,7 @@ Status: fixed.
 - **Second report.** It subtracted every allele of the merged record, also those that keep the weighted base. It now takes only the stored records with an allele of the weight's type there.
 - **Cost.** Three more queries of sites and counts.
 - **Third report.** With missing calls, a call of `<NON_REF>` counted as REF, and an allele that a batch did not test got its mean. The split rows cannot tell
-  the copies of REF there, so the script reports and omits such a weight. Records with `<NON_REF>` take one more query.
+  the copies of REF there, so the script reports such a weight. Since W218 it has the terms of `score`, without imputation. Records with `<NON_REF>` take one more query.
 - **Rejected.** Mean imputation in `fidelis score` would need no second matching, but is a new feature.
 
 Tests:

@@ -345,8 +345,43 @@ def test_catalog_score_reports_a_reference_weight_that_it_cannot_impute(
     path = recipes.directory / "weights.txt"
     path.write_text("\n".join([*lines, ""]).replace(",", "\t"))
     result = recipes.run_example("catalog_score.sh", path)
-    assert "1 more weights have no frequency" in result.stderr
-    assert [line.split()[1] for line in result.stdout.splitlines()[1:]] == ["0.5"] * 4
+    assert "1 weights have no frequency" in result.stderr
+    assert_first_averages_equal_score(recipes, path, result, sample_count=3)
+
+
+def assert_first_averages_equal_score(recipes, path, result, sample_count):
+    scores = recipes.run_program("fidelis", "score", "-H", "--force-variants", "--weights", path)
+    expected = [float(row[2]) / int(row[1]) for row in map(str.split, scores.stdout.splitlines())]
+    actual = [float(line.split()[1]) for line in result.stdout.splitlines()[1:]]
+    assert actual[:sample_count] == pytest.approx(expected[:sample_count], rel=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("weights", "first_records", "second_records"),
+    [
+        (["rs1,A,T,100"], ["rs1 A T 0/1 1/1", "rs2 A G 0/1 0/1"], ["rs1 A T,G 1/2 0/2"]),
+        ([".,A,,100"], ["rs1 A T 0/1 0/0", "rs2 A G 0/0 0/0"], ["rs1 A T 0/1 0/0"]),
+        (["rs1,C,,100", ".,T,A,1000"], ["rs1 A T,C 0/2 0/1"], ["rs2 A G,C,T 0/2 0/0"]),
+    ],
+    ids=["separate_and_joined", "ambiguous_weight", "two_alleles_of_a_record"],
+)
+def test_catalog_score_of_a_called_sample_is_that_of_score(
+    recipes, weights, first_records, second_records
+):
+    """Regression test for W218. Only the last sample lacks a call."""
+    for name, records, last_call in (("a", first_records, "0/1"), ("b", second_records, "./.")):
+        lines = [
+            f"chr1 {n} . A G . . . GT 0/0 {'0/1' if n > 1 else last_call}" for n in range(1, 9)
+        ]
+        lines += ["chr1 100 {} {} {} . . . GT {} {}".format(*text.split()) for text in records]
+        path = write_vcf(recipes.directory / f"{name}.vcf", [f"{name}0", f"{name}1"], lines)
+        recipes.cluster.ingest_batch(name, "--allow-reused-names", "--unlisted=reference", path)
+    lines = ["chr_name,chr_position,rsID,effect_allele,other_allele,effect_weight"]
+    lines += [f"1,{n},.,G,A,1" for n in range(1, 9)] + [f"1,100,{weight}" for weight in weights]
+    path = recipes.directory / "weights.txt"
+    path.write_text("\n".join([*lines, ""]).replace(",", "\t"))
+    result = recipes.run_example("catalog_score.sh", path)
+    assert_first_averages_equal_score(recipes, path, result, sample_count=3)
 
 
 def test_catalog_score_keeps_separate_records_apart(recipes):
