@@ -22,6 +22,7 @@ from harness.stored_deployment import (
     restore_deployment,
     run_as_stored_user,
 )
+from promises.rows import normalize_allele
 
 # The versions of position-major chunks of format 2 have this bit.
 SECOND_FORMAT_FLAG = 1 << 31
@@ -65,6 +66,54 @@ def assert_stored_output(command, output, stored_lines):
 
 def read_json(path):
     return json.loads(gzip.decompress(path.read_bytes()))
+
+
+def list_alleles(columns, reference_index=3):
+    reference, alternates = columns[reference_index : reference_index + 2]
+    return {(*columns[:2], *normalize_allele(reference, alt)) for alt in alternates.split(",")}
+
+
+def read_stored_outputs(fixture_directory):
+    """Omits the rows that only a record of "parts" without a remaining carrier has formed (S58).
+
+    That batch has --unlisted reference, and an earlier version's withdrawal.
+    """
+    outputs = read_json(fixture_directory / "expected.json.gz")["outputs"]
+
+    def list_records(command):
+        return [line.split("\t") for line in outputs.get(command, [])[1:]]
+
+    def has_carrier(columns):
+        return any(cell.partition(":")[0].strip("0./|") for cell in columns[9:])
+
+    def unite_alleles(records):
+        return set().union(*map(list_alleles, records))
+
+    def is_shown(command, line):
+        columns = line.split("\t")
+        if line.startswith("#"):
+            return True
+        if "--batch=parts" in command:
+            return has_carrier(columns)
+        if "--freeze=first" in command:
+            return list_alleles(columns).isdisjoint(frozen_hidden_alleles)
+        if command.startswith("count") and "--batch" not in command:
+            return list_alleles(columns, reference_index=2).isdisjoint(hidden_alleles)
+        return True
+
+    records = list_records("view --batch=parts --layout=sample")
+    frozen_hidden_alleles = unite_alleles(records) - unite_alleles(
+        [
+            *filter(has_carrier, records),
+            *list_records("view --batch=blocks --layout=sample"),
+            *list_records("view --samples=wide_77"),
+        ]
+    )
+    hidden_alleles = frozen_hidden_alleles - unite_alleles(list_records("view --batch=pending"))
+    return {
+        command: [line for line in lines if is_shown(command, line)]
+        for command, lines in outputs.items()
+    }
 
 
 def load_catalog(cluster, catalog):
@@ -158,7 +207,7 @@ def test_stored_deployment_is_read_repaired_and_recovered(
     run_as_user = functools.partial(run_as_stored_user, cluster)
 
     def assert_store_is_whole(position_layout="position"):
-        for command, lines in expected["outputs"].items():
+        for command, lines in read_stored_outputs(fixture_directory).items():
             arguments = command.replace("=position", f"={position_layout}").split()
             assert_stored_output(command, run_as_user("reader", *arguments).stdout, lines)
         assert "is revoked" in run_as_user("revoked", "samples", check=False).stderr
@@ -195,7 +244,7 @@ def test_stored_racks_and_derived_chunks_are_used(
     deployment_directory, fixture_directory, start_cluster, directory
 ):
     """The stored cluster's maintenance is paused, so no chunk is built again."""
-    outputs = read_json(fixture_directory / "expected.json.gz")["outputs"]
+    outputs = read_stored_outputs(fixture_directory)
     cluster = start_cluster(deployment_directory, machine_count=14)
     assert cluster.get_status()["is_paused"]
     wait_until(lambda: cluster.get_status()["rack_margin"] == 2)
@@ -248,7 +297,7 @@ def test_stored_deployment_is_backed_up_and_restored(
     options = {"maintenance.erasure_delay_seconds": 0}
     cluster = start_cluster(deployment_directory, machine_count=8, coordinator_options=options)
     restored = restore_backup(cluster, start_cluster, directory / "backup")
-    for command, lines in read_json(fixture_directory / "expected.json.gz")["outputs"].items():
+    for command, lines in read_stored_outputs(fixture_directory).items():
         assert_stored_output(command, restored.run_command(*command.split()).stdout, lines)
 
 
@@ -263,5 +312,5 @@ def test_stored_deployment_is_restriped_and_recovered(
     assert "from 2 to 1 data chunks" in cluster.run_command("admin", "restripe", "--yes").stderr
     cluster.wait_for_chunks()
     lose_and_recover_catalog(cluster)
-    for command, lines in read_json(fixture_directory / "expected.json.gz")["outputs"].items():
+    for command, lines in read_stored_outputs(fixture_directory).items():
         assert_stored_output(command, cluster.run_command(*command.split()).stdout, lines)
