@@ -93,8 +93,8 @@ class JobExecution {
   template <typename Response>
   std::future<Result<Response>> submit_node_call(uint32_t node_id,
                                                  const google::protobuf::MessageLite& request) {
-    return calls_.submit_call<Response>(find_registered_address(*snapshot_, node_id), request,
-                                        kTransferTimeout);
+    return builds_.submit_call<Response>(find_registered_address(*snapshot_, node_id), request,
+                                         kTransferTimeout);
   }
 
   std::future<Result<proto::BuildChunkResponse>> submit_build(const proto::Stripe& source_stripe,
@@ -111,8 +111,7 @@ class JobExecution {
     request.set_is_demanded(transfer.is_demanded);
     for (proto::NodeEndpoint& node : *request.mutable_nodes())
       node.set_is_live(!job_.avoided_node_ids.contains(node.node_id()));
-    return builds_.submit_call<proto::BuildChunkResponse>(
-        find_registered_address(*snapshot_, transfer.target_node_id), request, kTransferTimeout);
+    return submit_node_call<proto::BuildChunkResponse>(transfer.target_node_id, request);
   }
 
   /// A transfer that has finished is recorded without waiting long for the others.
@@ -243,7 +242,7 @@ class JobExecution {
       const Transfer& transfer = job_.transfers[0];
       const auto response =
           submit_node_call<proto::EraseStripeResponse>(transfer.target_node_id, request).get();
-      if (!response) return add_failed_transfer(transfer, response.get_error());
+      if (!response) return finish_transfer(transfer, response.get_error());
       if (const uint32_t node_id = response->failed_node_id()) {
         report_.outcome.unwritable_node_id = node_id;
         return add_failed_transfer(
@@ -271,7 +270,7 @@ class JobExecution {
     });
     auto built_transfers = build_chunk_group(rewritten, transfers);
     // The next job moves that node's secondary away.
-    if (!built_transfers) {
+    if (!built_transfers && !report_.outcome.failed_target_node_ids.empty()) {
       report_.outcome.unwritable_node_id = report_.outcome.failed_target_node_ids.back();
     }
     return built_transfers;

@@ -17,6 +17,7 @@ void JobPreemptor::start_job(StripeJob& job, DueWork due_work, const SlowDisks& 
   RunningJob& running = running_jobs_[stripe_id];
   running = {.known_work = std::move(due_work), .next_check_time = now + kMinPreemptedJobDuration};
   job.stop_source = running.stop_source;
+  if (job.transfers[0].reason == TransferReason::kErasure) return;
   if (avoidance_end_times_.erase(stripe_id) != 0) {
     for (const ChunkPosition position : list_located_positions(job.readable_stripe)) {
       const uint32_t node_id = get_chunk(job.readable_stripe, position).node_id();

@@ -15,7 +15,8 @@ class JobPreemptor {
     bool has_erasure = false;
   };
 
-  /// `job` is neither sparse nor an erasure. This sets its `stop_source` and `avoided_node_ids`.
+  /// `job` is not sparse. This sets its `stop_source` and `avoided_node_ids`. An erasure has no
+  /// other sources, and so yields only to a repair.
   void start_job(StripeJob& job, DueWork due_work, const SlowDisks& slow_disks, TimePoint now);
   void finish_job(StripeId stripe_id);
   void preempt_jobs(const std::function<DueWork(StripeId)>& find_due_work,

@@ -101,10 +101,7 @@ std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolic
   if (!policy.is_paused && !has_incomplete_stripe()) plan_rebalancing(jobs);
 
   for (StripeJob& job : jobs) {
-    if (job.transfers.empty() || job.is_sparse() ||
-        job.transfers[0].reason == TransferReason::kErasure) {
-      continue;
-    }
+    if (job.transfers.empty() || job.is_sparse()) continue;
     preemptor_.start_job(job, find_due_work(get_stripe_id(job.stripe), now), slow_disks_, now);
   }
   preemptor_.preempt_jobs([&](StripeId stripe_id) { return find_due_work(stripe_id, now); },
@@ -187,7 +184,7 @@ void RepairScheduler::finish_job(const StripeJob& job, const JobOutcome& outcome
   }
   update_exclusions(job, outcome, now);
   backoffs_.record_job(stripe_id, outcome.has_failed, now);
-  if (!outcome.has_failed &&
+  if (!outcome.has_failed && !job.stop_source.stop_requested() &&
       std::ranges::count(job.transfers, TransferReason::kErasure, &Transfer::reason) > 0) {
     ErasureSeries& series = erasure_series_[stripe_id];
     series = {now, std::clamp(2 * series.expedited_interval, kFirstExpeditedErasureInterval,

@@ -320,6 +320,37 @@ TEST(RepairScheduler, LongJobYieldsOnceToALaterRepairAndToASlowSource) {
   }
 }
 
+// Regression test for D76.
+TEST(RepairScheduler, LongErasureYieldsToALaterRepairAndThenResumes) {
+  SimulatedCluster cluster(40, 1, {}, 1);
+  cluster.ingest_batch({.sample_group_count = 17, .site_group_count = 1});
+  cluster.run_until_idle();
+  const proto::Stripe stripe = get_first_stripe(cluster);
+  cluster.get_table().update_batch(stripe.attempt_id(),
+                                   {.is_committed = true, .withdrawn_sample_count = 1});
+  const auto plan_jobs = [&](Duration delay) {
+    cluster.now += delay;
+    cluster.poll_nodes();
+    return cluster.scheduler.plan_jobs(cluster.now, {});
+  };
+  const StripeJob erasure = plan_jobs(0s).at(0);
+  ASSERT_EQ(erasure.transfers.at(0).reason, TransferReason::kErasure);
+  plan_jobs(60s);
+  EXPECT_FALSE(erasure.stop_source.stop_requested());
+  cluster.get_mutable_chunks(get_chunk(stripe, 1, false).node_id())
+      .erase(make_chunk_key(stripe, {1, false}));
+  plan_jobs(1s);
+  ASSERT_TRUE(erasure.stop_source.stop_requested());
+
+  cluster.scheduler.finish_job(erasure, {}, cluster.now);
+  const StripeJob repair = plan_jobs(0s).at(0);
+  ASSERT_EQ(repair.transfers.at(0).reason, TransferReason::kRepair);
+  plan_jobs(60s);
+  EXPECT_FALSE(repair.stop_source.stop_requested());
+  cluster.execute_job(repair);
+  EXPECT_EQ(plan_jobs(0s).at(0).transfers.at(0).reason, TransferReason::kErasure);
+}
+
 // H111. A new leader has no record of the moves that have emptied a slow disk.
 TEST(RepairScheduler, EmptyDiskIsNotFilledWhileItIsSlow) {
   SimulatedCluster cluster(40, 1, {}, 1);
