@@ -11,8 +11,9 @@ Status: fixed.
 - **A second cause.** With the locks guarded, about 1 in 3,000 children still aborted with "double free" in `pthread_create()`, as they did before.
   Presumably glibc had been freeing the thread-local storage of a cached stack for another new thread. Threads now start under a guard too.
 - **A third cause, found by a second model.** A process's first `count()` imported `numpy.ma`, and a child inherited that module's lock. It is now
-  imported with the package, and `fork()` waits for the package's imports of pyarrow, xarray and Dask. It does not wait for those that these
-  libraries make later by themselves.
+  imported with the package, and `fork()` waits for the package's imports of pyarrow, xarray and Dask. It also waits while a call builds a dataset,
+  since xarray then imports 582 further modules by itself. A program's own use of those libraries, such as `compute()`, is not covered.
+  The first attempt deadlocked the parent: `fork()` presumably held the lock of `logging`, which the import needed. That module is now imported first.
 - **Measured** with three threads that connect and read during the forks. Before: 14 deadlocks and 1 abort in 1,896 children. With the locks
   guarded: 3 aborts in 8,251. With both: no failure in 7,006.
 - **Rejected.** An error in every child that is forked during a call would also fail the other 299 workers. Resetting the locks in the child would

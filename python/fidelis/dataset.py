@@ -14,6 +14,7 @@ from fidelis import _native
 from fidelis.chunk_reader import ArrayGroup, ChunkReader, ClusterAddress, RowChunk
 from fidelis.deferred_flag import make_deferred_attribute
 from fidelis.errors import InvalidArgumentError
+from fidelis.import_lock import IMPORT_LOCK
 from fidelis.query import Names, QueryOptions, convert_names, make_query
 from fidelis.results import PADDING_ALLELE, STRING_OBJECT_TYPE, has_mixed_ploidy, set_zarr_encodings
 
@@ -71,20 +72,22 @@ def open_dataset(
     is_mixed = measure_ploidy(connection, reader, groups, chunks)
 
     variables = {name: (dimensions, values) for name, dimensions, values in index.header_arrays}
-    lazy_arrays = dict(make_lazy_arrays(reader, groups, chunks))
-    for name, dimensions, _ in index.empty_arrays:
-        variables[name] = (dimensions, lazy_arrays[name])
-    dataset = xarray.Dataset(
-        {name: make_variable(name, *parts) for name, parts in variables.items()}
-    )
-    if "call_genotype" in dataset:
-        genotypes = dataset["call_genotype"]
-        genotypes.attrs["mixed_ploidy"] = (
-            make_deferred_attribute(genotypes.data.min() == PADDING_ALLELE)
-            if is_mixed is None
-            else is_mixed
+    # xarray and Dask import further modules at their first use.
+    with IMPORT_LOCK:
+        lazy_arrays = dict(make_lazy_arrays(reader, groups, chunks))
+        for name, dimensions, _ in index.empty_arrays:
+            variables[name] = (dimensions, lazy_arrays[name])
+        dataset = xarray.Dataset(
+            {name: make_variable(name, *parts) for name, parts in variables.items()}
         )
-    return set_zarr_encodings(dataset)
+        if "call_genotype" in dataset:
+            genotypes = dataset["call_genotype"]
+            genotypes.attrs["mixed_ploidy"] = (
+                make_deferred_attribute(genotypes.data.min() == PADDING_ALLELE)
+                if is_mixed is None
+                else is_mixed
+            )
+        return set_zarr_encodings(dataset)
 
 
 def measure_ploidy(

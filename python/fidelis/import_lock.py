@@ -1,5 +1,9 @@
 """A child that is forked during another thread's import would wait for that module forever."""
 
+# These two hold a lock during fork(), and an import may need it. The handlers run in the reverse
+# order of their registration, so theirs must be registered first.
+import concurrent.futures.thread  # noqa: F401
+import logging  # noqa: F401
 import os
 import threading
 

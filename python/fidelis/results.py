@@ -42,22 +42,23 @@ class Arrays(DeferredArrayDict):
 
     def to_xarray(self) -> "xarray.Dataset":
         """Returns a dataset for xarray and sgkit that shares these arrays."""
+        # xarray imports Dask and others while it builds the dataset.
         with IMPORT_LOCK:
             import xarray
 
             from fidelis.carrier_dataset import CarrierDataset
             from fidelis.zarr_chunks import RechunkableVariable, set_zarr_chunks
 
-        dataset_type = CarrierDataset if "CARRIERS" in self else xarray.Dataset
-        dataset = dataset_type(
-            {name: RechunkableVariable(self.dimensions[name], self[name]) for name in self}
-        )
-        if "call_genotype" in dataset:
-            genotypes = dataset["call_genotype"]
-            genotypes.attrs["mixed_ploidy"] = has_mixed_ploidy(genotypes.values)
-        if "variant_position" in dataset:
-            set_zarr_chunks(dataset)
-        return set_zarr_encodings(dataset)
+            dataset_type = CarrierDataset if "CARRIERS" in self else xarray.Dataset
+            dataset = dataset_type(
+                {name: RechunkableVariable(self.dimensions[name], self[name]) for name in self}
+            )
+            if "call_genotype" in dataset:
+                genotypes = dataset["call_genotype"]
+                genotypes.attrs["mixed_ploidy"] = has_mixed_ploidy(genotypes.values)
+            if "variant_position" in dataset:
+                set_zarr_chunks(dataset)
+            return set_zarr_encodings(dataset)
 
 
 def has_mixed_ploidy(genotypes: NDArray[Any]) -> bool:

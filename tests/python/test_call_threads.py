@@ -104,7 +104,10 @@ def test_child_that_is_forked_during_a_call_inherits_no_lock(store):
     assert run_python(store, FORK_PROGRAM) == "0\n"
 
 
-@pytest.mark.parametrize(("method", "module"), [("count", "numpy.ma"), ("calls", "pyarrow")])
+@pytest.mark.parametrize(
+    ("method", "module"),
+    [("count", "numpy.ma"), ("calls", "pyarrow"), ("count().to_xarray", "dask")],
+)
 def test_child_that_is_forked_during_a_first_call_can_import(store, method, module):
     """Regression test for H118."""
     assert run_python(store, IMPORT_PROGRAM.format(method=method, module=module)) == "0\n"
