@@ -42,4 +42,4 @@ With `--min-gq 25`, which no list serves, user time fell only from 5.1 to 3.9 s,
 After change 1 no function had over 4.1%.
 
 **Cost.** A window is sized for an eighth of the tiles' bytes. If a masked read fails, its tiles take up to 8 times that batch's
-share of the compressed buffer, for the windows in flight.
+share of the compressed buffer, for the windows in flight. Since [M43](bugs/M43-failed-sparse-read-exceeds-limit.md), that holds only as far as the limit has room.

@@ -9,7 +9,7 @@ Status: fixed.
 - **Test.** `test_degraded_genotype_scan_fits_limit`.
 - **Tried.** Measuring the ranges without their pages gained nothing: 874 MiB.
 - **Cost.** At a low limit the nodes decode more of those units. At 30G, 3 alternating runs took 1.71–3.04 s before and 1.43–2.47 s after.
-- **Limit.** A tile that changes to a sample-major source within a site group keeps the estimate.
+- **Remainder.** A tile that changed to a sample-major source within a site group kept the estimate until [M43](M43-failed-sparse-read-exceeds-limit.md).
 
 **Regression tests.**
 

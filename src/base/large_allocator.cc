@@ -61,11 +61,8 @@ Block map_huge_pages(size_t size_bytes) {
 
 /// Takes a block from the start of `uncut`. Its memory returns to the kernel when it is destroyed,
 /// and its addresses with the last block of the mapping.
-Block cut_block(Block& uncut, size_t size_bytes, bool has_huge_pages = true) {
-  if (uncut.size_bytes < size_bytes) {
-    uncut = map_huge_pages(kSharedMappingBytes);
-    if (!has_huge_pages) madvise(uncut.memory.get(), uncut.size_bytes, MADV_NOHUGEPAGE);
-  }
+Block cut_block(Block& uncut, size_t size_bytes) {
+  if (uncut.size_bytes < size_bytes) uncut = map_huge_pages(kSharedMappingBytes);
   const std::shared_ptr<uint8_t> rest = uncut.memory;
   uncut = {{rest, rest.get() + size_bytes}, uncut.size_bytes - size_bytes};
   return {{rest.get(),
@@ -151,8 +148,11 @@ class BlockPool {
 
   Block create_block(size_t size_bytes) FIDELIS_REQUIRES(mutex_) {
     if (size_bytes > kSharedMappingBytes / 4) return map_huge_pages(size_bytes);
-    if (*retention_limits_.begin() < kMinHugePageRetentionBytes)
-      return cut_block(uncut_small_pages_, size_bytes, /*has_huge_pages=*/false);
+    if (*retention_limits_.begin() < kMinHugePageRetentionBytes) {
+      Block block = cut_block(uncut_pages_, size_bytes);
+      madvise(block.memory.get(), size_bytes, MADV_NOHUGEPAGE);
+      return block;
+    }
     return cut_block(size_bytes < kMinLargeAllocationBytes ? uncut_pages_ : uncut_huge_pages_,
                      size_bytes);
   }
@@ -163,8 +163,6 @@ class BlockPool {
   /// The rest of the latest shared mappings, for multiples of a page and of a huge page.
   Block uncut_pages_ FIDELIS_GUARDED_BY(mutex_) = map_huge_pages(kSharedMappingBytes);
   Block uncut_huge_pages_ FIDELIS_GUARDED_BY(mutex_);
-  /// For all blocks under a low retention limit.
-  Block uncut_small_pages_ FIDELIS_GUARDED_BY(mutex_);
   size_t free_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
   size_t used_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
   /// The least of these is how many bytes may be kept beyond the peak.

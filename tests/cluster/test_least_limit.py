@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Cohort, run_program
+from harness.chunk_files import list_chunks
 from harness.vcf_text import define_key, write_vcf
 
 pytestmark = pytest.mark.timeout(900)
@@ -182,6 +183,21 @@ def grow_samples(cluster, directory):
     ]
 
 
+def grow_sparse_fallback(cluster, directory):
+    """Regression test for M43. Tiles replaced a whole failed read of a sparse chunk at once."""
+    ingest_cohort(cluster, Cohort(samples_per_batch=40_000, site_count=2400, gene_count=1))
+    cluster.wait_for_chunks()
+    cluster.run_command("admin", "pause-maintenance")
+    # The indexes stay intact, so that the reads of pages fail.
+    for path in (chunk.path for chunk in list_chunks(cluster) if chunk.is_sparse):
+        with path.open("r+b") as file:
+            for offset in range(8200, path.stat().st_size - 4096, 4096):
+                file.seek(offset)
+                file.write(b"corrupt")
+    arguments = ["--split-alleles", "-o", directory / "output.pgen"]
+    return [["view", "--min-gq=20", *arguments], ["view", *arguments]]
+
+
 def run_query(cluster, directory, arguments, *options):
     """Returns the result, whose stderr ends with the peak in KiB, and the digest of the rows."""
     path = directory / "output"
@@ -227,6 +243,7 @@ def find_excess(cluster, directory, arguments, expected_digest):
         grow_variant_entries,
         grow_sample_list,
         grow_memberships,
+        grow_sparse_fallback,
     ],
 )
 def test_least_limit_is_kept(directory, start_cluster, grow_input):

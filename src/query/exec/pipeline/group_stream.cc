@@ -106,11 +106,19 @@ void GroupStream::finish_opening() {
 void GroupStream::limit_long_units() {
   uint64_t size_bytes = 0;
   for (TileStream& tile : tiles_) tile.measure_long_unit();
-  for (const TileStream& tile : tiles_) size_bytes += tile.estimate_long_unit_size();
-  limits_long_units_ =
-      size_bytes > std::max(context_.limits.max_prefetch_size_bytes, tuning::kMinLimitedUnitBytes);
+  uint64_t fallback_bytes = 0;
+  for (const TileStream& tile : tiles_) {
+    size_bytes += tile.estimate_long_unit_size();
+    fallback_bytes += tile.estimate_fallback_unit_size();
+  }
+  const uint64_t max_size_bytes =
+      std::max(context_.limits.max_prefetch_size_bytes, tuning::kMinLimitedUnitBytes);
+  limits_long_units_ = std::max(size_bytes, fallback_bytes) > max_size_bytes;
   if (!limits_long_units_) return;
-  for (TileStream& tile : tiles_) tile.limit_long_units();
+  for (TileStream& tile : tiles_) {
+    tile.limit_fallback_units();
+    if (size_bytes > max_size_bytes) tile.limit_long_units();
+  }
 }
 
 void GroupStream::choose_part_size() {
@@ -196,7 +204,10 @@ bool GroupStream::check_arrival() {
   bool visits_all_reads = !std::exchange(window.is_blocking_output, true);
   for (size_t i = window.arrived_count; i < tiles_.size(); ++i) {
     // All tiles of a sparse chunk start their own reads together.
-    visits_all_reads |= tiles_[i].has_failed_sparse_read();
+    if (tiles_[i].has_failed_sparse_read()) {
+      visits_all_reads = true;
+      tiles_[i].split_failed_sparse_read(window.end_rank);
+    }
     const bool has_arrived = tiles_[i].check_arrival();
     if (has_arrived && i == window.arrived_count) ++window.arrived_count;
     if (!has_arrived && !visits_all_reads) return false;

@@ -66,6 +66,20 @@ void TileStream::measure_long_unit() {
   }
 }
 
+uint64_t TileStream::estimate_fallback_unit_size() const {
+  if (!reads_sparse_chunk() && (!reader_ || is_sample_major())) return 0;
+  // Without the index, each sample's unit may be in a page of its own.
+  return std::min<uint64_t>(sources_->state->slot.primary().size_bytes(),
+                            get_sample_count() * kPageBytes);
+}
+
+void TileStream::limit_fallback_units() {
+  const uint64_t size_bytes = estimate_fallback_unit_size();
+  if (size_bytes == 0) return;
+  measured_unit_bytes_ = size_bytes;
+  limit_long_units();
+}
+
 void TileStream::limit_long_units() {
   limits_long_units_ = true;
   if (reserve_next_read() > 0) reader_.reset();
@@ -111,11 +125,16 @@ Result<std::vector<ByteRange>> TileStream::plan_ranges(const TileReader& reader,
 
 uint64_t TileStream::measure_selection() const {
   if (reads_sparse_chunk()) {
-    // The tiles replace a failed read, and take at most this many times its share of the memory.
+    // The tiles replace a failed read. They may exceed the prefetch, but not its memory.
     constexpr double kMaxFallbackFactor = 8;
+    const uint64_t prefetch_bytes = context_.limits.get_prefetch_size(
+        context_.fetch.resources.read_sizer.get_min_tile_read_bytes());
+    const double fallback_factor =
+        std::clamp(1.0 * context_.limits.max_prefetch_size_bytes / (prefetch_bytes + 1), 1.0,
+                   kMaxFallbackFactor);
     return std::max<uint64_t>(
         sparse_source_->measure_tile_selection(),
-        std::llround(result_site_bytes_ * selection_.get_site_count() / kMaxFallbackFactor));
+        std::llround(result_site_bytes_ * selection_.get_site_count() / fallback_factor));
   }
   if (!reader_) return std::llround(result_site_bytes_ * selection_.get_site_count());
   // An error shows again when the ranges are read, where another source can take over.
@@ -152,6 +171,14 @@ std::shared_ptr<SlotRead> TileStream::start_slot_read(RankRange ranks, double ou
   }
   latest_read_ = SlotRead::start_read(context_.fetch, sources_, std::move(plan));
   return latest_read_;
+}
+
+void TileStream::split_failed_sparse_read(uint32_t end_rank) {
+  TileRead& read = reads_.front();
+  if (read.ranks.end <= end_rank) return;
+  reads_.insert(std::next(reads_.begin()),
+                {.ranks = {end_rank, read.ranks.end}, .sparse_read = read.sparse_read});
+  read.ranks.end = end_rank;
 }
 
 bool TileStream::check_sparse_arrival(TileRead& read) {

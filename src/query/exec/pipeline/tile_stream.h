@@ -36,6 +36,10 @@ class TileStream final : public SiteStream<SlabTile> {
     return pages && !pages->read && pages->tiles.empty();
   }
 
+  /// Makes that replacement end at `end_rank`, the end of the window. The later windows of the
+  /// failed read get their own, so that the tile never holds the cells of a whole sparse page.
+  void split_failed_sparse_read(uint32_t end_rank);
+
   void choose_frame_size();
   /// These two describe the layout or the Cells result that last served the tile.
   uint32_t get_unit_site_count() const {
@@ -67,6 +71,11 @@ class TileStream final : public SiteStream<SlabTile> {
   void limit_long_units();
   /// Corrects estimate_long_unit_size() with the index of a sample-major source.
   void measure_long_unit();
+  /// For a tile that a sparse or a position-major chunk serves, returns the pages of one unit of
+  /// its samples, which it would hold after a failure; otherwise 0.
+  uint64_t estimate_fallback_unit_size() const;
+  /// As limit_long_units(), with that estimate unless it is 0.
+  void limit_fallback_units();
   /// Returns the compressed bytes per site of the next part, or 0 if the tile needs no parts.
   double reserve_next_read();
   void set_part_site_count(uint32_t site_count) { part_site_count_ = site_count; }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "codec/sparse/genotype_page.h"
 #include "executor/scan_resources.h"
 #include "formats/vcf/bgzf_compressor.h"
 #include "formats/vcf/record_writer.h"
@@ -110,6 +111,19 @@ uint64_t estimate_compressor_size(const View& view) {
   // A segment ends with a whole record. The memory per sample covers longer ones.
   return (kBufferCount * kSegmentBytes) +
          (kRecordCopyCount * std::min(kSegmentBytes, value_count * kFormattedValueBytes));
+}
+
+/// Returns the cells of a mask's fields in the shortest window of a sparse chunk, which the tiles
+/// replace if its read fails.
+uint64_t estimate_mask_fallback_size(const View& view) {
+  if (!view.plan.options.writes_pgen || !view.plan.options.matrix.mask.has_minimum()) return 0;
+  double size_bytes = 0;
+  for (size_t index = 0; const ScanBatch& batch : view.scan->get_snapshot().batches) {
+    size_bytes += batch.sample_indexes.size() * view.scan->estimate_stored_unit_size(index) *
+                  std::min<uint64_t>(view.scan->estimate_site_count(index), kGenotypeUnitSiteCount);
+    ++index;
+  }
+  return static_cast<uint64_t>(size_bytes / kUnitSiteCount);
 }
 
 MemoryTerm measure_header(const OutputHeader& header) {
@@ -261,7 +275,8 @@ Status check_view_memory(View& view, const ViewOptions& options,
   view.memory_limit_bytes = FIDELIS_TRY(
       apply_memory_limit(*view.scan,
                          {options.reads_cells() ? memory : SampleMemory{0, 0},
-                          estimate_compressor_size(view), measure_header(view.plan.header)},
+                          estimate_compressor_size(view) + estimate_mask_fallback_size(view),
+                          measure_header(view.plan.header)},
                          max_site_sizes));
   return {};
 }
