@@ -198,6 +198,17 @@ def grow_sparse_fallback(cluster, directory):
     return [["view", "--min-gq=20", *arguments], ["view", *arguments]]
 
 
+def grow_context(cluster, directory):
+    """A block of split rows holds the cells of all indels within 200 bases."""
+    names = list_names(20_000)
+    cells = (" 0/1:" + ",".join(map(str, range(1000, 1045)))) * len(names)
+    alternates = ",".join("A" + "C" * length for length in range(1, 9))
+    records = (f"chr1 {1000 + index} . A {alternates} . . . GT:PL{cells}" for index in range(60))
+    lines = [define_key("FORMAT", "PL", "G", "Integer")]
+    ingest_records(cluster, directory, names, records, header_lines=lines)
+    return [["view", "--split-alleles", "-Ou"]]
+
+
 def run_query(cluster, directory, arguments, *options):
     """Returns the result, whose stderr ends with the peak in KiB, and the digest of the rows."""
     path = directory / "output"
@@ -244,6 +255,7 @@ def find_excess(cluster, directory, arguments, expected_digest):
         grow_sample_list,
         grow_memberships,
         grow_sparse_fallback,
+        pytest.param(grow_context, marks=pytest.mark.xfail(reason="M44", strict=True)),
     ],
 )
 def test_least_limit_is_kept(directory, start_cluster, grow_input):
