@@ -6,8 +6,11 @@ Status: fixed.
 - **Symptom.** Three generations of a batch had the samples A; A and B; and B and C. The cluster lost each. The restore served the third and the obsolete first, and exited with 1.
 - **Cause.** Only the conflict with its replacement kept a replaced batch out. The second generation was left out itself.
 - **Fix.** A replaced batch is also left out, and named, if its replacement was not restored, for whatever reason. `--batch` restores it.
+- **Review.** A model found that only the complete batches of the restore were compared. A whole restore now also compares the withdrawn and incomplete ones, needs no chunk list, and
+  takes a batch with an unreadable manifest for a replacement. After `--prune-batch`, only a withdrawn replacement's name is known.
 - **Cost.** An obsolete batch no longer stands in for a replacement whose files are damaged.
 
 **Regression tests.**
 
 - `tests/cluster/test_restore_comparisons.py::test_restore_omits_a_batch_whose_replacement_was_replaced`
+- `tests/cluster/test_restore_comparisons.py::test_restore_omits_a_batch_whose_replacement_is_not_restorable`

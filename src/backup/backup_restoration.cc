@@ -63,7 +63,8 @@ class BackupRestoration {
       if (!status) report_.failures.push_back(status.get_error().message);
       return !status;
     });
-    replacements_ = postpone_replaced_batches(directory_, batches);
+    replacements_ = postpone_replaced_batches(
+        directory_, options_.batch_names.empty() ? list_unstored_batches() : batches, batches);
     RestorePlan plan{.cluster_id = snapshot_.cluster_id(),
                      .unix_seconds = snapshot_.unix_seconds()};
     for (const proto::BackupBatch* batch : batches) {
@@ -109,6 +110,19 @@ class BackupRestoration {
   }
 
  private:
+  /// Includes the withdrawn and the incomplete ones.
+  std::vector<const proto::BackupBatch*> list_unstored_batches() const {
+    std::vector<const proto::BackupBatch*> batches;
+    for (const proto::BackupBatch& batch : snapshot_.batches()) {
+      const proto::BackupBatch* stored = find_batch(catalog_, batch.batch_id());
+      if (batch.record().state() != proto::BATCH_STATE_ABORTED &&
+          (stored == nullptr || !is_committed(*stored))) {
+        batches.push_back(&batch);
+      }
+    }
+    return batches;
+  }
+
   /// Returns the batches that the cluster lacks, in commit order.
   Result<std::vector<const proto::BackupBatch*>> select_batches() {
     std::vector<const proto::BackupBatch*> candidates;
@@ -250,7 +264,8 @@ class BackupRestoration {
         replacement != replacements_.end() &&
         !restored_batch_ids_.contains(replacement->second->batch_id())) {
       report_.failures.push_back(fmt::format(
-          "{} is not restored, because {} has replaced it; --batch restores it nevertheless",
+          "{} is not restored, because {} has or may have replaced it; --batch restores it "
+          "nevertheless",
           describe_batch(snapshot_, batch), describe_batch(snapshot_, *replacement->second)));
       return {};
     }

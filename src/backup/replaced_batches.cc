@@ -21,17 +21,23 @@ Result<LoadedBatch> load_batch(const BackupDirectory& directory, const proto::Ba
   LoadedBatch loaded;
   loaded.manifest = FIDELIS_TRY(directory.load_manifest(batch));
   loaded.manifest.set_attempt_id(batch.batch_id());
-  loaded.chunks = FIDELIS_TRY(directory.load_chunk_list(batch));
+  if (Result<ChunkList> chunks = directory.load_chunk_list(batch))
+    loaded.chunks = chunks.take_value();
   for (const std::string& name : loaded.manifest.sample_names())
     loaded.sample_hashes.insert(hash_sample_name(name));
   for (const uint64_t hash : batch.withdrawn_name_hashes()) loaded.sample_hashes.erase(hash);
   return loaded;
 }
 
-/// Compares names, definitions and REF. A batch with an unreadable file conflicts with nothing,
-/// since its import fails.
+/// Compares names, definitions and REF. A committed `later_batch` with an unreadable manifest may
+/// have any sample.
 bool has_conflict(const BackupDirectory& directory, const proto::BackupBatch& omitted_batch,
                   const proto::BackupBatch& later_batch) {
+  // A restore gives a withdrawn batch a later position, and keeps its time.
+  if (!is_committed(later_batch) &&
+      later_batch.record().commit_unix_seconds() < omitted_batch.record().commit_unix_seconds()) {
+    return false;
+  }
   if (omitted_batch.record().batch_name() == later_batch.record().batch_name()) return true;
   // A replacement has outlived the batch that it replaces.
   if (is_omitted(later_batch) &&
@@ -40,7 +46,7 @@ bool has_conflict(const BackupDirectory& directory, const proto::BackupBatch& om
   }
   const Result<LoadedBatch> omitted = load_batch(directory, omitted_batch);
   const Result<LoadedBatch> later = load_batch(directory, later_batch);
-  if (!omitted || !later) return false;
+  if (!omitted || !later) return omitted && is_committed(later_batch);
   const auto load_sites = [&](uint64_t batch_id, uint32_t site_group_index) -> Result<Buffer> {
     const BackupChunk* chunk = find_chunk(
         (batch_id == omitted_batch.batch_id() ? omitted : later)->chunks,
@@ -60,15 +66,16 @@ bool has_conflict(const BackupDirectory& directory, const proto::BackupBatch& om
 }  // namespace
 
 std::map<uint64_t, const proto::BackupBatch*> postpone_replaced_batches(
-    const BackupDirectory& directory, std::vector<const proto::BackupBatch*>& batches) {
+    const BackupDirectory& directory, const std::vector<const proto::BackupBatch*>& candidates,
+    std::vector<const proto::BackupBatch*>& batches) {
   std::vector<const proto::BackupBatch*> replaced_batches;
   std::map<uint64_t, const proto::BackupBatch*> replacements;
   for (auto batch = batches.begin(); batch != batches.end(); ++batch) {
     if (!is_omitted(**batch)) continue;
     const auto replacement = std::find_if(
-        batch + 1, batches.end(),
+        std::ranges::find(candidates, *batch) + 1, candidates.end(),
         [&](const proto::BackupBatch* later) { return has_conflict(directory, **batch, *later); });
-    if (replacement == batches.end()) continue;
+    if (replacement == candidates.end()) continue;
     replaced_batches.push_back(*batch);
     replacements[(*batch)->batch_id()] = *replacement;
   }

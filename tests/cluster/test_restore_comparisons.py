@@ -1,5 +1,7 @@
 """What a backup or a restore compares with a cluster that has had another history."""
 
+import pytest
+
 from harness import REPOSITORY_DIRECTORY
 from harness.backups import ingest_small_batch, list_samples, run_failing
 from harness.commands import run_program
@@ -58,6 +60,27 @@ def test_restore_omits_a_batch_whose_replacement_was_replaced(cluster, directory
         assert 'batch "first" is not restored' in errors
     cluster.run_command(*restore, "--batch=first")
     assert list_samples(cluster) == ["B", "C", "A"]
+
+
+@pytest.mark.parametrize("case", ["withdrawn", "manifest", "chunks"])
+def test_restore_omits_a_batch_whose_replacement_is_not_restorable(cluster, directory, case):
+    """Regression test for W220. The replacement is withdrawn, or lacks the file of `case`."""
+    backup = directory / "backup"
+    former_paths = set()
+    for name, samples in (("first", ["A"]), ("second", ["A", "B"])):
+        former_paths = set(backup.rglob("*"))
+        ingest_small_batch(cluster, directory, name, samples)
+        cluster.run_command("backup", "create", backup, check=False)
+        if (name, case) == ("second", "withdrawn"):
+            cluster.run_command("withdraw", "--yes", "--batch=second")
+            cluster.run_command("backup", "create", backup, check=False)
+        cluster.wipe_machines(cluster.get_machine_names())
+        cluster.start_cluster()
+    for path in set(backup.rglob(f"{case}.*")) - former_paths:
+        path.unlink()
+    errors = run_failing(cluster, "backup", "restore", backup, "--yes")
+    assert 'batch "first" is not restored' in errors
+    assert list_samples(cluster) == []
 
 
 def test_backup_keeps_an_annotation_after_two_lost_imports(cluster, directory):
