@@ -87,9 +87,9 @@ def write_joint_call(source_path: Path, path: Path, samples: Sequence[str] = ())
     return path
 
 
-def split_joint_call(path: Path, *view_options: object) -> str:
+def split_joint_call(path: Path) -> str:
     """Returns biallelic VCF text."""
-    selected = run_program("bcftools", "view", *view_options, "-Ou", path, text=False).stdout
+    selected = run_program("bcftools", "view", "-Ou", path, text=False).stdout
     result = run_program("bcftools", "norm", "--force", "-m-", input=selected, text=False)
     return str(result.stdout.decode())
 
