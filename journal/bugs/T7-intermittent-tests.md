@@ -1,6 +1,6 @@
 # T7: seven tests failed now and then
 
-Status: open. Tests that bound a duration in real time still fail under a longer stall than their slack.
+Status: open. Tests that bound a duration in real time still fail under a longer stall than their slack, and starved coordinators can still fail a scan.
 
 **Found by** earlier runs of the suite ([ci.md](../ci.md)). The causes of four tests are removed. Three failures
 were not reproduced; a recurrence will come with [its servers' logs](T15-inferred-causes.md).
@@ -50,6 +50,10 @@ All 7 coordinators and etcd members were stopped and continued independently, be
 The scans need no etcd leader, and wait for a slow coordinator. Writes do need one. `test_overloaded_servers_fail_no_scan` starves the coordinators in CI.
 
 ## What remains
+
+`test_overloaded_servers_fail_no_scan[servers=coordinator]` failed 2 of its 80 queries once, at a load average of about 1,000: "no coordinator completed the request
+within 30 s: no response for 4.0 s". A coordinator earns its allowance only by answering, so one that has sent a new client nothing looks paused. Extending the timeout while over
+3 voters accept connections but are silent has not been tried.
 
 `test_repeated_part_extends_expiry` has 8 s of slack, `test_cancelled_arrow_reader_releases_gil` 5 s, and H69's test 10 s. They, and others like them, need a
 clock that stops with the processes. Of the fault suite, only the history-checked scenarios, the cold starts and the tests of T11 have been run on a real disk beside
