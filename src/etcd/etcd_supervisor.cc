@@ -215,7 +215,12 @@ Status EtcdSupervisor::check_first_start_token() const {
   const proto::Membership membership = state_->directory->get_membership();
   int token_count = 0;
   for (const Report& report : state_->probe_all_candidates()) {
-    if (find_member(membership, report.candidate().supervisor_address()) == nullptr) continue;
+    const std::string& address = report.candidate().supervisor_address();
+    // A standby has no token, and may replace a voter before any node runs.
+    if (find_member(membership, address) == nullptr ||
+        std::ranges::count(state_->config.initial_voters, address) == 0) {
+      continue;
+    }
     if (report.lacks_first_start_token()) {
       return make_error(ErrorCode::kNotFound, "the voter {} has no first-start token",
                         report.candidate().machine());

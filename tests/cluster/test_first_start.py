@@ -78,6 +78,19 @@ def test_erased_cluster_is_deployed_again_from_the_same_site(deployment):
     assert deployment.run_command("freeze", "list").stdout == ""
 
 
+def test_first_start_follows_the_replacement_of_a_voter(deployment, directory):
+    """Regression test for H166. The coordinators run before the nodes."""
+    hosts = deployment.make_host_names(1, 8)
+    deployment.configure_hosts(hosts, "--coordinator-option=etcd.replacement_timeout_seconds=5")
+    deployment.install_files(hosts)
+    deployment.start_hosts(hosts, "coordinator")
+    wait_until(lambda: len(list(directory.glob("state/*/etcd/**/member"))) >= 7)
+    deployment.stop_hosts(hosts[:1], signal_number=signal.SIGKILL)
+    wait_until(lambda: list(directory.glob(f"state/{hosts[7]}/etcd/**/member")), timeout=120)
+    deployment.start_hosts(hosts)
+    deployment.wait_for_hosts(8)
+
+
 def test_catalog_is_recovered_before_the_first_machine_list(cluster):
     """Regression test for H162. For about a second, a new cluster's only record lists the nodes."""
     token_paths = list(cluster.directory.glob("config/*/first_start_token"))

@@ -1,0 +1,14 @@
+# H166: a replaced voter blocked the first start
+
+Status: fixed.
+
+- **Found by** a model that tested the third fix of [W117](W117-erased-rack-forms-second-cluster.md), of which it is a regression.
+- **Symptom.** The coordinators of a new deployment ran before its nodes, and a standby replaced a voter. The catalog was then never admitted.
+- **Cause.** Each voter that answered needed a token, and a standby has none.
+- **Fix.** Only the initial voters among the members count. Four of them still need a token.
+- **Cost.** If four voters are replaced before any node has run, the first start needs `recover-catalog --allow-incomplete`, as its log says.
+  That cannot be told from an existing cluster that has lost its voters' disks.
+
+**Regression test.**
+
+- `tests/cluster/test_first_start.py::test_first_start_follows_the_replacement_of_a_voter`
