@@ -9,7 +9,7 @@ Status: fixed.
   A tile that then changed to its sample-major chunk had not measured its units, which arrive in a page per sample.
 - **Fix.** A window exceeds the prefetch only as far as the limit has room, and each window replaces its own part of a failed read. A tile that has not
   read a sample-major index assumes a page per sample, and leaves the unit to its node if that does not fit. The least limit of a masked PGEN
-  includes one window. At the same limits, the last two exports took 118 and 63 MiB.
+  includes three windows; with one, the first export took up to 1.12 times that limit. At the same limits, the last two exports took 118 and 63 MiB.
 - **Tried.** The first two changes alone: 160 to 187 MiB, and 168.
 - **Cost.** Smaller windows under a low limit, and more decoding on the nodes after a failure.
 

@@ -113,14 +113,17 @@ uint64_t estimate_compressor_size(const View& view) {
          (kRecordCopyCount * std::min(kSegmentBytes, value_count * kFormattedValueBytes));
 }
 
-/// Returns the cells of a mask's fields in the shortest window of a sparse chunk, which the tiles
+/// Returns the cells of a mask's fields in the shortest windows of a sparse chunk, which the tiles
 /// replace if its read fails.
 uint64_t estimate_mask_fallback_size(const View& view) {
   if (!view.plan.options.writes_pgen || !view.plan.options.matrix.mask.has_minimum()) return 0;
+  // The one being decoded, its replaced successor, and the next one, which tiles serve at once.
+  constexpr uint64_t kWindowCount = 3;
   double size_bytes = 0;
   for (size_t index = 0; const ScanBatch& batch : view.scan->get_snapshot().batches) {
     size_bytes += batch.sample_indexes.size() * view.scan->estimate_stored_unit_size(index) *
-                  std::min<uint64_t>(view.scan->estimate_site_count(index), kGenotypeUnitSiteCount);
+                  std::min<uint64_t>(view.scan->estimate_site_count(index),
+                                     kWindowCount * kGenotypeUnitSiteCount);
     ++index;
   }
   return static_cast<uint64_t>(size_bytes / kUnitSiteCount);
