@@ -41,10 +41,13 @@ Status: fixed.
   - Until the erasure, a query of a batch reads GT of all remaining samples at each record whose carrier is in a late tile or absent. It therefore also
     needs those tiles, and `list-damage` says so.
   - A query that begins before the erasure, and meets an unmarked private record after a further withdrawal from that batch, fails with a conflict.
-    Only the cells that are withdrawn by then could tell whether its snapshot has that row. So a long query may not finish during a series of withdrawals from one batch.
+    Only the cells that are withdrawn by then could tell whether its snapshot has that row. That is [H167](H167-further-withdrawal-fails-query.md).
   - An export lacks the private records, and its `##fidelis_site_count` counts them. So an ingest of it needs an explicit `--unlisted`, as after any removal of sites.
   - An erasure reads GT of the whole batch, and also rewrites the site chunks of a batch with only GT.
   - The format table, `Stripe`, `BatchRecord`, `BatchFiles`, `RecordKinds`, `WithdrawRequest` and `UsageOperator` gain fields. Versions are unchanged.
+- **Tests that cover less.** Four now ingest with `--unlisted missing` to keep their rows, and so no longer cover a batch with private records:
+  `test_read_finishes_beside_wait_and_withdrawals` (see H167), `test_view_returns_no_partial_cells`, `test_withdrawal_keeps_the_local_alleles` and
+  `test_counts_describe_the_remaining_samples`.
 
 **Regression tests.**
 

@@ -8,6 +8,7 @@ import subprocess
 import pytest
 
 from harness import read_bcftools_records
+from harness.private_records import omit_private_records
 from harness.small_vcf import write_small_vcf
 
 BATCH_NUMBERS = itertools.count()
@@ -74,7 +75,8 @@ def test_withdrawn_sample_leaves_scans_and_freezes(store, add_batch):
     name, samples, path = add_batch()
     store.run_command("freeze", "create", name)
     store.run_command("withdraw", "--yes", samples[1])
-    expected = read_bcftools_records("--no-update", "-s", f"^{samples[1]}", path)
+    records = read_bcftools_records("--no-update", "-s", f"^{samples[1]}", path)
+    expected = omit_private_records(records, read_bcftools_records(path), [samples[1]])
     assert store.view_records("--batch", name) == expected
     assert store.view_records("--batch", name, "--freeze", name) == expected
     assert samples[1] not in list_lines(store, "samples")

@@ -1,5 +1,6 @@
 """scan_batches(), against the dense arrays of each batch and the text of bcftools."""
 
+import functools
 import gc
 import pickle
 import re
@@ -23,11 +24,11 @@ LOW_LIMIT = {"memory_limit_bytes": 1 << 20}
 pytestmark = pytest.mark.filterwarnings("ignore:the INFO keys", "ignore:a withdrawal has hidden")
 
 
-def ingest_irregular_batches(cluster, directory, unlisted="reference"):
+def ingest_irregular_batches(cluster, directory):
     for index, (batch, sample_count) in enumerate(SAMPLE_COUNTS.items()):
         names = [f"s{index}_{number}" for number in range(sample_count)]
         path = write_irregular_batch(directory / f"{batch}.vcf.gz", names, index)
-        cluster.ingest_batch(batch, "--samples-per-tile=16", f"--unlisted={unlisted}", path)
+        cluster.ingest_batch(batch, "--samples-per-tile=16", "--unlisted=reference", path)
 
 
 @pytest.fixture(scope="module")
@@ -93,13 +94,32 @@ def assert_row_equals(row, dense_row, is_present):
     assert (row == dense_row).all()
 
 
-def check_against_dense_arrays(client, blocks=None, **options):
-    """Returns the names of the batches that have a row."""
+def get_site_key(site):
+    return site["variant_contig"], site["variant_position"], site["variant_allele"].upper()
+
+
+def list_site_keys(arrays):
+    indexes = range(len(arrays["variant_position"]))
+    return {get_site_key(format_site(arrays, index)) for index in indexes}
+
+
+def check_against_dense_arrays(client, blocks=None, has_private_records=False, **options):
+    """Returns the names of the batches that have a row.
+
+    A private record is not in read() of its batch, and needs a row of another batch.
+    """
+
+    def read_batch(batch):
+        return client.read(**options | {"batches": [batch], "force_samples": "samples" in options})
+
     blocks_by_batch = defaultdict(list)
     for rows in blocks or client.scan_batches(**options):
         blocks_by_batch[rows.batch_name].append(rows)
+    shown_keys = {
+        batch: list_site_keys(read_batch(batch)) for batch in blocks_by_batch if has_private_records
+    }
     for batch, batch_blocks in blocks_by_batch.items():
-        dense = client.read(**options | {"batches": [batch], "force_samples": "samples" in options})
+        dense = read_batch(batch)
         dense_index = 0
         for rows in batch_blocks:
             assert rows["sample_id"].tolist() == dense["sample_id"].tolist()
@@ -107,7 +127,12 @@ def check_against_dense_arrays(client, blocks=None, **options):
             names = {name for name in dense if name.startswith("call_")} - {"call_genotype_mask"}
             assert {name for name in rows if name.startswith("call_")} == names
             for index in range(len(rows["variant_position"])):
-                site, expected_site = format_site(rows, index), format_site(dense, dense_index)
+                site = format_site(rows, index)
+                if has_private_records and get_site_key(site) not in shown_keys[batch]:
+                    assert any(get_site_key(site) in keys for keys in shown_keys.values())
+                    assert (rows["call_genotype"][index] <= 0).all()
+                    continue
+                expected_site = format_site(dense, dense_index)
                 # read() of one whole batch returns the stored counts.
                 for key in ("AC", "AN", "AF"):
                     site[f"variant_{key}"] = expected_site[f"variant_{key}"] = ""
@@ -345,8 +370,7 @@ def test_withdrawal_ends_a_running_scan(store, client, batches):
 
 
 def test_pending_erasure_and_lost_machines(cluster, tmp_path):
-    # A private record is in scan_batches() beside another batch's, and not in read() of its batch.
-    ingest_irregular_batches(cluster, tmp_path, unlisted="missing")
+    ingest_irregular_batches(cluster, tmp_path)
     batches = LiteralBatches(cluster, tmp_path)
     cells = " ".join(["0/1/1:70000:secret", *["0/1:5:."] * 65])
     keys = [*COMMON_KEYS, "INFO AC A Integer", "FORMAT DP 1 Integer", "FORMAT XS 1 String"]
@@ -363,9 +387,10 @@ def test_pending_erasure_and_lost_machines(cluster, tmp_path):
             assert rows["call_genotype"][0].tolist() == [[0, 1]] * sample_count
             assert rows["call_DP"][0].dtype == np.int8
             assert not rows["call_XS"].is_present[0]
-        assert len(check_against_dense_arrays(client, regions="chr1")) == 5
+        check_arrays = functools.partial(check_against_dense_arrays, has_private_records=True)
+        assert len(check_arrays(client, regions="chr1")) == 5
         cluster.kill_machines(cluster.get_machine_names()[-3:])
-        assert len(check_against_dense_arrays(client, regions="chr2")) == 4
+        assert len(check_arrays(client, regions="chr2")) == 4
 
 
 @pytest.mark.parametrize("options", [{}, {"fields": [], "info": ["AC", "AN"]}])

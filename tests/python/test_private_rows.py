@@ -64,3 +64,20 @@ def test_arrays_and_datasets_keep_the_rows_of_their_snapshot(start_cluster, tmp_
         assert_interfaces(0b1000)
         assert_rows(erased_dataset, 0b1110)
         assert_rows(whole_dataset, 0b1111)
+
+
+@pytest.mark.xfail(reason="H167", raises=fidelis.ConflictError, strict=True)
+def test_dataset_outlasts_a_withdrawal_that_changes_no_row(cluster, tmp_path):
+    """Only A carries 100, and B carries nothing that C lacks."""
+    records = [
+        "50 A G . . GT 0/0 0/1 0/1",
+        "100 A G . . GT 0/1 0/0 0/0",
+        "300 A G . . GT 0/0 0/0 1/1",
+    ]
+    cluster.ingest_batch("a", write_literal_batch(tmp_path / "a.vcf", list("ABC"), records))
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("withdraw", "--yes", "A")
+    with fidelis.connect(cluster.config_path) as client:
+        dataset = client.open_dataset(samples=["C"])
+        cluster.run_command("withdraw", "--yes", "B")
+        assert dataset["call_genotype"].values.tolist() == [[[0, 1]], [[1, 1]]]
