@@ -7,7 +7,7 @@
 | A query races with the first `genes import` | A query stopped after its first response, an ingest and the import | Fixed as W219 |
 | The probe of W157 beside a lost site chunk | A store of 727122b. Those of 0.2.0 and 0.3.0 take the same path, and were not run | Fixed with H164 |
 | W208 over three generations | Three losses of all disks, and two restores | Fixed as W220 |
-| `wait` returns while `record_margin` is negative | ENOSPC on all 7 machines, which then ended | Fixed as H165 |
+| `wait` returns while `record_margin` is negative | ENOSPC on all 7 machines, which then ended | H165, which is open |
 | The rack labels `1` and `1.0` | `cluster configure` | Fixed with L80 |
 | A failed `user add` leaves its directory | A refused role | Fixed as D108. After a timeout the key stays, for the repeat |
 | A commit that loses to an abort | The commit stopped at each of its responses | Exactly one of them succeeded each time. The message is fixed as D109. That both can fail on diverged catalogs was only read: it is the chosen design of `deletion.md`, and acknowledges nothing |

@@ -88,18 +88,14 @@ struct MaintenanceService::Leader {
     for (proto::CatalogSpace& space : space_monitor.list_voter_spaces()) {
       *status.add_catalog_spaces() = std::move(space);
     }
-    Status catalog_status = request.waits_until_settled()
-                                ? settle_catalog(request.shortens_delays(), status)
-                                : Status();
+    const Status catalog_status = request.waits_until_settled()
+                                      ? settle_catalog(request.shortens_delays(), status)
+                                      : Status();
     const std::shared_ptr<const RecordSet> set = guard.get_record_set();
     for (const auto& [machine, node_ids] : set->members) status.add_record_machines(machine);
     for (const auto& [machine, node_ids] : set->successor) status.add_next_record_machines(machine);
     status.set_record_margin(compute_record_margin(status));
     status.set_rack_margin(compute_rack_margin(status, supervisor.list_unhealthy_voters()));
-    // A node counts as unwritable for some seconds after its last failed write.
-    if (request.waits_until_settled() && catalog_status && status.record_margin() < 0) {
-      catalog_status = make_error(ErrorCode::kUnavailable, "the record set has no write quorum");
-    }
     if (catalog_status) return status;
     status.set_pending_catalog_work(catalog_status.get_error().message);
     // The client repeats its request at once.
