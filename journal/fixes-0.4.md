@@ -41,11 +41,30 @@ etcd 3.5, the packages and backups of gigabytes are still untried.
 | Ingest, contigs and outputs | H157, W189 | W120, W139, W150, W151 | W119, W124, W157, W187, W191 |
 | Cells, scores and Python | W213 | W155, W205, W207, H118 | D87 |
 
-**No tester has tried** the fixes that followed these finds, nor those of W127, W209 to W212, H119, H128 to H132, H144, D75, D76 and D98, and the remainders of L80 and H143.
+## Testers of 56fe9761
 
-**Fixed within limits that have no test:** H118 (other libraries' lazy imports),
-W205 (`<NON_REF>` and untested alleles in the example script), W207 (by reading, an ambiguous weight that another region repeats, under `--force-variants`).
-The checks of W120 for `XY` and mixed codes do not run in a restore, so only the queries then refuse.
+| Part | New bugs | Remainders | What held | Only read |
+|---|---|---|---|---|
+| The core | H163, D104, D105 | L92, H128, H154 | 2,164 recorded reads under 25 faults on 7 racks; 3,184 queries beside disk and link faults; 2,053 reads of the promise check | L96, H131, H144, H149, H155, H159, H160, S92 |
+| Clients | W214, W215, W217, W218, H164, D100 | W120, W209, H157, D99 | 78 query cases; 1,179 results of the C++ API beside withdrawals; 4,712 Python calls under faults; Dask's `distributed` | W211, D76 |
+| Operators' tools | L97, S93 | W117, S66, H143 | 52 of 53 random histories, the other being L97; a backup of 1 GB under kills; 474 lookups through relays; the examples of 0.3.0's guide | The packages |
+
+The records were not checked against every promise: B1 to B8, DUR6, COR3, AVL4, AVL8, AVL10, AVL11, RCK4, RCK5, RCK8, BAK3, BAK8, BAK9, BAK12, RST5, RST6, CAT3, CAT6, CAT9,
+WDR4 to WDR6, WDR8 and WDR10 were left out, among others. No run had 200 nodes. etcd 3.5 was not available.
+
+## Testers of the fixes after 56fe9761
+
+| Fixes | Regressions | Remainders and new bugs | Not run |
+|---|---|---|---|
+| S58, S44's manifests, S77, S84 | W221, H167, D110 | | S58 with lost tiles, forced recoveries, the C++ API or over 32,768 runs |
+| Cells, lists and memory | D100 | D103, W218, M44 | W127, W207, W215, W217, W219, H157, H164, D99, D101; memory with machines down |
+| Catalog, backup and placement | H166 | W220 | W167, H154, H161, H162 |
+
+**No tester has tried** the fixes that followed these finds, nor S44's masked spans, M43, D108, D109, and the remainders of H118 and D76. The fix of H165 failed an existing test and was undone.
+
+**Fixed within limits that have no test:** H119 (a record of under 128 bytes has a checksum of 16 bits), W187 (`-r` and `--variants` can give `0/0` and `./.` for one cell),
+W120 (its checks do not run in a merge of histories), W189 (no AF for a record without GT), W220 (a pruned replacement is known only by its name), D98 (impossible after a second recovery by an earlier release),
+H164 (a selected sample without any readable call), and S58 (the limits in its file). With `--merge-alleles`, S58 changed the AN of 3 of 159 alleles in a tester's run, where a private record left the row.
 
 ## Changed tests
 
@@ -59,12 +78,19 @@ Testers compared most changed tests with their predecessors. `test_record_quorum
 - `test_batch_scan.py` no longer expects the stored counts of one batch (W189), and `test_derived_calls.py` has moved two cases for W152.
 - Three tests of shards have other contig lengths or positions, so that a boundary still falls among their records (S80).
 
-No tester has compared the change to `choose_approved_victims` in `tests/promises/faults.py`, which fails 2 machines for 3 after one exact refusal of `check-stop` beside a drain.
+- Four tests use `--unlisted missing` so that S58 hides none of their rows, and the history-checked scenarios give the withdrawn sample no private allele. So no fault scenario checks S58.
+- The promise check permits H167's conflict, and expects no refusal of a mask from `calls` for a record that only shows non-carriers.
+- `test_batch_is_all_or_nothing_and_equals_one_ingest` awaits the second layout before the commit, in place of repeating its scan.
+- Tests of exact statistics, and `assert_both_layouts_return`, set `FIDELIS_DISABLE_FAILOVER` in place of repeating a query. They no longer run the default choice of sources.
+
+A tester found `choose_approved_victims` in `tests/promises/faults.py` less strict, which T10's fix corrects. The changes to `corruption.py`, `fault_shim.cc`, `test_crash_points.py` and H160's test are as strict as before or stricter.
+Nobody but their authors has compared most of T11's changes to `tests/cluster` and `tests/python`, or the wait that `test_sparse_chunk_is_built_from_a_full_disk` gained. That test had compared another chunk
+before the loss was noticed.
 
 ## Decisions
 
 - **Wire version 5 and directory format 5.** All new fields are optional, but a server of 0.3.0 would ignore a query's snapshot and the new columns of a count,
-  and answer as wrongly as before. The directory has the same files. No stored cluster of format 5 is among the fixtures yet.
+  and answer as wrongly as before. The directory has the same files, and 8087d17c cannot read a manifest that an erasure has replaced (S44). No stored cluster of format 5 is among the fixtures yet.
 - **W110 applies to stored batches.** One whose `--callable` file named a contig that it never delivered becomes reference there. The alternative keeps W110 for every stored batch.
 - **`-r` and `-R` refuse another spelling of a contig,** with a suggestion. Mapping it would add a lookup to every region query.
 - **`score -r` gives a deletion across a boundary to one region,** so that regions add up.
@@ -91,14 +117,17 @@ queries of an upgraded store before its record kinds are measured.
 
 - **Undefined AF.** In real joint calls split into batches, 420 of 6,109 alleles of 1000 Genomes lose their AF, 1 of 849 of Hail's, 7 of 115 of cyvcf2's and 0 of 17 of Glow's. None had
   lacked it. [Another split](leads-cells.md) gives 303, 1, 10 and 1, and has figures with `--callable`. One undecided row fails a query with a bound of AF, which is likely for whole genomes of large cohorts, and no option skips such rows.
-- **Availability.** An erasure waits, and a drain fails, while no target keeps the promised margins. A first start needs all but 3 standbys.
+- **Not timed:** a query's search for private records until an erasure (S58), a region's search of all earlier records in a batch with FORMAT/LEN until then (S44), the context of 200 bases before each indel (W152),
+  and limits below 512M (M37 to M42). The alleles without AF were not counted again after W127, W209 and W216.
+- **Availability.** A second withdrawal can fail a running query (H167). A too wide ingest waits for its second layout (L92). An erasure waits, and a drain fails, while no target keeps the promised margins. A first start needs all but 3 standbys.
 
 ## Leads
 
-The tried ones are recorded by area: [placement](leads-margins.md), [the catalog](leads-recovery.md), [backups](leads-backup.md), [security](leads-security.md), [cells](leads-cells.md) and [outputs](leads-recipes.md).
-Some rows there show a needless refusal that has no ID yet. The testers left these untried:
+The tried ones are recorded by area: [placement](leads-margins.md), [the catalog](leads-recovery.md), [backups](leads-backup.md), [security](leads-security.md), [outages](leads-outages.md),
+[memory](leads-memory.md), [cells](leads-cells.md) and [outputs](leads-recipes.md). The testers left these untried:
 
-- After full disks were freed, `wait` returned with a `record_margin` of 2 or 3 instead of 4. S78 may leave a lower margin after machines return.
-- Erased manifests in a merge of histories.
-- A race with the first `genes import`. `--variants X:…` may miss records on `XY`, and does not know a PGEN's extended IDs.
-- W157's probe beside a lost site chunk. W198 with LEN blocks. Symbolic deletions in `burden_test.py`. Dask's `distributed` workers.
+- S78 may leave a lower margin after machines return. `check-stop` beside a restripe without stripes. Writes during a slow cold start still fail after 30 s.
+- W117 with 4 reinstalled voters and 3 that are off. H166 through a move of voters between racks.
+- A lost tile beside a pending erasure may fail `--variants` queries of other batches (S58). H164 with stores of 0.2.0 and 0.3.0.
+- M44 with several batches or all-sites batches. PGEN shards on chrX and chrY.
+- `test_defragmentation_waits_for_free_space` failed once at a load of 300, because etcd members exited. The cause was not traced.
