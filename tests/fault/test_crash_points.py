@@ -24,6 +24,8 @@ RECOVERY_FAILPOINT = "recovery_before_end"
 ADMIN_COMMAND_PREFIXES = ("recovery_", "backup.", "restore.", "restripe.", "restripe_")
 # A scan changes nothing, and a killed one would count as failed. Other tests pause one there.
 SCAN_FAILPOINT = "scan.before_slot_read"
+# The workload has no FORMAT/LEN, so test_restore_power_cuts.py cuts the power there.
+MANIFEST_FAILPOINT = "maintenance_before_manifest_replacement"
 SPARSE_PREFIX = "sparse_"
 GROUP_COUNT = 5
 PROVOCATION_INTERVAL_SECONDS = 3
@@ -34,6 +36,7 @@ def find_failpoint_names():
     calls = (call for text in sources for call in re.findall(r" hit_failpoint\(([^;{]*);", text))
     names = {name for call in calls for name in re.findall(r'"([\w.]+)"', call)}
     names.remove(SCAN_FAILPOINT)
+    names.remove(MANIFEST_FAILPOINT)
     return sorted(name for name in names if not name.startswith(ADMIN_COMMAND_PREFIXES))
 
 

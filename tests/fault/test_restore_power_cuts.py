@@ -1,4 +1,4 @@
-"""All machines lose their power and unsynced writes at each step of a restore and a restripe."""
+"""All machines lose their power and unsynced writes during a restore, a restripe or an erasure."""
 
 import os
 import re
@@ -12,6 +12,7 @@ from shim_control import MachineShim
 from harness import REPOSITORY_DIRECTORY, get_program_path, wait_until
 from harness.backups import ingest_samples, list_samples, read_answers
 from harness.chunk_files import list_chunks
+from harness.vcf_text import GENOTYPE_LINE, write_vcf_with_header
 
 QUERIES = ("view", "count")
 GROWN_MACHINE_COUNT = 10
@@ -129,3 +130,30 @@ def test_power_fails_at_each_step_of_a_restripe(switch, directory):
     switch.cut_power()
     assert read_answers(cluster, *QUERIES) == answers
     switch.assert_all_failpoints_hit("restripe")
+
+
+def test_power_fails_before_the_replacement_of_a_manifest(switch, directory):
+    """The replacement's pages are written, and nothing refers to them yet (S44)."""
+    cluster = switch.cluster
+    header = [
+        "##contig=<ID=chr1,length=10000000>",
+        GENOTYPE_LINE,
+        '##FORMAT=<ID=LEN,Number=1,Type=Integer,Description="Block length">',
+    ]
+    records = ["chr1 100 . A <*> . . . GT:LEN 0/0:3000000 0/0:200000"]
+    path = write_vcf_with_header(directory / "a.vcf", header, ["gone", "kept"], records, "4.5")
+    cluster.ingest_batch("a", path, wait=True)
+    failpoint_path = switch.failpoint_directory / "maintenance_before_manifest_replacement"
+    failpoint_path.write_text("pause")
+    cluster.run_command("withdraw", "--yes", "gone", "--keep-info=none")
+    wait_until(failpoint_path.with_suffix(".hit").exists, TIMEOUT_SECONDS)
+    switch.cut_power()
+
+    def count_rows():
+        return [len(cluster.view_records(f"-rchr1:{end}-{end}")) - 1 for end in (200_099, 200_100)]
+
+    assert count_rows() == [1, 0]
+    cluster.wait_for_chunks()
+    assert count_rows() == [1, 0]
+    assert list_samples(cluster) == ["kept"]
+    assert cluster.get_status()["erasure"]["is_complete"]
