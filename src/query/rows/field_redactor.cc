@@ -132,17 +132,19 @@ Status FieldRedactor::shorten_spans(size_t batch_index, SelectedSites& page) {
 }
 
 std::function<Status(SelectedSites&)> FieldRedactor::make_span_function(size_t batch_index) {
-  return [this, batch_index, lifetime = lifetime_](SelectedSites& page) -> Status {
-    const std::shared_lock lock(lifetime->mutex);
-    if (lifetime->has_ended) return Error{ErrorCode::kCancelled, "the query has ended"};
-    return shorten_spans(batch_index, page);
-  };
+  return
+      [this, batch_index, weak_lifetime = std::weak_ptr(lifetime_)](SelectedSites& page) -> Status {
+        const std::shared_ptr<Lifetime> lifetime = weak_lifetime.lock();
+        if (!lifetime) return Error{ErrorCode::kCancelled, "the query has ended"};
+        return shorten_spans(batch_index, page);
+      };
 }
 
 FieldRedactor::~FieldRedactor() {
   cancel_reads();
-  const std::unique_lock lock(lifetime_->mutex);
-  lifetime_->has_ended = true;
+  const std::future<void> end = lifetime_->end.get_future();
+  lifetime_.reset();
+  end.wait();
 }
 
 Status FieldRedactor::omit_unused_keys(RowBlock& block) {

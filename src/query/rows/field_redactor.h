@@ -1,7 +1,7 @@
 #pragma once
 
 #include <functional>
-#include <shared_mutex>
+#include <future>
 #include <span>
 #include <vector>
 
@@ -44,9 +44,11 @@ class FieldRedactor {
   void cancel_reads() { reader_.cancel_reads(); }
 
  private:
+  /// Shared with each running span function, for which the destructor waits.
   struct Lifetime {
-    std::shared_mutex mutex;
-    bool has_ended = false;
+    ~Lifetime() { end.set_value(); }
+
+    std::promise<void> end;
   };
 
   std::span<const PositionRange> get_regions(uint32_t contig_index) const;
@@ -56,7 +58,7 @@ class FieldRedactor {
   const ScanSnapshot& snapshot_;
   const std::span<const RecordSchema> schemas_;
   UsageReader reader_;
-  const std::shared_ptr<Lifetime> lifetime_ = std::make_shared<Lifetime>();
+  std::shared_ptr<Lifetime> lifetime_ = std::make_shared<Lifetime>();
 };
 
 }  // namespace fidelis
