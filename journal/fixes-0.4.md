@@ -115,9 +115,27 @@ ingested with `--unlisted reference`. A query's figure is the mean of 5 commands
 Only the erasure's ranges do not overlap: its median is 8% higher at 67e68afe, and 11% at bc3f095b. Not timed: backups, variant lists with IDs, `score` with regions, degraded reads, and
 queries of an upgraded store before its record kinds are measured.
 
+A third comparison, with a rewritten script for the same store. The last three rows query other samples during a paused erasure:
+
+| Step | 59e34c3b | 7169a680 |
+|---|---|---|
+| The three ingests | 4,985, 3,517, 3,697 | 3,426, 3,577, 3,551 |
+| `wait` | 1,047, 1,255, 991 | 1,119, 1,328, 1,465 |
+| `view -Ou` of 200 kb | 96, 92, 88 | 85, 88, 95 |
+| `view -Ou` of one sample | 48, 47, 49 | 47, 49, 48 |
+| `count` | 78, 77, 80 | 84, 86, 83 |
+| `score` of every fifth allele | 134, 147, 138 | 154, 156, 150 |
+| A withdrawal and its erasure | 2,170, 2,202, 2,170 | 2,481, 2,574, 2,522 |
+| Pending: 200 kb | 93, 78, 86 | 127, 139, 125 |
+| Pending: one sample | 68, 71, 71 | 148, 127, 128 |
+| Pending: `count` | 109, 104, 109 | 142, 141, 143 |
+
+By the medians, `count` is now 8% slower, `score` 12% and an erasure 16%. Until an erasure, the three queries take 1.5, 1.8 and 1.3 times as long. S58's search for private records is the likely cause,
+which was not isolated. For one sample that search grows with the batch.
+
 - **Undefined AF.** In real joint calls split into batches, 420 of 6,109 alleles of 1000 Genomes lose their AF, 1 of 849 of Hail's, 7 of 115 of cyvcf2's and 0 of 17 of Glow's. None had
   lacked it. [Another split](leads-cells.md) gives 303, 1, 10 and 1, and has figures with `--callable`. One undecided row fails a query with a bound of AF, which is likely for whole genomes of large cohorts, and no option skips such rows.
-- **Not timed:** a query's search for private records until an erasure (S58), a region's search of all earlier records in a batch with FORMAT/LEN until then (S44), the context of 200 bases before each indel (W152),
+- **Not timed:** a region's search of all earlier records in a batch with FORMAT/LEN until an erasure (S44), the context of 200 bases before each indel (W152),
   and limits below 512M (M37 to M42). The alleles without AF were not counted again after W127, W209 and W216.
 - **Availability.** A second withdrawal can fail a running query (H167). A too wide ingest waits for its second layout (L92). An erasure waits, and a drain fails, while no target keeps the promised margins. A first start needs all but 3 standbys.
 

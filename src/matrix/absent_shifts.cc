@@ -17,7 +17,8 @@ std::optional<int64_t> find_repeat_break(const SiteBlock& sites, const RecordSch
   const std::optional<Indel> indel = find_indel(earlier);
   uint32_t index =
       std::ranges::lower_bound(sites.positions, later.position) - sites.positions.begin();
-  while (indel && index-- > 0 && sites.positions[index] >= earlier.end) {
+  while (indel && index > 0 && sites.positions[index - 1] >= earlier.end) {
+    --index;
     const char base = Record{sites, index, schema}.get_first_base();
     if (base != 'N' && base != indel->get_repeat_base(sites.positions[index]) &&
         (!reads_only_indels || has_indel(sites, index)))
