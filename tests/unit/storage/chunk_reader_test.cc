@@ -58,8 +58,15 @@ class ChunkReaderTest : public StoreFixture {
   /// No disk request runs until the result is destroyed.
   std::promise<void> block_disk() {
     std::promise<void> release;
+    const auto start = std::make_shared<std::promise<void>>();
+    const std::future<void> started = start->get_future();
     store_->get_disk().get_scheduler().submit_request(
-        {}, 0, [released = release.get_future().share()] { released.wait(); });
+        {}, 0, [start, released = release.get_future().share()] {
+          start->set_value();
+          released.wait();
+        });
+    // A later request could otherwise overtake this one in the queue.
+    started.wait();
     take_disk_page_count();
     return release;
   }
