@@ -33,18 +33,29 @@ struct SpanEdge {
   auto operator<=>(const SpanEdge&) const = default;
 };
 
+/// Returns the smallest unit of which those that `span` touches average `kMinUnitSiteCount` records.
+int64_t find_span_unit(const Span& span) {
+  int64_t unit = kWindowBases / static_cast<int64_t>(kMaxUnitCount);
+  for (; unit < kWindowBases; unit *= 2) {
+    const int64_t unit_count = (span.last / unit) - (span.first / unit) + 1;
+    if (span.site_count >= kMinUnitSiteCount * static_cast<double>(unit_count)) break;
+  }
+  return unit;
+}
+
 /// The result outlives a withdrawn batch, so it gets rounded positions in place of its records'.
 /// `spans` are one batch's on one contig. `contig_length` is zero if it is unknown.
 void add_span_edges(std::span<const Span> spans, uint64_t contig_length,
                     std::vector<SpanEdge>& edges) {
   std::unordered_map<int64_t, double> window_site_counts;
   for (const Span& span : spans) window_site_counts[span.first / kWindowBases] += span.site_count;
-  for (const auto& [first, last, site_count] : spans) {
+  for (const Span& span : spans) {
+    const auto& [first, last, site_count] = span;
     const double unit_count = window_site_counts[first / kWindowBases] / kMinUnitSiteCount;
     const auto min_unit = kWindowBases / static_cast<int64_t>(std::bit_floor(static_cast<uint64_t>(
                                              std::clamp(unit_count, 1.0, kMaxUnitCount))));
     const auto unit = std::max(
-        min_unit, static_cast<int64_t>(std::bit_floor<uint64_t>(((last - first) / 64) + 1)));
+        std::min(min_unit, find_span_unit(span)), static_cast<int64_t>(std::bit_floor<uint64_t>(((last - first) / 64) + 1)));
     const int64_t start = first / unit * unit;
     int64_t end = ((last / unit) + 1) * unit;
     if (std::cmp_less(last, contig_length) && std::cmp_less(contig_length, end))

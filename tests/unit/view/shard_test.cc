@@ -51,6 +51,28 @@ TEST(Shards, StoredBoundsAreCoarsened) {
   EXPECT_TRUE(std::ranges::equal(density.contigs(0).site_counts(), std::array{20.0F, 0.0F, 1.0F}));
 }
 
+// Regression test for D111.
+TEST(Shards, BoundsOfAShortSpanResolveUnitsOf64Records) {
+  const auto get_bounds = [](uint32_t site_count) {
+    proto::Manifest manifest;
+    manifest.add_contigs()->set_name("chr1");
+    proto::SiteGroup& group = *manifest.add_site_groups();
+    group.set_site_count(site_count);
+    proto::SiteSpan& span = *group.add_spans();
+    span.set_site_count(site_count);
+    span.set_first_position(100);
+    span.set_last_position(9900);
+    const proto::SiteDensity density = measure_site_density(
+        std::array<const proto::Manifest*, 1>{&manifest}, std::array{manifest.contigs(0)});
+    const auto& bounds = density.contigs(0).bounds();
+    return std::vector<int64_t>(bounds.begin(), bounds.end());
+  };
+  EXPECT_EQ(get_bounds(63), (std::vector<int64_t>{0, 65536}));
+  EXPECT_EQ(get_bounds(64), (std::vector<int64_t>{0, 16384}));
+  EXPECT_EQ(get_bounds(192), (std::vector<int64_t>{0, 12288}));
+  EXPECT_EQ(get_bounds(640), (std::vector<int64_t>{0, 10240}));
+}
+
 TEST(Shards, HaveSimilarSiteCountsAtUnevenDensity) {
   std::mt19937 random(1);
   std::vector<int64_t> positions = {-1};
