@@ -33,7 +33,8 @@ struct SpanEdge {
   auto operator<=>(const SpanEdge&) const = default;
 };
 
-/// Returns the smallest unit of which those that `span` touches average `kMinUnitSiteCount` records.
+/// Returns the smallest unit of which those that `span` touches average `kMinUnitSiteCount`
+/// records.
 int64_t find_span_unit(const Span& span) {
   int64_t unit = kWindowBases / static_cast<int64_t>(kMaxUnitCount);
   for (; unit < kWindowBases; unit *= 2) {
@@ -54,8 +55,9 @@ void add_span_edges(std::span<const Span> spans, uint64_t contig_length,
     const double unit_count = window_site_counts[first / kWindowBases] / kMinUnitSiteCount;
     const auto min_unit = kWindowBases / static_cast<int64_t>(std::bit_floor(static_cast<uint64_t>(
                                              std::clamp(unit_count, 1.0, kMaxUnitCount))));
-    const auto unit = std::max(
-        std::min(min_unit, find_span_unit(span)), static_cast<int64_t>(std::bit_floor<uint64_t>(((last - first) / 64) + 1)));
+    const auto unit =
+        std::max(std::min(min_unit, find_span_unit(span)),
+                 static_cast<int64_t>(std::bit_floor<uint64_t>(((last - first) / 64) + 1)));
     const int64_t start = first / unit * unit;
     int64_t end = ((last / unit) + 1) * unit;
     if (std::cmp_less(last, contig_length) && std::cmp_less(contig_length, end))

@@ -420,6 +420,51 @@ def test_row_number_is_no_id_beside_an_rs_number(list_rows, compute_scores):
     assert compute_scores("id,rsid,A1,beta\n1,rs1,G,1\n") == [0, 1, 2, 0]
 
 
+@pytest.mark.parametrize("name", ["7", "ieu-a-2", "NA"])
+def test_rs_number_counts_beside_a_position_and_another_id(compute_scores, name):
+    """Regression test for D103. The store has the deletion rs9, and not the insertion rs99."""
+    header = "id rsid chr position ea nea beta\n"
+    text = f"{header}{name} rs99 1 900 CA C 10\n{name} rs1 1 100 G A 1\n"
+    assert compute_scores(text, "--batch=a", "--force-variants") == [0, 1, 2, 0]
+    assert compute_scores(f"{header}{name} rs6 1 600 A G 1\n")[:3] == [1, 0, 0]
+
+
+def test_number_alone_and_length_of_an_insertion(start_cluster, tmp_path):
+    """Regression test for D103 and D100."""
+    records = [
+        "chr1 100 2 A G . . . GT 0/1",
+        "chr1 200 rs4 A G . . . GT 0/1",
+        "chr1 1000 short A <INS> . . SVLEN=60 GT 0/1",
+        "chr1 1000 long A <INS> . . SVLEN=300 GT 0/1",
+        "chr1 1000 unknown A <INS> . . . GT 0/1",
+        "chr1 3000 del70 A <DEL> . . END=3070;SVLEN=-70 GT 0/1",
+        "chr1 3000 del90 A <DEL> . . END=3090;SVLEN=-90 GT 0/1",
+    ]
+    header_lines = [*HEADER_LINES, define_key("INFO", "SVLEN", ".", "Integer")]
+    cluster = start_cluster()
+    cluster.ingest_batch("a", write_vcf(tmp_path / "a.vcf", ["s"], records, header_lines, CONTIGS))
+
+    def list_ids(text, *options):
+        (tmp_path / "list").write_text(text.replace(" ", "\t"))
+        arguments = ("view", "-H", *options, "--variants-file", tmp_path / "list")
+        result = cluster.run_command(*arguments, check=False)
+        if result.returncode != 0:
+            return result.stderr
+        return [line.split()[2] for line in result.stdout.splitlines()]
+
+    for rs_id in ("rs999", "NA"):
+        assert "two readings" in list_ids(f"id rsid\n1 rs4\n2 {rs_id}\n")
+        assert list_ids(f"id rsid\n1 rs4\n2 {rs_id}\n", "--force-variants") == ["rs4"]
+    assert list_ids("id\n2\n") == ["2"]
+
+    vcf_header = "#CHROM POS ID REF ALT QUAL FILTER INFO\n"
+    assert list_ids(f"{vcf_header}chr1 1000 . A <INS> . . SVLEN=300\n") == ["long"]
+    header = "chrom pos ref alt svlen\n"
+    assert list_ids(f"{header}chr1 1000 A <INS> 60\nchr1 3000 A <DEL> -90\n") == ["short", "del90"]
+    assert list_ids(f"{header}chr1 1000 A <INS> 61\n") == ["unknown"]
+    assert sorted(list_ids(f"{header}chr1 1000 A <INS> NA\n")) == ["long", "short", "unknown"]
+
+
 @pytest.mark.parametrize("suffix", [2, 5000])
 def test_suffix_of_an_id_need_not_be_its_end(start_cluster, tmp_path, suffix):
     """Regression test for D100. A PGEN numbers repeated IDs, and a caller may append SVLEN."""

@@ -36,6 +36,7 @@ const ColumnChoices kOtherColumn = {{"otherallele", "noneffectallele", "oa", "ne
                                     {"a2", "a0", "allele2", "allele0"}};
 const ColumnChoices kInferredOtherColumn = {{"hminferotherallele"}};
 const ColumnChoices kEndColumn = {{"end"}};
+const ColumnChoices kLengthColumn = {{"svlen"}};
 const ColumnChoices kInfoColumn = {{"info"}};
 const ColumnChoices kLocationColumn = {{"location"}};
 const ColumnChoices kAlleleColumn = {{"allele"}};
@@ -203,8 +204,9 @@ Result<VariantColumns> find_variant_columns(const TableHeader& header) {
     FIDELIS_TRY(find_column(*choices, *index));
   }
   // Only a symbolic allele needs them.
-  columns.has_ambiguous_end =
-      !find_column(kEndColumn, columns.end) || !find_column(kInfoColumn, columns.info);
+  columns.has_ambiguous_end = !find_column(kEndColumn, columns.end) ||
+                              !find_column(kLengthColumn, columns.length) ||
+                              !find_column(kInfoColumn, columns.info);
   if (columns.is_vep()) FIDELIS_TRY(find_column(kFeatureColumn, columns.feature));
   if (is_saige_result(header)) std::swap(columns.effect, columns.other);
   const Status id_status = find_column(kIdColumn, columns.id);

@@ -19,6 +19,7 @@ struct VariantColumns {
   size_t other = kNoColumn;
   size_t inferred_other = kNoColumn;
   size_t end = kNoColumn;
+  size_t length = kNoColumn;
   size_t info = kNoColumn;
   /// VEP's.
   size_t location = kNoColumn;
@@ -27,7 +28,7 @@ struct VariantColumns {
   size_t feature = kNoColumn;
   /// The PGS Catalog and the GWAS Catalog leave the position empty where they could not map it.
   bool is_harmonized = false;
-  /// Several columns are named END or INFO.
+  /// Several columns are named END, SVLEN or INFO.
   bool has_ambiguous_end = false;
   /// A .bim file, whose second allele is usually REF.
   bool prefers_other_as_reference = false;

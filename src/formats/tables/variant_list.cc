@@ -105,6 +105,8 @@ bool matches_row(const VariantPattern& pattern, const RecordAlleles& record, siz
   if (allele.is_symbolic()) {
     // The REF base does not separate such rows.
     return pattern.alternate == convert_to_upper_case(allele.alternate) &&
+           (pattern.inserted_length == 0 || allele.inserted_length == 0 ||
+            pattern.inserted_length == allele.inserted_length) &&
            (pattern.end == 0 || pattern.end == allele.end ||
             (pattern.end == record.span.end && record.alleles.size() == 1) ||
             (has_end_from_id(pattern) && std::ranges::count(record.ids, pattern.id) != 0));
@@ -115,13 +117,25 @@ bool matches_row(const VariantPattern& pattern, const RecordAlleles& record, siz
          matches_bases(pattern.alternate, allele.alternate);
 }
 
+/// An insertion without SVLEN counts only if none has the pattern's.
+bool is_fallback(const VariantPattern& pattern, const NormalizedAllele& allele) {
+  return pattern.flags.is_fallback || (pattern.inserted_length != 0 && allele.inserted_length == 0);
+}
+
+MatchKind get_id_match_kind(const VariantPattern& pattern, const NormalizedAllele& allele) {
+  if (pattern.flags.may_be_row_number) return MatchKind::kNumberReading;
+  if (pattern.flags.is_id_reading) return MatchKind::kIdReading;
+  return is_fallback(pattern, allele) ? MatchKind::kFallback : MatchKind::kPrimary;
+}
+
 MatchKind compare_ids(const VariantPattern& pattern, const RecordAlleles& record, size_t index) {
-  const MatchKind kind = pattern.flags.is_fallback ? MatchKind::kFallback : MatchKind::kPrimary;
+  const MatchKind kind =
+      is_fallback(pattern, record.alleles[index]) ? MatchKind::kFallback : MatchKind::kPrimary;
   if (pattern.id.empty()) return kind;
   bool has_other_id = false;
   for (const std::string_view id : split_text(pattern.id, ';')) {
     if (std::ranges::count(record.ids, id) != 0)
-      return pattern.flags.is_fallback ? MatchKind::kIdentifiedFallback : MatchKind::kIdentified;
+      return kind == MatchKind::kFallback ? MatchKind::kIdentifiedFallback : MatchKind::kIdentified;
     has_other_id |= std::ranges::count(record.ids, make_id_form(id), make_id_form) != 0;
   }
   // The alleles of a SNP identify it, and its ID may have been merged into another.
@@ -185,7 +199,8 @@ void VariantList::add_entry(std::span<const VariantPattern> patterns) {
     }
     compares_record_ids_ |=
         !pattern.contig.empty() && (!pattern.id.empty() || has_one_allele(pattern));
-    const std::string end = pattern.end == 0 ? "" : std::to_string(pattern.end);
+    std::string end = pattern.end == 0 ? "" : std::to_string(pattern.end);
+    if (pattern.inserted_length != 0) end += fmt::format(":{}", pattern.inserted_length);
     for (const std::string_view part : {pattern.id, {alleles[0]}, {alleles[1]}, {end}})
       text_.append(part).push_back('\0');
     has_alleles_ |= !pattern.alternate.empty();
@@ -263,7 +278,8 @@ VariantPattern VariantList::read_pattern(const StoredPattern& stored) const {
   pattern.reference = pattern.id.end() + 1;
   pattern.alternate = pattern.reference.end() + 1;
   const std::string_view end = pattern.alternate.end() + 1;
-  std::from_chars(end.begin(), end.end(), pattern.end);
+  const char* const separator = std::from_chars(end.begin(), end.end(), pattern.end).ptr;
+  if (separator != end.end()) std::from_chars(separator + 1, end.end(), pattern.inserted_length);
   return pattern;
 }
 
@@ -311,14 +327,13 @@ void VariantList::match_ids(const RecordAlleles& record, std::vector<PatternMatc
       const VariantPattern pattern = read_pattern(stored);
       // To plink2, "rs1;rs9" is one ID.
       if (!std::ranges::all_of(split_text(pattern.id, ';'), has_id)) continue;
-      const MatchKind kind = stored.flags.is_id_reading ? MatchKind::kIdReading
-                             : stored.flags.is_fallback ? MatchKind::kFallback
-                                                        : MatchKind::kPrimary;
       for (uint32_t index = 0; index < record.alleles.size(); ++index) {
         if (record.alleles[index].kind != AlleleKind::kUnspecified &&
             (has_one_allele(pattern) ? matches_spelling(pattern, record, index)
                                      : matches_row(pattern, record, index))) {
-          matches.push_back({stored.entry_index, index, kind, stored.flags, /*names_record=*/true});
+          matches.push_back({stored.entry_index, index,
+                             get_id_match_kind(pattern, record.alleles[index]), stored.flags,
+                             /*names_record=*/true});
         }
       }
     }

@@ -28,6 +28,8 @@ struct PatternFlags {
   bool is_fallback = false;
   /// The ID that an entry such as "1:100:A:G" may also be.
   bool is_id_reading = false;
+  /// That ID may be the number of the table's row, so the entry is ambiguous if only it matches.
+  bool may_be_row_number = false;
   /// The entry does not state REF, so that it may fit both an insertion and a deletion. A record
   /// with another ID of the same form then does not match.
   bool is_unordered = false;
@@ -52,6 +54,8 @@ struct VariantPattern {
   /// END of a symbolic allele, or 0 for any.
   int64_t end = 0;
   PatternFlags flags;
+  /// SVLEN of a symbolic insertion, or 0 for any.
+  int64_t inserted_length = 0;
 };
 
 /// A stored record. Its texts must outlive it.
@@ -68,6 +72,8 @@ struct RecordAlleles {
 /// Ascending by preference, from kFallback on.
 enum class MatchKind : uint8_t {
   kIdReading,
+  /// A reading with PatternFlags::may_be_row_number.
+  kNumberReading,
   /// The alleles fit, but the record has another ID.
   kContradicted,
   kFallback,
@@ -161,7 +167,7 @@ class VariantList {
   bool has_plain_ids_ = false;
   bool compares_record_ids_ = false;
   std::vector<StoredPattern> patterns_;
-  /// For each pattern its ID, REF, ALT and END, each followed by a NUL.
+  /// For each pattern its ID, REF, ALT, and END or END:SVLEN, each followed by a NUL.
   std::string text_;
   /// As the entries spell them, and as the store does.
   std::map<std::string, uint32_t, std::less<>> contig_indexes_;

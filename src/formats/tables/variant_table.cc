@@ -48,20 +48,31 @@ std::string_view find_info_value(std::string_view info, std::string_view prefix,
   return "";
 }
 
+/// Returns the row's SVLEN for ALT allele `alternate_index`, without its sign, or "".
+std::string_view find_allele_length(const TableRow& row, const VariantColumns& columns,
+                                    size_t alternate_index) {
+  const std::string_view cell = row.get_cell(columns.length);
+  std::string_view length = is_missing_value(cell) ? find_info_value(row.get_cell(columns.info),
+                                                                     "SVLEN=", alternate_index)
+                                                   : find_info_value(cell, "", alternate_index);
+  if (length.starts_with('-')) length.remove_prefix(1);
+  return length;
+}
+
 /// Returns 0 if the row does not state the end of ALT allele `alternate_index`.
 Result<int64_t> parse_allele_end(const TableRow& row, const VariantColumns& columns,
                                  const VariantPattern& pattern, size_t alternate_index) {
   if (get_allele_kind(pattern.alternate) != AlleleKind::kSymbolic) return 0;
   if (columns.has_ambiguous_end) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the header is ambiguous: several columns mean END or INFO; rename one");
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the header is ambiguous: several columns mean END, SVLEN or INFO; rename one");
   }
   if (const std::string_view end = row.get_cell(columns.end); !is_missing_value(end))
     return parse_variant_position(end);
   const std::string_view info = row.get_cell(columns.info);
   const std::string_view end = find_info_value(info, "END=", 0);
-  std::string_view length = find_info_value(info, "SVLEN=", alternate_index);
-  if (length.starts_with('-')) length.remove_prefix(1);
+  const std::string_view length = find_allele_length(row, columns, alternate_index);
   const bool spans_length = std::ranges::any_of(
       std::array{"<DEL", "<DUP", "<INV", "<CNV"},
       [&](const char* prefix) { return pattern.alternate.starts_with(prefix); });
@@ -74,9 +85,25 @@ Result<int64_t> parse_allele_end(const TableRow& row, const VariantColumns& colu
   return named.position == pattern.position && named.alternate == pattern.alternate ? named.end : 0;
 }
 
+/// Sets what the row states about the size of the symbolic ALT allele of `pattern`.
+Status parse_allele_size(const TableRow& row, const VariantColumns& columns, size_t alternate_index,
+                         VariantPattern& pattern) {
+  pattern.end = FIDELIS_TRY(parse_allele_end(row, columns, pattern, alternate_index));
+  pattern.inserted_length = 0;
+  if (!convert_to_upper_case(pattern.alternate.substr(0, 4)).starts_with("<INS")) return {};
+  // As in a stored record, a length such as ">1200" counts as none.
+  if (const Result<int64_t> length =
+          parse_variant_position(find_allele_length(row, columns, alternate_index)))
+    pattern.inserted_length = *length;
+  return {};
+}
+
 /// Returns the readings of a row's position or ID. They have alleles only if the ID has them.
 Result<Patterns> parse_loci(const TableRow& row, const VariantColumns& columns) {
-  const std::string_view id = row.get_cell(columns.id);
+  const std::string_view rs_id = row.get_cell(columns.rs_id);
+  const bool has_rs_id = has_variant_form(rs_id);
+  const std::string_view id =
+      has_rs_id && is_missing_value(row.get_cell(columns.id)) ? rs_id : row.get_cell(columns.id);
   const std::string_view position_text = row.get_cell(columns.position);
   if (columns.has_positions()) {
     const bool is_unplaced = columns.effect != kNoColumn && is_missing_value(position_text);
@@ -90,21 +117,21 @@ Result<Patterns> parse_loci(const TableRow& row, const VariantColumns& columns) 
         const VariantPattern named = parse_variant_identifier(id);
         if (named.position == pattern.position) pattern.end = named.end;
       }
-      return Patterns{pattern};
+      Patterns patterns = {pattern};
+      // Either ID may identify or contradict a record.
+      if (has_rs_id && rs_id != id) patterns.emplace_back(pattern).id = rs_id;
+      return patterns;
     }
     if (columns.is_harmonized || is_missing_value(id))
       return Patterns{{.contig = kUnmappedContig, .position = -1}};
   }
   if (id.empty() || id == "." || starts_with_spreadsheet_error(id))
     return make_error(ErrorCode::kInvalidArgument, "the ID \"{}\" names no variant", id);
-  // A number beside an rs number may be that of the row.
-  if (const std::string_view rs_id = row.get_cell(columns.rs_id);
-      is_integer(id) && has_variant_form(rs_id)) {
-    Patterns patterns = list_identifier_patterns(rs_id);
-    patterns.push_back({.id = id, .flags = {.is_id_reading = true}});
-    return patterns;
-  }
-  return list_identifier_patterns(id);
+  // A number beside a column of rs numbers may be that of the row.
+  if (columns.rs_id == kNoColumn || !is_integer(id)) return list_identifier_patterns(id);
+  Patterns patterns = has_rs_id ? list_identifier_patterns(rs_id) : Patterns();
+  patterns.push_back({.id = id, .flags = {.is_id_reading = has_rs_id, .may_be_row_number = true}});
+  return patterns;
 }
 
 /// `pattern` has REF, and in `alternate` one or several ALT alleles.
@@ -166,7 +193,7 @@ Result<Patterns> make_effect_patterns(const TableRow& row, const VariantColumns&
     if (columns.has_ordered_alleles()) {
       pattern.reference = row.get_cell(columns.reference);
       pattern.alternate = row.get_cell(columns.alternate);
-      pattern.end = FIDELIS_TRY(parse_allele_end(row, columns, pattern, 0));
+      FIDELIS_TRY(parse_allele_size(row, columns, 0, pattern));
       FIDELIS_TRY(check_alleles(pattern.reference, pattern.alternate));
     }
     if (pattern.reference.empty()) {
@@ -244,7 +271,8 @@ class VariantParser final : public TableParser {
     const Result<VariantColumns> columns = find_variant_columns(row.header);
     if (!columns) return true;
     if (row.separator == ' ') return false;
-    std::set<size_t> indexes = {columns->other, columns->inferred_other, columns->end};
+    std::set<size_t> indexes = {columns->other, columns->inferred_other, columns->end,
+                                columns->length};
     for (const size_t index : list_required_columns(row.header)) indexes.insert(index);
     indexes.erase(kNoColumn);
     for (size_t index = 0; index < *indexes.rbegin(); ++index) {
@@ -289,7 +317,7 @@ class VariantParser final : public TableParser {
         pattern.reference = row.get_cell(columns.reference);
         pattern.alternate = trim_whitespace(alternate);
         FIDELIS_TRY(check_alleles(pattern.reference, pattern.alternate));
-        pattern.end = FIDELIS_TRY(parse_allele_end(row, columns, pattern, alternate_index));
+        FIDELIS_TRY(parse_allele_size(row, columns, alternate_index, pattern));
       }
       ++alternate_index;
       const AlleleKind kind = get_allele_kind(patterns[0].alternate);

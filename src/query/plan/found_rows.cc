@@ -14,14 +14,15 @@ bool has_equal_effect(const FoundRow& left, const FoundRow& right) {
   return left.get_row() == right.get_row() && left.is_swapped == right.is_swapped;
 }
 
-/// Leaves the rows of the best kind. Returns false if the entry as an ID names other rows; then
-/// those remain too. `rows` are sorted, and those of one entry.
+/// Leaves the rows of the best kind. Returns false if the entry as an ID names other rows, or if
+/// only a possible row number matches; then those remain too. `rows` are sorted, and those of one
+/// entry.
 bool choose_reading(Rows& rows) {
   Rows id_rows;
   Rows contradicted_rows;
   MatchKind best_kind = MatchKind::kFallback;
   for (const FoundRow& row : rows) {
-    if (row.kind == MatchKind::kIdReading) id_rows.push_back(row);
+    if (row.kind <= MatchKind::kNumberReading) id_rows.push_back(row);
     if (row.kind == MatchKind::kContradicted) contradicted_rows.push_back(row);
   }
   std::erase_if(rows, [&](const FoundRow& row) {
@@ -35,7 +36,7 @@ bool choose_reading(Rows& rows) {
   });
   if (id_rows.empty() || (has_same_rows && !rows.empty())) return true;
   rows.insert(rows.end(), id_rows.begin(), id_rows.end());
-  return has_same_rows;
+  return has_same_rows && id_rows[0].kind == MatchKind::kIdReading;
 }
 
 /// `rows` are distinct, and those of one entry.

@@ -304,11 +304,13 @@ class VariantSearch {
     select_found_rows(query_, found_);
     ignore_unselected_entries(query_, found_.outcomes);
     FIDELIS_TRY(report_entries(query_, found_.outcomes, EntryOutcome::kMissing, "are in no batch"));
-    FIDELIS_TRY(query_.has_weights
-                    ? search_siblings()
-                    : report_entries(query_, found_.outcomes, EntryOutcome::kAmbiguous,
-                                     "have two readings with different rows, which a table with "
-                                     "the columns chrom, pos, ref and alt tells apart"));
+    FIDELIS_TRY(
+        query_.has_weights
+            ? search_siblings()
+            : report_entries(
+                  query_, found_.outcomes, EntryOutcome::kAmbiguous,
+                  "have two readings with different rows, which a table with "
+                  "the columns chrom, pos, ref and alt, or with one ID column, tells apart"));
     std::vector<uint32_t> ambiguous_entries;
     for (uint32_t index = 0; index < found_.outcomes.size(); ++index) {
       if (found_.outcomes[index] == EntryOutcome::kAmbiguous) ambiguous_entries.push_back(index);
