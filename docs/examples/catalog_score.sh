@@ -11,7 +11,7 @@ trap 'rm -r "$directory"' EXIT
 
 fidelis score --weights "$@" --force-variants -H -o "$directory/scores.tsv" --stats "$directory/stats.json"
 python3 - "$directory" "$@" <<'PYTHON'
-import argparse, collections, csv, gzip, json, pathlib, re, statistics, subprocess, sys
+import argparse, collections, csv, functools, gzip, json, pathlib, re, statistics, subprocess, sys
 
 directory, weights_path, options = pathlib.Path(sys.argv[1]), pathlib.Path(sys.argv[2]), sys.argv[3:]
 stats = json.loads((directory / "stats.json").read_text())
@@ -27,9 +27,23 @@ def run_query(*arguments):
     return [line.split("\t") for line in text.splitlines()]
 
 
+def strip_prefix(name):
+    return name.upper().removeprefix("CHR")
+
+
 def normalize_contig(name):
-    name = name.upper().removeprefix("CHR")
+    name = strip_prefix(name)
     return {"23": "X", "XY": "X", "25": "X", "24": "Y", "M": "MT", "26": "MT"}.get(name, name)
+
+
+@functools.cache
+def list_store_contigs(name, contigs):
+    """A number is a code of PLINK only where the store has no contig of that very name."""
+    aliases = [contig for contig in contigs if normalize_contig(contig) == normalize_contig(name)]
+    exact_names = [contig for contig in aliases if strip_prefix(contig) == strip_prefix(name)]
+    if exact_names and strip_prefix(name).isdigit():
+        return exact_names
+    return [contig for contig in aliases if not strip_prefix(contig).isdigit()] or aliases
 
 
 def trim_allele(contig, position, first_allele, second_allele):
@@ -57,7 +71,7 @@ def read_entries(contigs):
         if not {contig, position, "effect_allele", "effect_weight"} <= set(entries.fieldnames):
             sys.exit("missing calls need a tab-separated file of the PGS Catalog with positions")
         for entry in entries:
-            if entry[position].isdigit() and (name := contigs.get(normalize_contig(entry[contig]))):
+            for name in list_store_contigs(entry[contig], contigs) if entry[position].isdigit() else ():
                 others = entry.get("other_allele") or entry.get("hm_inferOtherAllele", "")
                 others = [other for other in others.upper().replace("/", ",").split(",") if other.isalpha()]
                 variant_id = entry.get("hm_rsID", entry.get("rsID", ""))
@@ -176,6 +190,18 @@ def add_siblings(alleles, batch_records):
     return alleles + sorted(siblings - separate_alleles)
 
 
+def find_ploidy(allele):
+    """Returns the ploidy with which `score` counts the contig of `allele`, which has a call."""
+    if normalize_contig(allele[0]) not in ("Y", "MT"):
+        return 2
+    if not strip_prefix(allele[0]).isdigit():
+        return 1
+    # In another species, 24 and 26 are autosomes.
+    header = ["chrom", "pos", "ref", "alt", "effect_allele", "effect_weight"]
+    path = write_table("ploidy.tsv", header, [(*allele, allele[3], 1)])
+    return max(1, *(int(row[1]) for row in run_query("score", "--weights", path, *options)))
+
+
 def impute_missing_calls(contigs):
     """Returns by sample what its missing calls add to SCORE_SUM and to ALLELE_CT."""
     entries = list(read_entries(contigs))
@@ -237,7 +263,8 @@ def impute_missing_calls(contigs):
         sys.exit("missing calls cannot be imputed; remove the weights that `fidelis score` skips as ambiguous or repeated")
     if omitted_count > 0:
         print(f"{omitted_count} weights have no frequency, so their missing calls are left out", file=sys.stderr)
-    ploidies = {allele: 1 if normalize_contig(allele[0]) in ("Y", "MT") else 2 for allele in means}
+    contig_ploidies = {contig: find_ploidy(allele) for contig, allele in {key[0]: key for key in means}.items()}
+    ploidies = {allele: contig_ploidies[allele[0]] for allele in means}
     # With the mean on both alleles, the sum is that of the means of a sample's called variants.
     rows = [(*allele, effect, f"{mean:.15g}") for allele, mean in means.items() for effect in allele[2:]]
     path = write_table("means.tsv", [*columns, "effect_allele", "effect_weight"], rows)
@@ -256,7 +283,7 @@ alleles = run_query("count", "--variants-file", weights_path, "--force-variants"
 imputed = {}
 # N_MISSING and N_UNLISTED. The counts show half calls.
 if len(set(counts.values())) > 1 or any(row[11:13] != ["0", "0"] for row in alleles):
-    imputed = impute_missing_calls({normalize_contig(row[0]): row[0] for row in alleles})
+    imputed = impute_missing_calls(frozenset(row[0] for row in alleles))
 averages = {}
 for name, count, total in rows:
     added_sum, added_count = imputed.get(name, (0, 0))

@@ -15,9 +15,12 @@ Status: fixed.
 - **Cost of that.** A human panel from PLINK with short lengths and no `##reference` cannot score its chrY until it is ingested with one.
 - **Cost.** PLINK's header for a human panel is misread if each of its 22 autosomes has its last variant between 5 and 100 Mb. So is the code 23 of
   another species with exactly 22 autosomes.
+- **The recipe,** found by a third model. `catalog_score.sh` imputed the missing calls of such autosomes as haploid, and took 23, 25 and X for one contig. It now asks `score`
+  for the ploidy of a numbered contig, and prefers the store's contig of that very name.
 
 Tests:
 
+- `tests/python/test_analysis_recipes.py::test_catalog_score_imputes_the_autosomes_of_another_species`
 - `tests/cluster/test_contig_identity.py::test_autosome_of_another_species_is_no_sex_chromosome`
 - `tests/cluster/test_contig_identity.py::test_lengths_show_a_species_with_24_autosomes`
 - `tests/cluster/test_contig_identity.py::test_other_batch_shows_that_24_is_an_autosome`

@@ -395,6 +395,7 @@ def test_id_of_a_pgen_names_one_symbolic_allele(list_rows, compute_scores):
         ("1581", "AA", "1580 C CA"),
         ("501-502", "AT", "502 A T"),
         ("301-302", "T", None),
+        ("400-401", "GT", "400 A G"),
     ],
 )
 def test_vep_row_of_a_multiallelic_indel(run_with_text, location, allele, expected):

@@ -285,6 +285,23 @@ def test_catalog_score_imputes_the_mean_as_plink2(recipes):
     assert averages == pytest.approx(expected, abs=1e-6)
 
 
+def test_catalog_score_imputes_the_autosomes_of_another_species(start_cluster, tmp_path):
+    """Regression test for W127. The third sample lacks one call on each of 23, 24 and 26."""
+    recipes = RecipeStore(start_cluster(), tmp_path)
+    contigs = [*map(str, range(1, 30)), "X"]
+    records = [
+        make_snp(contig, 100, ["0/1", "1/1", "./." if contig in ("23", "24", "26") else "0/0"])
+        for contig in contigs
+    ]
+    recipes.add_batch("a", records, "missing")
+    weights = [Weight(*record[:4], "G", 1) for record in records]
+    path = write_catalog_weights(tmp_path / "weights.txt", weights)
+    result = recipes.run_example("catalog_score.sh", path)
+    assert "left out" not in result.stderr
+    average = float(result.stdout.splitlines()[3].split("\t")[1])
+    assert average == pytest.approx(3 * 2 * 0.75 / (2 * len(contigs)), rel=1e-4)
+
+
 def test_catalog_score_matches_weights_as_score_does(recipes):
     """Regression test for W205. Only the last sample lacks a call, at a SNP of weight 0."""
     batches = {

@@ -80,8 +80,11 @@ bool matches_spelling(const VariantPattern& pattern, const RecordAlleles& record
   if (pattern.flags.has_record_spelling) {
     const std::string reference = convert_to_upper_case(record.texts[0]);
     const std::string alternate = convert_to_upper_case(record.texts[index + 1]);
-    return record.alleles.size() > 1 && matches_bases(pattern.reference, reference) &&
-           matches_bases(pattern.alternate, alternate) && reference[0] == alternate[0];
+    const bool has_form = pattern.alternate.starts_with(kUnknownBase)
+                              ? record.alleles.size() > 1 && reference[0] == alternate[0]
+                              : reference != record.alleles[index].reference;
+    return has_form && matches_bases(pattern.reference, reference) &&
+           matches_bases(pattern.alternate, alternate);
   }
   return pattern.reference.empty()
              ? pattern.alternate == convert_to_upper_case(record.texts[index + 1])
@@ -201,7 +204,8 @@ void VariantList::add_entry(std::span<const VariantPattern> patterns) {
         !pattern.contig.empty() && (!pattern.id.empty() || has_one_allele(pattern));
     std::string end = pattern.end == 0 ? "" : std::to_string(pattern.end);
     if (pattern.inserted_length != 0) end += fmt::format(":{}", pattern.inserted_length);
-    for (const std::string_view part : {pattern.id, {alleles[0]}, {alleles[1]}, {end}})
+    const std::string contig = pattern.contig.empty() ? "" : std::to_string(stored.contig_index);
+    for (const std::string_view part : {pattern.id, {alleles[0]}, {alleles[1]}, {end}, {contig}})
       text_.append(part).push_back('\0');
     has_alleles_ |= !pattern.alternate.empty();
     patterns_.push_back(stored);
@@ -209,12 +213,26 @@ void VariantList::add_entry(std::span<const VariantPattern> patterns) {
   ++entry_count_;
 }
 
+void VariantList::remove_store_contigs() {
+  store_contigs_.clear();
+  store_contig_indexes_.clear();
+  std::ranges::sort(patterns_, {}, &StoredPattern::text_offset);
+  patterns_.erase(std::ranges::unique(patterns_, {}, &StoredPattern::text_offset).begin(),
+                  patterns_.end());
+  for (StoredPattern& stored : patterns_) {
+    if (stored.contig_index == kIdContigIndex) continue;
+    const std::string_view end = read_pattern(stored).alternate.end() + 1;
+    const std::string_view contig = end.end() + 1;
+    std::from_chars(contig.begin(), contig.end(), stored.contig_index);
+  }
+}
+
 void VariantList::index_patterns(
     const std::function<std::vector<std::string>(const std::string&)>& list_store_names) {
+  if (!store_contigs_.empty()) remove_store_contigs();
   // Two spellings of a contig get one index.
   std::vector<std::vector<uint32_t>> indexes(contig_indexes_.size());
   store_contigs_.resize(indexes.size());
-  store_contig_indexes_.clear();
   for (const auto& [name, index] : contig_indexes_) {
     for (const std::string& contig : list_store_names(name)) {
       const uint32_t new_index = store_contigs_[index].empty() ? index : store_contigs_.size();

@@ -37,7 +37,8 @@ struct PatternFlags {
   bool requires_one_row = false;
   /// The effect allele is REF, as opposed to all of several ALT alleles.
   bool counts_reference = false;
-  /// REF and ALT are compared with those of a multiallelic record, without trimming.
+  /// REF and ALT are compared with those of the record, without trimming. After an unknown padding
+  /// base, the record must be multiallelic.
   bool has_record_spelling = false;
 };
 
@@ -122,8 +123,8 @@ class VariantList {
 
   /// Adds an entry with at least one pattern.
   void add_entry(std::span<const VariantPattern> patterns);
-  /// Call it once, after the last entry. `list_store_names` returns the store's contigs that may
-  /// have a contig's records. A pattern is repeated for each.
+  /// Call it after the last entry, and again for another state of the store. `list_store_names`
+  /// returns the store's contigs that may have a contig's records. A pattern is repeated for each.
   void index_patterns(
       const std::function<std::vector<std::string>(const std::string&)>& list_store_names);
 
@@ -161,13 +162,16 @@ class VariantList {
  private:
   std::span<const StoredPattern> find_patterns(uint32_t contig_index, int64_t key) const;
   VariantPattern read_pattern(const StoredPattern& stored) const;
+  /// Returns the patterns to their state before index_patterns().
+  void remove_store_contigs();
 
   uint32_t entry_count_ = 0;
   bool has_alleles_ = false;
   bool has_plain_ids_ = false;
   bool compares_record_ids_ = false;
   std::vector<StoredPattern> patterns_;
-  /// For each pattern its ID, REF, ALT, and END or END:SVLEN, each followed by a NUL.
+  /// For each pattern its ID, REF, ALT, END or END:SVLEN, and the index of its contig in
+  /// `contig_indexes_`, each followed by a NUL.
   std::string text_;
   /// As the entries spell them, and as the store does.
   std::map<std::string, uint32_t, std::less<>> contig_indexes_;

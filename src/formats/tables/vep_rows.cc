@@ -73,6 +73,9 @@ Result<std::vector<VariantPattern>> VepRows::parse_row(const TableRow& row,
                         padded_allele_,
                         0,
                         {.has_record_spelling = true}});
+  // It removes none unless the record is an indel whose alleles all share that base.
+  if (allele != "*" && allele.size() > 1 && length > 1)
+    patterns.emplace_back(replacement).flags.has_record_spelling = true;
   if (patterns.size() == 1) return patterns;
   // Only the ID tells an insertion from the replacement of both adjacent bases.
   for (VariantPattern& pattern : patterns) {

@@ -148,5 +148,27 @@ TEST_F(VariantFile, ErrorsNameTheLineAndTheCause) {
   EXPECT_THAT(match_rows("a.txt", "ID\n"), HasSubstr("has no variant"));
 }
 
+// Regression test for H169. Each start of a query maps the list to that state's contigs.
+TEST(VariantListContigs, DoNotDependOnEarlierStates) {
+  const auto make_list = [] {
+    VariantList list;
+    for (const char* name : {"X:100:A:G", "23:200:A:G", "1:300:A:G", "rs1"})
+      list.add_entry(list_identifier_patterns(name));
+    return list;
+  };
+  using StoreNames = std::map<std::string, std::vector<std::string>>;
+  const StoreNames human_names = {{"X", {"X", "XY"}}, {"23", {"X", "XY"}}, {"1", {"1"}}};
+  const StoreNames other_names = {{"X", {"X"}}, {"23", {"23"}}, {"1", {}}};
+  VariantList list = make_list();
+  for (const StoreNames& names : {human_names, human_names, other_names, human_names}) {
+    const auto list_store_names = [&](const std::string& contig) { return names.at(contig); };
+    VariantList expected = make_list();
+    expected.index_patterns(list_store_names);
+    list.index_patterns(list_store_names);
+    ASSERT_EQ(list.compute_digest(), expected.compute_digest());
+    EXPECT_EQ(list.describe_entry(2), "1:300:A:G");
+  }
+}
+
 }  // namespace
 }  // namespace fidelis
