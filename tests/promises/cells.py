@@ -206,20 +206,26 @@ def list_absent_cells(row: MatrixRow, selected: SelectedBatch, query: Query) -> 
         passing_variants = [record for record in variants if passes_filters(record, query)]
         if any(record not in passing_variants for record in sources):
             return [MISSING] * len(indexes)
-        if not passing_variants:
-            batch = selected.batch
+        batch = selected.batch
+        is_short = all(record.end < row.span.end for record in passing_variants)
+        later_records = [r for r in records if r.position > row.span.start]
+        if not is_short or batch.has_blocks or query.form == "stored":
+            later_records = []
+        if not passing_variants or not all(passes_filters(r, query) for r in later_records):
             if batch.has_blocks or (query.unlisted or selected.state.unlisted) != "reference":
                 return [MISSING] * len(indexes)
             ploidies = (batch.get_ploidy(row.span.contig, index) or 0 for index in indexes)
             return [make_omitted_cell("missing", ploidy) for ploidy in ploidies]
         if query.form == "stored":
             return [("other-row" if sources else "other-alleles", NO_CALL)] * len(indexes)
-        if selected.batch.has_blocks and all(r.end < row.span.end for r in passing_variants):
+        if batch.has_blocks and is_short:
             return [
                 derive_from_blocks(records, row.span, i, query, is_rule_2=True) for i in indexes
             ]
         return [
-            derive_non_carrier(passing_variants, index, query, has_blocks=selected.batch.has_blocks)
+            derive_non_carrier(
+                passing_variants + later_records, index, query, has_blocks=batch.has_blocks
+            )
             for index in indexes
         ]
     if len(records) == 1 and records[0].is_block and covers_span(records[0], row.span):
@@ -250,6 +256,13 @@ def list_cells(
             (origin, remap_fields(get_masked_fields(record, index, query), row_indexes, row))
             for index in selected.sample_indexes
         ]
+        if lacks_allele and selected.batch.has_blocks:
+            cells = [
+                ("untested", fields | {"GT": fields["GT"].replace("0", ".")})
+                if "0" in fields["GT"] and has_zero_depth(record, index)
+                else (origin, fields)
+                for index, (_, fields) in zip(selected.sample_indexes, cells, strict=True)
+            ]
     else:
         # An absent cell is no carrier, so `calls` uses its evidence only for a bound.
         if query.command == "calls" and not query.bounds:
