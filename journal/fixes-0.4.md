@@ -147,5 +147,5 @@ The tried ones are recorded by area: [placement](leads-margins.md), [the catalog
 - S78 may leave a lower margin after machines return. `check-stop` beside a restripe without stripes. Writes during a slow cold start still fail after 30 s.
 - W117 with 4 reinstalled voters and 3 that are off. H166 through a move of voters between racks.
 - A lost tile beside a pending erasure may fail `--variants` queries of other batches (S58). H164 with stores of 0.2.0 and 0.3.0.
-- M44 with several batches or all-sites batches. PGEN shards on chrX and chrY.
+- PGEN shards on chrX and chrY.
 - `test_defragmentation_waits_for_free_space` failed once at a load of 300, because etcd members exited. The cause was not traced.

@@ -1,14 +1,20 @@
 # M44: split rows of neighboring indels exceed the limit
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that reviewed the fixes of M37 to M42. The bug is older.
-- **Symptom.** `view --split-alleles` of 40 adjacent insertions, with 8 ALT alleles and PL for 20,000 samples, took 106 to 109 MiB at 64M.
-  The same records took 41 MiB when 1,000 bases apart.
-- **Cause,** inferred from the sizes. A block keeps all fields of every record in the indels' context of 200 bases. Neither the stages' shares nor
-  the least limit count them, and the plan has no size for a field of variable width that compresses well.
-- **Fix.** None has been tried yet. The context could keep only the fields from which calls are derived.
+- **Symptom.** `view --split-alleles` of 60 adjacent insertions, with 8 ALT alleles and PL for 20,000 samples, took 145 MiB at 64M. Three batches with such records took 186 MiB
+  without splitting, and one of them with `--all-sites` 109. With long INFO and no cells, it was 138.
+- **Cause.** A block holds its context, which is the indels of the preceding 200 bases and, with several batches, the records after an indel. The least limit did not count
+  that, and no manifest shows the density or the width of records. In a batch with a withdrawal, each running block also made its own narrowed copy of the context: 313 MiB.
+- **Fix.** With a limit of its own, a scan with context first reads its site columns. `measure_context()` finds the largest context before and after any position from the records' shapes, with the
+  functions that define the context. That is a term of the least limit, and is subtracted before the stages share the rest. A block narrows no vector of a record that is only
+  context, and its reservation includes its copy of the context's site columns.
+- **Rejected, without a build.** Keeping only the fields of calls in the context: the later records would be decoded twice, their compressed bytes would remain, and GT alone still grows with
+  the samples and the density, so the count is needed anyway. Refusing at the block that exceeds the limit: that fails after part of the output.
+- **Cost.** With an explicit limit, such a scan reads its site columns twice, and returns its first row after the first pass. That was not timed. More limits are refused. The later records count twice,
+  for their compressed or staged cells, and a PGEN's packed calls count as unpacked. As for every term, the default limit is not checked.
 
-**Test,** with `grow_context`, which is expected to fail:
+**Regression test,** with `grow_context`, `grow_context_of_batches`, `grow_narrowed_context` and `grow_context_info`, healthy and with 3 machines down:
 
 - `tests/cluster/test_least_limit.py::test_least_limit_is_kept`

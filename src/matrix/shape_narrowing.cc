@@ -144,12 +144,18 @@ void omit_unused_fields(BatchRows& rows, const CallFields& fields, uint32_t with
   });
 }
 
-void narrow_shapes(BatchRows& rows) {
+void narrow_shapes(BatchRows& rows, const CallFields& fields, PositionRange own_positions) {
   const uint32_t sample_count = rows.cells.sample_count;
   bool has_new_shape = false;
   for (FieldColumn& column : rows.cells.columns) {
     for (size_t site_index = 0; site_index < column.shapes.size(); ++site_index) {
       const FieldCells cells{column.shapes[site_index], column.rows[site_index]};
+      const int64_t position = rows.sites->positions[site_index];
+      const bool is_context =
+          position >= own_positions.end ||
+          std::max(position + 1, rows.sites->get_end(site_index)) <= own_positions.start;
+      if (is_context && cells.shape.value_count > 1 && is_omissible_field(fields, column.field_id))
+        continue;
       const FieldShape shape = find_narrowest_shape(cells, sample_count);
       if (shape == cells.shape) continue;
       // Other blocks may share the stored row as context.

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "fidelis/data_types.h"
 #include "matrix/field_cells.h"
 #include "matrix/record_schema.h"
 #include "matrix/row_block.h"
@@ -11,8 +12,9 @@ namespace fidelis {
 
 /// Gives each field of each record the shortest vector length and integer type that hold its
 /// selected cells. A stored shape is the largest over all input samples, so it can reveal the
-/// ploidy or the magnitude of the values of a withdrawn one.
-void narrow_shapes(BatchRows& rows);
+/// ploidy or the magnitude of the values of a withdrawn one. A record that has no base
+/// in `own_positions` is only context, and keeps the vectors that decide no cell.
+void narrow_shapes(BatchRows& rows, const CallFields& fields, PositionRange own_positions);
 
 /// Whether one of the first `sample_count` cells differs from a single missing value. A field
 /// without bytes, whose key is its only content, counts as having one.

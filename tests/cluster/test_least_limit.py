@@ -16,6 +16,7 @@ pytestmark = pytest.mark.timeout(900)
 
 MIN_LIMIT_MIB = 64
 GROUP_COUNT = 1024
+LIKELIHOOD_LINE = define_key("FORMAT", "PL", "G", "Integer")
 
 
 def list_names(count):
@@ -198,15 +199,53 @@ def grow_sparse_fallback(cluster, directory):
     return [["view", "--min-gq=20", *arguments], ["view", *arguments]]
 
 
-def grow_context(cluster, directory):
-    """A block of split rows holds the cells of all indels within 200 bases."""
-    names = list_names(20_000)
-    cells = (" 0/1:" + ",".join(map(str, range(1000, 1045)))) * len(names)
+def format_insertions(positions, cells, info="."):
     alternates = ",".join("A" + "C" * length for length in range(1, 9))
-    records = (f"chr1 {1000 + index} . A {alternates} . . . GT:PL{cells}" for index in range(60))
-    lines = [define_key("FORMAT", "PL", "G", "Integer")]
-    ingest_records(cluster, directory, names, records, header_lines=lines)
+    return (f"chr1 {position} . A {alternates} . . {info} GT:PL{cells}" for position in positions)
+
+
+def format_likelihood_cell(first_value):
+    return " 0/1:" + ",".join(map(str, range(first_value, first_value + 45)))
+
+
+def grow_context(cluster, directory):
+    """Regression test for M44. A block holds the cells of the indels within 200 bases."""
+    names = list_names(20_000)
+    records = format_insertions(range(1000, 1060), format_likelihood_cell(1000) * len(names))
+    ingest_records(cluster, directory, names, records, header_lines=[LIKELIHOOD_LINE])
     return [["view", "--split-alleles", "-Ou"]]
+
+
+def grow_context_of_batches(cluster, directory):
+    """Regression test for M44. With several batches, the later indels are context too."""
+    names = list_names(12_001)
+    generator = random.Random(1)
+    cells = [format_likelihood_cell(value) for value in range(200, 30_000, 7)]
+    for index, batch_names in enumerate([names[:6000], names[6000:-1], names[-1:]]):
+        row = "".join(generator.choices(cells, k=len(batch_names)))
+        records = format_insertions(range(1000 + index, 1390, 3), row)
+        options = {"name": f"b{index}", "header_lines": [LIKELIHOOD_LINE]}
+        ingest_records(cluster, directory, batch_names, records, "--unlisted=reference", **options)
+    return [["view", "-Ou"], ["view", "--batch=b0", "--all-sites", "--split-alleles", "-Ou"]]
+
+
+def grow_narrowed_context(cluster, directory):
+    """Regression test for M44. Each block copied the context that a withdrawal had narrowed."""
+    names = list_names(8000)
+    cells = format_likelihood_cell(100_000) + format_likelihood_cell(1000) * (len(names) - 1)
+    records = format_insertions(range(1000, 1100), cells)
+    ingest_records(cluster, directory, names, records, header_lines=[LIKELIHOOD_LINE])
+    cluster.run_command("withdraw", "--yes", names[0])
+    return [["view", "--split-alleles", "-Ou"]]
+
+
+def grow_context_info(cluster, directory):
+    """Regression test for M44. The context has INFO too."""
+    info = "TEXT=" + "x" * 800_000
+    records = format_insertions(range(1000, 1060), format_likelihood_cell(1000), info)
+    lines = [LIKELIHOOD_LINE, define_key("INFO", "TEXT", 1, "String")]
+    ingest_records(cluster, directory, ["S"], records, header_lines=lines)
+    return [["view", "--split-alleles", "-G", "-Ou"]]
 
 
 def run_query(cluster, directory, arguments, *options):
@@ -255,7 +294,10 @@ def find_excess(cluster, directory, arguments, expected_digest):
         grow_sample_list,
         grow_memberships,
         grow_sparse_fallback,
-        pytest.param(grow_context, marks=pytest.mark.xfail(reason="M44", strict=True)),
+        grow_context,
+        grow_context_of_batches,
+        grow_narrowed_context,
+        grow_context_info,
     ],
 )
 def test_least_limit_is_kept(directory, start_cluster, grow_input):

@@ -202,6 +202,7 @@ Result<uint64_t> apply_memory_limit(Scan& scan, const ConsumerMemory& consumer,
   if (limit_bytes == ScanRequest().memory_limit_bytes) return limit_bytes;
   std::vector<MemoryTerm> terms = measure_plan(scan);
   terms.push_back(consumer.plan);
+  terms.push_back(FIDELIS_TRY(scan.measure_context()));
   uint64_t plan_bytes = 0;
   for (const MemoryTerm& term : terms) plan_bytes += term.size_bytes;
   plan_bytes -= std::min(plan_bytes, kIncludedPlanBytes);

@@ -50,7 +50,7 @@ uint64_t estimate_call_row_size(const ScanSnapshot& snapshot,
 /// Checks the limit of the scan's request before `scan` runs. Replaces it by the part that the plan
 /// leaves for buffers, and returns that. The default limit stays as it is, because the process has
 /// 4 times as much. `max_site_sizes` caps Scan::estimate_stored_site_size() by batch index.
-/// Errors: kInvalidArgument, which names the least limit; those of Scan::measure_selected_sites().
+/// Errors: kInvalidArgument, which names the least limit; those of Scan::run_scan().
 Result<uint64_t> apply_memory_limit(Scan& scan, const ConsumerMemory& consumer,
                                     std::span<const double> max_site_sizes = {});
 

@@ -1,6 +1,7 @@
 #include "query/exec/scan.h"
 
 #include "executor/coordinator_call.h"
+#include "query/exec/plan_size.h"
 #include "query/exec/scan_execution.h"
 
 namespace fidelis {
@@ -33,6 +34,8 @@ double Scan::estimate_stored_unit_size(size_t batch_index) const {
 Result<std::vector<SelectedSiteSizes>> Scan::measure_selected_sites() const {
   return execution_->measure_selected_sites();
 }
+
+Result<MemoryTerm> Scan::measure_context() const { return execution_->measure_context(); }
 
 void Scan::set_memory_limit(uint64_t limit_bytes) { execution_->set_memory_limit(limit_bytes); }
 

@@ -16,6 +16,7 @@
 namespace fidelis {
 
 struct CallFields;
+struct MemoryTerm;
 class ScanExecution;
 
 /// The sites of a position-major unit of several fields and many samples.
@@ -66,6 +67,8 @@ class Scan {
   /// Returns one element per batch. Searches or reads the index of every selected site group.
   /// Errors: those of run_scan().
   Result<std::vector<SelectedSiteSizes>> measure_selected_sites() const;
+  /// As in query/exec/context_size.h.
+  Result<MemoryTerm> measure_context() const;
   /// Returns the number of disjoint ranges that the scan selects; 0 without regions.
   uint64_t count_regions() const;
 

@@ -8,6 +8,7 @@
 
 #include "base/allocation_failure.h"
 #include "base/large_allocator.h"
+#include "query/exec/context_size.h"
 #include "query/exec/located_sites.h"
 #include "query/exec/memory_limit_check.h"
 #include "query/exec/pipeline/batch_prefetcher.h"
@@ -145,6 +146,10 @@ Result<std::vector<SelectedSiteSizes>> ScanExecution::measure_selected_sites() c
   ScanStats stats;
   FIDELIS_TRY(visit_located_groups(resources_, plan_, plans, stats, measure_pages));
   return sizes;
+}
+
+Result<MemoryTerm> ScanExecution::measure_context() const {
+  return fidelis::measure_context(resources_, plan_);
 }
 
 uint64_t ScanExecution::count_regions() const {
@@ -318,10 +323,15 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
 void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction& process) {
   uint64_t size_bytes = 0;
   uint64_t max_merged_bytes = 0;
+  // Blocks share the cells of their context, but each copies its site columns.
+  uint64_t context_bytes = 0;
   for (size_t i = 0; i < slices.batches.size(); ++i) {
     uint64_t merged_bytes = 0;
     for (const RowSlice& slice : slices.batches[i]) {
-      if (slice.is_context) continue;
+      if (slice.is_context) {
+        context_bytes += slice.sites.range.count * slice.sites.page->extra_site_bytes;
+        continue;
+      }
       size_bytes += slice.sites.get_size_bytes(limits_.batches[i].row_model);
       merged_bytes += slice.sites.get_size_bytes(limits_.row_model);
       if (slice.first_slab_site == 0) {
@@ -333,8 +343,9 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
   // A formatter also writes the missing cells of the batches that lack a row.
   const double row_expansion = estimate_row_expansion(slices);
   size_bytes = std::max(size_bytes, static_cast<uint64_t>(max_merged_bytes * row_expansion));
-  std::shared_ptr<void> reservation = window_.add_block(
-      size_bytes, std::reduce(slab_sizes_.begin(), slab_sizes_.end()), row_expansion);
+  std::shared_ptr<void> reservation =
+      window_.add_block(size_bytes + context_bytes,
+                        std::reduce(slab_sizes_.begin(), slab_sizes_.end()), row_expansion);
   const bool may_be_empty = plan_.needs_consecutive_numbers &&
                             ((redactor_ && redactor_->omits_all_sites(slices)) ||
                              (private_finder_ && private_finder_->may_omit_all_sites(slices)));

@@ -49,6 +49,7 @@ class ScanExecution {
   uint64_t count_span_sites(size_t batch_index) const;
   double estimate_stored_unit_size(size_t batch_index) const;
   Result<std::vector<SelectedSiteSizes>> measure_selected_sites() const;
+  Result<MemoryTerm> measure_context() const;
   void set_memory_limit(uint64_t limit_bytes) { plan_.request.memory_limit_bytes = limit_bytes; }
   uint64_t count_regions() const;
   void pack_genotypes(std::span<const CallFields> fields);

@@ -39,6 +39,10 @@ struct ScanPlan {
   /// The reads of the probes and the start of planning, which the scan reports as its own.
   ScanStats probe_stats = {};
   TimePoint start_time = Clock::now();
+
+  /// Turns the copy of another scan's plan into that of an ordered scan of all its records,
+  /// without their cells and stored counts.
+  void select_only_sites();
 };
 
 }  // namespace fidelis

@@ -192,11 +192,12 @@ std::vector<uint64_t> sum_ploidies(const CallFields& fields, const BatchRows& ro
   return sums;
 }
 
-void narrow_batch_shapes(const ScanBatch& batch, const CallFields& fields, BatchRows& rows) {
+void narrow_batch_shapes(const ScanBatch& batch, const CallFields& fields,
+                         PositionRange own_positions, BatchRows& rows) {
   omit_unused_fields(rows, fields, batch.key_withdrawal_count, batch.decides_unused_keys());
-  if (!batch.requires_stored_ploidy) return narrow_shapes(rows);
+  if (!batch.requires_stored_ploidy) return narrow_shapes(rows, fields, own_positions);
   const std::vector<uint64_t> stored_sums = sum_ploidies(fields, rows);
-  narrow_shapes(rows);
+  narrow_shapes(rows, fields, own_positions);
   const std::vector<uint64_t> sums = sum_ploidies(fields, rows);
   for (uint32_t site = 0; site < sums.size(); ++site) {
     if (sums[site] != stored_sums[site]) rows.lowered_ploidy_sites.push_back(site);
@@ -231,7 +232,8 @@ Result<RowBlock> build_row_block(std::span<const BatchPlan> plans,
     }
     add_cells(block.batches[i], plans[i], batch_slices, slices.own_positions.has_value());
     if (plans[i].narrows_shapes()) {
-      narrow_batch_shapes(*plans[i].batch, schemas[i].fields, block.batches[i]);
+      narrow_batch_shapes(*plans[i].batch, schemas[i].fields,
+                          {block.start_position, block.end_position}, block.batches[i]);
     }
   }
   return block;

@@ -9,24 +9,6 @@
 namespace fidelis {
 namespace {
 
-/// Returns the bytes per sample of each format, and appends to `format_shapes` as in SelectedSites.
-std::vector<uint64_t> measure_formats(const SiteBlock& sites, std::span<const FieldId> field_ids,
-                                      bool has_alternate_counts,
-                                      std::vector<FieldShape>& format_shapes) {
-  format_shapes.reserve(field_ids.size() * sites.formats.size());
-  std::vector<uint64_t> format_sizes(sites.formats.size());
-  for (const FieldId field_id : field_ids) {
-    for (size_t format = 0; format < format_sizes.size(); ++format) {
-      const FieldShape shape = has_alternate_counts
-                                   ? kAlternateCountShape
-                                   : find_field_shape(sites.formats[format], field_id);
-      format_shapes.push_back(shape);
-      format_sizes[format] += shape.get_cell_size();
-    }
-  }
-  return format_sizes;
-}
-
 void measure_cells(SelectedSites& selected, std::span<const FieldId> field_ids,
                    bool has_alternate_counts) {
   const SiteBlock& sites = *selected.sites;
@@ -56,6 +38,23 @@ uint64_t measure_split_rows(const SelectedSites& page, SiteRange range, const Ro
 }
 
 }  // namespace
+
+std::vector<uint64_t> measure_formats(const SiteBlock& sites, std::span<const FieldId> field_ids,
+                                      bool has_alternate_counts,
+                                      std::vector<FieldShape>& format_shapes) {
+  format_shapes.reserve(field_ids.size() * sites.formats.size());
+  std::vector<uint64_t> format_sizes(sites.formats.size());
+  for (const FieldId field_id : field_ids) {
+    for (size_t format = 0; format < format_sizes.size(); ++format) {
+      const FieldShape shape = has_alternate_counts
+                                   ? kAlternateCountShape
+                                   : find_field_shape(sites.formats[format], field_id);
+      format_shapes.push_back(shape);
+      format_sizes[format] += shape.get_cell_size();
+    }
+  }
+  return format_sizes;
+}
 
 void SelectedSites::set_column_size(uint64_t size_bytes) {
   extra_site_bytes =

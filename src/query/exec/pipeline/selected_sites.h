@@ -52,6 +52,11 @@ struct SelectedSites {
   void set_column_size(uint64_t size_bytes);
 };
 
+/// Returns the bytes per sample of each format, and appends to `format_shapes` as in SelectedSites.
+std::vector<uint64_t> measure_formats(const SiteBlock& sites, std::span<const FieldId> field_ids,
+                                      bool has_alternate_counts,
+                                      std::vector<FieldShape>& format_shapes);
+
 /// Keeps the non-empty `ranges` of `page`, whose first site has `first_site_index` in its site
 /// group. `page` may have only those sites already. The last two arguments are those of the
 /// ScanBatch.

@@ -305,14 +305,7 @@ Result<CountScan> CountScan::open_row_probe(ScanClient& client, const Scan& scan
   if (std::ranges::any_of(plan->batches,
                           [](const BatchRules& rules) { return rules.schema.has_allele_keys(); }))
     request.add_info_keys(kAlleleKeyNames);
-  request.is_ordered = true;
-  request.needs_only_carrier_rows = request.returns_alternate_counts = false;
-  site_plan.snapshot.recount_snapshot.reset();
-  for (ScanBatch& batch : site_plan.snapshot.batches) {
-    batch.field_ids.clear();
-    batch.sample_names = {};
-    batch.has_alternate_counts = batch.needs_recount = batch.reads_stored_counts = false;
-  }
+  site_plan.select_only_sites();
   CountScan probe;
   probe.client_ = &client;
   probe.request_ = request;
