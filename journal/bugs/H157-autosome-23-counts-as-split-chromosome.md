@@ -8,8 +8,12 @@ Status: fixed.
 - **Fix.** A batch with records both on a letter and on such a number with a length decides for the whole store.
 - **Remainder,** found by a model that tested the fix. A query without the batch that shows the autosomes still failed. It now accepts a number beside a letter
   that an ingest has accepted, which `profile_version` 3 records.
+- **Second remainder,** a wrong answer that another model found. The batch without the letter still read `24` as chrY, so a sample with few calls left a defined AF of 0.125 for 0.1.
+  A scan now adds the store's letters to its manifest. For a batch of an earlier version that needs the deciding batch in the query, since such a store may hold PLINK's codes
+  beside letters; otherwise the contig is ambiguous, as in W127. That last case has no test.
 
 Tests:
 
+- `tests/cluster/test_contig_identity.py::test_letter_of_another_batch_makes_24_an_autosome`
 - `tests/cluster/test_contig_identity.py::test_batch_of_only_autosomes_splits_no_chromosome`
 - `tests/cluster/test_contig_identity.py::test_autosomes_are_readable_without_the_batch_that_showed_them`

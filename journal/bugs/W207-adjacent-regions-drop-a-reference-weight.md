@@ -10,7 +10,10 @@ Status: fixed.
 - **Cost.** A region or a shard reads the listed sites of its whole contigs.
 - **Rejected.** Scoring each weight in its own region, and counting the record in the first, was built first. A fuzzer showed that ALLELE_CT then does not add up where a derived call is missing in only one of the rows.
 - **Under `--force-variants`.** If one of two such weights was ambiguous for another batch's record, the whole query scored the other, and its region did not. Both now refuse it.
+- **Remainder,** found by another model's fuzzer at 2 of about 2,600 loci. A weight of a split row stayed in its own region while a weight of the record with that row moved, so
+  both regions counted the row in ALLELE_CT. It now moves too.
 
 Tests:
 
+- `tests/cluster/test_reference_weights.py::test_split_weight_counts_in_the_region_of_its_record`
 - `tests/cluster/test_reference_weights.py::test_regions_and_shards_add_up_inside_a_record`

@@ -74,6 +74,11 @@ bool BatchRules::states_assembly() const {
   return !find_header_assemblies(manifest_->header_text()).empty();
 }
 
+bool BatchRules::has_coded_records(std::string_view contig) const {
+  return !ContigNaming::may_be_code(ContigNaming(manifest_->contigs()).normalize_name(contig)) &&
+         list_contigs_with_records(*manifest_).contains(contig);
+}
+
 void BatchRules::select_coverage_fields(RowForm row_form) {
   CallFields& fields = schema.fields;
   // A gVCF may have a record per base, without END. A joint call keeps the header of its gVCFs,
@@ -149,7 +154,11 @@ bool MatrixPlan::is_ambiguous_code(std::string_view contig) const {
   if (!ContigNaming::may_be_code(normalize_contig_name(contig))) return false;
   const ContigNaming naming(contigs);
   const PloidyZones zones(contig, 0, naming);
-  return !zones.is_autosome() && !zones.is_chromosome_x() && !naming.confirms_codes() &&
+  // An earlier version has accepted such a batch beside another one's letter.
+  if (zones.is_autosome())
+    return std::ranges::any_of(
+        batches, [&](const BatchRules& batch) { return batch.has_coded_records(contig); });
+  return !zones.is_chromosome_x() && !naming.confirms_codes() &&
          std::ranges::none_of(batches, &BatchRules::states_assembly);
 }
 

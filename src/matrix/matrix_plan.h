@@ -44,6 +44,8 @@ class BatchRules {
   bool declares_block_allele() const;
   /// Whether the header names a human assembly.
   bool states_assembly() const;
+  /// Whether the batch has records on `contig`, and its header makes that a code of PLINK.
+  bool has_coded_records(std::string_view contig) const;
 
   /// Whether a record with a structural allele may start in `range` of `contig`.
   bool may_have_structural_start(std::string_view contig, PositionRange range) const;

@@ -119,15 +119,25 @@ std::string ContigNaming::normalize_name(std::string_view name) const {
 
 std::shared_ptr<const proto::Manifest> add_store_autosomes(
     std::shared_ptr<const proto::Manifest> manifest, std::span<const proto::Contig> store_contigs) {
-  if (ContigNaming(manifest->contigs()).has_more_autosomes()) return manifest;
+  const ContigNaming naming(manifest->contigs());
+  if (naming.has_more_autosomes()) return manifest;
   const auto may_be_code = [](std::string_view name) {
     return ContigNaming::may_be_code(normalize_contig_name(name));
   };
   if (std::ranges::none_of(manifest->contigs(), may_be_code, &proto::Contig::name)) return manifest;
+  const ContigNaming store_naming(store_contigs);
+  const bool adds_letters = !store_naming.has_more_autosomes();
+  const auto is_misread = [&](std::string_view name) {
+    return ContigNaming::may_be_code(store_naming.normalize_name(name)) &&
+           !ContigNaming::may_be_code(naming.normalize_name(name));
+  };
+  if (adds_letters && std::ranges::none_of(manifest->contigs(), is_misread, &proto::Contig::name))
+    return manifest;
   auto extended = std::make_shared<proto::Manifest>(*manifest);
   auto& contigs = *extended->mutable_contigs();
   for (const proto::Contig& contig : store_contigs) {
-    if (parse_number(normalize_contig_name(contig.name())) == 0) continue;
+    const std::string form = normalize_contig_name(contig.name());
+    if (adds_letters ? !is_sex_chromosome(form) : parse_number(form) == 0) continue;
     const auto own = std::ranges::find(contigs, contig.name(), &proto::Contig::name);
     (own == contigs.end() ? *contigs.Add() : *own) = contig;
   }

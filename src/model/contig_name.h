@@ -68,7 +68,8 @@ class ContigNaming {
 };
 
 /// For a batch of a species with over 22 autosomes, whose own contigs do not show that: returns a
-/// copy of `manifest` with the numbered ones of `store_contigs`. Otherwise returns `manifest`.
+/// copy of `manifest` with the numbered ones of `store_contigs`, or with their sex chromosomes if
+/// only those show it. Otherwise returns `manifest`.
 std::shared_ptr<const proto::Manifest> add_store_autosomes(
     std::shared_ptr<const proto::Manifest> manifest, std::span<const proto::Contig> store_contigs);
 

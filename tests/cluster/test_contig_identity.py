@@ -317,6 +317,20 @@ def test_autosomes_are_readable_without_the_batch_that_showed_them(cluster, inge
     assert list_columns(cluster, [0, 4], "count", "--batch=b,c") == ["23 1", "X 2"]
 
 
+def test_letter_of_another_batch_makes_24_an_autosome(cluster, ingest_records, tmp_path):
+    """Regression test for H157. On chrY, b1 would be taken to lack the contig."""
+    autosomes = {str(index): 208_000_000 - 8_000_000 * index for index in range(1, 25)}
+    records = ["24 50 0/1 0/0", "X 100 0/1 1"]
+    ingest_records("a", autosomes | {"X": 120_000_000}, records, "--unlisted=reference")
+    records = ["24 100 0/1 ./. 1/1", "24 200 0/1 ./. 0/0", "24 300 0/1 0/0 0/0"]
+    ingest_records("b", autosomes, records, "--unlisted=reference")
+    assert list_columns(cluster, [4, 5, 6], "count", "-r24:50") == ["1 10 0.1"]
+    options = ["--batch=b", "-r24", "--max-missing-fraction=0.1"]
+    assert list_columns(cluster, [1], "count", *options) == ["300"]
+    (tmp_path / "weights.txt").write_text("24:50:A:G G 1\n")
+    assert list_columns(cluster, [1], "score", "--weights", tmp_path / "weights.txt") == ["2"] * 5
+
+
 @pytest.mark.parametrize("length", [None, 100_001])
 def test_code_beside_a_letter_is_refused_in_a_human_store(ingest_records, length):
     """Regression test for W120."""

@@ -222,3 +222,20 @@ def test_batch_with_a_failing_record_has_no_call(compute_scores):
 def test_sibling_with_a_weight_of_its_own_counts_in_every_batch(compute_scores):
     """Regression test for W213."""
     assert compute_scores("rs2 A 1\nrs20 T 10\n", "-sa1,b0,b1")[0] == "2/4 20/4 2/4"
+
+
+def test_split_weight_counts_in_the_region_of_its_record(start_cluster, tmp_path):
+    """Regression test for W207. The weight of T is ambiguous, but decides the record's region."""
+    records = ["chr1 28000 . TG CG,TGT,TGA . . . GT 0/1", "chr1 28000 rs28001 T G . . . GT 0/1"]
+    cluster = start_cluster()
+    cluster.ingest_batch("a", write_vcf(tmp_path / "a.vcf", ["a"], records))
+    rows = ["chr1,28000,T,,1", "chr1,28000,TGA,,10", "chr1,28000,TG,TGA,100"]
+    path = tmp_path / "weights.csv"
+    path.write_text("\n".join(["chrom,pos,effect_allele,other_allele,beta", *rows, ""]))
+
+    def get_sums(*options):
+        result = cluster.run_command("score", "-H", "--force-variants", "--weights", path, *options)
+        return [float(value) for value in result.stdout.split()[1:]]
+
+    parts = get_sums("-rchr1:1-28000"), get_sums("-rchr1:28001-")
+    assert list(map(sum, zip(*parts, strict=True))) == get_sums() == [2, 200]

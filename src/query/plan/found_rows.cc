@@ -101,6 +101,16 @@ void select_whole_variants(Rows& rows, std::vector<uint32_t>& boundary_entries) 
     if (row.is_selected && !first->is_selected) boundary_entries.push_back(row.entry_index);
     row.is_selected = first->is_selected;
   }
+  // A weight of a split row counts with the variant that has that row.
+  std::ranges::sort(rows, {},
+                    [](const FoundRow& row) { return std::pair(row.get_row(), ~row.record_key); });
+  for (size_t index = 1; index < rows.size(); ++index) {
+    FoundRow& row = rows[index];
+    const FoundRow& previous = rows[index - 1];
+    if (row.record_key != 0 || row.get_row() != previous.get_row()) continue;
+    if (row.is_selected && !previous.is_selected) boundary_entries.push_back(row.entry_index);
+    row.is_selected = previous.is_selected;
+  }
   std::ranges::sort(rows);
 }
 

@@ -11,8 +11,10 @@
 #include "matrix/private_records.h"
 #include "matrix/record_schema.h"
 #include "matrix/shape_narrowing.h"
+#include "matrix/split_chromosome.h"
 #include "model/contig_name.h"
 #include "model/info_keys.h"
+#include "model/profile_version.h"
 #include "model/sample_runs.h"
 #include "query/exec/scan_execution.h"
 #include "query/plan/block_span_check.h"
@@ -253,6 +255,24 @@ Status omit_later_batches(const ScanRequest& request, proto::PlanScanResponse& r
   return {};
 }
 
+/// Makes the batches read 23 to 26 as autosomes if the store does. A letter alone proves that only
+/// if an ingest has checked the batch beside it, or if another batch has records on both.
+void apply_store_naming(ScanSnapshot& snapshot) {
+  const ContigNaming naming(snapshot.contigs);
+  const auto is_autosome = [&](const proto::Contig& contig) {
+    return ContigNaming::may_be_code(naming.normalize_name(contig.name()));
+  };
+  if (std::ranges::none_of(snapshot.contigs, is_autosome)) return;
+  std::vector<const proto::Manifest*> manifests;
+  manifests.reserve(snapshot.batches.size());
+  for (const ScanBatch& batch : snapshot.batches) manifests.push_back(batch.manifest.get());
+  const bool is_proven = naming.has_more_autosomes() || has_autosome_beside_letter(manifests);
+  for (ScanBatch& batch : snapshot.batches) {
+    if (is_proven || batch.manifest->profile_version() >= kCheckedCodesProfileVersion)
+      batch.manifest = add_store_autosomes(batch.manifest, snapshot.contigs);
+  }
+}
+
 /// With `is_repeated` the plan includes the descriptions, which a series of withdrawals would
 /// replace before every separate call.
 Result<ScanSnapshot> fetch_plan(ScanResources& resources, const ScanRequest& request,
@@ -284,10 +304,7 @@ Result<ScanSnapshot> fetch_plan(ScanResources& resources, const ScanRequest& req
       .nodes = std::move(*response.mutable_nodes())};
   FIDELIS_TRY(check_field_names(request, snapshot.format_keys));
   snapshot.batches = FIDELIS_TRY(load_batches(resources, request, *response.mutable_batches()));
-  if (ContigNaming(snapshot.contigs).has_more_autosomes()) {
-    for (ScanBatch& batch : snapshot.batches)
-      batch.manifest = add_store_autosomes(batch.manifest, snapshot.contigs);
-  }
+  apply_store_naming(snapshot);
   const auto plan_request = std::make_shared<const proto::PlanScanRequest>(std::move(message));
   for (int index = 0; ScanBatch & batch : snapshot.batches) {
     batch.grants = FIDELIS_TRY(BatchGrants::parse_grants(
