@@ -148,9 +148,23 @@ def find_refusal(query: Query, selection: Selection) -> RefusalError | None:
     return None
 
 
+def lacks_required_carrier(row: MatrixRow, query: Query, selection: Selection) -> bool:
+    """Such a row is dropped whatever a mask does to its absent cells, so none is refused."""
+    if not query.non_reference:
+        return False
+    calls = (
+        fields["GT"]
+        for index in row.sources
+        for _, fields in list_cells(row, index, selection[index], query)
+    )
+    return not any(call.strip("0./|") for call in calls)
+
+
 def iterate_rows(query: Query, selection: Selection, is_failed: bool) -> Iterator[RowCells]:
     try:
         for row in list_rows(query, selection):
+            if lacks_required_carrier(row, query, selection):
+                continue
             row_cells = compute_row_cells(row, query, selection)
             if row_cells.is_selected(query):
                 yield row_cells

@@ -8,6 +8,7 @@ from promises.batches import Record, Region, split_call
 from promises.queries import Query
 from promises.rows import MatrixRow, normalize_allele, passes_filters
 from promises.selection import RefusalError, SelectedBatch
+from promises.shifts import find_haplotype_carriers
 
 # The origin and the FORMAT values. The origin is "stored", "derived", "assumed", "missing",
 # "unlisted", "untested" for a stored cell without an AF, or one of UNDEFINED_ORIGINS. The value
@@ -239,6 +240,19 @@ def list_absent_cells(row: MatrixRow, selected: SelectedBatch, query: Query) -> 
     return list_unlisted_cells(records, row, selected, query)
 
 
+def omit_haplotype_carriers(
+    row: MatrixRow, selected: SelectedBatch, cells: list[Cell]
+) -> list[Cell]:
+    if row.is_block or not (carriers := find_haplotype_carriers(row, selected.batch)):
+        return cells
+    return [
+        make_omitted_cell("missing", fields["GT"].count("0"))
+        if index in carriers and origin in ("derived", "assumed")
+        else (origin, fields)
+        for index, (origin, fields) in zip(selected.sample_indexes, cells, strict=True)
+    ]
+
+
 def list_cells(
     row: MatrixRow, batch_index: int, selected: SelectedBatch, query: Query
 ) -> list[Cell]:
@@ -267,7 +281,7 @@ def list_cells(
         # An absent cell is no carrier, so `calls` uses its evidence only for a bound.
         if query.command == "calls" and not query.bounds:
             query = replace(query, absent_mask_field=query.absent_mask_field or "mask")
-        cells = list_absent_cells(row, selected, query)
+        cells = omit_haplotype_carriers(row, selected, list_absent_cells(row, selected, query))
         if selected.batch.is_fully_phased:
             cells = [
                 (origin, fields | {"GT": "0|0"} if fields["GT"] == "0/0" else fields)
