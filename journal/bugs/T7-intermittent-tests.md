@@ -24,6 +24,7 @@ The attempts ran at a load average of 70 to 500 on 32 cores. A pytest plugin sto
 A count rightly decodes a tile itself when its nodes do not answer for seconds, and the test then fails. A version that repeated the count
 after a fallback was less strict, and was withdrawn. The test now runs its one count with [`FIDELIS_DISABLE_FAILOVER`](T11-fault-tests-repeat-failed-steps.md), and keeps its assertions.
 The former regression test paused 3 machines for good and required a count without a fallback, which no system can give. They now stall for 6 s.
+A second test keeps them paused, and requires right counts of a default client, with a fallback.
 
 ## The totals
 
