@@ -36,7 +36,7 @@ Status: fixed.
 
 - **Limits.** The record stays stored, so a modified client can read it. A record with a remaining carrier keeps its other alleles, and a
   `*` still shows a private deletion. Where an earlier version made the first withdrawal, the two kinds of record without a carrier cannot be told apart, and
-  the declaration decides. The list of an earlier batch has at most 32,768 runs, because it is part of each event of the batch.
+  the declaration decides. The list of an earlier batch has a limit, because it is part of each event of the batch ([S94](S94-private-variants-after-listed-runs.md)).
 - **Cost.**
   - Until the erasure, a query of a batch reads GT of all remaining samples at each record whose carrier is in a late tile or absent. It therefore also
     needs those tiles, and `list-damage` says so.

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "query/plan/carrierless_search.h"
+#include "rpc/message.h"
 
 namespace fidelis {
 namespace {
@@ -44,12 +45,17 @@ Result<proto::WithdrawRequest> make_withdraw_request(const Withdrawal& withdrawa
 void add_carrierless_sites(const std::shared_ptr<Session>& session,
                            const proto::WithdrawResponse& scope, proto::WithdrawRequest& request) {
   // An event has two copies of a record, within etcd's request limit.
-  constexpr size_t kMaxCarrierlessRunCount = 32768;
+  constexpr size_t kMaxCarrierlessRunCount = 262144;
+  // The request has every batch's list within kMaxMessageBytes. A run has 2 to 4 bytes on average.
+  size_t available_run_count = kMaxMessageBytes / 8;
   if (scope.unmarked_batches().empty()) return;
   ScanClient client(session, {.index_cache_bytes = 0, .site_cache_bytes = 0});
   for (const auto& [attempt_id, name] : scope.unmarked_batches()) {
-    auto sites = find_carrierless_sites(client, attempt_id, name, kMaxCarrierlessRunCount);
+    const size_t max_run_count =
+        std::clamp<size_t>(available_run_count, 1, kMaxCarrierlessRunCount);
+    auto sites = find_carrierless_sites(client, attempt_id, name, max_run_count);
     if (sites) {
+      available_run_count -= std::min<size_t>(available_run_count, sites->bound_gaps_size() / 2);
       (*request.mutable_carrierless_sites())[attempt_id] = sites.take_value();
     } else if (!sites.has_code(ErrorCode::kConflict)) {
       log_warning(

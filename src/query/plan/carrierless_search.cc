@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/log.h"
 #include "executor/snapshot_token.h"
 #include "matrix/private_records.h"
 #include "query/exec/node_counter.h"
@@ -38,6 +39,8 @@ class KeyRuns {
  public:
   explicit KeyRuns(size_t max_run_count) : max_run_count_(max_run_count) {}
 
+  bool is_truncated() const { return is_truncated_; }
+
   void add_key(uint64_t key) {
     const auto next = ends_.upper_bound(key);
     if (next != ends_.begin() && std::prev(next)->second >= key) {
@@ -47,10 +50,12 @@ class KeyRuns {
     ends_.emplace_hint(next, key, key + 1);
     if (ends_.size() <= max_run_count_) return;
     ends_.erase(std::prev(ends_.end()));
-    ends_.rbegin()->second = UINT64_MAX;
+    is_truncated_ = true;
   }
 
-  proto::SiteRuns encode_runs() const {
+  /// With `includes_later_keys`, the last run of a truncated list has no end.
+  proto::SiteRuns encode_runs(bool includes_later_keys) {
+    if (is_truncated_ && includes_later_keys) ends_.rbegin()->second = UINT64_MAX;
     proto::SiteRuns runs;
     for (uint64_t bound = 0; const auto& [start, end] : ends_) {
       runs.add_bound_gaps(start - std::exchange(bound, end));
@@ -62,6 +67,7 @@ class KeyRuns {
  private:
   const size_t max_run_count_;
   std::map<uint64_t, uint64_t> ends_;
+  bool is_truncated_ = false;
 };
 
 }  // namespace
@@ -80,8 +86,8 @@ Result<proto::SiteRuns> find_carrierless_sites(ScanClient& client, uint64_t atte
   if (snapshot.batches.empty() || snapshot.batches[0].withdrawn_sample_count > 0)
     return Error{ErrorCode::kConflict, "another withdrawal has come first"};
   const CallFields fields = make_record_schema(*snapshot.batches[0].manifest).fields;
+  if (!fields.has_genotypes()) return proto::SiteRuns();
   KeyRuns runs(max_run_count);
-  if (!fields.has_genotypes()) return runs.encode_runs();
   NodeCounter counter(client, request, snapshot, /*lists_carriers=*/false);
   counter.skip_unreadable_calls();
   FIDELIS_TRY(scan->run_scan<std::vector<uint64_t>>(
@@ -90,7 +96,16 @@ Result<proto::SiteRuns> find_carrierless_sites(ScanClient& client, uint64_t atte
         for (const uint64_t key : keys) runs.add_key(key);
         return Status();
       }));
-  return runs.encode_runs();
+  const bool is_reference =
+      snapshot.batches[0].manifest->unlisted_policy() == proto::UNLISTED_POLICY_REFERENCE;
+  if (runs.is_truncated()) {
+    log_warning("batch \"{}\" has more than {} runs of records without a carrier; after them, {}",
+                batch_name, max_run_count,
+                is_reference ? "no record without a remaining carrier forms a row"
+                             : "every record keeps its row, the withdrawn samples' private "
+                               "variants included");
+  }
+  return runs.encode_runs(/*includes_later_keys=*/!is_reference);
 }
 
 }  // namespace fidelis
