@@ -59,6 +59,8 @@ struct ScanRequest {
   std::vector<std::string> batch_names;
   /// Adds the other batches of the freeze or catalog, without samples, for their rows.
   bool includes_all_sites = false;
+  /// The query has one row per ALT allele, so a reference block forms none.
+  bool has_split_rows = false;
   /// If present, the ascending attempt IDs of the batches that an earlier stage of the query has
   /// seen. The scan omits later batches.
   std::optional<std::vector<uint64_t>> known_attempt_ids;

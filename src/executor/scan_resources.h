@@ -21,8 +21,9 @@
 
 namespace fidelis {
 
-/// The chunk's digest, the page index and what is decoded of the page.
-using SitePageKey = std::tuple<Digest, uint32_t, SiteProjection>;
+/// The chunk's digest, the page index, what is decoded of the page, and
+/// SiteRequest::replaces_all_spans().
+using SitePageKey = std::tuple<Digest, uint32_t, SiteProjection, bool>;
 
 /// What the scans of one client share. Every member is thread-safe.
 struct ScanResources {

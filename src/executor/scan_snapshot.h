@@ -43,6 +43,8 @@ struct ScanBatch {
   bool reads_stored_counts = true;
   /// The scan returns one of those values, and `has_unerased_samples` holds.
   bool needs_recount = false;
+  /// The batch gives the query only its alleles, so its spans are read without FORMAT/LEN.
+  bool ignores_block_lengths = false;
   /// The scan returns the FORMAT keys as of this `withdrawn_sample_count`.
   uint32_t key_withdrawal_count = 0;
   /// What the scan's FieldRedactor does for the batch.

@@ -152,10 +152,11 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
     sites.mutable_masked_key_indexes()->Assign(redaction.masked_key_indexes.begin(),
                                                redaction.masked_key_indexes.end());
     sites.set_masks_spans(redaction.masks_spans);
-    if (redaction.masks_spans && sites.masked_span() == 0)
+    const SiteRequest request = FIDELIS_TRY(SiteRequest::parse_request(sites));
+    if (request.masks_spans && request.masked_span == 0 && !request.replaces_all_spans())
       return make_error(ErrorCode::kConflict, "a withdrawal hides the spans of FORMAT/LEN");
     // Omitting the key instead would change the rows of a scan that expects it.
-    const SiteProjection projection = FIDELIS_TRY(SiteRequest::parse_request(sites)).projection;
+    const SiteProjection& projection = request.projection;
     for (const int32_t key_index : redaction.hidden_key_indexes) {
       if (projection.has_column(kSiteInfo) && projection.info_keys.keeps_key(key_index)) {
         return make_error(ErrorCode::kConflict, "a withdrawal hides INFO key_index={}", key_index);

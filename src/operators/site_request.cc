@@ -95,7 +95,7 @@ Result<SiteBlock> SiteRequest::decode_page(const SiteChunkReader& reader, uint32
                                            const ChunkFragments& fragments, PageRows rows) const {
   SiteBlock sites = FIDELIS_TRY(reader.decode_page(page_index, projection, fragments, rows));
   if (span_keys) correct_spans(sites, *span_keys);
-  if (masks_spans) std::ranges::fill(sites.reference_lengths, masked_span);
+  if (masks_spans && !replaces_all_spans()) std::ranges::fill(sites.reference_lengths, masked_span);
   if (!masked_key_indexes.empty() && projection.has_column(kSiteInfo)) {
     mask_values(masked_key_indexes, sites.info);
   }

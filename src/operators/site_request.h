@@ -47,6 +47,9 @@ struct SiteRequest {
             masked_span};
   }
 
+  /// Whether every span is computed from the site columns, so that none shows a FORMAT/LEN.
+  bool replaces_all_spans() const { return span_keys && !span_keys->block_length; }
+
   /// These are as the methods of SiteChunkReader and StoredPage.
   Result<SiteBlock> decode_page(const SiteChunkReader& reader, uint32_t page_index,
                                 const ChunkFragments& fragments, PageRows rows = {}) const;

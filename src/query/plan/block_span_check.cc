@@ -96,7 +96,7 @@ Result<RegionSet> find_length_records(Scan& scan, const RecordSchema& schema,
 Status check_length_spans(ScanClient& client, const ScanRequest& request, const ScanBatch& batch,
                           bool derives_cells) {
   const proto::Manifest& manifest = *batch.manifest;
-  if (!derives_cells && !request.regions) return {};
+  if (batch.ignores_block_lengths || (!derives_cells && !request.regions)) return {};
   if (manifest.profile_version() >= kVariantLengthProfileVersion || !find_field_id(manifest, "LEN"))
     return {};
   const RecordSchema schema = make_record_schema(manifest);

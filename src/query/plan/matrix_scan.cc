@@ -245,6 +245,7 @@ Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
   }
   FIDELIS_TRY(resolve_variants(client, request));
   FIDELIS_CHECK(!request.variants || row_form == RowForm::kSplit);
+  request.has_split_rows = row_form == RowForm::kSplit;
   if (request.variants) request.add_info_keys(kAlleleKeyNames);
   add_shard_options(options, request);
   request.audited_field_names = list_mask_field_names(options.mask);

@@ -15,6 +15,7 @@
 #include "model/contig_name.h"
 #include "model/info_keys.h"
 #include "model/profile_version.h"
+#include "model/record_span.h"
 #include "model/sample_runs.h"
 #include "query/exec/scan_execution.h"
 #include "query/plan/block_span_check.h"
@@ -112,11 +113,15 @@ void choose_count_source(const ScanRequest& request, size_t batch_count, ScanBat
 
 void choose_redactions(const ScanRequest& request, ScanBatch& batch) {
   batch.key_withdrawal_count = batch.withdrawn_sample_count;
+  batch.ignores_block_lengths = batch.sample_indexes.empty() &&
+                                (request.has_split_rows || request.variant_query) &&
+                                defines_block_length(*batch.manifest);
   // Ingest and erasure select records by POS alone, and return nothing to a user.
   if (batch.withdrawn_sample_count == 0 || request.traffic_class != proto::TRAFFIC_CLASS_SCAN)
     return;
   const CallFields fields = make_record_schema(*batch.manifest).fields;
-  batch.needs_span_redaction = batch.has_unerased_samples && fields.block_length;
+  batch.needs_span_redaction =
+      batch.has_unerased_samples && fields.block_length && !batch.ignores_block_lengths;
   bool has_omissible_field = false;
   bool has_omissible_vector = false;
   for (const FieldId field_id : batch.field_ids) {
@@ -204,7 +209,8 @@ proto::BatchDependencies list_dependencies(const ScanRequest& request, const Sca
   *dependencies.mutable_sample_runs() = plan.sample_runs();
   dependencies.set_withdrawn_sample_count(plan.withdrawn_sample_count());
   dependencies.set_reads_cells(!batch.grants->get_request()->omits_tiles());
-  dependencies.set_ignores_spans(request.traffic_class != proto::TRAFFIC_CLASS_SCAN);
+  dependencies.set_ignores_spans(batch.ignores_block_lengths ||
+                                 request.traffic_class != proto::TRAFFIC_CLASS_SCAN);
   for (const proto::KeyDefinition& key : batch.manifest->info_keys()) {
     if (request.reads_info_key(key.name()) &&
         (batch.reads_stored_counts || !is_recomputed_info_key(key.name()))) {

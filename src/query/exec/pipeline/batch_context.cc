@@ -38,10 +38,11 @@ std::shared_ptr<const SiteRequest> make_site_request(const ScanRequest& request,
   SiteRequest site_request{{request.site_columns}, plan.has_unknown_ends};
   if (plan.batch->needs_span_redaction) site_request.masked_span = SiteRequest::kUnboundedSpan;
   if (request.traffic_class != proto::TRAFFIC_CLASS_SCAN) site_request.masked_span = 1;
-  if (needs_span_correction(*plan.batch->manifest)) {
+  if (needs_span_correction(*plan.batch->manifest) || plan.batch->ignores_block_lengths) {
     site_request.span_keys = make_span_keys(*plan.batch->manifest);
     site_request.projection.columns |= SiteRequest::kSpanColumns;
   }
+  if (plan.batch->ignores_block_lengths) site_request.span_keys->block_length.reset();
   if (site_request.projection.has_column(kSiteInfo))
     site_request.projection.info_keys = make_info_key_filter(request, *plan.batch);
   return std::make_shared<const SiteRequest>(std::move(site_request));

@@ -103,7 +103,8 @@ bool SiteLocator::record_repetition() const {
   const uint64_t window = mix_bits(span.span->first_site_index()) +
                           (span.regions[0].start / tuning::kRepetitionWindowSize);
   const SitePageKey key{Digest::parse_bytes(group_.site_slot->slot().primary().digest()),
-                        static_cast<uint32_t>(window), context_.site_request->projection};
+                        static_cast<uint32_t>(window), context_.site_request->projection,
+                        context_.site_request->replaces_all_spans()};
   auto& searches = context_.fetch.resources.site_searches;
   if (searches.find_value(key).has_value()) return true;
   searches.insert_value(key, true, 1);

@@ -76,7 +76,7 @@ void start_page_loads(FetchContext& context, const std::shared_ptr<const SlotSou
                       std::span<SitePageLoad* const> pages, double output_fraction) {
   // The replica has the same bytes.
   SitePageKey key{Digest::parse_bytes(sources->state->slot.primary().digest()), 0,
-                  request->projection};
+                  request->projection, request->replaces_all_spans()};
   std::vector<SitePageLoad*> missing_pages;
   for (SitePageLoad* load : pages) {
     if (load->sites) continue;
@@ -157,8 +157,9 @@ void SitePageTask::cache_page(ScanResources& resources,
   if (!data || data->task_result || reads_selected_sites || resources.options.site_cache_bytes == 0)
     return;
   const size_t size_bytes = decoded->get_memory_size();
-  resources.site_pages.insert_value({data->digest, page_index, request->projection},
-                                    std::move(decoded), size_bytes);
+  resources.site_pages.insert_value(
+      {data->digest, page_index, request->projection, request->replaces_all_spans()},
+      std::move(decoded), size_bytes);
 }
 
 uint64_t SitePageTask::count_useful_bytes(const SitePageLoad& load) const {

@@ -180,7 +180,7 @@ void add_span_dependencies(const ScanSnapshot& snapshot, const RowBlock& block, 
     const ScanBatch& batch = snapshot.batches[index];
     proto::BatchDependencies& dependencies = *plan.dependencies.mutable_batches(index);
     const auto field_id = find_field_id(*batch.manifest, "LEN");
-    if (!field_id || !dependencies.ignores_spans()) continue;
+    if (!field_id || batch.ignores_block_lengths || !dependencies.ignores_spans()) continue;
     const SiteBlock& sites = *block.batches[index].sites;
     const auto has_length = [&](const RecordFormat& format) {
       return std::ranges::count(format, *field_id, &RecordField::field_id) > 0;
