@@ -14,6 +14,10 @@ namespace {
 /// The parts of kProcessBytes for site columns and for the plan.
 constexpr uint64_t kIncludedSiteColumnBytes = 4 << 20;
 constexpr uint64_t kIncludedPlanBytes = 4 << 20;
+/// The peaks that SampleMemory describes include the context of ordinary records. Even without
+/// that, this part of the samples' term is less than the quarter by which a peak may exceed a
+/// limit.
+constexpr uint64_t kIncludedContextDivisor = 5;
 /// SampleMemory::field_bytes is for the usual fields. measure_field_bytes() covers all others.
 constexpr uint64_t kUsualFieldCount = 5;
 /// A row is in its slab, in its block and, at twice the size, in the output. Two are in progress.
@@ -202,25 +206,27 @@ Result<uint64_t> apply_memory_limit(Scan& scan, const ConsumerMemory& consumer,
   if (limit_bytes == ScanRequest().memory_limit_bytes) return limit_bytes;
   std::vector<MemoryTerm> terms = measure_plan(scan);
   terms.push_back(consumer.plan);
-  terms.push_back(FIDELIS_TRY(scan.measure_context()));
+  MemoryTerm context = FIDELIS_TRY(scan.measure_context());
   uint64_t plan_bytes = 0;
   for (const MemoryTerm& term : terms) plan_bytes += term.size_bytes;
   plan_bytes -= std::min(plan_bytes, kIncludedPlanBytes);
   const uint64_t fixed_bytes = kProcessBytes + plan_bytes + consumer.buffer_bytes;
   const uint64_t max_size_bytes = std::max(limit_bytes, kMinProcessLimitBytes);
-  const SiteTerms site_terms =
-      FIDELIS_TRY(measure_site_terms(scan, consumer.sample, max_site_sizes,
-                                     max_size_bytes - std::min(max_size_bytes, fixed_bytes)));
-  const uint64_t size_bytes = fixed_bytes + site_terms.get_size_bytes();
+  const SiteTerms site_terms = FIDELIS_TRY(measure_site_terms(
+      scan, consumer.sample, max_site_sizes,
+      max_size_bytes - std::min(max_size_bytes, fixed_bytes + context.size_bytes)));
+  context.size_bytes -=
+      std::min(context.size_bytes, site_terms.samples.size_bytes / kIncludedContextDivisor);
+  const uint64_t size_bytes = fixed_bytes + site_terms.get_size_bytes() + context.size_bytes;
   if (size_bytes <= max_size_bytes) {
-    const uint64_t reserved_bytes =
-        plan_bytes + std::min(site_terms.samples.size_bytes, kDegradedScratchBytes);
+    const uint64_t reserved_bytes = plan_bytes + context.size_bytes +
+                                    std::min(site_terms.samples.size_bytes, kDegradedScratchBytes);
     const uint64_t buffer_limit_bytes = std::max(
         limit_bytes - std::min(limit_bytes, reserved_bytes), std::min(limit_bytes, kProcessBytes));
     scan.set_memory_limit(buffer_limit_bytes);
     return buffer_limit_bytes;
   }
-  terms.insert(terms.begin(), {site_terms.samples, site_terms.site_columns});
+  terms.insert(terms.begin(), {site_terms.samples, site_terms.site_columns, context});
   const uint64_t min_limit_mebibytes = (size_bytes >> 20) + 1;
   const MemoryTerm largest = std::ranges::max(terms, {}, &MemoryTerm::size_bytes);
   return make_error(ErrorCode::kInvalidArgument,
