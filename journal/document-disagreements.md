@@ -15,7 +15,7 @@ A model compared each pair with the present manual and code. The stronger statem
 
 | Subject | Open bug |
 |---|---|
-| A recovery restores every acknowledged change, but not a pause of maintenance | [D107](bugs/D107-recovery-forgets-pause.md), which records the attempt |
+| A recovery restores every acknowledged change, but not a pause of maintenance | [D107](bugs/D107-recovery-forgets-pause.md), which is fixed |
 
 ## The summary was too short, and now has the exception
 

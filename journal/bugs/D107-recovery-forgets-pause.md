@@ -1,16 +1,16 @@
-# D107: a catalog recovery forgets `admin pause-maintenance`
-
-Status: open.
+# D107: a catalog recovery forgot `admin pause-maintenance`
 
 - **Found by** a model that compared the documents with each other.
-- **Symptom.** Maintenance runs again after `admin recover-catalog`. The reference says so, but the guarantees promise every acknowledged change.
-- **Cause.** The flag is a key of etcd alone, since a pause must not depend on writable disks.
-- **Attempt.** [The patch](../experiments/recovered-pause.patch) makes the pause an event, and ignores a failure of its records. The test below passes with it. It is not applied:
-  - All 5 existing tests that were run with it, which pause and then recover, failed; 4 by waiting for maintenance. An operator's script that follows the released manual would wait likewise.
-  - By reading, a pause without writable disks is acknowledged without a record, so the promise still fails there. A retry of that request would fail, since a replay awaits the records.
-  - Tests that need an outdated copy of etcd use the pause because it is no event. They were not run.
-- **Left to try.** A flag beside the watermark, which is no event, and a recovery that reports the restored pause, with an upgrade step.
+- **Symptom.** Maintenance ran again after `admin recover-catalog`. The reference said so, but the guarantees promise every acknowledged change.
+- **Cause.** The flag was a key of etcd alone, since a pause must take effect without writable disks.
+- **Fix.** Every watermark has the flag of its revision, and a recovery restores that of the latest one and reports it. The commands set the flag as before, and then have the leader
+  store a watermark on a write quorum (`RecordPauseRequest`). That is a second request, because the retry of a write gets its stored outcome without running again.
+  If it fails, the flag stays in effect, and the command exits with 1. `wait` logs that maintenance is paused.
+- **Failed attempt.** The pause as an event was acknowledged without a record beside full disks, and its retry would have failed there.
+- **Cost.** A field of `WatermarkRecord`, and 7 `fsync` calls for each command. A script that pauses, recovers and waits must now resume first, as the existing tests that did so now do.
+  A copy of etcd from before a pause or its end needs a recovery at once, and not only from the next periodic watermark on.
 
-**Test,** expected to fail.
+**Regression tests.**
 
 - `tests/cluster/test_recovered_settings.py::test_recovery_keeps_a_pause`
+- `tests/fault/test_record_quorum.py::test_pause_without_a_write_quorum_applies_but_is_not_acknowledged`

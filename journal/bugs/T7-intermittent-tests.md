@@ -1,6 +1,6 @@
 # T7: seven tests failed now and then
 
-Status: open. Tests that bound a duration in real time still fail under a longer stall than their slack, and starved coordinators can still fail a scan.
+Status: open. Tests that bound a duration in real time still fail under a longer stall than their slack.
 
 **Found by** earlier runs of the suite ([ci.md](../ci.md)). The causes of four tests are removed. Three failures
 were not reproduced; a recurrence will come with [its servers' logs](T15-inferred-causes.md).
@@ -50,11 +50,15 @@ All 7 coordinators and etcd members were stopped and continued independently, be
 
 The scans need no etcd leader, and wait for a slow coordinator. Writes do need one. `test_overloaded_servers_fail_no_scan` starves the coordinators in CI.
 
-## What remains
-
 `test_overloaded_servers_fail_no_scan[servers=coordinator]` failed 2 of its 80 queries once, at a load average of about 1,000: "no coordinator completed the request
-within 30 s: no response for 4.0 s". A coordinator earns its allowance only by answering, so one that has sent a new client nothing looks paused. Extending the timeout while over
-3 voters accept connections but are silent has not been tried.
+within 30 s: no response for 4.0 s". A coordinator earns its allowance only by answering, so one that has sent a new client nothing looks paused.
+
+**Fix.** A scan's request now restarts its timeout while the voters that reply lack a quorum, and have one together with those whose hosts accept a connection and send nothing.
+A refused or ignored connection does not count. That lasts for at most 5 minutes, with a warning after 30 s. The short calls of a running scan wait likewise, so the end of their scan now cancels them.
+
+**Cost.** With 4 coordinators paused, a query fails after about 5.5 minutes instead of 30 s. The load of 1,000 was not repeated.
+
+## What remains
 
 `test_repeated_part_extends_expiry` has 8 s of slack, `test_cancelled_arrow_reader_releases_gil` 5 s, and H69's test 10 s. They, and others like them, need a
 clock that stops with the processes. Of the fault suite, only the history-checked scenarios, the cold starts and the tests of T11 have been run on a real disk beside
@@ -63,4 +67,5 @@ parallel builds, at load averages of 120 to 590 on 32 cores. None failed.
 **Regression tests.**
 
 - `tests/cluster/test_stalled_counts.py::test_counts_equal_bcftools_while_nodes_stall`
+- `tests/cluster/test_overload.py::test_scan_outlasts_a_silent_quorum`
 - `tests/docs/test_suite_strictness.py::test_no_test_bounds_a_duration_by_seconds`

@@ -27,6 +27,9 @@ inline const std::string kMaintenanceLeaderKey = "maintenance/leader";
 inline const std::string kNodePrefix = "nodes/";
 inline const std::string kPartPrefix = "parts/";
 inline const std::string kPartPlanSuffix = "plan";
+/// Holds `is_paused` of proto::MaintenanceSettings. Unlike kDrainsKey it is in no event, since a
+/// pause must take effect without writable disks. The watermark has a copy.
+inline const std::string kPauseKey = "maintenance/settings";
 /// Rewritten with each key of make_ploidy_key(), make_record_kinds_key() and make_block_ends_key().
 inline const std::string kPloidyRevisionKey = "ploidy_revision";
 /// While it exists, the catalog is neither read nor written except by recovery. Its value says why.

@@ -130,7 +130,7 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
   }
   if (step.kind == Kind::kRestore) {
     Result<proto::RecoverCatalogResponse> outcome =
-        restore_catalog(context, etcd, replicas, *load->snapshot, request, records.watermark);
+        restore_catalog(context, etcd, replicas, *load->snapshot, request, records);
     if (outcome.has_code(ErrorCode::kFailedPrecondition)) {
       FIDELIS_TRY(compare_reachable_nodes(context, replicas, 1));
     }

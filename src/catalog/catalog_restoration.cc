@@ -28,6 +28,7 @@
 #include "catalog/value_parsing.h"
 #include "model/format_version.h"
 #include "proto/damage.pb.h"
+#include "proto/maintenance.pb.h"
 
 namespace fidelis {
 namespace {
@@ -109,9 +110,9 @@ class CatalogRestoration {
     return true;
   }
 
-  Result<proto::RecoverCatalogResponse> run_recovery(CatalogPosition watermark) {
+  Result<proto::RecoverCatalogResponse> run_recovery(const RecordSummary& records) {
     const TimePoint lease_expiry_time = Clock::now() + kLeaseExpiryDelay;
-    FIDELIS_TRY(read_history(watermark));
+    FIDELIS_TRY(read_history(records.watermark));
     FIDELIS_TRY(report_history_losses());
     hit_failpoint("recovery_before_fence");
     FIDELIS_TRY(begin_run());
@@ -124,6 +125,7 @@ class CatalogRestoration {
       FIDELIS_TRY(put_value(make_node_key(node_id), node.SerializeAsString()));
     }
     FIDELIS_TRY(restore_values());
+    if (records.is_paused) FIDELIS_TRY(restore_pause());
     for (const auto& event : std::span(history_.events).first(history_.events.size() - 1)) {
       FIDELIS_TRY(put_value(make_event_key(event.sequence()), event.SerializeAsString()));
     }
@@ -228,6 +230,14 @@ class CatalogRestoration {
       return put_value(key, damage.SerializeAsString());
     }
     return key == kAnnotationKey ? restore_annotation(value) : put_value(key, value);
+  }
+
+  Status restore_pause() {
+    response_.add_warnings(
+        "maintenance is still paused; to end that, run `fidelis admin resume-maintenance`");
+    proto::MaintenanceSettings settings;
+    settings.set_is_paused(true);
+    return put_value(kPauseKey, settings.SerializeAsString());
   }
 
   Status restore_parts(const proto::PartPlan& plan) {
@@ -473,9 +483,9 @@ Result<proto::RecoverCatalogResponse> restore_catalog(const CoordinatorContext& 
                                                       EtcdClient& etcd, RecordReplicas& replicas,
                                                       const CatalogSnapshot& snapshot,
                                                       const proto::RecoverCatalogRequest& request,
-                                                      CatalogPosition watermark) {
+                                                      const RecordSummary& records) {
   return CatalogRestoration(context, etcd, replicas, snapshot, request, /*is_dry_run=*/false)
-      .run_recovery(watermark);
+      .run_recovery(records);
 }
 
 Result<bool> can_improve_catalog(const CoordinatorContext& context, EtcdClient& etcd,

@@ -17,7 +17,7 @@ Result<proto::RecoverCatalogResponse> restore_catalog(const CoordinatorContext& 
                                                       EtcdClient& etcd, RecordReplicas& replicas,
                                                       const CatalogSnapshot& snapshot,
                                                       const proto::RecoverCatalogRequest& request,
-                                                      CatalogPosition watermark);
+                                                      const RecordSummary& records);
 
 /// Returns whether restore_catalog() would restore a batch or a stripe that the current catalog of
 /// `snapshot` lacks, or correct its erasure counts. Adds a warning to `response` for each batch

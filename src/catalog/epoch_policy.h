@@ -38,6 +38,8 @@ struct RecordSummary {
   EpochFence highest_fence;
   CatalogPosition watermark;
   std::set<std::string> event_record_names;
+  /// Of maintenance at `watermark`.
+  bool is_paused = false;
 };
 
 /// Whether `machine_count` machines include a holder of every acknowledged record, when

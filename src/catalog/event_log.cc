@@ -202,31 +202,45 @@ Status EventLog::replicate_events(const CatalogSnapshot& snapshot, RecordReplica
 Status EventLog::write_watermark(int64_t revision) {
   const MutexLock lock(watermark_mutex_);
   const SnapshotPointer snapshot = catalog_.get_snapshot();
-  const CatalogPosition position = get_position(*snapshot);
-  if (watermark_.epoch_number == position.epoch_number && watermark_.revision >= revision) {
+  if (watermark_.epoch_number == get_position(*snapshot).epoch_number &&
+      watermark_.revision >= revision) {
     return {};
   }
+  return store_watermark(*snapshot, /*requires_quorum=*/false);
+}
+
+Status EventLog::record_pause() {
+  const MutexLock lock(watermark_mutex_);
+  return store_watermark(*FIDELIS_TRY(catalog_.synchronize_snapshot()), /*requires_quorum=*/true);
+}
+
+Status EventLog::store_watermark(const CatalogSnapshot& snapshot, bool requires_quorum) {
+  const CatalogPosition position = get_position(snapshot);
+  const bool is_paused = snapshot.parse_value<proto::MaintenanceSettings>(kPauseKey).is_paused();
   // A watermark after the last record would pass for the loss of an event.
   if (watermark_.sequence != position.sequence) FIDELIS_TRY(replicate_events());
   const auto list_candidates = [&](const MachineSet& members) {
     return RecordReplicas(rpc_client_, select_watermark_nodes(registry_.list_live_nodes(), members,
-                                                              list_drained_machines(*snapshot)));
+                                                              list_drained_machines(snapshot)));
   };
   const RecordReplicas replicas = list_candidates(watermark_machines_);
   const MachineSet members = list_set_machines(FIDELIS_TRY(replicas.read_record_set()));
   FIDELIS_TRY(std::exchange(watermark_machines_, members) == members
-                  ? replicas.write_watermark(position)
-                  : list_candidates(members).write_watermark(position));
+                  ? replicas.write_watermark(position, is_paused, requires_quorum)
+                  : list_candidates(members).write_watermark(position, is_paused, requires_quorum));
   watermark_ = position;
+  is_paused_ = is_paused;
   return {};
 }
 
 Status EventLog::copy_watermark(const RecordReplicas& replicas, uint32_t epoch_number) {
   const MutexLock lock(watermark_mutex_);
-  const CatalogPosition position = std::max(watermark_, replicas.read_summary().watermark);
+  const RecordSummary records = replicas.read_summary();
+  const auto [position, is_paused] =
+      std::max(std::pair(watermark_, is_paused_), std::pair(records.watermark, records.is_paused));
   // The fence supersedes the watermark of an earlier epoch.
-  if (position.sequence == 0 || position.epoch_number != epoch_number) return {};
-  return replicas.write_watermark(position);
+  if (position.revision == 0 || position.epoch_number != epoch_number) return {};
+  return replicas.write_watermark(position, is_paused, /*requires_quorum=*/false);
 }
 
 }  // namespace fidelis

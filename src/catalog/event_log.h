@@ -49,6 +49,8 @@ class EventLog {
   /// has stored one from `revision` on. A copy of etcd from before it is then detected.
   /// Errors: those of RecordReplicas::write_watermark().
   Status write_watermark(int64_t revision);
+  /// Stores the catalog's position, which has the pause flag, on a write quorum.
+  Status record_pause();
   /// Stores the latest watermark of `epoch_number` again, for the successor of the record set.
   Status copy_watermark(const RecordReplicas& replicas, uint32_t epoch_number);
 
@@ -57,6 +59,8 @@ class EventLog {
  private:
   /// Appends and replicates events until `find_writes` returns no write.
   Status add_events(const std::function<Transaction(const CatalogSnapshot&)>& find_writes);
+  Status store_watermark(const CatalogSnapshot& snapshot, bool requires_quorum)
+      FIDELIS_REQUIRES(watermark_mutex_);
 
   Catalog& catalog_;
   RevisionQuorum& quorum_;
@@ -65,6 +69,8 @@ class EventLog {
   /// Held during the write, so that no position replaces a later one.
   Mutex watermark_mutex_;
   CatalogPosition watermark_ FIDELIS_GUARDED_BY(watermark_mutex_);
+  /// Of maintenance at `watermark_`.
+  bool is_paused_ FIDELIS_GUARDED_BY(watermark_mutex_) = false;
   /// The machines of the record set at the latest watermark.
   MachineSet watermark_machines_ FIDELIS_GUARDED_BY(watermark_mutex_);
 };

@@ -185,8 +185,10 @@ std::map<size_t, Record> RecordReplicas::fetch_copies(const std::string& name,
 RecordSummary RecordReplicas::read_summary() const {
   RecordSummary summary = listing_;
   for (const auto& [index, record] : read_copies<proto::WatermarkRecord>(kWatermarkName)) {
-    summary.watermark =
-        std::max(summary.watermark, {record.epoch_number(), record.sequence(), record.revision()});
+    const CatalogPosition position{record.epoch_number(), record.sequence(), record.revision()};
+    if (position < summary.watermark) continue;
+    summary.watermark = position;
+    summary.is_paused = record.is_paused();
   }
   return summary;
 }
@@ -207,16 +209,21 @@ Status RecordReplicas::claim_epoch(uint32_t epoch_number) const {
   return {};
 }
 
-Status RecordReplicas::write_watermark(CatalogPosition position) const {
+Status RecordReplicas::write_watermark(CatalogPosition position, bool is_paused,
+                                       bool requires_quorum) const {
   proto::WatermarkRecord record;
   record.set_epoch_number(position.epoch_number);
   record.set_sequence(position.sequence);
   record.set_revision(position.revision);
+  record.set_is_paused(is_paused);
   MachineList holders;
   WriteState state = FIDELIS_TRY(begin_writes());
-  return spread_record(
+  FIDELIS_TRY(spread_record(
       make_put_request(kWatermarkName, position.epoch_number), 0,
-      [&] { return serialize_record(record); }, holders, state);
+      [&] { return serialize_record(record); }, holders, state));
+  if (!requires_quorum || has_write_quorum(state.set, holders)) return {};
+  return make_error(ErrorCode::kUnavailable, "the watermark is on {}",
+                    describe_missing_quorum(state.set, holders));
 }
 
 proto::MachineListRecord RecordReplicas::read_machine_record(size_t max_copy_count) const {

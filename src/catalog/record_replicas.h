@@ -63,8 +63,8 @@ class RecordReplicas {
   // Each write fails with kUnavailable once a node refuses its epoch number.
 
   /// Stores a watermark on 7 members, as far as they accept it. Errors: kUnavailable when more
-  /// than 3 machines have become unreachable since the listing.
-  Status write_watermark(CatalogPosition position) const;
+  /// than 3 machines have become unreachable since the listing, or `requires_quorum` is in vain.
+  Status write_watermark(CatalogPosition position, bool is_paused, bool requires_quorum) const;
 
   /// Returns the latest of `max_copy_count` copies; it is empty when no node holds one.
   proto::MachineListRecord read_machine_record(size_t max_copy_count = SIZE_MAX) const;

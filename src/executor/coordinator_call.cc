@@ -9,6 +9,7 @@
 #include <set>
 #include <span>
 
+#include "base/log.h"
 #include "base/mutex.h"
 #include "base/random.h"
 #include "base/text.h"
@@ -28,6 +29,10 @@ constexpr Duration kMinSlowCallDuration = 1s;
 /// A kBusy that takes this long has waited in a queue.
 constexpr Duration kMinQueueDuration = 2500ms;
 constexpr Duration kMaxExtendedTimeout = 10min;
+/// From the start of a scan's request, for voters that accept its connections and send nothing.
+constexpr Duration kSilentVoterTimeout = 5min;
+constexpr Duration kMinSilenceDuration = 1s;
+constexpr Duration kSilenceWarningDelay = 30s;
 constexpr Duration kHostProbeInterval = 10ms;
 constexpr Duration kMinHostProbeWait = 250ms;
 constexpr Duration kMaxHostProbeWait = 4s;
@@ -57,6 +62,8 @@ struct Attempts {
   std::map<std::string, Error> errors FIDELIS_GUARDED_BY(mutex);
   /// Reachable, although they have refused a probe and closed its connection.
   std::set<std::string> refusing_addresses FIDELIS_GUARDED_BY(mutex);
+  /// Their hosts have accepted a connection on which nothing has arrived, nor any reply since.
+  std::set<std::string> silent_addresses FIDELIS_GUARDED_BY(mutex);
   TimePoint last_busy_time FIDELIS_GUARDED_BY(mutex) = TimePoint::min();
   /// Of the latest kBusy that followed a wait. A coordinator with a hung disk refuses at once.
   TimePoint last_queue_refusal_time FIDELIS_GUARDED_BY(mutex) = TimePoint::min();
@@ -99,6 +106,7 @@ struct Attempts {
         errors.at(address).is_retryable())
       return;
     errors.insert_or_assign(address, error);
+    if (!RpcClient::is_transport_error(address, error)) silent_addresses.erase(address);
     if (error.code == ErrorCode::kBusy) last_busy_time = Clock::now();
     if (is_common_refusal(error, /*counts_transport_errors=*/false)) final_reply = {address, error};
   }
@@ -194,6 +202,8 @@ class CoordinatorCall {
     for (Backoff backoff;;) {
       CoordinatorList list = list_coordinators();
       attempts_->add_named_voters(list);
+      voter_addresses_.assign(list.addresses.begin(),
+                              list.addresses.begin() + static_cast<ptrdiff_t>(list.voter_count));
       has_cancelled_hedge_ = false;
       run_round(list.addresses);
       if (!attempts_->final_reply && !attempts_->may_succeed() && !has_cancelled_hedge_) {
@@ -208,7 +218,7 @@ class CoordinatorCall {
       if (has_ended()) {
         return {"", attempts_->select_error(list).add_context(
                         fmt::format("no coordinator completed the request within {:.0f} s",
-                                    convert_to_seconds(timeout_)))};
+                                    convert_to_seconds(timeout_ + silence_duration_)))};
       }
       // All coordinators may be slow, and each abandoned write has wasted their time.
       inactivity_timeout_ = std::min(2 * inactivity_timeout_, request_.timeout);
@@ -221,13 +231,22 @@ class CoordinatorCall {
     TimePoint start_time = Clock::now();
   };
 
-  /// The timeout of a scan restarts whenever a coordinator reports that it is only busy, and grows
-  /// while one is slow. That of any read restarts after a pause of this process. That of any
-  /// request restarts when a coordinator's queue gives it back.
+  /// The timeout of a scan restarts whenever a coordinator reports that it is only busy or its
+  /// quorum needs silent voters, and grows while one is slow. That of any read restarts after a
+  /// pause of this process. That of any request restarts when a coordinator's queue gives it back.
   Duration get_remaining_time() FIDELIS_REQUIRES(attempts_->mutex) {
     const TimePoint now = Clock::now();
     const bool was_paused = now - std::exchange(check_time_, now) > kMinPauseDuration;
     if (was_paused && request_.method.kind == MethodKind::kRead) start_time_ = now;
+    if (is_scan_ && now - creation_time_ < kSilentVoterTimeout && needs_silent_voters()) {
+      const Duration previous_duration = std::exchange(silence_duration_, now - creation_time_);
+      if (previous_duration < kSilenceWarningDelay && silence_duration_ >= kSilenceWarningDelay) {
+        log_warning("waiting up to {:.0f} s for coordinators that are paused or overloaded: [{}]",
+                    convert_to_seconds(kSilentVoterTimeout),
+                    fmt::join(attempts_->silent_addresses, ", "));
+      }
+      start_time_ = now;
+    }
     if (is_needed_by_scans_ && kTimeoutExtensionFactor * timeout_ <= kMaxExtendedTimeout &&
         (was_paused || has_slow_call(now))) {
       timeout_ *= kTimeoutExtensionFactor;
@@ -235,6 +254,33 @@ class CoordinatorCall {
     const TimePoint start = std::max(
         start_time_, is_scan_ ? attempts_->last_busy_time : attempts_->last_queue_refusal_time);
     return timeout_ - (now - start);
+  }
+
+  /// Whether the voters that reply lack a quorum, and have one together with the silent ones. A
+  /// coordinator that is short of CPU earns an allowance only with its first bytes.
+  bool needs_silent_voters() FIDELIS_REQUIRES(attempts_->mutex) {
+    for (const auto& [address, call] : attempts_->pending_calls) {
+      if (rpc_client_.get_inactivity_duration(address) >= kMinSilenceDuration &&
+          rpc_client_.is_connected(address)) {
+        attempts_->silent_addresses.insert(address);
+      }
+    }
+    std::erase_if(attempts_->silent_addresses, [&](const std::string& address) {
+      return rpc_client_.has_connect_failed(address);
+    });
+    size_t silent_count = 0;
+    size_t replying_count = 0;
+    for (const std::string& address : voter_addresses_) {
+      const auto error = attempts_->errors.find(address);
+      if (attempts_->silent_addresses.contains(address)) {
+        ++silent_count;
+      } else if (error != attempts_->errors.end()) {
+        replying_count += !RpcClient::is_transport_error(address, error->second);
+      }
+    }
+    // A configuration may list fewer voters than a quorum.
+    const size_t required_count = std::min<size_t>(voter_addresses_.size(), kParitySlotCount + 1);
+    return replying_count < required_count && replying_count + silent_count >= required_count;
   }
 
   /// Whether a call has taken half of the timeout, although its coordinator is live.
@@ -435,6 +481,11 @@ class CoordinatorCall {
   /// Advances while a scan is queued, so that time does not count towards its timeout.
   TimePoint start_time_ = Clock::now();
   TimePoint check_time_ = start_time_;
+  const TimePoint creation_time_ = start_time_;
+  /// From `creation_time_` to the latest restart of the timeout for silent voters.
+  Duration silence_duration_{};
+  /// Of the current round.
+  std::vector<std::string> voter_addresses_;
   const std::shared_ptr<Attempts> attempts_ = std::make_shared<Attempts>();
   /// A needless hedge costs an overloaded cluster a handshake, which is as much as 8 plans.
   const Duration recent_latency_ = budget_.get_recent_latency();

@@ -101,9 +101,12 @@ TimePoint EventLoop::run_stalled_task(ThreadPool& thread_pool) {
 
 void EventLoop::close_queue() {
   std::vector<std::function<void()>> dropped_events;
-  const MutexLock lock(mutex_);
-  is_closed_ = true;
-  dropped_events.swap(events_);
+  {
+    const MutexLock lock(mutex_);
+    is_closed_ = true;
+    dropped_events.swap(events_);
+  }
+  stop_source_.request_stop();
 }
 
 }  // namespace fidelis

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <vector>
 
 #include "base/mutex.h"
@@ -32,6 +33,8 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
 
   /// Drops the queued events and all later ones.
   void close_queue();
+  /// close_queue() requests its stop. For the CoordinatorCallScope of a task.
+  std::stop_token get_stop_token() const { return stop_source_.get_token(); }
 
   /// Sets the share of the scan's output that is complete. Thread-safe.
   void record_progress(double fraction) { progress_fraction_ = fraction; }
@@ -68,6 +71,7 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
   }
 
   ThreadPool* nested_pool_ = nullptr;
+  std::stop_source stop_source_;
   Mutex mutex_;
   ConditionVariable condition_;
   std::vector<std::function<void()>> events_ FIDELIS_GUARDED_BY(mutex_);

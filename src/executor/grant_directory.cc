@@ -1,5 +1,6 @@
 #include "executor/grant_directory.h"
 
+#include "executor/coordinator_call.h"
 #include "executor/snapshot_token.h"
 #include "model/sample_runs.h"
 
@@ -33,7 +34,9 @@ void GrantDirectory::renew_grants(const ScanBatch& batch, Callback callback) {
   *request.mutable_field_names() = plan_request.field_names();
   loop_.offload_task(
       resources_.coordinator_pool,
-      [transport = resources_.transport, token = batch.token, request = std::move(request)] {
+      [transport = resources_.transport, token = batch.token, request = std::move(request),
+       stop_token = loop_.get_stop_token()] {
+        const CoordinatorCallScope scope(stop_token);
         return SnapshotToken::check_reply(token.get(), *transport, transport->get_grants(request));
       },
       [this, &batch, &waiters](Result<proto::GetGrantsResponse> reply) {

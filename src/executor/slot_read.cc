@@ -257,6 +257,10 @@ void SlotRead::finish_source(Source source, Result<SlotData> data) {
   // The chunk has probably moved, and its new location is cheaper than any other source.
   if (error.code == ErrorCode::kNotFound && !has_refreshed_record_ && !is_waiting_for_record_) {
     has_refreshed_record_ = true;
+    if (const auto request_time = std::exchange(version_request_time_, {})) {
+      context_.directory.report_missed_version(*state_.batch,
+                                               context_.resources.get_time() - *request_time);
+    }
     return request_record(context_.resources.get_time());
   }
   advance_read();
@@ -298,8 +302,10 @@ void SlotRead::apply_record(Result<std::shared_ptr<const LocatedStripe>> record)
   if (get_placements(stripe.stripe_index(), slot) != get_placements(state_)) {
     if (slot.primary().digest() != state_.slot.primary().digest()) state_.recovered_chunk = {};
     // During a renewal, the next erasure could replace this version too.
-    if (slot.primary().version() != state_.slot.primary().version())
+    if (slot.primary().version() != state_.slot.primary().version()) {
       state_.grant_renewal_end_time = context_.resources.get_time() + kRewriteFollowDuration;
+      version_request_time_ = record_request_time_;
+    }
     state_.stripe_index = stripe.stripe_index();
     state_.slot_index = slot_index;
     state_.slot = slot;

@@ -87,6 +87,8 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   bool is_waiting_for_record_ = false;
   bool has_refreshed_record_ = false;
   TimePoint record_request_time_;
+  /// Of the latest record that had a new version, until a node lacks that version.
+  std::optional<TimePoint> version_request_time_;
 
   uint32_t round_index_ = 0;
   Backoff backoff_;

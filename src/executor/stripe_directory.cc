@@ -1,5 +1,6 @@
 #include "executor/stripe_directory.h"
 
+#include "executor/coordinator_call.h"
 #include "executor/snapshot_token.h"
 #include "executor/tuning.h"
 
@@ -22,6 +23,10 @@ void StripeDirectory::fetch_stripe(const ScanBatch& batch, uint32_t stripe_index
   queued_waiters_[&batch].emplace(stripe_index, Waiter{get_slot_groups(slot), std::move(callback)});
 }
 
+void StripeDirectory::report_missed_version(const ScanBatch& batch, Duration follow_duration) {
+  follow_durations_[&batch] = std::max(follow_durations_[&batch], follow_duration);
+}
+
 void StripeDirectory::flush_requests() {
   for (auto& [batch, waiters] : std::exchange(queued_waiters_, {})) {
     while (!waiters.empty()) {
@@ -37,6 +42,8 @@ void StripeDirectory::flush_requests() {
 void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
   proto::GetStripesRequest request;
   request.set_attempt_id(batch.manifest->attempt_id());
+  if (const auto follow_duration = follow_durations_.extract(&batch))
+    request.set_follow_milliseconds(static_cast<uint32_t>(follow_duration.mapped() / 1ms));
   for (const auto& [stripe_index, waiter] : waiters) {
     if (request.slots().empty() || request.slots().rbegin()->stripe_index() != stripe_index)
       request.add_stripe_indexes(stripe_index);
@@ -46,8 +53,9 @@ void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
     if (waiter.groups.second) slot.set_sample_group_index(*waiter.groups.second);
   }
 
-  auto call = [transport = resources_.transport, request,
-               token = batch.token]() -> Result<proto::GetStripesResponse> {
+  auto call = [transport = resources_.transport, request, token = batch.token,
+               stop_token = loop_.get_stop_token()]() -> Result<proto::GetStripesResponse> {
+    const CoordinatorCallScope scope(stop_token);
     auto response = FIDELIS_TRY(
         SnapshotToken::check_reply(token.get(), *transport, transport->get_stripes(request)));
     for (const proto::Stripe& stripe : response.stripes()) FIDELIS_TRY(validate_stripe(stripe));

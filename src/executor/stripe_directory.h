@@ -36,6 +36,9 @@ class StripeDirectory {
   void fetch_stripe(const ScanBatch& batch, uint32_t stripe_index, const proto::Slot& slot,
                     TimePoint min_time, Callback callback);
 
+  /// Sets GetStripesRequest.follow_milliseconds in the next request for `batch`.
+  void report_missed_version(const ScanBatch& batch, Duration follow_duration);
+
   void flush_requests();
 
  private:
@@ -60,6 +63,7 @@ class StripeDirectory {
   RangeFetcher& fetcher_;
   std::map<std::pair<const ScanBatch*, uint32_t>, Entry> entries_;
   std::map<const ScanBatch*, Waiters> queued_waiters_;
+  std::map<const ScanBatch*, Duration> follow_durations_;
 };
 
 }  // namespace fidelis

@@ -140,7 +140,7 @@ inline constexpr Duration kPlanHedgeDelay = 60ms;
 inline constexpr Duration kCoordinatorHedgeDelay = 150ms;
 /// The keepalives of a queued call are at least this far apart.
 inline constexpr Duration kQueuedPollInterval = 500ms;
-/// The reads retry, and a short call lets the client's destructor return promptly.
+/// The reads retry, and may have other sources.
 inline constexpr Duration kCoordinatorTimeout = 5s;
 /// A record takes a few kilobytes.
 inline constexpr size_t kMaxRequestedStripeCount = 1024;

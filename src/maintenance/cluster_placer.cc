@@ -113,18 +113,22 @@ StripeCapacity ClusterPlacer::measure_capacity() const {
   return StripeCapacity::measure_capacity(list_placement_nodes());
 }
 
-uint32_t ClusterPlacer::choose_data_slot_count() const {
-  return choose_ingest_data_slot_count(list_ingest_nodes());
+uint32_t ClusterPlacer::choose_data_slot_count(bool awaits_erasure) const {
+  return choose_ingest_data_slot_count(list_ingest_nodes(awaits_erasure));
 }
 
-Status ClusterPlacer::check_ingest_capacity(size_t min_slot_count) const {
-  return check_writable_capacity(list_ingest_nodes(), min_slot_count);
+Status ClusterPlacer::check_ingest_capacity(size_t min_slot_count, bool awaits_erasure) const {
+  return check_writable_capacity(list_ingest_nodes(awaits_erasure), min_slot_count);
 }
 
-std::vector<PlacementNode> ClusterPlacer::list_ingest_nodes() const {
+std::vector<PlacementNode> ClusterPlacer::list_ingest_nodes(bool awaits_erasure) const {
   const std::vector<NodeStatus> statuses = registry_.list_nodes();
   std::vector<PlacementNode> nodes = make_placement_nodes(statuses, *catalog_.get_snapshot());
   if (!registry_.check_first_contact()) return nodes;
+  if (awaits_erasure && !check_ingest_capacity()) {
+    for (PlacementNode& node : nodes) node.is_vacant = !node.accepts_chunks;
+    return nodes;
+  }
   const uint32_t full_slot_count = choose_ingest_data_slot_count(nodes);
   for (size_t index = 0; index < nodes.size(); ++index)
     nodes[index].is_vacant = !statuses[index].is_live;

@@ -40,16 +40,17 @@ class ClusterPlacer {
   /// Of the registered machines that are not drained, live or not.
   StripeCapacity measure_capacity() const;
 
-  /// Returns the k of a new ingest or restripe.
-  uint32_t choose_data_slot_count() const;
+  /// Returns the k of a new ingest or restripe. If too few machines are writable for that, the
+  /// restripe of a batch that `awaits_erasure` gets the k of the writable ones.
+  uint32_t choose_data_slot_count(bool awaits_erasure = false) const;
 
-  /// As check_writable_capacity().
-  Status check_ingest_capacity(size_t min_slot_count = 0) const;
+  /// As check_writable_capacity(), for that k.
+  Status check_ingest_capacity(size_t min_slot_count = 0, bool awaits_erasure = false) const;
 
  private:
   std::vector<PlacementNode> list_placement_nodes() const;
   /// Also sets PlacementNode::is_vacant.
-  std::vector<PlacementNode> list_ingest_nodes() const;
+  std::vector<PlacementNode> list_ingest_nodes(bool awaits_erasure) const;
   void update_placer() const FIDELIS_REQUIRES(mutex_);
 
   Catalog& catalog_;

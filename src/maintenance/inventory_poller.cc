@@ -213,6 +213,7 @@ void InventoryPoller::apply_inventory(uint32_t node_id,
   if (chunks || contents != states_[node_id].record_contents) changed_node_ids_.push_back(node_id);
   states_[node_id].record_contents = std::move(contents);
   table_.update_inventory(node_id, std::move(chunks), revision);
+  states_[node_id].refuses_writes = response->refuses_writes();
   table_.set_refuses_deletions(node_id, response->refuses_deletions());
   damage_recorder_.update_damage(node_id, response->unmarked_damage());
 }

@@ -63,6 +63,9 @@ class InventoryPoller {
   /// `max_duration` although its heartbeats report a working disk. Others may reach it.
   Status check_heartbeating_nodes(std::span<const NodeStatus> nodes, Duration max_duration) const;
 
+  /// Returns GetInventoryResponse.refuses_writes of the node's latest answer.
+  bool refuses_writes(uint32_t node_id) { return states_[node_id].refuses_writes; }
+
   /// Returns what the node's event records held at its latest answer, in ascending order.
   std::span<const RecordContent> get_record_contents(uint32_t node_id) {
     return states_[node_id].record_contents;
@@ -87,6 +90,7 @@ class InventoryPoller {
     bool has_disk_error = false;
     /// The latest poll has reached its timeout.
     bool has_timed_out = false;
+    bool refuses_writes = false;
     bool is_poll_requested = false;
     bool has_short_timeout = false;
     bool is_polling = false;

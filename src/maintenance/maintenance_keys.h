@@ -14,9 +14,6 @@ namespace fidelis {
 inline const std::string kBackupKey = "maintenance/backup";
 /// Holds a proto::ScrubClock.
 inline const std::string kScrubClockKey = "maintenance/scrub_clock";
-/// Holds `is_paused` of proto::MaintenanceSettings. Unlike kDrainsKey it is in no event, since a
-/// pause must not depend on writable disks.
-inline const std::string kPauseKey = "maintenance/settings";
 
 inline proto::MaintenanceSettings parse_maintenance_settings(const CatalogSnapshot& snapshot) {
   auto settings = snapshot.parse_value<proto::MaintenanceSettings>(kDrainsKey);

@@ -1,5 +1,7 @@
 #include "maintenance/maintenance_service.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "maintenance/maintenance_settings.h"
@@ -88,20 +90,32 @@ struct MaintenanceService::Leader {
     for (proto::CatalogSpace& space : space_monitor.list_voter_spaces()) {
       *status.add_catalog_spaces() = std::move(space);
     }
-    const Status catalog_status = request.waits_until_settled()
-                                      ? settle_catalog(request.shortens_delays(), status)
-                                      : Status();
+    Status catalog_status = request.waits_until_settled()
+                                ? settle_catalog(request.shortens_delays(), status)
+                                : Status();
     const std::shared_ptr<const RecordSet> set = guard.get_record_set();
     for (const auto& [machine, node_ids] : set->members) status.add_record_machines(machine);
     for (const auto& [machine, node_ids] : set->successor) status.add_next_record_machines(machine);
     status.set_record_margin(compute_record_margin(status));
     status.set_rack_margin(compute_rack_margin(status, supervisor.list_unhealthy_voters()));
+    if (catalog_status && request.waits_until_settled()) catalog_status = check_recoveries(status);
     if (catalog_status) return status;
     status.set_pending_catalog_work(catalog_status.get_error().message);
     // The client repeats its request at once.
     if (status.is_settled()) std::this_thread::sleep_for(kVoterPollInterval);
     status.set_is_settled(false);
     return status;
+  }
+
+  /// Fails while the record set lacks a write quorum, and a disk has yet to count as writable
+  /// again. Waiting is in vain for disks that stay full.
+  Status check_recoveries(const proto::ClusterStatus& status) {
+    if (status.record_margin() >= 0) return {};
+    const MachineSet machines = reconciler.list_recovering_machines(status);
+    if (machines.empty()) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "machines=[{}] count as unwritable after a recent failed write",
+                      fmt::join(machines, ", "));
   }
 
   /// Succeeds once the catalog depends on no machine that is down or drained.
@@ -157,6 +171,11 @@ struct MaintenanceService::Leader {
     return proto::Empty();
   }
 
+  Result<proto::Empty> record_pause(const proto::RecordPauseRequest&) {
+    FIDELIS_TRY(context.event_log.record_pause());
+    return proto::Empty();
+  }
+
   Result<proto::Empty> wait_until_idle(const proto::WaitForIdleMaintenanceRequest&) {
     const SnapshotPointer snapshot = FIDELIS_TRY(context.catalog.synchronize_snapshot());
     FIDELIS_TRY(reconciler.wait_until_idle(snapshot->get_revision(), kIdleTimeout));
@@ -170,6 +189,11 @@ struct MaintenanceService::Leader {
 
   Result<proto::Empty> expedite_repair(const proto::ExpediteRepairRequest& request) {
     reconciler.expedite_repair(request.attempt_id());
+    return proto::Empty();
+  }
+
+  Result<proto::Empty> extend_erasure_interval(const proto::ExtendErasureIntervalRequest& request) {
+    reconciler.extend_erasure_interval(request);
     return proto::Empty();
   }
 
@@ -221,10 +245,12 @@ MaintenanceService::MaintenanceService(const CoordinatorContext& context,
   add_leader_method(Access::kAdminOrServer, &Leader::check_stop);
   add_leader_method(Access::kIngesterOrAbove, &Leader::list_damage);
   add_leader_method(Access::kAdminOrServer, &Leader::set_paused);
+  add_leader_method(Access::kAdminOrServer, &Leader::record_pause);
   add_leader_method(Access::kAdminOrServer, &Leader::wait_until_idle);
   add_leader_method(Access::kAdminOrServer, &Leader::set_drained);
   add_leader_method(Access::kAdminOrServer, &Leader::scrub_cluster);
   add_leader_method(Access::kServerOnly, &Leader::expedite_repair);
+  add_leader_method(Access::kServerOnly, &Leader::extend_erasure_interval);
 }
 
 MaintenanceService::~MaintenanceService() = default;

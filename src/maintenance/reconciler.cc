@@ -204,6 +204,24 @@ bool Reconciler::mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t ge
   return scheduler_.get_table().mark_corrupt(node_id, key, generation);
 }
 
+MachineSet Reconciler::list_recovering_machines(const proto::ClusterStatus& status) {
+  const MutexLock lock(mutex_);
+  MachineSet machines;
+  for (const proto::MachineStatus& machine : status.machines()) {
+    for (const proto::NodeStatus& node : machine.nodes()) {
+      if (node.is_live() && !node.is_writable() && !poller_.refuses_writes(node.node_id()))
+        machines.insert(machine.name());
+    }
+  }
+  return machines;
+}
+
+void Reconciler::extend_erasure_interval(const proto::ExtendErasureIntervalRequest& request) {
+  const MutexLock lock(mutex_);
+  scheduler_.extend_erasure_interval(
+      request.attempt_id(), std::chrono::milliseconds(request.follow_milliseconds()), Clock::now());
+}
+
 void Reconciler::expedite_repair(uint64_t attempt_id) {
   const MutexLock lock(mutex_);
   expedited_batches_[attempt_id] = Clock::now() + kExpeditedRepairDuration;

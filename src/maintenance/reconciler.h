@@ -44,8 +44,13 @@ class Reconciler {
   /// due already, or has been done after `generation`.
   bool mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation);
 
+  /// Returns the machines of `status` with a live node that is unwritable only because of an
+  /// earlier failure: its latest inventory shows none.
+  MachineSet list_recovering_machines(const proto::ClusterStatus& status);
+
   /// Serves proto::ExpediteRepairRequest.
   void expedite_repair(uint64_t attempt_id);
+  void extend_erasure_interval(const proto::ExtendErasureIntervalRequest& request);
 
   /// RepairScheduler::count_excluded_machines() after the latest round. Does not block.
   size_t get_excluded_machine_count() const { return excluded_machine_count_; }

@@ -68,6 +68,7 @@ Result<proto::GetInventoryResponse> get_inventory(const NodeContext& context,
   response.set_is_unchanged(request.known_incarnation_id() == context.incarnation_id &&
                             request.known_inventory_version() == version);
   response.set_refuses_deletions(context.store.refuses_deletions());
+  response.set_refuses_writes(context.store.refuses_writes());
   add_unmarked_damage(context, response);
   if (request.attempt_id() == 0) {
     for (const RecordContent& content : context.records.list_contents())

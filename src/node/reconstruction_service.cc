@@ -4,6 +4,7 @@
 #include "base/metrics.h"
 #include "codec/checksummed_storage.h"
 #include "codec/spill_store.h"
+#include "executor/coordinator_call.h"
 #include "executor/decoder_choice.h"
 #include "model/disk_speed.h"
 #include "node/delegated_decode.h"
@@ -139,7 +140,10 @@ class ReconstructionService::Decoder {
     if (chunk.waiting_reads.size() > 1) return;
     context_.loop->offload_task(
         resources_.coordinator_pool,
-        [transport = service_.transport_, key] { return fetch_record(*transport, key); },
+        [transport = service_.transport_, key, stop_token = context_.loop->get_stop_token()] {
+          const CoordinatorCallScope scope(stop_token);
+          return fetch_record(*transport, key);
+        },
         [this, key](const auto& record) { apply_record(key, record); });
   }
 

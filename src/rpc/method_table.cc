@@ -97,9 +97,11 @@ FIDELIS_METHOD(GetStatusRequest, kRead, kNormal);
 FIDELIS_METHOD(CheckStopRequest, kRead, kNormal);
 FIDELIS_METHOD(WaitForIdleMaintenanceRequest, kRead, kNormal);
 FIDELIS_METHOD(SetMaintenancePausedRequest, kWrite, kNormal);
+FIDELIS_METHOD(RecordPauseRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(SetMachineDrainedRequest, kWrite, kNormal);
 FIDELIS_METHOD(ScrubClusterRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(ExpediteRepairRequest, kIdempotentWrite, kNormal);
+FIDELIS_METHOD(ExtendErasureIntervalRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(RecoverCatalogRequest, kIdempotentWrite, kNormal);
 
 // Coordinators: liveness and quorum.

@@ -158,8 +158,13 @@ void ChunkStore::start_write_probe() {
       (write_probe_.valid() && write_probe_.wait_for(0s) == std::future_status::timeout)) {
     return;
   }
+  has_write_probe_failed_ = false;
   write_probe_ = std::async(std::launch::async, [this, failure_time] {
-    if (probe_write()) probed_failure_time_ = failure_time;
+    if (probe_write()) {
+      probed_failure_time_ = failure_time;
+    } else {
+      has_write_probe_failed_ = true;
+    }
   });
   write_probe_.wait_for(kWriteProbeTimeout);
 }
@@ -244,8 +249,12 @@ Status ChunkStore::check_free_space(uint64_t size_bytes) const {
 
 bool ChunkStore::is_writable() const {
   const TimePoint end_time = unwritable_until_;
-  return Clock::now() >= end_time && end_time == probed_failure_time_.load() &&
-         get_available_bytes() > 0 && !refuses_deletions_ && handle_.check_path();
+  return Clock::now() >= end_time && end_time == probed_failure_time_.load() && !refuses_writes();
+}
+
+bool ChunkStore::refuses_writes() const {
+  return has_write_probe_failed_ || get_available_bytes() == 0 || refuses_deletions_ ||
+         !handle_.check_path();
 }
 
 Status ChunkStore::record_write_status(Status status) {

@@ -111,6 +111,9 @@ class ChunkStore {
   /// False when the disk is full or refuses deletions. After a failed write it is false for a
   /// while, and until scan_directory() has written a file.
   bool is_writable() const;
+  /// Whether is_writable() is false for a cause that time does not end, such as a failure of the
+  /// latest write of scan_directory().
+  bool refuses_writes() const;
   /// Passes `status` through, and notes a failure of the disk for is_writable().
   Status record_write_status(Status status);
   /// True from a deletion that fails with kIoError until scan_directory() can change the directory.
@@ -163,6 +166,8 @@ class ChunkStore {
   std::atomic<TimePoint> unwritable_until_{};
   /// The value of `unwritable_until_` before the last successful probe_write().
   std::atomic<TimePoint> probed_failure_time_{};
+  /// False while a probe_write() runs.
+  std::atomic<bool> has_write_probe_failed_ = false;
   /// Set once a chunk has been damaged. Maintenance then reads back all that it writes.
   std::atomic<bool> has_found_damage_ = false;
   std::atomic<bool> refuses_deletions_ = false;

@@ -8,6 +8,7 @@ import signal
 import struct
 
 from harness import wait_until
+from harness.catalog_faults import recover_and_resume
 from harness.deployment import end_servers, list_etcd_machines, read_server_config
 from harness.etcd_gateway import call_etcd
 from harness.small_vcf import write_small_vcf
@@ -102,7 +103,7 @@ def test_forked_history_stops_the_catalog_and_is_merged(cluster, tmp_path):
         cluster.signal_machines(VOTERS[4:], signal.SIGCONT)
     wait_until(lambda: "recover-catalog" in cluster.run_command("samples", check=False).stderr)
 
-    cluster.run_command("admin", "recover-catalog")
+    recover_and_resume(cluster)
     assert list_samples(cluster) == ["base_1", "first_0", "first_1", "second_1"]
     assert cluster.view_records("--freeze=early") == frozen_records
     assert cluster.view_records("--freeze=late")[0].split("\t")[9:] == ["base_1", "second_1"]

@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 from harness import run_program, wait_until
+from harness.catalog_faults import recover_and_resume
 from harness.etcd_gateway import call_etcd, find_etcd_leader
 from harness.literal_batches import write_literal_batch
 from harness.small_vcf import write_small_vcf
@@ -93,7 +94,7 @@ def test_total_loss_of_etcd_is_refused_and_then_recovered(start_cluster, add_bat
     cluster.start_cluster()
     assert_catalog_is_refused(cluster)
 
-    cluster.run_command("admin", "recover-catalog")
+    recover_and_resume(cluster)
     assert read_visible_state(cluster) == expected
     assert cluster.view_records("--gene=GENE") == cluster.view_records("-r", "chr1:1-300")
     machines = cluster.get_status()["machines"]
@@ -371,6 +372,7 @@ def test_expired_parts_stay_aborted(start_cluster, tmp_path):
     wait_until(lambda: count_record_machines(cluster) == [7, 7, 7])
     cluster.coordinator_options = {"part_retention_seconds": 3600}
     lose_and_recover_catalog(cluster)
+    cluster.run_command("admin", "resume-maintenance")
     with pytest.raises(RuntimeError, match="has no parts"):
         cluster.ingest_batch("draft", "--commit")
     cluster.wait_for_chunks()
@@ -445,7 +447,7 @@ def test_chunks_of_a_forgotten_ingest_keep_an_erasure_pending(start_cluster, add
     for directory in list_etcd_directories(cluster):
         shutil.rmtree(directory)
     cluster.start_cluster()
-    cluster.run_command("admin", "recover-catalog")
+    recover_and_resume(cluster)
 
     cluster.run_command("withdraw", "--yes", "only_0")
     cluster.wait_for_chunks()
@@ -468,14 +470,14 @@ def test_lost_part_needs_consent_once_and_a_lost_batch_keeps_its_withdrawn_names
         for path in cluster.directory.glob("machines/*/chunks/**/*-primary-*"):
             path.unlink()
         cluster.start_cluster("--no-wait")
-        return cluster.run_command("admin", "recover-catalog", *options, check=False)
+        return recover_and_resume(cluster, *options, check=False)
 
     cluster.run_command("admin", "pause-maintenance")
     cluster.ingest_batch("parted", "--part=1/2", write_small_vcf(tmp_path / "part.vcf", ["P"]))
     result = recover_without_chunks()
     assert result.returncode != 0
     assert 'part 1/2 of batch "parted"' in result.stderr
-    cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
+    recover_and_resume(cluster, "--allow-incomplete")
     result = recover_without_chunks()
     assert result.returncode == 0
     assert 'part 1/2 of batch "parted"' in result.stderr

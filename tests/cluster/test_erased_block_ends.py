@@ -4,7 +4,7 @@ import pyarrow as pa
 import pytest
 
 from harness.backups import list_samples, run_paused
-from harness.catalog_faults import fork_history, lose_and_recover_catalog
+from harness.catalog_faults import fork_history, lose_and_recover_catalog, recover_and_resume
 from harness.commands import wait_until
 from harness.forced_recoveries import list_event_records, recover_without_files
 from harness.raw_reader import RawReader
@@ -126,7 +126,7 @@ def test_merge_renames_a_batch_with_a_replaced_manifest(start_cluster, directory
         wait_until(lambda: all(path.read_bytes() != contents[path] for path in contents), 120)
 
     fork_history(cluster, lambda: ingest_and_erase("x"), lambda: ingest_and_erase("y"))
-    cluster.run_command("admin", "recover-catalog")
+    recover_and_resume(cluster)
     cluster.wait_for_chunks()
     lose_and_recover_catalog(cluster)
     assert sorted(list_samples(cluster)) == ["xlong", "xshort", "ylong", "yshort"]

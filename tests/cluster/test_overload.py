@@ -7,6 +7,7 @@ import os
 import select
 import signal
 import socket
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -18,6 +19,7 @@ from harness.client_config import write_client_config
 from harness.deployment import read_server_config
 from harness.raw_reader import SERVED, RawReader
 from harness.rpc import BUSY, call_method, open_connection
+from harness.servers import signal_servers
 from harness.small_vcf import write_small_vcf
 from harness.users import UNAVAILABLE, add_user, call_server
 
@@ -69,6 +71,27 @@ def test_scan_finishes_although_every_quorum_is_late(cluster, tmp_path, server, 
             time.sleep(0.2)
             os.kill(process_id, signal.SIGSTOP)
     assert scan.result().stdout == expected
+
+
+def test_scan_outlasts_a_silent_quorum(cluster, tmp_path):
+    """Regression test for T7. To a new client, a starved coordinator looks like a paused one.
+
+    The client logs a warning after 30 s, which is the request's timeout.
+    """
+    cluster.ingest_batch("batch", write_small_vcf(tmp_path / "batch.vcf", ["A"]), wait=True)
+    expected = cluster.run_command("view").stdout
+    machines = cluster.get_machine_names()
+    with contextlib.ExitStack() as stack:
+        signal_servers(cluster, machines, ["coordinator"], signal.SIGSTOP)
+        stack.callback(signal_servers, cluster, machines, ["coordinator"], signal.SIGCONT)
+        scan = stack.enter_context(
+            cluster.start_command("view", stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        )
+        stack.callback(scan.kill)
+        assert "paused or overloaded" in scan.stderr.readline()
+        signal_servers(cluster, machines, ["coordinator"], signal.SIGCONT)
+        output, errors = scan.communicate()
+    assert (scan.returncode, output) == (0, expected), errors
 
 
 def test_slow_coordinators_get_at_most_three_hedges_in_a_second(cluster):

@@ -1,11 +1,10 @@
 """A catalog recovery restores the decisions of an administrator."""
 
 import shutil
-
-import pytest
+import subprocess
 
 from harness import wait_until
-from harness.catalog_faults import lose_and_recover_catalog
+from harness.catalog_faults import delete_etcd_data, lose_and_recover_catalog
 from harness.small_vcf import write_small_vcf
 
 
@@ -43,9 +42,28 @@ def test_recovery_keeps_accepted_damage_but_accepts_no_later_loss(start_cluster,
     assert "run on other data directories" in ingest_batch("last").stderr
 
 
-@pytest.mark.xfail(reason="D107", strict=True)
-def test_recovery_keeps_a_pause(cluster):
-    cluster.run_command("freeze", "create", "release")
+def test_recovery_keeps_a_pause(cluster, tmp_path):
+    """Regression test for D107. The first pause precedes every event."""
     cluster.run_command("admin", "pause-maintenance")
-    lose_and_recover_catalog(cluster)
-    assert cluster.get_status()["is_paused"]
+    assert "resume-maintenance" in lose_and_recover_catalog(cluster)
+    cluster.ingest_batch("a", write_small_vcf(tmp_path / "a.vcf", ["A"]))
+    assert "resume-maintenance" in lose_and_recover_catalog(cluster)
+    status = cluster.get_status()
+    assert status["is_paused"] and status["lagging_chunk_count"] > 0
+
+    with cluster.start_command("wait", stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert "resume-maintenance" in process.stderr.readline()
+            cluster.run_command("admin", "resume-maintenance")
+            assert process.wait() == 0
+        finally:
+            process.kill()
+
+
+def test_recovery_keeps_the_end_of_a_pause(cluster, tmp_path):
+    cluster.ingest_batch("a", write_small_vcf(tmp_path / "a.vcf", ["A"]), wait=True)
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("admin", "resume-maintenance")
+    delete_etcd_data(cluster)
+    assert "paused" not in lose_and_recover_catalog(cluster)
+    assert not cluster.get_status()["is_paused"]

@@ -151,6 +151,7 @@ def test_withdrawal_after_a_lost_one_is_erased(cluster, tmp_path, is_last_event)
     withdraw(cluster, "B")
     assert not cluster.get_status()["erasure"]["has_erased_cells"]
     recover_without_files(cluster, [])
+    cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks()
     assert cluster.get_status()["erasure"]["has_erased_cells"]
     assert cluster.run_command("count", "-H").stdout.split()[4:6] == ["1", "2"]

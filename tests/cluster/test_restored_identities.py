@@ -6,7 +6,7 @@ import pytest
 
 from harness import run_program
 from harness.backups import list_samples, run_failing
-from harness.catalog_faults import fork_history
+from harness.catalog_faults import fork_history, recover_and_resume
 from harness.commands import REPOSITORY_DIRECTORY
 from harness.digests import compute_digest
 from harness.forced_recoveries import (
@@ -121,7 +121,7 @@ def test_merge_counts_a_restored_withdrawal_once(cluster, tmp_path):
         lambda: cluster.ingest_batch("c", "--allow-reused-names", path),
         lambda: cluster.run_command("backup", "restore", backup, "--yes", "--batch=a"),
     )
-    cluster.run_command("admin", "recover-catalog")
+    recover_and_resume(cluster)
     assert sorted(list_samples(cluster)) == ["A", "B", "C", "S"]
 
 
@@ -140,7 +140,7 @@ def test_merge_compares_parts_with_restored_withdrawals(cluster, tmp_path):
         lambda: cluster.run_command("backup", "restore", backup, "--yes", "--batch=b"),
         lambda: cluster.ingest_batch("c", "--part=1/1", path),
     )
-    result = cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
+    result = recover_and_resume(cluster, "--allow-incomplete")
     cluster.run_command("ingest", "--batch=c", "--commit", check=False)
     assert list_samples(cluster) == ["B"]
     assert 'the parts of batch "c" are left out' in result.stderr

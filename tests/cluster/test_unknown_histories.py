@@ -1,6 +1,6 @@
 """Changes of which a cluster has no record: lost ones, a backup's, and another history's."""
 
-from harness.catalog_faults import fork_history, lose_and_recover_catalog
+from harness.catalog_faults import fork_history, lose_and_recover_catalog, recover_and_resume
 from harness.literal_batches import write_literal_batch
 
 
@@ -23,6 +23,6 @@ def test_parts_that_another_history_displaces_stop_a_recovery(cluster, tmp_path)
     message = 'the parts of batch "draft" are left out'
     result = cluster.run_command("admin", "recover-catalog", check=False)
     assert result.returncode == 1 and message in result.stderr, result.stderr
-    assert message in cluster.run_command("admin", "recover-catalog", "--allow-incomplete").stderr
+    assert message in recover_and_resume(cluster, "--allow-incomplete").stderr
     assert message in lose_and_recover_catalog(cluster)
     assert list_samples(cluster) == ["S"]

@@ -20,7 +20,7 @@ from harness import Cluster, wait_until
 from harness.batch_inputs import write_batch
 from harness.client_config import write_client_config
 from harness.command_results import get_error, get_last_line, log_message, run_timed_command
-from harness.delaying_proxy import run_latency_proxy
+from harness.delaying_proxy import forward_in_pipeline, run_latency_proxy
 from harness.errors import require_condition
 from harness.modes import IS_CONTROL
 from harness.small_vcf import write_small_vcf
@@ -237,18 +237,17 @@ def test_unrelated_remote_scans_succeed(directory, cluster):
     )
 
 
-def test_distant_scan_follows_a_series_of_erasures(directory, start_cluster):
-    """The fixed part of H144. Each erasure replaces the chunk that the client has just located.
-
-    A call to the coordinator takes 1.6 s, and a version of the stripe lasts for 5 s.
-    """
-    cluster = start_cluster(coordinator_options={"maintenance.erasure_delay_seconds": 0})
+def check_distant_scan(cluster, path, proxy_options, *ingest_options):
+    """Withdraws other samples of the batch until a scan through a proxy has ended."""
     names = [f"S{index}" for index in range(400)]
-    cluster.ingest_batch("a", write_small_vcf(directory / "a.vcf", names), wait=True)
+    cluster.ingest_batch("a", write_small_vcf(path, names), *ingest_options, wait=True)
     arguments = ("view", "--no-info", "--threads=1", "-s", names.pop())
     expected = cluster.run_command(*arguments).stdout
     address = tomllib.loads(cluster.config_path.read_text())["coordinators"][0]
-    with run_latency_proxy(address, 0.8) as proxy_address, ThreadPoolExecutor(1) as pool:
+    with (
+        run_latency_proxy(address, *proxy_options) as proxy_address,
+        ThreadPoolExecutor(1) as pool,
+    ):
         config_option = f"--config={write_client_config(cluster, [proxy_address])}"
         scan = pool.submit(cluster.run_command, *arguments, config_option)
         while names and not wait([scan], timeout=0.3).done:
@@ -257,21 +256,17 @@ def test_distant_scan_follows_a_series_of_erasures(directory, start_cluster):
     assert scan.result().stdout == expected
 
 
-@pytest.mark.xfail(reason="H144", strict=False)
-def test_scan_with_a_round_trip_of_four_seconds_follows_a_series(directory, start_cluster):
-    """Alone, the scan takes 12 s. A late erasure lets it pass, so the mark is not strict."""
+def test_distant_scan_follows_a_series_of_erasures(directory, start_cluster):
+    """Regression test for H144. Each erasure replaces the chunk that the client has just located.
+
+    A call to the coordinator takes 1.6 s, and a version of the stripe lasts for 5 s.
+    """
     cluster = start_cluster(coordinator_options={"maintenance.erasure_delay_seconds": 0})
-    names = [f"S{index}" for index in range(100)]
-    cluster.ingest_batch("a", write_small_vcf(directory / "a.vcf", names), wait=True)
-    address = tomllib.loads(cluster.config_path.read_text())["coordinators"][0]
-    with run_latency_proxy(address, 2) as proxy_address:
-        config_option = f"--config={write_client_config(cluster, [proxy_address])}"
-        arguments = ("view", "--no-info", "--threads=1", "-s", names.pop(), config_option)
-        cluster.run_command("withdraw", "--yes", names.pop())
-        with cluster.start_command(*arguments, stdout=subprocess.DEVNULL) as scan:
-            deadline = time.monotonic() + 35
-            while scan.poll() is None and time.monotonic() < deadline:
-                cluster.run_command("withdraw", "--yes", names.pop())
-                time.sleep(0.5)
-            scan.kill()
-    assert scan.returncode == 0, "the scan has outlasted the withdrawals"
+    check_distant_scan(cluster, directory / "a.vcf", [0.8])
+
+
+def test_distant_scan_extends_the_erasure_interval(directory, start_cluster):
+    """Regression test for H144. With round trips of 3.7 s, a record is over 5 s old when used."""
+    cluster = start_cluster(coordinator_options={"maintenance.erasure_delay_seconds": 0})
+    path = directory / "a.vcf"
+    check_distant_scan(cluster, path, [1.85, forward_in_pipeline], "--unlisted=missing")

@@ -14,6 +14,8 @@ from shim_control import MachineShim
 from harness import Cluster, get_program_path, run_program, wait_until
 from harness.batch_inputs import generate_batch
 from harness.chunk_files import list_chunks
+from harness.client_config import write_client_config
+from harness.deployment import read_server_config
 from harness.errors import PromiseViolationError, TriggerError
 from harness.modes import IS_CONTROL
 from harness.servers import find_log_lines, signal_servers
@@ -45,6 +47,44 @@ def test_restripe_of_a_batch_whose_erasure_is_pending(directory):
         cluster.run_command("admin", "restripe", "--yes", "--node-config", config_path)
 
     check_erasure_after_drains(directory, 3, 1, restripe_batch)
+
+
+def test_restripe_finishes_an_erasure_that_lacks_machines(start_cluster, directory):
+    """Regression test for D113. The stripes have 11 slots, and 7 machines remain."""
+    options = {"maintenance.erasure_delay_seconds": 0, "maintenance.grace_period_seconds": 3}
+    cluster = start_cluster(machine_count=14, coordinator_options=options)
+    sample_names = [f"S{index}" for index in range(70)]
+    path = write_small_vcf(directory / "batch.vcf", sample_names)
+    cluster.ingest_batch("batch", path, "--samples-per-tile=10", wait=True)
+    machines = cluster.get_machine_names()
+    for _ in range(3):
+        cluster.run_command("admin", "drain", machines.pop())
+    status = cluster.get_status()
+    machines.sort(key=lambda machine: machine in status["record_machines"])
+    former_paths = [
+        path
+        for machine in machines[4:]
+        for path in cluster.get_machine_directory(machine).glob("chunks/*/*.chunk")
+    ]
+    cluster.wait_for_exit(signal_servers(cluster, machines[:4], ["node-*"], signal.SIGKILL))
+    cluster.run_command("withdraw", "--yes", sample_names[0])
+    wait_until(lambda: cluster.get_status()["erasure"]["required_machine_count"] == 11)
+    records = cluster.view_records("--no-info")
+    # The leader notices a dead node before the other coordinators miss its heartbeats.
+    for machine in status["voter_machines"]:
+        address = read_server_config(cluster, machine, "coordinator")["listen_address"]
+        arguments = ("admin", "restripe", "--config", write_client_config(cluster, [address]))
+        wait_until(
+            lambda arguments=arguments: (
+                "to 1 data chunk" in cluster.run_command(*arguments, check=False, input="").stderr
+            )
+        )
+
+    config_path = cluster.directory / "config" / machines[-1] / "node-0.toml"
+    cluster.run_command("admin", "restripe", "--yes", "--node-config", config_path)
+    wait_until(lambda: cluster.get_status()["erasure"]["pending_stripe_count"] == 0)
+    wait_until(lambda: not any(path.exists() for path in former_paths))
+    assert cluster.view_records("--no-info") == records
 
 
 def check_erasure_after_drains(directory, retired_count, down_count, after_withdrawal=None):

@@ -7,7 +7,11 @@ import time
 import pytest
 
 from harness import Cluster, wait_until
-from harness.catalog_faults import lose_and_recover_catalog, restart_without_etcd_data
+from harness.catalog_faults import (
+    lose_and_recover_catalog,
+    recover_and_resume,
+    restart_without_etcd_data,
+)
 from harness.chunk_files import list_chunk_files
 from harness.command_results import get_last_line, try_command
 from harness.deployment import end_servers
@@ -46,7 +50,7 @@ def test_dropped_batch_stays_dropped(directory):
         restart_without_etcd_data(cluster)
         if not IS_CONTROL:
             end_servers(cluster, holders, "node-*", signal.SIGKILL)
-        result = cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
+        result = recover_and_resume(cluster, "--allow-incomplete")
         print(f"first recovery: {result.stdout}{result.stderr}")
         cluster.start_cluster()
         result = cluster.run_command("admin", "recover-catalog")
@@ -205,7 +209,7 @@ def test_returned_withdrawal_applies(directory):
         restart_without_etcd_data(cluster)
         for record_path in []:
             end_servers(cluster, [record_path.parts[-5]], record_path.parts[-3], signal.SIGKILL)
-        result = cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
+        result = recover_and_resume(cluster, "--allow-incomplete")
         require_condition("sequence=2" in result.stderr, result.stderr)
         if not IS_CONTROL:
             cluster.run_command("withdraw", "--yes", "second")

@@ -7,7 +7,7 @@ import pytest
 
 import fidelis
 from harness import Cluster, wait_until
-from harness.catalog_faults import fork_history, restart_without_etcd_data
+from harness.catalog_faults import fork_history, recover_and_resume, restart_without_etcd_data
 from harness.command_results import get_error, get_last_line, try_command
 from harness.ingest_parts import PartedBatch
 from harness.literal_batches import write_literal_batch
@@ -64,9 +64,9 @@ def test_fork_keeps_chunks_of_kept_commit(directory, variant):
 
         cluster.start_cluster("--no-wait")
         wait_until(lambda: "recover-catalog" in cluster.run_command("samples", check=False).stderr)
-        recovery = cluster.run_command("admin", "recover-catalog", check=False)
+        recovery = recover_and_resume(cluster, check=False)
         if recovery.returncode != 0:
-            cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
+            recover_and_resume(cluster, "--allow-incomplete")
         if "parted" not in cluster.run_command("batches").stdout:
             pytest.fail(
                 f"a batch that was acknowledged twice is lost: {get_last_line(recovery.stderr)}"
@@ -118,9 +118,9 @@ def test_forked_part_keeps_only_commit(directory):
 
         cluster.start_cluster("--no-wait")
         wait_until(lambda: "recover-catalog" in cluster.run_command("samples", check=False).stderr)
-        recovery = cluster.run_command("admin", "recover-catalog", check=False)
+        recovery = recover_and_resume(cluster, check=False)
         if recovery.returncode != 0:
-            cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
+            recover_and_resume(cluster, "--allow-incomplete")
         if "parted" not in cluster.run_command("batches").stdout:
             pytest.fail(f"an acknowledged batch is lost: {get_last_line(recovery.stderr)}")
         assert cluster.view_records() == expected_records
@@ -161,7 +161,7 @@ def test_merge_keeps_second_commit_of_attempt(directory):
             lambda: commit_part("0/1 0/0"),
         )
         former_indexes = list_stripe_indexes()
-        recovery = cluster.run_command("admin", "recover-catalog", check=False)
+        recovery = recover_and_resume(cluster, check=False)
         print(recovery.stderr, end="")
         if recovery.returncode != 0:
             assert '"parted"' in recovery.stderr, recovery.stderr
@@ -203,7 +203,7 @@ def test_abort_is_no_withdrawal(directory, variant):
             fork_history(cluster, abort_parts, commit_parts)
         else:
             fork_history(cluster, commit_parts, abort_parts)
-        recovery = cluster.run_command("admin", "recover-catalog", check=False)
+        recovery = recover_and_resume(cluster, check=False)
         print(recovery.stderr, end="")
         if recovery.returncode != 0:
             assert '"draft"' in recovery.stderr, recovery.stderr
@@ -254,7 +254,7 @@ def test_merged_batch_keeps_parts_of_its_name(directory, variant):
             fork_history(cluster, finish_parts, commit_batch)
         else:
             fork_history(cluster, commit_batch, finish_parts)
-        recovery = cluster.run_command("admin", "recover-catalog", check=False)
+        recovery = recover_and_resume(cluster, check=False)
         print(recovery.stderr, end="")
         if 'of batch "draft"' in recovery.stderr:
             return
@@ -291,11 +291,11 @@ def test_merge_keeps_finished_part(directory, variant):
             ingest_part(1)
         cluster.wait_for_chunks()
         fork_history(cluster, write_other_history, lambda: ingest_part(3))
-        result = cluster.run_command("admin", "recover-catalog", check=False)
+        result = recover_and_resume(cluster, check=False)
         if result.returncode != 0:
             if 'of batch "draft"' not in result.stderr:
                 pytest.fail(f"no recovery: {get_last_line(result.stderr)}")
-            result = cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
+            result = recover_and_resume(cluster, "--allow-incomplete")
         print(result.stderr, end="")
         for number in (1, 2):
             ingest_part(number, check=False)
@@ -368,7 +368,8 @@ def test_merge_reports_conflicting_batches(directory, cluster):
         write_batch(directory, "second", value_type, contig, second_records),
     )
     recovery = try_command(cluster, "admin", "recover-catalog", "--timeout", 60)
-    if recovery.returncode != 0 or "warning" in recovery.stderr:
+    has_warning = "warning" in recovery.stderr.replace("warning: maintenance is still paused", "")
+    if recovery.returncode != 0 or has_warning:
         assert not IS_CONTROL and ("first" in recovery.stderr or "second" in recovery.stderr)
         return
 

@@ -3,7 +3,7 @@
 import pytest
 
 from harness import Cluster
-from harness.catalog_faults import fork_history, restart_without_etcd_data
+from harness.catalog_faults import fork_history, recover_and_resume, restart_without_etcd_data
 from harness.command_results import get_last_line
 from harness.modes import IS_CONTROL
 from harness.small_vcf import write_small_vcf
@@ -29,9 +29,9 @@ def test_merge_keeps_batch_with_reused_name(directory):
             lambda: cluster.ingest_batch("week", "--threads=2", "--allow-reused-names", path),
             lambda: None,
         )
-        recovery = cluster.run_command("admin", "recover-catalog", check=False)
+        recovery = recover_and_resume(cluster, check=False)
         if recovery.returncode != 0:
-            cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
+            recover_and_resume(cluster, "--allow-incomplete")
         names = cluster.run_command("samples").stdout.split()
     if names == ["old", *new_names]:
         return
@@ -82,7 +82,7 @@ def test_merge_keeps_withdrawals(directory):
             restart_without_etcd_data(cluster)
         else:
             fork_history(cluster, write_other_history, write_kept_history)
-        print(cluster.run_command("admin", "recover-catalog").stderr)
+        print(recover_and_resume(cluster).stderr)
         names = cluster.view_records("-r", "chr1:100")[0].split("\t")[9:]
         violations = [f"`view` returns the withdrawn {name}" for name in names if name != "info1"]
         if "CSQ=gene" not in cluster.view_records("--batch=info")[1]:
@@ -107,7 +107,7 @@ def test_merged_freeze_gains_no_batch(directory):
             lambda: cluster.run_command("freeze", "create", "paper"),
             lambda: cluster.ingest_batch("again", "--threads=2", "--allow-reused-names", path),
         )
-        print(cluster.run_command("admin", "recover-catalog").stderr, end="")
+        print(recover_and_resume(cluster).stderr, end="")
         names = cluster.run_command("samples", "--freeze=paper").stdout.split()
     assert names == ["old"], f"the freeze has {names=}, expected ['old']"
 
@@ -133,7 +133,7 @@ def test_merge_keeps_sample_of_both_histories(directory):
     with Cluster(directory / "cluster") as cluster:
         cluster.ingest_batch("week", write_small_vcf(directory / "week.vcf", ["A", "B"]), wait=True)
         fork_history(cluster, write_other_history, replace_batch)
-        print(cluster.run_command("admin", "recover-catalog").stderr, end="")
+        print(recover_and_resume(cluster).stderr, end="")
         names = cluster.run_command("samples").stdout.split()
     assert names == ["A", "B"], f"the store has {names=}, expected A and B"
 
@@ -159,7 +159,7 @@ def test_merge_remembers_withdrawn_name(directory):
     with Cluster(directory / "cluster") as cluster:
         cluster.ingest_batch("first", write_small_vcf(directory / "first.vcf", ["C"]), wait=True)
         fork_history(cluster, write_other_history, write_kept_history)
-        print(cluster.run_command("admin", "recover-catalog").stderr, end="")
+        print(recover_and_resume(cluster).stderr, end="")
         if IS_CONTROL:
             cluster.run_command("withdraw", "--yes", "--batch=week")
         print(cluster.run_command("ingest", "--batch=week", path, check=False).stderr, end="")
@@ -193,5 +193,5 @@ def test_merged_withdrawal_fits_request_limit(directory, cluster):
         fork_history(cluster, withdraw_batch, create_freezes)
     # A recovery takes under a minute. The timeout reports the error of whichever coordinator was
     # asked last, so its text does not always name the limit.
-    result = cluster.run_command("admin", "recover-catalog", "--timeout=150", check=False)
+    result = recover_and_resume(cluster, "--timeout=150", check=False)
     assert result.returncode == 0, result.stderr.strip()

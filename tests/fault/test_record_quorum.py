@@ -3,7 +3,6 @@
 import errno
 import time
 
-import pytest
 from disk_faults import start_disk_fault_cluster
 
 from harness import wait_until
@@ -49,9 +48,8 @@ def test_node_is_unwritable_until_a_write_succeeds(directory):
         wait_until(lambda: cluster.get_status()["record_margin"] == 3)
 
 
-@pytest.mark.xfail(reason="H165", strict=False, raises=AssertionError)
 def test_wait_returns_only_with_a_write_quorum(directory):
-    """The nodes accept records before they count as writable again."""
+    """Regression test for H165. The nodes accept records before they count as writable again."""
     with start_disk_fault_cluster(directory, 7) as (cluster, faults):
         cluster.wait_for_chunks()
         machines = cluster.get_machine_names()
@@ -66,3 +64,15 @@ def test_wait_returns_only_with_a_write_quorum(directory):
             faults.set_actions(machine)
         cluster.run_command("wait")
         assert cluster.get_status()["record_margin"] >= 0
+
+
+def test_pause_without_a_write_quorum_applies_but_is_not_acknowledged(directory):
+    """Regression test for D107. A recovery could not restore it."""
+    with start_disk_fault_cluster(directory, 7) as (cluster, faults):
+        cluster.wait_for_chunks()
+        for machine in cluster.get_machine_names()[:4]:
+            faults.set_actions(machine, write=errno.ENOSPC)
+        result = cluster.run_command("admin", "pause-maintenance", check=False)
+        assert result.returncode == 1
+        assert "maintenance is paused, but a catalog recovery may undo that" in result.stderr
+        assert cluster.get_status()["is_paused"]

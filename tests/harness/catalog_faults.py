@@ -28,6 +28,14 @@ def lose_and_recover_catalog(cluster, *options):
     return cluster.run_command("admin", "recover-catalog", "--timeout=120", *options).stderr
 
 
+def recover_and_resume(cluster, *options, **run_options):
+    """Returns the result of `admin recover-catalog`, and ends the pause if that has succeeded."""
+    result = cluster.run_command("admin", "recover-catalog", *options, **run_options)
+    if result.returncode == 0:
+        cluster.run_command("admin", "resume-maintenance")
+    return result
+
+
 def wait_for_refused_recovery(cluster, cause):
     """An ordinary recovery must fail, and name `cause` once the supervisors have given up."""
 

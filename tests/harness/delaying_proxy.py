@@ -1,11 +1,12 @@
 """A TCP proxy that delays one request to a coordinator, as a pause of that coordinator does."""
 
 import contextlib
+import queue
 import select
 import socket
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Self
 
 from harness.cluster import Cluster
@@ -36,8 +37,36 @@ def forward_bytes(client: socket.socket, server: socket.socket, delay_seconds: f
     return size_bytes
 
 
+def forward_in_pipeline(client: socket.socket, server: socket.socket, delay_seconds: float) -> None:
+    """As forward_bytes(), but the delays overlap, so a round trip takes twice `delay_seconds`."""
+    packets: queue.SimpleQueue[tuple[float, socket.socket, bytes]] = queue.SimpleQueue()
+
+    def send_packets() -> None:
+        with client, server, contextlib.suppress(OSError):
+            for due_time, target, data in iter(packets.get, None):
+                time.sleep(max(0, due_time - time.monotonic()))
+                if not data:
+                    return
+                target.sendall(data)
+
+    threading.Thread(target=send_packets, daemon=True).start()
+    # The other thread closes the sockets.
+    with contextlib.suppress(OSError, ValueError):
+        while True:
+            source = select.select([client, server], [], [])[0][0]
+            if not (data := source.recv(1 << 16)):
+                break
+            target = server if source is client else client
+            packets.put((time.monotonic() + delay_seconds, target, data))
+    packets.put((0, client, b""))
+
+
 @contextlib.contextmanager
-def run_latency_proxy(server_address: str, delay_seconds: float) -> Iterator[str]:
+def run_latency_proxy(
+    server_address: str,
+    delay_seconds: float,
+    forward: Callable[[socket.socket, socket.socket, float], object] = forward_bytes,
+) -> Iterator[str]:
     """Yields the address of a proxy that delays all bytes of both directions."""
     host, _, port = server_address.partition(":")
 
@@ -46,7 +75,7 @@ def run_latency_proxy(server_address: str, delay_seconds: float) -> Iterator[str
             while True:
                 sockets = listener.accept()[0], socket.create_connection((host, int(port)))
                 arguments = (*sockets, delay_seconds)
-                threading.Thread(target=forward_bytes, args=arguments, daemon=True).start()
+                threading.Thread(target=forward, args=arguments, daemon=True).start()
 
     with socket.create_server(("127.0.0.1", 0)) as listener:
         threading.Thread(target=accept_connections, daemon=True).start()

@@ -210,6 +210,7 @@ Status wait_until_settled(Session& session, std::optional<Duration> timeout,
   const TimePoint start_time = Clock::now();
   StatusPoller poller(session);
   SettlingProgress settling_progress(progress);
+  bool was_paused = false;
   while (true) {
     const Duration request_timeout =
         timeout ? std::max(kMinRequestTimeout, *timeout - (Clock::now() - start_time))
@@ -222,6 +223,9 @@ Status wait_until_settled(Session& session, std::optional<Duration> timeout,
     if (timeout && Clock::now() - start_time >= *timeout) {
       return make_error(ErrorCode::kTimeout, "the cluster has not settled: timeout_seconds={}: {}",
                         convert_to_seconds(*timeout), format_remaining_work(status));
+    }
+    if (!std::exchange(was_paused, status.is_paused()) && status.is_paused()) {
+      log_warning("maintenance is paused until an admin runs `fidelis admin resume-maintenance`");
     }
     settling_progress.report_status(status);
   }
@@ -242,6 +246,12 @@ Status request_maintenance_pause(Session& session, bool is_paused) {
   proto::SetMaintenancePausedRequest request;
   request.set_is_paused(is_paused);
   FIDELIS_TRY(session.call_coordinator<proto::Empty>(request, kRequestTimeout));
+  if (const auto record = session.call_coordinator<proto::Empty>(proto::RecordPauseRequest());
+      !record) {
+    return record.get_error().add_context(
+        fmt::format("maintenance is {}, but a catalog recovery may undo that; repeat this command",
+                    is_paused ? "paused" : "resumed"));
+  }
   if (!is_paused) return {};
   FIDELIS_TRY(session.call_coordinator<proto::Empty>(proto::WaitForIdleMaintenanceRequest(),
                                                      kPauseTimeout));

@@ -34,7 +34,6 @@ bool has_committed_restripe(const Batch* batch, uint64_t writer_id) {
          batch->record.current_stripes().writer_id() == writer_id;
 }
 
-/// A machine without a label is a rack of its own.
 }  // namespace
 
 RestripeService::RestripeService(const CoordinatorContext& context, const ClusterPlacer& placer)
@@ -61,7 +60,7 @@ Result<proto::PlanRestripeResponse> RestripeService::plan_restripe(
                       request.attempt_id());
   }
   proto::PlanRestripeResponse response;
-  response.set_data_slot_count(placer_.choose_data_slot_count());
+  response.set_data_slot_count(placer_.choose_data_slot_count(has_unerased_stripe(*batch)));
   response.set_first_stripe_index(count_issued_stripes(*batch));
   return response;
 }
@@ -85,8 +84,8 @@ Result<proto::Empty> RestripeService::begin_restripe(const proto::BeginRestripeR
                         "restripe again",
                         request.attempt_id());
     }
-    const Status capacity =
-        placer_.check_ingest_capacity(request.data_slot_count() + kParitySlotCount);
+    const Status capacity = placer_.check_ingest_capacity(
+        request.data_slot_count() + kParitySlotCount, has_unerased_stripe(*batch));
     // Another coordinator may have later heartbeats.
     if (!capacity) return Error{ErrorCode::kUnavailable, capacity.get_error().message};
     proto::BatchRecord record = batch->record;

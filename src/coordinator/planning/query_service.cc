@@ -12,6 +12,7 @@
 #include "coordinator/planning/snapshot_check.h"
 #include "model/declaration_lines.h"
 #include "model/sample_runs.h"
+#include "proto/maintenance.pb.h"
 
 namespace fidelis {
 namespace {
@@ -68,6 +69,18 @@ Result<std::vector<uint32_t>> list_requested_stripes(const CatalogSnapshot& snap
   });
   stripe_indexes.insert(stripe_indexes.end(), successor_indexes.begin(), successor_indexes.end());
   return stripe_indexes;
+}
+
+/// A failure is ignored, since the client reports its next miss too.
+void request_erasure_interval(RpcClient& rpc_client, const CatalogSnapshot& snapshot,
+                              const proto::GetStripesRequest& stripes_request) {
+  const auto leader = snapshot.parse_value<proto::MaintenanceLeader>(kMaintenanceLeaderKey);
+  if (leader.address().empty()) return;
+  proto::ExtendErasureIntervalRequest request;
+  request.set_attempt_id(stripes_request.attempt_id());
+  request.set_follow_milliseconds(stripes_request.follow_milliseconds());
+  request.set_is_forwarded(true);
+  rpc_client.start_raw_call(leader.address(), request, {}, [](const auto&) {});
 }
 
 }  // namespace
@@ -184,6 +197,8 @@ Result<proto::GetStripesResponse> QueryService::get_stripes(const proto::GetStri
     return make_error(ErrorCode::kNotFound, "batch \"{}\" has been withdrawn",
                       batch->record.batch_name());
   }
+  if (batch != nullptr && request.follow_milliseconds() != 0)
+    request_erasure_interval(context_.session.get_rpc_client(), *snapshot, request);
   proto::GetStripesResponse response;
   size_t size_bytes = 0;
   std::unordered_set<uint32_t> listed_indexes;

@@ -21,6 +21,9 @@ constexpr Duration kMinErasureInterval = 5s;
 constexpr Duration kFirstExpeditedErasureInterval = kMinErasureInterval / 16;
 /// A stripe's series ends after this long without an erasure.
 constexpr Duration kErasureSeriesTimeout = 2 * kMinErasureInterval;
+/// A scan may request a version late in its interval, and has further stripes to follow.
+constexpr int kFollowDurationFactor = 5;
+constexpr Duration kMaxErasureInterval = 60s;
 /// For a sparse slot whose tiles, which are in other stripes, await an erasure or a repair.
 constexpr Duration kSparseSourceRetryInterval = 2s;
 constexpr Duration kExpeditedSparseSourceRetryInterval = 200ms;
@@ -192,6 +195,19 @@ void RepairScheduler::finish_job(const StripeJob& job, const JobOutcome& outcome
   }
 }
 
+void RepairScheduler::extend_erasure_interval(uint64_t attempt_id, Duration follow_duration,
+                                              TimePoint now) {
+  const Duration interval = std::min(kFollowDurationFactor * follow_duration, kMaxErasureInterval);
+  ExtendedInterval& extended = extended_intervals_[attempt_id];
+  extended = {std::max(extended.interval, interval),
+              std::max(extended.expiry_time, now + 2 * interval)};
+}
+
+Duration RepairScheduler::get_extended_interval(uint64_t attempt_id) const {
+  const auto found = extended_intervals_.find(attempt_id);
+  return found != extended_intervals_.end() ? found->second.interval : Duration::zero();
+}
+
 void RepairScheduler::update_exclusions(const StripeJob& job, const JobOutcome& outcome,
                                         TimePoint now) {
   const auto get_machine_index = [&](uint32_t node_id) {
@@ -240,8 +256,11 @@ void RepairScheduler::requeue_deferred_stripes(TimePoint now, bool requeues_all)
     sparse_scheduler_.clear_backoffs();
   }
   requeue_limited_sparse_stripes();
+  std::erase_if(extended_intervals_,
+                [&](const auto& entry) { return entry.second.expiry_time <= now; });
   std::erase_if(erasure_series_, [&](const auto& entry) {
-    return entry.second.last_end_time + kErasureSeriesTimeout <= now;
+    return now - entry.second.last_end_time >=
+           std::max(kErasureSeriesTimeout, get_extended_interval(entry.first.attempt_id));
   });
   table_.assess_changes();
   std::erase_if(blocked_move_stripe_ids_,
@@ -401,7 +420,8 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
     const ErasureSeries& series = found->second;
     const TimePoint start_time =
         series.last_end_time +
-        (policy_.skips_grace_period ? series.expedited_interval : kMinErasureInterval);
+        std::max(policy_.skips_grace_period ? series.expedited_interval : kMinErasureInterval,
+                 get_extended_interval(stripe_id.attempt_id));
     starts_erasure = now >= start_time;
     if (!starts_erasure) retry_time = start_time;
   }

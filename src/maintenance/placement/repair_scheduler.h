@@ -81,6 +81,10 @@ class RepairScheduler {
                                    std::span<const ChunkDemand> demands = {});
   void finish_job(const StripeJob& job, const JobOutcome& outcome, TimePoint now);
 
+  /// For a scan that has needed `follow_duration` to reach a version of a stripe of that batch, and
+  /// has missed it.
+  void extend_erasure_interval(uint64_t attempt_id, Duration follow_duration, TimePoint now);
+
   /// Whether every chunk is intact on a reachable node, and nothing is running or due. A
   /// violation of the rack constraints is due only if a move can reduce it.
   bool is_settled() const;
@@ -98,6 +102,14 @@ class RepairScheduler {
     /// Until the next erasure, under SchedulingPolicy::skips_grace_period.
     Duration expedited_interval{};
   };
+
+  struct ExtendedInterval {
+    Duration interval{};
+    TimePoint expiry_time;
+  };
+
+  /// Returns zero unless a scan has extended the interval.
+  Duration get_extended_interval(uint64_t attempt_id) const;
 
   void update_exclusions(const StripeJob& job, const JobOutcome& outcome, TimePoint now);
   void requeue_deferred_stripes(TimePoint now, bool requeues_all);
@@ -164,6 +176,8 @@ class RepairScheduler {
   std::set<std::pair<TransferReason, StripeId>> limited_sparse_stripes_;
   /// Of the stripes that were erased recently.
   std::map<StripeId, ErasureSeries> erasure_series_;
+  /// By attempt ID.
+  std::map<uint64_t, ExtendedInterval> extended_intervals_;
   MachineExclusions exclusions_;
   SparseScheduler sparse_scheduler_{table_, limiter_, exclusions_, slow_disks_};
   /// The running sparse jobs that yield to their stripe's next repair or erasure.

@@ -267,6 +267,27 @@ TEST_F(RetryTest, ScanGetsMoreTimeWhileALiveServerIsSlow) {
   EXPECT_TRUE(send_request<ReadRequest>(3s));
 }
 
+TEST_F(RetryTest, ScanOutlastsItsTimeoutWhileItsQuorumNeedsASilentVoter) {
+  add_servers(3, Error{ErrorCode::kUnavailable, "no quorum"});
+  add_paused_server();
+  std::stop_source stop_source;
+  auto read = std::async(std::launch::async, [&] {
+    const CoordinatorCallScope scope(stop_source.get_token());
+    return send_request<ReadRequest>(10s);
+  });
+  EXPECT_FALSE(send_request<WriteRequest>(12s));
+  stop_source.request_stop();
+  EXPECT_TRUE(read.get().has_code(ErrorCode::kCancelled));
+}
+
+TEST_F(RetryTest, ScanDoesNotAwaitUnreachableVotersOrThreeSilentOnes) {
+  for (int index = 0; index < 3; ++index) add_paused_server();
+  for (int index = 0; index < 4; ++index) add_unreachable_server();
+  const TimePoint start_time = Clock::now();
+  EXPECT_FALSE(send_request<ReadRequest>(2s, 100ms));
+  EXPECT_LT(Clock::now() - start_time, 5min);
+}
+
 TEST_F(RetryTest, WriteOutlastsItsTimeoutWhileItWaitsInAQueue) {
   add_server([this](ServerCall&) {
     std::this_thread::sleep_for(2500ms);
