@@ -284,8 +284,10 @@ def test_cluster_renew_does_not_restore_a_revoked_key(cluster):
 def test_name_of_a_setup_key_is_refused(cluster):
     """Regression test for S93. The name would otherwise revoke only the added user."""
     user_directory = add_user(cluster, "machine-01", "reader")
-    result = cluster.run_command("user", "revoke", "machine-01", check=False)
-    assert result.returncode == 1 and "--serial-number" in result.stderr
+    for arguments in (["revoke"], ["update", "--end-date=2020-01-01"]):
+        result = cluster.run_command("user", *arguments, "machine-01", check=False)
+        assert result.returncode == 1 and "--serial-number" in result.stderr
+    cluster.run_command("user", "update", "machine-01", "--end-date=never")
     assert run_as(cluster, user_directory, "samples").returncode == 0
     revoke_serial_number(cluster, user_directory / "user.crt")
     assert run_as(cluster, user_directory, "samples").returncode != 0

@@ -31,26 +31,37 @@ bool is_target(const proto::RevokeUserRequest& request, const proto::ListedKey& 
          parse_role(key.role()).value_or(Role::kServer) == Role::kServer;
 }
 
-}  // namespace
-
-Result<proto::AccessList> find_revocation_targets(
-    const proto::RevokeUserRequest& request, const CatalogSnapshot& snapshot,
-    const proto::AccessState& state, const std::vector<std::filesystem::path>& ca_files) {
+std::map<std::string, proto::ListedKey> merge_keys_by_fingerprint(const proto::AccessState& state) {
   std::map<std::string, proto::ListedKey> keys;
   for (const auto* list :
        {&state.catalog_list(), &state.former_setup_list(), &state.setup_list()}) {
     for (const proto::ListedKey& key : list->keys()) merge_key(key, keys[key.fingerprint()]);
   }
+  return keys;
+}
+
+}  // namespace
+
+Status check_unique_user_name(std::string_view name, const proto::AccessState& state) {
+  const auto keys = merge_keys_by_fingerprint(state);
+  for (const proto::ListedKey& listed : state.setup_list().keys()) {
+    if (listed.name() != name || keys.at(listed.fingerprint()).is_revoked()) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a key of set-up has the name \"{}\", so nothing was changed; to end a key's "
+                      "access, run `fidelis user revoke` with the --serial-number that `fidelis "
+                      "user list --all` shows, or with --machine for a host",
+                      name);
+  }
+  return {};
+}
+
+Result<proto::AccessList> find_revocation_targets(
+    const proto::RevokeUserRequest& request, const CatalogSnapshot& snapshot,
+    const proto::AccessState& state, const std::vector<std::filesystem::path>& ca_files) {
+  auto keys = merge_keys_by_fingerprint(state);
   proto::AccessList targets;
   if (request.has_name()) {
-    for (const proto::ListedKey& listed : state.setup_list().keys()) {
-      if (listed.name() != request.name() || keys[listed.fingerprint()].is_revoked()) continue;
-      return make_error(ErrorCode::kInvalidArgument,
-                        "a key of set-up has the name \"{}\", so nothing was revoked; pass "
-                        "--serial-number with the number that `fidelis user list --all` shows for "
-                        "the intended key, or --machine for a host",
-                        request.name());
-    }
+    FIDELIS_TRY(check_unique_user_name(request.name(), state));
     *targets.add_keys() = describe_user_key(FIDELIS_TRY(read_user(snapshot, request.name())));
   } else if (request.has_certificate()) {
     const auto key = FIDELIS_TRY(describe_certified_key(request.certificate(), ca_files));

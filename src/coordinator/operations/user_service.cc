@@ -225,7 +225,10 @@ Result<proto::Empty> UserService::update_user(const CatalogSnapshot& snapshot,
                       "user \"{}\" cannot change their own end date; ask another admin",
                       caller.name);
   }
-  if (make_policy(snapshot).is_revoked(fingerprint)) {
+  const AccessPolicy policy = make_policy(snapshot);
+  if (request.end_unix_seconds() != 0)
+    FIDELIS_TRY(check_unique_user_name(request.name(), policy.get_state()));
+  if (policy.is_revoked(fingerprint)) {
     return make_error(ErrorCode::kInvalidArgument, "user \"{}\" is revoked; add the name again",
                       user.name());
   }
