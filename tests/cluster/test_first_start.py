@@ -91,6 +91,31 @@ def test_first_start_follows_the_replacement_of_a_voter(deployment, directory):
     deployment.wait_for_hosts(8)
 
 
+def test_first_start_follows_the_return_of_a_replaced_voter(deployment, directory):
+    """Regression test for H166. The first host is a voter, a standby, and a voter again."""
+    hosts = deployment.make_host_names(1, 8)
+    deployment.configure_hosts(hosts, "--coordinator-option=etcd.replacement_timeout_seconds=5")
+    deployment.install_files(hosts)
+    deployment.start_hosts(hosts, "coordinator")
+
+    def has_etcd_data(host):
+        return (directory / "state" / host / "etcd" / "member").exists()
+
+    def is_removed(host):
+        line = f"removing an etcd member: machine={host}"
+        return any(line in path.read_text() for path in directory.glob("logs/*.log"))
+
+    wait_until(lambda: all(map(has_etcd_data, hosts[:7])))
+    for host, successor in ((hosts[0], hosts[7]), (hosts[1], hosts[0])):
+        deployment.stop_hosts([host], signal_number=signal.SIGKILL)
+        wait_until(lambda h=host, s=successor: is_removed(h) and has_etcd_data(s), timeout=120)
+        deployment.start_hosts([host], "coordinator")
+        wait_until(lambda h=host: not has_etcd_data(h), timeout=120)
+    deployment.start_hosts(hosts)
+    deployment.wait_for_hosts(8)
+    wait_for_consumed_tokens(deployment, hosts)
+
+
 def test_catalog_is_recovered_before_the_first_machine_list(cluster):
     """Regression test for H162. For about a second, a new cluster's only record lists the nodes."""
     token_paths = list(cluster.directory.glob("config/*/first_start_token"))

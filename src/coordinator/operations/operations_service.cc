@@ -48,8 +48,10 @@ struct OperationsService::State {
     const proto::MaintenanceSettings settings = parse_maintenance_settings(*snapshot);
     supervisor.set_drained_machines(
         {settings.drained_machines().begin(), settings.drained_machines().end()});
-    // A standby has no catalog. An installation of set-up's files may have returned the token.
-    if (!is_standby && !has_served(*snapshot)) return;
+    // An installation of set-up's files may have returned the token.
+    if (!check_first_start_token(etcd)) return;
+    // A standby has no catalog. Before the first start it keeps the token, since it may vote again.
+    if (is_standby ? !fetch_status() : !has_served(*snapshot)) return;
     if (const Status status = consume_first_start_token(etcd); !status) {
       log_warning("cannot consume the first-start token: {}", status.get_error().message);
     }
