@@ -5,7 +5,7 @@ Status: fixed.
 - **Found by** a model that ran 400 servers.
 - **Symptom.** After a refusal, the directory that the command had created stayed, empty.
 - **Cause.** Only the key was removed.
-- **Fix.** So is the directory, if the command created it. After a timeout both stay: the user may exist, and only the same key makes a second run succeed.
+- **Fix.** So are the directory and its parents, if the command created them; the first fix left the parents. After a timeout both stay: the user may exist, and only the same key makes a second run succeed.
 - **Cost.** None.
 
 **Regression tests.**

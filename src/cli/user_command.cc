@@ -45,6 +45,19 @@ Result<int64_t> parse_end_date(const std::string& text) {
   return time.seconds() + (has_time ? 0 : 1);
 }
 
+/// Returns those of `directory` and its ancestors that do not exist, the innermost first.
+std::vector<std::filesystem::path> list_missing_directories(std::filesystem::path directory) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  // "new/../old" is missing only until "new" is created.
+  directory = weakly_canonical(directory, error);
+  for (; directory.has_relative_path() && !exists(symlink_status(directory, error));
+       directory = directory.parent_path()) {
+    paths.push_back(directory);
+  }
+  return paths;
+}
+
 Status add_user(Session& session, const UserArguments& arguments) {
   const std::filesystem::path directory = arguments.output_directory;
   const auto config_file = directory / "client.toml";
@@ -56,7 +69,7 @@ Status add_user(Session& session, const UserArguments& arguments) {
   SessionConfig config = session.get_config();
   config.tls = make_tls_files(directory, "user");
   const bool had_key = exists(config.tls.key_file, error);
-  const bool had_directory = exists(directory, error);
+  const std::vector<std::filesystem::path> new_directories = list_missing_directories(directory);
   proto::AddUserRequest request;
   request.set_name(arguments.name);
   request.set_role(arguments.role);
@@ -68,7 +81,7 @@ Status add_user(Session& session, const UserArguments& arguments) {
     // After a timeout the user may exist, and the same key makes a second run succeed.
     if (!had_key && !response.get_error().is_retryable()) {
       remove(config.tls.key_file, error);
-      if (!had_directory) remove(directory, error);
+      for (const std::filesystem::path& path : new_directories) remove(path, error);
     }
     return response.get_error();
   }

@@ -163,7 +163,7 @@ def test_directory_on_the_search_path_is_not_taken_for_etcd(start_cluster, tmp_p
 
 def test_refused_user_leaves_no_new_directory(store, tmp_path):
     """Regression test for D108."""
-    for directory in (tmp_path, tmp_path / "new"):
+    for directory in (tmp_path, tmp_path / "new", f"{tmp_path}/new/nested/ada/"):
         arguments = ("user", "add", "ada", "--role=owner", "--output-directory", directory)
         assert "must be reader" in run_refused_command(store, *arguments)
         assert not list(tmp_path.iterdir())
