@@ -17,9 +17,16 @@ Status: fixed.
   another species with exactly 22 autosomes.
 - **The recipe,** found by a third model. `catalog_score.sh` imputed the missing calls of such autosomes as haploid, and took 23, 25 and X for one contig. It now asks `score`
   for the ploidy of a numbered contig, and prefers the store's contig of that very name.
+- **Weak lengths,** suspected by two further models. A human header from PLINK was read as another species' if all its lengths were a placeholder such as 100 Mb, or if its `25` ended
+  between 3 and 150 Mb, as with the X-transposed region of an array. `score` then doubled chrY despite `##reference=GRCh37`. Equal lengths now count as unknown, and a `25` counts
+  only below 80 Mb and if no other length is human. Where the contigs still contradict the named assembly, the ingest is refused, and so is a score of stored batches.
+- **Cost of that.** Another species with 25 or 26 autosomes and placeholder lengths is ambiguous, like one without lengths.
+- **Limit.** A batch with such a contradiction that an earlier version stored still has its `24` counted as an autosome in AN and AF. Nothing tells which of its header's statements is false.
 
 Tests:
 
+- `tests/cluster/test_contig_identity.py::test_weak_lengths_make_no_autosome`
+- `tests/cluster/test_contig_identity.py::test_autosome_24_of_a_human_assembly_is_refused`
 - `tests/python/test_analysis_recipes.py::test_catalog_score_imputes_the_autosomes_of_another_species`
 - `tests/cluster/test_contig_identity.py::test_autosome_of_another_species_is_no_sex_chromosome`
 - `tests/cluster/test_contig_identity.py::test_lengths_show_a_species_with_24_autosomes`

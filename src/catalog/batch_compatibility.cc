@@ -167,8 +167,18 @@ Status check_contig_spellings(const proto::Manifest& manifest) {
                       name);
   }
   const ContigNaming naming(manifest.contigs());
+  const std::set<std::string> assemblies = find_header_assemblies(manifest.header_text());
   std::unordered_map<std::string, std::string_view> names_by_normal_form;
   for (const std::string_view name : list_contigs_with_records(manifest)) {
+    if (!assemblies.empty() && ContigNaming::may_be_code(naming.normalize_name(name)) &&
+        naming.has_more_autosomes()) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "contig \"{}\" is PLINK's code in {}, which the header names, but an "
+          "autosome by the header's contig numbers or lengths; rename the contig with "
+          "`bcftools annotate --rename-chrs`, or correct the header",
+          name, *assemblies.begin());
+    }
     const auto [entry, is_new] = names_by_normal_form.emplace(naming.normalize_name(name), name);
     // chrM and MT can be different sequences.
     if (is_new || entry->first == "m") continue;

@@ -154,10 +154,14 @@ bool MatrixPlan::is_ambiguous_code(std::string_view contig) const {
   if (!ContigNaming::may_be_code(normalize_contig_name(contig))) return false;
   const ContigNaming naming(contigs);
   const PloidyZones zones(contig, 0, naming);
-  // An earlier version has accepted such a batch beside another one's letter.
-  if (zones.is_autosome())
-    return std::ranges::any_of(
-        batches, [&](const BatchRules& batch) { return batch.has_coded_records(contig); });
+  // 25 is diploid with either meaning.
+  if (PloidyZones(contig, 0).is_autosome()) return false;
+  // The store's contigs contradict a batch's own contigs, or the assembly that it names.
+  if (zones.is_autosome()) {
+    return std::ranges::any_of(batches, [&](const BatchRules& batch) {
+      return batch.has_coded_records(contig) || batch.states_assembly();
+    });
+  }
   return !zones.is_chromosome_x() && !naming.confirms_codes() &&
          std::ranges::none_of(batches, &BatchRules::states_assembly);
 }

@@ -19,6 +19,9 @@ constexpr uint64_t kLastCode = kFirstCode + std::size(kCodedNames) - 1;
 /// of MT. XY with PAR2 is longer than kMaxAutosomeLength.
 constexpr uint64_t kMaxCodedLengths[] = {UINT64_MAX, 62'500'000, 3'000'000, 1'000'000};
 constexpr uint64_t kMaxAutosomeLength = 150'000'000;
+constexpr uint64_t kPseudoautosomalCode = 25;
+/// Genotyping arrays also assign XY to the X-transposed region, at 88 to 94 Mb.
+constexpr uint64_t kMinTransposedLength = 80'000'000;
 /// Autosomes are numbered by their size, so that 23 of this length need a genome of over 3 Gb.
 constexpr uint64_t kMinCodedXLength = 130'000'000;
 /// The last variant of a human chr1.
@@ -72,15 +75,29 @@ void ContigNaming::add_contig(std::string_view name, uint64_t length) {
   has_named_sex_chromosome_ |= is_sex_chromosome(form);
   has_known_length_ |= !find_length_assembly(form, length).empty();
   has_more_autosomes_ |= number > kLastCode;
+  const bool is_mitochondrial =
+      number == kLastCode && length != 0 && length <= kMaxCodedLengths[kLastCode - kFirstCode];
+  has_mitochondrial_length_ |= is_mitochondrial;
+  // A header of placeholders may have the true length of MT.
+  if (number >= 1 && number <= kLastCode && length != 0 && !is_mitochondrial) {
+    if (first_length_ == 0) {
+      first_length_ = length;
+      first_number_ = number;
+    }
+    has_repeated_length_ |= number != first_number_ && length == first_length_;
+    has_unequal_lengths_ |= length != first_length_;
+  }
   if (number >= 1 && number < kFirstCode)
     autosome_lengths_[number - 1] = std::max(autosome_lengths_[number - 1], length);
   if (!may_be_code(form)) return;
-  has_more_autosomes_ |=
-      length > kMaxCodedLengths[number - kFirstCode] && length < kMaxAutosomeLength;
+  const bool has_autosome_length = length > kMaxCodedLengths[number - kFirstCode];
+  if (number == kPseudoautosomalCode) {
+    has_long_pseudoautosomal_code_ |= has_autosome_length && length < kMinTransposedLength;
+  } else {
+    has_autosome_length_ |= has_autosome_length && length < kMaxAutosomeLength;
+  }
   has_x_length_ |= number == kFirstCode && !find_length_assembly("x", length).empty();
   has_long_first_code_ |= number == kFirstCode && length >= kMinCodedXLength;
-  has_mitochondrial_length_ |=
-      number == kLastCode && length != 0 && length <= kMaxCodedLengths[kLastCode - kFirstCode];
 }
 
 bool ContigNaming::has_other_species_lengths() const {
@@ -99,10 +116,13 @@ bool ContigNaming::has_other_species_lengths() const {
 }
 
 bool ContigNaming::has_more_autosomes() const {
-  return has_more_autosomes_ || has_other_species_lengths();
+  if (has_more_autosomes_) return true;
+  return !has_placeholder_lengths() && (has_autosome_length_ || has_other_species_lengths() ||
+                                        (has_long_pseudoautosomal_code_ && !confirms_codes()));
 }
 
 bool ContigNaming::confirms_codes() const {
+  if (has_placeholder_lengths()) return has_known_length_ || has_x_length_;
   return has_known_length_ || has_long_first_code_ || has_mitochondrial_length_ ||
          (autosome_lengths_[0] >= kMinHumanFirstLength &&
           autosome_lengths_[0] <= kMaxHumanFirstLength);

@@ -52,8 +52,19 @@ class ContigNaming {
  private:
   /// Whether the numbers 1 to 22 all have lengths, and those cannot be of human chromosomes.
   bool has_other_species_lengths() const;
+  /// Whether several of the numbers 1 to 26 have a length, and all have the same one.
+  bool has_placeholder_lengths() const { return has_repeated_length_ && !has_unequal_lengths_; }
 
+  /// Whether a number above 26 exists.
   bool has_more_autosomes_ = false;
+  /// Whether 24 or 26 is too long for its code, and whether 25 is too long for PAR1.
+  bool has_autosome_length_ = false;
+  bool has_long_pseudoautosomal_code_ = false;
+  /// The first of the numbers 1 to 26 with a length, and how the later ones compare with it.
+  uint64_t first_number_ = 0;
+  uint64_t first_length_ = 0;
+  bool has_repeated_length_ = false;
+  bool has_unequal_lengths_ = false;
   /// Of the contigs 1 to 22.
   std::array<uint64_t, 22> autosome_lengths_{};
   bool has_named_sex_chromosome_ = false;

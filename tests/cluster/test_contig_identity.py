@@ -274,6 +274,50 @@ def test_number_that_may_be_an_autosome_gives_no_score(cluster, tmp_path, ingest
     assert list_columns(cluster, [1, 2], *score) == ["3 21"]
 
 
+def score_coded_contigs(cluster, tmp_path, *contigs):
+    path = tmp_path / "weights.txt"
+    path.write_text("".join(f"{contig}:100:A:G G 1\n" for contig in contigs))
+    return cluster.run_command("score", "-H", "-sa0", "--weights", path, check=False)
+
+
+@pytest.mark.parametrize(
+    ("contigs", "is_confirmed"),
+    [
+        (dict.fromkeys(map(str, range(1, 27)), 100_000_000), False),
+        (dict.fromkeys(map(str, range(1, 27)), 300_000_000), False),
+        (dict.fromkeys(map(str, range(1, 26)), 100_000_000) | {"26": 16569}, False),
+        ({"23": 100_000_000, "24": 20_000_000, "25": 92_000_000}, False),
+        ({"23": 154_000_000, "24": 20_000_000, "25": 40_000_000}, True),
+    ],
+    ids=["placeholder", "long_placeholder", "true_mt", "transposed_region", "human_x"],
+)
+def test_weak_lengths_make_no_autosome(cluster, tmp_path, ingest_records, contigs, is_confirmed):
+    """Regression test for W127. Y counts once, or the score is refused."""
+    ingest_records("a", contigs, ["24 100 1/1", "25 100 1/1"])
+    result = score_coded_contigs(cluster, tmp_path, "24")
+    assert ("autosome or PLINK's code" not in result.stderr) == is_confirmed
+    assert result.stdout.split()[1:3] == (["1", "1"] if is_confirmed else [])
+    ingest_records("b", contigs, ["24 100 0/0"], header_lines=["##reference=GRCh37"])
+    assert score_coded_contigs(cluster, tmp_path, "24").stdout.split()[1:3] == ["1", "1"]
+
+
+def test_code_of_the_pseudoautosomal_regions_is_scored(cluster, tmp_path, ingest_records):
+    """Regression test for H157."""
+    ingest_records("a", {"23": None, "25": None}, ["23 5000000 0/1", "25 100 1/1"])
+    assert score_coded_contigs(cluster, tmp_path, "25").stdout.split()[1:3] == ["2", "2"]
+
+
+def test_autosome_24_of_a_human_assembly_is_refused(cluster, tmp_path, ingest_records):
+    """Regression test for W127."""
+    contigs, lines = {"24": 20_000_000, "25": 40_000_000}, ["##reference=GRCh37"]
+    result = ingest_records("a", contigs, ["24 100 1/1"], header_lines=lines, check=False)
+    assert "PLINK's code in GRCh37" in result.stderr
+    ingest_records("a", contigs, ["24 100 1/1"])
+    assert score_coded_contigs(cluster, tmp_path, "24").stdout.split()[1:3] == ["2", "2"]
+    ingest_records("b", {"24": None}, ["24 100 1/1"], header_lines=lines)
+    assert "autosome or PLINK's code" in score_coded_contigs(cluster, tmp_path, "24").stderr
+
+
 @pytest.mark.parametrize(("contig", "listed_contig"), [("XY", "X"), ("PAR1", "chrX"), ("X", "XY")])
 def test_listed_variant_matches_on_each_pseudoautosomal_contig(
     cluster, tmp_path, ingest_records, contig, listed_contig

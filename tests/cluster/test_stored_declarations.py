@@ -87,3 +87,22 @@ def test_stored_bases_without_reads_and_split_chromosomes(tmp_path):
         assert len(cluster.view_records("-H", "-rchr1")) == 2
         for name in ("named", "coded"):
             assert len(cluster.view_records("-H", f"--batch={name}")) == 2
+
+
+def test_stored_number_is_ambiguous_without_the_batch_that_decides_it(tmp_path):
+    """Regression test for H157. The store is from tests/fixtures/write_stored_autosomes.py."""
+    with open_store("format-4", tmp_path, "autosomes") as cluster:
+        path = tmp_path / "weights.txt"
+        path.write_text("24:100:A:G G 1\n")
+        score = ["score", "-H", "-snumbers-0", "--weights", path]
+
+        def count_alleles(*options):
+            return cluster.run_command("count", "-H", "-r24:50", *options).stdout.split()[4:7]
+
+        for _ in visit_record_kind_states(cluster, batch_count=3):
+            assert count_alleles() == ["1", "8", "0.125"]
+            assert count_alleles("--batch=numbers,variants") == ["1", "4", "."]
+            # A score reads the sites of the unselected batches too.
+            assert cluster.run_command(*score, "--batch=numbers").stdout.split()[1:] == ["2", "2"]
+        cluster.run_command("withdraw", "--yes", "--batch=letter")
+        assert "autosome or PLINK's code" in cluster.run_command(*score, check=False).stderr
