@@ -72,6 +72,18 @@ def test_drain_without_a_target_names_the_cause(start_cluster, directory):
     assert "free space" not in cluster.run_command("status").stdout
 
 
+def test_drain_of_a_dead_machine_without_a_target_names_the_cause(start_cluster, directory):
+    """Regression test for H154. Its chunks are missing, and not misplaced."""
+    cluster = start_cluster(machine_count=8)
+    path = generate_batch(directory / "a.bcf", 8, 30)
+    cluster.ingest_batch("a", "--samples-per-tile=1", path, wait=True)
+    fill_disks(cluster, cluster.get_machine_names())
+    machine = list_chunks(cluster)[-1].machine
+    cluster.kill_machines([machine])
+    result = cluster.run_command("admin", "drain", machine, check=False, timeout=120)
+    assert result.returncode == 1 and "free space, or start or add machines" in result.stderr
+
+
 def test_slow_drain_succeeds_once_it_has_targets(directory):
     """Regression test for H154. The disks' delay lets the moves outlast the timeout of 20 s."""
     shims = [MachineShim(directory / "faults" / f"machine-{index:02}", 0) for index in range(12)]

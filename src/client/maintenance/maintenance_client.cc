@@ -178,9 +178,14 @@ void warn_about_rack_violations(const proto::ClusterStatus& status) {
       status.rack_violation_count(), status.stripe_rack_margin());
 }
 
+/// The chunks of a drained machine that is down count as missing.
+uint64_t count_undrained_chunks(const proto::ClusterStatus& status) {
+  return status.misplaced_chunk_count() + status.missing_chunk_count();
+}
+
 /// A machine that is down may return as a target.
 bool is_drain_blocked(const proto::ClusterStatus& status) {
-  return status.blocked_stripe_count() != 0 && status.misplaced_chunk_count() != 0 &&
+  return status.blocked_stripe_count() != 0 && count_undrained_chunks(status) != 0 &&
          std::ranges::all_of(status.machines(), [](const proto::MachineStatus& machine) {
            return machine.is_live() || machine.is_drained();
          });
@@ -276,7 +281,7 @@ Status drain_machine(Session& session, const std::string& machine,
   SettlingProgress settling_progress(progress);
   TimePoint standby_deadline = TimePoint::max();
   TimePoint target_deadline = TimePoint::max();
-  uint64_t misplaced_count = 0;
+  uint64_t undrained_count = 0;
   while (true) {
     const proto::ClusterStatus status = FIDELIS_TRY(poller.poll_status(kRequestTimeout));
     const auto found = std::ranges::find(status.machines(), machine, &proto::MachineStatus::name);
@@ -287,8 +292,8 @@ Status drain_machine(Session& session, const std::string& machine,
     standby_deadline = status.lacks_standby()
                            ? std::min(standby_deadline, Clock::now() + kStandbyTimeout)
                            : TimePoint::max();
-    const bool has_progressed = status.misplaced_chunk_count() <
-                                std::exchange(misplaced_count, status.misplaced_chunk_count());
+    const bool has_progressed = count_undrained_chunks(status) <
+                                std::exchange(undrained_count, count_undrained_chunks(status));
     target_deadline = is_drain_blocked(status) && !has_progressed
                           ? std::min(target_deadline, Clock::now() + kBlockedDrainTimeout)
                           : TimePoint::max();

@@ -59,7 +59,8 @@ void JobPlanner::add_transfer(const ChunkNeed& need, const NodePenalty& penalty)
   }
   const std::vector<ChunkMove> moves = select_moves(need, penalty);
   if (moves.empty()) {
-    lacks_drain_target_ |= need.reason == TransferReason::kDrain && job_.transfers.empty();
+    lacks_drain_target_ |=
+        (need.reason == TransferReason::kDrain || need.has_drained_node) && job_.transfers.empty();
     return;
   }
   if (limiter_.is_target_busy(moves[0].node_id)) {

@@ -178,7 +178,9 @@ class StripeAssessor {
     if (node == nullptr || node->unreachable_since) {
       const bool may_return = node != nullptr && !node->is_drained;
       add_unreadable_chunk(
-          {position, TransferReason::kRepair, may_return ? node->unreachable_since : std::nullopt});
+          {.position = position,
+           .unreachable_since = may_return ? node->unreachable_since : std::nullopt,
+           .has_drained_node = node != nullptr && node->is_drained});
       return;
     }
     const auto copy = std::ranges::find_if(copies_, [&](const ChunkCopy& candidate) {

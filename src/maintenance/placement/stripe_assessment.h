@@ -87,6 +87,8 @@ struct ChunkNeed {
   bool blocks_commit = false;
   /// As in proto::BuildChunkRequest. Only the scheduler sets it.
   bool is_demanded = false;
+  /// A drain awaits this repair.
+  bool has_drained_node = false;
 };
 
 struct BatchPolicy {

@@ -222,7 +222,9 @@ bool StripeTable::awaits_drain_or_erasure(StripeId stripe_id) const {
   const auto found = entries_.find(stripe_id);
   if (found == entries_.end()) return false;
   const Totals& totals = found->second.totals;
-  return totals[Total::kDrainingChunkCount] + totals[Total::kUnerasedStripeCount] != 0;
+  // A missing chunk may be on a drained machine.
+  return totals[Total::kDrainingChunkCount] != 0 || totals[Total::kMissingChunkCount] != 0 ||
+         totals[Total::kUnerasedStripeCount] != 0;
 }
 
 const StripeRecord* StripeTable::find_record(StripeId stripe_id) const {
