@@ -89,6 +89,7 @@ Status BatchProfile::add_block(const RecordBlock& block) {
       FIDELIS_TRY(add_reference_block(record));
     has_monomorphic_records_ = has_monomorphic_records_ || !record.has_specified_allele();
     add_structural_start(record);
+    shifts_.add_record(contigs_[contig_index].name, record);
     if (has_undecided_phase) add_phases(block.cells, site_index);
     if (declaration_.unlisted_policy() == proto::UNLISTED_POLICY_REFERENCE) {
       FIDELIS_TRY(check_left_alignment(record));
@@ -173,6 +174,7 @@ void BatchProfile::describe_part(proto::PartDescription& part) const {
   part.set_has_reference_blocks(has_reference_blocks_);
   part.mutable_record_kinds()->set_has_monomorphic_records(has_monomorphic_records_);
   part.mutable_record_kinds()->set_has_carrier_marks(true);
+  *part.mutable_record_kinds()->mutable_shift_ranges() = shifts_.make_ranges();
   part.set_sample_phases(compact_phases(sample_phases_));
   for (const auto& [contig, positions] : structural_starts_) {
     proto::StructuralStarts& starts = *part.add_structural_starts();
@@ -195,6 +197,9 @@ void merge_part_profiles(std::span<const proto::PartDescription> parts, proto::M
       manifest.mutable_record_kinds()->MergeFrom(part.record_kinds());
     manifest.mutable_record_kinds()->set_has_carrier_marks(std::ranges::all_of(
         parts, &proto::RecordKinds::has_carrier_marks, &proto::PartDescription::record_kinds));
+    normalize_shift_ranges(*manifest.mutable_record_kinds()->mutable_shift_ranges());
+    if (!std::ranges::all_of(parts, &proto::RecordKinds::has_shift_ranges, &proto::PartDescription::record_kinds))
+      manifest.mutable_record_kinds()->clear_shift_ranges();
   }
   std::string phases = compact_phases({});
   for (const proto::PartDescription& part : parts) merge_phases(part.sample_phases(), phases);

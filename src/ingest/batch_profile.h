@@ -12,6 +12,7 @@
 #include "matrix/ploidy_tracker.h"
 #include "matrix/record.h"
 #include "matrix/scratch_arena.h"
+#include "matrix/shift_ranges.h"
 
 namespace fidelis {
 
@@ -51,6 +52,7 @@ class BatchProfile {
   /// A SamplePhase per sample.
   std::string sample_phases_;
   std::map<std::string, std::set<int64_t>> structural_starts_;
+  ShiftRangeTracker shifts_;
   std::vector<HeaderContig> contigs_;
   ContigNaming naming_;
   RecordSchema schema_;

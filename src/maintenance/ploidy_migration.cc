@@ -118,6 +118,7 @@ class PloidyMigration {
     addition.mutable_record_kinds()->set_has_untracked_ploidies(
         !kinds.high_ploidy_contigs.empty() ||
         make_record_schema(*batch.manifest).fields.corrects_block_genotypes());
+    *addition.mutable_record_kinds()->mutable_shift_ranges() = kinds.shift_ranges;
     const uint64_t attempt_id = batch.record.attempt_id();
     Transaction transaction;
     transaction.require_revision(make_batch_key(attempt_id), batch.mod_revision)

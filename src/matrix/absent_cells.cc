@@ -31,6 +31,8 @@ AbsenceResolver::AbsenceResolver(const MatrixPlan& plan, const RowBlock& block)
   is_ambiguous_code_ =
       plan.has_context && plan.is_ambiguous_code(plan.contigs[block.contig_index].name());
   for (size_t index = 0; index < cursors_.size(); ++index) {
+    const auto& shift_ranges = plan.batches[index].shift_ranges;
+    compares_spellings_ |= index > 0 || (shift_ranges && !shift_ranges->respelled_ranges().empty());
     resolves_sources_ |=
         plan.has_context && plan.batches[index].schema.fields.block_length.has_value();
     if (const auto& assumption = plan.batches[index].assumption) {
@@ -102,9 +104,9 @@ Absence AbsenceResolver::resolve_batch(uint32_t batch_index) {
   const Absence absence = choose_rule(batch_index);
   if (absence == Absence::kDerived && has_high_ploidy_evidence(batch_index))
     return Absence::kUnknownPloidy;
-  return has_derivation(absence) && has_ungenotyped_evidence(batch_index)
-             ? report_uncalled_overlap(batch_index)
-             : absence;
+  if (!has_derivation(absence)) return absence;
+  return has_ungenotyped_evidence(batch_index) ? report_uncalled_overlap(batch_index)
+                                               : omit_distant_carriers(batch_index, absence);
 }
 
 Absence AbsenceResolver::report_uncalled_overlap(uint32_t batch_index) const {
@@ -165,6 +167,7 @@ uint32_t AbsenceResolver::count_batch_alleles(uint32_t batch_index) {
 
 Absence AbsenceResolver::choose_rule(uint32_t batch_index) {
   relaxed_final_calls_.reset();
+  has_distant_spelling_ = false;
   find_overlaps(batch_index);
   add_shifted_overlaps(batch_index);
   add_haplotype_parts(batch_index);

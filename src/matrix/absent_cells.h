@@ -48,7 +48,7 @@ class AbsenceResolver {
   /// After such a result, whether an overlapping allele may be another spelling of the row's, so
   /// that its carriers may add to AC.
   bool has_respelled_allele() const {
-    return std::ranges::any_of(overlaps_, &Overlap::is_respelled);
+    return has_distant_spelling_ || std::ranges::any_of(overlaps_, &Overlap::is_respelled);
   }
   /// Extends `context` over the records that have decided whether an indel shifts into the row or
   /// out of it, for the batches that are resolved so far.
@@ -75,12 +75,13 @@ class AbsenceResolver {
   /// False when lists_respelled_allele() holds for none of a row's `sources`. It needs no row.
   template <typename Sources>
   bool may_respell_row(const Sources& sources) const {
-    return cursors_.size() > 1 && std::ranges::any_of(sources, [&](const auto& source) {
+    return compares_spellings_ && std::ranges::any_of(sources, [&](const auto& source) {
              return has_indel(*block_.batches[source.batch_index].sites, source.site_index);
            });
   }
   /// Whether a batch among the row's sources has a record that passes the filters, and may spell an
-  /// indel of the row at another position. Requires may_respell_row().
+  /// indel of the row at another position. Beyond the context, and in a query of one batch, that
+  /// record needs a selected carrier. Requires may_respell_row().
   bool lists_respelled_allele(uint32_t batch_index);
   /// Whether a record of the batch other than its source `site_index` lists one of the row's
   /// alleles, so that the row lacks some of that allele's carriers.
@@ -162,6 +163,11 @@ class AbsenceResolver {
                            const NormalizedAllele& indel);
   /// Adds the indels and SNPs that may together spell an indel of the row.
   void add_haplotype_parts(uint32_t batch_index);
+  /// Makes the carriers of such alleles and parts beyond the row's context missing. `absence` has a
+  /// derivation.
+  Absence omit_distant_carriers(uint32_t batch_index, Absence absence);
+  /// Whether an overlapping record may complete an earlier indel to `allele`.
+  bool has_completing_part(uint32_t batch_index, const NormalizedAllele& allele);
   /// Returns the record's alleles for which `is_part` holds, as evidence of that part.
   Evidence find_part_alleles(uint32_t batch_index, uint32_t site_index, HaplotypePart part,
                              const std::function<bool(const NormalizedAllele&)>& is_part);
@@ -235,6 +241,7 @@ class AbsenceResolver {
   const RowBlock& block_;
   std::vector<BatchCursor> cursors_;
   bool resolves_sources_ = false;
+  bool compares_spellings_ = false;
   /// As MatrixPlan::is_ambiguous_code(). No sample is then taken to lack the contig.
   bool is_ambiguous_code_ = false;
   /// Whether `block_` is from a SpanReader, so that kMaxContextLength does not apply.
@@ -255,6 +262,7 @@ class AbsenceResolver {
 
   std::vector<NormalizedAllele> record_alleles_;
   std::vector<Overlap> overlaps_;
+  bool has_distant_spelling_ = false;
   Derivation derivation_;
   /// After set_final_calls(), the calls of find_relaxed_derivation(), if they differ.
   std::shared_ptr<const ReferenceCalls> relaxed_final_calls_;

@@ -5,6 +5,7 @@
 
 #include "matrix/absent_cells.h"
 #include "matrix/allele_relation.h"
+#include "matrix/distant_shifts.h"
 
 namespace fidelis {
 namespace {
@@ -171,15 +172,63 @@ void AbsenceResolver::add_haplotype_parts(uint32_t batch_index) {
   }
 }
 
+bool AbsenceResolver::has_completing_part(uint32_t batch_index, const NormalizedAllele& allele) {
+  if (const std::optional<NormalizedAllele> snp = find_completing_snp(allele))
+    return !find_snp_records(batch_index, *snp).empty();
+  return is_complex_allele(allele) && std::ranges::any_of(overlaps_, [&](const Overlap& overlap) {
+    const Evidence parts = find_part_alleles(batch_index, overlap.evidence.site_key, HaplotypePart::kNone,
+                            std::bind_front(may_contain_allele, std::cref(allele)));
+    return !parts.overlapping_alleles.is_empty();
+  });
+}
+
+Absence AbsenceResolver::omit_distant_carriers(uint32_t batch_index, Absence absence) {
+  if (!plan_.batches[batch_index].shift_ranges) return absence;
+  DistantShiftSearch search(plan_, block_, batch_index);
+  for (const NormalizedAllele& allele : alleles_) {
+    if (allele.kind != AlleleKind::kSequence || allele.reference.size() == allele.alternate.size())
+      continue;
+    // As in add_haplotype_parts(), the context lacks the SNP of a longer indel.
+    const bool has_part = (allele.end - allele.position > kMaxContextLength) || has_completing_part(batch_index, allele);
+    if (!search.search_absent_allele(allele, has_part)) return Absence::kUnknownOverlap;
+  }
+  if (!search.has_matches()) return absence;
+  std::vector<bool> is_carrier;
+  std::vector<DerivedCall> calls;
+  std::vector<DerivedCall> relaxed_calls;
+  if (derivation_.length_range || !search.find_carriers(is_carrier) ||
+      !search.evaluate_derivation(derivation_, calls) ||
+      !search.evaluate_derivation(find_relaxed_derivation().value_or(derivation_), relaxed_calls))
+    return Absence::kUnknownOverlap;
+  for (size_t sample = 0; sample < calls.size(); ++sample) {
+    if (is_carrier[sample]) calls[sample].called_count = 0;
+  }
+  has_distant_spelling_ = search.has_respelled_match();
+  set_final_calls(batch_index, std::move(calls), std::move(relaxed_calls));
+  return absence;
+}
+
 bool AbsenceResolver::lists_respelled_allele(uint32_t batch_index) {
   const BatchRules& rules = plan_.batches[batch_index];
   if (rules.sample_count == 0) return false;
-  find_overlaps(batch_index, false);
-  add_shifted_overlaps(batch_index);
-  return std::ranges::any_of(overlaps_, [&](const Overlap& overlap) {
-    return overlap.is_respelled &&
-           rules.passes_filters(*block_.batches[batch_index].sites, overlap.evidence.site_key);
-  });
+  // The context of a single batch lacks the records into which an indel may shift.
+  if (cursors_.size() > 1) {
+    find_overlaps(batch_index, false);
+    add_shifted_overlaps(batch_index);
+    const auto is_other_spelling = [&](const Overlap& overlap) {
+      return overlap.is_respelled &&
+             rules.passes_filters(*block_.batches[batch_index].sites, overlap.evidence.site_key);
+    };
+    if (std::ranges::any_of(overlaps_, is_other_spelling)) return true;
+  }
+  if (!rules.shift_ranges) return false;
+  DistantShiftSearch search(plan_, block_, batch_index);
+  for (const NormalizedAllele& allele : alleles_) {
+    if (!search.search_listed_allele(allele)) return true;
+  }
+  std::vector<bool> is_carrier;
+  return search.has_matches() &&
+         (!search.find_carriers(is_carrier) || std::ranges::count(is_carrier, true) > 0);
 }
 
 void AbsenceResolver::extend_over_shifts(PositionRange& context) const {

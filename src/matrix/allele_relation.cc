@@ -1,9 +1,9 @@
 #include "matrix/allele_relation.h"
 
 #include <algorithm>
+#include <cctype>
 #include <optional>
 
-#include "matrix/record.h"
 #include "matrix/symbolic_allele.h"
 #include "matrix/value_list.h"
 
@@ -82,6 +82,15 @@ std::string Indel::shift_bases(int64_t position) const {
   return shifted;
 }
 
+int64_t Indel::find_mismatch(int64_t position, std::string_view reference) const {
+  for (const unsigned char letter : reference) {
+    const int base = std::toupper(letter);
+    if (base != 'N' && base != get_repeat_base(position)) return position;
+    ++position;
+  }
+  return kNoMismatch;
+}
+
 std::optional<Indel> find_indel(const NormalizedAllele& allele) {
   const int64_t change = get_length_change(allele);
   const std::string_view padding = change > 0 ? allele.reference : allele.alternate;
@@ -93,10 +102,9 @@ std::optional<Indel> find_indel(const NormalizedAllele& allele) {
   return std::nullopt;
 }
 
-bool may_be_same_indel(const NormalizedAllele& left, const NormalizedAllele& right) {
+bool may_be_same_indel(const NormalizedAllele& left, const NormalizedAllele& right, int64_t max_shift_length) {
   if (get_length_change(left) != get_length_change(right) || left == right ||
-      std::max(left.position, right.position) >=
-          std::min(left.end, right.end) + kPrecedingContextLength) {
+      std::max(left.position, right.position) - std::min(left.end, right.end) >= max_shift_length) {
     return false;
   }
   const auto shifts_to = [](const NormalizedAllele& earlier, const NormalizedAllele& later) {
@@ -108,9 +116,22 @@ bool may_be_same_indel(const NormalizedAllele& left, const NormalizedAllele& rig
   return shifts_to(left, right) || shifts_to(right, left);
 }
 
-bool may_differ_by_snp(const NormalizedAllele& earlier, const NormalizedAllele& later) {
+std::vector<Indel> list_preceding_repeats(const NormalizedAllele& allele) {
+  const std::string_view bases = get_length_change(allele) > 0 ? allele.alternate : allele.reference;
+  std::vector<Indel> repeats;
+  if (is_complex_allele(allele)) {
+    for (size_t length = 1; length <= bases.size(); ++length)
+      repeats.push_back({allele.position, bases.substr(0, length)});
+  } else if (find_indel(allele)) {
+    // For an indel that is not left-aligned, this is its shift by one base.
+    repeats.push_back({allele.position, bases.substr(0, bases.size() - 1)});
+  }
+  return repeats;
+}
+
+bool may_differ_by_snp(const NormalizedAllele& earlier, const NormalizedAllele& later, int64_t max_shift_length) {
   if (get_length_change(earlier) != get_length_change(later) ||
-      later.position >= earlier.end + kPrecedingContextLength || !find_completing_snp(later))
+      later.position - earlier.end >= max_shift_length || !find_completing_snp(later))
     return false;
   const std::optional<Indel> source = find_indel(earlier);
   // The padding base, and all bases of the indel but the last.
@@ -200,10 +221,10 @@ bool may_contain_allele(const NormalizedAllele& whole, const NormalizedAllele& p
   });
 }
 
-bool may_shift_into_allele(const NormalizedAllele& whole, const NormalizedAllele& indel) {
+bool may_shift_into_allele(const NormalizedAllele& whole, const NormalizedAllele& indel, int64_t max_shift_length) {
   const int64_t change = get_length_change(indel);
   if (indel.kind != AlleleKind::kSequence || change * get_length_change(whole) <= 0 ||
-      indel.end > whole.position || indel.end <= whole.position - kPrecedingContextLength) {
+      indel.end > whole.position || whole.position - indel.end >= max_shift_length) {
     return false;
   }
   const std::optional<Indel> part = find_indel(indel);

@@ -92,6 +92,8 @@ class BatchRules {
   bool may_have_reference_blocks = false;
   /// Set by mask_absent_fields(). It is true once that has given its warning.
   std::shared_ptr<std::atomic<bool>> has_reported_absent_field;
+  /// Null unless MatrixPlan::span_reader searches the batch for distant shifts.
+  std::shared_ptr<const proto::ShiftRanges> shift_ranges;
   /// By contig, structural starts that the manifest may lack, from find_structural_starts().
   std::map<std::string, std::set<int64_t>, std::less<>> scanned_structural_starts;
 
@@ -123,7 +125,7 @@ struct MatrixPlan {
   /// Whether a stored or merged row is judged with its batches' other records of its alleles. The
   /// blocks then include their context, also where `has_context` leaves it unused otherwise.
   bool compares_stored_records = false;
-  /// Null unless the query derives calls.
+  /// Null unless the query reads calls with their context.
   std::shared_ptr<SpanReader> span_reader;
   /// Set by a probe before the scan's first block: the rows that start elsewhere fail the filter,
   /// and may lack their records or their context.

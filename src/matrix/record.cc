@@ -12,6 +12,14 @@ std::string_view read_allele(ByteReader& reader) {
   return view_as_text(read_typed_value(reader).value_or(TypedValue{}).data);
 }
 
+void read_alleles(const Record& record, int64_t end, std::vector<NormalizedAllele>& alleles) {
+  alleles.clear();
+  ByteReader reader(record.sites.alleles.get_value(record.site_index));
+  const std::string_view reference = read_allele(reader);
+  for (uint32_t index = 1; index < record.sites.allele_counts[record.site_index]; ++index)
+    alleles.push_back(normalize_allele(record.get_position(), end, reference, read_allele(reader)));
+}
+
 /// Whether `is_match` holds for REF and an ALT allele that is a sequence of another length.
 bool has_length_change(const SiteBlock& sites, uint32_t site_index, const auto& is_match) {
   ByteReader reader(sites.alleles.get_value(site_index));
@@ -89,9 +97,13 @@ int64_t Record::get_reference_end() const {
                   get_position() + std::max<int64_t>(1, std::ssize(read_allele(reader))));
 }
 
-char Record::get_first_base() const {
+std::string_view Record::get_reference() const {
   ByteReader reader(sites.alleles.get_value(site_index));
-  const std::string_view reference = read_allele(reader);
+  return read_allele(reader);
+}
+
+char Record::get_first_base() const {
+  const std::string_view reference = get_reference();
   return reference.empty() ? 'N' : convert_to_upper_case(reference.substr(0, 1))[0];
 }
 
@@ -150,16 +162,15 @@ bool Record::is_spelled_locus() const {
 }
 
 void Record::normalize_alleles(std::vector<NormalizedAllele>& alleles) const {
-  alleles.clear();
-  ByteReader reader(sites.alleles.get_value(site_index));
-  const std::string_view reference = read_allele(reader);
-  const int64_t end = get_variant_end();
-  bool needs_qualifiers = false;
-  for (uint32_t index = 1; index < sites.allele_counts[site_index]; ++index) {
-    alleles.push_back(normalize_allele(get_position(), end, reference, read_allele(reader)));
-    needs_qualifiers |= alleles.back().kind > AlleleKind::kUnspecified;
-  }
-  if (needs_qualifiers) qualify_symbolic_alleles(*this, alleles);
+  read_alleles(*this, get_variant_end(), alleles);
+  const auto needs_qualifier = [](const NormalizedAllele& allele) {
+    return allele.kind > AlleleKind::kUnspecified;
+  };
+  if (std::ranges::any_of(alleles, needs_qualifier)) qualify_symbolic_alleles(*this, alleles);
+}
+
+void Record::normalize_sequences(std::vector<NormalizedAllele>& alleles) const {
+  read_alleles(*this, get_reference_end(), alleles);
 }
 
 std::string Record::make_row_key() const {

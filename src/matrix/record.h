@@ -26,6 +26,8 @@ struct Record {
   /// The end of the bases of REF, which END and SVLEN do not extend.
   int64_t get_reference_end() const;
 
+  /// Returns REF in its stored letter case.
+  std::string_view get_reference() const;
   /// Returns the first base of REF in upper case, or N without one.
   char get_first_base() const;
   /// Whether an ALT allele is other than ".", <*>, <NON_REF> and <X>.
@@ -48,6 +50,8 @@ struct Record {
 
   /// Sets `alleles` to one element per ALT allele, the unspecified ones included.
   void normalize_alleles(std::vector<NormalizedAllele>& alleles) const;
+  /// The same from the alleles column alone, so that only the sequences are exact.
+  void normalize_sequences(std::vector<NormalizedAllele>& alleles) const;
 
   /// Records at one position are one stored row when their keys are equal: they have the same
   /// get_variant_end() and the same alleles in the same order, whatever the letter case and the

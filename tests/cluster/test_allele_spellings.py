@@ -7,6 +7,7 @@ from harness.frequency_queries import REFERENCE, get_frequency, judge_position
 from harness.literal_batches import COMMON_KEYS
 
 FORMS = ([], ["--merge-alleles"], ["--split-alleles"])
+SHOWS_BUG = {"raises": PromiseViolationError, "strict": True}
 
 
 def get_cells(batches, allele, *options):
@@ -60,7 +61,20 @@ def test_locus_of_a_selected_batch_does_not_change_a_cell(batches):
     assert get_frequency(batches, "100 T") == "2 4 ."
 
 
-@pytest.mark.parametrize("position", [104, 141, 300])
+@pytest.mark.xfail(reason="W187", **SHOWS_BUG)
+def test_region_and_variant_list_give_one_cell_beside_loci(batches):
+    selection = ["--split-alleles", "-s", ",".join(add_locus_batches(batches)[::2])]
+    cells = {
+        row.split()[2]
+        for rows in ("-rchr1:100", "--variants=chr1:100:TCAG:T")
+        for row in batches.view_cells(*selection, rows)
+        if row.startswith("100 T ")
+    }
+    if len(cells) > 1:
+        raise PromiseViolationError(f"{cells=}")
+
+
+@pytest.mark.parametrize("position", [104, 141, 300, 301])
 def test_carrier_of_a_complex_allele_is_not_reference_for_its_shifted_indel(batches, position):
     """Regression test for W152."""
     batches.add_batch([f"{position} C TG . . GT 1/1 0/0"], REFERENCE)
@@ -138,21 +152,80 @@ def test_merged_row_has_no_frequency_if_a_joined_batch_respells_its_indel(batche
     assert list_frequencies(batches, "100", "--merge-alleles", REFERENCE) == [None]
 
 
-SHOWS_BUG = {"raises": PromiseViolationError, "strict": True}
+@pytest.mark.parametrize("position", [103, 301, 50_000])
+def test_query_of_one_batch_with_both_spellings_has_no_frequency(batches, position):
+    """Regression test for W155. The last sample has the later spelling."""
+    batches.add_batch(
+        ["100 A AT . . GT 0/1 0/0 0/0", f"{position} T TT LowQual . GT 0/0 0/0 1/1"],
+    )
+    for options in ([], ["-rchr1:100"], ["--variants=chr1:100:A:AT"]):
+        assert get_frequency(batches, "100 AT", *options) == "1 6 ."
+    assert get_frequency(batches, f"{position} TT", f"-rchr1:{position}") == "2 6 ."
+    assert get_frequency(batches, "100 AT", "-f.") == "1 6 0.166667"
+    name = batches.names[0]
+    assert get_frequency(batches, "100 AT", f"-s{name}-0,{name}-1") == "1 4 0.25"
+    assert "not left-aligned" in judge_position(batches, 100, "--max-af=0.3")
+    with pytest.raises(RuntimeError, match="not left-aligned"):
+        batches.view_cells("-rchr1:100", "--max-af=0.3")
+
+
+def test_record_between_two_spellings_of_one_batch_keeps_their_frequencies(batches):
+    batches.add_batch(["100 A AT . . GT 0/1", "102 TG AC . . GT 0/1", "900 T TT . . GT 0/1"])
+    assert get_frequency(batches, "100 AT") == get_frequency(batches, "900 TT") == "1 2 0.5"
 
 
 @pytest.mark.parametrize(
-    "site",
+    ("site", "other_site"),
     [
-        pytest.param("301 C TG", marks=pytest.mark.xfail(reason="W152", **SHOWS_BUG)),
-        pytest.param("301 T TT", marks=pytest.mark.xfail(reason="W155", **SHOWS_BUG)),
+        ("100 A AT", "301 C TG"),
+        ("100 A AT", "301 T TT"),
+        ("100 A ACG", "90001 C CGC"),
+        ("100 ACG A", "90001 CGT A"),
+        ("90001 C CGC", "100 A ACG"),
+        (f"100 A{'CG' * 110} A", f"401 {'CG' * 110}C C"),
     ],
+    ids=lambda site: site[:12],
 )
-def test_indel_may_shift_through_a_repeat_of_any_length(batches, site):
+def test_indel_may_shift_through_a_repeat_of_any_length(batches, site, other_site):
+    """Regression test for W152 and W155. In the last batch, a record ends the repeat."""
+    position, reference, alternate = site.split()
+    allele = f"{position} {alternate}"
+    other_record = f"{other_site} . . GT 1/1 0/0"
+    batches.add_batch([f"{site} . . GT 0/1"])
+    batches.add_batch([other_record])
+    batches.add_batch(sort_records([other_record, "295 NA N . . GT 0/0 0/0"]))
+    assert get_cells(batches, allele, REFERENCE) == "0/1 ./. 0/0 0/0 0/0"
+    for options in ([], [f"--variants=chr1:{position}:{reference}:{alternate}"]):
+        assert get_frequency(batches, allele, REFERENCE, *options) == "1 8 ."
+    verdict = judge_position(batches, position, REFERENCE, "--max-ac=1")
+    is_copy = not other_site.endswith(("TG", "CGT A"))
+    assert "not left-aligned" in verdict if is_copy else verdict is True
+
+
+def sort_records(records):
+    return sorted(records, key=lambda record: int(record.split()[0]))
+
+
+def test_distant_spelling_is_missing_beside_the_other_rules(batches):
+    """Regression test for W155. The samples have that spelling, a no-call, and a deletion."""
+    later_record = "900 T TT . . GT 0/1 0/0 0/0 0/0"
     batches.add_batch(["100 A AT . . GT 0/1"])
-    batches.add_batch([f"{site} . . GT 1/1"])
-    if (row := batches.view_cells(REFERENCE)[0]).endswith("0/0"):
-        raise PromiseViolationError(f"{row=}")
+    batches.add_batch(["100 A G . . GT 0/0 ./. 0/0 0/1", later_record])
+    batches.add_batch(["99 CA C . . GT 0/0 0/0 0/1 0/0", later_record])
+    batches.add_batch(["90 G <*> . END=899 GT 0/0 ./. 0/0 0/0", later_record])
+    expected = "100 AT 0/1 ./. ./. 0/0 0/0 ./. 0/0 ./. 0/0 ./. ./. 0/0 0/0"
+    for options in ([], ["-rchr1:100"], ["--layout=sample", "--memory-limit=1"]):
+        assert expected in batches.view_cells("--split-alleles", REFERENCE, *options)
+    assert get_frequency(batches, "100 AT", REFERENCE) == "1 14 ."
+
+
+def test_complex_allele_may_have_a_distant_indel_as_its_part(batches):
+    """Regression test for W152."""
+    batches.add_batch(["5000 C TG . . GT 1/1"], REFERENCE)
+    batches.add_batch(["100 A AT . . GT 1/1 1/1", "5000 C G . . GT 1/1 0/0"], REFERENCE)
+    for options in ([], ["-rchr1:5000"]):
+        assert "5000 TG 1/1 ./. 0/0" in batches.view_cells("--split-alleles", *options)
+        assert get_frequency(batches, "5000 TG", *options) == "2 4 ."
 
 
 @pytest.mark.parametrize(
@@ -163,6 +236,9 @@ def test_indel_may_shift_through_a_repeat_of_any_length(batches, site):
         ("250 TC T", "100 AT A", "251 C T"),
         ("100 AT A", "250 T C", "250 TC T"),
         ("250 T TC", "100 A AT", "250 T C"),
+        ("5000 TC T", "100 AT A", "5001 C T"),
+        ("100 AT A", "5000 T C", "5000 TC T"),
+        ("5000 T TC", "100 A AT", "5000 T C"),
     ],
 )
 def test_indel_and_snp_are_not_reference_for_an_equal_indel(batches, site, first_part, second_part):
@@ -174,7 +250,7 @@ def test_indel_and_snp_are_not_reference_for_an_equal_indel(batches, site, first
     for scope in (
         [],
         [f"-rchr1:{position}"],
-        [f"-rchr1:{position}-999"],
+        [f"-rchr1:{position}-9999"],
         ["--layout=sample", "--memory-limit=1"],
     ):
         assert f"{allele} 1/1 ./. 0/0" in batches.view_cells("--split-alleles", *scope)
@@ -205,8 +281,7 @@ def test_stored_row_of_an_allele_that_a_batch_lists_twice_has_no_partial_frequen
     batches, second_site, declaration
 ):
     """Regression test for W146."""
-    records = ["100 A G . . GT 0/1 0/0", f"{second_site} . . GT 0/0 1/1"]
-    records.sort(key=lambda record: int(record.split()[0]))
+    records = sort_records(["100 A G . . GT 0/1 0/0", f"{second_site} . . GT 0/0 1/1"])
     for _ in range(2):
         batches.add_batch(records, *declaration)
     position = second_site.split()[0]

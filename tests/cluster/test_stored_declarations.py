@@ -2,6 +2,8 @@
 
 import contextlib
 
+from earlier_stores import start_earlier_store
+
 from harness import REPOSITORY_DIRECTORY, Cluster, wait_until
 from harness.deployment import retry_etcdctl
 from harness.literal_batches import write_literal_batch
@@ -106,3 +108,21 @@ def test_stored_number_is_ambiguous_without_the_batch_that_decides_it(tmp_path):
             assert cluster.run_command(*score, "--batch=numbers").stdout.split()[1:] == ["2", "2"]
         cluster.run_command("withdraw", "--yes", "--batch=letter")
         assert "autosome or PLINK's code" in cluster.run_command(*score, check=False).stderr
+
+
+def ingest_distant_spellings(store):
+    insertion, respelled = "chr1 100 . A AT . . . GT 0/1", "chr1 5000 . T TT . . . GT 1/1"
+    store.ingest_records("variants", ["variants"], [insertion])
+    store.ingest_records("later", ["later"], [respelled])
+    store.ingest_records("both", ["both"], [insertion, respelled])
+
+
+def test_stored_batches_have_their_distant_spellings(directory, exit_stack):
+    """Regression test for W155."""
+    cluster = start_earlier_store(
+        directory, exit_stack, "format-4/distant_spellings", ingest_distant_spellings
+    ).cluster
+    for _ in visit_record_kind_states(cluster, batch_count=3):
+        assert get_frequency(cluster, "later", 100, "--unlisted=reference") == "1 2 ."
+        row = cluster.run_command("count", "-H", "--batch=both", "-rchr1:100").stdout
+        assert row.split()[4:7] == ["1", "2", "."]

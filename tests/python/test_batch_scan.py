@@ -424,3 +424,16 @@ def test_batch_without_genotypes_keeps_its_stored_frequency(store, batches):
                 assert [rows["variant_AF"].item() for rows in blocks] == [0.25] * len(names)
         with pytest.raises(fidelis.InvalidArgumentError, match="AF is computed from GT"):
             list(client.scan_batches(samples=f"{batches.names[0]}-0", info=["AF"]))
+
+
+def test_record_without_genotypes_has_no_frequency_in_any_selection(store, batches):
+    """Regression test for W189. The batch defines GT, so its AF is computed."""
+    keys = ["INFO AF A Float", "FORMAT GT 1 String", "FORMAT DS A Float"]
+    for _ in range(2):
+        batches.add_batch(["2000 A C . AF=0.9 DS 1 0", "2001 A C . AF=0.9 GT 0/1 0/0"], keys=keys)
+    with fidelis.connect(store.config_path) as client:
+        for names in (batches.names[:1], batches.names):
+            blocks = client.scan_batches(batches=names, info=["AF"])
+            frequencies = np.concatenate([rows["variant_AF"].ravel() for rows in blocks])
+            assert np.count_nonzero(np.isnan(frequencies)) == len(names)
+            assert frequencies[~np.isnan(frequencies)].tolist() == [0.25] * len(names)

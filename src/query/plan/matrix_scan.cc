@@ -15,6 +15,7 @@
 #include "query/plan/block_span_check.h"
 #include "query/plan/field_selection.h"
 #include "query/plan/profile_correction.h"
+#include "query/plan/record_kind_probe.h"
 #include "query/plan/region_context.h"
 #include "query/plan/span_probe.h"
 #include "query/plan/variant_search.h"
@@ -221,6 +222,10 @@ Result<std::shared_ptr<MatrixPlan>> plan_matrix_scan(
     for (const ScanBatch& batch : plan.snapshot.batches)
       FIDELIS_TRY(check_length_spans(client, plan.request, batch, derives_calls));
   }
+  if (use == MatrixUse::kCalls && matrix->includes_context()) {
+    for (size_t index = 0; const ScanBatch& batch : plan.snapshot.batches)
+      matrix->batches[index++].shift_ranges = FIDELIS_TRY(fetch_shift_ranges(client, plan.request, batch));
+  }
   if (derives_calls) {
     FIDELIS_TRY(correct_profiles(client, plan, context.long_spans, *matrix));
     for (BatchRules& rules : matrix->batches) rules.select_coverage_fields(matrix->row_form);
@@ -264,7 +269,7 @@ Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
       FIDELIS_TRY(plan_matrix_scan(client, options, row_form, use, converts_genotypes, plan));
   std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_planned_scan(std::move(plan)));
   matrix->contigs = scan->get_snapshot().contigs;
-  if (use == MatrixUse::kCalls && matrix->derives_cells())
+  if (use == MatrixUse::kCalls && matrix->includes_context())
     matrix->span_reader = make_span_probe(client, *scan, *matrix);
   return MatrixScan{std::move(scan), matrix};
 }

@@ -3,6 +3,7 @@
 #include "executor/snapshot_token.h"
 #include "matrix/derivation.h"
 #include "matrix/record.h"
+#include "matrix/shift_ranges.h"
 #include "query/plan/batch_probe.h"
 
 namespace fidelis {
@@ -27,16 +28,21 @@ Status add_record_kinds(Scan& scan, ProbedRecordKinds& kinds) {
   const ScanSnapshot& snapshot = scan.get_snapshot();
   // The snapshot lacks the batch if all of its samples are withdrawn.
   if (snapshot.batches.empty()) return {};
-  const CallFields fields = make_record_schema(*snapshot.batches[0].manifest).fields;
-  return scan.consume_blocks([&](const RowBlock& block) {
+  const RecordSchema schema = make_record_schema(*snapshot.batches[0].manifest);
+  ShiftRangeTracker shifts;
+  FIDELIS_TRY(scan.consume_blocks([&](const RowBlock& block) {
     const SiteBlock& sites = *block.batches[0].sites;
+    const std::string& contig = snapshot.contigs[block.contig_index].name();
     for (uint32_t index = 0; index < block.row_count; ++index) {
       kinds.has_monomorphic_records |= !has_specified_allele(sites, index);
-      if (may_have_high_ploidy(sites.get_format(index), fields))
-        kinds.high_ploidy_contigs.insert(snapshot.contigs[block.contig_index].name());
+      if (may_have_high_ploidy(sites.get_format(index), schema.fields))
+        kinds.high_ploidy_contigs.insert(contig);
+      shifts.add_record(contig, {sites, index, schema});
     }
     return Status();
-  });
+  }));
+  kinds.shift_ranges = shifts.make_ranges();
+  return {};
 }
 
 }  // namespace
@@ -65,6 +71,16 @@ Result<ProbedRecordKinds> probe_record_kinds(ScanClient& client, const ScanReque
   };
   FIDELIS_TRY(run_batch_probe(probe, request));
   return kinds;
+}
+
+Result<std::shared_ptr<const proto::ShiftRanges>> fetch_shift_ranges(ScanClient& client, const ScanRequest& request, const ScanBatch& batch) {
+  using RangesPointer = std::shared_ptr<const proto::ShiftRanges>;
+  const proto::Manifest& manifest = *batch.manifest;
+  if (batch.sample_indexes.empty()) return RangesPointer();
+  if (manifest.record_kinds().has_shift_ranges())
+    return RangesPointer(batch.manifest, &manifest.record_kinds().shift_ranges());
+  ProbedRecordKinds kinds = FIDELIS_TRY(probe_record_kinds(client, request, manifest.attempt_id(), manifest.batch_name()));
+  return std::make_shared<const proto::ShiftRanges>(std::move(kinds.shift_ranges));
 }
 
 }  // namespace fidelis

@@ -13,6 +13,7 @@ struct ProbedRecordKinds {
   bool has_monomorphic_records = false;
   /// The contigs with a record whose calls may have a ploidy above kMaxDerivedPloidy.
   std::set<std::string> high_ploidy_contigs;
+  proto::ShiftRanges shift_ranges;
 };
 
 /// Reads the batch's sites on each whole contig that `request` overlaps, as run_batch_probe() does.
@@ -20,5 +21,9 @@ struct ProbedRecordKinds {
 Result<ProbedRecordKinds> probe_record_kinds(ScanClient& client, const ScanRequest& request,
                                              uint64_t attempt_id, const std::string& batch_name,
                                              const std::stop_token& stop_token = {});
+
+/// Returns those of the manifest, or else of probe_record_kinds(); null for a batch without
+/// selected samples.
+Result<std::shared_ptr<const proto::ShiftRanges>> fetch_shift_ranges(ScanClient& client, const ScanRequest& request, const ScanBatch& batch);
 
 }  // namespace fidelis

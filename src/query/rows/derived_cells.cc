@@ -53,8 +53,10 @@ Status DerivedCells::derive_cells(const MatrixRow& row) {
   resolver_.start_row(row.sources, row.split_allele);
   for (const SiteSource& source : row.sources) {
     if (matrix.batches[source.batch_index].sample_count == 0) continue;
-    if (may_respell_row && resolver_.lists_respelled_allele(source.batch_index))
+    if (may_respell_row && resolver_.lists_respelled_allele(source.batch_index)) {
+      FIDELIS_TRY(matrix.get_status());
       samples_.add_respelled_source(resolver_.count_batch_alleles(source.batch_index));
+    }
     std::vector<Evidence> filtered_records;
     if (is_remapped && !source.allele_map.empty() &&
         resolver_.lists_allele_elsewhere(source.batch_index, source.site_index)) {
