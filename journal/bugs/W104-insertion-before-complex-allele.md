@@ -12,6 +12,6 @@ Status: fixed.
 - **Options.** One base of context fixes only an insertion that cannot be shifted. Making every carrier of the SNP missing needs
   no context, but beside a SNP with an AF of 0.5 it removes three quarters of AN, also in batches without the insertion.
 - **Limits.** The store has no reference genome. An indel that was shifted by 32 bases or more is another allele, and in the
-  row of a shifted indel a later complex allele is not examined. [W152](W152-shifted-indel-carrier-is-reference.md) extends both to 200 bases.
+  row of a shifted indel a later complex allele is not examined. [W152](W152-shifted-indel-carrier-is-reference.md) removes both limits.
 - **Test.** `test_carrier_of_an_insertion_and_a_snp_is_not_reference_for_their_complex_allele` and
   `test_part_of_a_complex_allele_may_be_left_aligned`.

@@ -1,6 +1,6 @@
 # W152: shifted indel carrier is reference
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the part `known`.
 - **Symptom.** One batch has `104 C>TG` after a run of T, and another spells that haplotype as `100 A>AT` and `104 C>G`. A homozygote of the first
@@ -16,13 +16,21 @@ Status: open.
   base only at the later one's padding base, which determines the SNP. A sample that carries both parts is missing; a new field of a count request marks them.
   Marking either part alone needs no such field, but would take AF from rows where no sample has both. Every indel's context now starts 200 bases before it, so a
   listed indel reads those records too. That was not timed.
-- **Remainder.** The script passes, also with `--long`. A shift of over 200 bases is not seen. No rule without a reference genome is right at every
-  distance: two references give one pair of records opposite answers. The safe rule searches on until a record of the batch ends the repeat. In a sparse batch, that is a further
-  scan for nearly every indel, and it takes AF from indels whose next record is a fitting allele at any distance. It was not built.
+- **Beyond 200 bases.** No rule without a reference genome is exact at every distance, so the safe one applies: a fitting allele counts until a REF base of the
+  sample's batch ends the repeat. `DistantShiftSearch` reads those sites with a scan of its own, and only for a row whose block shows no such base. Towards earlier
+  sites the row itself must be unaligned, or have a completing part. Towards later ones it must lie in a shift range of the manifest, which an ingest collects,
+  the maintenance leader measures for a stored batch, and a query finds by itself until then. A match makes only its carriers missing.
+- **Options there.** A longer context costs every indel of every query, and has no bound. One flag per batch would be set in nearly every real batch, and so scan
+  again at most edges of blocks and for most listed indels. Making the whole batch missing needs no calls, but loses AF where no selected sample is a carrier.
+  The records of other batches would refute more shifts, but a cell must not depend on them (W187).
+- **Cost there.** In 9 real joint calls, split into 2 to 5 carrier-only batches, `count` changed none of 14,634 rows, of which 1,460 change the length.
+  A sparse batch with complex or unaligned alleles can cost a fitting indel its AF, and a scan for each indel in their ranges; that was not timed. Batches of
+  8087d17c and ea4b495a are not measured again, so their queries always read the sites of whole contigs first. Like `structural_starts`, the ranges outlast an erasure.
 
-Tests, of which the last is expected to fail:
+Tests:
 
 - `tests/cluster/test_allele_spellings.py::test_carrier_of_a_complex_allele_is_not_reference_for_its_shifted_indel`
 - `tests/cluster/test_allele_spellings.py::test_only_an_allele_that_fits_the_repeat_may_be_shifted`
 - `tests/cluster/test_allele_spellings.py::test_indel_and_snp_are_not_reference_for_an_equal_indel`
 - `tests/cluster/test_allele_spellings.py::test_indel_may_shift_through_a_repeat_of_any_length`
+- `tests/cluster/test_allele_spellings.py::test_complex_allele_may_have_a_distant_indel_as_its_part`

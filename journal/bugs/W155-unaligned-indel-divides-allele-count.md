@@ -1,6 +1,6 @@
 # W155: unaligned indel divides allele count
 
-Status: open.
+Status: fixed.
 
 - **Found by** a model that tested the part `known`.
 - **Symptom.** `103 T>TT` beside `100 A>AT`, with `--unlisted reference` only in the query, gave two rows of AF 0.25 for 0.5. Batches with reference
@@ -14,10 +14,11 @@ Status: open.
 - **Cost.** That of W152. The allele keeps two rows.
 - **Options.** A warning at the ingest does nothing for stored batches. Refusing each query over a batch with an unaligned indel needs a scan of
   all its sites, and refuses the files in which all batches spell such an indel alike.
-- **Remainder.** The script passes. Two spellings that are over 200 bases apart count as different alleles, for the reason that W152 gives.
-  So do two spellings in one batch, in a query of that batch alone.
+- **Beyond 200 bases, and in one batch.** Both use the search of W152. A second list of the manifest has the ranges in which a batch may list both spellings, so a query of
+  one batch needs no wider context, and scans again only there. It reads the other spelling's calls, and keeps AF if no selected sample carries it.
+  Without a bound, the stored rows of a single batch stay its records, as in bcftools.
 
-Tests, of which the last is expected to fail:
+Tests:
 
 - `tests/cluster/test_allele_spellings.py::test_indel_in_two_spellings_has_no_frequency`
 - `tests/cluster/test_allele_spellings.py::test_batch_that_lists_both_spellings_gives_no_frequency`
@@ -25,3 +26,6 @@ Tests, of which the last is expected to fail:
 - `tests/cluster/test_allele_spellings.py::test_stored_rows_of_undeclared_batches_with_both_spellings_have_no_frequency`
 - `tests/cluster/test_allele_spellings.py::test_only_an_allele_that_fits_the_repeat_may_be_shifted`
 - `tests/cluster/test_allele_spellings.py::test_indel_may_shift_through_a_repeat_of_any_length`
+- `tests/cluster/test_allele_spellings.py::test_query_of_one_batch_with_both_spellings_has_no_frequency`
+- `tests/cluster/test_allele_spellings.py::test_distant_spelling_is_missing_beside_the_other_rules`
+- `tests/cluster/test_stored_declarations.py::test_stored_batches_have_their_distant_spellings`
