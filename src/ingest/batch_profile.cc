@@ -198,7 +198,8 @@ void merge_part_profiles(std::span<const proto::PartDescription> parts, proto::M
     manifest.mutable_record_kinds()->set_has_carrier_marks(std::ranges::all_of(
         parts, &proto::RecordKinds::has_carrier_marks, &proto::PartDescription::record_kinds));
     normalize_shift_ranges(*manifest.mutable_record_kinds()->mutable_shift_ranges());
-    if (!std::ranges::all_of(parts, &proto::RecordKinds::has_shift_ranges, &proto::PartDescription::record_kinds))
+    if (!std::ranges::all_of(parts, &proto::RecordKinds::has_shift_ranges,
+                             &proto::PartDescription::record_kinds))
       manifest.mutable_record_kinds()->clear_shift_ranges();
   }
   std::string phases = compact_phases({});

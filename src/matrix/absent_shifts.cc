@@ -176,10 +176,11 @@ bool AbsenceResolver::has_completing_part(uint32_t batch_index, const Normalized
   if (const std::optional<NormalizedAllele> snp = find_completing_snp(allele))
     return !find_snp_records(batch_index, *snp).empty();
   return is_complex_allele(allele) && std::ranges::any_of(overlaps_, [&](const Overlap& overlap) {
-    const Evidence parts = find_part_alleles(batch_index, overlap.evidence.site_key, HaplotypePart::kNone,
-                            std::bind_front(may_contain_allele, std::cref(allele)));
-    return !parts.overlapping_alleles.is_empty();
-  });
+           const Evidence parts =
+               find_part_alleles(batch_index, overlap.evidence.site_key, HaplotypePart::kNone,
+                                 std::bind_front(may_contain_allele, std::cref(allele)));
+           return !parts.overlapping_alleles.is_empty();
+         });
 }
 
 Absence AbsenceResolver::omit_distant_carriers(uint32_t batch_index, Absence absence) {
@@ -189,7 +190,8 @@ Absence AbsenceResolver::omit_distant_carriers(uint32_t batch_index, Absence abs
     if (allele.kind != AlleleKind::kSequence || allele.reference.size() == allele.alternate.size())
       continue;
     // As in add_haplotype_parts(), the context lacks the SNP of a longer indel.
-    const bool has_part = (allele.end - allele.position > kMaxContextLength) || has_completing_part(batch_index, allele);
+    const bool has_part = (allele.end - allele.position > kMaxContextLength) ||
+                          has_completing_part(batch_index, allele);
     if (!search.search_absent_allele(allele, has_part)) return Absence::kUnknownOverlap;
   }
   if (!search.has_matches()) return absence;

@@ -102,7 +102,8 @@ std::optional<Indel> find_indel(const NormalizedAllele& allele) {
   return std::nullopt;
 }
 
-bool may_be_same_indel(const NormalizedAllele& left, const NormalizedAllele& right, int64_t max_shift_length) {
+bool may_be_same_indel(const NormalizedAllele& left, const NormalizedAllele& right,
+                       int64_t max_shift_length) {
   if (get_length_change(left) != get_length_change(right) || left == right ||
       std::max(left.position, right.position) - std::min(left.end, right.end) >= max_shift_length) {
     return false;
@@ -117,7 +118,8 @@ bool may_be_same_indel(const NormalizedAllele& left, const NormalizedAllele& rig
 }
 
 std::vector<Indel> list_preceding_repeats(const NormalizedAllele& allele) {
-  const std::string_view bases = get_length_change(allele) > 0 ? allele.alternate : allele.reference;
+  const std::string_view bases =
+      get_length_change(allele) > 0 ? allele.alternate : allele.reference;
   std::vector<Indel> repeats;
   if (is_complex_allele(allele)) {
     for (size_t length = 1; length <= bases.size(); ++length)
@@ -129,7 +131,8 @@ std::vector<Indel> list_preceding_repeats(const NormalizedAllele& allele) {
   return repeats;
 }
 
-bool may_differ_by_snp(const NormalizedAllele& earlier, const NormalizedAllele& later, int64_t max_shift_length) {
+bool may_differ_by_snp(const NormalizedAllele& earlier, const NormalizedAllele& later,
+                       int64_t max_shift_length) {
   if (get_length_change(earlier) != get_length_change(later) ||
       later.position - earlier.end >= max_shift_length || !find_completing_snp(later))
     return false;
@@ -221,7 +224,8 @@ bool may_contain_allele(const NormalizedAllele& whole, const NormalizedAllele& p
   });
 }
 
-bool may_shift_into_allele(const NormalizedAllele& whole, const NormalizedAllele& indel, int64_t max_shift_length) {
+bool may_shift_into_allele(const NormalizedAllele& whole, const NormalizedAllele& indel,
+                           int64_t max_shift_length) {
   const int64_t change = get_length_change(indel);
   if (indel.kind != AlleleKind::kSequence || change * get_length_change(whole) <= 0 ||
       indel.end > whole.position || whole.position - indel.end >= max_shift_length) {

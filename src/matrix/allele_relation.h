@@ -46,7 +46,7 @@ std::vector<Indel> list_preceding_repeats(const NormalizedAllele& allele);
 /// find_completing_snp() of `later` equals `later`. For deletions, `later` with its
 /// make_padding_snp() then equals `earlier`.
 bool may_differ_by_snp(const NormalizedAllele& earlier, const NormalizedAllele& later,
- int64_t max_shift_length = kPrecedingContextLength);
+                       int64_t max_shift_length = kPrecedingContextLength);
 /// Returns nothing unless `allele` is a left-aligned indel after its padding base.
 std::optional<NormalizedAllele> find_completing_snp(const NormalizedAllele& allele);
 /// Returns the change of the padding base to the indel's last base.
@@ -70,7 +70,7 @@ bool may_contain_allele(const NormalizedAllele& whole, const NormalizedAllele& p
 /// Whether `indel` ends before the complex allele `whole`, and may be the left-aligned form of its
 /// first bases.
 bool may_shift_into_allele(const NormalizedAllele& whole, const NormalizedAllele& indel,
- int64_t max_shift_length = kPrecedingContextLength);
+                           int64_t max_shift_length = kPrecedingContextLength);
 /// Whether one haplotype with several of `alleles` may have all changes of `whole`.
 bool may_compose_allele(const NormalizedAllele& whole, std::span<const NormalizedAllele> alleles);
 /// Whether it is a sequence, and neither a SNP nor a pure insertion or deletion.

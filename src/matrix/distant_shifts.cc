@@ -66,7 +66,8 @@ bool DistantShiftSearch::ends_repeats_in_block(std::vector<Indel> repeats,
   const auto& positions = block_.batches[batch_index_].sites->positions;
   for (uint32_t index = std::ranges::lower_bound(positions, range.start) - positions.begin();
        index < positions.size() && positions[index] < range.end && !repeats.empty(); ++index) {
-    const std::string_view reference = plan_.get_record(block_, batch_index_, index).get_reference();
+    const std::string_view reference =
+        plan_.get_record(block_, batch_index_, index).get_reference();
     std::erase_if(repeats, [&](const Indel& repeat) {
       return repeat.find_mismatch(positions[index], reference) < range.end;
     });

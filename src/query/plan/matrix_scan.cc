@@ -224,7 +224,8 @@ Result<std::shared_ptr<MatrixPlan>> plan_matrix_scan(
   }
   if (use == MatrixUse::kCalls && matrix->includes_context()) {
     for (size_t index = 0; const ScanBatch& batch : plan.snapshot.batches)
-      matrix->batches[index++].shift_ranges = FIDELIS_TRY(fetch_shift_ranges(client, plan.request, batch));
+      matrix->batches[index++].shift_ranges =
+          FIDELIS_TRY(fetch_shift_ranges(client, plan.request, batch));
   }
   if (derives_calls) {
     FIDELIS_TRY(correct_profiles(client, plan, context.long_spans, *matrix));

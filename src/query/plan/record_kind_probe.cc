@@ -73,13 +73,16 @@ Result<ProbedRecordKinds> probe_record_kinds(ScanClient& client, const ScanReque
   return kinds;
 }
 
-Result<std::shared_ptr<const proto::ShiftRanges>> fetch_shift_ranges(ScanClient& client, const ScanRequest& request, const ScanBatch& batch) {
+Result<std::shared_ptr<const proto::ShiftRanges>> fetch_shift_ranges(ScanClient& client,
+                                                                     const ScanRequest& request,
+                                                                     const ScanBatch& batch) {
   using RangesPointer = std::shared_ptr<const proto::ShiftRanges>;
   const proto::Manifest& manifest = *batch.manifest;
   if (batch.sample_indexes.empty()) return RangesPointer();
   if (manifest.record_kinds().has_shift_ranges())
     return RangesPointer(batch.manifest, &manifest.record_kinds().shift_ranges());
-  ProbedRecordKinds kinds = FIDELIS_TRY(probe_record_kinds(client, request, manifest.attempt_id(), manifest.batch_name()));
+  ProbedRecordKinds kinds = FIDELIS_TRY(
+      probe_record_kinds(client, request, manifest.attempt_id(), manifest.batch_name()));
   return std::make_shared<const proto::ShiftRanges>(std::move(kinds.shift_ranges));
 }
 

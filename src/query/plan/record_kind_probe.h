@@ -24,6 +24,8 @@ Result<ProbedRecordKinds> probe_record_kinds(ScanClient& client, const ScanReque
 
 /// Returns those of the manifest, or else of probe_record_kinds(); null for a batch without
 /// selected samples.
-Result<std::shared_ptr<const proto::ShiftRanges>> fetch_shift_ranges(ScanClient& client, const ScanRequest& request, const ScanBatch& batch);
+Result<std::shared_ptr<const proto::ShiftRanges>> fetch_shift_ranges(ScanClient& client,
+                                                                     const ScanRequest& request,
+                                                                     const ScanBatch& batch);
 
 }  // namespace fidelis
