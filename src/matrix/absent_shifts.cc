@@ -213,8 +213,9 @@ Absence AbsenceResolver::omit_distant_carriers(uint32_t batch_index, Absence abs
 bool AbsenceResolver::lists_respelled_allele(uint32_t batch_index) {
   const BatchRules& rules = plan_.batches[batch_index];
   if (rules.sample_count == 0) return false;
-  // The context of a single batch lacks the records into which an indel may shift.
-  if (cursors_.size() > 1) {
+  // The context of a single batch lacks the records into which an indel may shift, and batches
+  // without selected samples must not change the result.
+  if (rules.sample_count < plan_.sample_count) {
     find_overlaps(batch_index, false);
     add_shifted_overlaps(batch_index);
     const auto is_other_spelling = [&](const Overlap& overlap) {

@@ -163,10 +163,12 @@ def test_query_of_one_batch_with_both_spellings_has_no_frequency(batches, positi
     assert get_frequency(batches, f"{position} TT", f"-rchr1:{position}") == "2 6 ."
     assert get_frequency(batches, "100 AT", "-f.") == "1 6 0.166667"
     name = batches.names[0]
-    assert get_frequency(batches, "100 AT", f"-s{name}-0,{name}-1") == "1 4 0.25"
     assert "not left-aligned" in judge_position(batches, 100, "--max-af=0.3")
     with pytest.raises(RuntimeError, match="not left-aligned"):
         batches.view_cells("-rchr1:100", "--max-af=0.3")
+    batches.add_batch(["100 A AT . . GT 0/1"])
+    for rows in ("-rchr1:100", "--variants=chr1:100:A:AT"):
+        assert get_frequency(batches, "100 AT", f"-s{name}-0,{name}-1", rows) == "1 4 0.25"
 
 
 def test_record_between_two_spellings_of_one_batch_keeps_their_frequencies(batches):
