@@ -24,6 +24,8 @@ Status: fixed.
   again at most edges of blocks and for most listed indels. Making the whole batch missing needs no calls, but loses AF where no selected sample is a carrier.
   The records of other batches would refute more shifts, but a cell must not depend on them (W187).
 - **Cost there.** In 9 real joint calls, split into 2 to 5 carrier-only batches, `count` changed none of 14,634 rows, of which 1,460 change the length.
+  In Hail's thinned file of 849 alleles, one sample is now missing for `17084762 T>TA`, which so has no AF: it carries `17081341 A>AT` and `17084762 T>A`, and the file has no
+  record in between. `test_joint_call_in_batches` lists that cell. Only a limit of the distance would keep it, and any limit is wrong for some reference.
   A sparse batch with complex or unaligned alleles can cost a fitting indel its AF, and a scan for each indel in their ranges; that was not timed. Batches of
   8087d17c and ea4b495a are not measured again, so their queries always read the sites of whole contigs first. Like `structural_starts`, the ranges outlast an erasure.
 

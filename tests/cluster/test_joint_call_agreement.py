@@ -185,6 +185,9 @@ def list_unread_calls(path):
 UNREAD_CELL_COUNTS = {"hail_joint_100s_chr22": 27}
 # A sample has no call at 10440, the last base of two deletions that its batch lacks.
 DELETIONS_OVER_A_NO_CALL = {(10409, REFERENCE, NO_CALL): 1, (10421, REFERENCE, NO_CALL): 1}
+# A sample has 17081341 A>AT and 17084762 T>A, which equal T>TA if only T lies between them. The
+# file is thinned, and has no record there.
+INSERTION_WITH_A_SNP = {(17084762, REFERENCE, NO_CALL): 1}
 
 
 @pytest.mark.parametrize(
@@ -192,7 +195,7 @@ DELETIONS_OVER_A_NO_CALL = {(10409, REFERENCE, NO_CALL): 1, (10421, REFERENCE, N
     [
         # Nearly all are carriers of <CN0>, inside its 12,820 bases.
         ("vcflib_1kg_phase3_2504s_chr22", 1442, {}),
-        ("hail_joint_100s_chr22", 1, {}),
+        ("hail_joint_100s_chr22", 1, INSERTION_WITH_A_SNP),
         ("glow_joint_2535s_chr20", 2, {}),
         ("cyvcf2_joint_189s_chr1", 90, DELETIONS_OVER_A_NO_CALL),
         ("gwasurvivr_imputed_500s_chr14", 0, {}),
