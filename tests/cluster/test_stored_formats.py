@@ -79,6 +79,8 @@ def read_stored_outputs(fixture_directory):
     That batch has --unlisted reference, and an earlier version's withdrawal.
     """
     outputs = read_json(fixture_directory / "expected.json.gz")["outputs"]
+    if fixture_directory.name not in ("format-2", "format-3", "format-4"):
+        return outputs
 
     def list_records(command):
         return [line.split("\t") for line in outputs.get(command, [])[1:]]
@@ -196,7 +198,7 @@ def deployment_directory(tmp_path_factory, fixture_directory):
 
 @pytest.mark.parametrize(
     ("fixture_directory", "machine_count"),
-    [("format-2", 8), ("format-3", 8), ("format-4", 14)],
+    [("format-2", 8), ("format-3", 8), ("format-4", 14), ("format-5", 8)],
     indirect=["fixture_directory"],
 )
 def test_stored_deployment_is_read_repaired_and_recovered(
@@ -299,6 +301,19 @@ def test_stored_deployment_is_backed_up_and_restored(
     restored = restore_backup(cluster, start_cluster, directory / "backup")
     for command, lines in read_stored_outputs(fixture_directory).items():
         assert_stored_output(command, restored.run_command(*command.split()).stdout, lines)
+
+
+@pytest.mark.parametrize("fixture_directory", ["format-5"], indirect=True)
+def test_stored_backup_is_restored(fixture_directory, cluster, directory):
+    """The backup precedes the batch "pending"."""
+    archive_path = fixture_directory / "cluster.tar.xz"
+    run_program("tar", "-xf", archive_path, "--no-same-owner", "-C", directory, "./backup")
+    cluster.run_command("backup", "verify", directory / "backup")
+    cluster.run_command("backup", "restore", directory / "backup", "--yes")
+    cluster.wait_for_chunks()
+    for command, lines in read_stored_outputs(fixture_directory).items():
+        if "pending" not in command:
+            assert split_records(cluster.run_command(*command.split()).stdout) == lines, command
 
 
 @pytest.mark.parametrize("fixture_directory", ["format-2"], indirect=True)
