@@ -82,6 +82,28 @@ def test_erasure_removes_unreadable_copies_of_the_manifest(start_cluster, direct
     assert list_samples(cluster) == ["kept"]
 
 
+def test_erasure_removes_a_damaged_record_of_an_unmerged_history(cluster, directory):
+    """Regression test for S84. The catalog has lost the first ingest of the sample."""
+    ingest_small_batch(cluster, directory, "a", ["Jane_Doe"])
+    cluster.wait_for_chunks()
+    paths = list_last_event_records(cluster)
+    content = recover_without_files(cluster, [*paths, *list_chunk_files(cluster)])[paths[0]]
+    frame = parse_fields(content[:-CHECKSUM_SIZE_BYTES])[2][0]
+
+    def list_remaining_copies():
+        cluster.wait_for_chunks()
+        return [path for path in paths[0].parent.glob("event.*") if frame in path.read_bytes()]
+
+    cluster.kill_machines([paths[0].parents[3].name])
+    paths[0].write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    cluster.start_cluster()
+    ingest_small_batch(cluster, directory, "b", ["Jane_Doe"])
+    assert list_remaining_copies() == [paths[0].with_suffix(".damaged")]
+    cluster.run_command("withdraw", "--yes", "--batch", "b")
+    assert list_remaining_copies() == []
+    assert cluster.get_status()["erasure"]["is_complete"]
+
+
 def test_erasure_removes_the_manifest_of_an_omitted_attempt(cluster, directory):
     """Regression test for S84. The restored batch has another attempt ID."""
     ingest_small_batch(cluster, directory, "a", ["Jane_Doe"])
