@@ -17,4 +17,4 @@ A model tried these on local clusters of 9 machines. Each figure is one run, in 
 | A running erasure delays its stripe's repairs (D76) | The scheduler's simulation | Fixed under D76 |
 | A fork during a library's own import (H118) | The imports of each Python method were traced: `to_xarray()` and `open_dataset()` had unguarded ones | Fixed under H118 |
 | A new leader forgets a reported wrong decode (H119) | Read only: scans use other sources meanwhile, and the next wrong decode reports it again | The repair is later; no answer is affected |
-| A record of under 128 bytes has a checksum of 16 bits (H119) | Read only. It is the last check only if parity is wrong under valid page checksums and the spare chunk is slow or down | Untried; a longer checksum needs a new tile format |
+| A record of under 128 bytes has a checksum of 16 bits (H119) | Read only. It is the last check only if parity is wrong under valid page checksums and the spare chunk is slow or down | Breaks no promise, as H119's file shows |
