@@ -17,9 +17,13 @@ Status: fixed.
 - **Cost.** A whole-store query of such batches fails until one is replaced. Where X has no known length, a record within 400 kb of PAR1 or 1.8 Mb of PAR2 counts as pseudoautosomal.
 - **Restores.** The checks of `XY` and of mixed codes did not run in a restore. They now compare a restored batch with those that were never in one store with it.
 - **Third review.** A model found `25` accepted beside X of its own batch in a human store, because the header was judged alone. A known length in the store now makes every such number a code.
+- **Merges.** Those checks did not run in a merge of histories either, which joined `X` with `XY`, and `23` with `Y`. Nor did a restore see such a pair as a batch and its replacement, so it served the earlier one.
+  Both now call `compare_contig_names()`, a merge with the store's other batches as evidence. As for any conflict, it leaves the returning batch out only with `--allow-incomplete`.
 
 Tests:
 
+- `tests/cluster/test_contig_identity.py::test_merge_of_histories_splits_no_chromosome`
+- `tests/cluster/test_contig_identity.py::test_restore_prefers_the_replacement_with_another_contig_name`
 - `tests/cluster/test_contig_identity.py::test_no_name_splits_a_chromosome`
 - `tests/cluster/test_contig_identity.py::test_pseudoautosomal_variant_has_one_row`
 - `tests/cluster/test_contig_identity.py::test_code_is_refused_beside_a_declared_letter`

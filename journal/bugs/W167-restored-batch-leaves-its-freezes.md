@@ -24,6 +24,10 @@ Status: fixed.
   record is lost too or a restore or a merge wrote its commit, the cluster ID and the sequence are all that the two have in common. The lost commit and a batch of an earlier
   deployment then give the same catalog and the same backup, so no rule is right for both. If a freeze depends on it, the restore now refuses, and `--backup-origin` decides.
   The refusal comes at the commit, so the repetition copies that batch again.
+- **Fourth fix.** A model found that a freeze which a backup first saw during the omission was recorded without the batch. A restore to a new cluster then gave it other samples, with exit code 0. `create` now sends the batches
+  that only it has, and the coordinator lists them in the freezes that a restore would return them to, by the same function. The next run repairs an earlier snapshot, while that cluster has the freeze.
+  - A run also replaced the snapshot's disk IDs, so afterwards a batch of an earlier deployment counted as one of this. Each batch that the catalog lacks now keeps its `sequence_origin`.
+  - Where that is unknown, the freeze lists the batch as undecided, and `--backup-origin` decides at the restore. The cost is three new fields.
 
 **Regression tests.**
 
@@ -31,3 +35,5 @@ Status: fixed.
 - `tests/cluster/test_restored_identities.py::test_batch_of_an_earlier_deployment_joins_no_freeze`
 - `tests/cluster/test_restored_identities.py::test_only_batch_rejoins_its_freeze`
 - `tests/cluster/test_restored_identities.py::test_restore_refuses_to_guess_the_deployment`
+- `tests/cluster/test_restored_identities.py::test_backup_lists_an_omitted_batch_in_a_new_freeze`
+- `tests/cluster/test_restored_identities.py::test_backup_does_not_guess_the_members_of_a_freeze`

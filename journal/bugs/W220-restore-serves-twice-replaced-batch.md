@@ -7,10 +7,17 @@ Status: fixed.
 - **Cause.** Only the conflict with its replacement kept a replaced batch out. The second generation was left out itself.
 - **Fix.** A replaced batch is also left out, and named, if its replacement was not restored, for whatever reason. `--batch` restores it.
 - **Review.** A model found that only the complete batches of the restore were compared. A whole restore now also compares the withdrawn and incomplete ones, needs no chunk list, and
-  takes a batch with an unreadable manifest for a replacement. After `--prune-batch`, only a withdrawn replacement's name is known.
-- **Cost.** An obsolete batch no longer stands in for a replacement whose files are damaged.
+  takes a batch with an unreadable manifest for a replacement.
+- **Pruned replacements.** `--prune-batch` deleted the files that this comparison needs, so the next restore served the obsolete batch. It now compares first, and records the result in the replaced batch, in the same
+  snapshot.
+- **Replacements that no run has copied.** A model found the same for one that was withdrawn before the next run. `create` now asks the cluster for the hashes of that batch's names, which the
+  records of its commit keep, and stores only the result. That also covers one that an earlier version has pruned. Like a catalog recovery, it compares no definitions or REF bases, which the erasure has deleted.
+  A replacement that the cluster lost before any run saw it has left no trace, so no fix is possible there.
+- **Cost.** An obsolete batch no longer stands in for a replacement whose files are damaged or pruned. A new field in `BackupBatch`.
 
 **Regression tests.**
 
 - `tests/cluster/test_restore_comparisons.py::test_restore_omits_a_batch_whose_replacement_was_replaced`
 - `tests/cluster/test_restore_comparisons.py::test_restore_omits_a_batch_whose_replacement_is_not_restorable`
+- `tests/cluster/test_restore_comparisons.py::test_restore_omits_a_batch_whose_replacement_is_pruned`
+- `tests/cluster/test_restore_comparisons.py::test_restore_omits_a_batch_whose_replacement_was_never_copied`

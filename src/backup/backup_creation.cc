@@ -10,6 +10,7 @@
 #include "backup/batch_export.h"
 #include "backup/catalog_export.h"
 #include "backup/damage_report.h"
+#include "backup/replaced_batches.h"
 #include "backup/snapshot_merge.h"
 #include "base/failpoint.h"
 #include "executor/catalog_queries.h"
@@ -55,17 +56,25 @@ class BackupCreation {
   BackupCreation(Session& session, const CreationOptions& options, const BackupDirectory& directory)
       : session_(session), options_(options), directory_(directory) {}
 
-  Result<BackupReport> run_backup(proto::BackupSnapshot catalog) {
-    FIDELIS_TRY(claim_directory(catalog.cluster_id()));
+  Result<BackupReport> run_backup(const std::string& cluster_id) {
+    FIDELIS_TRY(claim_directory(cluster_id));
+    // A catalog from before the directory's lock could be older than the previous snapshot.
+    const proto::BackupSnapshot catalog = FIDELIS_TRY(export_whole_catalog(session_, snapshot_));
     epoch_ = catalog.epoch();
     FIDELIS_TRY(prune_batches(catalog));
     FIDELIS_TRY(apply_catalog(catalog));
     while (!FIDELIS_TRY(export_batches())) {
-      FIDELIS_TRY(apply_catalog(FIDELIS_TRY(export_whole_catalog(session_))));
+      FIDELIS_TRY(apply_catalog(FIDELIS_TRY(export_whole_catalog(session_, snapshot_))));
     }
+    const Status comparison = mark_batches_replaced_in_cluster(session_, directory_, snapshot_);
     const UnlistedFiles files = FIDELIS_TRY(commit_snapshot());
     report_unknown_files(files, options_.observer);
     report_.failures = files.failures;
+    if (!comparison) {
+      report_.failures.push_back(
+          fmt::format("cannot tell whether a withdrawn batch has replaced a lost one: {}",
+                      comparison.get_error().message));
+    }
     report_.unix_seconds = snapshot_.unix_seconds();
     for (const proto::BackupBatch& batch : snapshot_.batches()) report_batch(batch);
     if (has_outdated_annotation_) {
@@ -148,7 +157,10 @@ class BackupCreation {
     for (const std::string& name : options_.pruned_batch_names) {
       if (const auto* batch = FIDELIS_TRY(select_pruned_batch(merged, name))) batches.insert(batch);
     }
-    for (const proto::BackupBatch* batch : batches) prune_batch(*batch, snapshot_);
+    for (const proto::BackupBatch* batch : batches) {
+      mark_replaced_batches(directory_, merged, *batch, snapshot_);
+      prune_batch(*batch, snapshot_);
+    }
     if (!batches.empty()) FIDELIS_TRY(commit_snapshot());
     return {};
   }
@@ -319,11 +331,9 @@ class BackupCreation {
 
 Result<BackupReport> create_backup(Session& session, const CreationOptions& options) {
   // A caller without the role creates no directory.
-  FIDELIS_TRY(export_catalog(session, false));
+  const std::string cluster_id = FIDELIS_TRY(export_catalog(session, false)).cluster_id();
   const auto directory = FIDELIS_TRY(BackupDirectory::open_for_writing(options.directory));
-  // A catalog from before the lock could be older than the previous snapshot.
-  return BackupCreation(session, options, directory)
-      .run_backup(FIDELIS_TRY(export_whole_catalog(session)));
+  return BackupCreation(session, options, directory).run_backup(cluster_id);
 }
 
 }  // namespace fidelis

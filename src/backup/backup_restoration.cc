@@ -123,6 +123,18 @@ class BackupRestoration {
     return batches;
   }
 
+  /// Returns nothing unless a batch that this restore has not committed has replaced `batch`.
+  std::optional<std::string> describe_absent_replacement(const proto::BackupBatch& batch) const {
+    if (options_.batch_names.empty() && is_omitted(batch) &&
+        !batch.deleted_replacement_name().empty())
+      return fmt::format("the deleted batch \"{}\"", batch.deleted_replacement_name());
+    const auto replacement = replacements_.find(batch.batch_id());
+    if (replacement == replacements_.end() ||
+        restored_batch_ids_.contains(replacement->second->batch_id()))
+      return std::nullopt;
+    return describe_batch(snapshot_, *replacement->second);
+  }
+
   /// Returns the batches that the cluster lacks, in commit order.
   Result<std::vector<const proto::BackupBatch*>> select_batches() {
     std::vector<const proto::BackupBatch*> candidates;
@@ -260,13 +272,11 @@ class BackupRestoration {
   Status import_batch(const proto::BackupBatch& batch, const IngestOptions& write_options,
                       uint64_t total_bytes) {
     // No conflict would keep out a batch whose replacement is left out too.
-    if (const auto replacement = replacements_.find(batch.batch_id());
-        replacement != replacements_.end() &&
-        !restored_batch_ids_.contains(replacement->second->batch_id())) {
+    if (const std::optional<std::string> replacement = describe_absent_replacement(batch)) {
       report_.failures.push_back(fmt::format(
           "{} is not restored, because {} has or may have replaced it; --batch restores it "
           "nevertheless",
-          describe_batch(snapshot_, batch), describe_batch(snapshot_, *replacement->second)));
+          describe_batch(snapshot_, batch), *replacement));
       return {};
     }
     BatchImport batch_import(session_, write_options, directory_, snapshot_, batch,
@@ -333,9 +343,28 @@ class BackupRestoration {
     return {};
   }
 
+  /// Applies --backup-origin to the undecided batches of `freeze`, or else reports a failure.
+  bool decide_members(proto::BackupFreeze& freeze) {
+    for (const uint64_t batch_id : freeze.undecided_batch_ids()) {
+      const proto::BackupBatch* batch = find_batch(snapshot_, batch_id);
+      if (batch == nullptr) continue;
+      if (!options_.is_same_deployment) {
+        report_.failures.push_back(fmt::format(
+            "freeze \"{}\" is not restored, because it has {} only if the cluster was not deployed "
+            "again between the two. Pass --backup-origin=same-deployment if so, or else "
+            "--backup-origin=other-deployment",
+            freeze.record().name(), describe_batch(snapshot_, *batch)));
+        return false;
+      }
+      if (*options_.is_same_deployment) freeze.add_batch_ids(batch_id);
+    }
+    return true;
+  }
+
   Status import_freezes() {
     const proto::BackupSnapshot catalog = FIDELIS_TRY(export_catalog(*session_, false));
-    for (const proto::BackupFreeze& freeze : snapshot_.freezes()) {
+    for (proto::BackupFreeze freeze : snapshot_.freezes()) {
+      if (!decide_members(freeze)) continue;
       const auto is_missing = [&](uint64_t batch_id) {
         const proto::BackupBatch* batch = find_batch(snapshot_, batch_id);
         return batch != nullptr && is_committed(*batch) && find_batch(catalog, batch_id) == nullptr;

@@ -25,23 +25,6 @@ constexpr unsigned kWriteWindow = 4;
 /// A batch that is left out loses its position, so one failed read must not decide that.
 constexpr int kMaxReadCount = 3;
 
-/// Whether the sequences of `backup` are those of `catalog`. A restore changes the attempt IDs, and
-/// a cluster that is deployed again keeps its ID. Returns nothing if only that ID is known.
-std::optional<bool> has_same_history(const proto::BackupSnapshot& backup,
-                                     const proto::BackupSnapshot& catalog) {
-  bool has_restored_batch = false;
-  for (const proto::BackupBatch& batch : backup.batches()) {
-    const proto::BackupBatch* stored = find_batch(catalog, batch.batch_id());
-    if (stored == nullptr || !is_committed(*stored)) continue;
-    if (stored->record().attempt_id() == batch.record().attempt_id()) return true;
-    has_restored_batch |= stored->record().former_commit_sequence() == 0;
-  }
-  const bool has_common_disk =
-      std::ranges::find_first_of(backup.disk_ids(), catalog.disk_ids()) != backup.disk_ids().end();
-  if (has_restored_batch || backup.cluster_id() != catalog.cluster_id()) return false;
-  return backup.disk_ids().empty() ? std::nullopt : std::optional(has_common_disk);
-}
-
 }  // namespace
 
 Result<IngestOptions> make_write_options() {
@@ -245,11 +228,7 @@ Status BatchImport::commit_batch() {
     request.mutable_foreign_attempt_ids()->Assign(foreign_attempt_ids_.begin(),
                                                   foreign_attempt_ids_.end());
     list_later_batches(catalog, *request.mutable_origin());
-    *request.mutable_record() = batch_.record();
-    request.set_commit_event_digest(batch_.commit_event_digest());
-    const std::optional<bool> is_same = has_same_history(snapshot_, catalog);
-    request.set_has_same_history(is_same.value_or(is_same_deployment_.value_or(true)));
-    request.set_is_history_assumed(!is_same && !is_same_deployment_);
+    describe_former_commit(batch_, snapshot_, catalog, is_same_deployment_, request);
     hit_failpoint("restore.before_commit");
     Status status = call_until_repaired(*session_, request, kMinCommitTimeout);
     if (!status.has_code(ErrorCode::kConflict)) return status;

@@ -59,11 +59,57 @@ bool has_conflict(const BackupDirectory& directory, const proto::BackupBatch& om
   return std::ranges::any_of(
              later->sample_hashes,
              [&](uint64_t hash) { return omitted->sample_hashes.contains(hash); }) ||
+         !compare_contig_names(later->manifest, omitted->manifest) ||
          compare_stored_batches(later->manifest, omitted->manifest, load_sites)
              .has_code(ErrorCode::kFailedPrecondition);
 }
 
 }  // namespace
+
+void mark_replaced_batches(const BackupDirectory& directory, const proto::BackupSnapshot& merged,
+                           const proto::BackupBatch& pruned_batch,
+                           proto::BackupSnapshot& snapshot) {
+  for (const proto::BackupBatch& batch : merged.batches()) {
+    if (&batch == &pruned_batch) break;
+    const auto stored = std::ranges::find(*snapshot.mutable_batches(), batch.batch_id(),
+                                          &proto::BackupBatch::batch_id);
+    if (is_omitted(batch) && stored != snapshot.batches().end() &&
+        has_conflict(directory, batch, pruned_batch))
+      stored->set_deleted_replacement_name(pruned_batch.record().batch_name());
+  }
+}
+
+Status mark_batches_replaced_in_cluster(Session& session, const BackupDirectory& directory,
+                                        proto::BackupSnapshot& snapshot) {
+  for (const proto::BackupBatch& withdrawn : snapshot.batches()) {
+    const proto::BatchRecord& record = withdrawn.record();
+    if (record.state() != proto::BATCH_STATE_WITHDRAWN || withdrawn.has_files() ||
+        withdrawn.source_batch_id() != 0)
+      continue;
+    std::optional<proto::ExportManifestResponse> names;
+    for (proto::BackupBatch& batch : *snapshot.mutable_batches()) {
+      const bool is_later = batch.record().commit_unix_seconds() > record.commit_unix_seconds() ||
+                            (batch.sequence_origin() == proto::SEQUENCE_ORIGIN_SAME_HISTORY &&
+                             batch.record().commit_sequence() > record.commit_sequence());
+      if (!is_omitted(batch) || is_later || !batch.deleted_replacement_name().empty()) continue;
+      if (!names) {
+        proto::ExportManifestRequest request;
+        request.set_attempt_id(record.attempt_id());
+        request.set_is_withdrawn(true);
+        auto response = session.call_coordinator<proto::ExportManifestResponse>(request);
+        if (response.has_code(ErrorCode::kNotFound)) break;
+        names = FIDELIS_TRY(std::move(response));
+      }
+      // No restore serves a batch with an unreadable manifest.
+      const Result<LoadedBatch> omitted = load_batch(directory, batch);
+      if (omitted && std::ranges::any_of(names->name_hashes(), [&](uint64_t hash) {
+            return omitted->sample_hashes.contains(hash);
+          }))
+        batch.set_deleted_replacement_name(record.batch_name());
+    }
+  }
+  return {};
+}
 
 std::map<uint64_t, const proto::BackupBatch*> postpone_replaced_batches(
     const BackupDirectory& directory, const std::vector<const proto::BackupBatch*>& candidates,

@@ -70,9 +70,31 @@ void merge_batch(const proto::BackupBatch& previous, proto::BackupBatch& current
   }
 }
 
+/// Whether the sequences of `backup` are those of `catalog`. A restore changes the attempt IDs, and
+/// a cluster that is deployed again keeps its ID.
+proto::SequenceOrigin compare_histories(const proto::BackupSnapshot& backup,
+                                        const proto::BackupSnapshot& catalog) {
+  bool has_restored_batch = false;
+  for (const proto::BackupBatch& batch : backup.batches()) {
+    const proto::BackupBatch* stored = find_batch(catalog, batch.batch_id());
+    if (stored == nullptr || !is_committed(*stored)) continue;
+    if (stored->record().attempt_id() == batch.record().attempt_id())
+      return proto::SEQUENCE_ORIGIN_SAME_HISTORY;
+    has_restored_batch |= stored->record().former_commit_sequence() == 0;
+  }
+  if (has_restored_batch || backup.cluster_id() != catalog.cluster_id())
+    return proto::SEQUENCE_ORIGIN_OTHER_HISTORY;
+  if (backup.disk_ids().empty()) return proto::SEQUENCE_ORIGIN_UNKNOWN;
+  return std::ranges::find_first_of(backup.disk_ids(), catalog.disk_ids()) !=
+                 backup.disk_ids().end()
+             ? proto::SEQUENCE_ORIGIN_SAME_HISTORY
+             : proto::SEQUENCE_ORIGIN_OTHER_HISTORY;
+}
+
 /// Each follows its predecessor in `previous`. So does a withdrawn batch with files, since a
 /// restore gives its record another sequence.
 void add_absent_batches(const proto::BackupSnapshot& previous, proto::BackupSnapshot& catalog) {
+  const proto::SequenceOrigin origin = compare_histories(previous, catalog);
   auto& batches = *catalog.mutable_batches();
   std::ptrdiff_t next_index = 0;
   for (const proto::BackupBatch& batch : previous.batches()) {
@@ -90,6 +112,7 @@ void add_absent_batches(const proto::BackupSnapshot& previous, proto::BackupSnap
       }
     } else if (!is_committed(batch) || batch.has_files()) {
       proto::BackupBatch& absent = *batches.Add() = batch;
+      absent.set_sequence_origin(std::max(batch.sequence_origin(), origin));
       if (is_committed(batch) && !is_omitted(batch))
         absent.set_omission_run_number(previous.run_number() + 1);
       absent.set_divergence(is_committed(batch) ? proto::DIVERGENCE_OMITTED
@@ -140,6 +163,12 @@ void merge_freeze(proto::BackupFreeze previous, proto::BackupSnapshot& catalog) 
     *catalog.add_freezes() = std::move(previous);
   } else {
     append_missing(previous.batch_ids(), *current->mutable_batch_ids());
+    auto& undecided_ids = *current->mutable_undecided_batch_ids();
+    const auto is_decided = [&](uint64_t batch_id) {
+      return std::ranges::count(previous.undecided_batch_ids(), batch_id) == 0;
+    };
+    undecided_ids.erase(std::remove_if(undecided_ids.begin(), undecided_ids.end(), is_decided),
+                        undecided_ids.end());
   }
 }
 
@@ -220,6 +249,21 @@ proto::BackupSnapshot merge_catalog(const proto::BackupSnapshot& previous,
   merged.set_run_number(previous.run_number());
   *merged.mutable_pruned_batch_ids() = previous.pruned_batch_ids();
   return merged;
+}
+
+void describe_former_commit(const proto::BackupBatch& batch, const proto::BackupSnapshot& backup,
+                            const proto::BackupSnapshot& catalog,
+                            std::optional<bool> is_same_deployment,
+                            proto::CommitImportRequest& request) {
+  request.mutable_origin()->set_batch_id(batch.batch_id());
+  *request.mutable_record() = batch.record();
+  request.set_commit_event_digest(batch.commit_event_digest());
+  const proto::SequenceOrigin origin =
+      std::max(batch.sequence_origin(), compare_histories(backup, catalog));
+  const bool is_unknown = origin == proto::SEQUENCE_ORIGIN_UNKNOWN;
+  request.set_has_same_history(is_unknown ? is_same_deployment.value_or(true)
+                                          : origin == proto::SEQUENCE_ORIGIN_SAME_HISTORY);
+  request.set_is_history_assumed(is_unknown && !is_same_deployment);
 }
 
 void reorder_omitted_batches(proto::BackupSnapshot& snapshot) {

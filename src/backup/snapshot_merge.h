@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <span>
 #include <string>
 #include <unordered_set>
@@ -89,5 +90,12 @@ size_t adopt_erased_keys(const proto::BackupSnapshot& snapshot, proto::BackupBat
 /// Withdraws the remaining samples of `batch` that have one of `names`, and returns their count.
 size_t withdraw_names(const NameHashes& names, const proto::Manifest& manifest,
                       proto::BackupBatch& batch);
+
+/// Sets the fields of `request` by which `catalog` recognizes `batch` of `backup` as one that it
+/// has omitted. `is_same_deployment` counts only where the backup does not show that.
+void describe_former_commit(const proto::BackupBatch& batch, const proto::BackupSnapshot& backup,
+                            const proto::BackupSnapshot& catalog,
+                            std::optional<bool> is_same_deployment,
+                            proto::CommitImportRequest& request);
 
 }  // namespace fidelis

@@ -1,11 +1,13 @@
 #include "catalog/batch_compatibility.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <unordered_map>
 
 #include "codec/site_chunk.h"
 #include "matrix/reference_conflict.h"
+#include "matrix/split_chromosome.h"
 #include "model/annotation_assembly.h"
 #include "model/contig_name.h"
 #include "model/name_index.h"
@@ -64,6 +66,47 @@ Status check_contigs(const proto::Manifest& manifest,
     }
   }
   return {};
+}
+
+/// Records on a letter such as Y would turn the store's 23 into an autosome, and the reverse. The
+/// last of `manifests` is compared with the others, which have `contigs`.
+Status check_contig_codes(std::span<const proto::Manifest* const> manifests,
+                          std::span<const proto::Contig> contigs,
+                          const ManifestPredicate& is_compared) {
+  const CodeUsage usage(*manifests.back());
+  const auto has_one_naming = [](const CodeUsage& batch_usage) {
+    return batch_usage.code.empty() != batch_usage.sex_chromosome.empty();
+  };
+  if (!has_one_naming(usage) || ContigNaming(manifests.back()->contigs()).has_more_autosomes() ||
+      ContigNaming(contigs).has_more_autosomes() || has_autosome_beside_letter(manifests))
+    return {};
+  for (const proto::Manifest* stored : manifests.first(manifests.size() - 1)) {
+    if (!is_compared(*stored)) continue;
+    const CodeUsage other(*stored);
+    if (!has_one_naming(other) || usage.code.empty() == other.code.empty()) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "contig \"{}{}\" and contig \"{}{}\" of batch \"{}\" mix PLINK's codes and "
+                      "letters; rename the former with `bcftools annotate --rename-chrs`",
+                      usage.code, usage.sex_chromosome, other.code, other.sex_chromosome,
+                      stored->batch_name());
+  }
+  return {};
+}
+
+/// The arguments are those of check_contig_codes().
+Status check_pseudoautosomal_contigs(std::span<const proto::Manifest* const> manifests,
+                                     std::span<const proto::Contig> contigs,
+                                     const ManifestPredicate& is_compared) {
+  const std::optional<SplitChromosome> split =
+      find_split_chromosome(manifests, contigs, [&](const SplitChromosome& found) {
+        return found.second.manifest == manifests.back() && is_compared(*found.first.manifest);
+      });
+  if (!split) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{}, so a variant of both would have two rows; use the stored batch's contig, "
+                    "as with `plink2 --merge-par` or `--split-par`. If X has no pseudoautosomal "
+                    "records, declare its length in the header",
+                    split->describe_parts());
 }
 
 /// Compares the REF alleles of two batches.
@@ -188,6 +231,33 @@ Status check_contig_spellings(const proto::Manifest& manifest) {
                       entry->second, name);
   }
   return {};
+}
+
+Status compare_contig_names(const proto::Manifest& manifest,
+                            std::vector<const proto::Manifest*> stored,
+                            std::span<const proto::Contig> contigs,
+                            const ManifestPredicate& is_compared) {
+  stored.push_back(&manifest);
+  FIDELIS_TRY(check_contig_codes(stored, contigs, is_compared));
+  return check_pseudoautosomal_contigs(stored, contigs, is_compared);
+}
+
+Status compare_contig_names(const proto::Manifest& manifest, const proto::Manifest& earlier,
+                            std::span<const proto::Manifest* const> other_batches) {
+  // First, because find_split_chromosome() lets one batch stand for the later ones like it.
+  std::vector<const proto::Manifest*> stored = {&earlier};
+  stored.insert(stored.end(), other_batches.begin(), other_batches.end());
+  std::map<std::string_view, const proto::Contig*> contigs_by_name;
+  for (const proto::Manifest* batch : stored) {
+    for (const proto::Contig& contig : batch->contigs()) {
+      const proto::Contig*& known = contigs_by_name[contig.name()];
+      if (known == nullptr || known->length() == 0) known = &contig;
+    }
+  }
+  std::vector<proto::Contig> contigs;
+  for (const auto& [name, contig] : contigs_by_name) contigs.push_back(*contig);
+  return compare_contig_names(manifest, std::move(stored), contigs,
+                              [&](const proto::Manifest& other) { return &other == &earlier; });
 }
 
 Status compare_manifests(const proto::Manifest& manifest, const proto::Manifest& earlier) {

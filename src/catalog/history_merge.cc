@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/digest.h"
+#include "catalog/batch_compatibility.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/change_merge.h"
 #include "catalog/event_history.h"
@@ -505,7 +506,24 @@ std::vector<uint32_t> MergedHistory::find_withdrawn_names(const proto::BatchReco
 
 Status MergedHistory::compare_batches(const proto::BatchRecord& record,
                                       const proto::BatchRecord& other) const {
-  return comparison ? comparison(load_manifest(record), load_manifest(other)) : Status();
+  if (!comparison) return {};
+  const proto::Manifest manifest = load_manifest(record);
+  const proto::Manifest earlier = load_manifest(other);
+  FIDELIS_TRY(comparison(manifest, earlier));
+  std::vector<const proto::Manifest*> other_batches;
+  for (const proto::BatchRecord& stored : list_batch_records(values)) {
+    if (stored.state() != proto::BATCH_STATE_COMMITTED ||
+        stored.attempt_id() == record.attempt_id() || stored.attempt_id() == other.attempt_id())
+      continue;
+    const auto [entry, is_new] = contig_manifests.try_emplace(stored.attempt_id());
+    if (is_new) {
+      proto::Manifest loaded = load_manifest(stored);
+      entry->second.mutable_contigs()->Swap(loaded.mutable_contigs());
+      entry->second.mutable_site_groups()->Swap(loaded.mutable_site_groups());
+    }
+    other_batches.push_back(&entry->second);
+  }
+  return compare_contig_names(manifest, earlier, other_batches);
 }
 
 void MergedHistory::record_batch(const proto::BatchRecord& record) {

@@ -68,6 +68,8 @@ struct MergedHistory {
 
   /// May be empty.
   BatchComparison comparison;
+  /// By attempt ID, the contigs and site groups that compare_batches() has loaded.
+  mutable std::map<uint64_t, proto::Manifest> contig_manifests = {};
   /// From sequence 1 on. The last one has no writes, and opens the new epoch.
   std::vector<proto::CatalogEvent> events;
   EventValues values;

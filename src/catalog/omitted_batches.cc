@@ -103,38 +103,50 @@ std::vector<proto::BatchRecord> list_omitted_batches(const CatalogSnapshot& snap
   return records;
 }
 
+OmittedBatchFinder::OmittedBatchFinder(const CatalogSnapshot& snapshot)
+    : snapshot_(snapshot),
+      events_(list_events(snapshot)),
+      omitted_records_(list_omitted_batches(snapshot)) {}
+
+std::optional<FormerBatch> OmittedBatchFinder::find_batch(
+    const proto::CommitImportRequest& request) const {
+  std::vector<proto::BatchRecord> records;
+  for (const proto::BatchRecord& omitted : omitted_records_) {
+    if (get_batch_origin(snapshot_, {.record = omitted}).batch_id() == request.origin().batch_id())
+      records.push_back(omitted);
+  }
+  FormerBatch batch;
+  if (records.empty()) {
+    const std::optional<bool> is_lost = is_lost_commit(events_, request);
+    if (!is_lost.value_or(request.has_same_history())) return std::nullopt;
+    batch.is_assumed = !is_lost && request.is_history_assumed();
+    records.push_back(request.record());
+  }
+  batch.order_sequence = get_order_sequence(records.front());
+  for (const proto::BatchRecord& omitted : records) {
+    for (const proto::FreezeRecord& freeze : list_former_freezes(snapshot_, events_, omitted))
+      batch.freeze_names[compute_freeze_id(freeze)] = freeze.name();
+  }
+  return batch;
+}
+
 Status rejoin_freezes(const CatalogSnapshot& snapshot, const proto::CommitImportRequest& request,
                       proto::BatchRecord& record) {
-  std::vector<proto::BatchRecord> former_records = list_omitted_batches(snapshot);
-  std::erase_if(former_records, [&](const proto::BatchRecord& omitted) {
-    return get_batch_origin(snapshot, {.record = omitted}).batch_id() !=
-           request.origin().batch_id();
-  });
-  const std::vector<proto::CatalogEvent> events = list_events(snapshot);
-  bool is_assumed = false;
-  if (former_records.empty()) {
-    const std::optional<bool> is_lost = is_lost_commit(events, request);
-    if (!is_lost.value_or(request.has_same_history())) return {};
-    is_assumed = !is_lost && request.is_history_assumed();
-    former_records.push_back(request.record());
+  const std::optional<FormerBatch> batch = OmittedBatchFinder(snapshot).find_batch(request);
+  if (!batch) return {};
+  if (batch->is_assumed && !batch->freeze_names.empty()) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "it belongs to freeze \"{}\" only if it is the batch whose record of sequence={} a "
+        "recovery has lost, and this backup of an earlier release does not show that. Pass "
+        "--backup-origin=same-deployment, or --backup-origin=other-deployment if the cluster "
+        "was deployed again after the backup",
+        batch->freeze_names.begin()->second, request.record().commit_sequence());
   }
-  record.set_former_commit_sequence(get_order_sequence(former_records.front()));
-  std::set<uint64_t> freeze_ids;
-  for (const proto::BatchRecord& omitted : former_records) {
-    for (const proto::FreezeRecord& freeze : list_former_freezes(snapshot, events, omitted)) {
-      if (is_assumed) {
-        return make_error(
-            ErrorCode::kFailedPrecondition,
-            "it belongs to freeze \"{}\" only if it is the batch whose record of sequence={} a "
-            "recovery has lost, and this backup of an earlier release does not show that. Pass "
-            "--backup-origin=same-deployment, or --backup-origin=other-deployment if the cluster "
-            "was deployed again after the backup",
-            freeze.name(), omitted.commit_sequence());
-      }
-      freeze_ids.insert(compute_freeze_id(freeze));
-    }
-  }
-  record.mutable_rejoined_freeze_ids()->Assign(freeze_ids.begin(), freeze_ids.end());
+  record.set_former_commit_sequence(batch->order_sequence);
+  record.clear_rejoined_freeze_ids();
+  for (const auto& [freeze_id, name] : batch->freeze_names)
+    record.add_rejoined_freeze_ids(freeze_id);
   return {};
 }
 

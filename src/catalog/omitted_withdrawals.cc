@@ -226,6 +226,13 @@ bool is_pending_restore(const CatalogSnapshot& snapshot, const proto::BatchRecor
   return find_batch_by_origin(snapshot, batch_id) == nullptr;
 }
 
+Result<proto::ErasedContent> read_manifest_summary(EventLog& event_log,
+                                                   const CatalogSnapshot& snapshot,
+                                                   const proto::BatchRecord& absent) {
+  RecordReplicas replicas = event_log.list_replicas();
+  return summarize_commit(FIDELIS_TRY(read_commit(replicas, list_events(snapshot), absent)));
+}
+
 Status withdraw_omitted_samples(Catalog& catalog, EventLog& event_log,
                                 const CatalogSnapshot& snapshot,
                                 const proto::WithdrawRequest& request,

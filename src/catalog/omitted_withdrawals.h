@@ -14,6 +14,12 @@ namespace fidelis {
 /// Whether `record` announces a batch that no restore has added yet.
 bool is_pending_restore(const CatalogSnapshot& snapshot, const proto::BatchRecord& record);
 
+/// Reads what the nodes' records keep of the manifest of an absent batch. The result is empty if no
+/// live node has its commit. Errors: those of RecordReplicas::read_event().
+Result<proto::ErasedContent> read_manifest_summary(EventLog& event_log,
+                                                   const CatalogSnapshot& snapshot,
+                                                   const proto::BatchRecord& absent);
+
 /// Withdraws the names of `request` at `response.former_name_indexes` from the absent batches.
 /// Errors: kFailedPrecondition if one of those has such a name, and `request` does not allow reused
 /// names, or if its decision would erase a kept INFO key of an omitted batch; those of

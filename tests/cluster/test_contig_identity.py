@@ -2,6 +2,9 @@
 
 import pytest
 
+from harness.catalog_faults import lose_and_recover_catalog
+from harness.chunk_files import list_chunk_files
+from harness.forced_recoveries import recover_with_files, recover_without_files
 from harness.vcf_text import format_contig, format_vcf
 
 pytestmark = pytest.mark.shares_cluster
@@ -334,6 +337,13 @@ def test_listed_variant_matches_on_each_pseudoautosomal_contig(
     assert list_columns(cluster, [0], "count", "--variants-file", path, region) == [contig]
 
 
+def ingest_contig(store, directory, name, contig):
+    record = f"{contig} 630000 . A G . . . GT 0/1"
+    text = format_vcf([], [name], [record], contig_lines=[format_contig(contig, None)])
+    (directory / "batch.vcf").write_text(text)
+    store.ingest_batch(name, directory / "batch.vcf", wait=True)
+
+
 @pytest.mark.parametrize(
     ("stored", "restored", "cause"),
     [("X", "XY", "would have two rows"), ("23", "Y", "mix PLINK's codes")],
@@ -341,15 +351,43 @@ def test_listed_variant_matches_on_each_pseudoautosomal_contig(
 def test_restore_splits_no_chromosome(start_cluster, tmp_path, stored, restored, cause):
     """Regression test for W120."""
     source, target = start_cluster(), start_cluster()
-    for store, name, contig in ((source, "a", restored), (target, "b", stored)):
-        record = f"{contig} 630000 . A G . . . GT 0/1"
-        text = format_vcf([], [name], [record], contig_lines=[format_contig(contig, None)])
-        (tmp_path / "batch.vcf").write_text(text)
-        store.ingest_batch(name, tmp_path / "batch.vcf")
+    ingest_contig(source, tmp_path, "a", restored)
+    ingest_contig(target, tmp_path, "b", stored)
     source.run_command("backup", "create", tmp_path / "backup")
     result = target.run_command("backup", "restore", "--yes", tmp_path / "backup", check=False)
     assert result.returncode != 0 and cause in result.stderr
     assert list_columns(target, [0], "count") == [stored]
+
+
+@pytest.mark.parametrize(
+    ("omitted", "later", "cause"),
+    [("X", "XY", "would have two rows"), ("23", "Y", "mix PLINK's codes")],
+)
+def test_merge_of_histories_splits_no_chromosome(start_cluster, tmp_path, omitted, later, cause):
+    """Regression test for W120."""
+    store = start_cluster()
+    ingest_contig(store, tmp_path, "a", omitted)
+    contents = recover_without_files(store, list_chunk_files(store))
+    ingest_contig(store, tmp_path, "b", later)
+    recover_with_files(store, contents)
+    assert list_columns(store, [0], "count") == [later]
+    with pytest.raises(RuntimeError, match=cause):
+        lose_and_recover_catalog(store)
+    store.run_command("admin", "recover-catalog", "--allow-incomplete")
+    assert list_columns(store, [0], "count") == [later]
+
+
+def test_restore_prefers_the_replacement_with_another_contig_name(start_cluster, tmp_path):
+    """Regression test for W120. The cluster has lost both batches."""
+    store = start_cluster()
+    for name, contig in (("a", "X"), ("b", "XY")):
+        ingest_contig(store, tmp_path, name, contig)
+        store.run_command("backup", "create", tmp_path / "backup", check=False)
+        store.wipe_machines(store.get_machine_names())
+        store.start_cluster()
+    result = store.run_command("backup", "restore", "--yes", tmp_path / "backup", check=False)
+    assert 'batch "a" is not restored' in result.stderr
+    assert list_columns(store, [0], "count") == ["XY"]
 
 
 def test_autosomes_are_readable_without_the_batch_that_showed_them(cluster, ingest_records):

@@ -4,6 +4,7 @@ import pytest
 
 from harness import REPOSITORY_DIRECTORY
 from harness.backups import ingest_small_batch, list_samples, run_failing
+from harness.chunk_files import list_chunk_files
 from harness.commands import run_program
 from harness.forced_recoveries import list_event_records, recover_without_files
 from harness.literal_batches import write_literal_batch
@@ -81,6 +82,54 @@ def test_restore_omits_a_batch_whose_replacement_is_not_restorable(cluster, dire
     errors = run_failing(cluster, "backup", "restore", backup, "--yes")
     assert 'batch "first" is not restored' in errors
     assert list_samples(cluster) == []
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_restore_omits_a_batch_whose_replacement_is_pruned(cluster, directory, is_withdrawn):
+    """Regression test for W220. The batch "other" has no sample of the replacement."""
+    create = ("backup", "create", directory / "backup")
+    for batches in ({"first": ["A", "C"], "other": ["D"]}, {"second": ["A", "B"]}):
+        for name, samples in batches.items():
+            ingest_small_batch(cluster, directory, name, samples)
+        cluster.run_command(*create, check=False)
+        if is_withdrawn and "second" in batches:
+            cluster.run_command("withdraw", "--yes", "--batch=second")
+            cluster.run_command(*create, check=False)
+        cluster.wipe_machines(cluster.get_machine_names())
+        cluster.start_cluster()
+    assert 'has lost batch "first"' in run_failing(cluster, *create, "--prune-batch=second")
+    restore = ("backup", "restore", directory / "backup", "--yes")
+    assert 'batch "first" is not restored, because the deleted' in run_failing(cluster, *restore)
+    assert list_samples(cluster) == ["D"]
+    cluster.run_command(*restore, "--batch=first")
+    cluster.run_command(*restore)
+    assert list_samples(cluster) == ["D", "A", "C"]
+
+
+def test_restore_omits_a_batch_whose_replacement_was_never_copied(cluster, directory):
+    """Regression test for W220. Of the withdrawn batches, one precedes the batch with its sample,
+    and one has no sample of a lost batch."""
+    create = ("backup", "create", directory / "backup")
+
+    def ingest_and_withdraw(name, samples):
+        ingest_small_batch(cluster, directory, name, samples)
+        cluster.run_command("withdraw", "--yes", f"--batch={name}")
+
+    ingest_and_withdraw("earlier", ["K"])
+    ingest_small_batch(cluster, directory, "kept", ["K"])
+    ingest_small_batch(cluster, directory, "first", ["S", "T"])
+    cluster.wait_for_chunks()
+    cluster.run_command(*create)
+    recover_without_files(cluster, list_chunk_files(cluster))
+    ingest_and_withdraw("unrelated", ["U"])
+    ingest_and_withdraw("second", ["S"])
+    cluster.wait_for_chunks()
+    assert 'has lost batch "first"' in run_failing(cluster, *create)
+    cluster.wipe_machines(cluster.get_machine_names())
+    cluster.start_cluster()
+    errors = run_failing(cluster, "backup", "restore", directory / "backup", "--yes")
+    assert 'batch "first" is not restored, because the deleted batch "second"' in errors
+    assert list_samples(cluster) == ["K"]
 
 
 def test_backup_keeps_an_annotation_after_two_lost_imports(cluster, directory):

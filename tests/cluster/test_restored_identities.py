@@ -80,13 +80,12 @@ def test_only_batch_rejoins_its_freeze(cluster, tmp_path, lost_count, is_old_bac
     assert list_samples(cluster, "--freeze=release") == ["A"]
 
 
-@pytest.mark.parametrize("origin", ["same-deployment", "other-deployment"])
-def test_restore_refuses_to_guess_the_deployment(cluster, tmp_path, origin):
-    """Regression test for W167. Both origins give the same catalog and the same old backup."""
-    backup = tmp_path / "backup"
+def lose_first_two_records(cluster, backup, is_old_backup, origin):
+    """Only `backup` then has batch "a", whose commit was the first event of `origin`."""
     ingest_samples(cluster, "a", ["A"])
     cluster.run_command("backup", "create", backup)
-    remove_history_fields(backup)
+    if is_old_backup:
+        remove_history_fields(backup)
     if origin == "other-deployment":
         cluster.wipe_machines(cluster.get_machine_names())
         cluster.start_cluster()
@@ -97,12 +96,65 @@ def test_restore_refuses_to_guess_the_deployment(cluster, tmp_path, origin):
     ingest_samples(cluster, "b", ["B"])
     cluster.run_command("freeze", "create", "release")
     recover_without_files(cluster, paths)
+
+
+@pytest.mark.parametrize("origin", ["same-deployment", "other-deployment"])
+def test_restore_refuses_to_guess_the_deployment(cluster, tmp_path, origin):
+    """Regression test for W167. Both origins give the same catalog and the same old backup."""
+    backup = tmp_path / "backup"
+    lose_first_two_records(cluster, backup, True, origin)
     arguments = ("backup", "restore", backup, "--yes", "--batch=a")
     assert "Pass --backup-origin=" in run_failing(cluster, *arguments)
     assert list_samples(cluster) == ["B"]
     cluster.run_command(*arguments, f"--backup-origin={origin}")
     expected_samples = ["A", "B"] if origin == "same-deployment" else ["B"]
     assert list_samples(cluster, "--freeze=release") == expected_samples
+
+
+def create_incomplete_backup(cluster, backup):
+    """The second run starts from a snapshot that has the cluster's present disks."""
+    for _ in range(2):
+        assert "which the backup keeps" in run_failing(cluster, "backup", "create", backup)
+
+
+@pytest.mark.parametrize("loss", ["chunks", "record"])
+def test_backup_lists_an_omitted_batch_in_a_new_freeze(cluster, tmp_path, loss):
+    """Regression test for W167. No run has seen the freezes before the loss."""
+    backup = tmp_path / "backup"
+    ingest_samples(cluster, "a", ["A"])
+    chunk_paths = ingest_samples(cluster, "b", ["B"])
+    record_paths = list_last_event_records(cluster)
+    cluster.run_command("backup", "create", backup)
+    cluster.run_command("freeze", "create", "before")
+    recover_without_files(cluster, chunk_paths if loss == "chunks" else record_paths)
+    cluster.run_command("freeze", "create", "after")
+    create_incomplete_backup(cluster, backup)
+    for wiped_machines in ([], cluster.get_machine_names()):
+        cluster.wipe_machines(wiped_machines)
+        cluster.start_cluster()
+        cluster.run_command("backup", "restore", backup, "--yes")
+        assert list_samples(cluster, "--freeze=before") == ["A", "B"]
+        assert list_samples(cluster, "--freeze=after") == ["A"]
+
+
+@pytest.mark.parametrize(
+    ("is_old_backup", "origin"),
+    [(False, "other-deployment"), (True, "other-deployment"), (True, "same-deployment")],
+)
+def test_backup_does_not_guess_the_members_of_a_freeze(cluster, tmp_path, is_old_backup, origin):
+    """Regression test for W167. Two adjacent records are lost, so no digest identifies "a"."""
+    backup = tmp_path / "backup"
+    lose_first_two_records(cluster, backup, is_old_backup, origin)
+    create_incomplete_backup(cluster, backup)
+    arguments = ("backup", "restore", backup, "--yes")
+    for wiped_machines in ([], cluster.get_machine_names()):
+        cluster.wipe_machines(wiped_machines)
+        cluster.start_cluster()
+        if is_old_backup:
+            assert "Pass --backup-origin=" in run_failing(cluster, *arguments)
+        cluster.run_command(*arguments, *[f"--backup-origin={origin}"] * is_old_backup)
+        samples = sorted(list_samples(cluster, "--freeze=release"))
+        assert samples == (["A", "B"] if origin == "same-deployment" else ["B"])
 
 
 def test_merge_counts_a_restored_withdrawal_once(cluster, tmp_path):

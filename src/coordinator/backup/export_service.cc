@@ -97,6 +97,25 @@ std::map<uint64_t, uint64_t> find_withdrawal_sequences(const CatalogSnapshot& sn
   return sequences;
 }
 
+void add_omitted_members(const CatalogSnapshot& snapshot,
+                         const proto::ExportCatalogRequest& request,
+                         proto::BackupSnapshot& response) {
+  if (request.omitted_batches().empty()) return;
+  const OmittedBatchFinder finder(snapshot);
+  for (const proto::CommitImportRequest& omitted : request.omitted_batches()) {
+    const std::optional<FormerBatch> batch = finder.find_batch(omitted);
+    if (!batch) continue;
+    for (const auto& [freeze_id, name] : batch->freeze_names) {
+      const auto freeze =
+          std::ranges::find(*response.mutable_freezes(), name,
+                            [](const auto& other) { return other.record().name(); });
+      if (freeze == response.freezes().end()) continue;
+      (batch->is_assumed ? freeze->mutable_undecided_batch_ids() : freeze->mutable_batch_ids())
+          ->Add(omitted.origin().batch_id());
+    }
+  }
+}
+
 /// A freeze lists the batches that were withdrawn after it too, since a restore can undo that.
 void add_freezes(const CatalogSnapshot& snapshot, const proto::ExportCatalogRequest& request,
                  proto::BackupSnapshot& response) {
@@ -170,6 +189,7 @@ Result<proto::BackupSnapshot> ExportService::export_catalog(
   add_batches(*snapshot, response);
   add_omitted_keys(*snapshot, response);
   add_freezes(*snapshot, request, response);
+  add_omitted_members(*snapshot, request, response);
   if (request.includes_annotation() && snapshot->find_value(kAnnotationKey) != nullptr) {
     response.set_annotation_frame(FIDELIS_TRY(
         snapshot->read_paged_value(snapshot->parse_value<proto::PagedValue>(kAnnotationKey))));
@@ -181,8 +201,19 @@ Result<proto::BackupSnapshot> ExportService::export_catalog(
 Result<proto::ExportManifestResponse> ExportService::export_manifest(
     const proto::ExportManifestRequest& request) {
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
-  const Batch& batch = *FIDELIS_TRY(get_committed_batch(*snapshot, request.attempt_id()));
   proto::ExportManifestResponse response;
+  if (request.is_withdrawn()) {
+    const Batch* withdrawn = snapshot->find_batch(request.attempt_id());
+    if (withdrawn == nullptr || withdrawn->record.state() != proto::BATCH_STATE_WITHDRAWN) {
+      return make_error(ErrorCode::kNotFound, "no withdrawn batch has attempt_id={:016x}",
+                        request.attempt_id());
+    }
+    *response.mutable_name_hashes() =
+        FIDELIS_TRY(read_manifest_summary(context_.event_log, *snapshot, withdrawn->record))
+            .name_hashes();
+    return response;
+  }
+  const Batch& batch = *FIDELIS_TRY(get_committed_batch(*snapshot, request.attempt_id()));
   // The stored frame may have exact block ends, and the measured ones outlast no withdrawal.
   proto::Manifest manifest = *batch.manifest;
   redact_block_ends(manifest);

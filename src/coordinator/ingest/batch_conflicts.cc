@@ -5,9 +5,7 @@
 
 #include "catalog/batch_compatibility.h"
 #include "catalog/withdrawal.h"
-#include "matrix/split_chromosome.h"
 #include "model/annotation_assembly.h"
-#include "model/contig_name.h"
 
 namespace fidelis {
 namespace {
@@ -39,55 +37,6 @@ Status check_samples(const proto::Manifest& manifest, const CatalogSnapshot& sna
   return {};
 }
 
-/// The last one is `manifest`.
-std::vector<const proto::Manifest*> list_manifests(const proto::Manifest& manifest,
-                                                   const BatchSet& stored) {
-  std::vector<const proto::Manifest*> manifests;
-  manifests.reserve(stored.batches.size() + 1);
-  for (const IndexedBatch* batch : stored.batches) manifests.push_back(batch->manifest.get());
-  manifests.push_back(&manifest);
-  return manifests;
-}
-
-/// Records on a letter such as Y would turn the store's 23 into an autosome, and the reverse.
-Status check_contig_codes(const proto::Manifest& manifest, const BatchSet& stored,
-                          const ManifestPredicate& is_compared) {
-  const CodeUsage usage(manifest);
-  const auto has_one_naming = [](const CodeUsage& batch_usage) {
-    return batch_usage.code.empty() != batch_usage.sex_chromosome.empty();
-  };
-  if (!has_one_naming(usage) || ContigNaming(manifest.contigs()).has_more_autosomes() ||
-      ContigNaming(stored.contigs).has_more_autosomes() ||
-      has_autosome_beside_letter(list_manifests(manifest, stored)))
-    return {};
-  for (const IndexedBatch* batch : stored.batches) {
-    if (!is_compared(*batch->manifest)) continue;
-    const CodeUsage other(*batch->manifest);
-    if (!has_one_naming(other) || usage.code.empty() == other.code.empty()) continue;
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "contig \"{}{}\" and contig \"{}{}\" of batch \"{}\" mix PLINK's codes and "
-                      "letters; rename the former with `bcftools annotate --rename-chrs`",
-                      usage.code, usage.sex_chromosome, other.code, other.sex_chromosome,
-                      batch->record.batch_name());
-  }
-  return {};
-}
-
-Status check_pseudoautosomal_contigs(const proto::Manifest& manifest, const BatchSet& stored,
-                                     const ManifestPredicate& is_compared) {
-  const std::vector<const proto::Manifest*> manifests = list_manifests(manifest, stored);
-  const std::optional<SplitChromosome> split =
-      find_split_chromosome(manifests, stored.contigs, [&](const SplitChromosome& found) {
-        return found.second.manifest == &manifest && is_compared(*found.first.manifest);
-      });
-  if (!split) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "{}, so a variant of both would have two rows; use the stored batch's contig, "
-                    "as with `plink2 --merge-par` or `--split-par`. If X has no pseudoautosomal "
-                    "records, declare its length in the header",
-                    split->describe_parts());
-}
-
 }  // namespace
 
 Status check_name(std::string_view kind, const std::string& name) {
@@ -117,8 +66,9 @@ Status check_reused_names(const proto::Manifest& manifest, const CatalogSnapshot
 
 Status check_contig_conflicts(const proto::Manifest& manifest, const BatchSet& stored,
                               const ManifestPredicate& is_compared) {
-  FIDELIS_TRY(check_contig_codes(manifest, stored, is_compared));
-  return check_pseudoautosomal_contigs(manifest, stored, is_compared);
+  std::vector<const proto::Manifest*> manifests;
+  for (const IndexedBatch* batch : stored.batches) manifests.push_back(batch->manifest.get());
+  return compare_contig_names(manifest, std::move(manifests), stored.contigs, is_compared);
 }
 
 Status check_batch_conflicts(const proto::Manifest& manifest, const CatalogSnapshot& snapshot,

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <functional>
-
+#include "catalog/batch_compatibility.h"
 #include "coordinator/planning/matrix_index.h"
 
 namespace fidelis {
@@ -10,11 +9,7 @@ namespace fidelis {
 /// Errors: kInvalidArgument.
 Status check_name(std::string_view kind, const std::string& name);
 
-using ManifestPredicate = std::function<bool(const proto::Manifest&)>;
-
-/// Compares a batch with those of `stored` for which `is_compared` holds. Errors:
-/// kFailedPrecondition if they mix PLINK's codes and letters, or name a pseudoautosomal region
-/// differently.
+/// As compare_contig_names().
 Status check_contig_conflicts(const proto::Manifest& manifest, const BatchSet& stored,
                               const ManifestPredicate& is_compared);
 
