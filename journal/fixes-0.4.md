@@ -148,4 +148,5 @@ The tried ones are recorded by area: [placement](leads-margins.md), [the catalog
 - W117 with 4 reinstalled voters and 3 that are off. H166 through a move of voters between racks.
 - A lost tile beside a pending erasure may fail `--variants` queries of other batches (S58). H164 with stores of 0.2.0 and 0.3.0.
 - PGEN shards on chrX and chrY.
-- `test_defragmentation_waits_for_free_space` failed once at a load of 300, because etcd members exited. The cause was not traced.
+- `test_defragmentation_waits_for_free_space` failed once at a load of 300, because etcd members exited. Under stalls, one member's database grew by 1.5 MiB after the test had left it 3 MiB: a write beside a large value copies
+  that page. That is the probable cause; no exit was reproduced. The test now gives each database free pages first, and still fails on 0.3.0.

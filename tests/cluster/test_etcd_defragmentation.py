@@ -1,5 +1,6 @@
 """etcd's database files lose the manifest of a withdrawn batch."""
 
+import base64
 import random
 import re
 import shutil
@@ -7,6 +8,7 @@ import shutil
 import pytest
 
 from harness import Cluster, run_program, wait_until
+from harness.etcd_gateway import call_etcd
 from harness.literal_batches import write_literal_batch
 from harness.servers import find_log_lines
 
@@ -30,6 +32,33 @@ def test_manifest_of_withdrawn_batch_leaves_every_database(start_cluster, tmp_pa
     wait_until(lambda: count_databases_with_manifest() == 0)
     cluster.ingest_batch("corrected", path)
     assert cluster.view_records()[-1].endswith("GT\t0/1")
+
+
+def reserve_database_pages(cluster):
+    """Gives each database 8 MiB of free pages, which a defragmentation cannot use.
+
+    A write or a compaction beside a large value copies its page of 1.5 MiB, and a member exits if
+    its file cannot grow for that.
+    """
+    machines = cluster.get_machine_names()
+    key = base64.b64encode(b"padding").decode()
+    request = {"key": key, "value": base64.b64encode(bytes(1 << 20)).decode()}
+    for _ in range(12):
+        wait_until(lambda: call_etcd(cluster, machines[0], "kv/put", request))
+    reply = wait_until(lambda: call_etcd(cluster, machines[0], "kv/deleterange", {"key": key}))
+
+    def has_free_pages(machine):
+        # A member releases pages only with a later write.
+        call_etcd(cluster, machine, "kv/put", {"key": key})
+        status = call_etcd(cluster, machine, "maintenance/status")
+        return (
+            status
+            and int(status["header"]["revision"]) >= int(reply["header"]["revision"])
+            and int(status["dbSize"]) - int(status["dbSizeInUse"]) >= 8 << 20
+        )
+
+    # The periodic compaction frees them.
+    wait_until(lambda: all(map(has_free_pages, machines)), 120)
 
 
 @pytest.mark.mount_namespace
@@ -57,6 +86,7 @@ def test_defragmentation_waits_for_free_space(directory, exit_stack):
         cluster.ingest_batch(f"b{index}", write_literal_batch(directory / "a.vcf", names, records))
     cluster.wait_for_chunks()
     expected = cluster.view_records("--batch=b1")
+    reserve_database_pages(cluster)
     exit_count = count_log_lines("the etcd member has exited")
     for path in etcd_directories:
         run_program("fallocate", "-l", shutil.disk_usage(path).free - (3 << 20), path / "filler")
