@@ -7,7 +7,7 @@
 | A long block's bound, and an earlier version's exact ends | New tests | Fixed as part of S44 |
 | After drains, withdrawn cells stay on the live machines (S39) | Read | Fixed as S78 |
 | Names stay in commit records, etcd's log and the audit log (S59, S63) | New test of a damaged record and an unfinished one | Both fixed as part of S84, which is open for etcd's log. The audit log and a remaining batch's manifest keep names, as documented |
-| Headers return a withdrawn name (S7, S37, S42) | New tests | A FILTER's ID is fixed. S77 is open for the other IDs |
+| Headers return a withdrawn name (S7, S37, S42) | New tests | The IDs of FILTERs, keys and ALT lines are fixed. S77 is open for contigs |
 | Restriped chunks keep a withdrawn sample's bytes | 500 kB of random cells were withdrawn, restriped with `--node-config` from 7 to 10 machines, and erased; once | Not reproduced: the largest chunk file fell from 516,096 to 8,192 bytes, and the backup's largest file from 509,265 to 375 |
 | A node with a slow clock serves a user past the end date (S24) | A clock one hour behind: after a step, after that machine's restart, and after a cold start; once each | Not reproduced: 12 s later the node refused the user. It takes the voters' time when it starts |
 | A host of 0.1.0 accepts any key of the root until its first `listed_keys` (D15) | Read | A documented limit. That release kept no list, so the host cannot know the keys |

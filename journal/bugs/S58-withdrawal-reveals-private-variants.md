@@ -31,7 +31,7 @@ Status: fixed.
   | A task that tells whether a withdrawn sample is a carrier | It would reveal all of that sample's variants, and not only the private ones |
   | The erasure finds the records that had no carrier | The tiles may be erased before the site chunk, and queries need the answer before either |
   | No marks, and Usage tasks for good | Every lookup of one sample would read the whole batch |
-  | A private record joins every merged row at its position | The row would show its allele, ID and QUAL |
+  | A private record joins a merged row only over a shared allele | It changed AN ([W222](W222-private-record-changes-merged-row.md)) |
   | A query that meets a further withdrawal hides what is private by then | Its rows would be those of no snapshot |
 
 - **Limits.** The record stays stored, so a modified client can read it. A record with a remaining carrier keeps its other alleles, and a
@@ -40,16 +40,16 @@ Status: fixed.
 - **Cost.**
   - Until the erasure, a query of a batch reads GT of all remaining samples at each record whose carrier is in a late tile or absent. It therefore also
     needs those tiles, and `list-damage` says so.
-  - A query that begins before the erasure, and meets an unmarked private record after a further withdrawal from that batch, fails with a conflict.
-    Only the cells that are withdrawn by then could tell whether its snapshot has that row. That is [H167](H167-further-withdrawal-fails-query.md).
+  - That search precedes the first row, because a further withdrawal would otherwise fail the query ([H167](H167-further-withdrawal-fails-query.md)).
   - An export lacks the private records, and its `##fidelis_site_count` counts them. So an ingest of it needs an explicit `--unlisted`, as after any removal of sites.
   - An erasure reads GT of the whole batch, and also rewrites the site chunks of a batch with only GT.
   - The format table, `Stripe`, `BatchRecord`, `BatchFiles`, `RecordKinds`, `WithdrawRequest` and `UsageOperator` gain fields. Versions are unchanged.
-- **Tests that cover less.** Four now ingest with `--unlisted missing` to keep their rows, and so no longer cover a batch with private records:
-  `test_read_finishes_beside_wait_and_withdrawals` (see H167), `test_view_returns_no_partial_cells`, `test_withdrawal_keeps_the_local_alleles` and
+- **Tests that cover less.** Three now ingest with `--unlisted missing` to keep their rows, and so no longer cover a batch with private records:
+  `test_view_returns_no_partial_cells`, `test_withdrawal_keeps_the_local_alleles` and
   `test_counts_describe_the_remaining_samples`.
 
 **Regression tests.**
 
 - `tests/cluster/test_private_variants.py`
 - `tests/python/test_private_rows.py::test_arrays_and_datasets_keep_the_rows_of_their_snapshot`
+- `tests/fault/test_machine_faults.py::test_private_records_stay_hidden_while_machines_are_down`

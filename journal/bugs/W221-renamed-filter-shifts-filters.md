@@ -5,10 +5,13 @@ Status: fixed.
 - **Found by** a model that tested the second fix of [S77](S77-header-keeps-withdrawn-name.md), which caused it. No release has it.
 - **Symptom.** If an INFO or FORMAT key had the renamed FILTER's ID, `view` shifted every later FILTER. And `-f PASS,FORMER_ID` omitted the renamed FILTER's records, with exit code 0.
 - **Cause.** A FILTER and a key of one name share a dictionary index, which then had two names. A list of filters was refused only if none of it was defined.
-- **Fix.** Such a FILTER is not renamed; the key keeps the name anyway. A batch with a renamed FILTER refuses a listed name that it does not define, unless the list has one of its new IDs.
+- **Fix.** Such a FILTER is renamed only together with the key. A batch with a renamed FILTER refuses a listed name that it does not define, unless the list has all of its new IDs.
+- **Faults of the first fix,** which a model found. One new ID sufficed, so a second renaming dropped records again. An unselected batch refused the selected batches' filters.
+  And a FILTER that the input named `Hidden_...` counted as renamed; the check now compares the batch's whole prefix.
 - **Cost.** That also refuses a FILTER that only other batches define. A client cannot tell the two apart without learning the withdrawn name.
 
 **Regression tests.**
 
 - `tests/cluster/test_withdrawal_remains.py::test_filter_with_the_name_of_a_key_keeps_its_index`
 - `tests/cluster/test_withdrawal_remains.py::test_identifier_of_a_filter_names_no_withdrawn_sample`
+- `tests/cluster/test_withdrawal_remains.py::test_list_of_filters_beside_renamed_ones`

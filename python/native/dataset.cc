@@ -24,9 +24,10 @@ namespace nb = nanobind;
 using PlainRanges = std::map<std::string, std::vector<std::pair<int64_t, int64_t>>>;
 using PlainExtents =
     std::pair<uint32_t, std::map<std::string, std::tuple<uint8_t, uint32_t, bool>>>;
-using PlainPlan = std::tuple<nb::bytes, std::vector<std::string>, std::vector<std::string>,
-                             KeyVersions, std::vector<double>, bool, std::optional<nb::bytes>,
-                             std::set<uint64_t>, std::vector<std::string>>;
+using PlainPlan =
+    std::tuple<nb::bytes, std::vector<std::string>, std::vector<std::string>, KeyVersions,
+               std::vector<double>, bool, std::optional<nb::bytes>, std::set<uint64_t>,
+               std::vector<std::string>, std::map<std::string, nb::bytes>>;
 
 struct DatasetIndex : RowIndex {
   /// The listed samples that `batch_names` have, after reading their file.
@@ -98,6 +99,9 @@ PlainPlan convert_plan(const DatasetIndex& index) {
     const std::string bytes = plan.variants->serialize_bytes();
     variants.emplace(bytes.data(), bytes.size());
   }
+  std::map<std::string, nb::bytes> private_site_keys;
+  for (const auto& [name, keys] : plan.private_site_keys)
+    private_site_keys.emplace(name, nb::bytes(keys->data(), std::span(*keys).size_bytes()));
   return {nb::bytes(token.data(), token.size()),
           plan.contig_order,
           plan.stored_ploidy_batch_names,
@@ -106,15 +110,21 @@ PlainPlan convert_plan(const DatasetIndex& index) {
           plan.has_implicit_info_keys,
           variants,
           plan.optional_attempt_ids,
-          plan.filter_names};
+          plan.filter_names,
+          private_site_keys};
 }
 
 DatasetPlan restore_plan(const PlainPlan& plain) {
   const auto& [token, contig_order, batch_names, key_versions, site_sizes, has_implicit_info_keys,
-               variants, optional_attempt_ids, filter_names] = plain;
+               variants, optional_attempt_ids, filter_names, private_site_keys] = plain;
   DatasetPlan plan{{}, contig_order, batch_names, key_versions, site_sizes, has_implicit_info_keys};
   plan.optional_attempt_ids = optional_attempt_ids;
   plan.filter_names = filter_names;
+  for (const auto& [name, bytes] : private_site_keys) {
+    std::vector<uint64_t> keys(bytes.size() / sizeof(uint64_t));
+    std::copy_n(bytes.c_str(), std::span(keys).size_bytes(), reinterpret_cast<char*>(keys.data()));
+    plan.private_site_keys[name] = std::make_shared<const std::vector<uint64_t>>(std::move(keys));
+  }
   if (!plan.dependencies.ParseFromArray(token.c_str(), static_cast<int>(token.size())))
     throw nb::value_error("invalid snapshot token");
   if (variants) {

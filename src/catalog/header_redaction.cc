@@ -6,7 +6,10 @@
 
 #include "base/text.h"
 #include "catalog/batch_origins.h"
+#include "matrix/record_schema.h"
 #include "model/header_line.h"
+#include "model/info_keys.h"
+#include "model/renamed_id.h"
 
 namespace fidelis {
 namespace {
@@ -75,17 +78,25 @@ std::vector<std::string_view> list_retained_parts(const HeaderLine& line) {
   return parts;
 }
 
-/// Returns the ID of `line` if that is a FILTER which can be renamed, or else "".
-std::string_view find_filter_id(const HeaderLine& line) {
-  const std::string_view id = line.get_kind() == "FILTER" ? line.find_attribute("ID") : "";
-  return id == "PASS" ? "" : id;
+bool defines_key(const HeaderLine& line) {
+  return line.get_kind() == "INFO" || line.get_kind() == "FORMAT";
+}
+
+/// Returns the ID of `line` if that can be replaced, or else "". Queries interpret the excepted
+/// ones.
+std::string_view find_replaceable_id(const HeaderLine& line) {
+  if (!defines_key(line) && line.get_kind() != "FILTER" && line.get_kind() != "ALT") return "";
+  const std::string_view id = line.find_attribute("ID");
+  return id == "PASS" || id == "NON_REF" || id == "*" || id == kMinDepthFieldName ||
+                 is_structural_info_key(id)
+             ? ""
+             : id;
 }
 
 /// Whether an INFO or FORMAT key has the dictionary index of the FILTER `id`, and so its name.
 bool is_key_name(std::string_view header_text, std::string_view id) {
   return std::ranges::any_of(parse_header_lines(header_text), [&](const HeaderLine& line) {
-    return (line.get_kind() == "INFO" || line.get_kind() == "FORMAT") &&
-           line.find_attribute("ID") == id;
+    return defines_key(line) && line.find_attribute("ID") == id;
   });
 }
 
@@ -93,6 +104,17 @@ bool is_key_name(std::string_view header_text, std::string_view id) {
 bool is_short_number(std::string_view name) {
   constexpr size_t kMaxDigitCount = 6;
   return name.size() <= kMaxDigitCount && take_prefix(name, "0123456789") == name;
+}
+
+/// In an ID such as AF_EUR or INS:ME, a few capitals are a standard abbreviation.
+bool is_abbreviation(std::string_view name) {
+  constexpr size_t kMaxLetterCount = 3;
+  return name.size() <= kMaxLetterCount && take_prefix(name, "ABCDEFGHIJKLMNOPQRSTUVWXYZ") == name;
+}
+
+std::string make_renamed_id(std::string_view batch_name, std::string_view line_text) {
+  return make_renamed_id_prefix(batch_name) +
+         std::to_string(parse_header_lines(line_text).front().dictionary_index);
 }
 
 /// Whether `text` ends with an escape sequence, such as "\t" or "%20".
@@ -310,7 +332,8 @@ std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames&
   std::optional<RemainingNames> remaining_names;
   bool is_sample_line = false;
   // Not empty while only that part of the line is searched.
-  std::string_view filter_id;
+  std::string_view searched_id;
+  bool keeps_abbreviations = false;
   const auto is_withdrawn = [&](std::string_view name) {
     const auto found = names.entries_by_hash.find(hash_sample_name(name));
     if (found == names.entries_by_hash.end()) return false;
@@ -327,8 +350,9 @@ std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames&
       retained_parts = list_retained_parts(line);
       is_sample_line = line.get_kind() == "SAMPLE" || line.get_kind() == "PEDIGREE";
     }
-    if (filter_id.empty() ? std::ranges::any_of(*retained_parts, contains_name)
-                          : !contains_name(filter_id) || is_short_number(name)) {
+    if (searched_id.empty() ? std::ranges::any_of(*retained_parts, contains_name)
+                            : !contains_name(searched_id) || is_short_number(name) ||
+                                  (keeps_abbreviations && is_abbreviation(name))) {
       return false;
     }
     // In a command line of the batch of "child", "child_2.bam" may be that sample's second file.
@@ -344,11 +368,15 @@ std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames&
     remaining_names.reset();
     size_t repeat_count = std::ranges::equal_range(previous_line_indexes, line_index).size();
     if (text.starts_with("##") && may_contain_name(line, changed_names)) {
-      filter_id = find_filter_id(line);
-      const bool hides_id = !filter_id.empty() &&
-                            has_matching_name(line, names.sizes, is_withdrawn) &&
-                            !is_key_name(batch.manifest->header_text(), filter_id);
-      filter_id = {};
+      searched_id = find_replaceable_id(line);
+      const auto has_name_in_id = [&](bool is_standard_id) {
+        keeps_abbreviations = is_standard_id;
+        return !searched_id.empty() && has_matching_name(line, names.sizes, is_withdrawn);
+      };
+      const bool hides_id =
+          has_name_in_id(true) || (line.get_kind() == "FILTER" && has_name_in_id(false) &&
+                                   !is_key_name(batch.manifest->header_text(), searched_id));
+      searched_id = {};
       repeat_count = hides_id ? 2 : size_t{has_matching_name(line, names.sizes, is_withdrawn)};
     }
     line_indexes.insert(line_indexes.end(), repeat_count, line_index);
@@ -366,20 +394,29 @@ std::string redact_header_lines(std::string_view header_text,
   for (const std::string_view text : split_text(header_text, '\n')) {
     const size_t start = redacted.size();
     const size_t repeat_count = std::ranges::equal_range(line_indexes, line_index++).size();
-    if (repeat_count > 1) {
-      redacted +=
-          fmt::format("##FILTER=<ID=Hidden_{0:08x}_{1},Description={2},IDX={1}>",
-                      static_cast<uint32_t>(hash_sample_name(batch_name)),
-                      parse_header_lines(text).front().dictionary_index, kRedactedDescription);
-    } else if (repeat_count == 1) {
+    if (repeat_count > 0) {
       const HeaderLine line{std::string(text)};
-      for (const std::string_view part : list_retained_parts(line)) redacted += part;
+      if (repeat_count > 1 && line.get_kind() == "ALT") continue;
+      const std::string_view id = repeat_count > 1 ? line.find_attribute("ID") : "";
+      for (const std::string_view part : list_retained_parts(line))
+        redacted += is_subrange(part, id) ? make_renamed_id(batch_name, text) : std::string(part);
     } else {
       redacted += text;
     }
     if (redacted.size() > start) redacted.push_back('\n');
   }
   return redacted;
+}
+
+RenamedKeys::RenamedKeys(const proto::Manifest& manifest, std::span<const uint32_t> line_indexes) {
+  if (std::ranges::adjacent_find(line_indexes) == line_indexes.end()) return;
+  uint32_t line_index = 0;
+  for (const std::string_view text : split_text(manifest.header_text(), '\n')) {
+    if (std::ranges::equal_range(line_indexes, line_index++).size() < 2) continue;
+    const HeaderLine line{std::string(text)};
+    if (defines_key(line))
+      names_.emplace(line.find_attribute("ID"), make_renamed_id(manifest.batch_name(), text));
+  }
 }
 
 }  // namespace fidelis

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <utility>
 
@@ -48,16 +49,32 @@ RedactedNames find_changed_names(const RedactedNames& previous, const RedactedNa
 /// Returns the ascending indexes of those lines in the header of the committed `batch`. Only lines
 /// with one of `changed_names` are evaluated; the others are returned if they are in
 /// `previous_line_indexes`. For a batch's first search, `changed_names` is `names`. The index of a
-/// FILTER whose ID has such a name is repeated.
+/// FILTER, INFO, FORMAT or ALT line whose ID has such a name is repeated.
 std::vector<uint32_t> find_naming_lines(const Batch& batch, const RedactedNames& names,
                                         const RedactedNames& changed_names,
                                         std::span<const uint32_t> previous_line_indexes);
 
 /// Returns the header without the lines at `line_indexes`. Records cannot be read without their
 /// definitions, so those keep their ID, Number, Type and length. One with a repeated index gets an
-/// ID that depends only on `batch_name` and on its dictionary index, to which the records refer.
+/// ID that depends only on `batch_name` and on its dictionary index, to which the records refer;
+/// such an ALT line is omitted.
 std::string redact_header_lines(std::string_view header_text,
                                 std::span<const uint32_t> line_indexes,
                                 std::string_view batch_name = {});
+
+/// By former ID, those that redact_header_lines() gives the INFO and FORMAT keys of `manifest`.
+class RenamedKeys {
+ public:
+  RenamedKeys(const proto::Manifest& manifest, std::span<const uint32_t> line_indexes);
+
+  /// Returns `name` unless the key is renamed.
+  const std::string& get_name(const std::string& name) const {
+    const auto found = names_.find(name);
+    return found == names_.end() ? name : found->second;
+  }
+
+ private:
+  std::map<std::string, std::string, std::less<>> names_;
+};
 
 }  // namespace fidelis

@@ -142,12 +142,17 @@ proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::Ba
   redacted.set_header_text(header_text);
   redacted.set_is_fully_phased(is_fully_phased(manifest, record.withdrawn_sample_indexes()));
   redacted.clear_sample_phases();
+  const RenamedKeys renamed(manifest, naming_line_indexes);
+  for (auto* const keys : {redacted.mutable_info_keys(), redacted.mutable_format_keys()}) {
+    for (proto::KeyDefinition& key : *keys) key.set_name(std::string(renamed.get_name(key.name())));
+  }
   if (record.withdrawn_sample_indexes().empty()) return redacted;
-  const std::vector<std::string> hidden_keys = list_hidden_info_keys(manifest, record);
+  std::vector<std::string> hidden_keys = list_hidden_info_keys(manifest, record);
+  for (std::string& name : hidden_keys) name = renamed.get_name(name);
   const NameSet hidden_names = make_name_set(hidden_keys);
   redacted.mutable_hidden_info_keys()->Assign(hidden_keys.begin(), hidden_keys.end());
   for (const std::string& name : list_undecided_info_keys(manifest, record))
-    redacted.add_undecided_info_keys(name);
+    redacted.add_undecided_info_keys(renamed.get_name(name));
   if (record.has_carrierless_sites())
     *redacted.mutable_carrierless_sites() = record.carrierless_sites();
   redacted.clear_content_digest();
@@ -155,8 +160,7 @@ proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::Ba
   redact_ploidies(record, manifest, *redacted.mutable_ploidy_zones());
   if (redacted.has_measured_ploidies())
     redact_ploidies(record, manifest, *redacted.mutable_measured_ploidies()->mutable_zones());
-  redacted.clear_info_keys();
-  for (const proto::KeyDefinition& key : manifest.info_keys()) {
+  for (const proto::KeyDefinition& key : std::exchange(*redacted.mutable_info_keys(), {})) {
     if (!hidden_names.contains(key.name())) *redacted.add_info_keys() = key;
   }
   redacted.clear_header_text();

@@ -42,6 +42,9 @@ enum class StoredCounts : uint8_t {
 /// By batch name, ScanBatch::withdrawn_sample_count and `has_unerased_samples`.
 using KeyVersions = std::map<std::string, std::pair<uint32_t, bool>>;
 
+/// By batch name, ScanBatch::private_site_keys.
+using PrivateSiteKeys = std::map<std::string, std::shared_ptr<const std::vector<uint64_t>>>;
+
 /// What a scan selects, and how it runs. The default selects the whole matrix.
 struct ScanRequest {
   /// Absent for the whole genome. A record that overlaps any region is returned, once.
@@ -85,6 +88,10 @@ struct ScanRequest {
   std::vector<std::string> stored_ploidy_batch_names;
   /// For the chunk of a dataset: the earlier snapshot whose FORMAT keys and rows it must have.
   KeyVersions key_versions;
+  /// Of that snapshot, for the batches whose erasure was pending.
+  PrivateSiteKeys private_site_keys;
+  /// For the header of a dataset: sets ScanBatch::private_site_keys although no row is read.
+  bool lists_private_sites = false;
 
   /// FORMAT keys. Absent for all of them; empty for a site-only scan, which reads no tile.
   std::optional<std::vector<std::string>> field_names;

@@ -54,6 +54,13 @@ struct ScanBatch {
   uint32_t row_withdrawal_count = 0;
   /// The site chunks may lack the marks of those records.
   bool needs_carrier_search = false;
+  /// With `needs_carrier_search`, the ascending indexes of all samples that are not withdrawn.
+  std::vector<uint32_t> remaining_sample_indexes = {};
+  /// In place of `needs_carrier_search` and the marks: the ascending make_site_key() of the private
+  /// records in the scan's regions.
+  std::shared_ptr<const std::vector<uint64_t>> private_site_keys = {};
+  /// The query returns no row without a carrier, so a further withdrawal cannot fail that search.
+  bool drops_carrierless_rows = false;
   /// It is among ScanRequest::stored_ploidy_batch_names.
   bool requires_stored_ploidy = false;
   std::shared_ptr<const BatchDescription> description = {};

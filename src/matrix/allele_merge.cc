@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "matrix/allele_list.h"
 
@@ -15,6 +16,7 @@ struct PendingSite {
   /// Up to Record::get_variant_end().
   uint32_t reference_length = 0;
   bool has_end = false;
+  bool is_private = false;
   /// The qualifiers of its symbolic alleles, and their ends where these differ from its own.
   std::string qualifiers;
 
@@ -127,29 +129,41 @@ std::map<uint32_t, const PendingSite*> choose_sites(const Candidates& candidates
   return chosen;
 }
 
-MatrixRow build_row(const Candidates& candidates,
-                    const std::map<uint32_t, const PendingSite*>& chosen) {
+/// Returns the size of the longest REF of those of `sites` that are not private.
+size_t find_reference_size(const auto& sites) {
+  size_t reference_size = 0;
+  for (const PendingSite* site : sites) {
+    if (!site->is_private) reference_size = std::max(reference_size, site->alleles[0].size());
+  }
+  return reference_size;
+}
+
+/// Returns nothing if all of `chosen` are private.
+std::optional<MatrixRow> build_row(const Candidates& candidates,
+                                   const std::map<uint32_t, const PendingSite*>& chosen) {
+  std::vector<const PendingSite*> listing_sites;
   std::map<uint32_t, uint32_t> output_indexes;
   for (const auto& [batch_index, site] : chosen) {
+    if (site->is_private) continue;
+    listing_sites.push_back(site);
     for (const uint32_t index : site->source.allele_map) output_indexes[index] = 0;
   }
+  if (listing_sites.empty()) return std::nullopt;
   AlleleList alleles;
   for (auto& [index, output_index] : output_indexes) {
     output_index = alleles.size();
     alleles.push_back(candidates.alleles[index]);
   }
-  const PendingSite& first = *chosen.begin()->second;
-  if (std::ranges::any_of(chosen,
-                          [](const auto& entry) { return entry.second->has_explicit_extent(); })) {
-    // A candidate that is not in the row may have extended the alleles beyond END.
-    size_t reference_size = 0;
-    for (const auto& [batch_index, site] : chosen)
-      reference_size = std::max(reference_size, site->alleles[0].size());
-    const size_t suffix_size = alleles[0].size() - std::min(reference_size, alleles[0].size());
-    for (std::string& allele : alleles) {
-      if (get_allele_kind(allele) == AlleleKind::kSequence && allele.size() > suffix_size)
-        allele.resize(allele.size() - suffix_size);
-    }
+  const PendingSite& first = *listing_sites[0];
+  // A private candidate may have extended the alleles, and one that is not in the row beyond END.
+  const size_t reference_size =
+      std::ranges::any_of(listing_sites, &PendingSite::has_explicit_extent)
+          ? find_reference_size(listing_sites)
+          : find_reference_size(candidates.sites);
+  const size_t suffix_size = alleles[0].size() - std::min(reference_size, alleles[0].size());
+  for (std::string& allele : alleles) {
+    if (get_allele_kind(allele) == AlleleKind::kSequence && allele.size() > suffix_size)
+      allele.resize(allele.size() - suffix_size);
   }
   trim_alleles(alleles, /*max_prefix_size=*/0);
   MatrixRow row{.allele_count = static_cast<uint32_t>(alleles.size()),
@@ -158,9 +172,19 @@ MatrixRow build_row(const Candidates& candidates,
                                         : static_cast<uint32_t>(alleles[0].size())};
   for (const std::string& allele : alleles) append_typed_string(row.alleles, view_as_bytes(allele));
   for (const auto& [batch_index, site] : chosen) {
+    // Without an ALT allele, the row's cells are those that a batch without the record derives.
+    if (site->is_private && alleles.size() == 1) continue;
     std::vector<uint32_t>& allele_map = row.sources.emplace_back(site->source).allele_map;
-    for (uint32_t& index : allele_map) index = output_indexes[index];
-    if (allele_map.size() == alleles.size() && std::ranges::is_sorted(allele_map))
+    for (uint32_t& index : allele_map)
+      index = output_indexes.contains(index) ? output_indexes[index] : kDroppedAllele;
+    const auto is_listed_allele = [&](uint32_t index) {
+      return index != 0 && index != kDroppedAllele &&
+             get_allele_kind(alleles[index]) != AlleleKind::kUnspecified;
+    };
+    if (site->is_private && std::ranges::none_of(allele_map, is_listed_allele))
+      row.hidden_batch_indexes.push_back(batch_index);
+    if (allele_map.size() == alleles.size() && std::ranges::is_sorted(allele_map) &&
+        allele_map.back() != kDroppedAllele)
       allele_map.clear();
   }
   return row;
@@ -175,6 +199,7 @@ std::vector<MatrixRow> merge_position_alleles(const MatrixPlan& plan, const RowB
     for (const SiteSource& source : row.sources) {
       pending.push_back(
           read_site(plan.get_record(block, source.batch_index, source.site_index), source));
+      pending.back().is_private = block.batches[source.batch_index].is_private(source.site_index);
     }
   }
   std::ranges::sort(pending, {}, [](const PendingSite& site) {
@@ -185,14 +210,11 @@ std::vector<MatrixRow> merge_position_alleles(const MatrixPlan& plan, const RowB
   while (!pending.empty()) {
     const Candidates candidates = find_candidates(pending);
     const auto chosen = choose_sites(candidates, find_leading_allele(candidates, allele_counts));
-    MatrixRow& row = merged_rows.emplace_back(build_row(candidates, chosen));
-    row.position = rows[0].position;
-    std::erase_if(pending, [&](const PendingSite& site) {
-      return std::ranges::any_of(row.sources, [&](const SiteSource& source) {
-        return source.batch_index == site.source.batch_index &&
-               source.site_index == site.source.site_index;
-      });
-    });
+    if (std::optional<MatrixRow> row = build_row(candidates, chosen))
+      merged_rows.emplace_back(std::move(*row)).position = rows[0].position;
+    // By batch and site, so each erasure moves only sites that are later than the remaining ones.
+    for (const auto& [batch_index, site] : chosen | std::views::reverse)
+      pending.erase(pending.begin() + (site - pending.data()));
   }
   return merged_rows;
 }

@@ -12,7 +12,8 @@ namespace fidelis {
 struct AlleleRow;
 struct NormalizedAllele;
 
-/// In an allele map, an ALT allele that a split row leaves out.
+/// In an allele map, an ALT allele that a split row leaves out, or that only the private records of
+/// a merged row list.
 inline constexpr uint32_t kDroppedAllele = std::numeric_limits<uint32_t>::max();
 
 /// A call of a dropped allele becomes REF, as in `bcftools norm -m-`.
@@ -61,6 +62,9 @@ struct MatrixRow {
   const NormalizedAllele* split_allele = nullptr;
   /// Set for a split row whose allele has further rows.
   const AlleleRow* repeated_allele = nullptr;
+  /// Ascending: the batches whose source in a merged row is private and lists none of its ALT
+  /// alleles. It gives its cells, but no ID, QUAL, FILTER or INFO.
+  std::vector<uint32_t> hidden_batch_indexes;
 };
 
 inline const SiteBlock& get_sites(const RowBlock& block, const SiteSource& source) {

@@ -44,7 +44,8 @@ Status visit_requested_row(const MatrixPlan& plan, const RowBlock& block, Matrix
   if (block.are_sources_private(row.sources)) return {};
   extend_over_blocks(plan, block, row);
   const auto is_requested = [&](const SiteSource& source) {
-    return plan.is_requested(block,
+    return !block.batches[source.batch_index].is_private(source.site_index) &&
+           plan.is_requested(block,
                              {row.position, get_sites(block, source).get_end(source.site_index)});
   };
   // As in bcftools, a merged row may have the longer REF of a record that does not join it.
@@ -64,38 +65,10 @@ Status visit_stored_rows(const MatrixPlan& plan, const RowBlock& block,
   return {};
 }
 
-/// Removes the private ones of a position's stored `rows` that share no allele with another row.
-void omit_private_rows(const MatrixPlan& plan, const RowBlock& block,
-                       std::vector<MatrixRow>& rows) {
-  const auto is_private = [&](const MatrixRow& row) {
-    return block.are_sources_private(row.sources);
-  };
-  if (std::ranges::none_of(rows, is_private)) return;
-  std::vector<NormalizedAllele> alleles;
-  const auto read_alleles = [&](const MatrixRow& row) {
-    plan.get_record(block, row.sources[0].batch_index, row.sources[0].site_index)
-        .normalize_alleles(alleles);
-    std::erase_if(alleles,
-                  [](const auto& allele) { return allele.kind == AlleleKind::kUnspecified; });
-  };
-  std::vector<NormalizedAllele> listed_alleles;
-  for (const MatrixRow& row : rows) {
-    if (is_private(row)) continue;
-    read_alleles(row);
-    listed_alleles.insert(listed_alleles.end(), alleles.begin(), alleles.end());
-  }
-  std::erase_if(rows, [&](const MatrixRow& row) {
-    if (!is_private(row)) return false;
-    read_alleles(row);
-    return std::ranges::find_first_of(alleles, listed_alleles) == alleles.end();
-  });
-}
-
 Status visit_merged_rows(const MatrixPlan& plan, const RowBlock& block,
                          const RowVisitor& visit_row) {
   std::vector<MatrixRow> rows;
   const auto finish_position = [&]() -> Status {
-    omit_private_rows(plan, block, rows);
     // Most positions have one row, with no suffix to trim.
     if (rows.size() != 1 || rows[0].reference_length != 1) {
       rows = merge_position_alleles(plan, block, rows);

@@ -144,6 +144,28 @@ bool may_read_withdrawn_cells(const proto::BatchWithdrawals& withdrawals, const 
   return false;
 }
 
+/// Adds the samples of the tile `key` that were withdrawn after `grant`, which covers it. Returns
+/// false if they are unknown, or if `key` is no tile.
+bool add_later_withdrawals(const proto::BatchWithdrawals& withdrawals, const proto::Grant& grant,
+                           const ChunkKey& key, ChunkRedaction& redaction) {
+  const int64_t added_count =
+      int64_t{withdrawals.withdrawn_sample_count()} - grant.withdrawn_sample_count();
+  const int listed_count = withdrawals.sample_indexes_size();
+  if (withdrawals.is_batch_withdrawn() || added_count < 0 || added_count > listed_count ||
+      grant.sample_group_numbers().empty() || find_sparse_chunk(grant, key) != nullptr)
+    return false;
+  const std::span<const uint32_t> group_numbers = find_sample_group_numbers(grant, key);
+  if (group_numbers.size() != 1 || group_numbers[0] < kFirstTileGroupNumber) return false;
+  for (auto rank = static_cast<int>(listed_count - added_count); rank < listed_count; ++rank) {
+    if (kFirstTileGroupNumber + withdrawals.sample_group_indexes(rank) != group_numbers[0])
+      continue;
+    redaction.sample_indexes.push_back(withdrawals.sample_indexes(rank));
+    redaction.allows_pages = false;
+  }
+  std::ranges::sort(redaction.sample_indexes);
+  return true;
+}
+
 template <typename Request>
 bool parse_relayed_request(const proto::RelayCallRequest& call, Request& request) {
   return call.method() == get_method_info<Request>().name &&
@@ -243,9 +265,10 @@ Status GrantVerifier::authorize_relay(const PeerIdentity& peer,
   return make_error(ErrorCode::kPermissionDenied, "the relayed call reads no chunk");
 }
 
-Result<ChunkRedaction> GrantVerifier::authorize_task(
-    const PeerIdentity& peer, const ChunkKey& key, const proto::ChunkAccess& access,
-    std::span<const uint32_t> sample_indexes) const {
+Result<ChunkRedaction> GrantVerifier::authorize_task(const PeerIdentity& peer, const ChunkKey& key,
+                                                     const proto::ChunkAccess& access,
+                                                     std::span<const uint32_t> sample_indexes,
+                                                     bool hides_later_withdrawals) const {
   if (peer.role == Role::kServer) {
     FIDELIS_TRY(check_server_lease_());
     return ChunkRedaction();
@@ -262,6 +285,9 @@ Result<ChunkRedaction> GrantVerifier::authorize_task(
                                  (grant.has_visible_optional_keys() &&
                                   grant.erased_info_key_count() < batch->erased_info_key_count()));
   if (grant.revision() >= state->withdrawal_revision && !lacks_withdrawal) return redaction;
+  if (hides_later_withdrawals && redaction && batch != state->withdrawals.end() &&
+      add_later_withdrawals(*batch, grant, key, *redaction))
+    return redaction;
   if (access.is_grant_renewed()) {
     if (!redaction) return redaction;
     if (batch == state->withdrawals.end()) return redaction;

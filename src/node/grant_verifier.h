@@ -47,12 +47,14 @@ class GrantVerifier {
   Status check_withdrawn_sample_count(uint64_t attempt_id, uint32_t max_count) const;
 
   /// Returns what `peer` must not get of the chunk. A server needs no grant.
-  /// `sample_indexes` are those of the task, and empty for all samples.
+  /// `sample_indexes` are those of the task, and empty for all samples. With
+  /// `hides_later_withdrawals`, a tile's samples that were withdrawn after the grant are redacted.
   /// Errors: kConflict for a grant that has expired or precedes a withdrawal; kNotFound for a chunk
   /// that an erasure has replaced; kPermissionDenied.
   Result<ChunkRedaction> authorize_task(const PeerIdentity& peer, const ChunkKey& key,
                                         const proto::ChunkAccess& access,
-                                        std::span<const uint32_t> sample_indexes) const;
+                                        std::span<const uint32_t> sample_indexes,
+                                        bool hides_later_withdrawals = false) const;
 
   /// As authorize_task(), and refuses a chunk that only tasks may read.
   Status authorize_pages(const PeerIdentity& peer, const ChunkKey& key,

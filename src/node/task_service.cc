@@ -139,9 +139,9 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
 
   Status authorize_task() {
     const auto& samples = request_.task().sample_indexes();
-    const ChunkRedaction redaction = FIDELIS_TRY(
-        context_.grants.authorize_task(batch_->call->get_peer(), key_, request_.access(),
-                                       std::span(samples.data(), samples.size())));
+    const ChunkRedaction redaction = FIDELIS_TRY(context_.grants.authorize_task(
+        batch_->call->get_peer(), key_, request_.access(),
+        std::span(samples.data(), samples.size()), request_.task().usage().lists_carriers()));
     operator_ = FIDELIS_TRY(find_tile_operator(request_.task()));
     if (redaction.allows_pages) return {};
     masked_task_.emplace(request_.task())

@@ -1,12 +1,18 @@
 """A record whose only carriers are withdrawn forms no row, and serves the rows of other records."""
 
 import json
+import random
+import subprocess
+import tomllib
 
 import pytest
 
-from harness import REPOSITORY_DIRECTORY, Cluster, run_program
+from harness import REPOSITORY_DIRECTORY, Cluster, run_program, wait_until
 from harness.catalog_faults import lose_and_recover_catalog
+from harness.chunk_files import list_chunks
+from harness.client_config import write_client_config
 from harness.compilation import compile_program
+from harness.delaying_proxy import run_latency_proxy
 from harness.literal_batches import COMMON_KEYS, LiteralBatches, write_literal_batch
 from harness.stored_deployment import lock_fixed_ports, restore_deployment
 
@@ -129,6 +135,77 @@ def test_private_record_serves_the_rows_of_other_batches(batches, options):
         assert list_positions(batches.cluster, *query) == [100, 200, 200, 300, 401, 501, 600]
 
 
+def test_merged_row_keeps_the_calls_of_a_private_record(batches):
+    """Regression test for W222. The third batch's calls depend on the private deletion's span."""
+    keys = [*KEYS, "FORMAT AD R Integer", "FORMAT LAA . Integer", "FORMAT LAD . Integer"]
+    keys.append("INFO SVTYPE 1 String")
+    private_records = [
+        "100 ACG A LowQual SVTYPE=DEL GT:DP:AD 0/1:5:2,3 0/0:6:6,1 ./.:7:7,0",
+        "200 A C,G . . GT:LAA:LAD 1/2:1,2:0,2,3 0/0:1,2:6,1,2 0/0:1:7,1",
+        "300 A G . . GT:DP 0/1:5 0/0:6 0/0:7",
+    ]
+    batches.add_batch(private_records, REFERENCE, keys=keys)
+    records = ["100 A AT PASS . GT 0/1", "200 A G . . GT 0/1", "300 A . . . GT 0/0"]
+    batches.add_batch(records, REFERENCE, keys=keys)
+    batches.add_batch(["101 CG C . . GT 0/1 0/0"], REFERENCE, keys=keys)
+    withdrawn_name = f"{batches.names[0]}-0"
+    former_rows = batches.run_query("view", "--merge-alleles", f"-s^{withdrawn_name}")[0]
+    assert "AN=6" in former_rows[0][7].split(";")
+    for _ in visit_erasure_states(batches.cluster, withdrawn_name):
+        row = batches.run_query("view", "--merge-alleles")[0][0]
+        assert row[3:7] == ["A", "AT", ".", "PASS"] and "SVTYPE" not in row[7]
+        assert {"AC=1", "AN=6"} <= set(row[7].split(";"))
+        assert row[8:11] == ["GT:DP:AD", "0/0:6:6,.", "./.:7:7,."]
+        query = ["--merge-alleles", "-rchr1:200", "--fields=LAD"]
+        assert batches.view_cells(*query) == ["200 G 6,2 7 . . ."]
+        query = ["--merge-alleles", "--fields=GT"]
+        assert batches.view_cells(*query, "-rchr1:300") == ["300 . 0/0 0/0 0/0 0/0 0/0"]
+        assert [row[:5] for row in batches.view_cells(*query, "-rchr1:102")] == ["101 C"]
+
+
+def draw_records(generator, sample_count):
+    """Returns SNPs, indels and MNPs that overlap, most of which only sample 0 carries."""
+    alleles = ["A G", "A T", "A G,T", "A AT", "AC A", "ACG A", "AC GT", "ACG A,ACGG", "AC A,GC"]
+    records = []
+    for position in range(100, 1500, 10):
+        sites = [f"{position} {pair}" for pair in generator.sample(alleles, generator.randrange(3))]
+        sites += generator.sample([f"{position + 1} C T", f"{position + 1} CG C"], 1)
+        for site in sites[: generator.randrange(4)]:
+            calls = generator.choices(
+                ["0/0", "./.", "0/.", "0/1"], [6, 1, 1, 2], k=sample_count - 1
+            )
+            records.append(f"{site} . . GT 0/1 {' '.join(calls)}")
+    return records
+
+
+def count_merged_alleles(batches, *options):
+    """Returns the position, the trimmed alleles, AC and AN of each allele with a carrier."""
+    counts = []
+    for row in batches.run_query("view", "--merge-alleles", *options)[0]:
+        info = dict(pair.split("=") for pair in row[7].split(";"))
+        for alternate, count in zip(row[4].split(","), info["AC"].split(","), strict=True):
+            reference = row[3]
+            while min(len(reference), len(alternate)) > 1 and reference[-1] == alternate[-1]:
+                reference, alternate = reference[:-1], alternate[:-1]
+            if count != "0":
+                counts.append((int(row[1]), reference, alternate, count, info["AN"]))
+    return counts
+
+
+def test_withdrawal_changes_no_count_of_a_merged_row(batches):
+    """Regression test for W222."""
+    generator = random.Random(1)
+    for options in ([], [REFERENCE], [REFERENCE], ["--unlisted=missing"]):
+        batches.add_batch(draw_records(generator, 3), *options)
+    withdrawn_names = [f"{name}-0" for name in batches.names[:2]]
+    queries = [[], [REFERENCE], ["-rchr1:300-900"]]
+    exclusion = f"-s^{','.join(withdrawn_names)}"
+    expected = [count_merged_alleles(batches, exclusion, *query) for query in queries]
+    assert all(len(counts) > 50 for counts in expected)
+    for _ in visit_erasure_states(batches.cluster, *withdrawn_names):
+        assert [count_merged_alleles(batches, *query) for query in queries] == expected
+
+
 def test_id_of_a_private_record_finds_the_row_of_another_batch(batches, tmp_path):
     """Regression test for S58."""
     cluster = batches.cluster
@@ -181,6 +258,55 @@ def test_each_withdrawal_hides_only_its_records_of_many_pages(batches):
                 assert list_positions(cluster, *query.split(), f"--batch={name}") == expected
 
 
+@pytest.mark.parametrize("query", ["view", "view --split-alleles", "view --non-reference", "count"])
+def test_running_query_outlasts_further_withdrawals(batches, query):
+    """Regression test for H167. The query waits for its reader during the withdrawals."""
+    positions = range(1, 40_000)
+    records = [
+        f"{position} A G . . GT " + " ".join(f"0/{position >> index & 1}" for index in range(4))
+        for position in positions
+    ]
+    batches.add_batch(records, "--samples-per-tile=2", "--extent-size=1")
+    cluster, (name,) = batches.cluster, batches.names
+    arguments = [*query.split(), "-H", f"-s{name}-3", "--memory-limit=128KiB"]
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("withdraw", "--yes", f"{name}-0")
+    expected = cluster.run_command(*arguments).stdout
+    with cluster.start_command(*arguments, stdout=subprocess.PIPE, text=True) as process:
+        output = process.stdout.readline()
+        cluster.run_command("withdraw", "--yes", f"{name}-1")
+        for _ in visit_erasure_states(cluster, f"{name}-2"):
+            output += process.stdout.read(len(expected) // 3)
+        output += process.stdout.read()
+    assert process.returncode == 0 and output == expected
+
+
+@pytest.mark.xfail(reason="H170", raises=TimeoutError, strict=False)
+def test_large_query_finishes_during_a_series_of_withdrawals(cluster, tmp_path):
+    """The records exceed the table of carriers. The rows must be right in any case."""
+    names = [f"S{index}" for index in range(200)]
+    records = ["1 A G . . GT 1" + " 0" * (len(names) - 1), "2 A G . . GT" + " 1" * len(names)]
+    path = write_literal_batch(tmp_path / "a.vcf", names, records)
+    record_text = path.read_text().splitlines(keepends=True)[-1].removeprefix("chr1\t2")
+    with path.open("a") as file:
+        file.writelines(f"chr1\t{position}{record_text}" for position in range(3, 360_001))
+    cluster.ingest_batch("a", path)
+    path.unlink()
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("withdraw", "--yes", names.pop(0))
+    address = tomllib.loads(cluster.config_path.read_text())["coordinators"][0]
+    query = ["view", "-H", "--no-info", "--memory-limit=64M", "-s", names.pop()]
+    with run_latency_proxy(address, 0.1) as proxy, (tmp_path / "rows").open("w") as output:
+        query += ["--config", write_client_config(cluster, [proxy])]
+        with cluster.start_command(*query, stdout=output) as process:
+            while names and process.poll() is None:
+                cluster.run_command("withdraw", "--yes", names.pop())
+    assert process.returncode == 0
+    assert (tmp_path / "rows").read_text().count("\n") == 359_999
+    if not names:
+        raise TimeoutError("the query has outlasted the series")
+
+
 POSITION_SOURCE_TEXT = """
     #include <fidelis/fidelis.h>
     #include <iostream>
@@ -231,6 +357,37 @@ def test_marks_outlast_a_restripe_and_a_restore(start_cluster, tmp_path):
     assert list_positions(target, "view") == [2, 3, 4]
     for _ in visit_erasure_states(target, f"{name}-1"):
         assert list_positions(target, "view") == [2, 4]
+
+
+def test_lost_tile_fails_no_listed_variant_of_another_batch(start_cluster, tmp_path):
+    """Regression test for H168. Only the row at 200 depends on the lost tile."""
+    cluster = start_cluster(coordinator_options=OPTIONS)
+    records = ["50 A <*> . . GT:LEN 0/0:20 0/0:10", "100 A G . . GT 0/0 0/1"]
+    records += ["100 A T . . GT 0/1 0/0", "200 A G . . GT 0/1 0/1"]
+    keys = [*COMMON_KEYS, "FORMAT LEN 1 Integer"]
+    path = write_literal_batch(tmp_path / "a.vcf", ["a0", "a1"], records, keys)
+    cluster.ingest_batch("damaged", path, wait=True)
+    tiles = [chunk for chunk in list_chunks(cluster) if chunk.path.read_bytes()[:4] == b"FTIL"]
+    path = write_literal_batch(tmp_path / "b.vcf", ["b0"], ["100 A G . . GT 0/1"])
+    path.write_text(path.read_text().replace("100\t.", "100\trs1"))
+    cluster.ingest_batch("intact", path, wait=True)
+    cluster.stop_cluster()
+    for chunk in list_chunks(cluster):
+        if chunk.stripe in {tile.stripe for tile in tiles}:
+            chunk.path.unlink()
+    cluster.start_cluster()
+    wait_until(lambda: cluster.get_status()["unreadable_stripe_count"] == 1)
+    cluster.run_command("withdraw", "--yes", "a0")
+    for query in ("count -H --batch=intact", "view -H --split-alleles -sb0"):
+        expected = cluster.run_command(*query.split(), "-rchr1:100").stdout
+        for variant in ("chr1:100:A:G", "rs1"):
+            assert cluster.run_command(*query.split(), "--variants", variant).stdout == expected
+    weights_path = tmp_path / "weights.tsv"
+    weights_path.write_text("id\teffect_allele\tweight\nchr1:100:A:G\tA\t3\n")
+    score = cluster.run_command("score", "-H", "-sb0", "--weights", weights_path)
+    assert score.stdout.split() == ["b0", "2", "3"]
+    result = cluster.run_command("count", "-sb0", "--variants=chr1:200:A:G", check=False)
+    assert result.returncode == 1 and 'batch "damaged"' in result.stderr
 
 
 def assert_stored_rows(cluster, expected_by_batch):

@@ -225,24 +225,89 @@ def test_identifier_of_a_filter_names_no_withdrawn_sample(cluster, directory):
 
 @pytest.mark.shares_cluster
 def test_filter_with_the_name_of_a_key_keeps_its_index(cluster, directory):
-    """Regression test for W221."""
-    ingest_small_batch(cluster, directory, "a", ["carol", "third"])
-    filters = ["in_carol", "LowQual", "q10"]
-    lines = [define_key("INFO", "in_carol", 0, "Flag")]
+    """Regression test for W221. A key keeps an ID with a name of a few capitals."""
+    ingest_small_batch(cluster, directory, "a", ["CAR", "third"])
+    filters = ["in_CAR", "LowQual", "q10"]
+    lines = [define_key("INFO", "in_CAR", 0, "Flag")]
     lines += [f'##FILTER=<ID={name},Description="Failed">' for name in filters]
     records = [f"chr1 {index + 1} . A G . {name} . GT 0/1" for index, name in enumerate(filters)]
     path = write_vcf(directory / "b.vcf", ["cousin"], records, lines, ["chr1"], 10**6)
     cluster.ingest_batch("b", path)
-    cluster.run_command("withdraw", "--yes", "carol")
+    cluster.run_command("withdraw", "--yes", "CAR")
     rows = cluster.run_command("view", "-H", "--batch=b").stdout.splitlines()
     assert [row.split("\t")[6] for row in rows] == filters
 
 
 @pytest.mark.shares_cluster
-@pytest.mark.xfail(reason="S77", strict=True, raises=AssertionError)
+def test_list_of_filters_beside_renamed_ones(cluster, directory):
+    """Regression test for W221."""
+
+    def ingest_filters(name, samples, filters):
+        lines = [f'##FILTER=<ID={item},Description="Failed">' for item in filters]
+        cells = " 0/1" * len(samples)
+        records = [
+            f"chr1 {index} . A G . {item} . GT{cells}" for index, item in enumerate(filters, 1)
+        ]
+        path = write_vcf(directory / f"{name}.vcf", samples, records, lines, ["chr1"], 10**6)
+        cluster.ingest_batch(name, path)
+
+    def list_rows(*options):
+        return [
+            line.split("\t") for line in cluster.run_command(*options, "-H").stdout.splitlines()
+        ]
+
+    ingest_filters("a", ["dora", "emil", "fritz"], ["bad_dora", "bad_emil"])
+    ingest_filters("b", ["gina"], ["LowQual"])
+    ingest_filters("c", ["hugo"], ["Hidden_repeat"])
+    assert len(list_rows("count", "--batch=b,c", "-fPASS,LowQual")) == 1
+    cluster.run_command("withdraw", "--yes", "dora")
+    assert len(list_rows("count", "--batch=b", "-fLowQual", "--variants=chr1:1:A:G")) == 1
+    query = ["count", "--batch=a", f"-f{list_rows('view', '--batch=a')[0][6]},bad_emil"]
+    assert len(list_rows(*query)) == 2
+    cluster.run_command("withdraw", "--yes", "emil")
+    assert "may have renamed it" in run_failing(cluster, *query)
+
+
+@pytest.mark.shares_cluster
 def test_identifier_of_a_key_names_no_withdrawn_sample(cluster, directory):
-    ingest_small_batch(cluster, directory, "a", ["bob", "another"])
-    line = define_key("INFO", "DP_bob", 1, "Integer")
-    ingest_small_batch(cluster, directory, "b", ["sibling"], header_line=line)
-    cluster.run_command("withdraw", "--yes", "bob")
-    assert "bob" not in cluster.run_command("view", "-h").stdout
+    """Regression test for S77. The values stay, and so do the standard keys."""
+    lines = [define_key("FORMAT", name, 1, "Integer") for name in ("DP", "MIN_DP", "XQ_bob")]
+    lines += [define_key("INFO", name, 1, "Integer") for name in ("DP_bob", "AF_EUR")]
+    lines += [f'##ALT=<ID={name},Description="">' for name in ("INS:bob", "INS:ME")]
+    lines.append('##FILTER=<ID=DP_bob,Description="Failed">')
+    record = "chr1 1 . A G . DP_bob DP_bob=7;AF_EUR=8 GT:DP:MIN_DP:XQ_bob"
+    withdrawn_names = ["bob", "DP", "MIN_DP", "EUR", "ME"]
+    for name, samples in (("a", ["another", *withdrawn_names]), ("b", ["sibling"])):
+        records = [record + " 0/1:3:4:5" * len(samples)]
+        path = write_vcf(directory / f"{name}.vcf", samples, records, lines, ["chr1"], 10**6)
+        cluster.ingest_batch(name, path)
+    cluster.run_command("withdraw", "--yes", *withdrawn_names)
+    for _ in range(2):
+        for query in ("view", "view --batch=a", "view --batch=b", "batches", "view --fields=XQ_bo"):
+            result = cluster.run_command(*query.split(), check="--fields" not in query)
+            assert "bob" not in result.stdout + result.stderr, query
+        output = cluster.run_command("view", "--batch=b").stdout
+        assert "##ALT=<ID=INS:ME" in output
+        filter_name, info, keys, cell = output.splitlines()[-1].split("\t")[6:]
+        assert (info, cell) == (f"{filter_name}=7;AF_EUR=8", "0/1:3:4:5")
+        *standard_keys, renamed_key = keys.split(":")
+        assert standard_keys == ["GT", "DP", "MIN_DP"]
+        query = ["view", "-H", "--batch=b", f"--fields={renamed_key}", f"--info={filter_name}"]
+        assert cluster.run_command(*query).stdout.split()[7:] == [
+            f"{filter_name}=7",
+            renamed_key,
+            "5",
+        ]
+        assert cluster.run_command("view", "-H", "--batch=a").stdout.split()[-1] == "0/1:3:4:5"
+        cluster.wait_for_chunks()
+
+
+@pytest.mark.shares_cluster
+@pytest.mark.xfail(reason="S77", strict=True, raises=AssertionError)
+def test_identifier_of_a_contig_names_no_withdrawn_sample(cluster, directory):
+    ingest_small_batch(cluster, directory, "a", ["ingrid", "fourth"])
+    records = ["ingrid_unplaced 1 . A G . . . GT 0/1"]
+    path = write_vcf(directory / "b.vcf", ["niece"], records, [], ["ingrid_unplaced"], 10**6)
+    cluster.ingest_batch("b", path)
+    cluster.run_command("withdraw", "--yes", "ingrid")
+    assert "ingrid" not in cluster.run_command("view", "-h").stdout

@@ -3,6 +3,7 @@
 import signal
 
 import pytest
+from history.model import Matrix
 
 from harness import wait_until
 
@@ -22,6 +23,21 @@ def test_killed_machines_with_several_nodes(start_scenario):
         scenario.cluster.start_cluster()
     scenario.cluster.run_command("admin", "resume-maintenance")
     scenario.finish_run()
+
+
+@pytest.mark.parametrize("matrix", [Matrix(seed=1, has_private_records=True)], ids=["private"])
+def test_private_records_stay_hidden_while_machines_are_down(start_scenario):
+    """Regression test for S58. The machines are down before the erasures, and then during them."""
+    scenario = start_scenario(withdraws_samples=True, runs_all_commands=True)
+    scenario.cluster.run_command("admin", "pause-maintenance")
+    scenario.wait_for_batches(3)
+    scenario.faults.kill_machines(scenario.faults.choose_victims())
+    scenario.wait_for_progress()
+    scenario.cluster.run_command("admin", "resume-maintenance")
+    scenario.wait_for_progress()
+    scenario.cluster.start_cluster()
+    scenario.finish_run()
+    assert scenario.history.select_operations("withdraw", only_succeeded=True)
 
 
 def test_paused_machines(start_scenario):

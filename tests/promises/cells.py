@@ -264,7 +264,9 @@ def list_cells(
     if batch_index in row.sources:
         record, row_indexes = row.sources[batch_index]
         has_fixed_sites = selected.state.unlisted == "missing" and not selected.batch.has_blocks
-        lacks_allele = query.form == "merge" and not set(row.alts) <= set(record.alts)
+        lacks_allele = query.form == "merge" and not {*row.alts, *row.private_alts} <= set(
+            record.alts
+        )
         origin = "untested" if has_fixed_sites and lacks_allele else "stored"
         cells = [
             (origin, remap_fields(get_masked_fields(record, index, query), row_indexes, row))
@@ -281,6 +283,7 @@ def list_cells(
         # An absent cell is no carrier, so `calls` uses its evidence only for a bound.
         if query.command == "calls" and not query.bounds:
             query = replace(query, absent_mask_field=query.absent_mask_field or "mask")
+        row = replace(row, alts=row.alts + row.private_alts)
         cells = omit_haplotype_carriers(row, selected, list_absent_cells(row, selected, query))
         if selected.batch.is_fully_phased:
             cells = [

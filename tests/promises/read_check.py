@@ -17,7 +17,7 @@ from promises.comparison import (
 from promises.operations import Operation, RecordDirectory
 from promises.queries import LISTINGS, SAMPLE_SUMS, Query
 from promises.rows import list_rows
-from promises.selection import Refusal, RefusalError, SelectedBatch, Selection, resolve_selection
+from promises.selection import Refusal, RefusalError, Selection, resolve_selection
 from promises.site_columns import is_key_visible
 from promises.tables import Table, parse_answer
 from promises.timeline import Timeline, find_prefix_lengths, get_input_id
@@ -37,25 +37,14 @@ class ReadResult:
     value_count: int = 0
 
 
-def list_carrier_dependencies(query: Query, selected: SelectedBatch) -> list[str]:
-    """Before an erasure, a further withdrawal fails a query at a record without a carrier."""
-    withdrawn_count = len(selected.state.withdrawn_samples)
-    return [
-        f"{region.contig}:{record.position}:{record.ref} {withdrawn_count * record.is_private}"
-        for region in query.list_regions()
-        if withdrawn_count and selected.state.unlisted != "missing"
-        for record in selected.batch.find_records(region)
-    ]
-
-
 def list_dependencies(query: Query, selection: Selection) -> set[tuple[str, str]]:
-    """Returns the samples, records and optional INFO keys that `query` uses, by input ID."""
+    """Returns the samples, site lists and optional INFO keys that `query` uses, by input ID."""
     keys = OPTIONAL_INFO_KEYS if query.info_keys is None else query.info_keys
     return {
         (selected.state.input_id, name)
         for selected in selection
         for name in selected.list_sample_names()
-        + ["site list", *list_carrier_dependencies(query, selected)]
+        + ["site list"]
         + [key for key in keys if query.command == "view" and is_key_visible(key, selected)]
     }
 

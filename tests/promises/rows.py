@@ -17,6 +17,10 @@ class MatrixRow:
     is_block: bool
     # By index in the selection: the batch's record, and the row's index of each of its alleles.
     sources: dict[int, tuple[Record, list[int]]] = field(default_factory=dict)
+    # Of a merged row: the alleles that only private records list, and the batches of those records
+    # that list no other.
+    private_alts: list[str] = field(default_factory=list)
+    hidden_batch_indexes: set[int] = field(default_factory=set)
 
 
 def normalize_allele(ref: str, alt: str) -> tuple[str, str]:
@@ -99,6 +103,18 @@ def match_variants(query: Query, selection: Selection) -> set[str]:
     return alleles
 
 
+def hide_private_alleles(row: MatrixRow, selection: Selection) -> None:
+    records = {index: record for index, (record, _) in row.sources.items()}
+    shown = {alt for i, r in records.items() if not selection[i].is_hidden(r) for alt in r.alts}
+    row.private_alts = [alt for alt in row.alts if alt not in shown]
+    row.alts = [alt for alt in row.alts if alt in shown]
+    for index, record in records.items():
+        indexes = [row.alts.index(alt) + 1 if alt in shown else 0 for alt in record.alts]
+        row.sources[index] = record, [0, *indexes]
+        if selection[index].is_hidden(record) and shown.isdisjoint(record.alts):
+            row.hidden_batch_indexes.add(index)
+
+
 def list_rows(query: Query, selection: Selection) -> Iterator[MatrixRow]:
     alleles = match_variants(query, selection)
     for contig in CONTIG_LENGTHS:
@@ -106,14 +122,13 @@ def list_rows(query: Query, selection: Selection) -> Iterator[MatrixRow]:
         regions.sort(key=lambda region: region.start)
         rows: dict[object, MatrixRow] = {}
         records = [r for r in find_records(regions, selection) if passes_filters(r[1], query)]
-        shown_alleles = list_shown_alleles(records, contig, selection)
         for batch_index, record in records:
-            is_hidden = selection[batch_index].is_hidden(record)
-            if not is_hidden or not shown_alleles.isdisjoint(format_alleles(contig, record)):
-                add_record(rows, query.form, contig, batch_index, record)
+            add_record(rows, query.form, contig, batch_index, record)
         for row in sorted(rows.values(), key=lambda row: row.span.start):
             if all(selection[i].is_hidden(record) for i, (record, _) in row.sources.items()):
                 continue
+            if query.form == "merge":
+                hide_private_alleles(row, selection)
             if query.variants and format_row_allele(row) not in alleles:
                 continue
             if any(r.start <= row.span.end and row.span.start <= r.end for r in regions):

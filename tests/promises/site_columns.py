@@ -1,5 +1,7 @@
 """The reference model of docs/reference/querying.md, "Site columns", and the hidden INFO keys."""
 
+from dataclasses import replace
+
 from promises.batches import Record
 from promises.queries import Query
 from promises.rows import MatrixRow
@@ -41,6 +43,8 @@ def compute_site_columns(
     row: MatrixRow, selection: Selection, query: Query, tallies: dict[str, str]
 ) -> list[str]:
     """`tallies` has those of TALLY_KEYS that are defined for the selected samples."""
+    sources = {i: s for i, s in row.sources.items() if i not in row.hidden_batch_indexes}
+    row = replace(row, sources=sources)
     records = {i: record for i, (record, _) in row.sources.items() if selection[i].sample_indexes}
     infos = [list_visible_info(record, selection[i]) for i, record in records.items()]
     infos = infos or [[f"END={row.span.end}"] * row.is_block]

@@ -224,9 +224,7 @@ def test_read_finishes_beside_wait_and_withdrawals(directory):
     selected_names = batch.samples[::100]
     options = {"maintenance.erasure_delay_seconds": 0}
     with Cluster(directory / "cluster", 10, coordinator_options=options) as cluster:
-        # With any other declaration, the read fails with the conflict of H167.
-        path = batch.write_vcf(directory / "in.vcf")
-        cluster.ingest_batch("week1", "--unlisted=missing", path, wait=True)
+        cluster.ingest_batch("week1", batch.write_vcf(directory / "in.vcf"), wait=True)
         cluster.kill_machines(cluster.get_machine_names()[-2:])
         address = tomllib.loads(cluster.config_path.read_text())["coordinators"][0]
         with (

@@ -1,6 +1,7 @@
 #include "client/api/api_states.h"
 #include "executor/batch_description.h"
 #include "query/exec/memory_limit_check.h"
+#include "query/plan/private_site_search.h"
 
 namespace fidelis::api {
 namespace {
@@ -52,7 +53,7 @@ Result<std::unique_ptr<Scan>> ScanClient::open_scan(const ScanRequest& request) 
                 .private_records = PrivateRecords::kOmitted,
                 .needs_consecutive_numbers = true};
   plan.request.finds_private_records = true;
-  plan.snapshot = FIDELIS_TRY(state_->fetch_snapshot(plan.request));
+  FIDELIS_TRY(plan_with_private_sites(*state_, plan));
   auto scan = FIDELIS_TRY(state_->open_planned_scan(std::move(plan)));
   if (request.info_key_names)
     FIDELIS_TRY(check_info_key_names(scan->get_snapshot(), *request.info_key_names));

@@ -23,13 +23,15 @@ const std::string& get_sample_name(const IndexedBatch& batch, uint32_t sample_in
 std::vector<proto::KeyDefinition> merge_keys(std::span<const IndexedBatch* const> batches,
                                              const auto& get_keys) {
   std::vector<proto::KeyDefinition> keys;
-  std::unordered_map<std::string_view, size_t> key_indexes;
+  std::unordered_map<std::string, size_t> key_indexes;
   for (const IndexedBatch* batch : batches) {
+    const RenamedKeys renamed(*batch->manifest, batch->naming_line_indexes);
     for (const proto::KeyDefinition& key : get_keys(*batch->manifest)) {
       if (key.name().empty()) continue;
-      const auto [entry, is_new] = key_indexes.try_emplace(key.name(), keys.size());
+      const auto [entry, is_new] =
+          key_indexes.try_emplace(renamed.get_name(key.name()), keys.size());
       if (is_new) {
-        keys.push_back(key);
+        keys.emplace_back(key).set_name(entry->first);
       } else if (keys[entry->second].number() != key.number()) {
         keys[entry->second].set_number(".");
       }

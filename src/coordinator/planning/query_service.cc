@@ -32,8 +32,9 @@ proto::BatchSummary summarize_batch(const IndexedBatch& batch) {
   for (const proto::SiteGroup& group : manifest.site_groups()) {
     summary.set_site_count(summary.site_count() + group.site_count());
   }
+  const RenamedKeys renamed(manifest, batch.naming_line_indexes);
   for (const proto::KeyDefinition& key : manifest.format_keys()) {
-    if (!key.name().empty()) summary.add_format_keys(key.name());
+    if (!key.name().empty()) summary.add_format_keys(renamed.get_name(key.name()));
   }
   summary.set_unlisted_policy(manifest.unlisted_policy());
   summary.set_callable_range_count(count_callable_ranges(manifest));

@@ -209,6 +209,8 @@ Result<proto::SerializedPlan> plan_scan(const CatalogSnapshot& snapshot, const M
     const GroupSelection groups = select_groups(
         *indexed->index, regions, selected.get_sample_indexes(), request.omits_tiles());
     plan.set_has_unerased_samples(has_unerased_samples(batch, *indexed->index, groups));
+    if (plan.has_unerased_samples())
+      *plan.mutable_remaining_sample_runs() = encode_sample_runs(indexed->sample_indexes);
     slot_count += groups.get_slot_count();
     plan.set_has_deferred_slots(slot_count > max_slot_count);
     std::string& serialized_plan = *response.add_batches();

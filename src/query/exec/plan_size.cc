@@ -95,6 +95,15 @@ MemoryTerm measure_descriptions(const ScanSnapshot& snapshot) {
   return {size_bytes + max_parsing_bytes, snapshot.batches.size(), "batch_count", "batches"};
 }
 
+MemoryTerm measure_private_sites(const ScanSnapshot& snapshot) {
+  MemoryTerm term{.count_name = "private_record_count", .plural_name = "regions"};
+  for (const ScanBatch& batch : snapshot.batches)
+    term.count += batch.private_site_keys ? batch.private_site_keys->size() : 0;
+  // A list has up to twice its size while it grows.
+  term.size_bytes = 2 * term.count * sizeof(uint64_t);
+  return term;
+}
+
 }  // namespace
 
 uint64_t measure_string(std::string_view text) {
@@ -112,9 +121,12 @@ uint64_t measure_strings(std::span<const std::string> texts) {
 
 std::vector<MemoryTerm> measure_plan(const Scan& scan) {
   const ScanSnapshot& snapshot = scan.get_snapshot();
-  return {measure_regions(scan), measure_sample_list(scan.get_request()),
-          measure_unselected_names(snapshot), measure_store_contigs(snapshot),
-          measure_descriptions(snapshot)};
+  return {measure_regions(scan),
+          measure_sample_list(scan.get_request()),
+          measure_unselected_names(snapshot),
+          measure_store_contigs(snapshot),
+          measure_descriptions(snapshot),
+          measure_private_sites(snapshot)};
 }
 
 }  // namespace fidelis

@@ -133,10 +133,13 @@ std::vector<std::vector<FieldId>> list_scanned_fields(const ScanPlan& plan,
   const std::vector<ScanBatch>& batches = plan.snapshot.batches;
   std::vector<std::vector<FieldId>> field_ids;
   for (size_t index = 0; index < batches.size(); ++index) {
+    const bool drops_alleles =
+        matrix.row_form == RowForm::kSplit ||
+        (matrix.row_form == RowForm::kMerged && batches[index].row_withdrawal_count > 0);
     field_ids.push_back(list_needed_fields(
         batches[index], matrix.batches[index], plan.request, matrix.derives_cells(),
-        matrix.row_form == RowForm::kSplit ? list_local_allele_fields(batches[index], plan.snapshot)
-                                           : std::vector<FieldId>()));
+        drops_alleles ? list_local_allele_fields(batches[index], plan.snapshot)
+                      : std::vector<FieldId>()));
   }
   return field_ids;
 }

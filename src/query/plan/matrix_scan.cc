@@ -11,9 +11,11 @@
 #include "matrix/undecided_mask.h"
 #include "matrix/variant_matches.h"
 #include "model/header_line.h"
+#include "model/renamed_id.h"
 #include "query/exec/located_sites.h"
 #include "query/plan/block_span_check.h"
 #include "query/plan/field_selection.h"
+#include "query/plan/private_site_search.h"
 #include "query/plan/profile_correction.h"
 #include "query/plan/record_kind_probe.h"
 #include "query/plan/region_context.h"
@@ -71,25 +73,39 @@ std::vector<std::string> list_mask_field_names(const CallMask& mask) {
   return names;
 }
 
-/// A name that the batch does not define may be the former one of a FILTER that a withdrawal has
-/// renamed. A list with one of the new names shows that its author knows of them.
-Status check_renamed_filters(const proto::Manifest& manifest,
+bool defines_filter(const ScanBatch& batch, std::string_view name) {
+  return find_dictionary_index(batch.manifest->header_text(), "FILTER", name).has_value();
+}
+
+/// A name that `batch` does not define may be the former one of a FILTER that a withdrawal has
+/// renamed, unless the list has all of the new names.
+Status check_renamed_filters(const ScanSnapshot& snapshot, const ScanBatch& batch,
                              std::span<const std::string> filter_names) {
-  constexpr std::string_view kPrefix = "Hidden_";
-  const std::string& header_text = manifest.header_text();
-  if (header_text.find(fmt::format("##FILTER=<ID={}", kPrefix)) == std::string::npos) return {};
-  const std::string* unknown_name = nullptr;
+  const std::string prefix = make_renamed_id_prefix(batch.manifest->batch_name());
+  const std::string& header_text = batch.manifest->header_text();
+  if (header_text.find(prefix) == std::string::npos) return {};
+  const auto is_unlisted_filter = [&](const HeaderLine& line) {
+    const std::string_view id = line.find_attribute("ID");
+    return line.get_kind() == "FILTER" && id.starts_with(prefix) &&
+           std::ranges::count(filter_names, id) == 0;
+  };
+  if (std::ranges::none_of(parse_header_lines(header_text), is_unlisted_filter)) return {};
   for (const std::string& name : filter_names) {
-    const bool is_defined = find_dictionary_index(header_text, "FILTER", name).has_value();
-    if (is_defined && name.starts_with(kPrefix)) return {};
-    if (!is_defined && name != "." && name != "PASS" && !name.starts_with(kPrefix))
-      unknown_name = &name;
+    // An unselected batch gives no calls, so it does not refuse the filters of the selected ones.
+    const auto has_filter = [&](const ScanBatch& other) {
+      return (&other == &batch ||
+              (batch.sample_indexes.empty() && !other.sample_indexes.empty())) &&
+             defines_filter(other, name);
+    };
+    if (name == "." || name == "PASS" || name.starts_with(kRenamedIdPrefix) ||
+        std::ranges::any_of(snapshot.batches, has_filter))
+      continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "batch \"{}\" defines no FILTER \"{}\", but a withdrawal may have renamed it "
+                      "to {}...; use the names of that batch's header, or query it separately",
+                      batch.manifest->batch_name(), name, prefix);
   }
-  if (unknown_name == nullptr) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "batch \"{}\" defines no FILTER \"{}\", but a withdrawal may have renamed it "
-                    "to {}...; use the names of that batch's header, or query it separately",
-                    manifest.batch_name(), *unknown_name, kPrefix);
+  return {};
 }
 
 Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
@@ -102,7 +118,7 @@ Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(
   plan->frequency_filter = options.frequency_filter;
   for (const ScanBatch& batch : snapshot.batches) {
     if (options.filter_names)
-      FIDELIS_TRY(check_renamed_filters(*batch.manifest, *options.filter_names));
+      FIDELIS_TRY(check_renamed_filters(snapshot, batch, *options.filter_names));
     plan->batches.emplace_back(batch.manifest, batch.sample_indexes, options);
     if (batch.withdrawn_sample_count > 0) mask_absent_fields(plan->batches.back());
     plan->sample_count += batch.sample_indexes.size();
@@ -201,7 +217,12 @@ Result<std::shared_ptr<MatrixPlan>> plan_matrix_scan(
     plan.located_sites.reset();
     matrix =
         FIDELIS_TRY(make_matrix_plan(plan.snapshot, options, row_form, use, converts_genotypes));
-    if (!matrix->derives_cells() && !matrix->compares_stored_records) break;
+    // A merged row also has the records at its position that are outside the regions.
+    const bool lists_merged_records =
+        plan.request.lists_private_sites && matrix->row_form == RowForm::kMerged &&
+        std::ranges::any_of(plan.snapshot.batches, &ScanBatch::row_withdrawal_count);
+    if (!matrix->derives_cells() && !matrix->compares_stored_records && !lists_merged_records)
+      break;
     request_block_records(*matrix, plan.request);
     if (!plan.request.regions) break;
     context = FIDELIS_TRY(find_region_context(client, matrix->row_form, plan));
@@ -266,8 +287,15 @@ Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
   request.finds_private_records = true;
   ScanPlan plan{.request = std::move(request), .private_records = PrivateRecords::kOmitted};
   if (plan.request.variants) plan.probe_stats = plan.request.variants->search_stats;
-  const std::shared_ptr<MatrixPlan> matrix =
-      FIDELIS_TRY(plan_matrix_scan(client, options, row_form, use, converts_genotypes, plan));
+  std::shared_ptr<MatrixPlan> matrix;
+  const auto complete_plan = [&](ScanPlan& attempt) -> Status {
+    matrix =
+        FIDELIS_TRY(plan_matrix_scan(client, options, row_form, use, converts_genotypes, attempt));
+    return {};
+  };
+  FIDELIS_TRY(use == MatrixUse::kHeader && !plan.request.lists_private_sites
+                  ? complete_plan(plan)
+                  : plan_with_private_sites(client, plan, complete_plan));
   std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_planned_scan(std::move(plan)));
   matrix->contigs = scan->get_snapshot().contigs;
   if (use == MatrixUse::kCalls && matrix->includes_context())

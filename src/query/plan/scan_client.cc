@@ -156,6 +156,11 @@ void choose_private_records(const ScanRequest& request, ScanBatch& batch) {
       earlier != request.key_versions.end() && earlier->second.first != version.first)
     version = earlier->second;
   std::tie(batch.row_withdrawal_count, batch.needs_carrier_search) = version;
+  if (const auto keys = request.private_site_keys.find(batch.manifest->batch_name());
+      keys != request.private_site_keys.end()) {
+    batch.private_site_keys = keys->second;
+    batch.needs_carrier_search = false;
+  }
 }
 
 Result<std::vector<ScanBatch>> load_batches(
@@ -195,6 +200,10 @@ Result<std::vector<ScanBatch>> load_batches(
     choose_count_source(request, batches.size(), batch);
     choose_redactions(request, batch);
     choose_private_records(request, batch);
+    if (batch.needs_carrier_search) {
+      batch.remaining_sample_indexes =
+          FIDELIS_TRY(decode_sample_runs(plans[static_cast<int>(index)].remaining_sample_runs()));
+    }
     batch.requires_stored_ploidy =
         std::ranges::count(request.stored_ploidy_batch_names, batch.manifest->batch_name()) > 0;
   }
@@ -335,8 +344,7 @@ Result<ScanSnapshot> report_unknown_name(const ScanRequest& request, Result<Scan
 Result<std::shared_ptr<const ScanSnapshot>> plan_remaining_samples(ScanResources& resources,
                                                                    const ScanRequest& request,
                                                                    const ScanSnapshot& snapshot,
-                                                                   bool is_recount,
-                                                                   bool is_repeated) {
+                                                                   bool is_recount) {
   proto::CheckSnapshotRequest dependencies;
   for (const ScanBatch& batch : snapshot.batches) {
     if (is_recount ? !batch.needs_recount
@@ -353,18 +361,19 @@ Result<std::shared_ptr<const ScanSnapshot>> plan_remaining_samples(ScanResources
   for (const proto::BatchDependencies& batch : dependencies.batches())
     tile_request.batch_names.push_back(batch.batch_name());
   tile_request.snapshot_token = std::make_shared<SnapshotToken>(std::move(dependencies));
-  return std::make_shared<const ScanSnapshot>(FIDELIS_TRY(
-      report_unknown_name(tile_request, fetch_plan(resources, tile_request, is_repeated))));
+  // A further withdrawal may have replaced the description of `snapshot`.
+  return std::make_shared<const ScanSnapshot>(FIDELIS_TRY(report_unknown_name(
+      tile_request, fetch_plan(resources, tile_request, /*is_repeated=*/!is_recount))));
 }
 
 /// Errors: kConflict when a withdrawal comes between two of its calls, or fails a precondition.
 Result<ScanSnapshot> fetch_all_plans(ScanResources& resources, const ScanRequest& request,
                                      bool is_repeated) {
   ScanSnapshot snapshot = FIDELIS_TRY(fetch_plan(resources, request, is_repeated));
-  snapshot.recount_snapshot = FIDELIS_TRY(plan_remaining_samples(
-      resources, request, snapshot, /*is_recount=*/true, /*is_repeated=*/false));
-  snapshot.usage_snapshot = FIDELIS_TRY(
-      plan_remaining_samples(resources, request, snapshot, /*is_recount=*/false, is_repeated));
+  snapshot.recount_snapshot =
+      FIDELIS_TRY(plan_remaining_samples(resources, request, snapshot, /*is_recount=*/true));
+  snapshot.usage_snapshot =
+      FIDELIS_TRY(plan_remaining_samples(resources, request, snapshot, /*is_recount=*/false));
   return snapshot;
 }
 

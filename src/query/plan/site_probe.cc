@@ -2,10 +2,9 @@
 
 namespace fidelis {
 
-Result<bool> has_matching_record(ScanClient& client, const ScanRequest& request,
-                                 const ScanSnapshot& snapshot, size_t batch_index,
-                                 SiteColumnMask columns,
-                                 const std::function<bool(const Record&)>& is_match) {
+Result<std::unique_ptr<Scan>> open_site_probe(ScanClient& client, const ScanRequest& request,
+                                              const ScanSnapshot& snapshot, size_t batch_index,
+                                              SiteColumnMask columns) {
   ScanSnapshot site_snapshot{.revision = snapshot.revision,
                              .batches = {snapshot.batches[batch_index]},
                              .contigs = snapshot.contigs,
@@ -15,14 +14,21 @@ Result<bool> has_matching_record(ScanClient& client, const ScanRequest& request,
     site_snapshot.usage_snapshot = snapshot.usage_snapshot;
   batch.field_ids.clear();
   batch.needs_recount = batch.reads_stored_counts = false;
-  const RecordSchema schema = make_record_schema(*batch.manifest);
+  return client.open_planned_scan({{.regions = request.regions,
+                                    .field_names = std::vector<std::string>(),
+                                    .site_columns = columns,
+                                    .info_key_names = request.info_key_names,
+                                    .memory_limit_bytes = request.memory_limit_bytes},
+                                   std::move(site_snapshot)});
+}
+
+Result<bool> has_matching_record(ScanClient& client, const ScanRequest& request,
+                                 const ScanSnapshot& snapshot, size_t batch_index,
+                                 SiteColumnMask columns,
+                                 const std::function<bool(const Record&)>& is_match) {
+  const RecordSchema schema = make_record_schema(*snapshot.batches[batch_index].manifest);
   const std::unique_ptr<Scan> scan =
-      FIDELIS_TRY(client.open_planned_scan({{.regions = request.regions,
-                                             .field_names = std::vector<std::string>(),
-                                             .site_columns = columns,
-                                             .info_key_names = request.info_key_names,
-                                             .memory_limit_bytes = request.memory_limit_bytes},
-                                            std::move(site_snapshot)}));
+      FIDELIS_TRY(open_site_probe(client, request, snapshot, batch_index, columns));
   bool has_match = false;
   const Status status = scan->consume_blocks([&](const RowBlock& block) -> Status {
     for (uint32_t index = 0; index < block.row_count; ++index) {

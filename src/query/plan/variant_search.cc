@@ -11,6 +11,7 @@
 #include "matrix/variant_matches.h"
 #include "model/record_id.h"
 #include "query/plan/found_rows.h"
+#include "query/plan/private_site_search.h"
 #include "query/plan/sibling_alleles.h"
 
 namespace fidelis {
@@ -26,12 +27,24 @@ constexpr uint64_t kFoundRowBytes = 2 * sizeof(FoundRow);
 struct BlockMatches {
   uint32_t contig_index = 0;
   std::vector<FoundRow> rows;
-  /// The matches in stored rows of only private records.
+  /// The matches in stored rows whose records are all private, or may be.
   std::vector<FoundRow> private_rows;
 };
 
 /// As FoundRow::get_row().
 using RowKey = std::tuple<uint32_t, int64_t, uint64_t>;
+
+/// The batches in which a scan searches for carriers before their erasure. That reads their tiles,
+/// so it is done only where no other batch forms the row.
+enum class CarrierScope : uint8_t { kNoBatch, kSelectedBatches, kAllBatches };
+
+/// Marks all records of the batches with `is_undecided` as private.
+void mark_undecided_records(const std::vector<bool>& is_undecided, RowBlock& block) {
+  for (size_t index = 0; index < block.batches.size(); ++index) {
+    BatchRows& rows = block.batches[index];
+    if (is_undecided[index]) rows.private_sites.assign(rows.sites->get_site_count(), true);
+  }
+}
 
 /// Returns the split rows of the records of `block` that are not private.
 std::vector<RowKey> list_split_rows(const RowBlock& block, std::span<const RecordSchema> schemas,
@@ -344,9 +357,12 @@ class VariantSearch {
     const bool reads_ids = kind == SearchKind::kIds || query_.list.compares_record_ids();
     ScanRequest search = make_search_request(request_, std::move(regions), reads_ids);
     if (kind == SearchKind::kIds) search.id_hashes = list_id_hashes(query_.list);
-    const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan(std::move(search)));
+    const std::unique_ptr<Scan> scan = FIDELIS_TRY(
+        open_scan(std::move(search), kind == SearchKind::kIds ? CarrierScope::kNoBatch
+                                                              : CarrierScope::kSelectedBatches));
     const auto& contigs = scan->get_snapshot().contigs;
     const auto match_block = [&](RowBlock& block) -> Result<BlockMatches> {
+      mark_undecided_records(is_undecided_, block);
       BlockMatcher matcher(query_, block, contigs[block.contig_index].name(), kind, reads_ids);
       BlockMatcher private_matcher = matcher;
       for (uint32_t row_index = 0; row_index < block.row_count; ++row_index) {
@@ -372,21 +388,24 @@ class VariantSearch {
       return Status();
     }));
     keep_stats(*scan);
-    return add_shared_rows(std::move(private_rows));
+    FIDELIS_TRY(add_shared_rows(CarrierScope::kSelectedBatches, private_rows));
+    if (std::ranges::count(is_undecided_, true) == 0) return {};
+    return add_shared_rows(CarrierScope::kAllBatches, private_rows);
   }
 
-  /// Adds those matches of private records whose rows another record forms. That one may have
-  /// another ID, or another spelling.
-  Status add_shared_rows(std::vector<FoundRow> private_rows) {
+  /// Moves those of `private_rows` to the matches whose rows a record forms that is not private.
+  /// That one may have another ID, or another spelling.
+  Status add_shared_rows(CarrierScope scope, std::vector<FoundRow>& private_rows) {
     if (private_rows.empty()) return {};
     std::ranges::sort(private_rows, {}, &FoundRow::get_row);
     RegionSet::RangesByContig ranges;
     for (const FoundRow& row : private_rows)
       ranges[found_.contigs[row.contig_index]].push_back({row.position, row.position + 1});
     const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_scan(
-        make_search_request(request_, RegionSet(std::move(ranges)), /*reads_ids=*/false)));
+        make_search_request(request_, RegionSet(std::move(ranges)), /*reads_ids=*/false), scope));
     std::vector<bool> is_shared(private_rows.size());
-    FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
+    FIDELIS_TRY(scan->consume_blocks([&](RowBlock block) {
+      mark_undecided_records(is_undecided_, block);
       const uint32_t contig_index =
           found_.add_contig(scan->get_snapshot().contigs[block.contig_index].name());
       for (const RowKey& key : list_split_rows(block, schemas_, contig_index)) {
@@ -397,9 +416,11 @@ class VariantSearch {
       return Status();
     }));
     keep_stats(*scan);
-    for (size_t index = 0; index < private_rows.size(); ++index) {
-      if (is_shared[index]) found_.rows.push_back(private_rows[index]);
-    }
+    size_t private_count = 0;
+    for (size_t index = 0; index < private_rows.size(); ++index)
+      (is_shared[index] ? found_.rows.emplace_back() : private_rows[private_count++]) =
+          private_rows[index];
+    private_rows.resize(private_count);
     return {};
   }
 
@@ -409,7 +430,7 @@ class VariantSearch {
     if (positions.get_contigs().empty()) return {};
     const std::unique_ptr<Scan> scan = FIDELIS_TRY(
         open_scan(make_search_request(request_, std::move(positions), /*reads_ids=*/false),
-                  /*includes_context=*/true));
+                  CarrierScope::kAllBatches, /*includes_context=*/true));
     const auto& contigs = scan->get_snapshot().contigs;
     FIDELIS_TRY(scan->run_scan<SiblingSearch::Findings>(
         [&](RowBlock& block) -> Result<SiblingSearch::Findings> {
@@ -424,12 +445,25 @@ class VariantSearch {
     return {};
   }
 
-  Result<std::unique_ptr<Scan>> open_scan(ScanRequest search, bool includes_context = false) {
+  Result<std::unique_ptr<Scan>> open_scan(ScanRequest search, CarrierScope scope,
+                                          bool includes_context = false) {
     ScanPlan plan{.request = std::move(search),
                   .includes_context = includes_context,
                   .private_records = PrivateRecords::kMarked,
                   .probe_stats = stats_};
-    plan.snapshot = FIDELIS_TRY(client_.fetch_snapshot(plan.request));
+    const auto complete_plan = [&](ScanPlan& attempt) -> Status {
+      attempt.snapshot = FIDELIS_TRY(client_.fetch_snapshot(attempt.request));
+      is_undecided_.clear();
+      for (ScanBatch& batch : attempt.snapshot.batches) {
+        const bool is_searched =
+            scope == CarrierScope::kAllBatches ||
+            (scope == CarrierScope::kSelectedBatches && !batch.sample_indexes.empty());
+        is_undecided_.push_back(batch.needs_carrier_search && !is_searched);
+        batch.needs_carrier_search &= is_searched;
+      }
+      return {};
+    };
+    FIDELIS_TRY(plan_with_private_sites(client_, plan, complete_plan));
     std::unique_ptr<Scan> scan = FIDELIS_TRY(client_.open_planned_scan(std::move(plan)));
     schemas_.clear();
     for (const ScanBatch& batch : scan->get_snapshot().batches)
@@ -451,6 +485,8 @@ class VariantSearch {
   bool is_pinned_ = false;
   /// By batch of the current scan.
   std::vector<RecordSchema> schemas_;
+  /// The same: whether the batch may have private records that the scan does not mark.
+  std::vector<bool> is_undecided_;
   FoundRows found_;
   ScanStats stats_;
 };

@@ -203,7 +203,8 @@ Result<FieldCells> CellMerger::remap_field(const MatrixRow& row, const SiteSourc
       return make_error(ErrorCode::kFailedPrecondition, "the record has neither LAA nor LA");
     }
     // The local alleles keep their order.
-    if (row.split_allele == nullptr) return cells;
+    if (row.split_allele == nullptr && std::ranges::count(source.allele_map, kDroppedAllele) == 0)
+      return cells;
     local_alleles = {find_field_cells(block_.batches[source.batch_index].cells, source.site_index,
                                       list->field_id),
                      batch.fields[list->field_id].dependence == AlleleDependence::kLocalAlleles};

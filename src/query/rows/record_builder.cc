@@ -71,8 +71,7 @@ class RecordBuilder {
     if (filters_frequency && !FIDELIS_TRY(passes_filter(listed_row, absent_samples))) return {};
     if (plan_.options.writes_pgen)
       FIDELIS_TRY(check_pgen_row(listed_row, absent_samples, has_other_calls));
-    site_merger_.merge_site(listed_row, row.sources, record_.site);
-    info_merger_.merge_info(listed_row, allele_counts_, absent_samples, record_.site);
+    merge_site_columns(listed_row, row.sources, absent_samples);
     if (packed_runs_) {
       record_.packed_runs = packed_runs_->get_runs();
     } else if (const Status status =
@@ -87,6 +86,22 @@ class RecordBuilder {
  private:
   bool has_samples(const SiteSource& source) const {
     return plan_.batches[source.batch_index].sample_count > 0;
+  }
+
+  void merge_site_columns(const MatrixRow& row, std::span<const SiteSource> sampled_sources,
+                          const AbsentSamples& absent_samples) {
+    if (row.hidden_batch_indexes.empty()) {
+      site_merger_.merge_site(row, sampled_sources, record_.site);
+      return info_merger_.merge_info(row, allele_counts_, absent_samples, record_.site);
+    }
+    visible_row_ = row;
+    visible_row_.hidden_batch_indexes.clear();
+    std::erase_if(visible_row_.sources, [&](const SiteSource& source) {
+      return std::ranges::binary_search(row.hidden_batch_indexes, source.batch_index);
+    });
+    std::vector<SiteSource> sources = visible_row_.sources;
+    std::erase_if(sources, [&](const SiteSource& source) { return !has_samples(source); });
+    merge_site_columns(visible_row_, sources, absent_samples);
   }
 
   /// Sets `sampled_row_`, which may have no source. Returns false if it would equal `row`.
@@ -219,6 +234,8 @@ class RecordBuilder {
   ScratchArena arena_;
   std::vector<uint32_t> allele_counts_;
   MatrixRow sampled_row_;
+  /// Keeps the alleles of `record_` alive.
+  MatrixRow visible_row_;
   std::optional<RepeatedAllele> repeated_allele_;
   OutputRecord record_;
 };

@@ -14,9 +14,10 @@ namespace fidelis {
 namespace {
 
 constexpr size_t kThreadCount = 2;
-/// These two bound the input of a task, and the results that one call holds.
+/// These bound the input of a task, and the results that one call holds.
 constexpr size_t kMaxQuerySiteCount = 8192;
 constexpr size_t kMaxConcurrentTileCount = 8;
+constexpr uint64_t kMaxPendingResultBytes = 4 << 20;
 /// A node refuses a task that selects a sample withdrawn since its grant. So this bounds how often
 /// a series of withdrawals can make it do so.
 constexpr size_t kMaxTolerantSampleCount = 32;
@@ -38,6 +39,7 @@ proto::TileTask make_task(const UsageQuery& query, UsageKind kind) {
     for (const FieldId field_id : fields->list_field_ids()) task.add_field_ids(field_id);
     *task.mutable_usage()->mutable_call_fields() = encode_call_fields(fields->calls);
     task.mutable_usage()->set_finds_carriers(true);
+    task.mutable_usage()->set_lists_carriers(!query.carriers.empty());
     if (fields->dosage) task.mutable_usage()->set_dosage_field_id(*fields->dosage);
   } else if (query.call_fields != nullptr) {
     for (const FieldId field_id : query.call_fields->list_field_ids()) task.add_field_ids(field_id);
@@ -49,11 +51,30 @@ proto::TileTask make_task(const UsageQuery& query, UsageKind kind) {
   return task;
 }
 
-Status add_result(ByteSpan result, UsageQuery& query) {
+/// Returns false if the next carrier of `reader` is not among `sample_indexes`.
+bool add_carrier(ByteReader& reader, std::span<const uint32_t> sample_indexes, SiteUsage& site,
+                 SiteCarriers& carriers) {
+  const uint64_t number = reader.read_varint();
+  if (number > sample_indexes.size()) return false;
+  if (number != 0 && site.value < carriers.size())
+    carriers[site.value++] = sample_indexes[number - 1] + 1;
+  return true;
+}
+
+/// `sample_indexes` are those of the task, among the batch's stored samples.
+Status add_result(ByteSpan result, std::span<const uint32_t> sample_indexes, UsageQuery& query) {
   ByteReader reader(result);
-  for (SiteUsage& site : query.sites)
-    site.value = std::clamp<uint64_t>(reader.read_varint(), site.value, site.max_value);
-  if (!reader.has_failed() && reader.get_remaining().empty()) return {};
+  bool has_valid_carriers = true;
+  for (SiteUsage& site : query.sites) {
+    if (query.carriers.empty()) {
+      site.value = std::clamp<uint64_t>(reader.read_varint(), site.value, site.max_value);
+      continue;
+    }
+    for (uint32_t index = 0; index < kListedCarrierCount; ++index)
+      has_valid_carriers &=
+          add_carrier(reader, sample_indexes, site, query.carriers[site.output_index]);
+  }
+  if (has_valid_carriers && !reader.has_failed() && reader.get_remaining().empty()) return {};
   return make_error(ErrorCode::kCorruption,
                     "a Usage result of size_bytes={} does not fit site_count={}", result.size(),
                     query.sites.size());
@@ -82,21 +103,29 @@ struct UsageReader::TaskSource {
   /// The first tile usually decides most sites, so the number of concurrent tiles starts at 1.
   Status read_tiles(size_t batch_index, UsageKind kind, std::vector<UsageQuery>& queries) {
     auto all_tiles = FIDELIS_TRY(list_tile_samples(snapshot->batches[batch_index]));
-    if (is_tolerant) all_tiles = split_tile_samples(all_tiles, kMaxTolerantSampleCount);
-    size_t tile_count = 1;
+    // A node refuses no task that lists carriers for a withdrawn sample.
+    const bool splits_tiles = is_tolerant && !queries.empty() && queries[0].carriers.empty();
+    if (splits_tiles) all_tiles = split_tile_samples(all_tiles, kMaxTolerantSampleCount);
+    // Each round may wait for the records of erased stripes.
+    size_t tile_count = is_tolerant ? kMaxConcurrentTileCount : 1;
     for (std::span remaining = all_tiles; !remaining.empty() && !queries.empty();) {
       const auto tiles = remaining.first(std::min(tile_count, remaining.size()));
       remaining = remaining.subspan(tiles.size());
       tile_count = std::min(2 * tile_count, kMaxConcurrentTileCount);
-      TileTaskStream stream(thread_pool);
+      TileTaskStream stream(thread_pool, kMaxPendingResultBytes);
       for (UsageQuery& query : queries) {
         const proto::TileTask task = make_task(query, kind);
-        const uint64_t result_bytes = 2 * query.sites.size();
+        const uint64_t result_bytes =
+            2 * query.sites.size() * (query.carriers.empty() ? 1 : kListedCarrierCount);
         for (const TileSamples& tile : tiles) {
+          const std::span samples =
+              std::span(snapshot->batches[batch_index].sample_indexes)
+                  .subspan(tile.first_output_sample, tile.sample_indexes.size());
           FIDELIS_TRY(stream.add_task(
               executor.submit_task(batch_index, query.site_group_index, tile, task, result_bytes),
-              /*partition_index=*/0, result_bytes,
-              [&query](const Buffer& result) { return add_result(result.get_span(), query); }));
+              /*partition_index=*/0, result_bytes, [&query, samples](const Buffer& result) {
+                return add_result(result.get_span(), samples, query);
+              }));
         }
       }
       FIDELIS_TRY(stream.merge_results());
@@ -137,23 +166,27 @@ UsageReader::UsageReader(const ScanResources& resources, const ScanRequest& requ
                                            /*tolerates_withdrawals=*/false)) {}
 
 Status UsageReader::read_usage(const ScanBatch& batch, UsageKind kind,
-                               std::vector<UsageQuery>& queries) {
+                               std::vector<UsageQuery>& queries, bool tolerates_withdrawals) {
   if (queries.empty()) return {};
-  std::shared_ptr<TaskSource> source = get_source();
+  std::shared_ptr<TaskSource> source =
+      queries[0].carriers.empty() ? get_source() : FIDELIS_TRY(switch_source());
   const size_t batch_index =
       find_batch(*source->snapshot, batch) - source->snapshot->batches.begin();
   if (batch_index == source->snapshot->batches.size()) return make_withdrawal_error(batch);
+  const bool has_withdrawal = source->snapshot->batches[batch_index].withdrawn_sample_count !=
+                              get_withdrawal_count(batch, kind);
+  if (!tolerates_withdrawals && (has_withdrawal || source->is_tolerant))
+    return make_withdrawal_error(batch);
   Status status = source->read_tiles(batch_index, kind, queries);
-  if (status.has_code(ErrorCode::kConflict) && !source->is_tolerant) {
+  if (status.has_code(ErrorCode::kConflict) && !source->is_tolerant && tolerates_withdrawals) {
     source = FIDELIS_TRY(switch_source());
     status = source->read_tiles(batch_index, kind, queries);
   }
   if (!status || std::ranges::all_of(queries, &UsageQuery::is_decided)) return status;
   // The remaining values are exact only if every sample of the scan's snapshot was read.
-  const ScanBatch& planned = source->snapshot->batches[batch_index];
-  if (planned.withdrawn_sample_count != get_withdrawal_count(batch, kind))
-    return make_withdrawal_error(batch);
+  if (has_withdrawal) return make_withdrawal_error(batch);
   if (!source->is_tolerant) return {};
+  const ScanBatch& planned = source->snapshot->batches[batch_index];
   const auto reply = client_.get_resources().transport->check_snapshot(
       make_sample_token(planned, /*needs_all_samples=*/true)->get_dependencies());
   if (reply) return {};

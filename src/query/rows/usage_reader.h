@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <vector>
 
 #include "base/mutex.h"
 #include "matrix/private_records.h"
+#include "operators/usage_operator.h"
 #include "query/plan/scan_client.h"
 
 namespace fidelis {
@@ -20,6 +22,10 @@ struct SiteUsage {
   uint32_t value = 0;
 };
 
+/// Samples that need a record's row, as 1 plus their index among the stored samples, and then 0.
+/// If it is not full, no other sample that remained when it was read needs the row.
+using SiteCarriers = std::array<uint32_t, kListedCarrierCount>;
+
 enum class UsageKind : uint8_t { kValues, kBlockLengths, kCarriers };
 
 struct UsageQuery {
@@ -33,6 +39,9 @@ struct UsageQuery {
   const CarrierFields* carrier_fields = nullptr;
   /// Whether a later withdrawal cannot be why a site stays below its `max_value`.
   bool is_decided = false;
+  /// If not empty, it receives the carriers by `output_index`. `value` then counts them, and
+  /// `max_value` is kListedCarrierCount.
+  std::span<SiteCarriers> carriers = {};
 };
 
 /// Appends `site` to the last of `queries`, or to a new one if one task cannot select both.
@@ -48,8 +57,9 @@ class UsageReader {
 
   /// Removes the sites that reach their `max_value`, and sets the `value` of the others. Blocks.
   /// Errors: those of Scan::run_scan(); kConflict only if the result depends on a sample that has
-  /// been withdrawn since the snapshot of `batch`.
-  Status read_usage(const ScanBatch& batch, UsageKind kind, std::vector<UsageQuery>& queries);
+  /// been withdrawn since the snapshot of `batch`, or without `tolerates_withdrawals` if it may.
+  Status read_usage(const ScanBatch& batch, UsageKind kind, std::vector<UsageQuery>& queries,
+                    bool tolerates_withdrawals = true);
 
   /// Makes running and later calls of read_usage() fail with kCancelled.
   void cancel_reads();

@@ -1,5 +1,7 @@
 """Checks `fidelis calls`. It names only carriers, so its rows must match a permitted snapshot."""
 
+import math
+from collections import defaultdict
 from collections.abc import Iterator
 
 from history.count_checks import list_sample_sets
@@ -10,19 +12,18 @@ from history.timeline import Timeline, Violation
 
 def list_expected_calls(timeline: Timeline, calls: Operation, names: set[str]) -> list[str]:
     matrix = timeline.matrix
-    rows_by_position: dict[int, list[str]] = {
-        position: [] for position in matrix.list_positions(calls.region)
-    }
+    start, end = calls.region or (0, math.inf)
+    rows_by_position: dict[int, list[str]] = defaultdict(list)
     for name in sorted(names, key=matrix.parse_sample_name):
         batch_index, sample_index = matrix.parse_sample_name(name)
         cells = generate_cells(matrix, batch_index)
-        for position in rows_by_position.keys() & cells.keys():
+        for position in [position for position in cells if start <= position <= end]:
             genotype, depth, value = cells[position][sample_index].split(":")
             if "1" in genotype and int(depth) >= calls.min_depth:
                 rows_by_position[position].append(
                     f"{CONTIG}\t{position}\tA\tG\t{name}\t{genotype}\t{depth}\t{value}"
                 )
-    return [row for rows in rows_by_position.values() for row in rows]
+    return [row for _, rows in sorted(rows_by_position.items()) for row in rows]
 
 
 def check_calls(timeline: Timeline, calls: Operation) -> Iterator[Violation]:

@@ -27,10 +27,12 @@ def matches_samples(
 ) -> bool:
     if any(row.tally.total() != len(names) for row in rows):
         return False
-    expected = list(tally_genotypes(timeline.matrix, names, count.region).items())
     # A count that fails may stop early.
     row_limit = None if count.succeeded else len(rows)
-    return [(row.position, row.tally) for row in rows] == expected[:row_limit]
+    return [(row.position, row.tally) for row in rows] in (
+        list(tally_genotypes(matrix, names, count.region).items())[:row_limit]
+        for matrix in timeline.list_matrices(count, names)
+    )
 
 
 def check_count(timeline: Timeline, count: Operation) -> Iterator[Violation]:

@@ -6,7 +6,7 @@ import math
 import random
 import re
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 CONTIG = "chr17"
 POSITION_STEP = 100
@@ -26,6 +26,8 @@ SPARSE_SAMPLE_COUNT = 128
 # but this fraction of the calls are 0/0.
 COMMON_SITE_INTERVAL = 32
 RARE_CALL_FRACTION = 1 / 32
+# A batch's private records are this many sites apart, between the sites that the batches share.
+PRIVATE_SITE_INTERVAL = 8
 MISSING_CELL = re.compile(r"\t[./|:]+(?=\t|$)")
 # Replaces an AF that agrees with the row's AC and AN, so that rounding does not matter.
 CONSISTENT_AF = "AC/AN"
@@ -45,6 +47,14 @@ class Matrix:
     # Batch 1, and one in this many after it, has mostly rare alleles and at least
     # SPARSE_SAMPLE_COUNT samples. 0 for none.
     sparse_batch_interval: int = 5
+    # Whether each batch also has records that only its first sample carries.
+    has_private_records: bool = False
+    # The first samples of these batches are withdrawn, so their private records form no row.
+    withdrawn_batch_indexes: tuple[int, ...] = ()
+
+    def __post_init__(self) -> None:
+        # JSON has only lists, which cannot be hashed.
+        object.__setattr__(self, "withdrawn_batch_indexes", tuple(self.withdrawn_batch_indexes))
 
     def is_sparse_batch(self, batch_index: int) -> bool:
         interval = self.sparse_batch_interval
@@ -70,9 +80,13 @@ class Matrix:
         max_length = (max_site_count or self.site_count / 4) * POSITION_STEP
         return start, start + generator.randrange(int(max_length))
 
-    def list_positions(self, region: Region | None) -> list[int]:
-        positions = range(POSITION_STEP, (self.site_count + 1) * POSITION_STEP, POSITION_STEP)
-        return [item for item in positions if region is None or region[0] <= item <= region[1]]
+    def list_private_positions(self, batch_index: int) -> range:
+        """No other of the first 792 batches has a record there."""
+        if not self.has_private_records:
+            return range(0)
+        site_index, offset = divmod(batch_index, POSITION_STEP - 1)
+        start = (site_index + 1) * POSITION_STEP + offset + 1
+        return range(start, self.site_count * POSITION_STEP, PRIVATE_SITE_INTERVAL * POSITION_STEP)
 
     def format_batch(self, batch_index: int) -> str:
         header = VCF_HEADER.replace("#CHROM", COUNT_DEFINITIONS * self.stores_counts + "#CHROM")
@@ -124,6 +138,12 @@ def parse_sample_name(matrix: Matrix, name: str) -> tuple[int, int]:
 @functools.lru_cache(maxsize=1024)
 def generate_cells(matrix: Matrix, batch_index: int) -> dict[int, list[str]]:
     """Returns the batch's cells by position."""
+    if matrix.withdrawn_batch_indexes:
+        stored = generate_cells(replace(matrix, withdrawn_batch_indexes=()), batch_index)
+        if batch_index not in matrix.withdrawn_batch_indexes:
+            return stored
+        hidden_positions = matrix.list_private_positions(batch_index)
+        return {key: cells for key, cells in stored.items() if key not in hidden_positions}
     generator = random.Random(f"{matrix.seed}/{batch_index}")
 
     def draw_cells(site_index: int) -> list[str]:
@@ -137,11 +157,15 @@ def generate_cells(matrix: Matrix, batch_index: int) -> dict[int, list[str]]:
                 cell_bits[0] &= ~7
         return [f"{GENOTYPES[bits & 7]}:{bits >> 3 & 63}:{bits >> 9}" for bits in cell_bits]
 
-    return {
+    cells = {
         (site_index + 1) * POSITION_STEP: draw_cells(site_index)
         for site_index in range(matrix.site_count)
         if generator.random() < 0.8
     }
+    for position in matrix.list_private_positions(batch_index):
+        genotypes = ["0/1", *["0/0"] * (matrix.get_sample_count(batch_index) - 1)]
+        cells[position] = [f"{text}:30:{generator.getrandbits(30)}" for text in genotypes]
+    return dict(sorted(cells.items()))
 
 
 def normalize_info(info: str) -> str:

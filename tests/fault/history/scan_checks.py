@@ -3,14 +3,14 @@
 import math
 from collections.abc import Iterator
 
-from history.model import compute_rows_digest
+from history.model import Matrix, compute_rows_digest
 from history.operations import Operation
 from history.timeline import Timeline, Violation
 
 
-def check_cells(timeline: Timeline, scan: Operation) -> Iterator[Violation]:
+def check_cells(matrix: Matrix, scan: Operation) -> Iterator[Violation]:
     """A scan that fails may stop early, but what it wrote must be right."""
-    expected_rows = timeline.matrix.get_expected_rows(scan.returned_samples, scan.region)
+    expected_rows = matrix.get_expected_rows(scan.returned_samples, scan.region)
     if scan.succeeded and scan.row_count != len(expected_rows):
         yield Violation("P2", f"row_count={scan.row_count} expected={len(expected_rows)}")
     elif scan.rows_digest != compute_rows_digest(expected_rows[: scan.row_count]):
@@ -77,4 +77,9 @@ def check_scan(timeline: Timeline, scan: Operation) -> Iterator[Violation]:
         yield from check_change_order(timeline, scan)
     elif scan.returned_samples != scan.sample_names:
         yield Violation("P2", f"returned_samples={scan.returned_samples}")
-    yield from check_cells(timeline, scan)
+    matrices = timeline.list_matrices(scan, scan.returned_samples)
+    yield from min(
+        (list(check_cells(matrix, scan)) for matrix in matrices),
+        key=len,
+        default=[Violation("withdrawal", "returned the samples of no snapshot")],
+    )

@@ -1,9 +1,10 @@
 """What a history shows of each change, and from when."""
 
 import math
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, replace
 
+from history.model import Matrix
 from history.operations import History, Operation
 
 
@@ -78,3 +79,26 @@ class Timeline:
             submitted_count += 1
             if min(self.ingests.acknowledged[name], self.observed[name]) < start_time:
                 required_count = submitted_count
+
+    def list_matrices(self, read: Operation, sample_names: Iterable[str]) -> Iterator[Matrix]:
+        """Yields the matrix after each number of withdrawals that a snapshot of `read` may have.
+
+        The workload submits a withdrawal only after the acknowledgment of the one before it.
+        `sample_names` are those that `read` has returned.
+        """
+        if not self.matrix.has_private_records:
+            yield self.matrix
+            return
+        withdrawals, returned = self.withdrawals, set(sample_names)
+        returned_batches = {self.matrix.parse_sample_name(name)[0] for name in returned}
+        names = [name for name, time in withdrawals.submitted.items() if time <= read.end_time]
+        indexes = [self.matrix.parse_sample_name(name)[0] for name in names]
+        min_count = sum(withdrawals.acknowledged[name] < read.start_time for name in names)
+        for count in range(min_count, len(names) + 1):
+            # A read of all samples shows which are withdrawn.
+            if read.sample_names or all(
+                (name in returned) == (rank >= count)
+                for rank, (name, index) in enumerate(zip(names, indexes, strict=True))
+                if index in returned_batches
+            ):
+                yield replace(self.matrix, withdrawn_batch_indexes=tuple(indexes[:count]))

@@ -69,6 +69,7 @@ Result<View> open_exact_view(ScanClient& client, ScanRequest request, const View
   request.contig_order = plan.contig_order;
   request.stored_ploidy_batch_names = plan.stored_ploidy_batch_names;
   request.key_versions = plan.key_versions;
+  request.private_site_keys = plan.private_site_keys;
   request.variants = plan.variants;
   if (plan.variants || request.includes_all_sites) {
     request.includes_all_sites = true;
@@ -157,6 +158,8 @@ DatasetPlan make_dataset_plan(const View& view) {
     dependencies.set_reads_cells(true);
     plan.key_versions[manifest.batch_name()] = {batch.withdrawn_sample_count,
                                                 batch.has_unerased_samples};
+    if (batch.private_site_keys)
+      plan.private_site_keys[manifest.batch_name()] = batch.private_site_keys;
     if (!batch.sample_indexes.empty() && view.plan.genotype_key_index != kNoKey &&
         (batches.size() > 1 || view.plan.matrix->has_block_lengths()))
       dependencies.set_is_fully_phased(manifest.is_fully_phased());

@@ -27,6 +27,8 @@ struct DatasetPlan {
   std::set<uint64_t> optional_attempt_ids;
   /// The columns of variant_filter.
   std::vector<std::string> filter_names;
+  /// For ScanRequest.
+  PrivateSiteKeys private_site_keys;
 };
 
 /// The result does not depend on spans.

@@ -241,7 +241,9 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
                             const std::stop_token& stop_token) {
   ViewOptions header_options = options;
   header_options.reads_records = false;
-  const View view = FIDELIS_TRY(open_view(client, request, header_options));
+  ScanRequest header_request = request;
+  header_request.lists_private_sites = true;
+  const View view = FIDELIS_TRY(open_view(client, std::move(header_request), header_options));
   const ArraySchema schema(view.plan);
   RowIndex index{.header_arrays = make_header_arrays(schema),
                  .plan = make_dataset_plan(view),
