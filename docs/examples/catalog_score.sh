@@ -62,7 +62,7 @@ def write_table(name, header, rows):
 
 
 def read_entries(contigs):
-    """Yields the contig, position, ID, effect allele, other alleles and weight."""
+    """Yields the contig, position, IDs, effect allele, other alleles and weight."""
     open_file = gzip.open if weights_path.suffix == ".gz" else open
     with open_file(weights_path, "rt", encoding="utf-8-sig") as file:
         entries = csv.DictReader((line for line in file if line[0] != "#"), delimiter="\t", restval="")
@@ -74,9 +74,9 @@ def read_entries(contigs):
             for name in list_store_contigs(entry[contig], contigs) if entry[position].isdigit() else ():
                 others = entry.get("other_allele") or entry.get("hm_inferOtherAllele", "")
                 others = [other for other in others.upper().replace("/", ",").split(",") if other.isalpha()]
-                variant_id = entry.get("hm_rsID", entry.get("rsID", ""))
+                variant_ids = {entry.get("hm_rsID", ""), entry.get("rsID", "")} - {"", "."}
                 effect, weight = entry["effect_allele"].upper(), float(entry["effect_weight"])
-                yield name, int(entry[position]), variant_id, effect, others, weight
+                yield name, int(entry[position]), variant_ids, effect, others, weight
 
 
 Record = collections.namedtuple("Record", "position ids reference alternates alleles has_unspecified_allele")
@@ -121,7 +121,7 @@ def read_records(spans, *arguments):
     return records
 
 
-def match_entry(records, contig, position, variant_id, effect, others):
+def match_entry(records, contig, position, variant_ids, effect, others):
     """Returns the entry's alleles, whether it counts their ALT, "all but ALT" or REF, and its variant.
 
     These are the rules of docs/reference/score.md. An ambiguous entry gets no allele.
@@ -129,8 +129,8 @@ def match_entry(records, contig, position, variant_id, effect, others):
     pairs = [trim_allele(contig, position, *pair) for other in others for pair in ((other, effect), (effect, other))]
     matches, excluded_alleles = [], set()
     for record in records[contig, pairs[0][1] if pairs else position]:
-        has_id = variant_id != "." and variant_id in record.ids
-        has_other_id = not has_id and variant_id[:2] == "rs" and any(name[:2] == "rs" for name in record.ids)
+        has_id = not variant_ids.isdisjoint(record.ids)
+        has_other_id = not has_id and all(any(name[:2] == "rs" for name in ids) for ids in (variant_ids, record.ids))
         for alternate, allele in zip(record.alternates, record.alleles):
             is_snp = len(allele[2] + allele[3]) == 2 and alternate.isalpha()
             if has_other_id and not is_snp:

@@ -9,6 +9,8 @@ Status: fixed.
 - **Regression,** found by a model that tested the fix. A suffix that is no END made a row with a position miss its record. One below POS is now no END, and
   the record with that very ID matches whatever its end.
 - **Remainder,** found by another model. SVLEN did not choose among two `<INS>` of one POS, and a column `svlen` was ignored. Both count now; an insertion without SVLEN matches only if none has the length.
+- **Regressions of that,** found by a reviewing model. The column's value was taken for the span, so a deletion whose SVLEN is not END − POS was missed, and `60.0` from pandas was no length.
+  It is now compared with the record's own SVLEN.
 - **Not changed.** A PGEN tells such insertions apart by a counter, which depends on the exported rows and so names none. The ID without it selects all of them, like any
   `CHROM:POS:REF:<INS>`, and `score` refuses it.
 - **Cost.** An entry whose SVLEN differs from the stored insertion's is now missing.

@@ -431,7 +431,7 @@ def test_rs_number_counts_beside_a_position_and_another_id(compute_scores, name)
 
 
 def test_number_alone_and_length_of_an_insertion(start_cluster, tmp_path):
-    """Regression test for D103 and D100."""
+    """Regression test for D103, D100 and D101."""
     records = [
         "chr1 100 2 A G . . . GT 0/1",
         "chr1 200 rs4 A G . . . GT 0/1",
@@ -440,6 +440,9 @@ def test_number_alone_and_length_of_an_insertion(start_cluster, tmp_path):
         "chr1 1000 unknown A <INS> . . . GT 0/1",
         "chr1 3000 del70 A <DEL> . . END=3070;SVLEN=-70 GT 0/1",
         "chr1 3000 del90 A <DEL> . . END=3090;SVLEN=-90 GT 0/1",
+        "chr1 4000 stated A <DEL> . . END=4070;SVLEN=-71 GT 0/1",
+        "chr1 4000 implied A <DEL> . . END=4071;SVLEN=-72 GT 0/1",
+        "chr1 5000 unpadded AA A,GA . . . GT 0/1",
     ]
     header_lines = [*HEADER_LINES, define_key("INFO", "SVLEN", ".", "Integer")]
     cluster = start_cluster()
@@ -462,6 +465,10 @@ def test_number_alone_and_length_of_an_insertion(start_cluster, tmp_path):
     assert list_ids(f"{vcf_header}chr1 1000 . A <INS> . . SVLEN=300\n") == ["long"]
     header = "chrom pos ref alt svlen\n"
     assert list_ids(f"{header}chr1 1000 A <INS> 60\nchr1 3000 A <DEL> -90\n") == ["short", "del90"]
+    rows = "chr1 1000 A <INS> 300.0\nchr1 4000 A <DEL> -71.0\n"
+    assert list_ids(header + rows) == ["long", "stated"]
+    vep_text = "#Uploaded_variation Location Allele Gene\n1_5000_AA/A/GA 1:5000-5001 A G\n"
+    assert list_ids(vep_text) == ["unpadded"]
     assert list_ids(f"{header}chr1 1000 A <INS> 61\n") == ["unknown"]
     assert sorted(list_ids(f"{header}chr1 1000 A <INS> NA\n")) == ["long", "short", "unknown"]
 

@@ -302,6 +302,26 @@ def test_catalog_score_imputes_the_autosomes_of_another_species(start_cluster, t
     assert average == pytest.approx(3 * 2 * 0.75 / (2 * len(contigs)), rel=1e-4)
 
 
+def test_catalog_score_uses_both_columns_of_rs_numbers(recipes):
+    """Regression test for D103. The store lacks rs77, and has the insertion rs99."""
+    positions = range(100, 900, 100)
+    lines = [f"chr1 {position} rs{position} A G . . . GT 0/1 0/0 1/1" for position in positions]
+    lines += [
+        "chr1 1000 rs9 CA C . . . GT 1/1 ./. 1/1",
+        "chr1 1000 rs99 C CA . . . GT 0/0 ./. 0/1",
+        "chr1 2000 rs7 CA C . . . GT 1/1 ./. 1/1",
+    ]
+    recipes.cluster.ingest_batch("a", write_vcf(recipes.directory / "a.vcf", list("abc"), lines))
+    rows = ["rsID hm_rsID hm_chr hm_pos effect_allele other_allele effect_weight"]
+    rows += [f"rs{position} rs{position} 1 {position} G A 1" for position in positions]
+    rows += ["rs77  1 2000 C CA 10", "rs99  1 1000 CA C 10"]
+    (path := recipes.directory / "weights.txt").write_text(
+        "\n".join(rows).replace(" ", "\t") + "\n"
+    )
+    average = recipes.run_example("catalog_score.sh", path).stdout.splitlines()[2].split("\t")[1]
+    assert float(average) == pytest.approx(10 * 2 * 0.25 / 18, rel=1e-4)
+
+
 def test_catalog_score_matches_weights_as_score_does(recipes):
     """Regression test for W205. Only the last sample lacks a call, at a SNP of weight 0."""
     batches = {

@@ -96,6 +96,13 @@ bool has_end_from_id(const VariantPattern& pattern) {
   return pattern.id.ends_with(fmt::format(">:{}", pattern.end));
 }
 
+/// Returns the SVLEN of a symbolic allele, else the length that its span implies, else 0.
+int64_t get_sv_length(const RecordAlleles& record, size_t index) {
+  if (index < record.sv_lengths.size() && record.sv_lengths[index] != 0)
+    return record.sv_lengths[index];
+  return record.alleles[index].end - record.alleles[index].position - 1;
+}
+
 bool matches_row(const VariantPattern& pattern, const RecordAlleles& record, size_t index) {
   const NormalizedAllele& allele = record.alleles[index];
   if (pattern.reference.empty() && pattern.alternate.empty()) return true;
@@ -106,10 +113,11 @@ bool matches_row(const VariantPattern& pattern, const RecordAlleles& record, siz
            (pattern.reference == allele.reference || pattern.alternate == allele.alternate);
   }
   if (allele.is_symbolic()) {
+    const int64_t sv_length = get_sv_length(record, index);
     // The REF base does not separate such rows.
     return pattern.alternate == convert_to_upper_case(allele.alternate) &&
-           (pattern.inserted_length == 0 || allele.inserted_length == 0 ||
-            pattern.inserted_length == allele.inserted_length) &&
+           (pattern.sv_length == 0 || sv_length == 0 || pattern.sv_length == sv_length ||
+            pattern.sv_length == allele.end - allele.position - 1) &&
            (pattern.end == 0 || pattern.end == allele.end ||
             (pattern.end == record.span.end && record.alleles.size() == 1) ||
             (has_end_from_id(pattern) && std::ranges::count(record.ids, pattern.id) != 0));
@@ -120,20 +128,22 @@ bool matches_row(const VariantPattern& pattern, const RecordAlleles& record, siz
          matches_bases(pattern.alternate, allele.alternate);
 }
 
-/// An insertion without SVLEN counts only if none has the pattern's.
-bool is_fallback(const VariantPattern& pattern, const NormalizedAllele& allele) {
-  return pattern.flags.is_fallback || (pattern.inserted_length != 0 && allele.inserted_length == 0);
+/// An allele without SVLEN, or of which only the span fits, counts only if none has the pattern's.
+bool is_fallback(const VariantPattern& pattern, const RecordAlleles& record, size_t index) {
+  return pattern.flags.is_fallback ||
+         (pattern.sv_length != 0 && get_sv_length(record, index) != pattern.sv_length);
 }
 
-MatchKind get_id_match_kind(const VariantPattern& pattern, const NormalizedAllele& allele) {
+MatchKind get_id_match_kind(const VariantPattern& pattern, const RecordAlleles& record,
+                            size_t index) {
   if (pattern.flags.may_be_row_number) return MatchKind::kNumberReading;
   if (pattern.flags.is_id_reading) return MatchKind::kIdReading;
-  return is_fallback(pattern, allele) ? MatchKind::kFallback : MatchKind::kPrimary;
+  return is_fallback(pattern, record, index) ? MatchKind::kFallback : MatchKind::kPrimary;
 }
 
 MatchKind compare_ids(const VariantPattern& pattern, const RecordAlleles& record, size_t index) {
   const MatchKind kind =
-      is_fallback(pattern, record.alleles[index]) ? MatchKind::kFallback : MatchKind::kPrimary;
+      is_fallback(pattern, record, index) ? MatchKind::kFallback : MatchKind::kPrimary;
   if (pattern.id.empty()) return kind;
   bool has_other_id = false;
   for (const std::string_view id : split_text(pattern.id, ';')) {
@@ -203,7 +213,7 @@ void VariantList::add_entry(std::span<const VariantPattern> patterns) {
     compares_record_ids_ |=
         !pattern.contig.empty() && (!pattern.id.empty() || has_one_allele(pattern));
     std::string end = pattern.end == 0 ? "" : std::to_string(pattern.end);
-    if (pattern.inserted_length != 0) end += fmt::format(":{}", pattern.inserted_length);
+    if (pattern.sv_length != 0) end += fmt::format(":{}", pattern.sv_length);
     const std::string contig = pattern.contig.empty() ? "" : std::to_string(stored.contig_index);
     for (const std::string_view part : {pattern.id, {alleles[0]}, {alleles[1]}, {end}, {contig}})
       text_.append(part).push_back('\0');
@@ -297,7 +307,7 @@ VariantPattern VariantList::read_pattern(const StoredPattern& stored) const {
   pattern.alternate = pattern.reference.end() + 1;
   const std::string_view end = pattern.alternate.end() + 1;
   const char* const separator = std::from_chars(end.begin(), end.end(), pattern.end).ptr;
-  if (separator != end.end()) std::from_chars(separator + 1, end.end(), pattern.inserted_length);
+  if (separator != end.end()) std::from_chars(separator + 1, end.end(), pattern.sv_length);
   return pattern;
 }
 
@@ -349,8 +359,8 @@ void VariantList::match_ids(const RecordAlleles& record, std::vector<PatternMatc
         if (record.alleles[index].kind != AlleleKind::kUnspecified &&
             (has_one_allele(pattern) ? matches_spelling(pattern, record, index)
                                      : matches_row(pattern, record, index))) {
-          matches.push_back({stored.entry_index, index,
-                             get_id_match_kind(pattern, record.alleles[index]), stored.flags,
+          matches.push_back({stored.entry_index, index, get_id_match_kind(pattern, record, index),
+                             stored.flags,
                              /*names_record=*/true});
         }
       }

@@ -55,8 +55,8 @@ struct VariantPattern {
   /// END of a symbolic allele, or 0 for any.
   int64_t end = 0;
   PatternFlags flags;
-  /// SVLEN of a symbolic insertion, or 0 for any.
-  int64_t inserted_length = 0;
+  /// SVLEN of a symbolic allele without its sign, or 0 for any.
+  int64_t sv_length = 0;
 };
 
 /// A stored record. Its texts must outlive it.
@@ -68,6 +68,8 @@ struct RecordAlleles {
   std::vector<std::string_view> texts;
   /// One for each ALT allele.
   std::vector<NormalizedAllele> alleles;
+  /// The SVLEN of each without its sign, or 0. It may be empty if none is symbolic.
+  std::vector<int64_t> sv_lengths;
 };
 
 /// Ascending by preference, from kFallback on.

@@ -48,14 +48,13 @@ std::string_view find_info_value(std::string_view info, std::string_view prefix,
   return "";
 }
 
-/// Returns the row's SVLEN for ALT allele `alternate_index`, without its sign, or "".
-std::string_view find_allele_length(const TableRow& row, const VariantColumns& columns,
+/// Returns the value of ALT allele `alternate_index` after `prefix`, without its sign, or "".
+std::string_view find_allele_length(std::string_view text, std::string_view prefix,
                                     size_t alternate_index) {
-  const std::string_view cell = row.get_cell(columns.length);
-  std::string_view length = is_missing_value(cell) ? find_info_value(row.get_cell(columns.info),
-                                                                     "SVLEN=", alternate_index)
-                                                   : find_info_value(cell, "", alternate_index);
+  std::string_view length = find_info_value(text, prefix, alternate_index);
   if (length.starts_with('-')) length.remove_prefix(1);
+  // pandas writes a numeric column with missing values as floats.
+  if (length.ends_with(".0")) length.remove_suffix(2);
   return length;
 }
 
@@ -72,7 +71,7 @@ Result<int64_t> parse_allele_end(const TableRow& row, const VariantColumns& colu
     return parse_variant_position(end);
   const std::string_view info = row.get_cell(columns.info);
   const std::string_view end = find_info_value(info, "END=", 0);
-  const std::string_view length = find_allele_length(row, columns, alternate_index);
+  const std::string_view length = find_allele_length(info, "SVLEN=", alternate_index);
   const bool spans_length = std::ranges::any_of(
       std::array{"<DEL", "<DUP", "<INV", "<CNV"},
       [&](const char* prefix) { return pattern.alternate.starts_with(prefix); });
@@ -89,12 +88,14 @@ Result<int64_t> parse_allele_end(const TableRow& row, const VariantColumns& colu
 Status parse_allele_size(const TableRow& row, const VariantColumns& columns, size_t alternate_index,
                          VariantPattern& pattern) {
   pattern.end = FIDELIS_TRY(parse_allele_end(row, columns, pattern, alternate_index));
-  pattern.inserted_length = 0;
-  if (!convert_to_upper_case(pattern.alternate.substr(0, 4)).starts_with("<INS")) return {};
+  pattern.sv_length = 0;
+  const bool is_insertion = convert_to_upper_case(pattern.alternate.substr(0, 4)) == "<INS";
+  if (!pattern.alternate.starts_with('<') || (pattern.end != 0 && !is_insertion)) return {};
+  std::string_view text = find_allele_length(row.get_cell(columns.length), "", alternate_index);
+  if (is_missing_value(text) && is_insertion)
+    text = find_allele_length(row.get_cell(columns.info), "SVLEN=", alternate_index);
   // As in a stored record, a length such as ">1200" counts as none.
-  if (const Result<int64_t> length =
-          parse_variant_position(find_allele_length(row, columns, alternate_index)))
-    pattern.inserted_length = *length;
+  if (const Result<int64_t> length = parse_variant_position(text)) pattern.sv_length = *length;
   return {};
 }
 

@@ -61,6 +61,13 @@ Result<std::vector<VariantPattern>> VepRows::parse_row(const TableRow& row,
       {}, contig_, start, std::string_view(padded_reference_).substr(1), allele};
   if (allele == "-" || (knows_reference && allele != "*"))
     replacement = {{}, contig_, start - 1, padded_reference_, padded_allele_};
+  if (knows_reference && is_base_sequence(allele) && allele.size() != length &&
+      reference[0] == allele[0]) {
+    // The indel keeps its first base if another allele of its record has a different one.
+    return std::vector{
+        replacement,
+        VariantPattern{{}, contig_, start, reference, allele, 0, {.is_fallback = true}}};
+  }
   if (knows_reference || allele == "-") return std::vector{replacement};
   std::vector patterns = {replacement};
   if (length == 2) patterns.insert(patterns.begin(), insertion);

@@ -10,6 +10,7 @@
 #include "matrix/record.h"
 #include "matrix/variant_matches.h"
 #include "model/record_id.h"
+#include "model/record_span.h"
 #include "query/plan/found_rows.h"
 #include "query/plan/private_site_search.h"
 #include "query/plan/sibling_alleles.h"
@@ -85,6 +86,13 @@ class BlockMatcher {
     if (kind_ == SearchKind::kIds ? !list_.may_list_ids(record_.ids) : !contig_index_) return;
     record_.span = {record.get_position(), record.get_variant_end()};
     record.normalize_alleles(record_.alleles);
+    record_.sv_lengths.assign(record_.alleles.size(), 0);
+    for (size_t index = 0; index < record_.alleles.size(); ++index) {
+      if (record_.alleles[index].kind != AlleleKind::kSymbolic) continue;
+      record_.sv_lengths[index] =
+          read_sv_length(record.sites, record.site_index, record.schema.span_keys, index)
+              .value_or(0);
+    }
     record_.texts.clear();
     ByteReader reader(record.sites.alleles.get_value(record.site_index));
     while (record_.texts.size() <= record_.alleles.size())
