@@ -10,6 +10,7 @@
 #include "backup/batch_export.h"
 #include "backup/catalog_export.h"
 #include "backup/damage_report.h"
+#include "backup/lost_commits.h"
 #include "backup/replaced_batches.h"
 #include "backup/snapshot_merge.h"
 #include "base/failpoint.h"
@@ -59,12 +60,12 @@ class BackupCreation {
   Result<BackupReport> run_backup(const std::string& cluster_id) {
     FIDELIS_TRY(claim_directory(cluster_id));
     // A catalog from before the directory's lock could be older than the previous snapshot.
-    const proto::BackupSnapshot catalog = FIDELIS_TRY(export_whole_catalog(session_, snapshot_));
+    const proto::BackupSnapshot catalog = FIDELIS_TRY(export_resolved_catalog());
     epoch_ = catalog.epoch();
     FIDELIS_TRY(prune_batches(catalog));
     FIDELIS_TRY(apply_catalog(catalog));
     while (!FIDELIS_TRY(export_batches())) {
-      FIDELIS_TRY(apply_catalog(FIDELIS_TRY(export_whole_catalog(session_, snapshot_))));
+      FIDELIS_TRY(apply_catalog(FIDELIS_TRY(export_resolved_catalog())));
     }
     const Status comparison = mark_batches_replaced_in_cluster(session_, directory_, snapshot_);
     const UnlistedFiles files = FIDELIS_TRY(commit_snapshot());
@@ -103,6 +104,12 @@ class BackupCreation {
                       directory_.get_path().string(), snapshot_.cluster_id(), cluster_id);
   }
 
+  Result<proto::BackupSnapshot> export_resolved_catalog() const {
+    proto::BackupSnapshot catalog = FIDELIS_TRY(export_whole_catalog(session_, snapshot_));
+    resolve_lost_commits(directory_, snapshot_, catalog);
+    return catalog;
+  }
+
   Status apply_catalog(const proto::BackupSnapshot& catalog) {
     if (catalog.epoch() != epoch_) {
       return make_error(ErrorCode::kFailedPrecondition,
@@ -110,7 +117,7 @@ class BackupCreation {
     }
     const NameHashes withdrawn_names = find_added_withdrawals(catalog, snapshot_);
     proto::BackupSnapshot merged = merge_catalog(snapshot_, catalog);
-    FIDELIS_TRY(mark_returned_samples(find_added_withdrawals(snapshot_, catalog), merged));
+    FIDELIS_TRY(mark_returned_samples(catalog, merged));
     snapshot_ = std::move(merged);
     catalog_unix_seconds_ = catalog.unix_seconds();
     has_outdated_annotation_ = !catalog.annotation_frame().empty() &&
@@ -119,15 +126,20 @@ class BackupCreation {
     for (proto::BackupBatch& batch : *snapshot_.mutable_batches()) {
       if (follows_cluster(batch) || !batch.has_files()) continue;
       apply_withdrawals(withdrawn_names, batch);
+      adopt_omitted_withdrawals(catalog, batch);
     }
     return {};
   }
 
   /// The ingest of a new batch could not refuse the withdrawn names that the cluster lacks.
-  Status mark_returned_samples(const NameHashes& lost_names, proto::BackupSnapshot& merged) const {
-    if (lost_names.empty()) return {};
+  Status mark_returned_samples(const proto::BackupSnapshot& catalog,
+                               proto::BackupSnapshot& merged) const {
+    const NameHashes added_names = find_added_withdrawals(snapshot_, catalog);
     for (proto::BackupBatch& batch : *merged.mutable_batches()) {
       if (!is_committed(batch) || find_batch(snapshot_, batch.batch_id()) != nullptr) continue;
+      NameHashes lost_names = find_unchecked_names(catalog, batch);
+      lost_names.insert(added_names.begin(), added_names.end());
+      if (lost_names.empty()) continue;
       for (const std::string& name :
            FIDELIS_TRY(list_samples(session_, {batch.record().batch_name()}))) {
         if (const uint64_t hash = hash_sample_name(name); lost_names.contains(hash))

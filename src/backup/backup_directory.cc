@@ -20,7 +20,7 @@ namespace {
 
 using std::filesystem::path;
 
-constexpr StoredFormat kBackupFormat{"backup", 1};
+constexpr StoredFormat kBackupFormat{"backup", 2};
 constexpr std::string_view kMagic = "FIDBKUP\n";
 constexpr std::string_view kLockName = "fidelis.lock";
 constexpr std::string_view kBatchesName = "batches";

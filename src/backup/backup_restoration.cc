@@ -9,13 +9,12 @@
 #include "backup/batch_import.h"
 #include "backup/catalog_export.h"
 #include "backup/damage_report.h"
+#include "backup/lost_commits.h"
 #include "backup/replaced_batches.h"
 #include "backup/restore_announcement.h"
 #include "backup/snapshot_merge.h"
 #include "base/compression.h"
 #include "base/failpoint.h"
-#include "base/random.h"
-#include "catalog/name_hash_pages.h"
 #include "executor/catalog_queries.h"
 #include "model/sample_name_hash.h"
 #include "proto/genes.pb.h"
@@ -55,7 +54,7 @@ class BackupRestoration {
     const IngestOptions write_options = FIDELIS_TRY(make_write_options());
     for (const Error& error : FIDELIS_TRY(directory_.list_snapshot_errors(snapshot_)))
       options_.observer.report_notice(error.message + "; the snapshot's other file is used");
-    catalog_ = FIDELIS_TRY(export_catalog(*session_, true));
+    catalog_ = FIDELIS_TRY(export_resolved_catalog(true));
     FIDELIS_TRY(check_withdrawals(catalog_));
     std::vector<const proto::BackupBatch*> batches = FIDELIS_TRY(select_batches());
     std::erase_if(batches, [&](const proto::BackupBatch* batch) {
@@ -75,7 +74,7 @@ class BackupRestoration {
     if (options_.confirm_plan) {
       FIDELIS_TRY(options_.confirm_plan(plan));
       // The question may have been open during an ingest.
-      FIDELIS_TRY(check_withdrawals(FIDELIS_TRY(export_catalog(*session_, false))));
+      FIDELIS_TRY(check_withdrawals(FIDELIS_TRY(export_resolved_catalog(false))));
     }
     report_.unix_seconds = snapshot_.unix_seconds();
     const bool is_whole = options_.batch_names.empty();
@@ -85,6 +84,9 @@ class BackupRestoration {
     }
     // These precede the batches, since they hide the header lines that name their samples in every
     // batch.
+    for (const proto::BackupBatch& page : catalog_.batches()) {
+      if (page.omission_sequence() != 0) FIDELIS_TRY(import_withdrawal(page));
+    }
     for (const proto::BackupBatch& batch : snapshot_.batches()) {
       const proto::BackupBatch* stored = find_batch(catalog_, batch.batch_id());
       if (stored == nullptr) {
@@ -110,6 +112,12 @@ class BackupRestoration {
   }
 
  private:
+  Result<proto::BackupSnapshot> export_resolved_catalog(bool includes_annotation) const {
+    proto::BackupSnapshot catalog = FIDELIS_TRY(export_catalog(*session_, includes_annotation));
+    resolve_lost_commits(directory_, snapshot_, catalog);
+    return catalog;
+  }
+
   /// Includes the withdrawn and the incomplete ones.
   std::vector<const proto::BackupBatch*> list_unstored_batches() const {
     std::vector<const proto::BackupBatch*> batches;
@@ -177,9 +185,10 @@ class BackupRestoration {
       if (batch != nullptr) FIDELIS_TRY(check_stored_withdrawals(*batch, stored));
       // The backup records which of its withdrawals apply to such a batch.
       const bool is_tracked = batch != nullptr && (is_committed(*batch) || batch->has_files());
-      const NameHashes hashes = is_tracked ? NameHashes(batch->unresolved_name_hashes().begin(),
-                                                        batch->unresolved_name_hashes().end())
-                                           : added_names;
+      NameHashes hashes = is_tracked ? NameHashes(batch->unresolved_name_hashes().begin(),
+                                                  batch->unresolved_name_hashes().end())
+                                     : added_names;
+      if (!is_tracked) hashes.merge(find_unchecked_names(catalog, stored));
       if (hashes.empty()) continue;
       const std::string& batch_name = stored.record().batch_name();
       const std::vector<std::string> names =
@@ -245,26 +254,9 @@ class BackupRestoration {
     return import_withdrawn_names(batch);
   }
 
-  /// The pages have other IDs, so the batch can still be restored.
   Status import_withdrawn_names(const proto::BackupBatch& batch) {
-    const auto& hashes = batch.withdrawn_name_hashes();
-    for (int offset = 0; offset < hashes.size(); offset += kPageHashCount) {
-      proto::BackupBatch page;
-      page.set_source_batch_id(get_source_batch_id(batch));
-      page.mutable_record()->set_batch_name(batch.record().batch_name());
-      page.mutable_record()->set_state(proto::BATCH_STATE_ABORTED);
-      *page.mutable_record()->mutable_long_name_sizes() = batch.record().long_name_sizes();
-      page.set_batch_id(mix_bits(batch.batch_id()));
-      for (const std::string& key : batch.record().erased_info_keys()) {
-        page.mutable_record()->add_erased_info_keys(key);
-        page.set_batch_id(mix_bits(page.batch_id() + hash_sample_name(key)));
-      }
-      for (int index = offset; index < std::min(hashes.size(), offset + kPageHashCount); ++index) {
-        page.add_withdrawn_name_hashes(hashes[index]);
-        page.set_batch_id(mix_bits(page.batch_id() + hashes[index]));
-      }
+    for (const proto::BackupBatch& page : make_name_pages(batch))
       FIDELIS_TRY(import_withdrawal(page));
-    }
     return {};
   }
 
@@ -362,7 +354,7 @@ class BackupRestoration {
   }
 
   Status import_freezes() {
-    const proto::BackupSnapshot catalog = FIDELIS_TRY(export_catalog(*session_, false));
+    const proto::BackupSnapshot catalog = FIDELIS_TRY(export_resolved_catalog(false));
     for (proto::BackupFreeze freeze : snapshot_.freezes()) {
       if (!decide_members(freeze)) continue;
       const auto is_missing = [&](uint64_t batch_id) {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "backup/catalog_export.h"
+#include "backup/lost_commits.h"
 #include "backup/snapshot_merge.h"
 #include "base/failpoint.h"
 #include "ingest/batch_commit.h"
@@ -91,9 +92,11 @@ Status BatchImport::run_attempt(const std::function<void(uint64_t)>& report_chun
 
 Result<proto::BackupSnapshot> BatchImport::adopt_withdrawals() {
   proto::BackupSnapshot catalog = FIDELIS_TRY(export_catalog(*session_, false));
+  resolve_lost_commits(directory_, snapshot_, catalog);
   const size_t sample_count =
       withdraw_names(find_added_withdrawals(catalog, snapshot_), manifest_, batch_);
   adopt_erased_keys(catalog, batch_);
+  adopt_omitted_withdrawals(catalog, batch_);
   if (sample_count != 0) {
     observer_.report_notice(fmt::format(
         "{} samples of {} stay withdrawn, because the cluster has withdrawn their names",

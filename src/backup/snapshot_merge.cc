@@ -7,7 +7,9 @@
 #include <utility>
 
 #include "base/digest.h"
+#include "base/random.h"
 #include "base/text.h"
+#include "catalog/name_hash_pages.h"
 #include "model/sample_name_hash.h"
 
 namespace fidelis {
@@ -217,6 +219,36 @@ bool lacks_erasure(const proto::BackupBatch& previous, const proto::BackupBatch&
          !is_subset(previous.record().erased_info_keys(), current.record().erased_info_keys());
 }
 
+void add_erasures(const proto::BackupBatch& source, proto::BackupBatch& batch) {
+  proto::BatchRecord& record = *batch.mutable_record();
+  append_missing(source.record().withdrawn_sample_indexes(),
+                 *record.mutable_withdrawn_sample_indexes());
+  append_missing(source.record().erased_info_keys(), *record.mutable_erased_info_keys());
+}
+
+std::vector<proto::BackupBatch> make_name_pages(const proto::BackupBatch& batch) {
+  std::vector<proto::BackupBatch> pages;
+  const auto& hashes = batch.withdrawn_name_hashes();
+  for (int offset = 0; offset < hashes.size(); offset += kPageHashCount) {
+    proto::BackupBatch page;
+    page.set_source_batch_id(get_source_batch_id(batch));
+    page.mutable_record()->set_batch_name(batch.record().batch_name());
+    page.mutable_record()->set_state(proto::BATCH_STATE_ABORTED);
+    *page.mutable_record()->mutable_long_name_sizes() = batch.record().long_name_sizes();
+    page.set_batch_id(mix_bits(batch.batch_id()));
+    for (const std::string& key : batch.record().erased_info_keys()) {
+      page.mutable_record()->add_erased_info_keys(key);
+      page.set_batch_id(mix_bits(page.batch_id() + hash_sample_name(key)));
+    }
+    for (int index = offset; index < std::min(hashes.size(), offset + kPageHashCount); ++index) {
+      page.add_withdrawn_name_hashes(hashes[index]);
+      page.set_batch_id(mix_bits(page.batch_id() + hashes[index]));
+    }
+    pages.push_back(std::move(page));
+  }
+  return pages;
+}
+
 proto::BatchFiles rebase_files(const proto::BackupBatch& previous,
                                const proto::BackupBatch& current) {
   proto::BatchFiles files = previous.files();
@@ -232,6 +264,7 @@ proto::BatchFiles rebase_files(const proto::BackupBatch& previous,
 proto::BackupSnapshot merge_catalog(const proto::BackupSnapshot& previous,
                                     const proto::BackupSnapshot& catalog) {
   proto::BackupSnapshot merged = catalog;
+  merged.clear_omitted_batches();
   for (proto::BackupBatch& batch : *merged.mutable_batches()) {
     if (const auto* former = find_batch(previous, batch.batch_id())) merge_batch(*former, batch);
   }

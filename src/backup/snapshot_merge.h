@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <unordered_set>
+#include <vector>
 
 #include "base/result.h"
 #include "proto/backup.pb.h"
@@ -56,6 +57,13 @@ Result<const proto::BackupBatch*> select_batch(
 
 /// Whether the committed `current` lacks a withdrawn sample or an erased INFO key of `previous`.
 bool lacks_erasure(const proto::BackupBatch& previous, const proto::BackupBatch& current);
+
+/// Adds the withdrawn sample indexes and the erased INFO keys of `source` to `batch`.
+void add_erasures(const proto::BackupBatch& source, proto::BackupBatch& batch);
+
+/// Returns records that hold only the withdrawn names and the erased INFO keys of `batch`. Their
+/// IDs follow from their content, and differ from that of `batch`, so it can still be restored.
+std::vector<proto::BackupBatch> make_name_pages(const proto::BackupBatch& batch);
 
 /// Returns the files of `previous`, with erasure counts that refer to the lists of `current`.
 proto::BatchFiles rebase_files(const proto::BackupBatch& previous,

@@ -11,6 +11,7 @@ from harness.backups import (
     run_failing,
     run_killed,
 )
+from harness.digests import compute_digest
 
 pytestmark = pytest.mark.shares_cluster
 
@@ -129,3 +130,18 @@ def test_damaged_manifest_of_a_withdrawn_batch_stops_no_run(cluster, directory):
     assert 'withdrawn batch "former" hold values' in run_failing(cluster, *create)
     cluster.run_command(*create, "--prune-batch", "former")
     assert len(list_tiles(backup)) == 1
+
+
+def test_backup_has_a_format_that_earlier_releases_refuse(cluster, directory):
+    """Regression test for D114. Release 0.3.0 accepts format 1, and cannot read these chunks."""
+    backup = directory / "backup"
+    ingest_small_batch(cluster, directory, "versioned", ["versioned0"])
+    cluster.run_command("backup", "create", backup)
+    for path in backup.glob("snapshot.*"):
+        content = path.read_bytes()
+        magic, version_field, other_fields = content[:8], content[24:26], content[26:]
+        assert version_field == b"\x08\x02"
+        body = b"\x08\x03" + other_fields
+        path.write_bytes(magic + compute_digest(body) + body)
+    for command, *options in (["create"], ["verify"], ["restore", "--yes"]):
+        assert "format_version=3" in run_failing(cluster, "backup", command, backup, *options)

@@ -46,8 +46,9 @@ void add_batches(const CatalogSnapshot& snapshot, proto::BackupSnapshot& respons
     entry.set_source_batch_id(find_source_batch_id(snapshot, *batch));
     const KeyValue* event = snapshot.find_value(make_event_key(batch->record.commit_sequence()));
     if (event != nullptr) {
-      entry.set_commit_event_digest(
-          compute_event_digest(snapshot.parse_value<proto::CatalogEvent>(event->key)));
+      const auto commit = snapshot.parse_value<proto::CatalogEvent>(event->key);
+      entry.set_commit_event_digest(compute_event_digest(commit));
+      entry.set_has_lost_commit(is_placeholder(commit));
     }
     *entry.mutable_record() = omit_restripe_fields(batch->record);
     entry.mutable_record()->clear_withdrawn_name_hashes();
@@ -79,6 +80,27 @@ void add_omitted_keys(const CatalogSnapshot& snapshot, proto::BackupSnapshot& re
       if (make_name_tombstone_id(omitted.attempt_id()) == record.attempt_id())
         *record.mutable_erased_info_keys() = omitted.erased_info_keys();
     }
+  }
+}
+
+/// Without the record of its commit, a recovery cannot give a batch a name tombstone.
+void add_omitted_batches(const CatalogSnapshot& snapshot, proto::BackupSnapshot& response) {
+  std::optional<std::vector<proto::CatalogEvent>> events;
+  for (proto::BatchRecord& omitted : list_omitted_batches(snapshot)) {
+    if (omitted.withdrawn_sample_indexes().empty()) continue;
+    if (!events) events = list_events(snapshot);
+    const auto commit =
+        std::ranges::find(*events, omitted.commit_sequence(), &proto::CatalogEvent::sequence);
+    if (commit == events->end() || !is_placeholder(*commit)) continue;
+    const auto recovery = std::find_if(commit, events->end(), [&](const auto& event) {
+      return std::ranges::count(event.absent_sequences(), omitted.commit_sequence()) != 0;
+    });
+    proto::BackupBatch& entry = *response.add_omitted_batches();
+    entry.set_batch_id(get_batch_origin(snapshot, {.record = omitted}).batch_id());
+    entry.set_has_lost_commit(true);
+    entry.set_omission_sequence((recovery == events->end() ? commit : recovery)->sequence());
+    omitted.clear_carrierless_sites();
+    *entry.mutable_record() = std::move(omitted);
   }
 }
 
@@ -188,6 +210,7 @@ Result<proto::BackupSnapshot> ExportService::export_catalog(
     response.add_disk_ids(node.record.disk_id());
   add_batches(*snapshot, response);
   add_omitted_keys(*snapshot, response);
+  add_omitted_batches(*snapshot, response);
   add_freezes(*snapshot, request, response);
   add_omitted_members(*snapshot, request, response);
   if (request.includes_annotation() && snapshot->find_value(kAnnotationKey) != nullptr) {
