@@ -1,6 +1,6 @@
 # T7: seven tests failed now and then
 
-Status: open. Tests that bound a duration in real time still fail under a longer stall than their slack.
+Status: open. Tests that bound a duration in real time still fail under a longer stall than their slack, and a client that lists none of the silent coordinators still fails after 30 s.
 
 **Found by** earlier runs of the suite ([ci.md](../ci.md)). The causes of four tests are removed. Three failures
 were not reproduced; a recurrence will come with [its servers' logs](T15-inferred-causes.md).
@@ -56,9 +56,14 @@ within 30 s: no response for 4.0 s". A coordinator earns its allowance only by a
 **Fix.** A scan's request now restarts its timeout while the voters that reply lack a quorum, and have one together with those whose hosts accept a connection and send nothing.
 A refused or ignored connection does not count. That lasts for at most 5 minutes, with a warning after 30 s. The short calls of a running scan wait likewise, so the end of their scan now cancels them.
 
+**Review.** A model found that a standby's refusal counted as a voter's, and that a silent voter among `standby_coordinators` did not count. Both are fixed.
+
 **Cost.** With 4 coordinators paused, a query fails after about 5.5 minutes instead of 30 s. The load of 1,000 was not repeated.
 
 ## What remains
+
+A client whose lists name only coordinators that answer cannot see the silent ones, and fails after 30 s with "the catalog has no quorum". Left to try: a coordinator
+answers `kBusy`, for a bounded time, while its quorum lacks only peers that accept connections.
 
 `test_repeated_part_extends_expiry` has 8 s of slack, `test_cancelled_arrow_reader_releases_gil` 5 s, and H69's test 10 s. They, and others like them, need a
 clock that stops with the processes. Of the fault suite, only the history-checked scenarios, the cold starts and the tests of T11 have been run on a real disk beside
@@ -68,4 +73,5 @@ parallel builds, at load averages of 120 to 590 on 32 cores. None failed.
 
 - `tests/cluster/test_stalled_counts.py::test_counts_equal_bcftools_while_nodes_stall`
 - `tests/cluster/test_overload.py::test_scan_outlasts_a_silent_quorum`
+- `tests/cluster/test_overload.py::test_scan_awaits_silent_voters_that_it_does_not_list`
 - `tests/docs/test_suite_strictness.py::test_no_test_bounds_a_duration_by_seconds`

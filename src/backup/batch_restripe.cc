@@ -87,8 +87,9 @@ class BatchRestripe {
                      plan_.current);
           const ErasureCounts counts = ErasureCounts::describe_stripe(stripe);
           least_counts_ = least_counts_.select_least_counts(counts);
-          const bool has_grant =
-              page->grants().empty() || counts.covers_counts(ErasureCounts::describe_page(*page));
+          const bool is_erased = counts.covers_counts(ErasureCounts::describe_page(*page));
+          awaits_erasure_ |= !is_erased;
+          const bool has_grant = page->grants().empty() || is_erased;
           for (uint32_t slot_index = 0; slot_index < get_data_slot_count(stripe); ++slot_index) {
             proto::Slot slot = stripe.slots(static_cast<int>(slot_index));
             std::optional<RestoredChunk> restored;
@@ -109,6 +110,8 @@ class BatchRestripe {
   }
 
   const BatchRestripePlan& get_plan() const { return plan_; }
+  bool lacks_grants() const { return lacks_grants_; }
+  bool awaits_erasure() const { return awaits_erasure_; }
 
   bool is_needed() const {
     return plan_.planned.data_slot_count < plan_.current.data_slot_count ||
@@ -280,6 +283,7 @@ class BatchRestripe {
   /// A chunk may have more erasures than its stripe's record, which maintenance then repeats.
   ErasureCounts least_counts_{UINT32_MAX, UINT32_MAX};
   bool lacks_grants_ = false;
+  bool awaits_erasure_ = false;
   /// By BackupChunk::get_position().
   std::map<std::pair<uint32_t, uint32_t>, RestoredChunk> restored_chunks_;
   IngestAttempt attempt_;
@@ -313,7 +317,10 @@ Result<size_t> restripe_batches(Session& session, const RestripeOptions& options
     BatchRestripe restripe(session, options, record);
     FIDELIS_TRY(restripe.make_plan());
     if (!restripe.is_needed()) continue;
-    records.push_back(record);
+    // While machines are lacking, only these batches can be restriped. Without a server's
+    // certificate they fail, and so keep their turn.
+    const bool is_urgent = restripe.awaits_erasure() && !restripe.lacks_grants();
+    records.insert(is_urgent ? records.begin() : records.end(), record);
     total_bytes += plans.emplace_back(restripe.get_plan()).data_bytes;
   }
   if (options.confirm_plans && !plans.empty()) FIDELIS_TRY(options.confirm_plans(plans));

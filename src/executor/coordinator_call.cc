@@ -256,7 +256,7 @@ class CoordinatorCall {
     return timeout_ - (now - start);
   }
 
-  /// Whether the voters that reply lack a quorum, and have one together with the silent ones. A
+  /// Whether the voters that reply lack a quorum, and may have one with the silent ones. A
   /// coordinator that is short of CPU earns an allowance only with its first bytes.
   bool needs_silent_voters() FIDELIS_REQUIRES(attempts_->mutex) {
     for (const auto& [address, call] : attempts_->pending_calls) {
@@ -268,19 +268,21 @@ class CoordinatorCall {
     std::erase_if(attempts_->silent_addresses, [&](const std::string& address) {
       return rpc_client_.has_connect_failed(address);
     });
-    size_t silent_count = 0;
+    if (attempts_->silent_addresses.empty()) return false;
+    // The list may lack voters, and have standbys in their place.
     size_t replying_count = 0;
-    for (const std::string& address : voter_addresses_) {
-      const auto error = attempts_->errors.find(address);
-      if (attempts_->silent_addresses.contains(address)) {
-        ++silent_count;
-      } else if (error != attempts_->errors.end()) {
-        replying_count += !RpcClient::is_transport_error(address, error->second);
-      }
+    std::set<std::string_view> failed_addresses(voter_addresses_.begin(), voter_addresses_.end());
+    for (const std::string& address : attempts_->silent_addresses) failed_addresses.erase(address);
+    for (const auto& [address, error] : attempts_->errors) {
+      if (RpcClient::is_transport_error(address, error)) continue;
+      failed_addresses.erase(address);
+      replying_count += !attempts_->silent_addresses.contains(address) &&
+                        error.message.find(kRedirectPrefix) == std::string::npos;
     }
-    // A configuration may list fewer voters than a quorum.
-    const size_t required_count = std::min<size_t>(voter_addresses_.size(), kParitySlotCount + 1);
-    return replying_count < required_count && replying_count + silent_count >= required_count;
+    const size_t silent_count = attempts_->silent_addresses.size();
+    return replying_count <= kParitySlotCount &&
+           (replying_count + silent_count > kParitySlotCount ||
+            failed_addresses.size() <= kParitySlotCount);
   }
 
   /// Whether a call has taken half of the timeout, although its coordinator is live.

@@ -94,6 +94,22 @@ def test_scan_outlasts_a_silent_quorum(cluster, tmp_path):
     assert (scan.returncode, output) == (0, expected), errors
 
 
+@pytest.mark.xfail(reason="T7", raises=AssertionError, strict=True)
+def test_scan_awaits_silent_voters_that_it_does_not_list(cluster):
+    silent_voter_timeout_seconds = 300
+    first_machine, *machines = cluster.get_machine_names()
+    address = read_server_config(cluster, first_machine, "coordinator")["listen_address"]
+    config_path = write_client_config(cluster, [address])
+    signal_servers(cluster, machines[:4], ["coordinator"], signal.SIGSTOP)
+    try:
+        start_time = time.monotonic()
+        cluster.run_command("view", "--config", config_path, check=False, timeout=900)
+        elapsed_seconds = time.monotonic() - start_time
+    finally:
+        signal_servers(cluster, machines[:4], ["coordinator"], signal.SIGCONT)
+    assert elapsed_seconds >= silent_voter_timeout_seconds
+
+
 def test_slow_coordinators_get_at_most_three_hedges_in_a_second(cluster):
     with contextlib.ExitStack() as stack:
         listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(5)]

@@ -53,9 +53,11 @@ def test_restripe_finishes_an_erasure_that_lacks_machines(start_cluster, directo
     """Regression test for D113. The stripes have 11 slots, and 7 machines remain."""
     options = {"maintenance.erasure_delay_seconds": 0, "maintenance.grace_period_seconds": 3}
     cluster = start_cluster(machine_count=14, coordinator_options=options)
-    sample_names = [f"S{index}" for index in range(70)]
-    path = write_small_vcf(directory / "batch.vcf", sample_names)
-    cluster.ingest_batch("batch", path, "--samples-per-tile=10", wait=True)
+    for name in ("earlier", "batch"):
+        path = write_small_vcf(directory / "a.vcf", [f"{name}{index}" for index in range(70)])
+        chunk_paths = cluster.directory.glob("machines/*/chunks/*/*.chunk")
+        earlier_attempt_ids = {chunk_path.name[:16] for chunk_path in chunk_paths}
+        cluster.ingest_batch(name, path, "--samples-per-tile=10", wait=True)
     machines = cluster.get_machine_names()
     for _ in range(3):
         cluster.run_command("admin", "drain", machines.pop())
@@ -65,9 +67,11 @@ def test_restripe_finishes_an_erasure_that_lacks_machines(start_cluster, directo
         path
         for machine in machines[4:]
         for path in cluster.get_machine_directory(machine).glob("chunks/*/*.chunk")
+        if path.name[:16] not in earlier_attempt_ids
     ]
+    assert former_paths
     cluster.wait_for_exit(signal_servers(cluster, machines[:4], ["node-*"], signal.SIGKILL))
-    cluster.run_command("withdraw", "--yes", sample_names[0])
+    cluster.run_command("withdraw", "--yes", "batch0")
     wait_until(lambda: cluster.get_status()["erasure"]["required_machine_count"] == 11)
     records = cluster.view_records("--no-info")
     # The leader notices a dead node before the other coordinators miss its heartbeats.
@@ -81,9 +85,13 @@ def test_restripe_finishes_an_erasure_that_lacks_machines(start_cluster, directo
         )
 
     config_path = cluster.directory / "config" / machines[-1] / "node-0.toml"
-    cluster.run_command("admin", "restripe", "--yes", "--node-config", config_path)
-    wait_until(lambda: cluster.get_status()["erasure"]["pending_stripe_count"] == 0)
-    wait_until(lambda: not any(path.exists() for path in former_paths))
+    # It then tries the earlier batch, for which too few machines remain.
+    with cluster.start_command("admin", "restripe", "--yes", "--node-config", config_path) as run:
+        try:
+            wait_until(lambda: cluster.get_status()["erasure"]["pending_stripe_count"] == 0)
+            wait_until(lambda: not any(path.exists() for path in former_paths))
+        finally:
+            run.kill()
     assert cluster.view_records("--no-info") == records
 
 

@@ -268,7 +268,8 @@ TEST_F(RetryTest, ScanGetsMoreTimeWhileALiveServerIsSlow) {
 }
 
 TEST_F(RetryTest, ScanOutlastsItsTimeoutWhileItsQuorumNeedsASilentVoter) {
-  add_servers(3, Error{ErrorCode::kUnavailable, "no quorum"});
+  add_servers(2, Error{ErrorCode::kUnavailable, "no quorum"});
+  add_servers(2, Error{ErrorCode::kUnavailable, "a standby" + format_voter_redirect({})});
   add_paused_server();
   std::stop_source stop_source;
   auto read = std::async(std::launch::async, [&] {
